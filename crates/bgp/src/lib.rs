@@ -1,0 +1,1 @@
+//! BGP messages, attributes and error verdicts.

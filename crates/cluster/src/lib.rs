@@ -1,0 +1,1 @@
+//! The cluster log, membership and placement.

@@ -1,0 +1,3 @@
+//! Runs a route reflector against simulated peers and checks its promises.
+
+fn main() {}

@@ -1,0 +1,1 @@
+//! One node: sessions, journals, shards and export, without I/O.

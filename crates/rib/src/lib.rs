@@ -1,0 +1,1 @@
+//! Route tables, best path and export.

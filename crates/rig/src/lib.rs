@@ -1,0 +1,1 @@
+//! Namespaces, processes and faults for the lab.

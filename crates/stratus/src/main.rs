@@ -1,0 +1,3 @@
+//! A BGP route reflector spread across a cluster.
+
+fn main() {}

@@ -1,0 +1,1 @@
+//! A TCP whose connections can move between machines.

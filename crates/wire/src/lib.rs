@@ -1,0 +1,1 @@
+//! Ethernet, IP and neighbour discovery for the service address.
