@@ -1,3 +1,104 @@
-//! Runs a route reflector against simulated peers and checks its promises.
+//! `stratus-lab`: runs a route reflector against simulated peers and checks its promises.
+//!
+//! The lab shares no code with the reflector, so that one bug cannot hide itself. Its only evidence
+//! is what peers sent and received.
 
-fn main() {}
+mod report;
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::{Context, Result, bail};
+use clap::{Args, Parser, Subcommand, ValueEnum};
+use serde::Deserialize;
+
+use crate::report::Report;
+
+#[derive(Parser)]
+#[command(version, about)]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Run one scenario; exit with 0 only if every promise held
+    Run(RunArgs),
+}
+
+/// What `stratus-lab run` was asked to do.
+#[derive(Args)]
+struct RunArgs {
+    /// The scenario file
+    scenario: PathBuf,
+    /// Seeds the tables, the churn and the faults
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    /// Use this many nodes instead of the scenario's
+    #[arg(long)]
+    nodes: Option<usize>,
+    /// Use this many iBGP clients instead of the scenario's
+    #[arg(long)]
+    clients: Option<usize>,
+    /// Also write the report to this file
+    #[arg(long, value_name = "FILE")]
+    json: Option<PathBuf>,
+    /// The reflector to test
+    #[arg(long, value_enum, default_value_t = Target::Stratus)]
+    target: Target,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
+enum Target {
+    Stratus,
+    Bird,
+    Frr,
+    /// A plain server that writes ready-made bytes: the most that this machine can deliver
+    Limit,
+}
+
+/// The one key that all scenario files share.
+#[derive(Deserialize)]
+struct Heading {
+    kind: Option<String>,
+}
+
+fn main() -> Result<ExitCode> {
+    match Cli::parse().command {
+        Command::Run(args) => run(&args),
+    }
+}
+
+fn run(args: &RunArgs) -> Result<ExitCode> {
+    let path = args.scenario.display();
+    let text =
+        std::fs::read_to_string(&args.scenario).with_context(|| format!("reading {path}"))?;
+    let mut report = run_kind(args, &text).with_context(|| format!("running {path}"))?;
+    report.scenario = args
+        .scenario
+        .file_stem()
+        .unwrap_or_default()
+        .to_string_lossy()
+        .into();
+    report.target = format!("{:?}", args.target).to_lowercase();
+    report.seed = args.seed;
+    report.passed = report.violations.is_empty();
+    print!("{report}");
+    if let Some(json) = &args.json {
+        std::fs::write(json, serde_json::to_string_pretty(&report)?)
+            .with_context(|| format!("writing {}", json.display()))?;
+    }
+    Ok(if report.passed {
+        ExitCode::SUCCESS
+    } else {
+        ExitCode::FAILURE
+    })
+}
+
+fn run_kind(args: &RunArgs, text: &str) -> Result<Report> {
+    match toml::from_str::<Heading>(text)?.kind.as_deref() {
+        Some(kind) => bail!("unknown kind of scenario `{kind}`"),
+        None => bail!("{} names no kind", args.scenario.display()),
+    }
+}

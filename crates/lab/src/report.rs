@@ -1,0 +1,174 @@
+//! What a run found, for people and as JSON.
+//!
+//! The promises are gates: a run passes only if `violations` is empty. The figures are printed
+//! either way, because they help to find out what went wrong.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+/// The verdict on one run of one scenario.
+#[derive(Debug, Default, Serialize)]
+pub(crate) struct Report {
+    pub(crate) scenario: String,
+    pub(crate) target: String,
+    pub(crate) seed: u64,
+    pub(crate) nodes: usize,
+    pub(crate) passed: bool,
+    /// Why the scenario could not be run here, if it was not.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(crate) skipped: Option<String>,
+    pub(crate) violations: Vec<Violation>,
+    pub(crate) sessions_lost: usize,
+    pub(crate) longest_silence_s: f64,
+    /// From a fault until a busy session flowed again, both ways.
+    pub(crate) longest_takeover_s: f64,
+    pub(crate) peak_node_rss_mib: f64,
+    pub(crate) advertisements_checked: u64,
+    pub(crate) phases: Vec<PhaseReport>,
+}
+
+/// One broken promise.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Violation {
+    /// `P1` to `P5`, or an invariant such as `I8`.
+    pub(crate) promise: String,
+    pub(crate) detail: String,
+}
+
+impl Violation {
+    pub(crate) fn new(promise: &str, detail: impl Into<String>) -> Self {
+        Self {
+            promise: promise.to_owned(),
+            detail: detail.into(),
+        }
+    }
+}
+
+/// The figures of one phase.
+#[derive(Debug, Default, Serialize)]
+pub(crate) struct PhaseReport {
+    pub(crate) name: String,
+    /// From the start of the phase until the last client held the right table.
+    pub(crate) converged_s: f64,
+    /// Processor time of the reflector, all nodes together.
+    pub(crate) cpu_s: f64,
+    /// Processor time of the simulated peers, to show that they are not what is measured.
+    pub(crate) lab_cpu_s: f64,
+    pub(crate) bytes_to_peers: u64,
+    pub(crate) bytes_between_nodes: u64,
+    /// The most memory that any node held when the phase ended.
+    pub(crate) node_rss_mib: f64,
+    /// The most bytes that a joining client got, over its table perfectly packed.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(crate) packing: Option<f64>,
+    #[serde(flatten)]
+    pub(crate) propagation: Option<Propagation>,
+}
+
+/// Time from when a change was due at its source until a client held it or a later result.
+#[derive(Debug, Default, Serialize)]
+pub(crate) struct Propagation {
+    pub(crate) samples: u64,
+    pub(crate) p50_ms: f64,
+    pub(crate) p99_ms: f64,
+    pub(crate) worst_client_p99_ms: f64,
+    pub(crate) max_ms: f64,
+    /// Pairs of a percentile and its milliseconds, for plots.
+    pub(crate) distribution: Vec<(f64, f64)>,
+    /// The slowest sample, in milliseconds, among the changes due in each tenth of a second.
+    pub(crate) timeline_max_ms: Vec<f64>,
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self {
+            scenario,
+            target,
+            nodes,
+            seed,
+            ..
+        } = self;
+        if let Some(reason) = &self.skipped {
+            return writeln!(f, "{scenario}: SKIPPED, {reason}");
+        }
+        writeln!(
+            f,
+            "\n{scenario} against {target}, {nodes} node(s), seed {seed}\n"
+        )?;
+        writeln!(
+            f,
+            "{:<16}{:>11}{:>9}{:>9}{:>11}{:>11}{:>9}{:>9}{:>10}{:>9}",
+            "phase",
+            "converged s",
+            "cpu s",
+            "lab cpu",
+            "MB peers",
+            "MB nodes",
+            "p50 ms",
+            "p99 ms",
+            "worst p99",
+            "max ms"
+        )?;
+        for phase in &self.phases {
+            writeln!(f, "{phase}")?;
+        }
+        writeln!(
+            f,
+            "\nadvertisements checked  {}",
+            self.advertisements_checked
+        )?;
+        writeln!(f, "sessions lost           {}", self.sessions_lost)?;
+        writeln!(f, "longest silence         {:.2} s", self.longest_silence_s)?;
+        writeln!(
+            f,
+            "longest takeover        {:.2} s",
+            self.longest_takeover_s
+        )?;
+        writeln!(
+            f,
+            "peak node memory        {:.0} MiB\n",
+            self.peak_node_rss_mib
+        )?;
+        for Violation { promise, detail } in &self.violations {
+            writeln!(f, "{promise}: {detail}")?;
+        }
+        writeln!(
+            f,
+            "{scenario}: {}",
+            if self.passed { "PASSED" } else { "FAILED" }
+        )
+    }
+}
+
+impl fmt::Display for PhaseReport {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(
+            f,
+            "{:<16}{:>11.2}{:>9.1}{:>9.1}{:>11.1}{:>11.1}",
+            self.name,
+            self.converged_s,
+            self.cpu_s,
+            self.lab_cpu_s,
+            self.bytes_to_peers as f64 / 1e6,
+            self.bytes_between_nodes as f64 / 1e6
+        )?;
+        if let Some(Propagation {
+            p50_ms,
+            p99_ms,
+            worst_client_p99_ms,
+            max_ms,
+            ..
+        }) = &self.propagation
+        {
+            write!(
+                f,
+                "{p50_ms:>9.1}{p99_ms:>9.1}{worst_client_p99_ms:>10.1}{max_ms:>9.1}"
+            )?;
+        }
+        match self.packing {
+            Some(packing) => write!(f, "  ({packing:.3} x perfectly packed)"),
+            None => Ok(()),
+        }
+    }
+}
