@@ -1,0 +1,91 @@
+//! What a connection tells its owner, and what a successor needs to carry it on.
+//!
+//! Offsets count payload bytes from 0 and never wrap. Only [`Opened`] knows how they map to
+//! sequence numbers.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+/// What this node's own link and configuration ask of a connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Settings {
+    /// The largest IP packet that the link carries.
+    pub mtu: u16,
+    /// Leave room in every segment for the MD5 option (RFC 2385).
+    pub signed: bool,
+}
+
+/// What the handshake settled. It never changes afterwards.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Opened {
+    /// Our end.
+    pub local: SocketAddr,
+    /// The peer's end.
+    pub remote: SocketAddr,
+    /// The sequence number of our SYN.
+    pub local_isn: u32,
+    /// The sequence number of the peer's SYN.
+    pub remote_isn: u32,
+    /// The largest payload that the peer accepts.
+    pub remote_mss: u16,
+    /// The shift of the windows that we advertise.
+    pub local_scale: u8,
+    /// The shift of the windows that the peer advertises.
+    pub remote_scale: u8,
+    /// Both ends understand SACK.
+    pub sack: bool,
+}
+
+/// How far both streams have been committed.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Position {
+    /// How many of the peer's bytes are committed.
+    pub received: u64,
+    /// The peer's FIN, which follows them, is committed too.
+    pub peer_fin: bool,
+    /// How many of our bytes the peer has acknowledged. It may be lower than the truth.
+    pub acked: u64,
+    /// Our committed bytes from `acked` on, sent or not.
+    pub unacked: Vec<Bytes>,
+    /// Our FIN, which follows them, is committed too.
+    pub fin: bool,
+}
+
+/// Something that the owner must record or act on.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Event {
+    /// The handshake has ended. Nothing is sent until `commit_open`.
+    Opened(Opened),
+    /// The peer's next bytes. They are not acknowledged until `commit_input`.
+    Data(Bytes),
+    /// The peer's stream has ended. That is not acknowledged until `commit_peer_fin`.
+    PeerFin,
+    /// The peer reset the connection, or the handshake gave up. Nothing more will happen.
+    Reset,
+    /// The peer has acknowledged our FIN.
+    Finished,
+}
+
+/// Counters and gauges since this node took the connection on.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stats {
+    /// Payload bytes sent, resent ones included.
+    pub sent_bytes: u64,
+    /// Payload bytes sent again.
+    pub resent_bytes: u64,
+    /// Times that the retransmission timer ran out.
+    pub timeouts: u64,
+    /// Losses found from ACKs, without a timeout.
+    pub fast_recoveries: u64,
+    /// The smoothed round trip, once measured.
+    pub round_trip: Option<Duration>,
+    /// The congestion window.
+    pub congestion_window_bytes: u64,
+    /// The window that the peer last advertised.
+    pub peer_window_bytes: u64,
+    /// The most data that we put in one segment.
+    pub mss: u16,
+}
