@@ -1,0 +1,210 @@
+//! What goes into a [`Member`](crate::Member), and what comes out.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::ids::{Index, NodeId, SlotId};
+use crate::map::{Holder, Map, Settings};
+
+/// What a process knows when it starts.
+#[derive(Clone, Debug)]
+pub struct Setup {
+    /// The node's name.
+    pub name: String,
+    /// The address of its peer-facing interface.
+    pub mac: [u8; 6],
+    /// Gives the incarnation, so it must differ at every start.
+    pub seed: u64,
+    /// From the configuration file. What was confirmed on disk wins over it.
+    pub settings: Settings,
+    /// The bytes of the last [`Output::Save`], if the file could be read.
+    pub disk: Option<Bytes>,
+}
+
+/// Each pair of nodes has one connection for each lane, so that none waits behind another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Lane {
+    /// Heartbeats, votes and formation: small and urgent.
+    Heartbeat,
+    /// Log entries and proposals.
+    Log,
+    /// Session journals, between workers.
+    Journal,
+    /// Routes and table copies, between workers.
+    Feed,
+    /// Questions from the HTTP API.
+    Admin,
+}
+
+/// News for the worker, in log order.
+#[derive(Clone, Debug)]
+pub enum Event {
+    /// This process is a new incarnation: forget everything.
+    Reset,
+    /// The worker must drop its table and copy it from another worker. A map follows.
+    Snapshot {
+        /// Decisions up to here were skipped.
+        index: Index,
+    },
+    /// The map has changed.
+    Map(Arc<Map>),
+    /// Each proposal of a tenure exactly once, in order, and none after that tenure has ended.
+    Decisions {
+        /// Its position in the log.
+        index: Index,
+        /// Who proposed it.
+        proposer: NodeId,
+        /// The map version that the proposer had.
+        seen: Index,
+        /// The decisions.
+        batch: Bytes,
+    },
+    /// Tombstones up to here may be forgotten.
+    Horizon(Index),
+    /// The node may speak to peers.
+    Lease {
+        /// Until then, on its own clock.
+        until: Instant,
+    },
+}
+
+/// What the worker asks of its member.
+#[derive(Clone, Debug)]
+pub enum Request {
+    /// Appends decisions to the log: reliably and in order, for as long as the tenure lasts.
+    /// The worker keeps at most a few in flight.
+    Propose {
+        /// The tenure in which they were made.
+        tenure: Index,
+        /// The map version that the worker had.
+        seen: Index,
+        /// The decisions.
+        batch: Bytes,
+    },
+    /// Makes a joiner a standby, if the epoch and the joiner still match.
+    Synced {
+        /// The slot.
+        slot: SlotId,
+        /// The epoch in which the joiner caught up.
+        epoch: Index,
+        /// The joiner.
+        joiner: Holder,
+    },
+    /// Vouches for the worker. Due at least every 25 ms.
+    Progress(Progress),
+}
+
+/// How a worker is doing.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Progress {
+    /// The version of its map.
+    pub map_version: Index,
+    /// The last decisions or snapshot that its table has taken in.
+    pub applied: Index,
+    /// Whether its table is whole.
+    pub table_complete: bool,
+    /// The snapshot event that `table_complete` refers to, or 0.
+    pub snapshot: Index,
+    /// The oldest index that any of its sessions still needs.
+    pub oldest_cursor: Option<Index>,
+    /// Nodes that have left a journal or feed message unanswered for over a second.
+    pub waiting_for: Vec<NodeId>,
+    /// Whether its peer-facing interface is up.
+    pub peer_link_up: bool,
+}
+
+/// What an operator can ask for.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Change {
+    /// Replaces the configuration. Done once a majority has it on disk.
+    Configure {
+        /// The new configuration.
+        settings: Settings,
+        /// The [`Map::settings_version`] that it was derived from.
+        replaces_version: u64,
+    },
+    /// Moves everything off a node, and keeps it off, also after a restart. Done once the order is
+    /// in the log; [`Map::state`] says when it has been carried out.
+    Drain(NodeId),
+    /// Ends a drain.
+    Undrain(NodeId),
+    /// Drains this process before it exits. Its successor is not drained.
+    /// [`Status::drained`] says when to exit.
+    Leave,
+}
+
+/// Why a change was not made, or not confirmed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
+pub enum Refusal {
+    /// The change may still take effect.
+    #[error("a majority of the nodes did not confirm the change in time; it may still take effect")]
+    NoMajority,
+    /// Somebody else changed the configuration first.
+    #[error("the configuration is now at version {current}; read it again and retry")]
+    Conflict {
+        /// The version in force.
+        current: u64,
+    },
+    /// The node is not in the configuration.
+    #[error("no such node is configured")]
+    UnknownNode,
+    /// The change would leave the cluster unable to work.
+    #[error("{0}")]
+    Unsafe(String),
+}
+
+/// Matches a [`Change`] with its [`Output::Done`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Ticket(pub u64);
+
+/// What a member wants done.
+#[derive(Clone, Debug)]
+pub enum Output {
+    /// Send a message.
+    Send {
+        /// To whom.
+        to: NodeId,
+        /// On which connection.
+        lane: Lane,
+        /// The whole message.
+        bytes: Bytes,
+    },
+    /// Tell the worker.
+    Event(Event),
+    /// Replace the node's one file, fsync it, and call `handle_saved`.
+    Save {
+        /// To be passed back.
+        ticket: u64,
+        /// The file's new contents.
+        bytes: Bytes,
+    },
+    /// A submitted change has come to an end.
+    Done {
+        /// Which one.
+        ticket: Ticket,
+        /// How it ended.
+        result: Result<(), Refusal>,
+    },
+}
+
+/// The cluster as one member sees it.
+#[derive(Clone, Debug)]
+pub struct Status {
+    /// The leader, if there is one.
+    pub leader: Option<NodeId>,
+    /// This node votes, is in service, holds a lease, and has its copies back.
+    pub ready: bool,
+    /// A leader with a majority was heard from lately.
+    pub has_majority: bool,
+    /// All copies are restored and no move is pending.
+    pub settled: bool,
+    /// This node was asked to drain, and can now stop without anybody noticing.
+    pub drained: bool,
+    /// None until the node is in a cluster.
+    pub map: Option<Arc<Map>>,
+    /// The newest configuration known, also before there is a map. Links follow its nodes.
+    pub settings: Arc<Settings>,
+}

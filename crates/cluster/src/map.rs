@@ -1,0 +1,167 @@
+//! The map: who is in service, and who owns and copies what.
+//!
+//! Every node computes the same map from the same log. Whatever can move carries an epoch, the
+//! index of the entry that last moved it, so that a message from a former owner can be told from
+//! one of the present owner without asking anybody.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::ids::{Incarnation, Index, NodeId, SlotId};
+
+/// The configuration, and the little of it that the cluster itself must understand.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Settings {
+    /// The whole configuration, opaque here.
+    pub text: String,
+    /// The nodes.
+    pub seats: Vec<Seat>,
+    /// How many doors there are.
+    pub doors: usize,
+    /// A change of this raises every shard's epoch.
+    pub import_fingerprint: u64,
+}
+
+/// A configured node.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seat {
+    /// Its name.
+    pub name: String,
+    /// Its failure zone.
+    pub zone: Option<String>,
+}
+
+/// The roster and the placement, as of one log entry.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Map {
+    /// Names this life of the cluster. Indexes of different generations cannot be compared.
+    pub generation: u64,
+    /// The last entry that changed the map.
+    pub version: Index,
+    /// Every seat, and every removed node that is still being drained.
+    pub nodes: BTreeMap<NodeId, Node>,
+    /// Indexed by [`SlotId`].
+    pub slots: Vec<Slot>,
+    /// Indexed by shard number.
+    pub shards: Vec<Shard>,
+    /// The holder of each door.
+    pub doors: Vec<NodeId>,
+    /// The configuration in force.
+    pub settings: Arc<Settings>,
+    /// Rises with each change of configuration, also across generations.
+    pub settings_version: u64,
+}
+
+/// A seat, and the process that sits in it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Node {
+    /// Its name.
+    pub name: String,
+    /// Where packets are handed on to it. All zero until it has been heard from.
+    pub mac: [u8; 6],
+    /// In service since this entry. Every return to service is a new tenure.
+    pub tenure: Option<Index>,
+    /// It is giving up all that it holds, or has done so.
+    pub draining: bool,
+    /// The newest process that was admitted to this seat.
+    pub incarnation: Option<Incarnation>,
+    /// That process was admitted, and has not been in service yet.
+    pub joining: bool,
+}
+
+/// A node's state, as an operator would put it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum NodeState {
+    /// In service.
+    Up,
+    /// Out of service.
+    Down,
+    /// Started, and catching up.
+    Joining,
+    /// Asked to drain, and still holding something.
+    Draining,
+    /// Asked to drain, and holding nothing.
+    Drained,
+}
+
+/// The placement of a group of peers.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Slot {
+    /// Changes when the slot's sessions are given up: all copies then start empty.
+    pub born: Index,
+    /// It may be out of service, if no other copy is left.
+    pub owner: NodeId,
+    /// Changes exactly when the owner, the owner's tenure, or `born` does.
+    pub epoch: Index,
+    /// Whole copies, any of which may be promoted.
+    pub standbys: Vec<Holder>,
+    /// Copies being caught up. They are never promoted, and are dropped when the epoch changes.
+    pub joiners: Vec<Holder>,
+}
+
+impl Slot {
+    /// Whether `node` has, or is getting, a copy.
+    pub fn involves(&self, node: NodeId) -> bool {
+        let mut others = self.standbys.iter().chain(&self.joiners);
+        self.owner == node || others.any(|holder| holder.node == node)
+    }
+}
+
+/// A node that holds a copy of a slot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Holder {
+    /// The node.
+    pub node: NodeId,
+    /// When it was added. Kept when a joiner becomes a standby.
+    pub since: Index,
+}
+
+/// The placement of a group of prefixes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Shard {
+    /// Out of service only while no node at all is in service.
+    pub owner: NodeId,
+    /// Changes with the owner, its tenure, or the import fingerprint.
+    pub epoch: Index,
+}
+
+impl Map {
+    /// The tenure of `node`, if it is in service.
+    pub fn tenure(&self, node: NodeId) -> Option<Index> {
+        self.nodes.get(&node)?.tenure
+    }
+
+    /// The nodes in service.
+    pub fn in_service(&self) -> impl Iterator<Item = NodeId> + '_ {
+        let serving = self.nodes.iter().filter(|(_, node)| node.tenure.is_some());
+        serving.map(|(&id, _)| id)
+    }
+
+    /// The placement of a slot, if there is one of that number.
+    pub fn slot(&self, slot: SlotId) -> Option<&Slot> {
+        self.slots.get(usize::from(slot.0))
+    }
+
+    /// Whether `node` owns or copies anything.
+    pub fn holds_anything(&self, node: NodeId) -> bool {
+        self.slots.iter().any(|slot| slot.involves(node))
+            || self.shards.iter().any(|shard| shard.owner == node)
+            || self.doors.contains(&node)
+    }
+
+    /// The state of `node`.
+    pub fn state(&self, id: NodeId) -> NodeState {
+        match self.nodes.get(&id) {
+            Some(node) if node.joining => NodeState::Joining,
+            Some(node) if node.tenure.is_some() => match node.draining {
+                false => NodeState::Up,
+                true if self.holds_anything(id) => NodeState::Draining,
+                true => NodeState::Drained,
+            },
+            _ => NodeState::Down,
+        }
+    }
+}
