@@ -1,0 +1,169 @@
+//! AS paths: the editable form, and a walk over the wire form.
+//!
+//! Stratus is never part of a confederation, so a path holds only sequences and sets.
+
+use std::fmt;
+
+use super::wire::words;
+use crate::Reader;
+
+/// The most AS numbers in one segment on the wire.
+const MAX_SEGMENT: usize = 255;
+
+/// Whether a segment is ordered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum SegmentKind {
+    /// AS_SET, left by aggregation.
+    Set = 1,
+    /// AS_SEQUENCE.
+    Sequence = 2,
+}
+
+/// One segment of an AS path.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Segment {
+    /// Whether it is ordered.
+    pub kind: SegmentKind,
+    /// Its AS numbers, nearest first.
+    pub asns: Vec<u32>,
+}
+
+/// An AS path. It is displayed as `64500 64501 {64502,64503}`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct AsPath {
+    /// Its segments, nearest first.
+    pub segments: Vec<Segment>,
+}
+
+impl AsPath {
+    /// A path that is one sequence.
+    pub fn sequence(asns: impl IntoIterator<Item = u32>) -> AsPath {
+        let segment = Segment {
+            kind: SegmentKind::Sequence,
+            asns: asns.into_iter().collect(),
+        };
+        let segments = if segment.asns.is_empty() {
+            Vec::new()
+        } else {
+            vec![segment]
+        };
+        AsPath { segments }
+    }
+
+    /// Puts `asn` in front (RFC 4271 section 5.1.2).
+    pub fn prepend(&mut self, asn: u32) {
+        match self.segments.first_mut() {
+            Some(Segment {
+                kind: SegmentKind::Sequence,
+                asns,
+            }) if asns.len() < MAX_SEGMENT => {
+                asns.insert(0, asn);
+            }
+            _ => self.segments.insert(
+                0,
+                Segment {
+                    kind: SegmentKind::Sequence,
+                    asns: vec![asn],
+                },
+            ),
+        }
+    }
+
+    /// Every AS number, nearest first.
+    pub fn asns(&self) -> impl Iterator<Item = u32> {
+        self.segments
+            .iter()
+            .flat_map(|segment| segment.asns.iter().copied())
+    }
+
+    pub(super) fn parse(value: &[u8]) -> Option<AsPath> {
+        let mut reader = Reader::new(value);
+        let mut segments = Vec::new();
+        while !reader.is_empty() {
+            let raw = RawSegment::read(&mut reader, 4)?;
+            segments.push(Segment {
+                kind: raw.kind()?,
+                asns: words(raw.asns).collect(),
+            });
+        }
+        Some(AsPath { segments })
+    }
+
+    fn wire_segments(&self) -> impl Iterator<Item = (SegmentKind, &[u32])> {
+        (self.segments.iter()).flat_map(|s| s.asns.chunks(MAX_SEGMENT).map(|asns| (s.kind, asns)))
+    }
+
+    pub(super) fn wire_len(&self) -> usize {
+        self.wire_segments()
+            .map(|(_, asns)| 2 + 4 * asns.len())
+            .sum()
+    }
+
+    pub(super) fn write(&self, out: &mut Vec<u8>) {
+        for (kind, asns) in self.wire_segments() {
+            out.extend_from_slice(&[kind as u8, asns.len() as u8]);
+            out.extend(asns.iter().flat_map(|asn| asn.to_be_bytes()));
+        }
+    }
+}
+
+impl fmt::Display for AsPath {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for (position, segment) in self.segments.iter().enumerate() {
+            let (open, between, close) = match segment.kind {
+                SegmentKind::Set => ("{", ",", "}"),
+                SegmentKind::Sequence => ("", " ", ""),
+            };
+            write!(f, "{}{open}", if position == 0 { "" } else { " " })?;
+            for (position, asn) in segment.asns.iter().enumerate() {
+                write!(f, "{}{asn}", if position == 0 { "" } else { between })?;
+            }
+            f.write_str(close)?;
+        }
+        Ok(())
+    }
+}
+
+/// One segment as it is on the wire.
+#[derive(Clone, Copy)]
+pub(crate) struct RawSegment<'a> {
+    pub(crate) code: u8,
+    pub(crate) count: u8,
+    pub(crate) asns: &'a [u8],
+}
+
+impl<'a> RawSegment<'a> {
+    /// Reads a segment whose AS numbers take `width` bytes each.
+    #[inline]
+    pub(crate) fn read(reader: &mut Reader<'a>, width: usize) -> Option<RawSegment<'a>> {
+        let [code, count] = reader.array()?;
+        let asns = reader.bytes(usize::from(count) * width)?;
+        Some(RawSegment { code, count, asns })
+    }
+
+    #[inline]
+    pub(crate) fn kind(&self) -> Option<SegmentKind> {
+        match self.code {
+            1 => Some(SegmentKind::Set),
+            2 => Some(SegmentKind::Sequence),
+            _ => None,
+        }
+    }
+
+    /// What the segment adds to the path's length (RFC 4271 section 9.1.2.2, step a).
+    #[inline]
+    pub(crate) fn hops(&self) -> usize {
+        match self.kind() {
+            Some(SegmentKind::Set) => 1,
+            Some(SegmentKind::Sequence) => self.count.into(),
+            None => 0,
+        }
+    }
+}
+
+/// The segments in `value`, up to the first that is cut short.
+#[inline]
+pub(crate) fn segments(value: &[u8], width: usize) -> impl Iterator<Item = RawSegment<'_>> + Clone {
+    let mut reader = Reader::new(value);
+    std::iter::from_fn(move || RawSegment::read(&mut reader, width))
+}

@@ -1,0 +1,103 @@
+//! Reads of a canonical attribute set that allocate nothing.
+
+use std::net::{IpAddr, Ipv4Addr};
+
+use super::{
+    BadAttributes, Origin, SegmentKind,
+    as_path::segments,
+    wire::{self, code, words},
+};
+use crate::Reader;
+
+/// A canonical attribute set, read in place. An attribute that is damaged reads as absent.
+#[derive(Clone, Copy, Debug)]
+pub struct AttrView<'a> {
+    next_hop: IpAddr,
+    /// The wire form of every attribute but the next hop.
+    pub(crate) others: &'a [u8],
+}
+
+impl<'a> AttrView<'a> {
+    /// Looks at canonical bytes. Only the next hop is checked.
+    #[inline]
+    pub fn new(canonical: &'a [u8]) -> Result<AttrView<'a>, BadAttributes> {
+        let mut reader = Reader::new(canonical);
+        let next_hop = match reader.u8() {
+            Some(4) => reader.array::<4>().map(IpAddr::from),
+            Some(16) => reader.array::<16>().map(IpAddr::from),
+            _ => None,
+        };
+        Ok(AttrView {
+            next_hop: next_hop.ok_or(BadAttributes)?,
+            others: reader.rest(),
+        })
+    }
+
+    /// The value of an attribute, empty if it is absent.
+    #[inline]
+    fn value(&self, code: u8) -> &'a [u8] {
+        let found = wire::each(self.others).find(|raw| raw.code >= code);
+        found
+            .filter(|raw| raw.code == code)
+            .map_or(&[], |raw| raw.value)
+    }
+
+    /// The next hop.
+    #[inline]
+    pub fn next_hop(&self) -> IpAddr {
+        self.next_hop
+    }
+
+    /// ORIGIN.
+    pub fn origin(&self) -> Origin {
+        Origin::parse(self.value(code::ORIGIN)).unwrap_or(Origin::Incomplete)
+    }
+
+    /// The length of the AS path, where a set counts as one.
+    pub fn as_path_len(&self) -> usize {
+        segments(self.value(code::AS_PATH), 4)
+            .map(|segment| segment.hops())
+            .sum()
+    }
+
+    /// The AS that the route was learned from. There is none if the path is empty or begins with
+    /// a set: such a route counts as our own AS's (RFC 4271 section 9.1.2.2, step c).
+    pub fn neighbour_as(&self) -> Option<u32> {
+        let first = segments(self.value(code::AS_PATH), 4).next()?;
+        words(first.asns)
+            .next()
+            .filter(|_| first.kind() == Some(SegmentKind::Sequence))
+    }
+
+    /// Whether `asn` is anywhere in the AS path.
+    pub fn as_path_contains(&self, asn: u32) -> bool {
+        segments(self.value(code::AS_PATH), 4).any(|s| words(s.asns).any(|hop| hop == asn))
+    }
+
+    /// MULTI_EXIT_DISC.
+    pub fn med(&self) -> Option<u32> {
+        words(self.value(code::MED)).next()
+    }
+
+    /// LOCAL_PREF.
+    pub fn local_pref(&self) -> Option<u32> {
+        words(self.value(code::LOCAL_PREF)).next()
+    }
+
+    /// The communities of RFC 1997, in the order received.
+    pub fn communities(&self) -> impl ExactSizeIterator<Item = u32> + Clone + use<'a> {
+        words(self.value(code::COMMUNITIES))
+    }
+
+    /// ORIGINATOR_ID.
+    pub fn originator_id(&self) -> Option<Ipv4Addr> {
+        words(self.value(code::ORIGINATOR_ID))
+            .next()
+            .map(Ipv4Addr::from)
+    }
+
+    /// CLUSTER_LIST, nearest first.
+    pub fn cluster_list(&self) -> impl ExactSizeIterator<Item = Ipv4Addr> + Clone + use<'a> {
+        words(self.value(code::CLUSTER_LIST)).map(Ipv4Addr::from)
+    }
+}

@@ -1,0 +1,47 @@
+//! What two speakers have agreed about the form of their messages.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Families, Family};
+
+/// The longest message of RFC 4271.
+pub const MAX_MESSAGE: usize = 4096;
+/// The longest message of RFC 8654.
+pub const MAX_EXTENDED_MESSAGE: usize = 65535;
+
+/// All that the decoder and the encoder need to know about a session.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Dialect {
+    /// The families that both sides carry.
+    pub families: Families,
+    /// AS numbers take four bytes (RFC 6793).
+    pub four_byte_as: bool,
+    /// The longest message, either way.
+    pub max_message: usize,
+    /// The families in which the peer sends path ids (RFC 7911).
+    pub add_path_in: Families,
+    /// The families in which we send path ids.
+    pub add_path_out: Families,
+    /// IPv4 routes may have IPv6 next hops (RFC 8950).
+    pub extended_next_hop: bool,
+    /// A route refresh is marked at both ends (RFC 7313).
+    pub enhanced_refresh: bool,
+    /// The peer is in another AS.
+    pub external: bool,
+}
+
+/// Plain RFC 4271, which is what holds until OPENs have been exchanged.
+impl Default for Dialect {
+    fn default() -> Dialect {
+        Dialect {
+            families: Families::only(Family::Ipv4),
+            four_byte_as: false,
+            max_message: MAX_MESSAGE,
+            add_path_in: Families::NONE,
+            add_path_out: Families::NONE,
+            extended_next_hop: false,
+            enhanced_refresh: false,
+            external: false,
+        }
+    }
+}
