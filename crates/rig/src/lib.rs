@@ -1,1 +1,35 @@
-//! Namespaces, processes and faults for the lab.
+//! The ground that the lab stands on: namespaces, the processes under test, and faults.
+//!
+//! ```text
+//!  peers ── eth0 ──┐ segment ┌── peer0 ── node 0 ── mesh0 ──┐ mesh
+//!                  └─────────┴── peer0 ── node 1 ── mesh0 ──┘
+//! ```
+//!
+//! A [`Rig`] owns one namespace for each node, one for the two bridges, and one for the peers,
+//! which is also the nodes' router. None of them has a name, so they vanish with the last process
+//! inside, and any number of rigs can run side by side. The rig knows the program under test only
+//! by its command line, its configuration and its HTTP API.
+
+mod address;
+mod api;
+mod counters;
+mod fault;
+mod inject;
+mod janitor;
+mod namespace;
+mod network;
+mod node;
+mod port;
+mod rig;
+mod speaker;
+mod sys;
+mod target;
+
+pub use address::{API_ADDRESS, PEERS_INTERFACE, SERVICE_V4, SERVICE_V6, mesh_address};
+pub use counters::Counters;
+pub use fault::{Fault, FaultKind, NodeRef};
+pub use inject::Applied;
+pub use namespace::{Namespace, become_privileged, join_peers_of, tool};
+pub use rig::{Plan, Rig};
+pub use speaker::{Action, Group, Peer, Policy, PrefixRange, Role, Speaker, Term};
+pub use target::{Target, frr_command};

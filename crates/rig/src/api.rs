@@ -1,0 +1,47 @@
+//! Asking the nodes about the cluster, over HTTP inside their own namespaces.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use serde::Deserialize;
+
+use crate::{API_ADDRESS, Namespace};
+
+const TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The part of `GET /v1/cluster` that the rig needs.
+#[derive(Debug, Deserialize)]
+pub(crate) struct ClusterView {
+    pub(crate) leader: Option<String>,
+    pub(crate) settled: bool,
+    pub(crate) nodes: Vec<NodeView>,
+}
+
+#[derive(Debug, Deserialize)]
+pub(crate) struct NodeView {
+    pub(crate) name: String,
+    pub(crate) state: String,
+}
+
+/// The part of `GET /v1/peers/ADDRESS` that the rig needs.
+#[derive(Debug, Deserialize)]
+pub(crate) struct PeerView {
+    pub(crate) owner: Option<String>,
+}
+
+/// Returns the body of a successful answer. HTTP/1.0 ends it by closing, and never in chunks.
+pub(crate) fn request(node: &Namespace, method: &str, path: &str) -> Result<String> {
+    let mut stream = node.run(|| TcpStream::connect_timeout(&API_ADDRESS, TIMEOUT))??;
+    stream.set_read_timeout(Some(TIMEOUT))?;
+    let head =
+        format!("{method} {path} HTTP/1.0\r\nHost: {API_ADDRESS}\r\nContent-Length: 0\r\n\r\n");
+    stream.write_all(head.as_bytes())?;
+    let mut answer = String::new();
+    stream.read_to_string(&mut answer)?;
+    let (head, body) = answer.split_once("\r\n\r\n").context("no HTTP answer")?;
+    let status = head.split(' ').nth(1).unwrap_or_default();
+    ensure!(status.starts_with('2'), "{method} {path}: {status} {body}");
+    Ok(body.to_owned())
+}

@@ -1,0 +1,200 @@
+//! Faults as people write them: a kind and some nodes, as in `kill owner-of:198.19.0.7`.
+
+use std::fmt;
+use std::net::IpAddr;
+use std::str::FromStr;
+
+use anyhow::{Context, Error, Result, bail, ensure};
+use serde::Deserialize;
+
+/// A way to name a node.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum NodeRef {
+    /// By its number, from 0.
+    Number(usize),
+    /// The leader of the cluster log.
+    Leader,
+    /// The owner of the peer with this address.
+    OwnerOf(IpAddr),
+}
+
+/// What goes wrong, or is put right.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum FaultKind {
+    /// A power cut: the process dies, and its host sends nothing until it is restarted.
+    Kill,
+    /// SIGKILL. The host closes the process's connections.
+    Crash,
+    /// SIGSTOP.
+    Pause,
+    /// SIGCONT.
+    Resume,
+    /// Crashes the node if it runs, and starts it again.
+    Restart,
+    /// A restart with an empty disk.
+    WipeRestart,
+    /// A restart with the disk as it was when the cluster first settled.
+    StaleRestart,
+    /// A restart with every file on the disk damaged.
+    CorruptRestart,
+    /// SIGTERM, and a new start once the process has left. Takes as long as the node's drain.
+    TermRestart,
+    /// Asks the cluster to move everything off the node.
+    Drain,
+    /// Ends a drain.
+    Undrain,
+    /// Cuts the nodes from all other nodes, but not from peers. Adds to earlier cuts.
+    Partition,
+    /// Cuts the link between two nodes.
+    Cut,
+    /// Loses what the first of two nodes sends to the second.
+    CutOneWay,
+    /// Silently cuts the nodes from the peers' segment.
+    CutPeerLink,
+    /// Loses this percentage of the frames to and from peers.
+    Loss(u8),
+    /// Ends all cuts and loss. Dead and paused nodes stay so.
+    Heal,
+}
+
+const KINDS: [(&str, FaultKind); 16] = [
+    ("kill", FaultKind::Kill),
+    ("crash", FaultKind::Crash),
+    ("pause", FaultKind::Pause),
+    ("resume", FaultKind::Resume),
+    ("restart", FaultKind::Restart),
+    ("wipe-restart", FaultKind::WipeRestart),
+    ("stale-restart", FaultKind::StaleRestart),
+    ("corrupt-restart", FaultKind::CorruptRestart),
+    ("term-restart", FaultKind::TermRestart),
+    ("drain", FaultKind::Drain),
+    ("undrain", FaultKind::Undrain),
+    ("partition", FaultKind::Partition),
+    ("cut", FaultKind::Cut),
+    ("cut-one-way", FaultKind::CutOneWay),
+    ("cut-peer-link", FaultKind::CutPeerLink),
+    ("heal", FaultKind::Heal),
+];
+
+/// A fault, and the nodes that it hits together.
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(try_from = "String")]
+pub struct Fault {
+    /// What happens.
+    pub kind: FaultKind,
+    /// To whom.
+    pub nodes: Vec<NodeRef>,
+}
+
+impl FromStr for NodeRef {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let node = match text.strip_prefix("owner-of:") {
+            Some(address) => address.parse().ok().map(Self::OwnerOf),
+            None if text == "leader" => Some(Self::Leader),
+            None => text.parse().ok().map(Self::Number),
+        };
+        node.with_context(|| {
+            format!("`{text}` is no node: use a number, leader or owner-of:ADDRESS")
+        })
+    }
+}
+
+impl FromStr for FaultKind {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        if let Some(percent) = text.strip_prefix("loss:") {
+            let percent = percent.parse().ok().filter(|&percent| percent <= 100);
+            return percent.map(Self::Loss).context("loss takes 0 to 100");
+        }
+        match KINDS.iter().find(|(name, _)| *name == text) {
+            Some(&(_, kind)) => Ok(kind),
+            None => bail!(
+                "`{text}` is no fault: use {} or loss:PERCENT",
+                KINDS.map(|(name, _)| name).join(", ")
+            ),
+        }
+    }
+}
+
+impl FromStr for Fault {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let mut words = text.split_whitespace();
+        let kind = words.next().unwrap_or_default().parse()?;
+        let nodes: Vec<_> = words.map(str::parse).collect::<Result<_>>()?;
+        match kind {
+            FaultKind::Heal => {}
+            FaultKind::Loss(_) => ensure!(nodes.is_empty(), "{kind} takes no node"),
+            FaultKind::Cut | FaultKind::CutOneWay => {
+                ensure!(nodes.len() == 2, "{kind} takes two nodes");
+            }
+            _ => ensure!(!nodes.is_empty(), "{kind} needs a node"),
+        }
+        Ok(Self { kind, nodes })
+    }
+}
+
+impl TryFrom<String> for Fault {
+    type Error = Error;
+
+    fn try_from(text: String) -> Result<Self> {
+        text.parse()
+    }
+}
+
+impl fmt::Display for NodeRef {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Number(node) => write!(f, "{node}"),
+            Self::Leader => f.write_str("leader"),
+            Self::OwnerOf(address) => write!(f, "owner-of:{address}"),
+        }
+    }
+}
+
+impl fmt::Display for FaultKind {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if let Self::Loss(percent) = self {
+            return write!(f, "loss:{percent}");
+        }
+        let named = KINDS.iter().find(|(_, kind)| kind == self);
+        f.write_str(named.ok_or(fmt::Error)?.0)
+    }
+}
+
+impl fmt::Display for Fault {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}", self.kind)?;
+        self.nodes.iter().try_for_each(|node| write!(f, " {node}"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn faults_print_as_they_were_written() {
+        for text in [
+            "kill leader 2",
+            "cut owner-of:2001:db8:1::7 0",
+            "loss:5",
+            "heal",
+        ] {
+            assert_eq!(text.parse::<Fault>().unwrap().to_string(), text);
+        }
+    }
+
+    #[test]
+    fn nonsense_is_refused() {
+        for text in [
+            "", "kill", "maim 1", "kill n1", "cut 1", "loss:101", "loss:5 1",
+        ] {
+            assert!(text.parse::<Fault>().is_err(), "{text}");
+        }
+    }
+}

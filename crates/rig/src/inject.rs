@@ -1,0 +1,152 @@
+//! Making faults happen.
+//!
+//! A takeover is timed from its fault, so each fault does the part that others can notice first,
+//! for all its nodes, and reads the clock then. Slow work, such as waiting for a large process to
+//! be torn down, comes after. Name nodes by number when the moment matters: finding `leader` takes
+//! an HTTP request.
+
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use nix::sys::signal::Signal;
+
+use crate::address::node_name;
+use crate::network::Impairments;
+use crate::node::{Disk, Node, State};
+use crate::rig::lock;
+use crate::{Fault, FaultKind, Rig};
+
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// A fault that has happened.
+#[derive(Clone, Debug)]
+pub struct Applied {
+    /// When it took effect. For a cut or loss, the moment from which it surely holds.
+    pub at: Instant,
+    /// The nodes that it named.
+    pub nodes: Vec<usize>,
+}
+
+impl Rig {
+    /// Makes a fault happen. Restarts return once the process runs, not once it is ready.
+    pub fn inject(&self, fault: &Fault) -> Result<Applied> {
+        let nodes = fault.nodes.iter().map(|&node| self.resolve(node));
+        let nodes: Vec<_> = nodes.collect::<Result<_>>()?;
+        let at = match fault.kind {
+            FaultKind::Kill => self.power_off(&nodes),
+            FaultKind::Crash => self.crash(&nodes),
+            FaultKind::Pause => self.each(&nodes, |n| n.signal(Signal::SIGSTOP, State::Paused)),
+            FaultKind::Resume => self.each(&nodes, |n| n.signal(Signal::SIGCONT, State::Running)),
+            FaultKind::Restart => self.restart(&nodes, |_| Ok(())),
+            FaultKind::WipeRestart => self.restart(&nodes, Disk::wipe),
+            FaultKind::StaleRestart => self.restart(&nodes, Disk::roll_back),
+            FaultKind::CorruptRestart => self.restart(&nodes, Disk::corrupt),
+            FaultKind::TermRestart => self.restart_gently(&nodes),
+            FaultKind::Drain => self.order(&nodes, "drain"),
+            FaultKind::Undrain => self.order(&nodes, "undrain"),
+            FaultKind::Partition => self.partition(&nodes),
+            FaultKind::Cut => self.cut(pairs(&nodes).flat_map(|(a, b)| [(a, b), (b, a)])),
+            FaultKind::CutOneWay => self.cut(pairs(&nodes)),
+            FaultKind::CutPeerLink => self.set_peer_links_cut(&nodes, true),
+            FaultKind::Loss(percent) => self.impair(|wires| wires.loss_percent = percent),
+            FaultKind::Heal => self.heal(),
+        }?;
+        Ok(Applied { at, nodes })
+    }
+
+    fn each(&self, nodes: &[usize], act: impl Fn(&mut Node) -> Result<()>) -> Result<Instant> {
+        nodes.iter().try_for_each(|&n| act(&mut self.node(n)))?;
+        Ok(Instant::now())
+    }
+
+    /// Stops the process before pulling the cables, and kills it after, so that neither it nor
+    /// its kernel gets a last word.
+    fn power_off(&self, nodes: &[usize]) -> Result<Instant> {
+        let at = self.each(nodes, |node| node.signal(Signal::SIGSTOP, State::Paused))?;
+        self.each(nodes, |node| {
+            node.state = State::PoweredOff;
+            node.set_cables()
+        })?;
+        nodes.iter().for_each(|&node| self.node(node).bury());
+        Ok(at)
+    }
+
+    fn crash(&self, nodes: &[usize]) -> Result<Instant> {
+        let at = self.each(nodes, |node| {
+            node.note_peak();
+            node.signal(Signal::SIGKILL, State::Crashed)
+        })?;
+        nodes.iter().for_each(|&node| self.node(node).bury());
+        Ok(at)
+    }
+
+    fn restart(&self, nodes: &[usize], alter: impl Fn(&Disk) -> Result<()>) -> Result<Instant> {
+        let at = self.crash(nodes)?;
+        self.each(nodes, |node| alter(&node.disk))?;
+        nodes.iter().try_for_each(|&node| self.start_node(node))?;
+        Ok(at)
+    }
+
+    fn restart_gently(&self, nodes: &[usize]) -> Result<Instant> {
+        let at = self.each(nodes, |node| {
+            node.note_peak();
+            node.signal(Signal::SIGTERM, State::Leaving)
+        })?;
+        for &node in nodes {
+            while self.node(node).has_process() {
+                ensure!(
+                    at.elapsed() < DRAIN_TIMEOUT,
+                    "node {node} still runs {DRAIN_TIMEOUT:?} after SIGTERM"
+                );
+                thread::sleep(Duration::from_millis(5));
+            }
+        }
+        nodes.iter().try_for_each(|&node| self.start_node(node))?;
+        Ok(at)
+    }
+
+    fn order(&self, nodes: &[usize], verb: &str) -> Result<Instant> {
+        let at = Instant::now();
+        for &node in nodes {
+            let path = format!("/v1/nodes/{}/{verb}", node_name(node));
+            self.ask("POST", &path, |_| Ok(()))?;
+        }
+        Ok(at)
+    }
+
+    fn partition(&self, side: &[usize]) -> Result<Instant> {
+        let others = (0..self.nodes()).filter(|node| !side.contains(node));
+        self.cut(others.flat_map(|a| side.iter().flat_map(move |&b| [(a, b), (b, a)])))
+    }
+
+    fn cut(&self, links: impl Iterator<Item = (usize, usize)>) -> Result<Instant> {
+        self.impair(|wires| wires.cuts.extend(links))
+    }
+
+    fn impair(&self, change: impl FnOnce(&mut Impairments)) -> Result<Instant> {
+        let mut impairments = lock(&self.impairments);
+        change(&mut impairments);
+        self.network.impair(&impairments)?;
+        Ok(Instant::now())
+    }
+
+    fn set_peer_links_cut(&self, nodes: &[usize], cut: bool) -> Result<Instant> {
+        self.each(nodes, |node| {
+            node.peer_link_cut = cut;
+            node.set_cables()
+        })
+    }
+
+    /// Returns the moment before the first frame could pass again.
+    fn heal(&self) -> Result<Instant> {
+        let at = Instant::now();
+        self.set_peer_links_cut(&Vec::from_iter(0..self.nodes()), false)?;
+        self.impair(|wires| *wires = Impairments::default())?;
+        Ok(at)
+    }
+}
+
+fn pairs(nodes: &[usize]) -> impl Iterator<Item = (usize, usize)> {
+    nodes.windows(2).map(|pair| (pair[0], pair[1]))
+}

@@ -1,0 +1,230 @@
+//! Wiring the namespaces together, and the faults of the wires.
+//!
+//! The peers' namespace is the nodes' router too. It treats the peer ranges as its own addresses,
+//! so a program there can bind any of them, nodes need one neighbour entry for all peers, no
+//! packet is forwarded, and a TTL of 1 or 255 arrives as it was sent. The bridges have a namespace
+//! of their own, out of reach of whatever runs among the peers. They carry no filter until a fault
+//! needs one.
+
+use std::collections::BTreeSet;
+use std::net::IpAddr;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+
+use crate::address::{self, GATEWAY_V4, GATEWAY_V6, PEER_RANGES, PEERS_INTERFACE, mesh_address};
+use crate::{Namespace, tool};
+
+/// The bridge port that leads to the peers.
+pub(crate) const UPLINK: &str = "uplink";
+
+pub(crate) fn segment_port(node: usize) -> String {
+    format!("segment{node}")
+}
+
+pub(crate) fn mesh_port(node: usize) -> String {
+    format!("mesh{node}")
+}
+
+const HOST_SETTINGS: &[(&str, &str)] = &[
+    ("core/somaxconn", "65535"),
+    ("ipv4/tcp_max_syn_backlog", "65535"),
+    ("ipv4/tcp_rmem", "4096 262144 16777216"),
+    ("ipv4/tcp_wmem", "4096 262144 16777216"),
+    ("ipv4/conf/all/rp_filter", "0"),
+    ("ipv4/conf/default/rp_filter", "0"),
+    ("ipv4/ip_forward", "0"),
+    ("ipv6/conf/default/accept_dad", "0"),
+    ("ipv6/conf/default/accept_ra", "0"),
+];
+
+const ROUTER_SETTINGS: &[(&str, &str)] = &[
+    ("ipv6/ip_nonlocal_bind", "1"),
+    ("ipv4/conf/default/arp_accept", "1"),
+    // Ask in the gateway's name, not in the name of whichever peer is waiting.
+    ("ipv4/conf/default/arp_announce", "2"),
+    ("ipv4/conf/default/send_redirects", "0"),
+    ("ipv4/icmp_ratelimit", "0"),
+    ("ipv6/icmp/ratelimit", "0"),
+    // Only a router may learn from an advertisement that it did not ask for.
+    ("ipv6/conf/default/forwarding", "1"),
+    ("ipv6/conf/default/accept_untracked_na", "1"),
+];
+
+const UPLINK_SETTINGS: &[(&str, &str)] = &[
+    ("ipv4/neigh/eth0/locktime", "0"),
+    // Thousands of SYNs may wait for the first ARP reply.
+    ("ipv4/neigh/eth0/unres_qlen_bytes", "16777216"),
+    ("ipv6/neigh/eth0/unres_qlen_bytes", "16777216"),
+];
+
+const NO_IPV6: (&str, &str) = ("ipv6/conf/default/disable_ipv6", "1");
+
+const SWITCH_SETTINGS: &[(&str, &str)] = &[
+    NO_IPV6,
+    ("bridge/bridge-nf-call-iptables", "0"),
+    ("bridge/bridge-nf-call-ip6tables", "0"),
+    ("bridge/bridge-nf-call-arptables", "0"),
+];
+
+/// Who answers for the service addresses.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Steering {
+    /// The kernel of node 0, for a daemon on ordinary sockets.
+    Kernel,
+    /// The cluster itself, directly or through this many doors.
+    Link { doors: usize },
+}
+
+#[derive(Debug)]
+pub(crate) struct Network {
+    pub(crate) peers: Namespace,
+    pub(crate) switch: Namespace,
+    pub(crate) nodes: Vec<Namespace>,
+}
+
+impl Network {
+    pub(crate) fn build(nodes: usize, services: &[IpAddr], steering: Steering) -> Result<Self> {
+        let network = Self {
+            peers: Namespace::new()?,
+            switch: Namespace::new()?,
+            nodes: (0..nodes)
+                .map(|_| Namespace::new())
+                .collect::<Result<_>>()?,
+        };
+        network.switch.tune(SWITCH_SETTINGS)?;
+        network.peers.tune(HOST_SETTINGS)?;
+        network.peers.tune(ROUTER_SETTINGS)?;
+        for node in &network.nodes {
+            node.tune(HOST_SETTINGS)?;
+            if steering != Steering::Kernel {
+                node.tune(&[NO_IPV6])?;
+            }
+        }
+        network.switch.ip(&network.switch_script())?;
+        network.peers.tune(UPLINK_SETTINGS)?;
+        network.peers.ip(&router_script(services, steering))?;
+        for (index, node) in network.nodes.iter().enumerate() {
+            node.ip(&node_script(index, services, steering))?;
+        }
+        network.wait_until_forwarding()?;
+        Ok(network)
+    }
+
+    fn switch_script(&self) -> String {
+        let cable = |port: &str, bridge: &str, far_end: &str, namespace: &Namespace| {
+            format!(
+                "link add {port} master {bridge} type veth peer name {far_end} netns {}\n\
+                 link set {port} up\n",
+                namespace.path().display()
+            )
+        };
+        let mut script = String::new();
+        for bridge in ["segment", "mesh"] {
+            script += &format!("link add {bridge} up type bridge mcast_snooping 0\n");
+        }
+        script += &cable(UPLINK, "segment", PEERS_INTERFACE, &self.peers);
+        for (index, node) in self.nodes.iter().enumerate() {
+            script += &cable(&segment_port(index), "segment", "peer0", node);
+            script += &cable(&mesh_port(index), "mesh", "mesh0", node);
+        }
+        script
+    }
+
+    /// The kernel tells a bridge of a new carrier in the background.
+    fn wait_until_forwarding(&self) -> Result<()> {
+        let deadline = Instant::now() + Duration::from_secs(30);
+        loop {
+            let mut show = tool("bridge", "iproute2")?;
+            show.arg("link");
+            let ports = self.switch.output(show, "")?;
+            if ports.lines().all(|port| port.contains("state forwarding")) {
+                return Ok(());
+            }
+            ensure!(Instant::now() < deadline, "links stay down:\n{ports}");
+            thread::sleep(Duration::from_millis(10));
+        }
+    }
+
+    /// Replaces the filter on the bridges, in one step.
+    pub(crate) fn impair(&self, impairments: &Impairments) -> Result<()> {
+        let mut nft = tool("nft", "nftables")?;
+        nft.args(["-f", "-"]);
+        self.switch.output(nft, &impairments.ruleset()).map(drop)
+    }
+}
+
+fn router_script(services: &[IpAddr], steering: Steering) -> String {
+    // While there is no rule, the kernel searches the local and main tables as one, and a subnet
+    // that somebody adds to the interface would hide a part of the peer ranges.
+    let mut script = format!(
+        "link set lo up\n\
+         link set {PEERS_INTERFACE} up\n\
+         address add {GATEWAY_V4}/24 dev {PEERS_INTERFACE}\n\
+         address add {GATEWAY_V6}/64 dev {PEERS_INTERFACE} nodad\n\
+         rule add priority 32765 lookup main\n"
+    );
+    for range in PEER_RANGES {
+        script += &format!("route add local {range} dev lo\n");
+    }
+    for &service in services {
+        let via = match steering {
+            Steering::Link { doors } if doors > 0 => address::doors(service, doors)
+                .map(|door| format!(" nexthop via {door} dev {PEERS_INTERFACE}"))
+                .collect(),
+            _ => format!(" dev {PEERS_INTERFACE}"),
+        };
+        script += &format!("route add {service}{via}\n");
+    }
+    script
+}
+
+fn node_script(node: usize, services: &[IpAddr], steering: Steering) -> String {
+    let mut script = format!(
+        "link set lo up\nlink set peer0 up\nlink set mesh0 up\naddress add {}/24 dev mesh0\n",
+        mesh_address(node).ip()
+    );
+    if steering == Steering::Kernel {
+        for &service in services {
+            let length = if service.is_ipv4() { 24 } else { 64 };
+            script += &format!("address add {service}/{length} dev peer0\n");
+            script += &format!("route add default via {}\n", address::gateway(service));
+        }
+    }
+    script
+}
+
+/// What the bridges drop.
+#[derive(Debug, Default)]
+pub(crate) struct Impairments {
+    /// Pairs of nodes, from and to, between which nothing passes on the mesh.
+    pub(crate) cuts: BTreeSet<(usize, usize)>,
+    /// The share of frames lost to and from the peers.
+    pub(crate) loss_percent: u8,
+}
+
+impl Impairments {
+    fn ruleset(&self) -> String {
+        let mut rules = String::new();
+        if !self.cuts.is_empty() {
+            let pair = |&(from, to)| format!("{} . {}", mesh_port(from), mesh_port(to));
+            let pairs: Vec<_> = self.cuts.iter().map(pair).collect();
+            rules += &format!("iifname . oifname {{ {} }} drop\n", pairs.join(", "));
+        }
+        if self.loss_percent > 0 {
+            let highest = self.loss_percent - 1;
+            for side in ["iifname", "oifname"] {
+                rules += &format!("{side} {UPLINK} numgen random mod 100 <= {highest} drop\n");
+            }
+        }
+        if rules.is_empty() {
+            return "flush ruleset\n".into();
+        }
+        format!(
+            "flush ruleset\n\
+             table bridge faults {{\nchain wires {{\n\
+             type filter hook forward priority 0\n{rules}}}\n}}\n"
+        )
+    }
+}

@@ -1,0 +1,257 @@
+//! The rig itself: builds the network, starts the target, and finds out how the cluster is doing.
+
+use std::path::{Path, PathBuf};
+use std::sync::atomic::AtomicU64;
+use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
+use std::{env, fs, thread};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+
+use crate::address::{MAX_NODES, node_name};
+use crate::api::{self, ClusterView, PeerView};
+use crate::janitor::Janitor;
+use crate::network::{Impairments, Network, mesh_port, segment_port};
+use crate::node::{Disk, Node, State};
+use crate::port::Port;
+use crate::target::Program;
+use crate::{Namespace, NodeRef, Target};
+
+const START_TIMEOUT: Duration = Duration::from_secs(60);
+/// Long enough for an election, during which no node can answer.
+const ASK_TIMEOUT: Duration = Duration::from_secs(10);
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+/// What to build.
+#[derive(Clone, Debug)]
+pub struct Plan {
+    /// The program under test.
+    pub target: Target,
+    /// The size of the cluster. Every target but Stratus runs on one node.
+    pub nodes: usize,
+    /// Over how many doors the router spreads its packets, or 0 for the service address alone.
+    pub doors: usize,
+}
+
+/// A running target in its own network. Dropping it removes everything.
+#[derive(Debug)]
+pub struct Rig {
+    // Dropped in this order: the processes are gone before their folder is.
+    nodes: Vec<Mutex<Node>>,
+    _janitor: Janitor,
+    pub(crate) network: Network,
+    pub(crate) impairments: Mutex<Impairments>,
+    pub(crate) bytes_between_nodes: AtomicU64,
+    program: Program,
+    dir: PathBuf,
+}
+
+impl Rig {
+    /// Builds the network, starts the target, and returns when it is ready and settled.
+    ///
+    /// The nodes' logs are kept in the folder that `STRATUS_LAB_LOGS` names, if it is set.
+    pub fn start(plan: Plan) -> Result<Self> {
+        ensure!(
+            (1..=MAX_NODES).contains(&plan.nodes) && plan.doors <= MAX_NODES,
+            "the lab takes 1 to {MAX_NODES} nodes, and at most as many doors"
+        );
+        let folder = tempfile::Builder::new().prefix("stratus-rig-").tempdir()?;
+        let program = Program::prepare(&plan, folder.path())?;
+        let network = Network::build(program.nodes, &program.services, program.steering)?;
+        let janitor = Janitor::start(&network.peers, folder.path())?;
+        let dir = folder.keep();
+        let logs = env::var_os("STRATUS_LAB_LOGS").map_or(dir.clone(), PathBuf::from);
+        fs::create_dir_all(&logs)?;
+        let nodes = (0..program.nodes).map(|node| {
+            let name = node_name(node);
+            Ok(Mutex::new(Node::new(
+                Disk::new(dir.join(&name))?,
+                logs.join(name + ".log"),
+                Port::open(&network.switch, &segment_port(node))?,
+                Port::open(&network.switch, &mesh_port(node))?,
+            )?))
+        });
+        let rig = Self {
+            nodes: nodes.collect::<Result<_>>()?,
+            _janitor: janitor,
+            network,
+            impairments: Mutex::default(),
+            bytes_between_nodes: AtomicU64::new(0),
+            program,
+            dir,
+        };
+        (0..rig.nodes()).try_for_each(|node| rig.start_node(node))?;
+        rig.wait_settled(START_TIMEOUT)?;
+        (0..rig.nodes()).try_for_each(|node| rig.node(node).disk.remember())?;
+        Ok(rig)
+    }
+
+    /// The peers' namespace, where any address of 198.18.1.0/24, 198.19.0.0/16 and
+    /// 2001:db8:1::/48 can be bound.
+    pub fn peers(&self) -> &Namespace {
+        &self.network.peers
+    }
+
+    /// The namespace of one node, from which its API and the mesh can be reached.
+    pub fn namespace_of(&self, node: usize) -> &Namespace {
+        &self.network.nodes[node]
+    }
+
+    /// How many nodes there are.
+    pub fn nodes(&self) -> usize {
+        self.nodes.len()
+    }
+
+    /// A folder for scratch files, removed with the rig. It holds the target's configuration.
+    pub fn dir(&self) -> &Path {
+        &self.dir
+    }
+
+    /// The end of a node's log.
+    pub fn log_tail(&self, node: usize, lines: usize) -> String {
+        self.node(node).log_tail(lines)
+    }
+
+    /// One report for each time that a node ended without being told to.
+    pub fn unexpected_exits(&self) -> Vec<String> {
+        let mut reports = Vec::new();
+        for node in 0..self.nodes() {
+            let report = |how| format!("node {node} ended by itself, {how}");
+            reports.extend(self.node(node).surprises().iter().map(report));
+        }
+        reports
+    }
+
+    /// Waits until every node that should be in service is, and no move or copy is pending.
+    /// Nodes that are dead, paused or drained are not waited for. Heal all cuts first.
+    pub fn wait_settled(&self, timeout: Duration) -> Result<()> {
+        let deadline = Instant::now() + timeout;
+        loop {
+            let outcome = self.check_settled();
+            if let Some(report) = self.unexpected_exits().pop() {
+                bail!(report);
+            }
+            match outcome {
+                Err(_) if Instant::now() < deadline => thread::sleep(POLL_INTERVAL),
+                _ => return outcome.with_context(|| format!("not settled after {timeout:?}")),
+            }
+        }
+    }
+
+    fn check_settled(&self) -> Result<()> {
+        if !self.program.is_cluster() {
+            return self.check_listening();
+        }
+        for node in self.running() {
+            let described = |error| anyhow!("node {node}: {error}\n{}", self.log_tail(node, 10));
+            self.check_settled_at(node).map_err(described)?;
+        }
+        Ok(())
+    }
+
+    fn check_settled_at(&self, node: usize) -> Result<()> {
+        let body = api::request(self.namespace_of(node), "GET", "/v1/cluster")?;
+        let view: ClusterView = serde_json::from_str(&body)?;
+        ensure!(view.settled && view.leader.is_some(), "{body}");
+        for seen in &view.nodes {
+            let other = self.number_of(&seen.name)?;
+            let running = self.node(other).state == State::Running;
+            match (seen.state.as_str(), running) {
+                ("up", true) if other == node => {
+                    api::request(self.namespace_of(node), "GET", "/ready")?;
+                }
+                ("up", true) | ("down", false) | ("drained", _) => {}
+                _ => bail!("{body}"),
+            }
+        }
+        Ok(())
+    }
+
+    fn check_listening(&self) -> Result<()> {
+        let host = self.namespace_of(0);
+        let sockets = host.read_proc("tcp")? + &host.read_proc("tcp6")?;
+        let listens_for_bgp = |row: &str| {
+            let columns: Vec<_> = row.split_whitespace().collect();
+            matches!(columns[..], [_, local, _, "0A", ..] if local.ends_with(":00B3"))
+        };
+        ensure!(
+            sockets.lines().any(listens_for_bgp),
+            "nothing listens on port 179\n{}",
+            self.log_tail(0, 10)
+        );
+        Ok(())
+    }
+
+    /// The number of a node, asking the cluster if need be.
+    pub fn resolve(&self, node: NodeRef) -> Result<usize> {
+        let named = |name: Option<String>| self.number_of(&name.context("there is none")?);
+        let number = match node {
+            NodeRef::Number(number) => Ok(number),
+            _ if !self.program.is_cluster() => Ok(0),
+            NodeRef::Leader => self.ask("GET", "/v1/cluster", |body| {
+                named(serde_json::from_str::<ClusterView>(body)?.leader)
+            }),
+            NodeRef::OwnerOf(peer) => self.ask("GET", &format!("/v1/peers/{peer}"), |body| {
+                named(serde_json::from_str::<PeerView>(body)?.owner)
+            }),
+        };
+        let number = number.with_context(|| format!("cannot find {node}"))?;
+        let last = self.nodes() - 1;
+        ensure!(number <= last, "no node {number}: they are 0 to {last}");
+        Ok(number)
+    }
+
+    /// Puts a request to the running nodes in turn, until one gives a usable answer.
+    pub(crate) fn ask<T>(
+        &self,
+        method: &str,
+        path: &str,
+        read: impl Fn(&str) -> Result<T>,
+    ) -> Result<T> {
+        let deadline = Instant::now() + ASK_TIMEOUT;
+        let mut failure = anyhow!("no node is running");
+        while Instant::now() < deadline {
+            for node in self.running() {
+                match api::request(self.namespace_of(node), method, path).and_then(|b| read(&b)) {
+                    Ok(answer) => return Ok(answer),
+                    Err(error) => failure = error,
+                }
+            }
+            thread::sleep(POLL_INTERVAL);
+        }
+        Err(failure)
+    }
+
+    /// The running nodes, those with the fewest cut links first: they know best.
+    fn running(&self) -> Vec<usize> {
+        let running = |&node: &usize| self.node(node).state == State::Running;
+        let mut nodes: Vec<_> = (0..self.nodes()).filter(running).collect();
+        let cuts = &lock(&self.impairments).cuts;
+        nodes.sort_by_key(|&node| cuts.iter().filter(|&&(_, to)| to == node).count());
+        nodes
+    }
+
+    fn number_of(&self, name: &str) -> Result<usize> {
+        (0..self.nodes())
+            .find(|&node| node_name(node) == name)
+            .with_context(|| format!("the cluster speaks of an unknown node {name}"))
+    }
+
+    pub(crate) fn node(&self, node: usize) -> MutexGuard<'_, Node> {
+        lock(&self.nodes[node])
+    }
+
+    pub(crate) fn start_node(&self, number: usize) -> Result<()> {
+        let mut node = self.node(number);
+        if node.has_process() {
+            return Ok(());
+        }
+        let command = self.program.command(number, &node.disk.path)?;
+        node.start(self.namespace_of(number), command)
+    }
+}
+
+/// The rig must still be able to clean up after a panic elsewhere.
+pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}

@@ -1,0 +1,106 @@
+//! A speaker as configuration for BIRD 2.
+//!
+//! BIRD follows RFC 4271 exactly once MED is deterministic. It takes IGP costs from the routes
+//! that resolve a next hop, so the costs become static routes in tables of their own.
+
+use std::net::IpAddr;
+
+use super::{Group, Policy, PrefixRange, Role, Speaker, Term};
+use crate::{SERVICE_V4, SERVICE_V6};
+
+const FAMILIES: [(u8, &str); 2] = [(4, "0.0.0.0/0"), (6, "::/0")];
+
+impl Speaker {
+    pub(crate) fn for_bird(&self) -> String {
+        let mut text = format!(
+            "log stderr {{ warning, error, fatal, bug, remote }};\n\
+             router id {SERVICE_V4};\nprotocol device {{}}\n"
+        );
+        for (version, everything) in FAMILIES {
+            text += &self.igp_table(version, everything);
+        }
+        for (index, group) in self.groups.iter().enumerate() {
+            text += &template(index, group);
+            for peer in self.members(group) {
+                let local = match peer.address {
+                    IpAddr::V4(_) => IpAddr::from(SERVICE_V4),
+                    IpAddr::V6(_) => IpAddr::from(SERVICE_V6),
+                };
+                text += &format!(
+                    "protocol bgp from group{index} {{ local {local} as {}; neighbor {} as {}; }}\n",
+                    self.asn, peer.address, peer.asn
+                );
+            }
+        }
+        text
+    }
+
+    fn igp_table(&self, version: u8, everything: &str) -> String {
+        let route =
+            |net: &str, cost| format!("  route {net} via \"peer0\" {{ igp_metric = {cost}; }};\n");
+        let mut routes = route(everything, 0);
+        for &(next_hop, cost) in &self.igp_costs {
+            if next_hop.is_ipv4() == (version == 4) {
+                routes += &route(&ipnet::IpNet::from(next_hop).to_string(), cost);
+            }
+        }
+        format!(
+            "ipv{version} table igp{version};\n\
+             protocol static {{\n  ipv{version} {{ table igp{version}; }};\n{routes}}}\n"
+        )
+    }
+}
+
+fn template(index: usize, group: &Group) -> String {
+    let mut text = format!(
+        "template bgp group{index} {{\n  multihop; deterministic med on; graceful restart off;\n  \
+         connect delay time 1; connect retry time 1; error wait time 1, 2;\n  \
+         hold time {}; passive {}; rr client {};\n",
+        group.hold_time,
+        switch(group.passive),
+        switch(group.role == Role::Client),
+    );
+    let next_hop = if group.keep_next_hop { "keep" } else { "self" };
+    for (version, _) in FAMILIES {
+        text += &format!("  ipv{version} {{\n    igp table igp{version}; next hop {next_hop};\n");
+        for (direction, policy) in group.policies() {
+            text += &format!("    {direction} {};\n", filter(&policy, version == 4));
+        }
+        text += "  };\n";
+    }
+    text + "}\n"
+}
+
+fn switch(on: bool) -> &'static str {
+    if on { "on" } else { "off" }
+}
+
+fn filter(policy: &Policy, ipv4: bool) -> String {
+    if policy.terms.is_empty() {
+        let all = policy.default == super::Action::Accept;
+        return if all { "all" } else { "none" }.into();
+    }
+    let terms: String = policy.terms.iter().flat_map(|t| term(t, ipv4)).collect();
+    format!("filter {{ {terms}{}; }}", policy.default.word())
+}
+
+fn term(term: &Term, ipv4: bool) -> Option<String> {
+    let pattern = |p: &PrefixRange| format!("{}{{{},{}}}", p.net, p.min_len, p.max_len);
+    let prefixes: Vec<_> = term.prefixes_in(ipv4)?.iter().map(pattern).collect();
+    let communities = term.communities.iter();
+    let communities: Vec<_> = communities.map(|(a, b)| format!("({a},{b})")).collect();
+    let mut text = String::from("if true");
+    for (subject, set) in [("net", prefixes), ("bgp_community", communities)] {
+        if !set.is_empty() {
+            text += &format!(" && ({subject} ~ [{}])", set.join(", "));
+        }
+    }
+    text += " then { ";
+    if let Some(local_pref) = term.local_pref {
+        text += &format!("bgp_local_pref = {local_pref}; ");
+    }
+    if let Some(action) = term.action {
+        text += &format!("{}; ", action.word());
+    }
+    Some(text + "} ")
+}

@@ -1,0 +1,184 @@
+//! One description of a route reflector, from which each target's configuration is written.
+//!
+//! It holds only what Stratus, BIRD and FRR can all do, so that they can be compared on the same
+//! input. Every session carries IPv4 and IPv6, and every next hop counts as reachable.
+
+mod bird;
+mod frr;
+mod stratus;
+
+use std::net::IpAddr;
+
+use ipnet::IpNet;
+
+/// A route reflector at [`crate::SERVICE_V4`] and [`crate::SERVICE_V6`].
+#[derive(Clone, Debug)]
+pub struct Speaker {
+    /// Its AS.
+    pub asn: u32,
+    /// The kinds of peer.
+    pub groups: Vec<Group>,
+    /// Every peer.
+    pub peers: Vec<Peer>,
+    /// The cost of next hops. Others cost 0. FRR runs without an IGP and ignores them.
+    pub igp_costs: Vec<(IpAddr, u32)>,
+}
+
+/// Peers that are treated alike.
+#[derive(Clone, Debug)]
+pub struct Group {
+    /// Letters, digits and dashes.
+    pub name: String,
+    /// What its peers are to the reflector.
+    pub role: Role,
+    /// In seconds.
+    pub hold_time: u16,
+    /// Whether the reflector leaves it to the peer to connect.
+    pub passive: bool,
+    /// Without one, iBGP accepts everything and eBGP nothing.
+    pub import: Option<Policy>,
+    /// Likewise.
+    pub export: Option<Policy>,
+    /// Whether next hops go out unchanged, or become the service address.
+    pub keep_next_hop: bool,
+}
+
+/// What a peer is to the reflector.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    /// An iBGP client.
+    Client,
+    /// An iBGP peer that is no client.
+    NonClient,
+    /// A peer in another AS.
+    Ebgp,
+}
+
+/// One peer.
+#[derive(Clone, Debug)]
+pub struct Peer {
+    /// Its end of the session.
+    pub address: IpAddr,
+    /// Its AS.
+    pub asn: u32,
+    /// The name of its group.
+    pub group: String,
+}
+
+/// Terms that are tried in order.
+#[derive(Clone, Debug)]
+pub struct Policy {
+    /// The terms.
+    pub terms: Vec<Term>,
+    /// What happens when no term decides.
+    pub default: Action,
+}
+
+/// A condition and its consequences. An empty list is no condition.
+#[derive(Clone, Debug, Default)]
+pub struct Term {
+    /// The route's prefix is in one of these.
+    pub prefixes: Vec<PrefixRange>,
+    /// The route has one of these.
+    pub communities: Vec<(u16, u16)>,
+    /// The LOCAL_PREF to set.
+    pub local_pref: Option<u32>,
+    /// The verdict. Without one, the next term is tried.
+    pub action: Option<Action>,
+}
+
+/// A policy's verdict.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Action {
+    /// The route passes.
+    Accept,
+    /// The route is dropped.
+    Reject,
+}
+
+/// The prefixes within `net` whose length lies between two bounds.
+#[derive(Clone, Copy, Debug)]
+pub struct PrefixRange {
+    /// The covering prefix.
+    pub net: IpNet,
+    /// The shortest length, at least that of `net`.
+    pub min_len: u8,
+    /// The longest length.
+    pub max_len: u8,
+}
+
+impl Speaker {
+    fn members<'a>(&'a self, group: &'a Group) -> impl Iterator<Item = &'a Peer> {
+        self.peers.iter().filter(|peer| peer.group == group.name)
+    }
+}
+
+impl Group {
+    /// A passive group with a hold time of 9 s, no policy, and next hops kept.
+    pub fn new(name: impl Into<String>, role: Role) -> Self {
+        Self {
+            name: name.into(),
+            role,
+            hold_time: 9,
+            passive: true,
+            import: None,
+            export: None,
+            keep_next_hop: true,
+        }
+    }
+
+    /// The import and export policies by those names, with the defaults spelled out.
+    fn policies(&self) -> [(&'static str, Policy); 2] {
+        let fallback = Policy {
+            terms: Vec::new(),
+            default: match self.role {
+                Role::Ebgp => Action::Reject,
+                Role::Client | Role::NonClient => Action::Accept,
+            },
+        };
+        [("import", &self.import), ("export", &self.export)]
+            .map(|(direction, policy)| (direction, policy.as_ref().unwrap_or(&fallback).clone()))
+    }
+}
+
+impl Policy {
+    /// Lets every route pass unchanged.
+    pub fn accept_all() -> Self {
+        Self {
+            terms: Vec::new(),
+            default: Action::Accept,
+        }
+    }
+}
+
+impl Term {
+    /// The term's prefixes in one family, or nothing if no route of that family can match it.
+    fn prefixes_in(&self, ipv4: bool) -> Option<Vec<PrefixRange>> {
+        let of_family = |range: &PrefixRange| range.net.addr().is_ipv4() == ipv4;
+        let ranges: Vec<_> = self.prefixes.iter().copied().filter(of_family).collect();
+        (self.prefixes.is_empty() || !ranges.is_empty()).then_some(ranges)
+    }
+}
+
+impl Action {
+    fn word(self) -> &'static str {
+        match self {
+            Self::Accept => "accept",
+            Self::Reject => "reject",
+        }
+    }
+}
+
+impl PrefixRange {
+    /// The notation of prefix lists, which Stratus and FRR share.
+    fn with_bounds(&self) -> String {
+        let mut text = self.net.to_string();
+        if self.min_len > self.net.prefix_len() {
+            text += &format!(" ge {}", self.min_len);
+        }
+        if self.max_len > self.net.prefix_len() {
+            text += &format!(" le {}", self.max_len);
+        }
+        text
+    }
+}

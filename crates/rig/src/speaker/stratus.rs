@@ -1,0 +1,80 @@
+//! A speaker as configuration for Stratus, without the sections that describe the cluster.
+
+use super::{Group, Policy, Role, Speaker, Term};
+use crate::{SERVICE_V4, SERVICE_V6};
+
+impl Speaker {
+    pub(crate) fn for_stratus(&self) -> String {
+        let mut text = format!(
+            "[router]\nasn = {}\nrouter_id = \"{SERVICE_V4}\"\n\
+             addresses = [\"{SERVICE_V4}\", \"{SERVICE_V6}\"]\n\n[igp.costs]\n",
+            self.asn
+        );
+        for (next_hop, cost) in &self.igp_costs {
+            text += &format!("\"{next_hop}\" = {cost}\n");
+        }
+        for group in &self.groups {
+            text += &group_sections(group);
+            for peer in self.members(group) {
+                let (address, name) = (peer.address, &group.name);
+                text += &format!("\n[[peer]]\naddress = \"{address}\"\ngroup = \"{name}\"\n");
+                if group.role == Role::Ebgp {
+                    text += &format!("asn = {}\n", peer.asn);
+                }
+            }
+        }
+        text
+    }
+}
+
+fn group_sections(group: &Group) -> String {
+    let role = match group.role {
+        Role::Client => "client",
+        Role::NonClient => "non-client",
+        Role::Ebgp => "ebgp",
+    };
+    let next_hop = if group.keep_next_hop { "keep" } else { "self" };
+    let mut text = format!(
+        "\n[group.{}]\nrole = \"{role}\"\nhold_time = {}\npassive = {}\nnext_hop = \"{next_hop}\"\n",
+        group.name, group.hold_time, group.passive
+    );
+    // A missing policy stays missing, so that the defaults of Stratus are under test too.
+    let mut policies = String::new();
+    for (direction, policy) in [("import", &group.import), ("export", &group.export)] {
+        if let Some(policy) = policy {
+            let name = format!("{}-{direction}", group.name);
+            text += &format!("{direction} = \"{name}\"\n");
+            policies += &policy_sections(&name, policy);
+        }
+    }
+    text + &policies
+}
+
+fn policy_sections(name: &str, policy: &Policy) -> String {
+    let default = policy.default.word();
+    let mut text = format!("\n[policy.{name}]\ndefault = \"{default}\"\n");
+    for (index, term) in policy.terms.iter().enumerate() {
+        text += &format!("\n[[policy.{name}.term]]\nname = \"term-{index}\"\n");
+        text += &term_keys(term);
+    }
+    text
+}
+
+fn term_keys(term: &Term) -> String {
+    let prefixes: Vec<_> = term.prefixes.iter().map(|p| p.with_bounds()).collect();
+    let communities = term.communities.iter();
+    let communities: Vec<_> = communities.map(|(a, b)| format!("{a}:{b}")).collect();
+    let mut text = String::new();
+    for (key, list) in [("prefix", prefixes), ("community", communities)] {
+        if !list.is_empty() {
+            text += &format!("match.{key} = {list:?}\n");
+        }
+    }
+    if let Some(local_pref) = term.local_pref {
+        text += &format!("then.local_pref = {local_pref}\n");
+    }
+    if let Some(action) = term.action {
+        text += &format!("then.action = \"{}\"\n", action.word());
+    }
+    text
+}

@@ -1,0 +1,179 @@
+//! The programs that can stand at the service address, and how each is configured and started.
+
+use std::ffi::OsString;
+use std::net::IpAddr;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::{env, fs};
+
+use anyhow::{Context, Result, ensure};
+use ipnet::IpNet;
+use toml_edit::DocumentMut;
+
+use crate::address::{self, PEER_RANGES, SERVICE_V4, SERVICE_V6, mesh_address, node_name};
+use crate::network::Steering;
+use crate::{Plan, Speaker, tool};
+
+/// The program under test.
+#[derive(Clone, Debug)]
+pub enum Target {
+    /// A Stratus cluster. The program lies beside the lab's own, or where `STRATUS_BIN` says.
+    Stratus(Speaker),
+    /// A Stratus cluster with this configuration, to which the rig adds its nodes and steering.
+    StratusFile(PathBuf),
+    /// One BIRD 2.
+    Bird(Speaker),
+    /// One FRR.
+    Frr(Speaker),
+    /// Any program and its arguments. Its kernel owns the service addresses, and it is ready when
+    /// it listens on port 179.
+    Command(Vec<OsString>),
+}
+
+/// A target whose configuration has been written.
+#[derive(Debug)]
+pub(crate) struct Program {
+    pub(crate) nodes: usize,
+    pub(crate) services: Vec<IpAddr>,
+    pub(crate) steering: Steering,
+    target: Target,
+    config: PathBuf,
+}
+
+impl Program {
+    pub(crate) fn prepare(plan: &Plan, dir: &Path) -> Result<Self> {
+        let mut program = Self {
+            nodes: 1,
+            services: vec![SERVICE_V4.into(), SERVICE_V6.into()],
+            steering: Steering::Kernel,
+            target: plan.target.clone(),
+            config: dir.join("target.conf"),
+        };
+        match &plan.target {
+            Target::Stratus(speaker) => program.prepare_cluster(plan, speaker.for_stratus())?,
+            Target::StratusFile(file) => read_with_absolute_paths(file)
+                .and_then(|text| program.prepare_cluster(plan, text))
+                .with_context(|| format!("cannot use {}", file.display()))?,
+            Target::Bird(speaker) => fs::write(&program.config, speaker.for_bird())?,
+            Target::Frr(speaker) => fs::write(&program.config, speaker.for_frr())?,
+            Target::Command(_) => {}
+        }
+        Ok(program)
+    }
+
+    fn prepare_cluster(&mut self, plan: &Plan, text: String) -> Result<()> {
+        self.nodes = plan.nodes;
+        self.services = service_addresses(&text)?;
+        self.steering = Steering::Link { doors: plan.doors };
+        self.config.set_file_name("stratus.toml");
+        fs::write(&self.config, text + &cluster_sections(plan, &self.services))?;
+        let init = self.stratus("init")?.output()?;
+        let complaint = String::from_utf8_lossy(&init.stderr);
+        ensure!(init.status.success(), "stratus init failed:\n{complaint}");
+        Ok(())
+    }
+
+    pub(crate) fn is_cluster(&self) -> bool {
+        self.steering != Steering::Kernel
+    }
+
+    pub(crate) fn command(&self, node: usize, disk: &Path) -> Result<Command> {
+        let mut command;
+        match &self.target {
+            Target::Stratus(_) | Target::StratusFile(_) => {
+                command = self.stratus("run")?;
+                command.args(["--node", &node_name(node), "--data-dir"]);
+                command.arg(disk);
+            }
+            Target::Bird(_) => {
+                command = tool("bird", "bird2")?;
+                command.args(["-f", "-c"]).arg(&self.config);
+                command.arg("-s").arg(disk.join("bird.ctl"));
+            }
+            Target::Frr(_) => command = frr_command(&self.config, disk)?,
+            Target::Command(words) => {
+                let (program, arguments) = words.split_first().context("the command is empty")?;
+                command = Command::new(program);
+                command.args(arguments);
+            }
+        }
+        Ok(command)
+    }
+
+    fn stratus(&self, verb: &str) -> Result<Command> {
+        let program = match env::var_os("STRATUS_BIN") {
+            Some(program) => PathBuf::from(program),
+            None => env::current_exe()?.with_file_name("stratus"),
+        };
+        ensure!(
+            program.is_file(),
+            "{} is missing; run `cargo build --release`, or set STRATUS_BIN",
+            program.display()
+        );
+        let mut command = Command::new(program);
+        command.args([verb, "--config"]).arg(&self.config);
+        Ok(command)
+    }
+}
+
+/// FRR's `bgpd` in the foreground and without zebra, keeping its files in `dir`.
+pub fn frr_command(config: &Path, dir: &Path) -> Result<Command> {
+    let mut command = tool("bgpd", "frr")?;
+    command.args(["--no_zebra", "--skip_runas", "--vty_port=0", "--log=stdout"]);
+    command.arg("--config_file").arg(config);
+    command.arg("--pid_file").arg(dir.join("bgpd.pid"));
+    command.arg("--vty_socket").arg(dir);
+    Ok(command)
+}
+
+/// The copy lies in another folder. Its lines keep their numbers, for the sake of error messages.
+fn read_with_absolute_paths(file: &Path) -> Result<String> {
+    let mut document: DocumentMut = fs::read_to_string(file)?.parse()?;
+    for section in ["cluster", "steering", "node"] {
+        let given = document.contains_key(section);
+        ensure!(!given, "remove its [{section}]: the lab adds its own");
+    }
+    let file = std::path::absolute(file)?;
+    let sets = document.get_mut("prefix_set");
+    let sets = sets.and_then(|sets| sets.as_table_like_mut());
+    for (_, set) in sets.into_iter().flat_map(|sets| sets.iter_mut()) {
+        if let (Some(name), Some(folder)) =
+            (set.get("file").and_then(|f| f.as_str()), file.parent())
+        {
+            set["file"] = toml_edit::value(folder.join(name).display().to_string());
+        }
+    }
+    Ok(document.to_string())
+}
+
+fn service_addresses(config: &str) -> Result<Vec<IpAddr>> {
+    let config: toml::Table = config.parse()?;
+    let addresses = config.get("router").and_then(|r| r.get("addresses"));
+    let addresses = addresses.context("[router] needs `addresses`")?;
+    let addresses: Vec<IpAddr> = addresses.clone().try_into()?;
+    for &service in &addresses {
+        let mut ranges = PEER_RANGES.iter().flat_map(|range| range.parse::<IpNet>());
+        ensure!(
+            service != address::gateway(service) && !ranges.any(|range| range.contains(&service)),
+            "the lab keeps {service} for peers; use a service address such as {SERVICE_V4}"
+        );
+    }
+    Ok(addresses)
+}
+
+fn cluster_sections(plan: &Plan, services: &[IpAddr]) -> String {
+    let gateways = services.iter().map(|&service| address::gateway(service));
+    let gateways: Vec<_> = gateways.map(|gateway| gateway.to_string()).collect();
+    let doors = services.iter().flat_map(|&s| address::doors(s, plan.doors));
+    let doors: Vec<_> = doors.map(|door| door.to_string()).collect();
+    let mut text = format!(
+        "\n[cluster]\ncertificates = \"certs\"\n\n\
+         [steering]\nmode = \"link\"\ninterface = \"peer0\"\n\
+         gateways = {gateways:?}\ndoors = {doors:?}\n"
+    );
+    for node in 0..plan.nodes {
+        let (name, address) = (node_name(node), mesh_address(node));
+        text += &format!("\n[[node]]\nname = \"{name}\"\naddress = \"{address}\"\n");
+    }
+    text
+}
