@@ -9,6 +9,9 @@ pub const MAX_MESSAGE: usize = 4096;
 /// The longest message of RFC 8654.
 pub const MAX_EXTENDED_MESSAGE: usize = 65535;
 
+/// Stands in for an AS number that does not fit two bytes (RFC 6793).
+pub(crate) const AS_TRANS: u16 = 23456;
+
 /// All that the decoder and the encoder need to know about a session.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Dialect {

@@ -4,6 +4,8 @@ use std::{fmt, net::IpAddr};
 
 use serde::{Deserialize, Serialize};
 
+const UNICAST: u8 = 1;
+
 /// A unicast address family.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -24,6 +26,32 @@ impl Family {
             IpAddr::V4(_) => Family::Ipv4,
             IpAddr::V6(_) => Family::Ipv6,
         }
+    }
+
+    /// The family with these AFI and SAFI numbers, if we carry it.
+    pub(crate) fn from_numbers(afi: u16, safi: u8) -> Option<Family> {
+        Family::ALL
+            .into_iter()
+            .find(|family| (family.afi(), UNICAST) == (afi, safi))
+    }
+
+    pub(crate) fn afi(self) -> u16 {
+        match self {
+            Family::Ipv4 => 1,
+            Family::Ipv6 => 2,
+        }
+    }
+
+    /// AFI and SAFI side by side, as most messages have them.
+    pub(crate) fn numbers(self) -> [u8; 3] {
+        let [high, low] = self.afi().to_be_bytes();
+        [high, low, UNICAST]
+    }
+
+    /// AFI and SAFI with one byte between them, as the rest have them.
+    pub(crate) fn numbers_around(self, middle: u8) -> [u8; 4] {
+        let [high, low, safi] = self.numbers();
+        [high, low, middle, safi]
     }
 
     /// The length of a host prefix.

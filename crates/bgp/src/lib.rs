@@ -8,8 +8,13 @@
 mod attributes;
 mod dialect;
 mod family;
+mod message;
+mod notification;
+mod open;
 mod prefix;
 mod reader;
+mod refresh;
+mod update;
 
 pub use attributes::{
     AsPath, AttrView, Attributes, BadAttributes, NO_ADVERTISE, NO_EXPORT, NO_EXPORT_SUBCONFED,
@@ -17,5 +22,15 @@ pub use attributes::{
 };
 pub use dialect::{Dialect, MAX_EXTENDED_MESSAGE, MAX_MESSAGE};
 pub use family::{Families, Family};
+pub use message::{Decoder, HEADER_LEN, KEEPALIVE, Message, message_len};
+pub use notification::{Cease, Notification};
+pub use open::{
+    Agreement, Capabilities, ExpectedAs, GracefulRestart, Open, Relation, negotiate,
+    we_win_collision,
+};
 pub use prefix::{BadPrefix, Nlri, Prefix};
 pub use reader::Reader;
+pub use refresh::{Refresh, RefreshKind};
+pub use update::{
+    Fault, Problem, Unsendable, Update, Verdict, end_of_rib, write_announcements, write_withdrawals,
+};

@@ -8,7 +8,7 @@ use super::wire::words;
 use crate::Reader;
 
 /// The most AS numbers in one segment on the wire.
-const MAX_SEGMENT: usize = 255;
+pub(crate) const MAX_SEGMENT: usize = 255;
 
 /// Whether a segment is ordered.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

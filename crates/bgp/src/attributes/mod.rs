@@ -160,7 +160,7 @@ impl Attributes {
         wire::write_next_hop(out, self.next_hop);
         let mut merge = Merge {
             out,
-            others: Reader::new(&self.others),
+            others: &self.others,
             partial: self.partial,
         };
         merge.list(TRANSITIVE, code::ORIGIN, &[self.origin], |origin| {
@@ -200,7 +200,7 @@ impl Attributes {
         );
         let large = self.large_communities.as_flattened();
         merge.list(passed_on, code::LARGE_COMMUNITIES, large, u32::to_be_bytes);
-        merge.out.extend_from_slice(merge.others.rest());
+        merge.out.extend_from_slice(merge.others);
     }
 
     /// The canonical bytes.
@@ -226,17 +226,15 @@ fn list<const N: usize, T>(parts: &[u8], item: impl Fn([u8; N]) -> T) -> Option<
 /// Writes parsed attributes, with the unparsed ones between them where their types belong.
 struct Merge<'a> {
     out: &'a mut Vec<u8>,
-    others: Reader<'a>,
+    others: &'a [u8],
     partial: u64,
 }
 
 impl Merge<'_> {
     fn header(&mut self, flags: u8, code: u8, len: usize) {
-        let mut ahead = self.others;
-        while let Some(other) = Raw::read(&mut ahead).filter(|other| other.code < code) {
-            other.write(self.out);
-            self.others = ahead;
-        }
+        let (before, after) = wire::split_before(self.others, code);
+        self.out.extend_from_slice(before);
+        self.others = after;
         let partial = if self.partial >> code & 1 == 1 {
             PARTIAL
         } else {

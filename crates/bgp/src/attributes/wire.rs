@@ -8,13 +8,22 @@ use crate::Reader;
 pub(crate) mod code {
     pub(crate) const ORIGIN: u8 = 1;
     pub(crate) const AS_PATH: u8 = 2;
+    pub(crate) const NEXT_HOP: u8 = 3;
     pub(crate) const MED: u8 = 4;
     pub(crate) const LOCAL_PREF: u8 = 5;
+    pub(crate) const ATOMIC_AGGREGATE: u8 = 6;
+    pub(crate) const AGGREGATOR: u8 = 7;
     pub(crate) const COMMUNITIES: u8 = 8;
     pub(crate) const ORIGINATOR_ID: u8 = 9;
     pub(crate) const CLUSTER_LIST: u8 = 10;
+    pub(crate) const MP_REACH: u8 = 14;
+    pub(crate) const MP_UNREACH: u8 = 15;
     pub(crate) const EXTENDED_COMMUNITIES: u8 = 16;
+    pub(crate) const AS4_PATH: u8 = 17;
+    pub(crate) const AS4_AGGREGATOR: u8 = 18;
+    pub(crate) const IPV6_EXTENDED_COMMUNITIES: u8 = 25;
     pub(crate) const LARGE_COMMUNITIES: u8 = 32;
+    pub(crate) const ONLY_TO_CUSTOMER: u8 = 35;
 }
 
 pub(crate) const OPTIONAL: u8 = 0x80;
@@ -97,4 +106,21 @@ pub(crate) fn words(bytes: &[u8]) -> impl ExactSizeIterator<Item = u32> + Clone 
         .0
         .iter()
         .map(|word| u32::from_be_bytes(*word))
+}
+
+/// The length of the header that [`write_header`] writes.
+#[inline]
+pub(crate) fn header_len(value_len: usize) -> usize {
+    if value_len > u8::MAX.into() { 4 } else { 3 }
+}
+
+/// Cuts sorted attributes where one of type `code` belongs.
+#[inline]
+pub(crate) fn split_before(bytes: &[u8], code: u8) -> (&[u8], &[u8]) {
+    let mut reader = Reader::new(bytes);
+    let mut after = bytes;
+    while Raw::read(&mut reader).is_some_and(|raw| raw.code < code) {
+        after = reader.rest();
+    }
+    bytes.split_at(bytes.len() - after.len())
 }

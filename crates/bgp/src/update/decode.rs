@@ -1,0 +1,341 @@
+//! Taking an UPDATE apart, by RFC 4271 section 6.3 as revised by RFC 7606, whose sections the
+//! comments here cite.
+//!
+//! Treating routes as withdrawn is only safe if we know which routes they are. So anything that
+//! hides the prefixes resets the session, and almost nothing else does.
+
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+
+use super::{
+    Fault, Problem, Update, Verdict,
+    canonical::Collector,
+    rules::{self, PASSED_ON},
+};
+use crate::{
+    Dialect, Family, Nlri, Notification, Prefix, Reader,
+    attributes::wire::{self, OPTIONAL, PARTIAL, Raw, code},
+    notification::UpdateError,
+};
+
+/// The buffers that decoding reuses.
+#[derive(Debug, Default)]
+pub(crate) struct UpdateDecoder {
+    update: Update,
+    collector: Collector,
+}
+
+impl UpdateDecoder {
+    pub(crate) fn decode(
+        &mut self,
+        body: &[u8],
+        dialect: &Dialect,
+    ) -> Result<&Update, Notification> {
+        // Section 3 (b).
+        let [withdrawn, attributes, nlri] =
+            split(body).ok_or_else(|| UpdateError::AttributeList.with(&[]))?;
+        let update = &mut self.update;
+        update.withdrawn.clear();
+        update.faults.clear();
+        update.classic.nlri.clear();
+        update.multiprotocol.nlri.clear();
+        self.collector.clear();
+        if dialect.families.contains(Family::Ipv4) {
+            read_nlri(withdrawn, Family::Ipv4, dialect, &mut update.withdrawn)
+                .and_then(|()| read_nlri(nlri, Family::Ipv4, dialect, &mut update.classic.nlri))
+                .ok_or_else(|| UpdateError::Network.with(&[]))?;
+        }
+        update.end_of_rib = (withdrawn.is_empty() && nlri.is_empty())
+            .then(|| marked_family(attributes))
+            .flatten()
+            .filter(|&family| dialect.families.contains(family));
+        let mut pass = Pass {
+            dialect,
+            update,
+            collector: &mut self.collector,
+            seen: [0; 4],
+            has_routes: !nlri.is_empty(),
+            next_hop: None,
+            multiprotocol_next_hop: None,
+            first_error: None,
+        };
+        pass.read_attributes(attributes)?;
+        pass.finish(attributes)?;
+        Ok(&self.update)
+    }
+}
+
+/// The withdrawn routes, the attributes and the NLRI.
+fn split(body: &[u8]) -> Option<[&[u8]; 3]> {
+    let mut reader = Reader::new(body);
+    let mut field = || reader.u16().and_then(|len| reader.bytes(len.into()));
+    Some([field()?, field()?, reader.rest()])
+}
+
+/// The family whose End-of-RIB has these attributes and no routes.
+fn marked_family(attributes: &[u8]) -> Option<Family> {
+    if attributes.is_empty() {
+        return Some(Family::Ipv4);
+    }
+    let mut reader = Reader::new(attributes);
+    let only =
+        Raw::read(&mut reader).filter(|raw| raw.code == code::MP_UNREACH && reader.is_empty())?;
+    Family::ALL
+        .into_iter()
+        .find(|family| only.value == family.numbers())
+}
+
+fn read_nlri(field: &[u8], family: Family, dialect: &Dialect, out: &mut Vec<Nlri>) -> Option<()> {
+    let add_path = dialect.add_path_in.contains(family);
+    let mut reader = Reader::new(field);
+    while !reader.is_empty() {
+        let path_id = if add_path { reader.u32()? } else { 0 };
+        out.push(Nlri {
+            prefix: Prefix::read(family, &mut reader)?,
+            path_id,
+        });
+    }
+    Some(())
+}
+
+/// One pass over the attributes of one UPDATE.
+struct Pass<'a> {
+    dialect: &'a Dialect,
+    update: &'a mut Update,
+    collector: &'a mut Collector,
+    /// A bit for each type.
+    seen: [u64; 4],
+    /// The message announces something, be it of a family that we ignore.
+    has_routes: bool,
+    next_hop: Option<IpAddr>,
+    multiprotocol_next_hop: Option<IpAddr>,
+    /// The first fault that calls for a withdrawal, with the bytes at fault.
+    first_error: Option<(Fault, &'a [u8])>,
+}
+
+impl<'a> Pass<'a> {
+    fn read_attributes(&mut self, attributes: &'a [u8]) -> Result<(), Notification> {
+        let mut reader = Reader::new(attributes);
+        while !reader.is_empty() {
+            let rest = reader.rest();
+            let Some(raw) = Raw::read(&mut reader) else {
+                // Section 4: the total length still says where the NLRI field begins.
+                let attribute = rest.get(1).copied().unwrap_or(0);
+                let verdict = if holds_routes(attribute) {
+                    Verdict::Reset
+                } else {
+                    Verdict::Withdraw
+                };
+                return self.report(
+                    Fault {
+                        attribute,
+                        problem: Problem::Truncated,
+                        verdict,
+                    },
+                    rest,
+                );
+            };
+            let end = attributes.len() - reader.rest().len();
+            if let Err(fault) = self.take(raw, end) {
+                self.report(fault, &rest[..rest.len() - reader.rest().len()])?;
+            }
+        }
+        Ok(())
+    }
+
+    fn has_seen(&self, code: u8) -> bool {
+        self.seen[usize::from(code / 64)] >> (code % 64) & 1 == 1
+    }
+
+    /// Takes in the attribute that ends `end` bytes into the attributes.
+    fn take(&mut self, raw: Raw<'_>, end: usize) -> Result<(), Fault> {
+        let fault = |problem, verdict| Fault {
+            attribute: raw.code,
+            problem,
+            verdict,
+        };
+        // Section 3 (g).
+        if self.has_seen(raw.code) {
+            let verdict = if holds_routes(raw.code) {
+                Verdict::Reset
+            } else {
+                Verdict::Discard
+            };
+            return Err(fault(Problem::Repeated, verdict));
+        }
+        self.seen[usize::from(raw.code / 64)] |= 1 << (raw.code % 64);
+        // RFC 4760 section 3: NEXT_HOP means nothing without routes in the NLRI field.
+        if raw.code == code::NEXT_HOP && self.update.classic.nlri.is_empty() {
+            return Ok(());
+        }
+        let Some(rule) = rules::rule(raw.code) else {
+            // RFC 4271 sections 5 and 6.3, which RFC 7606 leaves as they are.
+            match raw.flags & PASSED_ON {
+                PASSED_ON => self.collector.keep(
+                    Raw {
+                        flags: raw.flags | PARTIAL,
+                        ..raw
+                    },
+                    end,
+                ),
+                OPTIONAL => {}
+                _ => return Err(fault(Problem::Unknown, Verdict::Reset)),
+            }
+            return Ok(());
+        };
+        rule.check(raw, self.dialect)?;
+        let unreadable = fault(Problem::Value, Verdict::Reset);
+        match raw.code {
+            code::NEXT_HOP => self.next_hop = Reader::new(raw.value).array::<4>().map(IpAddr::from),
+            code::MP_REACH => self.read_reach(raw.value).ok_or(unreadable)?,
+            code::MP_UNREACH => self.read_unreach(raw.value).ok_or(unreadable)?,
+            _ => self.collector.keep(raw, end),
+        }
+        Ok(())
+    }
+
+    fn agreed(&self, afi: u16, safi: u8) -> Option<Family> {
+        Family::from_numbers(afi, safi).filter(|&family| self.dialect.families.contains(family))
+    }
+
+    fn read_reach(&mut self, value: &[u8]) -> Option<()> {
+        let mut reader = Reader::new(value);
+        let (afi, safi, next_hop_len) = (reader.u16()?, reader.u8()?, reader.u8()?);
+        let mut next_hop = Reader::new(reader.bytes(next_hop_len.into())?);
+        let _reserved = reader.u8()?;
+        self.has_routes |= !reader.is_empty();
+        let Some(family) = self.agreed(afi, safi) else {
+            return Some(());
+        };
+        // Section 7.11. A second IPv6 address is link-local, and of no use beyond that link.
+        self.multiprotocol_next_hop = Some(match (family, next_hop_len) {
+            (Family::Ipv4, 4) => Ipv4Addr::from(next_hop.array::<4>()?).into(),
+            (_, 16 | 32) => Ipv6Addr::from(next_hop.array::<16>()?).into(),
+            _ => return None,
+        });
+        read_nlri(
+            reader.rest(),
+            family,
+            self.dialect,
+            &mut self.update.multiprotocol.nlri,
+        )
+    }
+
+    fn read_unreach(&mut self, value: &[u8]) -> Option<()> {
+        let mut reader = Reader::new(value);
+        match self.agreed(reader.u16()?, reader.u8()?) {
+            Some(family) => read_nlri(
+                reader.rest(),
+                family,
+                self.dialect,
+                &mut self.update.withdrawn,
+            ),
+            None => Some(()),
+        }
+    }
+
+    #[cold]
+    fn report(&mut self, fault: Fault, culprit: &'a [u8]) -> Result<(), Notification> {
+        match fault.verdict {
+            Verdict::Discard => {}
+            Verdict::Withdraw => self.first_error = self.first_error.or(Some((fault, culprit))),
+            Verdict::Reset => return Err(notification(fault, culprit)),
+        }
+        self.update.faults.push(fault);
+        Ok(())
+    }
+
+    /// Section 3 (d), and the next hops. LOCAL_PREF is not insisted on: it has a default.
+    fn missing_or_unusable(&self) -> Option<(u8, Problem)> {
+        let classic = !self.update.classic.nlri.is_empty();
+        let mandatory = &[code::ORIGIN, code::AS_PATH, code::NEXT_HOP][..2 + usize::from(classic)];
+        if let Some(&missing) = mandatory.iter().find(|&&code| !self.has_seen(code)) {
+            return Some((missing, Problem::Missing));
+        }
+        if self.next_hop.is_some_and(|next_hop| !is_host(next_hop)) {
+            return Some((code::NEXT_HOP, Problem::Value));
+        }
+        let family = self.update.multiprotocol.nlri.first()?.prefix.family();
+        let next_hop = self.multiprotocol_next_hop?;
+        let usable =
+            is_host(next_hop) && (Family::of(next_hop) == family || self.dialect.extended_next_hop);
+        (!usable).then_some((code::MP_REACH, Problem::Value))
+    }
+
+    fn finish(mut self, attributes: &[u8]) -> Result<(), Notification> {
+        if !self.has_routes {
+            // Section 5.2: the error may be the reason why we found no routes.
+            return self
+                .first_error
+                .map_or(Ok(()), |(fault, culprit)| Err(notification(fault, culprit)));
+        }
+        if self.first_error.is_none() && self.update.announced().next().is_some() {
+            let Some((attribute, problem)) = self
+                .missing_or_unusable()
+                .or_else(|| self.write_sets(attributes).err())
+            else {
+                return Ok(());
+            };
+            self.report(
+                Fault {
+                    attribute,
+                    problem,
+                    verdict: Verdict::Withdraw,
+                },
+                &[],
+            )?;
+        }
+        self.update.withdrawn.append(&mut self.update.classic.nlri);
+        self.update
+            .withdrawn
+            .append(&mut self.update.multiprotocol.nlri);
+        Ok(())
+    }
+
+    fn write_sets(&mut self, attributes: &[u8]) -> Result<(), (u8, Problem)> {
+        let sets = [
+            (self.next_hop, &mut self.update.classic.attrs),
+            (
+                self.multiprotocol_next_hop,
+                &mut self.update.multiprotocol.attrs,
+            ),
+        ];
+        for (next_hop, out) in sets {
+            if let Some(next_hop) = next_hop {
+                out.clear();
+                wire::write_next_hop(out, next_hop);
+                self.collector
+                    .write(attributes, self.dialect, out)
+                    .ok_or((code::AS_PATH, Problem::Length))?;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn holds_routes(code: u8) -> bool {
+    matches!(code, code::MP_REACH | code::MP_UNREACH)
+}
+
+/// Whether another router could forward to this address.
+fn is_host(address: IpAddr) -> bool {
+    let only_on_link = match address {
+        IpAddr::V4(address) => address.is_broadcast(),
+        IpAddr::V6(address) => address.is_unicast_link_local(),
+    };
+    !(only_on_link || address.is_unspecified() || address.is_loopback() || address.is_multicast())
+}
+
+/// The NOTIFICATION of RFC 4271 section 6.3.
+fn notification(fault: Fault, culprit: &[u8]) -> Notification {
+    match (fault.problem, fault.attribute) {
+        (Problem::Repeated | Problem::Truncated, _) => UpdateError::AttributeList.with(&[]),
+        (Problem::Unknown, _) => UpdateError::UnknownWellKnown.with(culprit),
+        (Problem::Flags, _) => UpdateError::Flags.with(culprit),
+        // RFC 4760 section 7.
+        (_, code::MP_REACH | code::MP_UNREACH) => UpdateError::OptionalAttribute.with(culprit),
+        (Problem::Length, _) => UpdateError::Length.with(culprit),
+        (_, code::ORIGIN) => UpdateError::Origin.with(culprit),
+        (_, code::AS_PATH) => UpdateError::AsPath.with(&[]),
+        _ => UpdateError::OptionalAttribute.with(culprit),
+    }
+}

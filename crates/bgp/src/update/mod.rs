@@ -1,0 +1,114 @@
+//! UPDATE, in both directions.
+//!
+//! RFC 7606 answers a bad UPDATE in one of three ways: drop the attribute, treat the routes as
+//! withdrawn, or reset the session. The decoder carries out the first two itself, so its caller
+//! sees an ordinary [`Update`] and a list of [`Fault`]s to log, or else the NOTIFICATION to send.
+
+mod canonical;
+mod decode;
+mod encode;
+mod rules;
+mod two_byte;
+
+use std::fmt;
+
+pub(crate) use self::decode::UpdateDecoder;
+pub use self::encode::{Unsendable, end_of_rib, write_announcements, write_withdrawals};
+use crate::{Family, Nlri};
+
+/// A decoded UPDATE. Apply its withdrawals first: a prefix that it both withdraws and announces
+/// is announced (RFC 4271 section 4.3).
+#[derive(Debug, Default)]
+pub struct Update {
+    /// What is withdrawn, or treated as withdrawn.
+    pub withdrawn: Vec<Nlri>,
+    /// The family, if this is an End-of-RIB marker (RFC 4724 section 2).
+    pub end_of_rib: Option<Family>,
+    /// What was wrong with the message.
+    pub faults: Vec<Fault>,
+    /// The routes of the NLRI field and those of MP_REACH_NLRI, which differ in their next hop.
+    classic: Announced,
+    multiprotocol: Announced,
+}
+
+#[derive(Debug, Default)]
+struct Announced {
+    attrs: Vec<u8>,
+    nlri: Vec<Nlri>,
+}
+
+impl Update {
+    /// Each canonical attribute set, with the routes of one family that have it.
+    pub fn announced(&self) -> impl Iterator<Item = (&[u8], &[Nlri])> {
+        [&self.classic, &self.multiprotocol]
+            .into_iter()
+            .filter(|announced| !announced.nlri.is_empty())
+            .map(|announced| (&announced.attrs[..], &announced.nlri[..]))
+    }
+}
+
+/// What is done about a bad attribute, mildest first (RFC 7606 section 2).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Verdict {
+    /// The attribute is dropped, and the routes are kept.
+    Discard,
+    /// The UPDATE's routes are treated as withdrawn.
+    Withdraw,
+    /// The session ends.
+    Reset,
+}
+
+/// What can be wrong with an attribute.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Problem {
+    /// Its Optional or Transitive bit is wrong.
+    #[error("has the wrong flags")]
+    Flags,
+    /// Its type does not allow its length.
+    #[error("has the wrong length")]
+    Length,
+    /// Its value makes no sense.
+    #[error("has an invalid value")]
+    Value,
+    /// It runs past the end of the attributes.
+    #[error("is cut short")]
+    Truncated,
+    /// It came before in this UPDATE.
+    #[error("is repeated")]
+    Repeated,
+    /// It is mandatory, and absent.
+    #[error("is missing")]
+    Missing,
+    /// This kind of peer does not send it.
+    #[error("does not belong on this session")]
+    Misplaced,
+    /// It claims to be well known, and is not.
+    #[error("is marked well known, but is not")]
+    Unknown,
+}
+
+/// One thing that was wrong with an UPDATE, and what was done about it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Fault {
+    /// The attribute's type, or zero if not even that could be read.
+    pub attribute: u8,
+    /// What was wrong.
+    pub problem: Problem,
+    /// What was done.
+    pub verdict: Verdict,
+}
+
+impl fmt::Display for Fault {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match rules::rule(self.attribute) {
+            Some(rule) => f.write_str(rule.name)?,
+            None => write!(f, "attribute {}", self.attribute)?,
+        }
+        let outcome = match self.verdict {
+            Verdict::Discard => "it is discarded",
+            Verdict::Withdraw => "the routes are treated as withdrawn",
+            Verdict::Reset => "the session is reset",
+        };
+        write!(f, " {}, so {outcome}", self.problem)
+    }
+}
