@@ -1,1 +1,175 @@
 //! The configuration file and routing policy.
+//!
+//! One TOML file describes the whole cluster. It is read in two steps: `file` mirrors what was
+//! written and remembers where, and `build` checks it and turns it into a [`Config`], in which every
+//! name is resolved, every default filled in and every policy compiled. Code that holds a `Config`
+//! never has to doubt it.
+//!
+//! A configuration travels between nodes as its [`Config::text`], which needs no other file.
+
+mod bgpq4;
+mod build;
+mod error;
+mod file;
+mod longest;
+mod model;
+mod policy;
+mod secret;
+
+use std::net::IpAddr;
+use std::path::{Path, PathBuf};
+
+use ipnet::IpNet;
+use serde::Serialize;
+
+pub use error::Error;
+use longest::Longest;
+pub use model::{Group, Igp, Mode, NextHop, Node, Peer, Role, Router, Steering};
+pub use policy::{Policy, Verdict};
+pub use secret::Secret;
+
+/// A checked configuration of the whole cluster.
+#[derive(Clone)]
+pub struct Config {
+    /// The one router that peers see.
+    pub router: Router,
+    /// How packets reach the nodes.
+    pub steering: Steering,
+    /// The nodes, in the order of the file.
+    pub nodes: Vec<Node>,
+    /// The cost of each next hop.
+    pub igp: Igp,
+    /// The folder of certificates. [`Config::load`] resolves it against the file's folder.
+    pub certificates: PathBuf,
+    peers: Longest<Peer>,
+    text: String,
+}
+
+impl Config {
+    /// Reads a file, and the prefix lists that it names.
+    pub fn load(path: impl AsRef<Path>) -> Result<Config, Error> {
+        let path = path.as_ref();
+        let folder = path.parent().unwrap_or(Path::new(""));
+        let text = std::fs::read_to_string(path).map_err(|e| Error::unreadable(path, &e))?;
+        let mut config = bgpq4::inline(&text, folder)
+            .and_then(|text| Config::parse(&text))
+            .map_err(|error| error.in_file(path))?;
+        config.certificates = folder.join(&config.certificates);
+        Ok(config)
+    }
+
+    /// Reads a text that names no other file.
+    pub fn parse(text: &str) -> Result<Config, Error> {
+        build::config(&file::File::parse(text)?, text).map_err(|mistake| mistake.locate(text))
+    }
+
+    /// The text of this configuration with prefix lists inlined. It holds the secrets.
+    pub fn text(&self) -> &str {
+        &self.text
+    }
+
+    /// What is configured for this address, by longest match. A disabled peer has nothing.
+    pub fn peer(&self, address: IpAddr) -> Option<&Peer> {
+        let peer = self.peers.get(address)?;
+        (!self.router.disabled_peers.contains(&address)).then_some(peer)
+    }
+
+    /// Every `[[peer]]` entry, in order of address.
+    pub fn peers(&self) -> impl Iterator<Item = (IpNet, &Peer)> {
+        self.peers.iter()
+    }
+
+    /// The peers to which we open a connection ourselves.
+    pub fn active_peers(&self) -> impl Iterator<Item = (IpAddr, &Peer)> {
+        self.peers()
+            .filter(|(range, peer)| is_one_address(*range) && !peer.group.passive)
+            .map(|(range, peer)| (range.addr(), peer))
+            .filter(|(address, _)| !self.router.disabled_peers.contains(address))
+    }
+
+    /// The node of this name.
+    pub fn node(&self, name: &str) -> Option<&Node> {
+        self.nodes.iter().find(|node| node.name == name)
+    }
+
+    /// Every address that some node must answer for: the service addresses, then the other doors.
+    pub fn doors(&self) -> Vec<IpAddr> {
+        [&self.router.addresses[..], &self.steering.doors].concat()
+    }
+
+    /// Changes whenever the same sessions and routes could lead to another decision.
+    ///
+    /// A change makes the cluster decide every prefix again, so a peer counts only if its import
+    /// policy differs from that of the range around it: adding a plain client costs nothing.
+    pub fn import_fingerprint(&self) -> u64 {
+        let accept_all = Policy::always(Verdict::Accept).fingerprint();
+        let import = |peer: &Peer| peer.group.import.fingerprint();
+        let imports: Vec<(IpNet, u64)> = self
+            .peers()
+            .map(|(range, peer)| (range, import(peer)))
+            .filter(|(range, own)| *own != self.peers.around(*range).map_or(accept_all, import))
+            .collect();
+        let costs: Vec<_> = self.igp.costs.iter().collect();
+        let router = &self.router;
+        let identity = (router.asn, router.router_id, router.cluster_id);
+        fingerprint(&(identity, self.igp.default_cost, costs, imports))
+    }
+
+    /// Whether going from `old` to `new` must end the session with `peer`: that is so only when
+    /// something changes that the two ends agreed on as the session began.
+    pub fn resets_session(old: &Config, new: &Config, peer: IpAddr) -> bool {
+        Config::reset_reason(old, new, peer).is_some()
+    }
+
+    /// Why going from `old` to `new` ends the session with `peer`, if it does.
+    pub fn reset_reason(old: &Config, new: &Config, peer: IpAddr) -> Option<&'static str> {
+        let before = old.peer(peer)?;
+        let Some(after) = new.peer(peer) else {
+            return Some(match new.peers.get(peer) {
+                Some(_) => "it is disabled",
+                None => "it is no longer configured",
+            });
+        };
+        let (was, is) = (&before.group, &after.group);
+        let (from, to) = (&old.router, &new.router);
+        let readdressed = from.address_for(peer) != to.address_for(peer);
+        [
+            (from.asn != to.asn, "our AS changes"),
+            (from.router_id != to.router_id, "our router id changes"),
+            (readdressed, "our address changes"),
+            (was.role != is.role, "its role changes"),
+            (before.asn != after.asn, "its expected AS changes"),
+            (was.families != is.families, "its families change"),
+            (was.password != is.password, "its password changes"),
+        ]
+        .into_iter()
+        .find_map(|(changed, reason)| changed.then_some(reason))
+    }
+}
+
+/// The text is left out, because it holds the secrets.
+impl std::fmt::Debug for Config {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_struct("Config")
+            .field("router", &self.router)
+            .field("steering", &self.steering)
+            .field("nodes", &self.nodes)
+            .field("peers", &self.peers().collect::<Vec<_>>())
+            .finish_non_exhaustive()
+    }
+}
+
+/// The JSON Schema of the file, for editors and other checkers.
+pub fn schema() -> String {
+    format!("{:#}\n", schemars::schema_for!(file::File).as_value())
+}
+
+fn is_one_address(range: IpNet) -> bool {
+    range.prefix_len() == range.max_prefix_len()
+}
+
+/// A hash that is the same on every node, whatever its processor or compiler.
+fn fingerprint(value: &impl Serialize) -> u64 {
+    let bytes = postcard::to_stdvec(value).expect("plain data always serialises");
+    xxhash_rust::xxh3::xxh3_64(&bytes)
+}

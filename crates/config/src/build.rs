@@ -1,0 +1,342 @@
+//! From the file as written to a configuration that can be trusted.
+//!
+//! Whatever could never work is refused here, at the place where it was written: a name that
+//! refers to nothing, an address used twice, settings that contradict each other.
+
+use std::collections::BTreeMap;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::sync::Arc;
+
+use bgp::Families;
+use ipnet::IpNet;
+
+use crate::error::Mistake;
+use crate::file::{self, At, File};
+use crate::longest::Longest;
+use crate::secret::HIDDEN;
+use crate::{Config, Group, Igp, NextHop, Node, Peer, Policy, Role, Router, Steering, Verdict};
+
+const DEFAULT_API: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 7180);
+const DEFAULT_HOLD_TIME_S: u16 = 90;
+/// RFC 6793 keeps this number as a stand-in for AS numbers that do not fit two bytes.
+const AS_TRANS: u32 = 23456;
+
+pub(crate) type Checked<T> = Result<T, Mistake>;
+
+pub(crate) fn config(file: &File, text: &str) -> Checked<Config> {
+    let router = router(&file.router)?;
+    let policies = crate::policy::compile(file)?;
+    let mut groups = BTreeMap::new();
+    for (name, written) in &file.group {
+        groups.insert(name.as_str(), Arc::new(group(name, written, &policies)?));
+    }
+    let certificates = file.cluster.certificates.as_deref().unwrap_or("certs");
+    Ok(Config {
+        steering: steering(&file.steering, &router)?,
+        nodes: nodes(file, &router)?,
+        igp: igp(&file.igp)?,
+        certificates: certificates.into(),
+        peers: peers(&file.peer, &groups, &router)?,
+        router,
+        text: text.to_owned(),
+    })
+}
+
+/// Refuses `value` unless `holds`.
+pub(crate) fn require<T>(holds: bool, value: &At<T>, problem: &str, remedy: &str) -> Checked<()> {
+    if holds {
+        Ok(())
+    } else {
+        Err(value.mistake(problem, remedy))
+    }
+}
+
+/// Finds what `name` refers to among the sections of one `kind`.
+pub(crate) fn resolve<T: Clone>(
+    kind: &str,
+    name: &At<String>,
+    known: &BTreeMap<&str, T>,
+) -> Checked<T> {
+    known.get(name.as_str()).cloned().ok_or_else(|| {
+        let mut remedy = format!("add a [{kind}.{}] section", **name);
+        if !known.is_empty() {
+            let names: Vec<&str> = known.keys().copied().take(20).collect();
+            remedy += &format!(", or use one of: {}", names.join(", "));
+        }
+        name.mistake(format!("there is no {kind} named `{}`", **name), remedy)
+    })
+}
+
+/// Reads an address or a prefix, `word`, which stands in the value `at`.
+pub(crate) fn range(word: &str, at: &At<String>) -> Checked<IpNet> {
+    let range = word
+        .parse::<IpNet>()
+        .or_else(|_| word.parse::<IpAddr>().map(IpNet::from))
+        .map_err(|_| {
+            let remedy = "write it like 192.0.2.1, 192.0.2.0/24 or 2001:db8::/32";
+            at.mistake(format!("`{word}` is not an address or a prefix"), remedy)
+        })?;
+    if range != range.trunc() {
+        let problem = format!("`{word}` has bits set beyond its length");
+        return Err(at.mistake(problem, format!("write {}", range.trunc())));
+    }
+    Ok(range)
+}
+
+fn as_number(asn: &At<u32>) -> Checked<u32> {
+    let usable = ![0, AS_TRANS].contains(asn);
+    require(usable, asn, "this AS number is reserved", "use a real one")?;
+    Ok(**asn)
+}
+
+fn one_of_each_family(addresses: &At<Vec<IpAddr>>) -> Checked<Vec<IpAddr>> {
+    let ipv4 = addresses.iter().filter(|address| address.is_ipv4()).count();
+    require(
+        ipv4 <= 1 && addresses.len() - ipv4 <= 1,
+        addresses,
+        "two of these addresses are of one family",
+        "keep at most one IPv4 and one IPv6 address",
+    )?;
+    require(
+        !addresses
+            .iter()
+            .any(|a| a.is_unspecified() || a.is_multicast()),
+        addresses,
+        "one of these is not the address of a host",
+        "use unicast addresses",
+    )?;
+    Ok(addresses.to_vec())
+}
+
+fn router(written: &file::Router) -> Checked<Router> {
+    require(
+        !written.router_id.is_unspecified(),
+        &written.router_id,
+        "a router id cannot be zero",
+        "use the IPv4 service address",
+    )?;
+    require(
+        !written.addresses.is_empty(),
+        &written.addresses,
+        "there is no service address",
+        "give the address that peers connect to",
+    )?;
+    Ok(Router {
+        asn: as_number(&written.asn)?,
+        router_id: *written.router_id,
+        cluster_id: written.cluster_id.unwrap_or(*written.router_id),
+        addresses: one_of_each_family(&written.addresses)?,
+        disabled_peers: written.disabled_peers.iter().copied().collect(),
+    })
+}
+
+fn steering(written: &file::Steering, router: &Router) -> Checked<Steering> {
+    let mut gateways = Vec::new();
+    if let Some(listed) = &written.gateways {
+        gateways = one_of_each_family(listed)?;
+        require(
+            !gateways.iter().any(|a| router.addresses.contains(a)),
+            listed,
+            "a service address cannot be a gateway",
+            "give the router's address on the nodes' segment",
+        )?;
+    }
+    let mut doors = Vec::new();
+    for door in &written.doors {
+        let taken = [&router.addresses, &gateways, &doors];
+        require(
+            !taken.iter().any(|list| list.contains(&**door)),
+            door,
+            &format!(
+                "{} is a service address, a gateway or a door already",
+                **door
+            ),
+            "give each door an unused address on the nodes' segment",
+        )?;
+        doors.push(**door);
+    }
+    let on_link = written.on_link.iter().map(|text| range(text, text));
+    Ok(Steering {
+        mode: written.mode,
+        gateways,
+        on_link: on_link.collect::<Checked<_>>()?,
+        doors,
+        wake_peers: written.wake_peers.unwrap_or(true),
+    })
+}
+
+fn nodes(file: &File, router: &Router) -> Checked<Vec<Node>> {
+    let mut nodes: Vec<Node> = Vec::new();
+    for written in &file.node {
+        let (name, address) = (&written.name, &written.address);
+        require(
+            nodes
+                .iter()
+                .all(|other| !other.name.eq_ignore_ascii_case(name)),
+            name,
+            "two nodes have this name",
+            "give each node its own",
+        )?;
+        require(
+            nodes.iter().all(|other| other.address != **address),
+            address,
+            "two nodes have this address",
+            "give each node its own",
+        )?;
+        require(
+            !router.addresses.contains(&address.ip()),
+            address,
+            "no node may own a service address",
+            "give the node's own address; Stratus answers for the service address by itself",
+        )?;
+        nodes.push(node(written, &file.steering)?);
+    }
+    Ok(nodes)
+}
+
+fn node(written: &file::Node, steering: &file::Steering) -> Checked<Node> {
+    let (name, address) = (&written.name, &written.address);
+    let plain = name.bytes().all(|b| b.is_ascii_alphanumeric() || b == b'-');
+    let lettered = name.starts_with(|c: char| c.is_ascii_alphabetic()) && !name.ends_with('-');
+    require(
+        plain && lettered && name.len() < 64 && name.as_str() != "ca",
+        name,
+        "this cannot be a node's name, which also names its certificate",
+        "use up to 63 letters, digits and inner hyphens, beginning with a letter; not `ca`",
+    )?;
+    require(
+        !address.ip().is_unspecified() && address.port() != 0,
+        address,
+        "other nodes cannot connect to this address",
+        "write it like 192.0.2.10:7179",
+    )?;
+    let interface = written.interface.as_ref().or(steering.interface.as_ref());
+    let interface = interface.ok_or_else(|| {
+        let remedy = "set `interface` in [steering], or for this node";
+        name.mistake("this node has no interface towards peers", remedy)
+    })?;
+    Ok(Node {
+        name: name.to_string(),
+        address: **address,
+        api: written.api.unwrap_or(DEFAULT_API),
+        zone: written.zone.clone(),
+        interface: interface.clone(),
+    })
+}
+
+fn igp(written: &file::Igp) -> Checked<Igp> {
+    let mut costs = Longest::default();
+    for (next_hop, cost) in &written.costs {
+        let new = costs.insert(range(next_hop, next_hop)?, *cost);
+        require(new, next_hop, "this has two costs", "keep one of them")?;
+    }
+    Ok(Igp {
+        default_cost: written.default_cost,
+        costs,
+    })
+}
+
+fn check_limits(group: &file::Group) -> Checked<()> {
+    if let Some(seconds) = &group.hold_time {
+        let problem = "RFC 4271 forbids a hold time of 1 or 2 seconds";
+        let remedy = "use 3 or more, or 0 for no hold timer";
+        require(!matches!(**seconds, 1 | 2), seconds, problem, remedy)?;
+    }
+    if let Some(families) = &group.families {
+        let remedy = "list \"ipv4\", \"ipv6\" or both";
+        require(!families.is_empty(), families, "there is no family", remedy)?;
+    }
+    if let Some(limit) = &group.max_prefixes {
+        let remedy = "raise it, or leave it out for no limit";
+        require(**limit > 0, limit, "this allows no prefix at all", remedy)?;
+    }
+    if let Some(hops) = &group.ttl_security {
+        let remedy = "use 1 for a direct neighbour, or leave it out";
+        require(**hops > 0, hops, "no peer is 0 hops away", remedy)?;
+    }
+    if let Some(password) = &group.password {
+        let fits = (1..=80).contains(&password.expose().len());
+        let problem = "a TCP-MD5 key has 1 to 80 bytes";
+        require(fits, password, problem, "choose another, or leave it out")?;
+        let real = password.expose() != HIDDEN.as_bytes();
+        let problem = "this is the stand-in that Stratus shows instead of a secret";
+        require(real, password, problem, "put the real one back")?;
+    }
+    Ok(())
+}
+
+fn group(
+    name: &str,
+    written: &file::Group,
+    policies: &BTreeMap<&str, Arc<Policy>>,
+) -> Checked<Group> {
+    check_limits(written)?;
+    // RFC 8212: eBGP exchanges nothing until a policy says so.
+    let (unfiltered, next_hop) = match written.role {
+        Role::Ebgp => (Verdict::Reject, NextHop::Own),
+        Role::Client | Role::NonClient => (Verdict::Accept, NextHop::Keep),
+    };
+    let policy = |name: &Option<At<String>>| match name {
+        Some(name) => resolve("policy", name, policies),
+        None => Ok(Arc::new(Policy::always(unfiltered))),
+    };
+    let listed_families = written.families.as_deref().cloned();
+    Ok(Group {
+        name: name.to_owned(),
+        role: written.role,
+        hold_time: *written.hold_time.as_deref().unwrap_or(&DEFAULT_HOLD_TIME_S),
+        families: listed_families.map_or(Families::ALL, Families::from),
+        passive: written.passive,
+        import: policy(&written.import)?,
+        export: policy(&written.export)?,
+        next_hop: written.next_hop.unwrap_or(next_hop),
+        max_prefixes: written.max_prefixes.as_deref().copied(),
+        password: written.password.as_deref().cloned(),
+        ttl_security: written.ttl_security.as_deref().copied(),
+    })
+}
+
+fn peers(
+    listed: &[file::Peer],
+    groups: &BTreeMap<&str, Arc<Group>>,
+    router: &Router,
+) -> Checked<Longest<Peer>> {
+    let mut peers = Longest::default();
+    for written in listed {
+        let address = &written.address;
+        let range = range(address, address)?;
+        let ours = router.address_for(range.addr()).ok_or_else(|| {
+            let problem = "there is no service address of this peer's family";
+            address.mistake(problem, "add one to `addresses` in [router]")
+        })?;
+        let problem = "this is our own service address";
+        require(range != ours.into(), address, problem, "give the peer's")?;
+        let group = resolve("group", &written.group, groups)?;
+        let peer = Peer {
+            asn: expected_as(written, group.role, router.asn)?,
+            group,
+            description: written.description.clone(),
+        };
+        let new = peers.insert(range, peer);
+        require(new, address, "this peer is listed twice", "keep one entry")?;
+    }
+    Ok(peers)
+}
+
+fn expected_as(peer: &file::Peer, role: Role, ours: u32) -> Checked<Option<u32>> {
+    let Some(asn) = &peer.asn else {
+        return Ok(None);
+    };
+    match (role == Role::Ebgp, as_number(asn)? == ours) {
+        (true, false) => Ok(Some(**asn)),
+        (false, true) => Ok(None),
+        (true, true) => Err(asn.mistake(
+            "an eBGP peer cannot be in our own AS",
+            "correct the number, or use a group whose role is \"client\" or \"non-client\"",
+        )),
+        (false, false) => Err(asn.mistake(
+            format!("a {role} must be in our own AS, {ours}"),
+            "leave `asn` out, or use a group whose role is \"ebgp\"",
+        )),
+    }
+}

@@ -1,0 +1,117 @@
+//! Refusals that say what is wrong, where, and what to do about it.
+
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+
+use crate::secret::HIDDEN;
+
+const LONGEST_EXCERPT: usize = 160;
+
+/// Why a configuration was refused.
+#[derive(Clone, Debug)]
+pub struct Error(Box<Details>);
+
+#[derive(Clone, Debug)]
+struct Details {
+    file: Option<PathBuf>,
+    /// The number of the line, from 1, and as much of it as is safe to show.
+    line: Option<(usize, String)>,
+    problem: String,
+    remedy: String,
+}
+
+/// A refusal whose place is still a range of bytes.
+pub(crate) struct Mistake {
+    pub(crate) span: Range<usize>,
+    pub(crate) problem: String,
+    pub(crate) remedy: String,
+}
+
+impl Mistake {
+    pub(crate) fn locate(self, text: &str) -> Error {
+        self.locate_showing(text, text.len())
+    }
+
+    /// Shows nothing of the line beyond the byte `limit`.
+    fn locate_showing(self, text: &str, limit: usize) -> Error {
+        let before = &text[..text.floor_char_boundary(self.span.start)];
+        let start = before.rfind('\n').map_or(0, |newline| newline + 1);
+        let rest = text.get(start..limit).unwrap_or_default();
+        let line = rest.lines().next().unwrap_or_default().trim();
+        let mut excerpt: String = line.chars().take(LONGEST_EXCERPT).collect();
+        if let Some(at) = excerpt.find("password") {
+            excerpt.replace_range(at.., &format!("password = {HIDDEN}"));
+        }
+        Error(Box::new(Details {
+            file: None,
+            line: Some((before.matches('\n').count() + 1, excerpt)),
+            problem: self.problem,
+            remedy: self.remedy,
+        }))
+    }
+}
+
+impl Error {
+    pub(crate) fn new(problem: impl Into<String>, remedy: impl Into<String>) -> Error {
+        Error(Box::new(Details {
+            file: None,
+            line: None,
+            problem: problem.into(),
+            remedy: remedy.into(),
+        }))
+    }
+
+    pub(crate) fn unreadable(path: &Path, error: &std::io::Error) -> Error {
+        let problem = format!("cannot read the file: {error}");
+        Error::new(problem, "check its name and its permissions").in_file(path)
+    }
+
+    /// The parser's messages have the form "what was found, expected what".
+    pub(crate) fn from_toml(error: &toml::de::Error, text: &str) -> Error {
+        let message = error.message().trim().replace(" field `", " key `");
+        let (problem, remedy) = match message.split_once(", expected ") {
+            Some((found, wanted)) => (found.to_owned(), format!("write {wanted}")),
+            None if message.starts_with("missing key") => (message, "add it here".to_owned()),
+            None if message.starts_with("duplicate") => (message, "keep one of them".to_owned()),
+            None => (message, "see docs/configuration.md for the form".to_owned()),
+        };
+        let span = error.span().unwrap_or_default();
+        // What follows a misspelt key may be a password.
+        let limit = span.end;
+        let mistake = Mistake {
+            span,
+            problem,
+            remedy,
+        };
+        mistake.locate_showing(text, limit)
+    }
+
+    pub(crate) fn in_file(mut self, path: &Path) -> Error {
+        self.0.file = Some(path.to_owned());
+        self
+    }
+
+    /// The line at fault, counted from 1.
+    pub fn line(&self) -> Option<usize> {
+        self.0.line.as_ref().map(|(number, _)| *number)
+    }
+}
+
+impl std::fmt::Display for Error {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let details = &self.0;
+        match (&details.file, self.line()) {
+            (Some(file), Some(line)) => write!(f, "{}:{line}: ", file.display())?,
+            (Some(file), None) => write!(f, "{}: ", file.display())?,
+            (None, Some(line)) => write!(f, "line {line}: ")?,
+            (None, None) => {}
+        }
+        writeln!(f, "{}", details.problem)?;
+        if let Some((number, excerpt)) = &details.line {
+            writeln!(f, "  {number} | {excerpt}")?;
+        }
+        write!(f, "  remedy: {}", details.remedy)
+    }
+}
+
+impl std::error::Error for Error {}

@@ -1,0 +1,281 @@
+//! The file as it is written.
+//!
+//! These types give the format, and their comments become the JSON Schema. A value that a later
+//! check may refuse is wrapped in [`At`], which remembers where it stood.
+
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::ops::{Deref, Range};
+
+use bgp::{Family, Origin};
+use schemars::{JsonSchema, Schema, SchemaGenerator};
+use serde::Deserialize;
+
+use crate::error::{Error, Mistake};
+use crate::{Mode, NextHop, Role, Secret, Verdict};
+
+/// A value and its place in the text.
+#[derive(Deserialize, PartialEq, Eq, PartialOrd, Ord)]
+#[serde(transparent)]
+pub(crate) struct At<T>(toml::Spanned<T>);
+
+impl<T> At<T> {
+    pub(crate) fn span(&self) -> Range<usize> {
+        self.0.span()
+    }
+
+    pub(crate) fn mistake(&self, problem: impl Into<String>, remedy: impl Into<String>) -> Mistake {
+        Mistake {
+            span: self.span(),
+            problem: problem.into(),
+            remedy: remedy.into(),
+        }
+    }
+}
+
+impl<T> Deref for At<T> {
+    type Target = T;
+
+    fn deref(&self) -> &T {
+        self.0.get_ref()
+    }
+}
+
+impl<T: JsonSchema> JsonSchema for At<T> {
+    fn inline_schema() -> bool {
+        true
+    }
+
+    fn schema_name() -> Cow<'static, str> {
+        T::schema_name()
+    }
+
+    fn json_schema(generator: &mut SchemaGenerator) -> Schema {
+        generator.subschema_for::<T>()
+    }
+}
+
+pub(crate) type Texts = Vec<At<String>>;
+
+/// The configuration of a whole Stratus cluster.
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+#[schemars(title = "Stratus configuration")]
+pub(crate) struct File {
+    pub(crate) router: Router,
+    #[serde(default)]
+    pub(crate) cluster: Cluster,
+    #[serde(default)]
+    pub(crate) steering: Steering,
+    #[serde(default)]
+    pub(crate) node: Vec<Node>,
+    #[serde(default)]
+    pub(crate) igp: Igp,
+    #[serde(default)]
+    pub(crate) group: BTreeMap<String, Group>,
+    #[serde(default)]
+    pub(crate) peer: Vec<Peer>,
+    #[serde(default)]
+    pub(crate) prefix_set: BTreeMap<At<String>, PrefixSet>,
+    #[serde(default)]
+    pub(crate) policy: BTreeMap<String, Policy>,
+}
+
+impl File {
+    pub(crate) fn parse(text: &str) -> Result<File, Error> {
+        toml::from_str(text).map_err(|error| Error::from_toml(&error, text))
+    }
+}
+
+/// The one router that peers see.
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Router {
+    /// Our AS number.
+    pub(crate) asn: At<u32>,
+    /// The BGP identifier.
+    pub(crate) router_id: At<Ipv4Addr>,
+    /// What goes in CLUSTER_LIST. Default: the router id.
+    pub(crate) cluster_id: Option<Ipv4Addr>,
+    /// The service addresses that peers connect to, at most one of each family.
+    pub(crate) addresses: At<Vec<IpAddr>>,
+    /// Peers that are kept down. `stratus peer disable` and `enable` edit this list.
+    #[serde(default)]
+    pub(crate) disabled_peers: Vec<IpAddr>,
+}
+
+/// What the nodes need in order to trust each other.
+#[derive(Default, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Cluster {
+    /// The folder with ca.pem, NAME.pem and NAME.key, relative to this file. Default: "certs".
+    pub(crate) certificates: Option<String>,
+}
+
+/// How packets reach the nodes, and leave them.
+#[derive(Default, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Steering {
+    #[serde(default)]
+    pub(crate) mode: Mode,
+    /// The interface towards peers, unless a node names its own.
+    pub(crate) interface: Option<String>,
+    /// The next hop towards peers, at most one of each family.
+    pub(crate) gateways: Option<At<Vec<IpAddr>>>,
+    /// Prefixes of peers that sit on the segment itself.
+    #[serde(default)]
+    pub(crate) on_link: Texts,
+    /// Addresses that the router may use as equal-cost next hops for the service addresses.
+    #[serde(default)]
+    pub(crate) doors: Vec<At<IpAddr>>,
+    /// Nudge peers with ICMP after a takeover, so that they resend at once. Default: true.
+    pub(crate) wake_peers: Option<bool>,
+}
+
+/// One member of the cluster.
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Node {
+    /// Letters, digits and hyphens.
+    pub(crate) name: At<String>,
+    /// The address and TCP port at which other nodes reach it.
+    pub(crate) address: At<SocketAddr>,
+    /// Where its HTTP API listens. Default: "127.0.0.1:7180".
+    pub(crate) api: Option<SocketAddr>,
+    /// Its failure zone. The copies of a session are kept in different zones.
+    pub(crate) zone: Option<String>,
+    /// Its interface towards peers, if not that of `steering`.
+    pub(crate) interface: Option<String>,
+}
+
+/// The cost of reaching each next hop.
+#[derive(Default, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Igp {
+    /// The cost of a next hop that is not listed.
+    #[serde(default)]
+    pub(crate) default_cost: u32,
+    /// Costs by address or prefix; the longest match counts.
+    #[serde(default)]
+    pub(crate) costs: BTreeMap<At<String>, u32>,
+}
+
+/// Settings that peers share.
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Group {
+    pub(crate) role: Role,
+    /// In seconds; the lower of ours and the peer's is used. Default: 90.
+    pub(crate) hold_time: Option<At<u16>>,
+    /// Default: both.
+    #[schemars(with = "Option<Vec<String>>", extend("items" = {"enum": ["ipv4", "ipv6"]}))]
+    pub(crate) families: Option<At<Vec<Family>>>,
+    /// Only wait for peers to connect. Ranges are always passive.
+    #[serde(default)]
+    pub(crate) passive: bool,
+    /// The policy for what peers send. Default: everything from iBGP, nothing from eBGP.
+    pub(crate) import: Option<At<String>>,
+    /// The policy for what peers are sent. Default: everything to iBGP, nothing to eBGP.
+    pub(crate) export: Option<At<String>>,
+    /// Default: "keep" for iBGP, "self" for eBGP.
+    pub(crate) next_hop: Option<NextHop>,
+    /// A peer that sends more prefixes than this loses its session.
+    pub(crate) max_prefixes: Option<At<u32>>,
+    /// The TCP-MD5 key (RFC 2385), of 1 to 80 bytes.
+    pub(crate) password: Option<At<Secret>>,
+    /// How many hops away a peer may be (RFC 5082).
+    pub(crate) ttl_security: Option<At<u8>>,
+}
+
+/// A peer, or a range from which any address may connect.
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Peer {
+    /// An address or a prefix; the longest match counts.
+    pub(crate) address: At<String>,
+    /// The name of its group.
+    pub(crate) group: At<String>,
+    /// The AS that an eBGP peer must have. Default: any but ours.
+    pub(crate) asn: Option<At<u32>>,
+    /// A note for people.
+    pub(crate) description: Option<String>,
+}
+
+/// A named list of prefixes. It has either `prefixes` or `file`.
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct PrefixSet {
+    /// Such as "203.0.113.0/24", "16.0.0.0/8 le 24" or "2001:db8::/32 ge 40 le 48".
+    pub(crate) prefixes: Option<Texts>,
+    /// The output of `bgpq4 -j`, relative to this file.
+    pub(crate) file: Option<At<String>>,
+}
+
+/// Terms that are tried in order, until one accepts or rejects.
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Policy {
+    /// What becomes of a route that no term accepts or rejects. Default: "reject".
+    pub(crate) default: Option<Verdict>,
+    #[serde(default)]
+    pub(crate) term: Vec<Term>,
+}
+
+/// Conditions, and what is done to a route that meets them all.
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Term {
+    /// A name for people.
+    pub(crate) name: Option<At<String>>,
+    #[serde(default, rename = "match")]
+    pub(crate) conditions: Match,
+    pub(crate) then: At<Then>,
+}
+
+/// Every condition that is given must hold. A list holds if any of its items does.
+#[derive(Default, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Match {
+    /// The name of a prefix set.
+    pub(crate) prefix_set: Option<At<String>>,
+    /// Written like the entries of a prefix set.
+    pub(crate) prefix: Option<At<Texts>>,
+    /// Such as "65000:80", "65000:*" or "no-export".
+    pub(crate) community: Option<At<Texts>>,
+    /// Such as "65000:1:2" or "65000:*:*".
+    pub(crate) large_community: Option<At<Texts>>,
+    /// Such as "rt:65000:2", "ro:192.0.2.1:7" or "rt:65000:*".
+    pub(crate) extended_community: Option<At<Texts>>,
+    /// A regular expression over the path, "64500 64501", in which `_` is the edge of a number.
+    pub(crate) as_path: Option<At<String>>,
+    /// Addresses or prefixes that hold the next hop.
+    pub(crate) next_hop: Option<At<Texts>>,
+    #[schemars(with = "Option<String>", extend("enum" = ["igp", "egp", "incomplete"]))]
+    pub(crate) origin: Option<Origin>,
+    /// Addresses or prefixes that hold the peer from which the route came.
+    pub(crate) peer: Option<At<Texts>>,
+}
+
+/// Changes to the route, and perhaps a verdict.
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Then {
+    /// Sets LOCAL_PREF.
+    pub(crate) local_pref: Option<u32>,
+    /// Sets MED.
+    pub(crate) med: Option<u32>,
+    /// Sets the next hop of routes of this address's family.
+    pub(crate) next_hop: Option<IpAddr>,
+    /// Puts our AS in front of the path this many times.
+    #[serde(default)]
+    pub(crate) prepend: u8,
+    /// Communities of any of the three kinds. They are added after any are removed.
+    #[serde(default)]
+    pub(crate) add_community: Texts,
+    /// Communities of any of the three kinds; a part may be `*`.
+    #[serde(default)]
+    pub(crate) remove_community: Texts,
+    /// Without an action, the route goes on to the next term.
+    pub(crate) action: Option<Verdict>,
+}

@@ -1,0 +1,176 @@
+//! The parts of a checked configuration, with names resolved and defaults filled in.
+
+use std::collections::BTreeSet;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::sync::Arc;
+
+use bgp::Families;
+use ipnet::IpNet;
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+
+use crate::longest::Longest;
+use crate::{Policy, Secret};
+
+/// The one router that peers see.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Router {
+    /// Our AS number.
+    pub asn: u32,
+    /// The BGP identifier.
+    pub router_id: Ipv4Addr,
+    /// What we put in CLUSTER_LIST (RFC 4456).
+    pub cluster_id: Ipv4Addr,
+    /// The service addresses: at least one, and at most one of each family.
+    pub addresses: Vec<IpAddr>,
+    /// Peers that are kept down for now.
+    pub disabled_peers: BTreeSet<IpAddr>,
+}
+
+impl Router {
+    /// The service address of the same family as `other`.
+    pub fn address_for(&self, other: IpAddr) -> Option<IpAddr> {
+        of_family(&self.addresses, other)
+    }
+}
+
+/// How packets reach the nodes, and leave them.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Steering {
+    /// How the router finds a live node.
+    pub mode: Mode,
+    /// The next hop towards peers, at most one of each family.
+    pub gateways: Vec<IpAddr>,
+    /// Peers that sit on the segment itself.
+    pub on_link: Vec<IpNet>,
+    /// Doors besides the service addresses.
+    pub doors: Vec<IpAddr>,
+    /// Whether to nudge peers with ICMP after a takeover.
+    pub wake_peers: bool,
+}
+
+impl Steering {
+    /// The neighbour that takes our packets for `peer`: the peer itself, or a gateway.
+    pub fn next_hop(&self, peer: IpAddr) -> Option<IpAddr> {
+        if self.on_link.iter().any(|range| range.contains(&peer)) {
+            return Some(peer);
+        }
+        of_family(&self.gateways, peer)
+    }
+}
+
+fn of_family(addresses: &[IpAddr], other: IpAddr) -> Option<IpAddr> {
+    let same = |address: &IpAddr| address.is_ipv4() == other.is_ipv4();
+    addresses.iter().copied().find(same)
+}
+
+/// How the router finds a live node.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize, JsonSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum Mode {
+    /// The nodes share a segment with the router, and doors move by ARP and neighbour discovery.
+    #[default]
+    Link,
+}
+
+/// One member of the cluster.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Node {
+    /// Its name, which is also the name in its certificate.
+    pub name: String,
+    /// Where other nodes reach it.
+    pub address: SocketAddr,
+    /// Where its HTTP API listens.
+    pub api: SocketAddr,
+    /// Its failure zone.
+    pub zone: Option<String>,
+    /// Its interface towards peers: its own, or else that of `[steering]`.
+    pub interface: String,
+}
+
+/// The cost of reaching each next hop.
+#[derive(Clone, Debug, Default)]
+pub struct Igp {
+    pub(crate) default_cost: u32,
+    pub(crate) costs: Longest<u32>,
+}
+
+impl Igp {
+    /// The cost of the longest match. Every next hop counts as reachable.
+    pub fn cost(&self, next_hop: IpAddr) -> u32 {
+        *self.costs.get(next_hop).unwrap_or(&self.default_cost)
+    }
+}
+
+/// What is configured for one address or range.
+#[derive(Clone, Debug)]
+pub struct Peer {
+    /// The AS that an eBGP peer must have; `None` for any but ours, and always for iBGP.
+    pub asn: Option<u32>,
+    /// The settings that it shares with others.
+    pub group: Arc<Group>,
+    /// The operator's note.
+    pub description: Option<String>,
+}
+
+/// Settings that peers share.
+#[derive(Clone, Debug)]
+pub struct Group {
+    /// Its name in the file.
+    pub name: String,
+    /// What its peers are to us.
+    pub role: Role,
+    /// The hold time that we offer, in seconds: 0, or at least 3.
+    pub hold_time: u16,
+    /// The families that we offer.
+    pub families: Families,
+    /// Whether we only wait for its peers to connect.
+    pub passive: bool,
+    /// Applied to what its peers send.
+    pub import: Arc<Policy>,
+    /// Applied to what they are sent.
+    pub export: Arc<Policy>,
+    /// The next hop of what they are sent.
+    pub next_hop: NextHop,
+    /// How many prefixes each may send before its session is closed.
+    pub max_prefixes: Option<u32>,
+    /// The TCP-MD5 key.
+    pub password: Option<Secret>,
+    /// How many hops away a peer may be (RFC 5082).
+    pub ttl_security: Option<u8>,
+}
+
+/// What a peer is to us.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, JsonSchema,
+)]
+#[serde(rename_all = "kebab-case")]
+pub enum Role {
+    /// An iBGP peer to which everything is reflected.
+    Client,
+    /// An iBGP peer that is not sent what other non-clients sent.
+    NonClient,
+    /// A peer in another AS.
+    Ebgp,
+}
+
+impl std::fmt::Display for Role {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.pad(match self {
+            Role::Client => "client",
+            Role::NonClient => "non-client",
+            Role::Ebgp => "ebgp",
+        })
+    }
+}
+
+/// The next hop of exported routes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema)]
+pub enum NextHop {
+    /// As it was received.
+    #[serde(rename = "keep")]
+    Keep,
+    /// Our service address of the route's family; kept if there is none.
+    #[serde(rename = "self")]
+    Own,
+}

@@ -1,0 +1,134 @@
+//! Communities of all three kinds, and patterns over them.
+//!
+//! The kind follows from the spelling: `65000:80`, `65000:1:2` (large) or `rt:65000:2` (extended).
+//! Each is taken as one number, so a pattern is a value and a mask.
+
+use std::net::Ipv4Addr;
+
+use bgp::Attributes;
+use serde::Serialize;
+
+const WELL_KNOWN: [(&str, u32); 5] = [
+    ("no-export", bgp::NO_EXPORT),
+    ("no-advertise", bgp::NO_ADVERTISE),
+    ("no-export-subconfed", bgp::NO_EXPORT_SUBCONFED),
+    ("graceful-shutdown", 0xffff_0000),
+    ("blackhole", 0xffff_029a),
+];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub(crate) enum Kind {
+    Standard,
+    Large,
+    Extended,
+}
+
+impl Kind {
+    pub(crate) fn examples(self) -> &'static str {
+        match self {
+            Kind::Standard => "65000:80 or no-export",
+            Kind::Large => "65000:1:2",
+            Kind::Extended => "rt:65000:2 or ro:192.0.2.1:7",
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Serialize)]
+pub(crate) struct Pattern {
+    pub(crate) kind: Kind,
+    value: u128,
+    /// The bits that may be anything. They are zero in `value`.
+    wild: u128,
+}
+
+impl Pattern {
+    pub(crate) fn parse(text: &str) -> Option<Pattern> {
+        let of = |kind, value| Pattern {
+            kind,
+            value,
+            wild: 0,
+        };
+        match text.split(':').collect::<Vec<_>>()[..] {
+            [name] => {
+                let (_, value) = WELL_KNOWN.iter().find(|known| known.0 == name)?;
+                Some(of(Kind::Standard, (*value).into()))
+            }
+            [asn, local] => of(Kind::Standard, 0).then(asn, 16)?.then(local, 16),
+            [name @ ("rt" | "ro"), global, local] => {
+                // RFC 4360 and RFC 5668: the type says how six bytes are split.
+                let (kind, global, local_bits) = match global.parse::<Ipv4Addr>() {
+                    Ok(address) => (1, address.to_bits(), 16),
+                    Err(_) => match global.parse().ok()? {
+                        asn @ ..=0xffff => (0, asn, 32),
+                        asn => (2, asn, 16),
+                    },
+                };
+                let header: u128 = kind << 8 | if name == "rt" { 2 } else { 3 };
+                let fixed = header << (48 - local_bits) | u128::from(global);
+                of(Kind::Extended, fixed).then(local, local_bits)
+            }
+            [global, first, second] => {
+                let global = of(Kind::Large, 0).then(global, 32)?;
+                global.then(first, 32)?.then(second, 32)
+            }
+            _ => None,
+        }
+    }
+
+    /// Appends a field of `bits` bits.
+    fn then(self, field: &str, bits: u32) -> Option<Pattern> {
+        let all = (1 << bits) - 1;
+        let (value, wild) = match field {
+            "*" => (0, all),
+            number => (number.parse().ok().filter(|number| *number <= all)?, 0),
+        };
+        Some(Pattern {
+            kind: self.kind,
+            value: self.value << bits | value,
+            wild: self.wild << bits | wild,
+        })
+    }
+
+    pub(crate) fn is_exact(&self) -> bool {
+        self.wild == 0
+    }
+
+    fn fits(&self, community: impl Into<u128>) -> bool {
+        community.into() & !self.wild == self.value
+    }
+
+    pub(crate) fn is_in(&self, attrs: &Attributes) -> bool {
+        match self.kind {
+            Kind::Standard => attrs.communities.iter().any(|c| self.fits(*c)),
+            Kind::Large => attrs.large_communities.iter().any(|c| self.fits(join(c))),
+            Kind::Extended => attrs.extended_communities.iter().any(|c| self.fits(*c)),
+        }
+    }
+
+    pub(crate) fn remove_from(&self, attrs: &mut Attributes) {
+        match self.kind {
+            Kind::Standard => attrs.communities.retain(|c| !self.fits(*c)),
+            Kind::Large => attrs.large_communities.retain(|c| !self.fits(join(c))),
+            Kind::Extended => attrs.extended_communities.retain(|c| !self.fits(*c)),
+        }
+    }
+
+    /// Appends an exact community, unless the route has it.
+    pub(crate) fn add_to(&self, attrs: &mut Attributes) {
+        if self.is_in(attrs) {
+            return;
+        }
+        let parts = [64, 32, 0].map(|shift| (self.value >> shift) as u32);
+        match self.kind {
+            Kind::Standard => attrs.communities.push(self.value as u32),
+            Kind::Large => attrs.large_communities.push(parts),
+            Kind::Extended => attrs.extended_communities.push(self.value as u64),
+        }
+    }
+}
+
+fn join(parts: &[u32; 3]) -> u128 {
+    parts
+        .iter()
+        .fold(0, |all, part| all << 32 | u128::from(*part))
+}

@@ -1,0 +1,202 @@
+//! From policies as written to policies that run.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bgp::Prefix;
+
+use super::as_path::Expression;
+use super::community::{Kind, Pattern};
+use super::prefix_set::{Entry, PrefixSet};
+use super::{Condition, Edit, Policy, Term, Verdict};
+use crate::build::{Checked, range, require, resolve};
+use crate::file::{self, At, File, Texts};
+
+type Sets<'a> = BTreeMap<&'a str, Arc<PrefixSet>>;
+
+/// Every policy of the file, by name.
+pub(crate) fn compile(file: &File) -> Checked<BTreeMap<&str, Arc<Policy>>> {
+    let mut sets = Sets::new();
+    for (name, written) in &file.prefix_set {
+        sets.insert(name, Arc::new(named_set(name, written)?));
+    }
+    let mut policies = BTreeMap::new();
+    for (name, written) in &file.policy {
+        policies.insert(name.as_str(), Arc::new(policy(written, &sets)?));
+    }
+    Ok(policies)
+}
+
+fn named_set(name: &At<String>, written: &file::PrefixSet) -> Checked<PrefixSet> {
+    match (&written.prefixes, &written.file) {
+        (Some(prefixes), None) => set_of(prefixes, entry),
+        (Some(_), Some(file)) => Err(file.mistake(
+            "this set has both `prefixes` and `file`",
+            "keep one of them",
+        )),
+        (None, Some(file)) => Err(file.mistake(
+            "a configuration that is given as text cannot name a file",
+            "use `stratus config apply FILE`, which reads the list in",
+        )),
+        (None, None) => Err(name.mistake("this set has no content", "add `prefixes` or `file`")),
+    }
+}
+
+fn set_of(texts: &Texts, read: fn(&At<String>) -> Checked<Entry>) -> Checked<PrefixSet> {
+    Ok(PrefixSet::new(
+        texts.iter().map(read).collect::<Checked<_>>()?,
+    ))
+}
+
+/// `PREFIX [ge N] [le N]`, which means what it does in a router's prefix list.
+fn entry(text: &At<String>) -> Checked<Entry> {
+    let mut words = text.split_whitespace();
+    let prefix = Prefix::from(range(words.next().unwrap_or_default(), text)?);
+    let (own, most) = (prefix.len(), prefix.family().max_len());
+    let (shortest, longest) = match words.collect::<Vec<_>>()[..] {
+        [] => (Some(own), Some(own)),
+        ["ge", low] => (low.parse().ok(), Some(most)),
+        ["le", high] => (Some(own), high.parse().ok()),
+        ["ge", low, "le", high] => (low.parse().ok(), high.parse().ok()),
+        _ => (None, None),
+    };
+    match shortest.zip(longest) {
+        Some((shortest, longest)) if [own, shortest, longest, most].is_sorted() => Ok(Entry {
+            prefix,
+            shortest,
+            longest,
+        }),
+        _ => Err(text.mistake(
+            format!("`{}` does not give a range of lengths", **text),
+            format!(
+                "write `{prefix} ge A le B`, or only one bound, with {own} <= A <= B <= {most}"
+            ),
+        )),
+    }
+}
+
+/// The hosts inside an address or a prefix.
+fn hosts(text: &At<String>) -> Checked<Entry> {
+    let prefix = Prefix::from(range(text, text)?);
+    let length = prefix.family().max_len();
+    Ok(Entry {
+        prefix,
+        shortest: length,
+        longest: length,
+    })
+}
+
+fn policy(written: &file::Policy, sets: &Sets) -> Checked<Policy> {
+    let mut terms: Vec<Term> = Vec::new();
+    let mut names = Vec::new();
+    for term in &written.term {
+        if let Some(name) = &term.name {
+            let problem = "two terms of this policy have this name";
+            require(!names.contains(&name), name, problem, "rename one of them")?;
+            names.push(name);
+        }
+        require(
+            !terms.last().is_some_and(decides_everything),
+            &term.then,
+            "no route reaches this term, because the one before it decides every route",
+            "move this term up, or give that one a `match`",
+        )?;
+        terms.push(Term {
+            prefixes: prefixes(&term.conditions, sets)?,
+            conditions: conditions(&term.conditions)?,
+            edits: edits(&term.then)?,
+            verdict: term.then.action,
+        });
+    }
+    Ok(Policy::new(
+        terms,
+        written.default.unwrap_or(Verdict::Reject),
+    ))
+}
+
+fn decides_everything(term: &Term) -> bool {
+    term.prefixes.is_empty() && term.conditions.is_empty() && term.verdict.is_some()
+}
+
+fn items(list: &At<Texts>) -> Checked<&Texts> {
+    let problem = "an empty list matches nothing";
+    require(!list.is_empty(), list, problem, "fill it, or leave it out")?;
+    Ok(list)
+}
+
+fn prefixes(written: &file::Match, sets: &Sets) -> Checked<Vec<Arc<PrefixSet>>> {
+    let mut all = Vec::new();
+    if let Some(list) = &written.prefix {
+        all.push(Arc::new(set_of(items(list)?, entry)?));
+    }
+    if let Some(name) = &written.prefix_set {
+        all.push(resolve("prefix_set", name, sets)?);
+    }
+    Ok(all)
+}
+
+fn conditions(written: &file::Match) -> Checked<Vec<Condition>> {
+    let mut all = Vec::from_iter(written.origin.map(Condition::Origin));
+    if let Some(list) = &written.peer {
+        all.push(Condition::Peer(set_of(items(list)?, hosts)?));
+    }
+    if let Some(list) = &written.next_hop {
+        all.push(Condition::NextHop(set_of(items(list)?, hosts)?));
+    }
+    for (list, kind) in [
+        (&written.community, Kind::Standard),
+        (&written.large_community, Kind::Large),
+        (&written.extended_community, Kind::Extended),
+    ] {
+        let Some(list) = list else { continue };
+        let patterns = items(list)?.iter().map(|text| pattern(text, &[kind]));
+        all.push(Condition::Community(patterns.collect::<Checked<_>>()?));
+    }
+    if let Some(text) = &written.as_path {
+        let expression = Expression::new(text).map_err(|reason| {
+            let remedy = "write a regular expression such as \"^64500_\" or \"_6450[0-9]$\"";
+            text.mistake(
+                format!("this AS-path expression is wrong: {reason}"),
+                remedy,
+            )
+        })?;
+        all.push(Condition::AsPath(expression));
+    }
+    Ok(all)
+}
+
+fn pattern(text: &At<String>, kinds: &[Kind]) -> Checked<Pattern> {
+    let fitting = Pattern::parse(text).filter(|pattern| kinds.contains(&pattern.kind));
+    fitting.ok_or_else(|| {
+        let examples: Vec<_> = kinds.iter().map(|kind| kind.examples()).collect();
+        let problem = format!("`{}` is not a community that can stand here", **text);
+        text.mistake(problem, format!("write it like {}", examples.join(", ")))
+    })
+}
+
+fn edits(then: &At<file::Then>) -> Checked<Vec<Edit>> {
+    const ANY: [Kind; 3] = [Kind::Standard, Kind::Large, Kind::Extended];
+    let simple = [
+        then.local_pref.map(Edit::LocalPref),
+        then.med.map(Edit::Med),
+        then.next_hop.map(Edit::NextHop),
+        (then.prepend > 0).then_some(Edit::Prepend(then.prepend)),
+    ];
+    let mut all: Vec<Edit> = simple.into_iter().flatten().collect();
+    for text in &then.remove_community {
+        all.push(Edit::RemoveCommunity(pattern(text, &ANY)?));
+    }
+    for text in &then.add_community {
+        let community = pattern(text, &ANY)?;
+        let problem = "a pattern cannot be added to a route";
+        require(community.is_exact(), text, problem, "put a number for `*`")?;
+        all.push(Edit::AddCommunity(community));
+    }
+    require(
+        all.is_empty() || then.action != Some(Verdict::Reject),
+        then,
+        "this term changes a route that it rejects",
+        "drop the changes, or accept the route",
+    )?;
+    Ok(all)
+}

@@ -1,0 +1,186 @@
+//! Import and export policy: ordered terms, compiled for speed.
+//!
+//! A policy runs for every path and every update group, so the cheapest run is the one that is not
+//! made. Many prefixes share an attribute set, and a policy can tell them apart only by its prefix
+//! conditions. [`Policy::prefix_class`] sums those up, so that a caller parses, edits and encodes
+//! an attribute set once for each class instead of once for each prefix.
+
+mod as_path;
+mod community;
+mod compile;
+mod prefix_set;
+
+use std::net::IpAddr;
+use std::sync::Arc;
+
+use bgp::{Attributes, Family, Origin, Prefix};
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+
+use as_path::Expression;
+use community::Pattern;
+pub(crate) use compile::compile;
+use prefix_set::PrefixSet;
+
+/// What becomes of a route.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum Verdict {
+    /// It passes, with the changes made so far.
+    Accept,
+    /// It is treated as withdrawn.
+    Reject,
+}
+
+/// A compiled policy.
+#[derive(Debug)]
+pub struct Policy {
+    terms: Vec<Term>,
+    default: Verdict,
+    constant: Option<Verdict>,
+    sets_next_hop: bool,
+    fingerprint: u64,
+}
+
+#[derive(Debug, Serialize)]
+struct Term {
+    /// The prefix must be in all of these.
+    prefixes: Vec<Arc<PrefixSet>>,
+    /// The cheapest come first.
+    conditions: Vec<Condition>,
+    edits: Vec<Edit>,
+    verdict: Option<Verdict>,
+}
+
+#[derive(Debug, Serialize)]
+enum Condition {
+    Origin(Origin),
+    Peer(PrefixSet),
+    NextHop(PrefixSet),
+    Community(Vec<Pattern>),
+    AsPath(Expression),
+}
+
+#[derive(Debug, Serialize)]
+enum Edit {
+    LocalPref(u32),
+    Med(u32),
+    NextHop(IpAddr),
+    Prepend(u8),
+    RemoveCommunity(Pattern),
+    AddCommunity(Pattern),
+}
+
+impl Policy {
+    fn new(terms: Vec<Term>, default: Verdict) -> Policy {
+        let mut edits = terms.iter().flat_map(|term| &term.edits);
+        let uniform = terms.iter().all(|term| match term.verdict {
+            Some(verdict) if verdict != default => false,
+            _ => default == Verdict::Reject || term.edits.is_empty(),
+        });
+        Policy {
+            constant: uniform.then_some(default),
+            sets_next_hop: edits.any(|edit| matches!(edit, Edit::NextHop(_))),
+            fingerprint: crate::fingerprint(&(&terms, default)),
+            terms,
+            default,
+        }
+    }
+
+    pub(crate) fn always(verdict: Verdict) -> Policy {
+        Policy::new(Vec::new(), verdict)
+    }
+
+    /// Judges and edits a route that came from `peer`. A term sees the edits of those before it.
+    pub fn run(
+        &self,
+        prefix: Prefix,
+        peer: IpAddr,
+        attrs: &mut Attributes,
+        own_asn: u32,
+    ) -> Verdict {
+        for term in &self.terms {
+            if !term.covers(prefix) || !term.conditions.iter().all(|c| c.holds(peer, attrs)) {
+                continue;
+            }
+            for edit in &term.edits {
+                edit.apply(prefix.family(), attrs, own_asn);
+            }
+            if let Some(verdict) = term.verdict {
+                return verdict;
+            }
+        }
+        self.default
+    }
+
+    /// The verdict, if this accepts every route unchanged or rejects every route.
+    pub fn constant(&self) -> Option<Verdict> {
+        self.constant
+    }
+
+    /// Prefixes of one class get the same result, given the same attributes and peer.
+    pub fn prefix_class(&self, prefix: Prefix) -> u64 {
+        let mut class = u64::from(self.sets_next_hop && prefix.family() == Family::Ipv6);
+        let selective = self.terms.iter().filter(|term| !term.prefixes.is_empty());
+        for (position, term) in (1u64..).zip(selective) {
+            if !term.covers(prefix) {
+                continue;
+            }
+            // A bit for each term while they last; after that, a hash.
+            class = match position {
+                ..64 => class | 1 << position,
+                _ => xxhash_rust::xxh3::xxh3_64_with_seed(&class.to_le_bytes(), position),
+            };
+            if term.conditions.is_empty() && term.verdict.is_some() {
+                break;
+            }
+        }
+        class
+    }
+
+    /// False if the prefix is rejected whatever its attributes and its peer.
+    pub fn may_accept(&self, prefix: Prefix) -> bool {
+        let decisive = |term: &Term| match term.verdict? {
+            Verdict::Reject if !term.conditions.is_empty() => None,
+            verdict => term.covers(prefix).then_some(verdict),
+        };
+        self.terms.iter().find_map(decisive).unwrap_or(self.default) == Verdict::Accept
+    }
+
+    /// Equal for policies that are written alike, whatever their names, and on every node.
+    pub fn fingerprint(&self) -> u64 {
+        self.fingerprint
+    }
+}
+
+impl Term {
+    fn covers(&self, prefix: Prefix) -> bool {
+        self.prefixes.iter().all(|set| set.contains(prefix))
+    }
+}
+
+impl Condition {
+    fn holds(&self, peer: IpAddr, attrs: &Attributes) -> bool {
+        match self {
+            Condition::Origin(origin) => attrs.origin == *origin,
+            Condition::Peer(ranges) => ranges.contains(peer.into()),
+            Condition::NextHop(ranges) => ranges.contains(attrs.next_hop.into()),
+            Condition::Community(patterns) => patterns.iter().any(|p| p.is_in(attrs)),
+            Condition::AsPath(expression) => expression.matches(&attrs.as_path),
+        }
+    }
+}
+
+impl Edit {
+    fn apply(&self, family: Family, attrs: &mut Attributes, own_asn: u32) {
+        match *self {
+            Edit::LocalPref(preference) => attrs.local_pref = Some(preference),
+            Edit::Med(metric) => attrs.med = Some(metric),
+            Edit::NextHop(address) if Family::of(address) == family => attrs.next_hop = address,
+            Edit::NextHop(_) => {}
+            Edit::Prepend(times) => (0..times).for_each(|_| attrs.as_path.prepend(own_asn)),
+            Edit::RemoveCommunity(pattern) => pattern.remove_from(attrs),
+            Edit::AddCommunity(pattern) => pattern.add_to(attrs),
+        }
+    }
+}
