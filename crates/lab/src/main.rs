@@ -3,6 +3,7 @@
 //! The lab shares no code with the reflector, so that one bug cannot hide itself. Its only evidence
 //! is what peers sent and received.
 
+mod open;
 mod report;
 
 use std::path::PathBuf;
@@ -25,6 +26,8 @@ struct Cli {
 enum Command {
     /// Run one scenario; exit with 0 only if every promise held
     Run(RunArgs),
+    #[command(flatten)]
+    Open(open::Command),
 }
 
 /// What `stratus-lab run` was asked to do.
@@ -67,6 +70,7 @@ struct Heading {
 fn main() -> Result<ExitCode> {
     match Cli::parse().command {
         Command::Run(args) => run(&args),
+        Command::Open(command) => command.run(),
     }
 }
 

@@ -32,7 +32,7 @@ impl Janitor {
     pub(crate) fn start(peers: &Namespace, folder: &Path) -> Result<Self> {
         let mut command = Command::new("/bin/sh");
         command
-            .args(["-c", SCRIPT, "stratus-lab-janitor"])
+            .args(["-c", SCRIPT, "janitor"])
             .arg(std::process::id().to_string())
             .arg(folder)
             .process_group(0)

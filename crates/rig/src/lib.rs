@@ -29,7 +29,7 @@ pub use address::{API_ADDRESS, PEERS_INTERFACE, SERVICE_V4, SERVICE_V6, mesh_add
 pub use counters::Counters;
 pub use fault::{Fault, FaultKind, NodeRef};
 pub use inject::Applied;
-pub use namespace::{Namespace, become_privileged, join_peers_of, tool};
+pub use namespace::{Namespace, become_privileged, join, tool};
 pub use rig::{Plan, Rig};
 pub use speaker::{Action, Group, Peer, Policy, PrefixRange, Role, Speaker, Term};
 pub use target::{Target, frr_command};

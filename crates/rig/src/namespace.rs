@@ -14,6 +14,7 @@ use std::sync::{LazyLock, mpsc};
 use std::{env, panic, thread};
 
 use anyhow::{Context, Result, ensure};
+use nix::mount::{MsFlags, mount};
 use nix::sched::{CloneFlags, setns, unshare};
 use nix::sys::prctl;
 use nix::unistd::{getegid, geteuid};
@@ -45,15 +46,26 @@ fn may_administer_namespaces() -> Result<bool> {
     Ok(capabilities & NET_ADMIN_AND_SYS_ADMIN == NET_ADMIN_AND_SYS_ADMIN)
 }
 
-/// Moves this process, which must have one thread, into the peers' namespace of another process's
+/// Moves this process, which must have one thread, into a namespace of another process's
 /// rig. `path` is that namespace's [`Namespace::path`].
-pub fn join_peers_of(pid: u32, path: &Path) -> Result<()> {
+pub fn join(pid: u32, path: &Path) -> Result<()> {
     let network = File::open(path).context("cannot open the lab's namespace")?;
     let user = File::open(format!("/proc/{pid}/ns/user"))?;
     if user.metadata()?.ino() != fs::metadata("/proc/self/ns/user")?.ino() {
         setns(user, CloneFlags::CLONE_NEWUSER).context("cannot enter the lab's user namespace")?;
     }
-    setns(network, CloneFlags::CLONE_NEWNET).context("cannot enter the lab's network namespace")
+    setns(network, CloneFlags::CLONE_NEWNET).context("cannot enter the lab's network namespace")?;
+    // Some containers forbid this, and few programs look for interfaces in /sys.
+    let _ = remount_sys();
+    Ok(())
+}
+
+/// Makes /sys/class/net show this process's interfaces, to this process alone.
+fn remount_sys() -> nix::Result<()> {
+    const NONE: Option<&str> = None;
+    unshare(CloneFlags::CLONE_NEWNS)?;
+    mount(NONE, "/", NONE, MsFlags::MS_SLAVE | MsFlags::MS_REC, NONE)?;
+    mount(Some("sysfs"), "/sys", Some("sysfs"), MsFlags::empty(), NONE)
 }
 
 /// A command for a program from a Debian package, which may lie outside an ordinary user's PATH.

@@ -1,0 +1,16 @@
+# All that a Debian machine with Rust needs. Missing packages are installed, or named.
+
+.PHONY: build demo test
+
+build:
+	cargo build --release --locked -p stratus -p stratus-lab
+
+# A small cluster with peers loses a node under load, and no peer notices.
+demo:
+	@scripts/need.sh demo
+	@$(MAKE) --no-print-directory build
+	target/release/stratus-lab run scenarios/takeover.toml
+
+test:
+	@scripts/need.sh test
+	@scripts/test.sh

@@ -1,0 +1,40 @@
+#!/bin/sh
+# Installs what `make demo` or `make test` needs and this machine lacks, or says what that is.
+set -eu
+PATH=$PATH:/usr/sbin:/sbin:/usr/lib/frr
+
+# Each is a program, and the Debian package that has it.
+needs="cc:build-essential ip:iproute2 nft:nftables"
+if [ "$1" = test ]; then
+    needs="$needs bird:bird2 bgpd:frr gobgpd:gobgpd"
+fi
+
+if ! command -v cargo >/dev/null; then
+    echo "Rust is missing. Install 1.95 or later from https://rustup.rs" >&2
+    exit 1
+fi
+if [ "$1" = test ] && ! { cargo fmt --version && cargo clippy --version; } >/dev/null 2>&1; then
+    rustup component add rustfmt clippy || {
+        echo "rustfmt or clippy is missing. Run: rustup component add rustfmt clippy" >&2
+        exit 1
+    }
+fi
+
+missing=
+for need in $needs; do
+    command -v "${need%%:*}" >/dev/null || missing="$missing ${need#*:}"
+done
+[ -n "$missing" ] || exit 0
+
+as_root() {
+    if [ "$(id -u)" = 0 ]; then "$@"; elif [ -t 0 ]; then sudo "$@"; else sudo -n "$@"; fi
+}
+
+echo "Installing$missing"
+# One unreachable source fails the update, though the others may have all that we need.
+as_root apt-get update -qq || true
+# shellcheck disable=SC2086
+as_root env DEBIAN_FRONTEND=noninteractive apt-get install -qq --no-install-recommends $missing || {
+    echo "Some packages are missing. As root, run: apt-get install$missing" >&2
+    exit 1
+}

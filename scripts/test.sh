@@ -1,0 +1,68 @@
+#!/bin/bash
+# Runs every check, test and small scenario, also after one has failed. Logs go to target/test-logs.
+set -u
+cd "$(dirname "$0")/.." || exit 1
+
+# Each is the name of a scenario, and any options for it.
+scenarios=(
+)
+max_lines=800
+scenario_timeout_s=300
+# Scenarios have real hold timers, so they must not starve each other.
+cores_per_scenario=8
+
+logs=target/test-logs
+rm -rf "$logs"
+mkdir -p "$logs"
+
+# Runs a command, and leaves a file that says whether it passed.
+check() {
+    local name=$1 start=$SECONDS
+    local log=$logs/${name// /}
+    shift
+    if "$@" >"$log.log" 2>&1; then
+        touch "$log.passed"
+        echo "ok      $name ($((SECONDS - start)) s)"
+    else
+        touch "$log.failed"
+        printf '%s\n' "$(tail -n 60 "$log.log")" "FAILED  $name; repeat it with: $*"
+        return 1
+    fi
+}
+
+no_long_files() {
+    find . -name target -prune -o -name '*.rs' -exec wc -l {} + |
+        awk -v max=$max_lines '$1 > max && $2 != "total" { print; long = 1 } END { exit long }'
+}
+
+run_scenarios() {
+    local at_once=$(($(nproc) / cores_per_scenario)) scenario name options
+    for scenario in "${scenarios[@]}"; do
+        while [ "$(jobs -rp | wc -l)" -ge $((at_once > 0 ? at_once : 1)) ]; do wait -n; done
+        read -r name options <<<"$scenario"
+        # shellcheck disable=SC2086
+        STRATUS_LAB_LOGS=$logs/${scenario// /} check "$scenario" \
+            timeout --foreground $scenario_timeout_s \
+            target/release/stratus-lab run "scenarios/$name.toml" $options &
+    done
+    wait
+}
+
+# The sum of one column of cargo's "test result" lines.
+cargo_tests() {
+    awk -v column="$1" '/^test result:/ { sum += $column } END { print sum + 0 }' "$logs/tests.log"
+}
+
+check rustfmt cargo fmt --all --check
+check "file lengths" no_long_files
+check clippy cargo clippy --locked --workspace --all-targets -- -D warnings
+check tests cargo test --locked --workspace --no-fail-fast
+check build make --no-print-directory build && run_scenarios
+
+# The tests count one by one. Their step counts only if it failed with no test to blame.
+rm -f "$logs/tests.passed"
+[ "$(cargo_tests 6)" = 0 ] || rm -f "$logs/tests.failed"
+passed=$(($(find "$logs" -name '*.passed' | wc -l) + $(cargo_tests 4)))
+failed=$(($(find "$logs" -name '*.failed' | wc -l) + $(cargo_tests 6)))
+echo "$passed passed, $failed failed"
+[ "$failed" = 0 ]
