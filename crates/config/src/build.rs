@@ -30,6 +30,7 @@ pub(crate) fn config(file: &File, text: &str) -> Checked<Config> {
     for (name, written) in &file.group {
         groups.insert(name.as_str(), Arc::new(group(name, written, &policies)?));
     }
+    let passwords = file.group.values().flat_map(|group| &group.password);
     let certificates = file.cluster.certificates.as_deref().unwrap_or("certs");
     Ok(Config {
         steering: steering(&file.steering, &router)?,
@@ -39,6 +40,7 @@ pub(crate) fn config(file: &File, text: &str) -> Checked<Config> {
         peers: peers(&file.peer, &groups, &router)?,
         router,
         text: text.to_owned(),
+        secrets: passwords.map(At::span).collect(),
     })
 }
 
@@ -255,10 +257,10 @@ fn check_limits(group: &file::Group) -> Checked<()> {
         require(**hops > 0, hops, "no peer is 0 hops away", remedy)?;
     }
     if let Some(password) = &group.password {
-        let fits = (1..=80).contains(&password.expose().len());
+        let fits = (1..=80).contains(&password.as_bytes().len());
         let problem = "a TCP-MD5 key has 1 to 80 bytes";
         require(fits, password, problem, "choose another, or leave it out")?;
-        let real = password.expose() != HIDDEN.as_bytes();
+        let real = password.as_bytes() != HIDDEN.as_bytes();
         let problem = "this is the stand-in that Stratus shows instead of a secret";
         require(real, password, problem, "put the real one back")?;
     }

@@ -9,6 +9,8 @@
 
 mod bgpq4;
 mod build;
+mod diff;
+mod edit;
 mod error;
 mod file;
 mod longest;
@@ -17,11 +19,14 @@ mod policy;
 mod secret;
 
 use std::net::IpAddr;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use ipnet::IpNet;
 use serde::Serialize;
 
+pub use diff::{Change, Diff, Reset};
+pub use edit::NewNode;
 pub use error::Error;
 use longest::Longest;
 pub use model::{Group, Igp, Mode, NextHop, Node, Peer, Role, Router, Steering};
@@ -43,6 +48,8 @@ pub struct Config {
     pub certificates: PathBuf,
     peers: Longest<Peer>,
     text: String,
+    /// Where the passwords stand in the text.
+    secrets: Vec<Range<usize>>,
 }
 
 impl Config {
@@ -66,6 +73,11 @@ impl Config {
     /// The text of this configuration with prefix lists inlined. It holds the secrets.
     pub fn text(&self) -> &str {
         &self.text
+    }
+
+    /// The text as it may be shown: without passwords, even those that are commented out.
+    pub fn public_text(&self) -> String {
+        secret::hide(&self.text, &self.secrets)
     }
 
     /// What is configured for this address, by longest match. A disabled peer has nothing.
@@ -113,37 +125,6 @@ impl Config {
         let router = &self.router;
         let identity = (router.asn, router.router_id, router.cluster_id);
         fingerprint(&(identity, self.igp.default_cost, costs, imports))
-    }
-
-    /// Whether going from `old` to `new` must end the session with `peer`: that is so only when
-    /// something changes that the two ends agreed on as the session began.
-    pub fn resets_session(old: &Config, new: &Config, peer: IpAddr) -> bool {
-        Config::reset_reason(old, new, peer).is_some()
-    }
-
-    /// Why going from `old` to `new` ends the session with `peer`, if it does.
-    pub fn reset_reason(old: &Config, new: &Config, peer: IpAddr) -> Option<&'static str> {
-        let before = old.peer(peer)?;
-        let Some(after) = new.peer(peer) else {
-            return Some(match new.peers.get(peer) {
-                Some(_) => "it is disabled",
-                None => "it is no longer configured",
-            });
-        };
-        let (was, is) = (&before.group, &after.group);
-        let (from, to) = (&old.router, &new.router);
-        let readdressed = from.address_for(peer) != to.address_for(peer);
-        [
-            (from.asn != to.asn, "our AS changes"),
-            (from.router_id != to.router_id, "our router id changes"),
-            (readdressed, "our address changes"),
-            (was.role != is.role, "its role changes"),
-            (before.asn != after.asn, "its expected AS changes"),
-            (was.families != is.families, "its families change"),
-            (was.password != is.password, "its password changes"),
-        ]
-        .into_iter()
-        .find_map(|(changed, reason)| changed.then_some(reason))
     }
 }
 

@@ -39,6 +39,11 @@ impl<V> Longest<V> {
         self.shorter_than(address, u8::MAX)
     }
 
+    /// The entry for `range`, or else the nearest that contains it.
+    pub(crate) fn covering(&self, range: IpNet) -> Option<&V> {
+        self.shorter_than(range.addr(), range.prefix_len() + 1)
+    }
+
     /// The nearest entry that strictly contains `range`.
     pub(crate) fn around(&self, range: IpNet) -> Option<&V> {
         self.shorter_than(range.addr(), range.prefix_len())

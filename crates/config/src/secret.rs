@@ -1,6 +1,7 @@
 //! Text that must never be shown.
 
 use std::borrow::Cow;
+use std::ops::Range;
 
 use schemars::{JsonSchema, Schema, SchemaGenerator};
 use serde::{Deserialize, Deserializer, de::Error};
@@ -8,13 +9,13 @@ use serde::{Deserialize, Deserializer, de::Error};
 /// What stands in for a secret wherever one would be shown.
 pub(crate) const HIDDEN: &str = "<hidden>";
 
-/// A password. It cannot be printed or serialised, only exposed on purpose.
+/// A password. It cannot be printed or serialised, only read on purpose.
 #[derive(Clone, PartialEq, Eq)]
 pub struct Secret(String);
 
 impl Secret {
     /// The bytes, for signing with.
-    pub fn expose(&self) -> &[u8] {
+    pub fn as_bytes(&self) -> &[u8] {
         self.0.as_bytes()
     }
 }
@@ -42,4 +43,23 @@ impl JsonSchema for Secret {
     fn json_schema(generator: &mut SchemaGenerator) -> Schema {
         String::json_schema(generator)
     }
+}
+
+/// Replaces the strings at `places`, and whatever a comment gives as a password.
+pub(crate) fn hide(text: &str, places: &[Range<usize>]) -> String {
+    let mut places = places.to_vec();
+    places.sort_by_key(|place| std::cmp::Reverse(place.start));
+    let mut text = text.to_owned();
+    for place in places {
+        text.replace_range(place, &format!("\"{HIDDEN}\""));
+    }
+    let hide_in_comment = |line: &str| {
+        let comment = line.find('#')?;
+        let (before, after) = line[comment..].split_once("password")?;
+        let assigned = after.trim_start().starts_with('=');
+        assigned.then(|| format!("{}{before}password = \"{HIDDEN}\"", &line[..comment]))
+    };
+    text.lines()
+        .map(|line| hide_in_comment(line).unwrap_or_else(|| line.to_owned()) + "\n")
+        .collect()
 }

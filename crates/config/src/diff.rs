@@ -1,0 +1,207 @@
+//! What differs between two configurations, and which sessions must end for it.
+//!
+//! Settings are compared, not lines, so comments and the order of sections do not count, and one
+//! new entry in a list of 100,000 prefixes is one line of output.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
+
+use ipnet::IpNet;
+use serde::{Deserialize, Serialize};
+use toml::{Table, Value};
+
+use crate::secret::HIDDEN;
+use crate::{Config, Secret, fingerprint, is_one_address};
+
+/// How many entries that come into a list, or leave it, are shown.
+const LISTED: usize = 20;
+
+/// The difference between two configurations. It holds no secret.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Diff {
+    /// The settings that differ, in order of key.
+    pub changes: Vec<Change>,
+    /// The peers whose sessions end.
+    pub resets: Vec<Reset>,
+}
+
+/// A setting, or an entry of a list, that comes, goes or changes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Change {
+    /// Such as `group.clients.hold_time` or `peer[192.0.2.7].asn`.
+    pub key: String,
+    /// Its value before, in TOML.
+    pub before: Option<String>,
+    /// Its value after.
+    pub after: Option<String>,
+}
+
+/// Peers whose sessions end.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reset {
+    /// A range stands for those of its addresses that have no narrower entry.
+    pub peers: IpNet,
+    /// Why, in a few words.
+    pub reason: String,
+}
+
+impl Config {
+    /// Sums up what the two ends agree on as a session with `peer` begins; `None` if there may be
+    /// no session. A change of configuration ends the session exactly when this changes.
+    pub fn session_fingerprint(&self, peer: IpAddr) -> Option<u64> {
+        let terms = self.session_terms(peer.into())?;
+        Some(fingerprint(&terms.map(|(_, value)| value)))
+    }
+
+    /// What going from `old` to `new` changes.
+    pub fn diff(old: &Config, new: &Config) -> Diff {
+        let listed = old.peers().chain(new.peers()).map(|(range, _)| range);
+        let disabled = new.router.disabled_peers.iter().map(|peer| (*peer).into());
+        let ranges: BTreeSet<IpNet> = listed.chain(disabled).collect();
+        let resets = ranges.into_iter().filter_map(|peers| {
+            let reason = reset_reason(old, new, peers)?;
+            Some(Reset { peers, reason })
+        });
+        Diff {
+            changes: changes(&settings(old), &settings(new)),
+            resets: resets.collect(),
+        }
+    }
+
+    /// Each thing that cannot change under a session: its name, and a hash of its value.
+    fn session_terms(&self, range: IpNet) -> Option<[(&'static str, u64); 7]> {
+        let peer = if is_one_address(range) {
+            self.peer(range.addr())?
+        } else {
+            self.peers.covering(range)?
+        };
+        let (router, group) = (&self.router, &peer.group);
+        let address = router.address_for(range.addr());
+        let password = group.password.as_ref().map(Secret::as_bytes);
+        Some([
+            ("our AS", fingerprint(&router.asn)),
+            ("our router id", fingerprint(&router.router_id)),
+            ("our address", fingerprint(&address)),
+            ("its role", fingerprint(&group.role)),
+            ("its expected AS", fingerprint(&peer.asn)),
+            ("its list of families", fingerprint(&group.families)),
+            ("its password", fingerprint(&password)),
+        ])
+    }
+}
+
+fn reset_reason(old: &Config, new: &Config, peers: IpNet) -> Option<String> {
+    let before = old.session_terms(peers)?;
+    let Some(after) = new.session_terms(peers) else {
+        return Some(match new.peers.covering(peers) {
+            Some(_) => "it is disabled".to_owned(),
+            None => "it is no longer configured".to_owned(),
+        });
+    };
+    let ((name, _), _) = before.iter().zip(&after).find(|(was, is)| was != is)?;
+    Some(format!("{name} changes"))
+}
+
+type Settings = BTreeMap<String, Value>;
+
+/// Every value under its full key. Nodes and peers go by name and address, not by position.
+fn settings(config: &Config) -> Settings {
+    let mut all = Settings::new();
+    // The text has been parsed before, so it cannot fail now.
+    for (section, value) in config.text().parse::<Table>().unwrap_or_default() {
+        let Value::Array(entries) = value else {
+            flatten(section, value, &mut all);
+            continue;
+        };
+        for entry in entries {
+            let name = entry.get("name").or(entry.get("address"));
+            let name = name.and_then(Value::as_str).unwrap_or_default();
+            flatten(format!("{section}[{name}]"), entry, &mut all);
+        }
+    }
+    all
+}
+
+fn flatten(key: String, value: Value, all: &mut Settings) {
+    let Value::Table(table) = value else {
+        all.insert(key, value);
+        return;
+    };
+    for (name, value) in table {
+        flatten(format!("{key}.{name}"), value, all);
+    }
+}
+
+fn changes(old: &Settings, new: &Settings) -> Vec<Change> {
+    let mut changes = Vec::new();
+    for key in old.keys().chain(new.keys()).collect::<BTreeSet<_>>() {
+        let (before, after) = (old.get(key), new.get(key));
+        if before == after {
+            continue;
+        }
+        let mut note = |before, after| {
+            let key = key.clone();
+            changes.push(Change { key, before, after });
+        };
+        if key.ends_with(".password") {
+            let hidden = |_| HIDDEN.to_owned();
+            note(before.map(hidden), after.map(hidden));
+        } else if key.ends_with(".prefixes") || key.ends_with(".term") {
+            let (before, after) = (entries(before), entries(after));
+            let ordered = key.ends_with(".term");
+            for gone in missing(&before, &after, ordered) {
+                note(Some(gone), None);
+            }
+            for come in missing(&after, &before, ordered) {
+                note(None, Some(come));
+            }
+        } else {
+            note(before.map(Value::to_string), after.map(Value::to_string));
+        }
+    }
+    changes
+}
+
+fn entries(list: Option<&Value>) -> Vec<String> {
+    let values = list.and_then(Value::as_array).into_iter().flatten();
+    values.map(Value::to_string).collect()
+}
+
+/// The entries of `these` that `those` lacks, or has in another order if that matters.
+fn missing(these: &[String], those: &[String], ordered: bool) -> Vec<String> {
+    let (ours, theirs) = (BTreeSet::from_iter(these), BTreeSet::from_iter(those));
+    let mut common = those.iter().filter(|entry| ours.contains(entry));
+    let mut differs =
+        |entry: &String| !theirs.contains(entry) || (ordered && common.next() != Some(entry));
+    let mut missing: Vec<String> = these.iter().filter(|e| differs(e)).cloned().collect();
+    if missing.len() > LISTED {
+        let more = missing.drain(LISTED..).count();
+        missing.push(format!("... and {more} more"));
+    }
+    missing
+}
+
+impl std::fmt::Display for Diff {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        if self.changes.is_empty() {
+            return writeln!(f, "No setting changes.");
+        }
+        for change in &self.changes {
+            for (sign, value) in [('-', &change.before), ('+', &change.after)] {
+                if let Some(value) = value {
+                    writeln!(f, "{sign} {} = {value}", change.key)?;
+                }
+            }
+        }
+        if self.resets.is_empty() {
+            return writeln!(f, "No session is reset.");
+        }
+        self.resets.iter().try_for_each(|Reset { peers, reason }| {
+            if is_one_address(*peers) {
+                writeln!(f, "Resets the session with {}: {reason}.", peers.addr())
+            } else {
+                writeln!(f, "Resets each session from {peers}: {reason}.")
+            }
+        })
+    }
+}

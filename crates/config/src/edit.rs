@@ -1,0 +1,93 @@
+//! The small changes that commands make, with the operator's comments and layout kept.
+
+use std::net::{IpAddr, SocketAddr};
+
+use serde::{Deserialize, Serialize};
+use toml_edit::{Array, DocumentMut, Item, Table, value};
+
+use crate::{Config, Error};
+
+/// A `[[node]]` entry that is to be added.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NewNode {
+    /// Its name.
+    pub name: String,
+    /// Where other nodes reach it.
+    pub address: SocketAddr,
+    /// Where its HTTP API listens, if not at the default.
+    pub api: Option<SocketAddr>,
+    /// Its failure zone.
+    pub zone: Option<String>,
+    /// Its interface towards peers, if not that of `[steering]`.
+    pub interface: Option<String>,
+}
+
+impl Config {
+    /// This configuration with one more node.
+    pub fn with_node(&self, node: &NewNode) -> Result<Config, Error> {
+        let keys = [
+            ("name", Some(node.name.clone())),
+            ("address", Some(node.address.to_string())),
+            ("api", node.api.map(|api| api.to_string())),
+            ("zone", node.zone.clone()),
+            ("interface", node.interface.clone()),
+        ];
+        let given = keys
+            .into_iter()
+            .filter_map(|(key, text)| Some((key, value(text?))));
+        self.edit_nodes(|nodes| nodes.push(Table::from_iter(given)))
+    }
+
+    /// This configuration without the node of this name.
+    pub fn without_node(&self, name: &str) -> Result<Config, Error> {
+        let other = |node: &Table| node.get("name").and_then(Item::as_str) != Some(name);
+        self.edit_nodes(|nodes| nodes.retain(other))
+    }
+
+    /// This configuration with `peer` kept down, or let up again.
+    pub fn with_peer_disabled(&self, peer: IpAddr, disabled: bool) -> Result<Config, Error> {
+        if disabled && self.peers.get(peer).is_none() {
+            let problem = format!("{peer} is not a configured peer");
+            return Err(Error::new(problem, "see `stratus show summary`"));
+        }
+        let mut peers = self.router.disabled_peers.clone();
+        if disabled {
+            peers.insert(peer);
+        } else {
+            peers.remove(&peer);
+        }
+        self.edit(|document| {
+            let router = document.get_mut("router")?.as_table_like_mut()?;
+            router.remove("disabled_peers");
+            if !peers.is_empty() {
+                let list = Array::from_iter(peers.iter().map(IpAddr::to_string));
+                router.insert("disabled_peers", value(list));
+            }
+            Some(())
+        })
+    }
+
+    fn edit_nodes(
+        &self,
+        change: impl FnOnce(&mut toml_edit::ArrayOfTables),
+    ) -> Result<Config, Error> {
+        self.edit(|document| {
+            document
+                .get_mut("node")?
+                .as_array_of_tables_mut()
+                .map(change)
+        })
+    }
+
+    fn edit(&self, change: impl FnOnce(&mut DocumentMut) -> Option<()>) -> Result<Config, Error> {
+        let edited = self.text.parse().ok().and_then(|mut document| {
+            change(&mut document)?;
+            Some(document.to_string())
+        });
+        Config::parse(&edited.ok_or_else(|| {
+            let problem = "the configuration is laid out in a way that this command cannot edit";
+            Error::new(problem, "edit the file, and use `stratus config apply`")
+        })?)
+    }
+}

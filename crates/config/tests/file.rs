@@ -1,0 +1,286 @@
+//! The file: what it means, what is refused, and what a change costs.
+
+use std::net::IpAddr;
+use std::path::{Path, PathBuf};
+
+use proptest::prelude::*;
+use stratus_config::{Config, NewNode, NextHop, Role, Verdict};
+
+const BASE: &str = r#"[router]
+asn = 65000
+router_id = "198.18.0.1"
+addresses = ["198.18.0.1"]
+[steering]
+interface = "eth1"
+[[node]]
+name = "n0" # the first
+address = "192.0.2.10:7179"
+[igp]
+costs = { "198.19.0.1" = 10, "198.19.0.0/16" = 20 }
+[group.inside]
+role = "client"
+hold_time = 9
+[group.outside]
+role = "ebgp"
+password = "hunter2"
+import = "in"
+[[peer]]
+address = "198.19.0.0/16"
+group = "inside"
+[[peer]]
+address = "198.19.7.7"
+group = "outside"
+asn = 64500
+[prefix_set.ours]
+prefixes = ["16.0.0.0/8 le 24"]
+[[policy.in.term]]
+match = { prefix_set = "ours", community = ["1:2"], as_path = "_1_" }
+then = { local_pref = 80, action = "accept" }
+"#;
+
+fn base() -> Config {
+    Config::parse(BASE).unwrap()
+}
+
+fn changed(from: &str, to: &str) -> Result<Config, stratus_config::Error> {
+    assert!(BASE.contains(from), "{from} is not in the text");
+    Config::parse(&BASE.replacen(from, to, 1))
+}
+
+fn ip(text: &str) -> IpAddr {
+    text.parse().unwrap()
+}
+
+fn in_repository(path: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR"))
+        .join("../..")
+        .join(path)
+}
+
+#[test]
+fn defaults_and_longest_matches() {
+    let config = base();
+    let inside = &config.peer(ip("198.19.7.8")).unwrap().group;
+    let outside = &config.peer(ip("198.19.7.7")).unwrap().group;
+    assert!(config.peer(ip("198.20.0.1")).is_none());
+    assert_eq!(
+        (inside.role, inside.next_hop),
+        (Role::Client, NextHop::Keep)
+    );
+    assert_eq!((outside.hold_time, outside.next_hop), (90, NextHop::Own));
+    assert_eq!(inside.export.constant(), Some(Verdict::Accept));
+    assert_eq!(outside.export.constant(), Some(Verdict::Reject));
+    let active: Vec<_> = config.active_peers().map(|peer| peer.0).collect();
+    assert_eq!(active, [ip("198.19.7.7")]);
+    let costs = ["198.19.0.1", "198.19.0.2", "::1"].map(|hop| config.igp.cost(ip(hop)));
+    assert_eq!(costs, [10, 20, 0]);
+}
+
+#[test]
+fn a_refusal_gives_the_line_and_the_remedy() {
+    for (from, to, line, says) in [
+        (
+            "hold_time",
+            "holdtime",
+            14,
+            "write one of `role`, `hold_time`",
+        ),
+        ("hold_time = 9", "hold_time = 2", 14, "use 3 or more"),
+        ("role = \"client\"\n", "", 12, "missing key `role`"),
+        ("\"client\"", "\"rr\"", 13, "`non-client`"),
+        (
+            "import = \"in\"",
+            "import = \"inn\"",
+            18,
+            "or use one of: in",
+        ),
+        ("group = \"inside\"", "group = \"x\"", 21, "add a [group.x]"),
+        ("set = \"ours\"", "set = \"x\"", 29, "no prefix_set named"),
+        ("198.19.7.7", "198.19.0.0/16", 23, "listed twice"),
+        ("198.19.7.7", "198.19.7.7/24", 23, "write 198.19.7.0/24"),
+        ("198.19.7.7", "2001:db8::7", 23, "no service address"),
+        ("64500", "65000", 25, "cannot be in our own AS"),
+        ("\"ebgp\"", "\"client\"", 25, "must be in our own AS"),
+        ("le 24", "le 7", 27, "8 <= A <= B <= 32"),
+        ("1:2", "1:2:3", 29, "65000:80"),
+        ("1:2", "1:65536", 29, "65000:80"),
+        ("_1_", "(1", 29, "unclosed group"),
+        (
+            "\"accept\"",
+            "\"reject\"",
+            30,
+            "changes a route that it rejects",
+        ),
+        ("192.0.2.10", "198.18.0.1", 9, "may own a service address"),
+        ("\"n0\"", "\"../n0\"", 8, "cannot be a node's name"),
+        ("interface = \"eth1\"", "", 8, "no interface"),
+    ] {
+        let error = changed(from, to).unwrap_err();
+        assert_eq!(error.line(), Some(line), "{error}");
+        assert!(error.to_string().contains(says), "{error}");
+    }
+}
+
+#[test]
+fn a_password_is_never_shown() {
+    let long = format!("password = \"{}\"", "hunter2".repeat(20));
+    for wrong in [
+        "pasword = \"hunter2\"",
+        "password = hunter2",
+        "password = \"hunter2",
+        "password = [\"hunter2\"]",
+        "password = \"hunter2\" x",
+        &long,
+    ] {
+        let error = changed("password = \"hunter2\"", wrong).unwrap_err();
+        assert!(!format!("{error} {error:?}").contains("hunter"), "{error}");
+    }
+    let new = changed("\"hunter2\"", "'hunter3'\n# password = \"hunter1\"").unwrap();
+    let diff = Config::diff(&base(), &new);
+    let shown = format!("{new:?} {} {diff} {diff:?}", new.public_text());
+    assert!(!shown.contains("hunter"), "{shown}");
+    assert!(Config::parse(&new.public_text()).is_err());
+}
+
+#[test]
+fn only_what_the_ends_agreed_on_resets_a_session() {
+    for (from, to, client, external) in [
+        ("hold_time = 9", "hold_time = 30", false, false),
+        ("local_pref = 80", "local_pref = 90", false, false),
+        (
+            "[steering]",
+            "cluster_id = \"1.1.1.1\"\n[steering]",
+            false,
+            false,
+        ),
+        ("1\"]", "1\", \"2001:db8::1\"]", false, false),
+        ("1\"]", "2\"]", true, true),
+        ("65000", "65001", true, true),
+        ("id = \"198.18.0.1", "id = \"198.18.0.2", true, true),
+        ("\"client\"", "\"non-client\"", true, false),
+        ("hold_time = 9", "families = [\"ipv4\"]", true, false),
+        ("= \"198.19.0.0/16", "= \"198.19.1.0/24", true, false),
+        ("hunter2", "hunter3", false, true),
+        ("64500", "64501", false, true),
+    ] {
+        let (old, new) = (base(), changed(from, to).unwrap());
+        let resets = ["198.19.0.9", "198.19.7.7"]
+            .map(|p| old.session_fingerprint(ip(p)) != new.session_fingerprint(ip(p)));
+        assert_eq!(resets, [client, external], "{to}");
+        let listed = Config::diff(&old, &new).resets.len();
+        assert_eq!(listed, usize::from(client) + usize::from(external), "{to}");
+    }
+}
+
+#[test]
+fn a_diff_names_settings_and_sessions() {
+    let text = BASE
+        .replace("64500", "64501")
+        .replace("le 24\"", "le 24\", \"17.0.0.0/8\"");
+    assert_eq!(
+        Config::diff(&base(), &Config::parse(&text).unwrap()).to_string(),
+        "- peer[198.19.7.7].asn = 64500\n\
+         + peer[198.19.7.7].asn = 64501\n\
+         + prefix_set.ours.prefixes = \"17.0.0.0/8\"\n\
+         Resets the session with 198.19.7.7: its expected AS changes.\n"
+    );
+    let term = "[[policy.in.term]]\nthen = { med = 1 }\n";
+    let first = changed("[[policy", &format!("{term}[[policy")).unwrap();
+    let last = Config::parse(&format!("{BASE}{term}")).unwrap();
+    assert!(!Config::diff(&first, &last).changes.is_empty());
+}
+
+#[test]
+fn the_import_fingerprint_follows_what_decisions_depend_on() {
+    let another_client = "[[peer]]\naddress = \"10.0.0.1\"\ngroup = \"inside\"\n[[peer]]";
+    for (from, to, differs) in [
+        ("hold_time = 9", "export = \"in\"", false),
+        ("[[peer]]", another_client, false),
+        ("hold_time = 9", "import = \"in\"", true),
+        ("import = \"in\"", "", true),
+        ("le 24", "le 23", true),
+        ("_1_", "_2_", true),
+        ("= 20", "= 21", true),
+        ("[steering]", "cluster_id = \"1.1.1.1\"\n[steering]", true),
+    ] {
+        let new = changed(from, to).unwrap().import_fingerprint();
+        assert_eq!(new != base().import_fingerprint(), differs, "{to}");
+    }
+}
+
+#[test]
+fn edits_keep_the_rest_of_the_text() {
+    let node = NewNode {
+        name: "n1".into(),
+        address: "192.0.2.11:7179".parse().unwrap(),
+        api: None,
+        zone: Some("b".into()),
+        interface: None,
+    };
+    let grown = base().with_node(&node).unwrap();
+    assert_eq!(grown.node("n1").unwrap().zone.as_deref(), Some("b"));
+    assert!(grown.with_node(&node).is_err());
+    assert_eq!(grown.without_node("n1").unwrap().text(), BASE);
+
+    let peer = ip("198.19.7.7");
+    let disabled = base().with_peer_disabled(peer, true).unwrap();
+    assert!(disabled.peer(peer).is_none() && disabled.active_peers().next().is_none());
+    assert_eq!(disabled.session_fingerprint(peer), None);
+    assert_eq!(
+        disabled.with_peer_disabled(peer, false).unwrap().text(),
+        BASE
+    );
+}
+
+#[test]
+fn the_examples_load_and_need_no_other_file_afterwards() {
+    for entry in std::fs::read_dir(in_repository("examples")).unwrap() {
+        let path = entry.unwrap().path();
+        if path.extension().is_some_and(|ending| ending == "toml") {
+            let config = Config::load(&path).unwrap_or_else(|error| panic!("{error}"));
+            let again = Config::parse(config.text()).unwrap();
+            assert_eq!(config.import_fingerprint(), again.import_fingerprint());
+        }
+    }
+}
+
+#[test]
+fn bgpq4_lists_keep_their_lengths() {
+    let config = Config::load(in_repository("examples/three-nodes.toml")).unwrap();
+    let import = &config.peer(ip("198.18.1.7")).unwrap().group.import;
+    for (prefix, listed) in [
+        ("192.0.2.0/24", true),
+        ("192.0.2.0/25", false),
+        ("198.51.100.64/26", true),
+        ("198.51.100.64/27", false),
+        ("203.0.113.0/24", false),
+        ("203.0.113.128/25", true),
+    ] {
+        assert_eq!(
+            import.may_accept(prefix.parse().unwrap()),
+            listed,
+            "{prefix}"
+        );
+    }
+}
+
+#[test]
+fn the_published_schema_is_current() {
+    let path = in_repository("docs/configuration.schema.json");
+    if std::env::var_os("UPDATE_SCHEMA").is_some() {
+        std::fs::write(&path, stratus_config::schema()).unwrap();
+    }
+    let current = std::fs::read_to_string(path).unwrap() == stratus_config::schema();
+    assert!(current, "run this test with UPDATE_SCHEMA=1");
+}
+
+proptest! {
+    #[test]
+    fn no_damage_causes_a_panic(at in 0..BASE.len(), cut in 0..8usize, junk in "[\\PC\n\"=#]{0,4}") {
+        let text = [&BASE[..at], &junk, &BASE[BASE.len().min(at + cut)..]].concat();
+        match Config::parse(&text) {
+            Ok(config) => drop((config.public_text(), Config::diff(&base(), &config))),
+            Err(error) => prop_assert!(error.line().is_some()),
+        }
+    }
+}

@@ -1,0 +1,182 @@
+//! Policies, driven through the file as an operator writes them.
+
+use std::net::IpAddr;
+use std::sync::Arc;
+
+use bgp::{AsPath, Attributes, Family, Prefix, Segment, SegmentKind};
+use proptest::prelude::*;
+use stratus_config::Verdict::{Accept, Reject};
+use stratus_config::{Config, Policy, Verdict};
+
+fn ip(text: &str) -> IpAddr {
+    text.parse().unwrap()
+}
+
+/// Each term is its `match` and its `then`.
+fn policy(terms: &[(impl AsRef<str>, &str)]) -> Arc<Policy> {
+    let mut text = String::from(
+        "router = { asn = 65000, router_id = '1.1.1.1', addresses = ['1.1.1.1'] }\n\
+         group.g = { role = 'ebgp', import = 'p' }\n\
+         peer = [{ address = '10.0.0.1', group = 'g' }]\n",
+    );
+    for (conditions, then) in terms {
+        let conditions = conditions.as_ref();
+        text += &format!("[[policy.p.term]]\nmatch = {{ {conditions} }}\nthen = {{ {then} }}\n");
+    }
+    let config = Config::parse(&text).unwrap_or_else(|error| panic!("{error}"));
+    config.peer(ip("10.0.0.1")).unwrap().group.import.clone()
+}
+
+fn route() -> Attributes {
+    let mut attrs = Attributes::new(ip("10.1.2.3"));
+    attrs.as_path = AsPath::sequence([64500, 174, 4_200_000_000]);
+    attrs.as_path.segments.push(Segment {
+        kind: SegmentKind::Set,
+        asns: vec![7, 8],
+    });
+    attrs.communities = vec![65000 << 16 | 80, bgp::NO_EXPORT];
+    attrs.large_communities = vec![[65000, 1, 2]];
+    attrs.extended_communities = vec![
+        0x0002_fde8_0000_0007,
+        0x0103_c000_0201_0009,
+        0x0202_0001_0000_0005,
+    ];
+    attrs
+}
+
+fn run(policy: &Policy, prefix: Prefix) -> (Verdict, Attributes) {
+    let mut attrs = route();
+    (policy.run(prefix, ip("10.0.0.1"), &mut attrs, 65000), attrs)
+}
+
+const ACCEPT: &str = "action = 'accept'";
+
+#[test]
+fn each_condition() {
+    for (key, holds, fails) in [
+        (
+            "prefix",
+            "['16.0.0.0/8 le 24']",
+            "['16.0.0.0/8', '::/0 le 128']",
+        ),
+        ("prefix", "['16.0.0.0/8 ge 24']", "['16.0.0.0/8 ge 25']"),
+        ("community", "['1:1', '65000:80']", "['65000:81']"),
+        ("community", "['no-export']", "['no-advertise']"),
+        ("community", "['*:80']", "['65001:*']"),
+        ("large_community", "['65000:*:2']", "['65000:2:1']"),
+        ("extended_community", "['rt:65000:7']", "['ro:65000:7']"),
+        (
+            "extended_community",
+            "['ro:192.0.2.1:*']",
+            "['ro:192.0.2.2:9']",
+        ),
+        ("extended_community", "['rt:65536:5']", "['rt:1:5']"),
+        ("as_path", "'^64500_'", "'^174_'"),
+        ("as_path", "'_174_4200000000_'", "'_74_'"),
+        ("as_path", "'_7_8_$'", "'^$'"),
+        ("next_hop", "['10.1.0.0/16']", "['10.1.2.4']"),
+        ("peer", "['10.0.0.1']", "['10.1.0.0/16']"),
+        ("origin", "'igp'", "'egp'"),
+        (
+            "origin",
+            "'igp', peer = ['10.0.0.1']",
+            "'igp', peer = ['::1']",
+        ),
+    ] {
+        for (value, verdict) in [(holds, Accept), (fails, Reject)] {
+            let policy = policy(&[(format!("{key} = {value}"), ACCEPT)]);
+            let (got, _) = run(&policy, "16.1.2.0/24".parse().unwrap());
+            assert_eq!(got, verdict, "{key} = {value}");
+        }
+    }
+}
+
+#[test]
+fn edits_add_up_and_later_terms_see_them() {
+    let policy = policy(&[
+        (
+            "",
+            "remove_community = ['65000:*', '*:*:*', 'rt:65000:7', 'rt:65536:*']",
+        ),
+        (
+            "",
+            "add_community = ['1:2', 'no-export', '1:2:3', 'rt:1:2'], prepend = 2",
+        ),
+        ("community = ['65000:80']", "action = 'reject'"),
+        ("as_path = '^65000_'", "med = 5, next_hop = '10.9.9.9'"),
+        ("community = ['1:2']", "local_pref = 7, action = 'accept'"),
+        ("", "local_pref = 8"),
+    ]);
+    let mut expected = route();
+    expected.communities = vec![bgp::NO_EXPORT, 0x0001_0002];
+    expected.large_communities = vec![[1, 2, 3]];
+    expected.extended_communities = vec![0x0103_c000_0201_0009, 0x0002_0001_0000_0002];
+    expected.as_path.segments[0].asns.splice(..0, [65000; 2]);
+    (expected.med, expected.local_pref) = (Some(5), Some(7));
+    let [ipv4, ipv6] = ["16.0.0.0/8", "2001:db8::/32"].map(|text| text.parse().unwrap());
+    assert_eq!(run(&policy, ipv6), (Accept, expected.clone()));
+    expected.next_hop = ip("10.9.9.9");
+    assert_eq!(run(&policy, ipv4), (Accept, expected));
+    assert_ne!(policy.prefix_class(ipv4), policy.prefix_class(ipv6));
+    assert_eq!(policy.constant(), None);
+}
+
+/// Few distinct bits, at both ends of the address, so that prefixes nest and touch.
+fn prefix() -> impl Strategy<Value = Prefix> {
+    let length = prop_oneof![0..6u8, 30..=32u8, 127..=128u8];
+    (any::<bool>(), 0..16u128, any::<bool>(), length).prop_map(|(ipv4, high, ones, length)| {
+        let family = if ipv4 { Family::Ipv4 } else { Family::Ipv6 };
+        let bits = high << 124 | if ones { u128::MAX >> 4 } else { 0 };
+        Prefix::from_bits(family, bits, length.min(family.max_len())).unwrap()
+    })
+}
+
+fn entry() -> impl Strategy<Value = (Prefix, u8, u8)> {
+    let step = || prop_oneof![0..3u8, Just(60)];
+    (prefix(), step(), step()).prop_map(|(prefix, up, width)| {
+        let bound = |by: u8| (prefix.len() + by).min(prefix.family().max_len());
+        (prefix, bound(up), bound(up + width))
+    })
+}
+
+fn condition(entries: &[(Prefix, u8, u8)]) -> String {
+    let entries = entries
+        .iter()
+        .map(|(p, ge, le)| format!("'{p} ge {ge} le {le}',"));
+    format!("prefix = [{}]", entries.collect::<String>())
+}
+
+proptest! {
+    #[test]
+    fn a_prefix_set_agrees_with_a_plain_search(
+        entries in prop::collection::vec(entry(), 1..40),
+        probes in prop::collection::vec(prefix(), 100),
+    ) {
+        let policy = policy(&[(condition(&entries), ACCEPT)]);
+        for probe in probes {
+            let listed = entries.iter().any(|(prefix, ge, le)| {
+                prefix.contains(probe) && (ge..=le).contains(&&probe.len())
+            });
+            prop_assert_eq!(run(&policy, probe).0 == Accept, listed, "{}", probe);
+        }
+    }
+
+    #[test]
+    fn the_shortcuts_agree_with_running_the_policy(
+        terms in prop::collection::vec((entry(), 0..3usize, 0..8usize), 1..100),
+        probes in prop::collection::vec(prefix(), 50),
+    ) {
+        let extra = ["", ", origin = 'igp'", ", origin = 'egp'"];
+        let then = |choice| *[ACCEPT, "action = 'reject'"].get(choice).unwrap_or(&"prepend = 1");
+        let terms = terms.iter().map(|t| (condition(&[t.0]) + extra[t.1], then(t.2)));
+        let policy = policy(&terms.collect::<Vec<_>>());
+        let mut classes = std::collections::BTreeMap::new();
+        for probe in probes {
+            let result = run(&policy, probe);
+            prop_assert!(policy.may_accept(probe) || result.0 == Reject);
+            prop_assert!(policy.constant().is_none_or(|verdict| verdict == result.0));
+            let first = classes.entry(policy.prefix_class(probe)).or_insert(result.clone());
+            prop_assert_eq!(&*first, &result);
+        }
+    }
+}
