@@ -1,1 +1,42 @@
 //! Route tables, best path and export.
+//!
+//! A route's way runs through this crate twice. On the way in, a shard's owner weighs all paths
+//! to a prefix and writes what it chose, a [`Decision`], into a batch for the cluster log. On the
+//! way out, every node applies those batches to its [`Table`], from which its exporter makes the
+//! UPDATEs that sessions share.
+//!
+//! Everything here runs on one thread, and no call takes long: big jobs are done in slices.
+
+mod batch;
+mod decision;
+mod export;
+mod key;
+mod limits;
+mod table;
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+pub use batch::BatchWriter;
+pub use decision::{Decision, DecisionWriter, Path};
+pub use export::{Chunk, Cursor, ExportStats, Exporter, Pulled, Slice, Treatment, WeakChunk};
+pub use key::{PrefixMap, SHARDS, ShardId, shard_of};
+pub use table::Table;
+
+/// A position in the cluster log. The first entry comes after zero.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Index(pub u64);
+
+impl fmt::Display for Index {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+/// Bytes from another node that do not parse. What came before the damage has taken effect.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("routes from another node are malformed; check that all nodes run the same version")]
+pub struct Malformed;

@@ -1,0 +1,131 @@
+//! A batch: the decisions that one entry of the cluster log carries.
+//!
+//! It opens with each distinct decision, once. Then comes a section for each shard that has
+//! changes, so that a shard whose owner has been fenced off can be skipped whole, and so that a
+//! table is touched one shard at a time. A change is a prefix and the number of its decision,
+//! counted from one; zero withdraws it.
+
+use std::ops::Range;
+
+use bgp::{Family, Prefix, Reader};
+use bytes::Bytes;
+use hashbrown::HashTable;
+
+use crate::{Decision, Malformed, ShardId, shard_of};
+
+/// Collects changes into a batch.
+#[derive(Default)]
+pub struct BatchWriter {
+    /// The distinct decisions, each after its length.
+    decisions: Vec<u8>,
+    listed: HashTable<Listed>,
+    changes: Vec<(ShardId, u32, Prefix)>,
+}
+
+struct Listed {
+    hash: u64,
+    bytes: Range<usize>,
+    number: u32,
+}
+
+impl BatchWriter {
+    /// Sets a prefix's decision. Of two changes to one prefix, the later wins.
+    pub fn announce(&mut self, prefix: Prefix, decision: Decision<'_>) {
+        let number = self.number_of(decision);
+        self.changes.push((shard_of(prefix), number, prefix));
+    }
+
+    /// Says that a prefix has no path left.
+    pub fn withdraw(&mut self, prefix: Prefix) {
+        self.changes.push((shard_of(prefix), 0, prefix));
+    }
+
+    /// How many changes it holds.
+    pub fn len(&self) -> usize {
+        self.changes.len()
+    }
+
+    /// Whether it holds none.
+    pub fn is_empty(&self) -> bool {
+        self.changes.is_empty()
+    }
+
+    /// About how many bytes the batch would take.
+    pub fn size(&self) -> usize {
+        self.decisions.len() + 10 * self.changes.len()
+    }
+
+    /// Returns the batch, and starts the next.
+    pub fn take(&mut self) -> Bytes {
+        self.changes.sort_by_key(|&(shard, ..)| shard);
+        let mut out = Vec::with_capacity(self.size());
+        out.extend_from_slice(&(self.listed.len() as u32).to_be_bytes());
+        out.append(&mut self.decisions);
+        for section in self.changes.chunk_by(|a, b| a.0 == b.0) {
+            let ShardId(shard) = section[0].0;
+            out.extend_from_slice(&shard.to_be_bytes());
+            let length_at = out.len();
+            out.extend_from_slice(&[0; 4]);
+            for &(_, number, prefix) in section {
+                out.extend_from_slice(&number.to_be_bytes());
+                out.push(u8::from(prefix.family() == Family::Ipv6));
+                prefix.write(&mut out);
+            }
+            let length = (out.len() - length_at - 4) as u32;
+            out[length_at..][..4].copy_from_slice(&length.to_be_bytes());
+        }
+        self.listed.clear();
+        self.changes.clear();
+        out.into()
+    }
+
+    fn number_of(&mut self, decision: Decision<'_>) -> u32 {
+        let (hash, bytes) = (decision.hash(), decision.bytes());
+        let same = |listed: &Listed| self.decisions[listed.bytes.clone()] == *bytes;
+        if let Some(listed) = self.listed.find(hash, same) {
+            return listed.number;
+        }
+        self.decisions.extend((bytes.len() as u32).to_be_bytes());
+        let start = self.decisions.len();
+        self.decisions.extend_from_slice(bytes);
+        let number = self.listed.len() as u32 + 1;
+        let listed = Listed {
+            hash,
+            bytes: start..self.decisions.len(),
+            number,
+        };
+        self.listed.insert_unique(hash, listed, |other| other.hash);
+        number
+    }
+}
+
+/// Reads the decisions that a batch opens with.
+pub(crate) fn read_decisions<'a>(reader: &mut Reader<'a>) -> Result<Vec<Decision<'a>>, Malformed> {
+    let count = reader.u32().ok_or(Malformed)? as usize;
+    let mut decisions = Vec::with_capacity(count.min(reader.rest().len() / size_of::<Decision>()));
+    for _ in 0..count {
+        let bytes = read_counted(reader).ok_or(Malformed)?;
+        decisions.push(Decision::from_bytes(bytes)?);
+    }
+    Ok(decisions)
+}
+
+/// Reads a section: its shard, and its changes.
+#[inline]
+pub(crate) fn read_section<'a>(reader: &mut Reader<'a>) -> Option<(ShardId, Reader<'a>)> {
+    Some((ShardId(reader.u16()?), Reader::new(read_counted(reader)?)))
+}
+
+/// Reads a change: its prefix, and the place of its decision unless it is a withdrawal.
+#[inline]
+pub(crate) fn read_change(section: &mut Reader<'_>) -> Option<(Prefix, Option<usize>)> {
+    let number = section.u32()? as usize;
+    let family = *Family::ALL.get(usize::from(section.u8()?))?;
+    Some((Prefix::read(family, section)?, number.checked_sub(1)))
+}
+
+#[inline]
+fn read_counted<'a>(reader: &mut Reader<'a>) -> Option<&'a [u8]> {
+    let len = reader.u32()?;
+    reader.bytes(len as usize)
+}

@@ -1,0 +1,215 @@
+//! The passes, chunks and plans that sessions may still ask for.
+//!
+//! Everything here can be made again from the table, so all of it may be dropped at any time. It
+//! goes when no cursor can reach it, when nobody has asked for it for a few seconds, or when it is
+//! the least recently used in a full budget. A stalled session therefore keeps nothing alive.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use super::{
+    Cursor,
+    cursor::Pass,
+    encode::Parcel,
+    plan::{Plan, Position, Span},
+};
+use crate::{
+    Index, Table,
+    limits::{CHUNK_BUDGET_BYTES, IDLE_TRIMS, PLAN_BUDGET_BYTES},
+};
+
+/// Counts uses of the cache, which has no clock.
+type Moment = u64;
+
+struct Used<T> {
+    value: T,
+    at: Moment,
+}
+
+struct Begun {
+    /// The table's count of changes at the time.
+    changes: usize,
+    at: Moment,
+    /// By where they start. Empty only while the first is being planned.
+    parcels: Vec<(Position, Used<Parcel>)>,
+}
+
+#[derive(Default)]
+pub(super) struct Cache {
+    passes: BTreeMap<Pass, Begun>,
+    plans: BTreeMap<Span, Used<Plan>>,
+    chunk_bytes: usize,
+    now: Moment,
+    /// The moments of the latest trims, oldest first.
+    trims: VecDeque<Moment>,
+}
+
+impl Cache {
+    fn tick(&mut self) -> Moment {
+        self.now += 1;
+        self.now
+    }
+
+    /// A pass that has been begun and can stand in for `wanted`, ending no earlier than `least`.
+    pub(super) fn find(&self, wanted: &Pass, least: Index, table: &Table) -> Option<Pass> {
+        let mut earliest = *wanted;
+        earliest.to = least.max(table.forgotten()).min(wanted.to);
+        let (pass, begun) = self.passes.range(earliest..=*wanted).next_back()?;
+        // An old first pass is worth joining only while catching up after it costs little. Those
+        // who wait for its plan keep to it, or heavy churn would have them begin for ever.
+        let stale = pass.is_first()
+            && pass.to < wanted.to
+            && !begun.parcels.is_empty()
+            && (pass.to < table.horizon()
+                || table.history().total() - begun.changes > table.entries() / 8);
+        (!stale).then_some(*pass)
+    }
+
+    fn begin(&mut self, pass: &Pass, table: &Table) -> &mut Begun {
+        let at = self.tick();
+        let begun = self.passes.entry(*pass).or_insert_with(|| Begun {
+            changes: table.history().total(),
+            at,
+            parcels: Vec::new(),
+        });
+        begun.at = at;
+        begun
+    }
+
+    pub(super) fn parcel(&mut self, pass: &Pass, start: Position) -> Option<&Parcel> {
+        let now = self.tick();
+        let parcels = &mut self.passes.get_mut(pass)?.parcels;
+        let found = parcels.binary_search_by_key(&start, |p| p.0).ok()?;
+        let (_, parcel) = &mut parcels[found];
+        parcel.at = now;
+        Some(&parcel.value)
+    }
+
+    pub(super) fn add(&mut self, pass: &Pass, start: Position, value: Parcel, table: &Table) {
+        if self.chunk_bytes + value.bytes() > CHUNK_BUDGET_BYTES {
+            self.drop_oldest_parcels();
+        }
+        self.chunk_bytes += value.bytes();
+        let Begun { parcels, at, .. } = self.begin(pass, table);
+        if parcels.is_empty() {
+            parcels.reserve_exact(1);
+        }
+        let place = parcels.partition_point(|&(other, _)| other < start);
+        parcels.insert(place, (start, Used { value, at: *at }));
+    }
+
+    /// The plan of a pass, if it is ready. Otherwise it is begun, if there is room for it.
+    pub(super) fn plan(&mut self, pass: &Pass, table: &Table) -> Option<&Plan> {
+        let (span, at) = (Span::of(pass), self.tick());
+        if !self.plans.contains_key(&span) {
+            let value = Plan::new(span, table);
+            if !self.make_room_for(&value) {
+                return None;
+            }
+            self.plans.insert(span, Used { value, at });
+        }
+        self.begin(pass, table);
+        let plan = self.plans.get_mut(&span)?;
+        plan.at = at;
+        Some(&plan.value).filter(|plan| plan.is_ready())
+    }
+
+    /// Plans in use are never pushed out, or sessions could take turns at undoing each other's.
+    /// Small ones are always let in, so that those who keep up do not wait for those who do not.
+    fn make_room_for(&mut self, plan: &Plan) -> bool {
+        let fits = |cache: &Cache| cache.plan_bytes() + plan.bytes() <= PLAN_BUDGET_BYTES;
+        if plan.bytes() <= PLAN_BUDGET_BYTES / 32 || fits(self) {
+            return true;
+        }
+        let lately = self.trims.iter().nth_back(1).copied().unwrap_or(0);
+        self.plans.retain(|_, plan| plan.at > lately);
+        fits(self) || self.plans.is_empty()
+    }
+
+    /// The smallest plan that is not ready.
+    pub(super) fn unfinished_plan(&mut self) -> Option<&mut Plan> {
+        let plans = self.plans.values_mut().map(|plan| &mut plan.value);
+        (plans.filter(|plan| !plan.is_ready())).min_by_key(|plan| plan.bytes())
+    }
+
+    /// Frees a quarter of the budget, so that the search is paid for seldom.
+    fn drop_oldest_parcels(&mut self) {
+        let parcels = self.passes.values().flat_map(|begun| &begun.parcels);
+        let mut uses: Vec<_> = parcels.map(|(_, p)| (p.at, p.value.bytes())).collect();
+        uses.sort_unstable();
+        let mut freed = 0;
+        let last = uses.iter().find(|&&(_, bytes)| {
+            freed += bytes;
+            freed >= CHUNK_BUDGET_BYTES / 4
+        });
+        let until = last.map_or(self.now, |&(at, _)| at);
+        self.drop_parcels(until, |_| Some(Position::START));
+    }
+
+    /// Drops what was last used by `until`, and of each pass what lies before the position that
+    /// `needed_from` gives. It is asked about the passes that are left, in order.
+    fn drop_parcels(
+        &mut self,
+        until: Moment,
+        mut needed_from: impl FnMut(&Pass) -> Option<Position>,
+    ) {
+        self.chunk_bytes = 0;
+        self.passes.retain(|pass, begun| {
+            let awaited = begun.parcels.is_empty() && begun.at > until;
+            begun.parcels.retain(|(_, parcel)| parcel.at > until);
+            let in_use = awaited || !begun.parcels.is_empty();
+            let Some(from) = in_use.then(|| needed_from(pass)).flatten() else {
+                return false;
+            };
+            begun.parcels.retain(|&(start, _)| start >= from);
+            let sizes = begun.parcels.iter().map(|(_, parcel)| parcel.value.bytes());
+            self.chunk_bytes += sizes.sum::<usize>();
+            awaited || !begun.parcels.is_empty()
+        });
+    }
+
+    pub(super) fn trim(&mut self, cursors: &[&Cursor]) {
+        self.trims.push_back(self.now);
+        let expired = self.trims.len() > IDLE_TRIMS;
+        let idle = expired
+            .then(|| self.trims.pop_front())
+            .flatten()
+            .unwrap_or(0);
+        // Where cursors stand or will come to stand between passes, and where they are inside one.
+        let mut stops = BTreeSet::new();
+        let mut inside = BTreeMap::new();
+        for cursor in cursors {
+            match cursor.underway() {
+                Some((pass, next)) => {
+                    let slowest = inside.entry(pass).or_insert(next);
+                    *slowest = next.min(*slowest);
+                    stops.insert((pass.to, Some(pass.treatment)));
+                }
+                None => _ = stops.insert((cursor.reached(), cursor.treatment())),
+            }
+        }
+        self.drop_parcels(idle, |pass| {
+            // New sessions may come for a first pass, and any may have a new treatment.
+            let open = pass.is_first() || pass.changes_treatment();
+            if !open && !stops.contains(&(pass.from, pass.before)) {
+                return inside.get(pass).copied();
+            }
+            stops.insert((pass.to, Some(pass.treatment)));
+            Some(Position::START)
+        });
+        let needed: BTreeSet<Span> = self
+            .passes
+            .keys()
+            .chain(inside.keys())
+            .map(Span::of)
+            .collect();
+        (self.plans).retain(|span, plan| plan.at > idle && needed.contains(span));
+    }
+
+    pub(super) fn chunk_bytes(&self) -> usize {
+        self.chunk_bytes
+    }
+
+    pub(super) fn plan_bytes(&self) -> usize {
+        self.plans.values().map(|plan| plan.value.bytes()).sum()
+    }
+}

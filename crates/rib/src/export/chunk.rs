@@ -1,0 +1,80 @@
+//! Encoded messages that sessions share.
+
+use std::{
+    fmt,
+    rc::{Rc, Weak},
+};
+
+use bytes::Bytes;
+
+/// Whole BGP messages that never change. Clones share the bytes, and have the same address.
+#[derive(Clone)]
+pub struct Chunk(Rc<Bytes>);
+
+impl Chunk {
+    /// A chunk with an identity of its own.
+    pub fn new(bytes: Bytes) -> Chunk {
+        Chunk(Rc::new(bytes))
+    }
+
+    /// Its messages.
+    pub fn bytes(&self) -> &Bytes {
+        &self.0
+    }
+
+    /// Its identity. No other chunk gets it while a clone or a [`WeakChunk`] of this one is left.
+    pub fn address(&self) -> usize {
+        Rc::as_ptr(&self.0).addr()
+    }
+
+    /// A handle that does not keep the bytes.
+    pub fn downgrade(&self) -> WeakChunk {
+        WeakChunk(Rc::downgrade(&self.0))
+    }
+}
+
+impl fmt::Debug for Chunk {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Chunk({} bytes)", self.0.len())
+    }
+}
+
+/// Tells whether a chunk is still in use.
+#[derive(Clone, Debug)]
+pub struct WeakChunk(Weak<Bytes>);
+
+impl WeakChunk {
+    /// Whether any clone of the chunk is left.
+    pub fn is_alive(&self) -> bool {
+        self.0.strong_count() > 0
+    }
+}
+
+/// Some whole messages of a chunk.
+#[derive(Clone, Debug)]
+pub struct Slice {
+    /// Where they are.
+    pub chunk: Chunk,
+    /// The offset of the first byte.
+    pub start: u32,
+    /// The offset after the last byte.
+    pub end: u32,
+}
+
+impl Slice {
+    /// The messages. Nothing is copied.
+    pub fn bytes(&self) -> Bytes {
+        (self.chunk.0).slice(self.start as usize..self.end as usize)
+    }
+}
+
+impl From<Chunk> for Slice {
+    fn from(chunk: Chunk) -> Slice {
+        let end = chunk.0.len() as u32;
+        Slice {
+            chunk,
+            start: 0,
+            end,
+        }
+    }
+}

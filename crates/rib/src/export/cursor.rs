@@ -1,0 +1,219 @@
+//! What a peer holds, in a few words that mean the same on every node.
+//!
+//! A cursor moves in passes. The pass from `from` to `to` deals with the entries whose index is in
+//! `(from, to]`; a refresh, or a change of treatment, adds all older ones. After it the peer holds
+//! the table as of `to`, with one exception. A big pass takes time, and an entry that changes again
+//! before its turn is left out, to the next pass. That pass then cannot tell from the history what
+//! the peer has of it, and so the cursor is *blurred* until a pass ends with nothing left out.
+
+use bgp::{Families, Family, RefreshKind, end_of_rib};
+use serde::{Deserialize, Serialize};
+
+use super::{Treatment, plan::Position};
+use crate::Index;
+
+/// How much is known about what the peer has of the entries that changed after `from`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) enum Knowledge {
+    /// Their decisions as of `from`.
+    #[default]
+    Exact,
+    /// Any earlier decision, or nothing.
+    Blurred,
+    /// That, under any earlier treatment.
+    Mixed,
+}
+
+/// All that decides the bytes of a pass, besides the table. Sessions share the passes that are equal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Pass {
+    pub(super) from: Index,
+    /// The treatment under which the peer holds the older entries, if there is just one.
+    pub(super) before: Option<u64>,
+    pub(super) treatment: u64,
+    pub(super) knowledge: Knowledge,
+    /// The families that are sent again in full.
+    pub(super) again: Families,
+    /// Last, so that passes which differ only in it are neighbours.
+    pub(super) to: Index,
+}
+
+impl Pass {
+    /// The usual pass: what changed, for a peer that is known to hold the table as of `from`.
+    pub(super) fn plain(from: Index, to: Index, treatment: u64) -> Pass {
+        Pass {
+            from,
+            before: Some(treatment),
+            treatment,
+            knowledge: Knowledge::Exact,
+            again: Families::NONE,
+            to,
+        }
+    }
+
+    /// Whether the peer holds nothing before it.
+    pub(super) fn is_first(&self) -> bool {
+        self.from == Index(0)
+    }
+
+    pub(super) fn changes_treatment(&self) -> bool {
+        self.before != Some(self.treatment)
+    }
+
+    /// Whether it looks at every route, changed or not.
+    pub(super) fn is_full(&self) -> bool {
+        self.is_first() || self.changes_treatment() || !self.again.is_empty()
+    }
+}
+
+/// The part of a pass that a cursor does not already hold, and how far it has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Underway {
+    to: Index,
+    treatment: u64,
+    again: Families,
+    next: Position,
+}
+
+/// A session's place in the decision table. The default one holds nothing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cursor {
+    from: Index,
+    /// The newest index that has been sent or left out. No older table may serve the cursor (I5).
+    seen: Index,
+    knowledge: Knowledge,
+    treatment: Option<u64>,
+    underway: Option<Underway>,
+    /// Refreshes that have been asked for, and those whose end is still to be marked.
+    requested: Families,
+    refreshing: Families,
+    sent_end_of_rib: bool,
+}
+
+impl Cursor {
+    /// Asks for all routes of a family again (RFC 2918), once the present pass is over.
+    pub fn request_refresh(&mut self, family: Family) {
+        self.requested.insert(family);
+    }
+
+    /// Tombstones after this index must be kept for it. None while the peer holds nothing.
+    pub fn oldest_needed(&self) -> Option<Index> {
+        match self.from {
+            Index(0) => self.underway.map(|underway| underway.to),
+            from => Some(from),
+        }
+    }
+
+    /// The index up to which the peer has been sent every decision.
+    pub fn reached(&self) -> Index {
+        self.from
+    }
+
+    /// Whether the peer has been sent a whole table, and End-of-RIB after it.
+    pub fn has_first_table(&self) -> bool {
+        self.sent_end_of_rib
+    }
+
+    pub(super) fn seen(&self) -> Index {
+        self.seen
+    }
+
+    pub(super) fn treatment(&self) -> Option<u64> {
+        self.treatment
+    }
+
+    /// The pass that it is inside, and where.
+    pub(super) fn underway(&self) -> Option<(Pass, Position)> {
+        let underway = self.underway?;
+        let pass = self.pass(underway.to, underway.treatment, underway.again);
+        Some((pass, underway.next))
+    }
+
+    /// The pass that it would begin.
+    pub(super) fn next_pass(&self, to: Index, treatment: &Treatment) -> Pass {
+        // RFC 7313 section 4: a refresh does not begin before End-of-RIB.
+        let again = match self.sent_end_of_rib {
+            true => self.requested.intersection(treatment.dialect().families),
+            false => Families::NONE,
+        };
+        self.pass(to, treatment.fingerprint(), again)
+    }
+
+    fn pass(&self, to: Index, treatment: u64, again: Families) -> Pass {
+        let holds_nothing = self.from == Index(0);
+        Pass {
+            before: holds_nothing.then_some(treatment).or(self.treatment),
+            knowledge: self.knowledge,
+            again,
+            ..Pass::plain(self.from, to, treatment)
+        }
+    }
+
+    /// Gives up a pass under another treatment, so that no more routes go out under the old rules.
+    pub(super) fn adopt(&mut self, treatment: &Treatment) {
+        let outdated = |(pass, _): &(Pass, _)| pass.treatment != treatment.fingerprint();
+        let Some((pass, _)) = self.underway().filter(outdated) else {
+            return;
+        };
+        self.underway = None;
+        (pass.again.iter()).for_each(|family| self.requested.insert(family));
+        self.knowledge = self.knowledge.max(Knowledge::Blurred);
+        if pass.is_first() || pass.changes_treatment() {
+            self.treatment = None;
+        }
+        if pass.is_first() {
+            // The peer holds some routes now, but none that was withdrawn before `to`.
+            self.from = pass.to;
+        }
+    }
+
+    /// Enters a pass, and returns the markers that go before it.
+    pub(super) fn begin(&mut self, pass: &Pass, treatment: &Treatment) -> Vec<u8> {
+        self.seen = self.seen.max(pass.to);
+        for family in pass.again.iter() {
+            self.requested.remove(family);
+            self.refreshing.insert(family);
+        }
+        refresh_markers(pass.again, RefreshKind::Begin, treatment)
+    }
+
+    /// Moves inside a pass. An entry that changed at `left_out` has been passed over.
+    pub(super) fn step(&mut self, pass: &Pass, next: Position, left_out: Index) {
+        self.seen = self.seen.max(left_out);
+        self.underway = Some(Underway {
+            to: pass.to,
+            treatment: pass.treatment,
+            again: pass.again,
+            next,
+        });
+    }
+
+    /// Leaves a pass at its end, and returns the markers that go after it. They tell the peer to
+    /// drop the routes that it was not sent, so they wait until nothing has been left out.
+    pub(super) fn finish(&mut self, pass: &Pass, treatment: &Treatment) -> Vec<u8> {
+        self.underway = None;
+        self.from = pass.to;
+        self.treatment = Some(pass.treatment);
+        if self.seen > pass.to {
+            self.knowledge = match pass.changes_treatment() {
+                true => Knowledge::Mixed,
+                false => self.knowledge.max(Knowledge::Blurred),
+            };
+            return Vec::new();
+        }
+        self.knowledge = Knowledge::Exact;
+        if !std::mem::replace(&mut self.sent_end_of_rib, true) {
+            let families = treatment.dialect().families;
+            return families.iter().flat_map(end_of_rib).collect();
+        }
+        let refreshed = std::mem::take(&mut self.refreshing);
+        refresh_markers(refreshed, RefreshKind::End, treatment)
+    }
+}
+
+fn refresh_markers(families: Families, kind: RefreshKind, treatment: &Treatment) -> Vec<u8> {
+    if families.is_empty() || !treatment.dialect().enhanced_refresh {
+        return Vec::new();
+    }
+    families.iter().flat_map(|f| kind.encode(f)).collect()
+}

@@ -1,0 +1,239 @@
+//! From the decision table to the bytes that peers are sent.
+//!
+//! Nothing is queued for a session. It has a [`Cursor`], and *pulls* the next chunk when its TCP
+//! has room. The cursor moves in passes over what changed since it last caught up, so a session
+//! that has fallen behind simply gets a longer pass, in which changes have merged.
+//!
+//! Passes are cached, and a chunk is encoded when the first session of an update group asks for it.
+//! The passes of a group form one chain, each beginning where the last ended. Sessions that keep up
+//! sit at its head; those a little behind follow it; any other pass is made to end on it.
+//!
+//! `cursor` says which pass comes next, `plan` which entries are in it, `treatment` what a group
+//! sees of each, and `encode` makes the chunks that `cache` keeps.
+
+mod cache;
+mod chunk;
+mod cursor;
+mod encode;
+mod plan;
+mod treatment;
+
+use std::{collections::BTreeMap, net::IpAddr, rc::Rc};
+
+use self::{
+    cache::Cache,
+    cursor::Pass,
+    encode::Encoder,
+    plan::{Position, Share, Span},
+};
+pub use self::{
+    chunk::{Chunk, Slice, WeakChunk},
+    cursor::Cursor,
+    treatment::Treatment,
+};
+use crate::{Index, Table};
+
+/// What came of a pull. Only [`Pulled::Slices`] changes the cursor.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Pulled {
+    /// The cursor moved, perhaps with no bytes to send.
+    Slices,
+    /// The peer has been sent all that there is.
+    UpToDate,
+    /// A pass is being prepared or may not begin yet, or the table is behind the cursor.
+    Later,
+    /// Withdrawals that the peer needs have been forgotten, so its session must end.
+    BehindHorizon,
+}
+
+/// An exporter's counters and sizes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ExportStats {
+    /// The update groups that it knows now.
+    pub groups: usize,
+    /// The memory that cached chunks and plans take now.
+    pub cached_bytes: usize,
+    /// The chunks that it has ever encoded.
+    pub chunks_encoded: u64,
+    /// The routes ever withheld from a group because no UPDATE of its dialect can carry them.
+    pub unsendable_routes: u64,
+}
+
+struct Group {
+    treatment: Rc<Treatment>,
+    /// Where its newest pass ends.
+    head: Index,
+}
+
+/// Serves all of a node's sessions from one [`Table`]. When that is replaced, so must this be.
+#[derive(Default)]
+pub struct Exporter {
+    groups: BTreeMap<u64, Group>,
+    cache: Cache,
+    chunks_encoded: u64,
+    unsendable_routes: u64,
+}
+
+impl Exporter {
+    /// Appends to `out` the next bytes for `peer`, and moves its cursor past them. They are slices
+    /// of one chunk of routes at most, with any markers that belong before or after it.
+    ///
+    /// Without `may_begin`, only passes that some session has already begun are served.
+    pub fn pull(
+        &mut self,
+        table: &Table,
+        treatment: &Rc<Treatment>,
+        peer: IpAddr,
+        cursor: &mut Cursor,
+        may_begin: bool,
+        out: &mut Vec<Slice>,
+    ) -> Pulled {
+        if !table.is_ready() || table.changed() < cursor.seen() {
+            return Pulled::Later;
+        }
+        let mut moved = *cursor;
+        moved.adopt(treatment);
+        if moved.oldest_needed().is_some_and(|i| i < table.forgotten()) {
+            return Pulled::BehindHorizon;
+        }
+        (self.groups.entry(treatment.fingerprint())).or_insert_with(|| Group {
+            treatment: Rc::clone(treatment),
+            head: Index(0),
+        });
+        let Some((pass, start)) = self.choose(table, treatment, &moved, may_begin) else {
+            return Pulled::Later;
+        };
+        let mut parcel = None;
+        if !is_empty(&pass) {
+            if self.cache.parcel(&pass, start).is_none() {
+                self.prepare(table, treatment, &pass, start);
+            }
+            parcel = self.cache.parcel(&pass, start);
+            if parcel.is_none() {
+                return Pulled::Later;
+            }
+        }
+        if start == Position::START {
+            push_markers(moved.begin(&pass, treatment), out);
+        }
+        if let Some(parcel) = parcel {
+            parcel.cut_for(peer, out);
+            moved.step(&pass, parcel.end, parcel.left_out);
+        }
+        if parcel.is_none_or(|parcel| parcel.end == Position::END) {
+            push_markers(moved.finish(&pass, treatment), out);
+        }
+        match std::mem::replace(cursor, moved) == moved {
+            true => Pulled::UpToDate,
+            false => Pulled::Slices,
+        }
+    }
+
+    /// The pass that a cursor takes next, and where in it.
+    fn choose(
+        &mut self,
+        table: &Table,
+        treatment: &Treatment,
+        cursor: &Cursor,
+        may_begin: bool,
+    ) -> Option<(Pass, Position)> {
+        if let Some(underway) = cursor.underway() {
+            return Some(underway);
+        }
+        let mut pass = cursor.next_pass(table.changed(), treatment);
+        // A peer that is sent nothing goes on holding nothing: its cursor rests, and pins nothing.
+        if pass.is_first() && treatment.sends_nothing() {
+            pass.to = pass.from;
+        }
+        if is_empty(&pass) {
+            return Some((pass, Position::START));
+        }
+        if let Some(begun) = self.cache.find(&pass, cursor.seen(), table) {
+            return Some((begun, Position::START));
+        }
+        may_begin.then(|| {
+            self.extend_chain(table, treatment, &pass);
+            (pass, Position::START)
+        })
+    }
+
+    /// Brings the head of a group's chain to where a new pass ends. Otherwise sessions that pull
+    /// at different moments would step over each other for ever, and never share a chunk.
+    fn extend_chain(&mut self, table: &Table, treatment: &Treatment, pass: &Pass) {
+        let Some(group) = self.groups.get_mut(&pass.treatment) else {
+            return;
+        };
+        let head = std::mem::replace(&mut group.head, pass.to);
+        let link = Pass::plain(head, pass.to, pass.treatment);
+        if link.is_first() || is_empty(&link) || link == *pass || head < table.forgotten() {
+            return;
+        }
+        if let Some(share) = Span::of(&link).at_once(table) {
+            self.encode(table, treatment, &link, Position::START, &share);
+        }
+    }
+
+    /// Encodes a parcel if that can be done now, and otherwise sees to its plan.
+    fn prepare(&mut self, table: &Table, treatment: &Treatment, pass: &Pass, start: Position) {
+        let whole = (start == Position::START).then(|| Span::of(pass).at_once(table));
+        let planned = || Some(self.cache.plan(pass, table)?.share(table, start));
+        if let Some(share) = whole.flatten().or_else(planned) {
+            self.encode(table, treatment, pass, start, &share);
+        }
+    }
+
+    fn encode(
+        &mut self,
+        table: &Table,
+        treatment: &Treatment,
+        pass: &Pass,
+        start: Position,
+        share: &Share,
+    ) {
+        let before = pass.before.and_then(|known| self.groups.get(&known));
+        let before = before.map(|group| &*group.treatment);
+        let parcel = Encoder::new(table, pass, treatment, before).encode(share);
+        self.chunks_encoded += 1;
+        self.unsendable_routes += parcel.unsendable as u64;
+        self.cache.add(pass, start, parcel, table);
+    }
+
+    /// Does one slice of preparing big passes. Returns false if there was nothing to do; after
+    /// true, pull again for the sessions that were told [`Pulled::Later`].
+    pub fn work(&mut self, table: &Table) -> bool {
+        let plan = self.cache.unfinished_plan();
+        plan.map(|plan| plan.work(table)).is_some()
+    }
+
+    /// Drops what no session will ask for. Call it about four times a second with the cursors of
+    /// all sessions, and then pull again for those that were told [`Pulled::Later`].
+    pub fn trim<'a>(&mut self, cursors: impl Iterator<Item = &'a Cursor>) {
+        let cursors: Vec<&Cursor> = cursors.collect();
+        self.cache.trim(&cursors);
+        self.groups.retain(|&fingerprint, group| {
+            let held_under = |cursor: &&Cursor| cursor.treatment() == Some(fingerprint);
+            Rc::strong_count(&group.treatment) > 1 || cursors.iter().any(held_under)
+        });
+    }
+
+    /// Its counters and sizes.
+    pub fn stats(&self) -> ExportStats {
+        ExportStats {
+            groups: self.groups.len(),
+            cached_bytes: self.cache.chunk_bytes() + self.cache.plan_bytes(),
+            chunks_encoded: self.chunks_encoded,
+            unsendable_routes: self.unsendable_routes,
+        }
+    }
+}
+
+/// Whether a pass has no entries, so that only markers can come of it.
+fn is_empty(pass: &Pass) -> bool {
+    pass.to == pass.from && (pass.is_first() || !pass.is_full())
+}
+
+fn push_markers(markers: Vec<u8>, out: &mut Vec<Slice>) {
+    if !markers.is_empty() {
+        out.push(Chunk::new(markers.into()).into());
+    }
+}

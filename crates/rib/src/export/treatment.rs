@@ -1,0 +1,140 @@
+//! What a peer is sent of a decision, and in what form.
+//!
+//! A treatment holds everything that shapes a session's UPDATEs except the peer's own address.
+//! Sessions whose treatments have the same fingerprint are one update group, and share chunks.
+
+use std::{borrow::Cow, net::IpAddr, rc::Rc, sync::Arc};
+
+use bgp::{
+    AttrView, Attributes, Dialect, Families, Family, NO_ADVERTISE, NO_EXPORT, NO_EXPORT_SUBCONFED,
+    Prefix,
+};
+use config::{Config, Group, NextHop, Policy, Role, Verdict};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::Path;
+
+/// Set in an extended community that must not leave the AS (RFC 4360 section 2).
+const NON_TRANSITIVE: u64 = 0x40 << 56;
+
+/// The outbound rules of an update group.
+pub struct Treatment {
+    fingerprint: u64,
+    role: Role,
+    policy: Arc<Policy>,
+    asn: u32,
+    /// Our own addresses, if they are to be the next hops.
+    next_hops: Vec<IpAddr>,
+    dialect: Dialect,
+    /// The policy's verdict, if it is the same for all routes and changes none.
+    constant: Option<Verdict>,
+}
+
+impl Treatment {
+    /// The treatment of a session of `group` that speaks `dialect`.
+    pub fn new(config: &Config, group: &Group, dialect: &Dialect) -> Rc<Treatment> {
+        let next_hops = match group.next_hop {
+            NextHop::Keep => Vec::new(),
+            NextHop::Own => config.router.addresses.clone(),
+        };
+        // What the peer sends us must not split the group.
+        let dialect = Dialect {
+            add_path_in: Families::NONE,
+            ..*dialect
+        };
+        let (role, asn) = (group.role, config.router.asn);
+        let all = (role, group.export.fingerprint(), asn, &next_hops, dialect);
+        let bytes = postcard::to_stdvec(&all).expect("plain values always serialise");
+        Rc::new(Treatment {
+            fingerprint: xxh3_64(&bytes),
+            role,
+            policy: Arc::clone(&group.export),
+            asn,
+            next_hops,
+            dialect,
+            constant: group.export.constant(),
+        })
+    }
+
+    /// Equal for treatments that send the same bytes, on any node.
+    pub fn fingerprint(&self) -> u64 {
+        self.fingerprint
+    }
+
+    pub(super) fn dialect(&self) -> &Dialect {
+        &self.dialect
+    }
+
+    pub(super) fn sends_nothing(&self) -> bool {
+        self.constant == Some(Verdict::Reject)
+    }
+
+    /// False if the prefix is never sent, whatever its path.
+    #[inline]
+    pub(super) fn may_send(&self, prefix: Prefix) -> bool {
+        match self.constant {
+            Some(verdict) => verdict == Verdict::Accept,
+            None => self.policy.may_accept(prefix),
+        }
+    }
+
+    /// Prefixes of one family and class get the same from [`Treatment::attributes`].
+    #[inline]
+    pub(super) fn class(&self, prefix: Prefix) -> u64 {
+        match self.constant {
+            Some(_) => 0,
+            None => self.policy.prefix_class(prefix),
+        }
+    }
+
+    /// Whether the path's source could be one of the peers with this treatment.
+    #[inline]
+    pub(super) fn may_include_source(&self, path: &Path<'_>) -> bool {
+        (path.role == Role::Ebgp) == (self.role == Role::Ebgp)
+    }
+
+    /// The attributes with which a path is sent, if it is. Most groups get the stored bytes.
+    #[inline]
+    pub(super) fn attributes<'a>(&self, prefix: Prefix, path: &Path<'a>) -> Option<Cow<'a, [u8]>> {
+        // RFC 4456 section 6: non-clients are fully meshed.
+        if path.role == Role::NonClient && self.role == Role::NonClient {
+            return None;
+        }
+        let external = self.role == Role::Ebgp;
+        let forbids =
+            |c| c == NO_ADVERTISE || external && (c == NO_EXPORT || c == NO_EXPORT_SUBCONFED);
+        if AttrView::new(path.attrs).ok()?.communities().any(forbids) {
+            return None;
+        }
+        if self.constant == Some(Verdict::Accept) && !external && self.next_hops.is_empty() {
+            return Some(Cow::Borrowed(path.attrs));
+        }
+        self.rewrite(prefix, path).map(Cow::Owned)
+    }
+
+    fn rewrite(&self, prefix: Prefix, path: &Path<'_>) -> Option<Vec<u8>> {
+        let external = self.role == Role::Ebgp;
+        let mut attrs = Attributes::parse(path.attrs).ok()?;
+        let next_hop = attrs.next_hop;
+        // RFC 4271 section 5.1.4: only a MED that our own policy sets leaves the AS.
+        attrs.med = attrs.med.filter(|_| !external);
+        if self.policy.run(prefix, path.source, &mut attrs, self.asn) == Verdict::Reject {
+            return None;
+        }
+        // A next hop that the policy set wins over the group's rule.
+        if attrs.next_hop == next_hop {
+            let fits = |&ours: &IpAddr| Family::of(ours) == prefix.family();
+            attrs.next_hop = (self.next_hops.iter().copied().find(fits)).unwrap_or(next_hop);
+        }
+        if external {
+            attrs.as_path.prepend(self.asn);
+            attrs.local_pref = None;
+            attrs.originator_id = None;
+            attrs.cluster_list.clear();
+            (attrs.extended_communities).retain(|c| c & NON_TRANSITIVE == 0);
+        }
+        let mut bytes = Vec::with_capacity(path.attrs.len() + 32);
+        attrs.write(&mut bytes);
+        Some(bytes)
+    }
+}

@@ -1,0 +1,205 @@
+//! Where a prefix lives: its shard, and a map keyed by prefix.
+//!
+//! Prefixes that share an attribute set are often neighbours, so the shard is chosen by the
+//! covering block. Neighbours then travel, and are packed, together.
+
+use std::fmt;
+
+use bgp::{Family, Prefix};
+use foldhash::fast::FixedState;
+use hashbrown::HashMap;
+use serde::{Deserialize, Serialize};
+
+/// How many shards there are.
+pub const SHARDS: usize = 256;
+
+/// A share of all prefixes, with one owner.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ShardId(pub u16);
+
+impl ShardId {
+    /// Every shard, in order.
+    pub fn all() -> impl Iterator<Item = ShardId> {
+        (0..SHARDS as u16).map(ShardId)
+    }
+
+    /// Its place in a list of [`SHARDS`] items, which even a number from the network cannot miss.
+    #[inline]
+    pub fn place(self) -> usize {
+        usize::from(self.0) % SHARDS
+    }
+}
+
+impl fmt::Display for ShardId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+/// The shard of a prefix: a hash of its covering /16 or, for IPv6, /32. All nodes must agree on it.
+#[inline]
+pub fn shard_of(prefix: Prefix) -> ShardId {
+    let block = match prefix.family() {
+        Family::Ipv4 => (prefix.bits() >> 112) as u64,
+        Family::Ipv6 => (prefix.bits() >> 96) as u64 | 1 << 32,
+    };
+    ShardId((spread(block) >> (u64::BITS - SHARDS.ilog2())) as u16)
+}
+
+/// Fibonacci hashing: the top bits of the result are even, also for consecutive numbers.
+#[inline]
+pub(crate) fn spread(number: u64) -> u64 {
+    number.wrapping_mul(0x9e37_79b9_7f4a_7c15)
+}
+
+/// A prefix of at most 56 bits. The low byte holds its family and length.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+struct Short(u64);
+
+impl Short {
+    const IPV6: u64 = 0x80;
+
+    #[inline]
+    fn new(prefix: Prefix) -> Option<Short> {
+        let family = match prefix.family() {
+            Family::Ipv4 => 0,
+            Family::Ipv6 => Short::IPV6,
+        };
+        let bits = (prefix.bits() >> 64) as u64;
+        (prefix.len() <= 56).then_some(Short(bits | family | u64::from(prefix.len())))
+    }
+
+    #[inline]
+    fn prefix(self) -> Prefix {
+        let family = match self.0 & Short::IPV6 {
+            0 => Family::Ipv4,
+            _ => Family::Ipv6,
+        };
+        let len = (self.0 & (Short::IPV6 - 1)) as u8;
+        Prefix::from_bits(family, u128::from(self.0) << 64, len).expect("it was made from a prefix")
+    }
+}
+
+/// A hash map whose keys take eight bytes for nearly every prefix in use, where a [`Prefix`] takes
+/// 24. The order of iteration depends only on the calls made.
+#[derive(Clone)]
+pub struct PrefixMap<V> {
+    short: HashMap<Short, V, FixedState>,
+    long: HashMap<Prefix, V, FixedState>,
+}
+
+impl<V> Default for PrefixMap<V> {
+    fn default() -> Self {
+        PrefixMap {
+            short: HashMap::default(),
+            long: HashMap::default(),
+        }
+    }
+}
+
+impl<V> PrefixMap<V> {
+    /// How many prefixes it holds.
+    pub fn len(&self) -> usize {
+        self.short.len() + self.long.len()
+    }
+
+    /// Whether it holds none.
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    /// The value of a prefix.
+    #[inline]
+    pub fn get(&self, prefix: Prefix) -> Option<&V> {
+        match Short::new(prefix) {
+            Some(short) => self.short.get(&short),
+            None => self.long.get(&prefix),
+        }
+    }
+
+    /// The value of a prefix, to change.
+    #[inline]
+    pub fn get_mut(&mut self, prefix: Prefix) -> Option<&mut V> {
+        match Short::new(prefix) {
+            Some(short) => self.short.get_mut(&short),
+            None => self.long.get_mut(&prefix),
+        }
+    }
+
+    /// The value of a prefix, which is made if there is none.
+    #[inline]
+    pub fn get_or_insert_with(&mut self, prefix: Prefix, make: impl FnOnce() -> V) -> &mut V {
+        match Short::new(prefix) {
+            Some(short) => self.short.entry(short).or_insert_with(make),
+            None => self.long.entry(prefix).or_insert_with(make),
+        }
+    }
+
+    /// Sets the value of a prefix, and returns the one that it had.
+    #[inline]
+    pub fn insert(&mut self, prefix: Prefix, value: V) -> Option<V> {
+        match Short::new(prefix) {
+            Some(short) => self.short.insert(short, value),
+            None => self.long.insert(prefix, value),
+        }
+    }
+
+    /// Takes a prefix out, and returns its value.
+    #[inline]
+    pub fn remove(&mut self, prefix: Prefix) -> Option<V> {
+        match Short::new(prefix) {
+            Some(short) => self.short.remove(&short),
+            None => self.long.remove(&prefix),
+        }
+    }
+
+    /// Every prefix with its value.
+    pub fn iter(&self) -> impl Iterator<Item = (Prefix, &V)> {
+        let short = self.short.iter().map(|(key, value)| (key.prefix(), value));
+        short.chain(self.long.iter().map(|(&prefix, value)| (prefix, value)))
+    }
+
+    /// Keeps only the prefixes for which `keep` says so.
+    pub fn retain(&mut self, mut keep: impl FnMut(Prefix, &mut V) -> bool) {
+        self.short.retain(|key, value| keep(key.prefix(), value));
+        self.long.retain(|&prefix, value| keep(prefix, value));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn lookalike_prefixes_stay_apart() {
+        let texts = [
+            "0.0.0.0/0",
+            "::/0",
+            "32.1.13.184/32",
+            "2001:db8::/32",
+            "2001:db8:0:ff00::/56",
+            "2001:db8:0:ff00::/57",
+            "2001:db8:0:ff80::/57",
+            "2001:db8::1/128",
+        ];
+        let mut map = PrefixMap::default();
+        for text in texts {
+            assert_eq!(map.insert(text.parse().unwrap(), text), None);
+        }
+        assert_eq!(map.iter().count(), texts.len());
+        for (prefix, text) in map.iter() {
+            assert_eq!(prefix.to_string(), *text);
+            assert_eq!(map.get(prefix), Some(text));
+        }
+    }
+
+    #[test]
+    fn consecutive_blocks_fill_shards_evenly() {
+        let mut counts = [0; SHARDS];
+        for block in 0x1000..0x2000_u128 {
+            let prefix = Prefix::from_bits(Family::Ipv4, block << 112, 24).unwrap();
+            counts[shard_of(prefix).place()] += 1;
+        }
+        assert!(counts.iter().all(|count| (13..=19).contains(count)));
+    }
+}

@@ -1,0 +1,26 @@
+//! The sizes that bound the time and memory of the table and the exporter.
+//!
+//! The crate's own tests run with tiny ones, so that a few hundred prefixes reach every bound.
+
+const fn sized(real: usize, in_tests: usize) -> usize {
+    if cfg!(test) { in_tests } else { real }
+}
+
+/// The entries that one slice of planning looks at.
+pub(crate) const SLICE: usize = sized(32_768, 64);
+
+/// The changes in a block of the history, and so in one slice of forgetting it.
+pub(crate) const HISTORY_BLOCK: usize = sized(4096, 8);
+/// The changes that are remembered whether or not a cursor needs them: about a second of a burst.
+pub(crate) const LEAST_HISTORY: usize = sized(32_768, 32);
+/// The most changes that are remembered: one flap of a full feed, in 24 MiB.
+pub(crate) const MOST_HISTORY: usize = sized(1 << 20, 512);
+
+/// A pass over at most this many changes is one chunk, and a big one is cut into about as many.
+pub(crate) const CHUNK_ENTRIES: usize = sized(2048, 16);
+/// The most that cached chunks may take.
+pub(crate) const CHUNK_BUDGET_BYTES: usize = sized(64 << 20, 24_000);
+/// The most that the plans of big passes may take.
+pub(crate) const PLAN_BUDGET_BYTES: usize = sized(32 << 20, 200_000);
+/// A chunk or plan that nobody has asked for during this many trims is dropped.
+pub(crate) const IDLE_TRIMS: usize = sized(16, 4);

@@ -1,0 +1,108 @@
+//! An undo log of the latest changes.
+//!
+//! It answers two questions about a cursor without a look at the whole table: which entries have
+//! changed since, and what they held then. It is only ever a help. A cursor that it does not reach
+//! is served from the entries, at the price of some needless withdrawals.
+
+use std::{collections::VecDeque, ops::Range};
+
+use super::{DecisionId, EntryId, store::Store};
+use crate::{
+    Index,
+    limits::{HISTORY_BLOCK, LEAST_HISTORY, MOST_HISTORY},
+};
+
+/// One change, with what it replaced.
+#[derive(Clone, Copy)]
+pub(crate) struct Undo {
+    pub(crate) index: Index,
+    pub(crate) entry: EntryId,
+    pub(crate) old: Option<DecisionId>,
+    pub(crate) old_index: Index,
+}
+
+/// Changes are numbered from the table's first. They are kept in blocks, all full but the last,
+/// so that memory follows the length and growing copies nothing.
+#[derive(Default)]
+pub(crate) struct History {
+    blocks: VecDeque<Vec<Undo>>,
+    /// The numbers of the changes that are kept.
+    kept: Range<usize>,
+    /// Every change after this index is kept.
+    floor: Index,
+}
+
+impl History {
+    /// Whether it has every change after `index`.
+    pub(crate) fn reaches(&self, index: Index) -> bool {
+        self.floor <= index
+    }
+
+    /// How many changes there have ever been.
+    pub(crate) fn total(&self) -> usize {
+        self.kept.end
+    }
+
+    /// The numbers of the changes in `(from, to]`, if it has them all.
+    pub(crate) fn between(&self, from: Index, to: Index) -> Option<Range<usize>> {
+        self.reaches(from)
+            .then(|| self.first_after(from)..self.first_after(to))
+    }
+
+    /// The changes with these numbers, as far as they are kept.
+    pub(crate) fn read(&self, numbers: Range<usize>) -> impl Iterator<Item = &Undo> {
+        let skipped = numbers.start.saturating_sub(self.kept.start);
+        let first_block = (skipped / HISTORY_BLOCK).min(self.blocks.len());
+        let undos = self.blocks.range(first_block..).flatten();
+        undos.skip(skipped % HISTORY_BLOCK).take(numbers.len())
+    }
+
+    fn first_after(&self, index: Index) -> usize {
+        let started = (self.blocks).partition_point(|block| block[0].index <= index);
+        let Some(last) = started.checked_sub(1) else {
+            return self.kept.start;
+        };
+        let inside = self.blocks[last].partition_point(|undo| undo.index <= index);
+        self.kept.start + last * HISTORY_BLOCK + inside
+    }
+
+    /// Notes a change, and takes over the entry's hold on the old decision.
+    #[inline]
+    pub(super) fn push(&mut self, undo: Undo) {
+        self.kept.end += 1;
+        match self.blocks.back_mut() {
+            Some(block) if block.len() < HISTORY_BLOCK => block.push(undo),
+            _ => {
+                let mut block = Vec::with_capacity(HISTORY_BLOCK);
+                block.push(undo);
+                self.blocks.push_back(block);
+            }
+        }
+    }
+
+    /// Admits that changes up to `index` have been made without it.
+    pub(super) fn raise_floor(&mut self, index: Index) {
+        self.floor = self.floor.max(index);
+    }
+
+    pub(super) fn is_overfull(&self) -> bool {
+        self.kept.len() > MOST_HISTORY
+    }
+
+    /// Whether the oldest block is of no use to cursors at `oldest` or later. The latest changes
+    /// are always kept, for the cursors of sessions that this node may have to take over.
+    pub(super) fn has_spare_block(&self, oldest: Index) -> bool {
+        self.kept.len() >= LEAST_HISTORY + HISTORY_BLOCK
+            && self.blocks[0][HISTORY_BLOCK - 1].index <= oldest
+    }
+
+    pub(super) fn drop_oldest_block(&mut self, store: &mut Store) {
+        for undo in self.blocks.pop_front().unwrap_or_default() {
+            self.kept.start += 1;
+            self.raise_floor(undo.index);
+            if let Some(old) = undo.old {
+                store.release(old);
+            }
+        }
+    }
+}

@@ -1,0 +1,253 @@
+//! The decision table: for each prefix, its latest decision and the log index that made it.
+//!
+//! Every node keeps one, and at equal indexes all hold the same, which is why an export cursor
+//! means the same on any node. A withdrawal leaves a tombstone, so that a cursor from before it
+//! still learns of it. Tombstones are forgotten once the cluster's horizon has passed them.
+//!
+//! Every node applies every decision, so applying is kept to one hash lookup for each prefix and
+//! one for each distinct decision. Attributes are never read.
+
+mod copy;
+mod history;
+mod slab;
+mod store;
+
+use bgp::{Prefix, Reader};
+
+pub(crate) use self::{
+    history::History,
+    slab::{Entry, EntryId, Slab},
+    store::DecisionId,
+};
+use self::{history::Undo, store::Store};
+use crate::{Decision, Index, Malformed, SHARDS, ShardId, batch, limits::SLICE, shard_of};
+
+/// The decision table. A default one is whole, and stands before the first entry of the log.
+pub struct Table {
+    slabs: Vec<Slab>,
+    store: Store,
+    history: History,
+    applied: Index,
+    /// The latest index that changed an entry. A copied shard can put it ahead of `applied`.
+    changed: Index,
+    horizon: Index,
+    /// The newest tombstone that has been forgotten. A cursor before it cannot be served.
+    forgotten: Index,
+    /// The history is kept for cursors from here on.
+    oldest_cursor: Index,
+    /// Shards are still to be merged in.
+    copying: bool,
+}
+
+impl Default for Table {
+    fn default() -> Table {
+        Table {
+            slabs: (0..SHARDS).map(|_| Slab::default()).collect(),
+            store: Store::default(),
+            history: History::default(),
+            applied: Index(0),
+            changed: Index(0),
+            horizon: Index(0),
+            forgotten: Index(0),
+            oldest_cursor: Index(0),
+            copying: false,
+        }
+    }
+}
+
+impl Table {
+    /// Applies the batch at `index`, but for the shards that `accept` refuses. Indexes must rise.
+    pub fn apply(
+        &mut self,
+        index: Index,
+        batch: &[u8],
+        accept: impl Fn(ShardId) -> bool,
+    ) -> Result<(), Malformed> {
+        self.advance(index);
+        let result = self.take_in(batch, accept, || Some(index));
+        while self.history.is_overfull() {
+            self.history.drop_oldest_block(&mut self.store);
+        }
+        result
+    }
+
+    /// Sets the entries that a batch names, each at the next of `indexes`, unless they are newer.
+    #[inline]
+    fn take_in(
+        &mut self,
+        batch: &[u8],
+        accept: impl Fn(ShardId) -> bool,
+        mut indexes: impl FnMut() -> Option<Index>,
+    ) -> Result<(), Malformed> {
+        let mut reader = Reader::new(batch);
+        let listed = batch::read_decisions(&mut reader)?;
+        let mut ids = vec![None; listed.len()];
+        while !reader.is_empty() {
+            let (shard, mut section) = batch::read_section(&mut reader).ok_or(Malformed)?;
+            let accepted = shard.place() == usize::from(shard.0) && accept(shard);
+            while accepted && !section.is_empty() {
+                let (prefix, number) = batch::read_change(&mut section).ok_or(Malformed)?;
+                let index = indexes().filter(|&i| i > Index(0)).ok_or(Malformed)?;
+                let decision = match number {
+                    Some(n) => Some((*listed.get(n).ok_or(Malformed)?, &mut ids[n])),
+                    None => None,
+                };
+                self.set(shard, prefix, decision, index)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// A decision comes with a note of its id, so that each is looked up once in a batch.
+    #[inline]
+    fn set(
+        &mut self,
+        shard: ShardId,
+        prefix: Prefix,
+        decision: Option<(Decision<'_>, &mut Option<DecisionId>)>,
+        index: Index,
+    ) -> Result<(), Malformed> {
+        let slab = &mut self.slabs[shard.place()];
+        let place = match slab.find(prefix) {
+            Some(place) if slab.entries[place].index > index => return Ok(()),
+            Some(place) => place,
+            None => slab.add(prefix)?,
+        };
+        let (id, rank) = match decision {
+            Some((decision, id)) => {
+                let id = *id.get_or_insert_with(|| self.store.intern(decision));
+                self.store.hold(id);
+                (Some(id), (decision.hash() >> 48) as u16)
+            }
+            // Tombstones have no hash. This keeps a shard's together and spreads the shards.
+            None => (None, shard.0 << (u16::BITS - SHARDS.ilog2())),
+        };
+        let old = slab.set(place, id, rank, index);
+        self.changed = self.changed.max(index);
+        // A copied entry is noted only to let go of the old decision: it lies below the floor.
+        self.history.push(Undo {
+            index: self.applied.min(self.changed),
+            entry: EntryId::new(shard, place),
+            old: old.decision,
+            old_index: old.index,
+        });
+        Ok(())
+    }
+
+    /// Notes that the log has reached `index` with no more decisions.
+    pub fn advance(&mut self, index: Index) {
+        self.applied = self.applied.max(index);
+    }
+
+    /// How far it has followed the log.
+    pub fn applied(&self) -> Index {
+        self.applied
+    }
+
+    /// The latest index that changed anything. Until it rises, a cursor that was up to date still is.
+    pub fn changed(&self) -> Index {
+        self.changed
+    }
+
+    /// Allows tombstones up to `horizon` to be forgotten.
+    pub fn set_horizon(&mut self, horizon: Index) {
+        self.horizon = self.horizon.max(horizon);
+    }
+
+    /// Says where the cursors stand that this node may have to serve.
+    pub fn keep_history_for(&mut self, cursors: impl Iterator<Item = Index>) {
+        let reached = cursors.filter(|&index| self.history.reaches(index));
+        // A session that begins now needs the history from here on.
+        self.oldest_cursor = reached.min().unwrap_or(self.changed);
+    }
+
+    /// Does one slice of forgetting history and tombstones. Returns whether more is left.
+    pub fn tidy(&mut self) -> bool {
+        if self.history.has_spare_block(self.oldest_cursor) {
+            self.history.drop_oldest_block(&mut self.store);
+            return true;
+        }
+        // An older copy of a shard, or an older batch, could still bring the route back.
+        if !self.is_ready() {
+            return false;
+        }
+        let mut effort = 0;
+        for slab in (self.slabs.iter_mut()).filter(|slab| slab.may_forget(self.horizon)) {
+            if effort >= SLICE / 2 {
+                return true;
+            }
+            effort += slab.entries.len();
+            self.forgotten = self.forgotten.max(slab.forget(self.horizon));
+        }
+        false
+    }
+
+    /// A prefix's decision, and the index that made it.
+    pub fn get(&self, prefix: Prefix) -> Option<(Decision<'_>, Index)> {
+        let slab = self.slab(shard_of(prefix));
+        let entry = &slab.entries[slab.find(prefix)?];
+        Some((self.decision(entry.decision?), entry.index))
+    }
+
+    /// The prefixes of a shard that have a decision.
+    pub fn shard(&self, shard: ShardId) -> impl Iterator<Item = (Prefix, Decision<'_>)> {
+        let entries = self.slab(shard).entries.iter();
+        entries.filter_map(|entry| Some((entry.prefix(), self.decision(entry.decision?))))
+    }
+
+    /// How many prefixes have a decision.
+    pub fn len(&self) -> usize {
+        self.entries() - self.tombstones()
+    }
+
+    /// Whether none has.
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    /// How many withdrawals are remembered.
+    pub fn tombstones(&self) -> usize {
+        self.slabs.iter().map(|slab| slab.tombstones).sum()
+    }
+
+    /// How many distinct decisions the entries and the history hold.
+    pub fn decisions(&self) -> usize {
+        self.store.len()
+    }
+
+    /// Whether it is exactly what the log up to [`Table::applied`] makes.
+    pub fn is_ready(&self) -> bool {
+        !self.copying && self.changed <= self.applied
+    }
+
+    pub(crate) fn entries(&self) -> usize {
+        self.slabs.iter().map(Slab::len).sum()
+    }
+
+    #[inline]
+    pub(crate) fn slab(&self, shard: ShardId) -> &Slab {
+        &self.slabs[shard.place()]
+    }
+
+    #[inline]
+    pub(crate) fn entry(&self, id: EntryId) -> &Entry {
+        &self.slab(id.shard()).entries[id.place()]
+    }
+
+    #[inline]
+    pub(crate) fn decision(&self, id: DecisionId) -> Decision<'_> {
+        self.store.get(id)
+    }
+
+    pub(crate) fn history(&self) -> &History {
+        &self.history
+    }
+
+    pub(crate) fn horizon(&self) -> Index {
+        self.horizon
+    }
+
+    pub(crate) fn forgotten(&self) -> Index {
+        self.forgotten
+    }
+}
