@@ -1,66 +1,452 @@
-//! The interface of a connection. The bodies follow.
-#![allow(missing_docs, unused_variables)]
-use crate::*;
+//! One connection: checks each segment, and joins the handshake and the two directions.
+//!
+//! RFC 9293's closing states do not appear by name. Each direction ends by itself, with
+//! [`Event::PeerFin`] or [`Event::Finished`], and the owner drops the connection when it has seen
+//! enough.
+
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
 use bytes::Bytes;
-use std::{net::SocketAddr, time::Instant};
+
+use crate::handshake::{Handshake, MAX_SCALE, Progress};
+use crate::receive::Receiver;
+use crate::send::{Ack, Outgoing, Sender};
+use crate::wake::Wake;
+use crate::{Event, Flags, Opened, Position, Segment, Settings, Stats, Transmit};
+
+/// Bounds our answers to segments that make no sense (RFC 5961, section 7).
+const CHALLENGE_GAP: Duration = Duration::from_millis(100);
+
 #[derive(Debug)]
-pub struct Connection;
-impl Connection {
-    pub fn accept(syn: &Segment, iss: u32, s: Settings, now: Instant) -> Self {
-        todo!()
+enum Phase {
+    Opening(Box<Handshake>),
+    /// Open, but silent until the owner has committed that.
+    Uncommitted,
+    Open,
+    Reset,
+}
+
+/// Maps between one direction's sequence numbers and its stream offsets.
+#[derive(Clone, Copy, Debug)]
+struct Numbering {
+    isn: u32,
+}
+
+impl Numbering {
+    fn seq(self, offset: u64) -> u32 {
+        self.isn.wrapping_add(1).wrapping_add(offset as u32)
     }
+
+    /// Of all the offsets that `seq` may stand for, the one closest to `near`.
+    fn offset(self, seq: u32, near: u64) -> i64 {
+        near as i64 + i64::from(seq.wrapping_sub(self.seq(near)) as i32)
+    }
+}
+
+/// One end of a TCP connection.
+///
+/// After any call that changes it, call [`poll_event`](Self::poll_event) and
+/// [`poll_transmit`](Self::poll_transmit) until they return `None`.
+#[derive(Debug)]
+pub struct Connection {
+    /// While opening, only the addresses and our ISN are filled in.
+    opened: Opened,
+    settings: Settings,
+    phase: Phase,
+    sender: Sender,
+    receiver: Receiver,
+    next_challenge_at: Instant,
+    wake: Option<Wake>,
+    wake_owed: bool,
+    report_opened: bool,
+    report_finished: bool,
+    report_reset: bool,
+}
+
+impl Connection {
+    /// Answers a SYN. `iss` must be unpredictable.
+    pub fn accept(syn: &Segment, iss: u32, settings: Settings, now: Instant) -> Self {
+        let mut connection = Self::connect(syn.dst, syn.src, iss, settings, now);
+        connection.handle_segment(syn, now);
+        connection
+    }
+
+    /// Sends a SYN. `iss` must be unpredictable.
     pub fn connect(
         local: SocketAddr,
         remote: SocketAddr,
         iss: u32,
-        s: Settings,
+        settings: Settings,
         now: Instant,
     ) -> Self {
-        todo!()
+        let unsettled = Opened {
+            local,
+            remote,
+            local_isn: iss,
+            remote_isn: 0,
+            remote_mss: 0,
+            local_scale: 0,
+            remote_scale: 0,
+            sack: false,
+        };
+        let handshake = Box::new(Handshake::new(local, remote, iss, now));
+        Self::new(unsettled, Phase::Opening(handshake), settings, now)
     }
-    pub fn resume(opened: Opened, at: Position, s: Settings, now: Instant) -> Self {
-        todo!()
+
+    /// Carries on a connection that another node owned. The predecessor may have sent all of
+    /// `at.unacked` or none of it; one probe finds out.
+    pub fn resume(mut opened: Opened, at: Position, settings: Settings, now: Instant) -> Self {
+        opened.local_scale = opened.local_scale.min(MAX_SCALE);
+        opened.remote_scale = opened.remote_scale.min(MAX_SCALE);
+        let mut sender = Sender::new(at.acked);
+        sender.set_mss(settings.send_mss(&opened));
+        at.unacked.into_iter().for_each(|bytes| sender.push(bytes));
+        if at.fin {
+            sender.close();
+        }
+        let mut connection = Self {
+            sender,
+            receiver: Receiver::resume(at.received, at.peer_fin, opened.local_scale),
+            ..Self::new(opened, Phase::Open, settings, now)
+        };
+        connection.nudge(now);
+        connection
     }
-    pub fn handle_segment(&mut self, seg: &Segment, now: Instant) {}
-    pub fn handle_too_big(&mut self, quoted_seq: u32, mtu: u16, now: Instant) {}
+
+    fn new(opened: Opened, phase: Phase, settings: Settings, now: Instant) -> Self {
+        Self {
+            opened,
+            settings,
+            phase,
+            sender: Sender::new(0),
+            receiver: Receiver::new(),
+            next_challenge_at: now,
+            wake: None,
+            wake_owed: false,
+            report_opened: false,
+            report_finished: false,
+            report_reset: false,
+        }
+    }
+
+    /// Says that the peer's packets were being lost and should arrive again, for instance because
+    /// its door has moved. Neither end then waits out a timer that backed off meanwhile.
+    pub fn nudge(&mut self, now: Instant) {
+        if matches!(self.phase, Phase::Open) {
+            self.sender.search(now);
+            self.wake = Some(Wake::new(self.receiver.next(), now));
+        }
+    }
+
+    /// Takes a segment whose addresses, checksum and signature the caller has checked.
+    pub fn handle_segment(&mut self, seg: &Segment, now: Instant) {
+        match &mut self.phase {
+            Phase::Opening(handshake) => match handshake.handle_segment(seg) {
+                Progress::Waiting => {}
+                Progress::Opened(opened) => self.open(opened, seg, now),
+                Progress::Refused => self.reset(),
+            },
+            Phase::Uncommitted | Phase::Open => self.handle_synchronized(seg, now),
+            Phase::Reset => {}
+        }
+    }
+
+    fn open(&mut self, opened: Opened, seg: &Segment, now: Instant) {
+        self.sender.set_mss(self.settings.send_mss(&opened));
+        self.receiver.set_scale(opened.local_scale);
+        self.opened = opened;
+        self.phase = Phase::Uncommitted;
+        self.report_opened = true;
+        if seg.flags.contains(Flags::SYN) {
+            // The window of a SYN is never scaled.
+            let ack = Ack {
+                window: seg.window.into(),
+                ..self.read_ack(seg, 0, 0)
+            };
+            self.sender.handle_ack(&ack, now);
+            self.receiver.owe_ack();
+        } else {
+            self.handle_synchronized(seg, now);
+        }
+    }
+
+    fn reset(&mut self) {
+        self.phase = Phase::Reset;
+        self.report_reset = true;
+    }
+
+    /// RFC 9293, section 3.10.7.4, with the checks of RFC 5961.
+    fn handle_synchronized(&mut self, seg: &Segment, now: Instant) {
+        let offset = self.theirs().offset(seg.seq, self.receiver.next());
+        let fin = seg.flags.contains(Flags::FIN);
+        let len = seg.payload.len() + usize::from(fin);
+        if seg.flags.contains(Flags::RST) {
+            if self.receiver.is_exact(offset) {
+                self.reset();
+            } else if self.receiver.is_acceptable(offset, 0) {
+                self.challenge(now);
+            }
+        } else if seg.flags.contains(Flags::SYN) {
+            self.challenge(now);
+        } else if !self.receiver.is_acceptable(offset, len) {
+            // An ACK never draws data, so answering data every time cannot start a loop.
+            match len {
+                0 => self.challenge(now),
+                _ => self.receiver.owe_ack(),
+            }
+        } else if seg.flags.contains(Flags::ACK) {
+            let upto = self.ours().offset(seg.ack, self.sender.oldest_unacked());
+            let Some(upto) = self.sender.plausible(upto) else {
+                return self.challenge(now);
+            };
+            self.handle_ack(&self.read_ack(seg, offset, upto), now);
+            self.receiver.handle_data(offset, seg.payload, fin);
+        }
+    }
+
+    fn read_ack(&self, seg: &Segment, segment_offset: i64, upto: u64) -> Ack {
+        let offset = |seq| self.ours().offset(seq, upto).max(0) as u64;
+        let blocks = seg.options.sack.iter();
+        Ack {
+            segment_offset,
+            upto,
+            window: u64::from(seg.window) << self.opened.remote_scale,
+            sacked: blocks
+                .map(|(start, end)| offset(*start)..offset(*end))
+                .collect(),
+            may_be_duplicate: !self.opened.sack
+                && seg.payload.is_empty()
+                && !seg.flags.contains(Flags::FIN),
+        }
+    }
+
+    fn handle_ack(&mut self, ack: &Ack, now: Instant) {
+        let (was_searching, was_finished) = (self.sender.is_searching(), self.sender.is_finished());
+        self.sender.handle_ack(ack, now);
+        if was_searching && !self.sender.is_searching() {
+            // Only now do we know a sequence number with which the peer will read our ACK.
+            self.receiver.owe_ack();
+        }
+        self.report_finished |= !was_finished && self.sender.is_finished();
+    }
+
+    fn challenge(&mut self, now: Instant) {
+        if now >= self.next_challenge_at {
+            self.next_challenge_at = now + CHALLENGE_GAP;
+            self.receiver.owe_ack();
+        }
+    }
+
+    /// Takes an ICMP "too big" that quotes one of our segments. It counts only if that segment is
+    /// in flight (RFC 5927), and never lowers the MTU below what every path must carry.
+    pub fn handle_too_big(&mut self, quoted_seq: u32, mtu: u16, _now: Instant) {
+        let least_mtu = if self.opened.remote.is_ipv4() {
+            576
+        } else {
+            1280
+        };
+        let path = Settings {
+            mtu: mtu.max(least_mtu),
+            ..self.settings
+        };
+        let offset = self.ours().offset(quoted_seq, self.sender.oldest_unacked());
+        self.sender
+            .handle_too_big(offset, path.send_mss(&self.opened));
+    }
+
+    /// The next thing that the owner must record or act on.
     pub fn poll_event(&mut self) -> Option<Event> {
-        todo!()
+        if std::mem::take(&mut self.report_opened) {
+            Some(Event::Opened(self.opened.clone()))
+        } else if let Some(data) = self.receiver.poll_data() {
+            Some(Event::Data(data))
+        } else if self.receiver.poll_fin() {
+            Some(Event::PeerFin)
+        } else if std::mem::take(&mut self.report_finished) {
+            Some(Event::Finished)
+        } else {
+            std::mem::take(&mut self.report_reset).then_some(Event::Reset)
+        }
     }
-    pub fn commit_open(&mut self) {}
-    pub fn commit_input(&mut self, upto: u64) {}
-    pub fn commit_peer_fin(&mut self) {}
-    pub fn set_receive_limit(&mut self, upto: u64) {}
-    pub fn send(&mut self, bytes: Bytes) {}
-    pub fn close(&mut self) {}
+
+    /// Says that every copy holds [`Event::Opened`], so the connection may speak.
+    pub fn commit_open(&mut self) {
+        if matches!(self.phase, Phase::Uncommitted) {
+            self.phase = Phase::Open;
+        }
+    }
+
+    /// Says that every copy holds the peer's first `upto` bytes. No ACK ever passes this.
+    pub fn commit_input(&mut self, upto: u64) {
+        self.receiver.commit(upto);
+    }
+
+    /// Says that every copy holds [`Event::PeerFin`], and so all input.
+    pub fn commit_peer_fin(&mut self) {
+        self.receiver.commit_fin();
+    }
+
+    /// Moves the end of our window to the stream offset `upto`, but never back. Windows count in
+    /// steps of 128 bytes, so the peer may stop just short of it. After a resume, up to 8 MB from
+    /// where we resumed are accepted whatever the limit, as a predecessor may have promised them.
+    pub fn set_receive_limit(&mut self, upto: u64) {
+        self.receiver.raise_limit(upto);
+    }
+
+    /// Queues bytes that every copy holds. The caller bounds the queue, by [`Self::unsent`].
+    pub fn send(&mut self, bytes: Bytes) {
+        self.sender.push(bytes);
+    }
+
+    /// Queues a FIN that every copy holds. Nothing may be sent after it.
+    pub fn close(&mut self) {
+        self.sender.close();
+    }
+
+    /// A RST. Should it miss the peer's position, the peer's next segment shows it, and
+    /// [`Segment::reset_reply`] then hits.
     pub fn abort(&self) -> Transmit {
-        todo!()
+        let seq = match &self.phase {
+            Phase::Opening(handshake) => handshake.next_seq(),
+            _ => self.ours().seq(self.sender.bare_offset()),
+        };
+        Transmit::bare(self.opened.local, self.opened.remote, seq, 0, Flags::RST)
     }
+
+    /// Runs the timers, and returns the next thing to send. A handshake may give up here, which
+    /// raises an event.
     pub fn poll_transmit(&mut self, now: Instant) -> Option<Transmit> {
-        todo!()
+        match &mut self.phase {
+            Phase::Open => self.poll_open(now),
+            Phase::Opening(handshake) if handshake.has_given_up(now) => {
+                self.reset();
+                None
+            }
+            Phase::Opening(handshake) => {
+                handshake.poll_transmit(self.settings, self.receiver.window(), now)
+            }
+            Phase::Uncommitted | Phase::Reset => None,
+        }
     }
-    /// Call after `poll_transmit` has returned `None`, and pass each result to `Port::wake`.
+
+    fn poll_open(&mut self, now: Instant) -> Option<Transmit> {
+        if self.wake_deadline().is_some_and(|at| now >= at)
+            && let Some(wake) = &mut self.wake
+        {
+            wake.on_round(now);
+            self.wake_owed = true;
+            return Some(self.bare_ack());
+        }
+        if self.receiver.wants_gap_report() {
+            return Some(self.bare_ack());
+        }
+        if let Some(outgoing) = self.sender.poll(now) {
+            return Some(self.carry(outgoing));
+        }
+        self.receiver.wants_ack().then(|| self.bare_ack())
+    }
+
+    fn header(&self, offset: u64) -> Transmit {
+        let (seq, ack) = (
+            self.ours().seq(offset),
+            self.theirs().seq(self.receiver.ack()),
+        );
+        Transmit {
+            window: self.receiver.window(),
+            mss: self.sender.mss(),
+            ..Transmit::bare(self.opened.local, self.opened.remote, seq, ack, Flags::ACK)
+        }
+    }
+
+    fn bare_ack(&mut self) -> Transmit {
+        let mut transmit = self.header(self.sender.bare_offset());
+        if self.opened.sack {
+            let theirs = self.theirs();
+            let room = if self.settings.signed { 2 } else { 4 };
+            let blocks = self.receiver.sack_blocks().take(room);
+            let blocks = blocks.map(|block| (theirs.seq(block.start), theirs.seq(block.end)));
+            transmit.options.sack.extend(blocks);
+        }
+        self.receiver.on_ack_sent();
+        transmit
+    }
+
+    fn carry(&mut self, outgoing: Outgoing) -> Transmit {
+        let mut transmit = self.header(outgoing.offset as u64);
+        transmit.flags.set(Flags::PSH, !outgoing.payload.is_empty());
+        transmit.flags.set(Flags::FIN, outgoing.fin);
+        transmit.payload = outgoing.payload;
+        if outgoing.fresh {
+            self.receiver.on_ack_sent();
+        }
+        transmit
+    }
+
+    /// The sequence number to quote in an ICMP that wakes the peer, if one is due. Call it after
+    /// [`Self::poll_transmit`] has returned `None`: the ICMP must follow the ACK that came with it.
     pub fn poll_wake(&mut self) -> Option<u32> {
-        todo!()
+        std::mem::take(&mut self.wake_owed).then(|| self.theirs().seq(self.receiver.ack()))
     }
+
+    fn wake_deadline(&self) -> Option<Instant> {
+        let at = self.wake.as_ref()?.deadline(self.receiver.next())?;
+        (!self.sender.is_searching() && self.receiver.is_waiting_for_resend()).then_some(at)
+    }
+
+    /// When [`Self::poll_transmit`] must next be called, given that it has just returned `None`.
     pub fn deadline(&self) -> Option<Instant> {
-        todo!()
+        match &self.phase {
+            Phase::Opening(handshake) => Some(handshake.deadline()),
+            Phase::Open => self
+                .sender
+                .deadline()
+                .into_iter()
+                .chain(self.wake_deadline())
+                .min(),
+            Phase::Uncommitted | Phase::Reset => None,
+        }
     }
+
+    fn ours(&self) -> Numbering {
+        Numbering {
+            isn: self.opened.local_isn,
+        }
+    }
+
+    fn theirs(&self) -> Numbering {
+        Numbering {
+            isn: self.opened.remote_isn,
+        }
+    }
+
+    /// Our end.
     pub fn local(&self) -> SocketAddr {
-        todo!()
+        self.opened.local
     }
+
+    /// The peer's end.
     pub fn remote(&self) -> SocketAddr {
-        todo!()
+        self.opened.remote
     }
+
+    /// How many of our bytes the peer has acknowledged.
     pub fn acked(&self) -> u64 {
-        todo!()
+        self.sender.acked_bytes()
     }
+
+    /// How many queued bytes have yet to be sent for the first time.
     pub fn unsent(&self) -> u64 {
-        todo!()
+        self.sender.unsent_bytes()
     }
+
+    /// How many of the peer's bytes are committed.
     pub fn committed_input(&self) -> u64 {
-        todo!()
+        self.receiver.committed()
     }
+
+    /// Counters and gauges.
     pub fn stats(&self) -> Stats {
-        todo!()
+        self.sender.stats()
     }
 }

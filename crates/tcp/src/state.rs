@@ -9,6 +9,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::Transmit;
+
 /// What this node's own link and configuration ask of a connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Settings {
@@ -16,6 +18,23 @@ pub struct Settings {
     pub mtu: u16,
     /// Leave room in every segment for the MD5 option (RFC 2385).
     pub signed: bool,
+}
+
+impl Settings {
+    /// The payload that fits a packet to `remote` when the TCP header has no options.
+    pub(crate) fn link_mss(&self, remote: SocketAddr) -> u16 {
+        let headers = if remote.is_ipv4() { 40 } else { 60 };
+        self.mtu.saturating_sub(headers)
+    }
+
+    /// The payload of our full segments.
+    pub(crate) fn send_mss(&self, opened: &Opened) -> u16 {
+        // The floor stops a peer from making us spend a packet on every few bytes.
+        const LEAST_MSS: u16 = 88;
+        const SIGNATURE_BYTES: u16 = 20;
+        let mss = self.link_mss(opened.remote).min(opened.remote_mss);
+        mss.clamp(LEAST_MSS, Transmit::MAX_BYTES as u16) - u16::from(self.signed) * SIGNATURE_BYTES
+    }
 }
 
 /// What the handshake settled. It never changes afterwards.
@@ -46,7 +65,8 @@ pub struct Position {
     pub received: u64,
     /// The peer's FIN, which follows them, is committed too.
     pub peer_fin: bool,
-    /// How many of our bytes the peer has acknowledged. It may be lower than the truth.
+    /// How many of our bytes the peer has acknowledged. It may be lower than the truth, and
+    /// is best kept one short: a peer always answers an old byte, but an empty probe only sometimes.
     pub acked: u64,
     /// Our committed bytes from `acked` on, sent or not.
     pub unacked: Vec<Bytes>,

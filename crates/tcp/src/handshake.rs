@@ -1,0 +1,148 @@
+//! Opening a connection: the SYN-SENT and SYN-RECEIVED states of RFC 9293, section 3.10.7.
+//!
+//! Nothing here is committed. If the node dies in mid-handshake the peer gets a RST and tries
+//! again, which costs no established session, and a flood of SYNs never reaches a standby.
+
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+use crate::{Flags, Opened, Options, Segment, Settings, Transmit};
+
+/// Lets us advertise up to 8 MB, in steps of 128 bytes.
+const LOCAL_SCALE: u8 = 7;
+/// RFC 7323, section 2.3.
+pub(crate) const MAX_SCALE: u8 = 14;
+const FIRST_RETRY: Duration = Duration::from_millis(200);
+const LONGEST_RETRY: Duration = Duration::from_secs(1);
+/// About six seconds' worth. Counting tries, not time, keeps a pause in polling harmless.
+const MAX_TRIES: u32 = 8;
+
+/// What a segment did to the handshake.
+pub(crate) enum Progress {
+    Waiting,
+    Opened(Opened),
+    Refused,
+}
+
+#[derive(Debug)]
+pub(crate) struct Handshake {
+    local: SocketAddr,
+    remote: SocketAddr,
+    isn: u32,
+    /// What the peer's SYN offered, and whether it offered to scale windows.
+    offer: Option<(Opened, bool)>,
+    tries: u32,
+    retry_at: Instant,
+    /// The peer repeated its SYN, so our answer was lost.
+    answer_again: bool,
+    /// The RST for a segment of some older connection.
+    stray_reset: Option<Box<Transmit>>,
+}
+
+impl Handshake {
+    pub(crate) fn new(local: SocketAddr, remote: SocketAddr, isn: u32, now: Instant) -> Self {
+        Self {
+            local,
+            remote,
+            isn,
+            offer: None,
+            tries: 0,
+            retry_at: now,
+            answer_again: false,
+            stray_reset: None,
+        }
+    }
+
+    pub(crate) fn handle_segment(&mut self, seg: &Segment) -> Progress {
+        let acks_our_syn = seg.flags.contains(Flags::ACK) && seg.ack == self.next_seq();
+        if seg.flags.contains(Flags::RST) {
+            let valid = match &self.offer {
+                Some((offer, _)) => seg.seq == offer.remote_isn.wrapping_add(1),
+                None => acks_our_syn,
+            };
+            return if valid {
+                Progress::Refused
+            } else {
+                Progress::Waiting
+            };
+        }
+        if seg.is_syn() {
+            self.offer = Some(self.negotiate(seg));
+            self.answer_again = true;
+        } else if !acks_our_syn {
+            if seg.flags.contains(Flags::ACK) {
+                self.stray_reset = seg.reset_reply().map(Box::new);
+            }
+        } else if let Some((offer, _)) = &self.offer {
+            // Anything in the window of our SYN-ACK will do, in case the bare ACK was lost.
+            if seg.seq.wrapping_sub(offer.remote_isn) <= 1 << 16 {
+                return Progress::Opened(offer.clone());
+            }
+        } else if seg.flags.contains(Flags::SYN) {
+            return Progress::Opened(self.negotiate(seg).0);
+        }
+        Progress::Waiting
+    }
+
+    fn negotiate(&self, syn: &Segment) -> (Opened, bool) {
+        // RFC 9293, section 3.7.1.
+        let default_mss = if self.remote.is_ipv4() { 536 } else { 1220 };
+        let scale = syn.options.window_scale;
+        let opened = Opened {
+            local: self.local,
+            remote: self.remote,
+            local_isn: self.isn,
+            remote_isn: syn.seq,
+            remote_mss: syn.options.mss.unwrap_or(default_mss),
+            local_scale: scale.map_or(0, |_| LOCAL_SCALE),
+            remote_scale: scale.map_or(0, |scale| scale.min(MAX_SCALE)),
+            sack: syn.options.sack_permitted,
+        };
+        (opened, scale.is_some())
+    }
+
+    pub(crate) fn has_given_up(&self, now: Instant) -> bool {
+        self.tries >= MAX_TRIES && now >= self.retry_at
+    }
+
+    pub(crate) fn poll_transmit(
+        &mut self,
+        settings: Settings,
+        window: u16,
+        now: Instant,
+    ) -> Option<Transmit> {
+        if let Some(reset) = self.stray_reset.take() {
+            return Some(*reset);
+        }
+        let answer_again = std::mem::take(&mut self.answer_again);
+        if now >= self.retry_at {
+            self.retry_at = now + (FIRST_RETRY * (1 << self.tries)).min(LONGEST_RETRY);
+            self.tries += 1;
+        } else if !answer_again {
+            return None;
+        }
+        let mut syn = Transmit::bare(self.local, self.remote, self.isn, 0, Flags::SYN);
+        syn.window = window;
+        syn.options = Options {
+            mss: Some(settings.link_mss(self.remote)),
+            window_scale: Some(LOCAL_SCALE),
+            sack_permitted: true,
+            ..Options::default()
+        };
+        if let Some((offer, scaled)) = &self.offer {
+            syn.flags |= Flags::ACK;
+            syn.ack = offer.remote_isn.wrapping_add(1);
+            syn.options.window_scale = scaled.then_some(LOCAL_SCALE);
+            syn.options.sack_permitted = offer.sack;
+        }
+        Some(syn)
+    }
+
+    pub(crate) fn next_seq(&self) -> u32 {
+        self.isn.wrapping_add(1)
+    }
+
+    pub(crate) fn deadline(&self) -> Instant {
+        self.retry_at
+    }
+}

@@ -1,0 +1,58 @@
+//! Bytes that arrived ahead of a gap.
+//!
+//! They are not committed, and a takeover loses them. SACKing them is still honest, because a SACK
+//! is only advice: the peer keeps every byte until the cumulative ACK passes it (RFC 2018).
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use crate::ranges::Ranges;
+
+/// Enough for the widest window in full segments. The window itself bounds the bytes.
+const MAX_PIECES: usize = 8192;
+
+#[derive(Debug, Default)]
+pub(super) struct Reassembly {
+    /// Pieces by their first offset. They never overlap.
+    pieces: BTreeMap<u64, Box<[u8]>>,
+    held: Ranges,
+    newest: u64,
+}
+
+impl Reassembly {
+    pub(super) fn is_empty(&self) -> bool {
+        self.pieces.is_empty()
+    }
+
+    /// Keeps what is new in `data`, as far as the bounds allow.
+    pub(super) fn insert(&mut self, start: u64, data: &[u8]) {
+        self.newest = start;
+        while let Some(gap) = self.held.first_gap(start..start + data.len() as u64)
+            && self.pieces.len() < MAX_PIECES
+            && self.held.insert(gap.clone())
+        {
+            let piece = &data[(gap.start - start) as usize..(gap.end - start) as usize];
+            self.pieces.insert(gap.start, piece.into());
+        }
+    }
+
+    /// Removes the first piece if it starts at or before `next`.
+    pub(super) fn pop(&mut self, next: u64) -> Option<(u64, Box<[u8]>)> {
+        let first = self
+            .pieces
+            .first_entry()
+            .filter(|first| *first.key() <= next)?;
+        let (start, piece) = first.remove_entry();
+        self.held.remove_below(start + piece.len() as u64);
+        Some((start, piece))
+    }
+
+    /// The blocks to report, the one with the newest segment first (RFC 2018, section 4).
+    pub(super) fn blocks(&self) -> impl Iterator<Item = &Range<u64>> {
+        let blocks = self.held.as_slice().iter().rev();
+        let newest = blocks.clone().find(|block| block.contains(&self.newest));
+        newest
+            .into_iter()
+            .chain(blocks.filter(move |block| Some(*block) != newest))
+    }
+}

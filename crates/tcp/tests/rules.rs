@@ -1,0 +1,347 @@
+//! Single rules, each as a short script against a hand-driven peer.
+
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use proptest::prelude::*;
+use stratus_tcp::{
+    Connection, Event, Flags, Opened, Options, Position, Segment, Settings, Transmit,
+};
+
+const SETTINGS: Settings = Settings {
+    mtu: 1500,
+    signed: false,
+};
+
+/// Both ISNs are the highest number, so that sequence numbers read as stream offsets.
+fn opened() -> Opened {
+    Opened {
+        local: "192.0.2.1:179".parse().unwrap(),
+        remote: "192.0.2.2:4000".parse().unwrap(),
+        local_isn: u32::MAX,
+        remote_isn: u32::MAX,
+        remote_mss: 1460,
+        local_scale: 7,
+        remote_scale: 0,
+        sack: true,
+    }
+}
+
+fn segment(flags: Flags, seq: u32, ack: u32, payload: &[u8]) -> Segment<'_> {
+    let (src, dst) = (opened().remote, opened().local);
+    Segment {
+        src,
+        dst,
+        seq,
+        ack,
+        flags,
+        window: 60_000,
+        options: Options::default(),
+        payload,
+    }
+}
+
+fn syn() -> Segment<'static> {
+    let options = Options {
+        mss: Some(1460),
+        window_scale: Some(0),
+        sack_permitted: true,
+        ..Options::default()
+    };
+    Segment {
+        options,
+        ..segment(Flags::SYN, u32::MAX, 0, b"")
+    }
+}
+
+struct Script {
+    connection: Connection,
+    now: Instant,
+}
+
+impl Script {
+    fn accepting() -> Self {
+        let now = Instant::now();
+        Self {
+            connection: Connection::accept(&syn(), u32::MAX, SETTINGS, now),
+            now,
+        }
+    }
+
+    fn open() -> Self {
+        let mut script = Self::accepting();
+        script.wait(0);
+        script.hear(segment(Flags::ACK, 0, 0, b""));
+        assert_eq!(script.events(), [Event::Opened(opened())]);
+        script.connection.commit_open();
+        script
+    }
+
+    fn resumed(received: u64, acked: u64, unacked: &'static [u8]) -> Self {
+        let now = Instant::now();
+        let at = Position {
+            received,
+            acked,
+            unacked: vec![unacked.into()],
+            ..Position::default()
+        };
+        Self {
+            connection: Connection::resume(opened(), at, SETTINGS, now),
+            now,
+        }
+    }
+
+    fn hear(&mut self, segment: Segment) -> Vec<Transmit> {
+        self.connection.handle_segment(&segment, self.now);
+        self.wait(0)
+    }
+
+    fn wait(&mut self, millis: u64) -> Vec<Transmit> {
+        self.now += Duration::from_millis(millis);
+        std::iter::from_fn(|| self.connection.poll_transmit(self.now)).collect()
+    }
+
+    fn events(&mut self) -> Vec<Event> {
+        std::iter::from_fn(|| self.connection.poll_event()).collect()
+    }
+}
+
+/// Sequence number, ACK and payload.
+fn brief(transmits: Vec<Transmit>) -> Vec<String> {
+    let line = |t: &Transmit| format!("{} {} {}", t.seq, t.ack, t.payload.concat().escape_ascii());
+    transmits.iter().map(line).collect()
+}
+
+#[test]
+fn nothing_is_said_until_the_opening_is_committed() {
+    let mut script = Script::accepting();
+    assert_eq!(script.wait(0)[0].flags, Flags::SYN | Flags::ACK);
+    script.connection.send("hello".into());
+    assert_eq!(script.hear(segment(Flags::ACK, 0, 0, b"open")), []);
+    assert_eq!(
+        script.events(),
+        [Event::Opened(opened()), Event::Data("open".into())]
+    );
+    assert_eq!(script.wait(5_000), []);
+    script.connection.commit_open();
+    assert_eq!(brief(script.wait(0)), ["0 0 hello"]);
+}
+
+#[test]
+fn an_unanswered_handshake_gives_up() {
+    let mut script = Script::accepting();
+    let tries: usize = (0..100).map(|_| script.wait(100).len()).sum();
+    assert_eq!((tries, script.events()), (8, vec![Event::Reset]));
+    assert_eq!(script.connection.deadline(), None);
+}
+
+#[test]
+fn rfc9293_3_5_both_ends_open_at_once() {
+    let Opened { local, remote, .. } = opened();
+    let now = Instant::now();
+    let mut script = Script {
+        connection: Connection::connect(local, remote, u32::MAX, SETTINGS, now),
+        now,
+    };
+    assert_eq!(script.wait(0)[0].flags, Flags::SYN);
+    assert_eq!(script.hear(syn())[0].flags, Flags::SYN | Flags::ACK);
+    script.hear(Segment {
+        flags: Flags::SYN | Flags::ACK,
+        ..syn()
+    });
+    assert_eq!(script.events(), [Event::Opened(opened())]);
+}
+
+#[test]
+fn input_that_waits_for_its_commit_draws_no_ack_and_no_sack() {
+    let mut script = Script::open();
+    assert_eq!(script.hear(segment(Flags::ACK, 0, 0, b"abcd")), []);
+    assert_eq!(script.hear(segment(Flags::ACK, 0, 0, b"abcd")), []);
+    assert_eq!(script.hear(segment(Flags::ACK, 8, 0, b"ijkl")), []);
+    script.connection.commit_input(2);
+    let partial = script.wait(0);
+    assert!(partial[0].options.sack.is_empty());
+    assert_eq!(brief(partial), ["0 2 "]);
+    script.connection.commit_input(4);
+    assert_eq!(script.wait(0)[0].options.sack[..], [(8, 12)]);
+    script.hear(segment(Flags::ACK, 4, 0, b"efgh"));
+    assert_eq!(script.events(), [Event::Data("abcdefghijkl".into())]);
+}
+
+#[test]
+fn input_stops_at_the_limit_and_the_window_reopens() {
+    let mut script = Script::open();
+    script.hear(segment(Flags::ACK, 0, 0, &[7; 20_000]));
+    assert_eq!(script.events(), [Event::Data(vec![7; 16_384].into())]);
+    script.connection.commit_input(16_384);
+    assert_eq!(script.wait(0)[0].window, 0);
+    script.connection.set_receive_limit(16_384 + 128_000);
+    assert_eq!(script.wait(0)[0].window, 1_000);
+}
+
+#[test]
+fn rfc5961_3_only_an_exact_reset_counts() {
+    let mut script = Script::open();
+    assert_eq!(script.hear(segment(Flags::RST, 1 << 20, 0, b"")), []);
+    assert_eq!(brief(script.hear(segment(Flags::RST, 1, 0, b""))), ["0 0 "]);
+    assert_eq!(script.events(), []);
+    script.hear(segment(Flags::ACK, 0, 0, b"bye"));
+    script.hear(segment(Flags::RST, 3, 0, b""));
+    assert_eq!(script.events(), [Event::Data("bye".into()), Event::Reset]);
+}
+
+#[test]
+fn rfc5961_4_and_7_a_syn_is_challenged_but_not_every_time() {
+    let mut script = Script::open();
+    let challenges: usize = (0..100)
+        .map(|seq| script.hear(segment(Flags::SYN, seq, 0, b"")).len())
+        .sum();
+    assert_eq!((challenges, script.events()), (1, vec![]));
+}
+
+#[test]
+fn rfc5961_5_data_with_an_impossible_ack_is_dropped() {
+    let mut script = Script::open();
+    script.hear(segment(Flags::ACK, 0, 1, b"forged"));
+    script.hear(segment(Flags::ACK, 0, 3 << 30, b"forged"));
+    assert_eq!(script.events(), []);
+}
+
+#[test]
+fn a_closed_window_is_probed_for_ever_with_a_true_byte() {
+    let mut script = Script::open();
+    script.connection.send("ab".into());
+    script.wait(0);
+    script.hear(Segment {
+        window: 0,
+        ..segment(Flags::ACK, 0, 2, b"")
+    });
+    script.connection.send("cd".into());
+    assert_eq!(script.wait(0), []);
+    for _ in 0..1_000 {
+        assert_eq!(brief(script.wait(1_000)), ["1 0 b"]);
+    }
+    assert_eq!(
+        brief(script.hear(segment(Flags::ACK, 0, 2, b""))),
+        ["2 0 cd"]
+    );
+    assert_eq!(script.connection.stats().timeouts, 0);
+}
+
+#[test]
+fn rfc1191_a_smaller_path_is_believed_only_for_a_segment_in_flight() {
+    let mut script = Script::open();
+    script.connection.send(vec![0; 5_000].into());
+    assert_eq!(script.wait(0)[0].mss, 1460);
+    script.connection.handle_too_big(5_000, 1400, script.now);
+    assert_eq!(script.wait(0), []);
+    script.connection.handle_too_big(1460, 1400, script.now);
+    let again = script.wait(0);
+    assert_eq!(
+        (again[0].seq, again[0].payload_len(), again[0].mss),
+        (0, 5_000, 1360)
+    );
+    script.connection.handle_too_big(0, 68, script.now);
+    assert_eq!(script.connection.stats().mss, 536);
+}
+
+#[test]
+fn a_successor_asks_where_the_peer_is_and_goes_on_from_there() {
+    let mut script = Script::resumed(50, 100, b"abcdef");
+    assert_eq!(brief(script.wait(0)), ["100 50 a", "100 50 a"]);
+    assert_eq!(
+        brief(script.hear(segment(Flags::ACK, 50, 104, b""))),
+        ["104 50 ef"]
+    );
+    assert_eq!(script.connection.poll_wake(), None);
+    assert_eq!(script.connection.abort().seq, 106);
+}
+
+#[test]
+fn a_successor_with_no_old_byte_makes_none_up() {
+    let mut script = Script::resumed(50, 100, b"");
+    assert_eq!(brief(script.wait(0)), ["99 50 ", "99 50 "]);
+}
+
+#[test]
+fn a_peer_with_a_lost_flight_is_acked_and_then_woken() {
+    let mut script = Script::resumed(50, 100, b"a");
+    script.wait(0);
+    assert_eq!(script.connection.poll_wake(), None);
+    assert_eq!(
+        brief(script.hear(segment(Flags::ACK, 900_000, 101, b""))),
+        ["101 50 "]
+    );
+    assert_eq!(script.connection.poll_wake(), Some(50));
+    script.hear(segment(Flags::ACK, 50, 101, b"x"));
+    script.connection.commit_input(51);
+    script.wait(1_000);
+    assert_eq!(script.connection.poll_wake(), None);
+}
+
+#[test]
+fn a_successor_honours_the_wider_window_of_its_predecessor() {
+    let mut script = Script::resumed(0, 0, b"");
+    script.hear(segment(Flags::ACK, 0, 0, &[7; 60_000]));
+    assert_eq!(script.events(), [Event::Data(vec![7; 60_000].into())]);
+}
+
+#[test]
+fn offsets_go_on_past_four_gigabytes() {
+    let edge = (5 << 32) - 2;
+    let mut script = Script::resumed(edge, edge, b"abcd");
+    script.wait(0);
+    script.hear(segment(Flags::ACK, u32::MAX - 1, 1, b"wxyz"));
+    assert_eq!(script.events(), [Event::Data("wxyz".into())]);
+    assert_eq!(script.connection.acked(), edge + 3);
+}
+
+#[test]
+fn a_long_gap_in_polling_costs_one_resend() {
+    let mut script = Script::open();
+    script.connection.send("abc".into());
+    script.wait(0);
+    assert_eq!(brief(script.wait(60_000)), ["0 0 abc"]);
+    assert_eq!(script.events(), []);
+}
+
+fn near_zero() -> impl Strategy<Value = u32> {
+    prop_oneof![1 => any::<u32>(), 4 => (-3..6i32).prop_map(|n| n as u32), 4 => 0..6_000u32]
+}
+
+proptest! {
+    #[test]
+    fn no_segments_cause_a_panic_or_endless_output(
+        start in 0..3u8,
+        steps in prop::collection::vec(
+            (
+                (prop_oneof![1 => any::<u8>(), 8 => Just(0x10), 1 => Just(0x11)], near_zero(), near_zero(), near_zero()),
+                prop_oneof![0..3usize, 0..3_000usize],
+                prop::collection::vec((near_zero(), near_zero()), 0..4),
+                0..300u64,
+            ),
+            0..60,
+        ),
+    ) {
+        let mut script = [Script::accepting, Script::open, || Script::resumed(0, 0, b"abc")][usize::from(start)]();
+        script.connection.send(Bytes::from(vec![0; 5_000]));
+        script.connection.close();
+        let mut received = 0;
+        for ((flags, seq, ack, window), len, sack, millis) in steps {
+            let options = Options { sack: sack.into(), ..Options::default() };
+            let flags = Flags::from_bits_truncate(flags);
+            script.hear(Segment { options, window: window as u16, ..segment(flags, seq, ack, &[0; 3_000][..len]) });
+            for event in script.events() {
+                match event {
+                    Event::Opened(_) => script.connection.commit_open(),
+                    Event::Data(data) => received += data.len() as u64,
+                    Event::PeerFin => script.connection.commit_peer_fin(),
+                    Event::Reset | Event::Finished => {}
+                }
+            }
+            script.connection.commit_input(received);
+            prop_assert!(script.wait(millis).len() < 50);
+            prop_assert!(script.connection.deadline().is_none_or(|at| at > script.now));
+        }
+    }
+}

@@ -1,0 +1,56 @@
+//! The addresses that this node holds, and when to announce each.
+//!
+//! A door that has just moved is announced at once and then in a quick burst, since every lost
+//! announcement prolongs an outage. It is then repeated a few times a second for as long as it is
+//! held, which undoes whatever a former holder said as it woke from a pause.
+
+use std::net::IpAddr;
+use std::time::{Duration, Instant};
+
+const FIRST_GAP: Duration = Duration::from_millis(5);
+const STEADY_GAP: Duration = Duration::from_millis(250);
+
+#[derive(Clone, Copy, Debug)]
+struct Door {
+    address: IpAddr,
+    announce_at: Instant,
+    gap: Duration,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Doors(Vec<Door>);
+
+impl Doors {
+    /// Doors that were held already keep their schedule. Returns whether any was given up.
+    pub(crate) fn hold(&mut self, addresses: &[IpAddr], now: Instant) -> bool {
+        let before = self.0.len();
+        self.0.retain(|door| addresses.contains(&door.address));
+        let gave_up = self.0.len() < before;
+        for &address in addresses {
+            if !self.holds(address) {
+                self.0.push(Door {
+                    address,
+                    announce_at: now,
+                    gap: FIRST_GAP,
+                });
+            }
+        }
+        gave_up
+    }
+
+    pub(crate) fn holds(&self, address: IpAddr) -> bool {
+        self.0.iter().any(|door| door.address == address)
+    }
+
+    /// A door that is due to be announced.
+    pub(crate) fn poll_announcement(&mut self, now: Instant) -> Option<IpAddr> {
+        let door = self.0.iter_mut().find(|door| now >= door.announce_at)?;
+        door.announce_at = now + door.gap;
+        door.gap = (door.gap * 2).min(STEADY_GAP);
+        Some(door.address)
+    }
+
+    pub(crate) fn deadline(&self) -> Option<Instant> {
+        self.0.iter().map(|door| door.announce_at).min()
+    }
+}

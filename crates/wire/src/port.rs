@@ -1,0 +1,245 @@
+//! A node's presence on the peer-facing link: sorts the frames that arrive, and addresses those
+//! that leave.
+
+use std::collections::VecDeque;
+use std::iter;
+use std::net::{IpAddr, SocketAddr};
+use std::time::Instant;
+
+use ipnet::IpNet;
+use tcp::Transmit;
+
+use crate::doors::Doors;
+use crate::frame::{Arrival, ETHER_TYPE_ARP, Frame, Hop, Mac};
+use crate::ip::{self, Datagram};
+use crate::neighbours::{Discovery, Neighbours};
+use crate::segment::{self, Packet};
+use crate::{arp, icmp, ndp};
+
+const MAX_ANSWERS: usize = 512;
+/// Pings get only a part of the queue, so that a flood of them cannot crowd out ARP.
+const MAX_ANSWERS_FOR_ECHO: usize = 64;
+/// Each message undoes one doubling of the peer's timer, and six cover an outage of 25 s.
+const WAKE_MESSAGES: usize = 6;
+
+/// How this node sits on the link.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Layout {
+    /// The interface's own MAC.
+    pub mac: Mac,
+    /// The service addresses.
+    pub addresses: Vec<IpAddr>,
+    /// The next hop towards peers, at most one for each family.
+    pub gateways: Vec<IpAddr>,
+    /// The prefixes of peers that sit on the link itself.
+    pub on_link: Vec<IpNet>,
+}
+
+/// What a frame turned out to be.
+#[derive(Clone, Debug)]
+pub enum Inbound<'a> {
+    /// A segment for a service address.
+    Tcp(Packet<'a>),
+    /// A router could not forward one of our segments.
+    TooBig {
+        /// The peer that it was for, whose owner needs to know.
+        peer: IpAddr,
+        /// Our end of the connection.
+        local: SocketAddr,
+        /// The peer's end.
+        remote: SocketAddr,
+        /// The sequence number of the segment.
+        quoted_seq: u32,
+        /// The largest packet that the router can forward.
+        mtu: u16,
+    },
+    /// Dealt with already, or not for us.
+    Other,
+}
+
+/// One node's attachment to the link.
+///
+/// After any call that changes it, call [`poll_frame`](Self::poll_frame) until it returns `None`.
+/// A node that must fall silent gives up its doors and goes on polling: what it then sends claims
+/// nothing, and keeps the gateways resolved for when it is needed again.
+#[derive(Debug)]
+pub struct Port {
+    mac: Mac,
+    addresses: Vec<IpAddr>,
+    neighbours: Neighbours,
+    doors: Doors,
+    answers: VecDeque<Frame>,
+}
+
+impl Port {
+    /// A port that holds no doors.
+    pub fn new(layout: Layout) -> Self {
+        let mut port = Self {
+            mac: layout.mac,
+            addresses: Vec::new(),
+            neighbours: Neighbours::default(),
+            doors: Doors::default(),
+            answers: VecDeque::new(),
+        };
+        port.set_layout(layout);
+        port
+    }
+
+    /// Takes a new configuration. Doors, and neighbours that remain, are kept.
+    pub fn set_layout(&mut self, layout: Layout) {
+        self.mac = layout.mac;
+        self.addresses = layout.addresses;
+        self.neighbours.configure(&layout.gateways, layout.on_link);
+    }
+
+    /// Answers for and announces exactly these addresses from now on.
+    pub fn hold_doors(&mut self, doors: Vec<IpAddr>, now: Instant) {
+        if self.doors.hold(&doors, now) {
+            // An answer that left late would steal the traffic from the new holder.
+            self.answers.clear();
+        }
+    }
+
+    /// Sorts a frame, which starts with its `virtio_net_hdr`.
+    pub fn receive<'a>(&mut self, frame: &'a [u8], now: Instant) -> Inbound<'a> {
+        self.sort(frame, now).unwrap_or(Inbound::Other)
+    }
+
+    fn sort<'a>(&mut self, frame: &'a [u8], now: Instant) -> Option<Inbound<'a>> {
+        let arrival = Arrival::parse(frame)?;
+        let Hop { from, to } = arrival.hop;
+        if from == self.mac || (to != self.mac && !to.is_multicast()) {
+            return None;
+        }
+        if arrival.ether_type == ETHER_TYPE_ARP {
+            self.handle_discovery(arp::parse(arrival.body)?, now);
+            return None;
+        }
+        let datagram = Datagram::parse(&arrival)?;
+        let ip::Header { dst, protocol, .. } = datagram.header;
+        let for_us = to == self.mac && self.addresses.contains(&dst);
+        if protocol == ip::TCP && for_us {
+            return Packet::parse(datagram).map(Inbound::Tcp);
+        }
+        if protocol != icmp::protocol(dst) || !datagram.checksum_holds() {
+            return None;
+        }
+        if let Some(discovery) = ndp::parse(&datagram, from) {
+            self.handle_discovery(discovery, now);
+        } else if for_us && let Some(report) = icmp::parse_too_big(&datagram) {
+            let icmp::TooBig {
+                local,
+                remote,
+                seq,
+                mtu,
+            } = report;
+            return Some(Inbound::TooBig {
+                peer: remote.ip(),
+                local,
+                remote,
+                quoted_seq: seq,
+                mtu,
+            });
+        } else if (for_us || self.doors.holds(dst)) && self.answers.len() < MAX_ANSWERS_FOR_ECHO {
+            self.answers
+                .extend(icmp::echo_reply(&datagram, self.hop_to(from)));
+        }
+        None
+    }
+
+    fn handle_discovery(&mut self, heard: Discovery, now: Instant) {
+        self.neighbours.learn(heard.address, heard.mac, now);
+        // An announcement is a question about oneself. Its sender may be the door's new holder.
+        let Some(target) = heard.asks_for.filter(|target| *target != heard.address) else {
+            return;
+        };
+        let is_ours = self.doors.holds(target) || target == ndp::link_local(self.mac);
+        if is_ours && self.answers.len() < MAX_ANSWERS {
+            let hop = self.hop_to(heard.mac);
+            self.answers.extend(match (target, heard.address) {
+                (IpAddr::V4(door), IpAddr::V4(asker)) => Some(arp::answer(hop, door, asker)),
+                (IpAddr::V6(door), IpAddr::V6(asker)) => Some(ndp::answer(hop, door, asker)),
+                _ => None,
+            });
+        }
+    }
+
+    /// A frame that arrived, readdressed to another node. Its IP header is untouched, so TTL 1 and
+    /// GTSM work, and its source is this node, so the receiver can tell that it was handed on.
+    pub fn hand_on(&self, frame: &[u8], to: Mac) -> Frame {
+        Frame::readdressed(frame, self.hop_to(to))
+    }
+
+    /// Appends the frames for `transmit`. If the next hop is not known yet it is dropped, and TCP
+    /// sends it again.
+    pub fn send(
+        &mut self,
+        transmit: Transmit,
+        ttl: u8,
+        md5_key: Option<&[u8]>,
+        out: &mut VecDeque<Frame>,
+        now: Instant,
+    ) {
+        if let Some(hop) = self.route(transmit.dst.ip(), out, now) {
+            segment::encode(transmit, hop, ttl, md5_key, out);
+        }
+    }
+
+    /// Appends the ICMP messages that make a peer which has backed off resend at once (RFC 6069).
+    /// The sequence number comes from [`tcp::Connection::poll_wake`].
+    pub fn wake(
+        &mut self,
+        local: SocketAddr,
+        remote: SocketAddr,
+        oldest_unacked_seq: u32,
+        out: &mut VecDeque<Frame>,
+        now: Instant,
+    ) {
+        if let Some(hop) = self.route(remote.ip(), out, now) {
+            let message = icmp::unreachable(hop, local, remote, oldest_unacked_seq);
+            out.extend(iter::repeat_n(message, WAKE_MESSAGES));
+        }
+    }
+
+    fn route(&mut self, peer: IpAddr, out: &mut VecDeque<Frame>, now: Instant) -> Option<Hop> {
+        let (next_hop, ask) = self.neighbours.route(peer, now);
+        if ask {
+            out.push_back(self.probe(peer));
+        }
+        next_hop.map(|mac| self.hop_to(mac))
+    }
+
+    fn hop_to(&self, to: Mac) -> Hop {
+        Hop { from: self.mac, to }
+    }
+
+    fn probe(&self, target: IpAddr) -> Frame {
+        match target {
+            IpAddr::V4(target) => arp::probe(self.mac, target),
+            IpAddr::V6(target) => ndp::probe(self.mac, target),
+        }
+    }
+
+    /// The next frame that the port sends of its own accord.
+    pub fn poll_frame(&mut self, now: Instant) -> Option<Frame> {
+        if let Some(door) = self.doors.poll_announcement(now) {
+            return Some(match door {
+                IpAddr::V4(door) => arp::announcement(self.mac, door),
+                IpAddr::V6(door) => ndp::announcement(self.mac, door),
+            });
+        }
+        if let Some(gateway) = self.neighbours.poll_question(now) {
+            return Some(self.probe(gateway));
+        }
+        self.answers.pop_front()
+    }
+
+    /// When [`Self::poll_frame`] must next be called, given that it has just returned `None`.
+    pub fn deadline(&self) -> Option<Instant> {
+        self.doors
+            .deadline()
+            .into_iter()
+            .chain(self.neighbours.deadline())
+            .min()
+    }
+}

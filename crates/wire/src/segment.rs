@@ -1,0 +1,232 @@
+//! TCP headers: options, checksums, and MD5 signatures (RFC 2385).
+//!
+//! An unsigned transmit becomes one frame, which the device cuts and checksums, so its payload is
+//! never read here. A signature covers one segment, so a signed transmit is cut here instead.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+
+use bytes::Bytes;
+use etherparse::TcpSlice;
+use md5::{Digest, Md5};
+use smallvec::SmallVec;
+use tcp::{Flags, Options, Segment, Transmit};
+
+use crate::frame::{Frame, Hop, TCP_CHECKSUM_AT, field};
+use crate::ip::{self, Datagram, Header};
+
+const FIXED_BYTES: usize = 20;
+const MAX_HEADER_BYTES: usize = 60;
+const SIGNATURE_BYTES: usize = 16;
+
+const END: u8 = 0;
+const PAD: u8 = 1;
+const MSS: u8 = 2;
+const WINDOW_SCALE: u8 = 3;
+const SACK_PERMITTED: u8 = 4;
+const SACK: u8 = 5;
+const SIGNATURE: u8 = 19;
+
+type Signature = [u8; SIGNATURE_BYTES];
+
+/// A TCP segment for the service address. It has not been checked: a node that only hands it on
+/// need not pay for that, and the owner calls [`Packet::verify`].
+#[derive(Clone, Debug)]
+pub struct Packet<'a> {
+    /// The segment.
+    pub segment: Segment<'a>,
+    /// The TTL or hop limit that it arrived with, for GTSM.
+    pub ttl: u8,
+    datagram: Datagram<'a>,
+    signature: Option<Signature>,
+}
+
+impl<'a> Packet<'a> {
+    pub(crate) fn parse(datagram: Datagram<'a>) -> Option<Self> {
+        let tcp = TcpSlice::from_slice(datagram.payload).ok()?;
+        let (header, payload) = datagram.payload.split_at_checked(tcp.header_len())?;
+        let (options, signature) = parse_options(tcp.options())?;
+        let segment = Segment {
+            src: SocketAddr::new(datagram.header.src, tcp.source_port()),
+            dst: SocketAddr::new(datagram.header.dst, tcp.destination_port()),
+            seq: tcp.sequence_number(),
+            ack: tcp.acknowledgment_number(),
+            flags: Flags::from_bits_truncate(*header.get(13)?),
+            window: tcp.window_size(),
+            options,
+            payload,
+        };
+        Some(Self {
+            segment,
+            ttl: datagram.header.ttl,
+            datagram,
+            signature,
+        })
+    }
+
+    /// Whether the checksum holds, and the segment is signed with the key if there is one and
+    /// unsigned if there is none.
+    pub fn verify(&self, md5_key: Option<&[u8]>) -> bool {
+        let signature_holds = match (md5_key, self.signature) {
+            (None, None) => true,
+            (Some(key), Some(given)) => {
+                let Datagram {
+                    header,
+                    payload: tcp,
+                    ..
+                } = self.datagram;
+                let right = sign(
+                    &header.pseudo_header(tcp.len()),
+                    tcp,
+                    &[self.segment.payload],
+                    key,
+                );
+                // One wide comparison, so that its time does not tell how many bytes matched.
+                u128::from_ne_bytes(right) == u128::from_ne_bytes(given)
+            }
+            _ => false,
+        };
+        signature_holds && self.datagram.checksum_holds()
+    }
+}
+
+/// Skips options that we do not know, and fails only if their lengths do not add up.
+fn parse_options(mut bytes: &[u8]) -> Option<(Options, Option<Signature>)> {
+    let (mut options, mut signature) = (Options::default(), None);
+    loop {
+        let (kind, len) = match *bytes {
+            [] | [END, ..] => return Some((options, signature)),
+            [PAD, ..] => (PAD, 1),
+            [kind, len @ 2..=u8::MAX, ..] => (kind, usize::from(len)),
+            _ => return None,
+        };
+        let (option, rest) = bytes.split_at_checked(len)?;
+        match (kind, option.get(2..).unwrap_or_default()) {
+            (MSS, &[high, low]) => options.mss = Some(u16::from_be_bytes([high, low])),
+            (WINDOW_SCALE, &[shift]) => options.window_scale = Some(shift),
+            (SACK_PERMITTED, []) => options.sack_permitted = true,
+            (SACK, blocks) => {
+                for block in blocks.chunks_exact(8) {
+                    let edge = |at| field(block, at).map(u32::from_be_bytes);
+                    options.sack.push((edge(0)?, edge(4)?));
+                }
+            }
+            (SIGNATURE, digest) => signature = Some(digest.try_into().ok()?),
+            _ => {}
+        }
+        bytes = rest;
+    }
+}
+
+/// `tcp` starts with the fixed header, whose checksum counts as zero.
+fn sign(pseudo_header: &[u8], tcp: &[u8], payload: &[impl AsRef<[u8]>], key: &[u8]) -> Signature {
+    let mut md5 = Md5::new_with_prefix(pseudo_header);
+    md5.update(&tcp[..TCP_CHECKSUM_AT]);
+    md5.update([0, 0]);
+    md5.update(&tcp[TCP_CHECKSUM_AT + 2..FIXED_BYTES]);
+    payload.iter().for_each(|piece| md5.update(piece));
+    md5.chain_update(key).finalize().into()
+}
+
+/// Appends the frames that carry `transmit`.
+pub(crate) fn encode(
+    mut transmit: Transmit,
+    hop: Hop,
+    ttl: u8,
+    key: Option<&[u8]>,
+    out: &mut VecDeque<Frame>,
+) {
+    let mss = usize::from(transmit.mss).max(1);
+    while key.is_some() && transmit.payload_len() > mss {
+        let first = Transmit {
+            payload: take_front(&mut transmit.payload, mss),
+            flags: transmit.flags - Flags::FIN - Flags::PSH,
+            options: transmit.options.clone(),
+            ..transmit
+        };
+        out.push_back(encode_one(first, hop, ttl, key));
+        transmit.seq = transmit.seq.wrapping_add(mss as u32);
+    }
+    out.push_back(encode_one(transmit, hop, ttl, key));
+}
+
+/// `pieces` must hold more than `len` bytes.
+fn take_front(pieces: &mut SmallVec<[Bytes; 4]>, mut len: usize) -> SmallVec<[Bytes; 4]> {
+    let mut front = SmallVec::new();
+    while len > 0 {
+        let piece = if pieces[0].len() <= len {
+            pieces.remove(0)
+        } else {
+            pieces[0].split_to(len)
+        };
+        len -= piece.len();
+        front.push(piece);
+    }
+    front
+}
+
+fn encode_one(transmit: Transmit, hop: Hop, ttl: u8, key: Option<&[u8]>) -> Frame {
+    let mut tcp = encode_header(&transmit, key.is_some());
+    let payload_len = transmit.payload_len();
+    let header = Header {
+        src: transmit.src.ip(),
+        dst: transmit.dst.ip(),
+        protocol: ip::TCP,
+        ttl,
+    };
+    let pseudo_header = header.pseudo_header(tcp.len() + payload_len);
+    if let Some(key) = key {
+        let signature = sign(&pseudo_header, &tcp, &transmit.payload, key);
+        tcp[FIXED_BYTES + 4..][..SIGNATURE_BYTES].copy_from_slice(&signature);
+    }
+    // The device adds the rest to the plain sum of the pseudo-header, and complements it.
+    let partial = ip::checksum(&[&pseudo_header]).map(|byte| !byte);
+    tcp[TCP_CHECKSUM_AT..][..2].copy_from_slice(&partial);
+
+    let mut frame = header.frame(hop, tcp.len() + payload_len);
+    let tcp_at = frame.head.len();
+    frame.put(&tcp);
+    let cut_at = (payload_len > transmit.mss.into()).then_some(transmit.mss);
+    frame.offload_tcp(tcp_at, header.dst.is_ipv4(), cut_at);
+    frame.payload = transmit.payload;
+    frame
+}
+
+/// The header with its checksum and signature left blank. The signature is the first option.
+fn encode_header(transmit: &Transmit, signed: bool) -> SmallVec<[u8; MAX_HEADER_BYTES]> {
+    let mut out = SmallVec::new();
+    out.extend_from_slice(&transmit.src.port().to_be_bytes());
+    out.extend_from_slice(&transmit.dst.port().to_be_bytes());
+    out.extend_from_slice(&transmit.seq.to_be_bytes());
+    out.extend_from_slice(&transmit.ack.to_be_bytes());
+    let [high, low] = transmit.window.to_be_bytes();
+    out.extend_from_slice(&[0, transmit.flags.bits(), high, low, 0, 0, 0, 0]);
+
+    let options = &transmit.options;
+    if signed {
+        out.extend_from_slice(&[PAD, PAD, SIGNATURE, 2 + SIGNATURE_BYTES as u8]);
+        out.extend_from_slice(&[0; SIGNATURE_BYTES]);
+    }
+    if let Some([high, low]) = options.mss.map(u16::to_be_bytes) {
+        out.extend_from_slice(&[MSS, 4, high, low]);
+    }
+    if let Some(shift) = options.window_scale {
+        out.extend_from_slice(&[PAD, WINDOW_SCALE, 3, shift]);
+    }
+    if options.sack_permitted {
+        out.extend_from_slice(&[PAD, PAD, SACK_PERMITTED, 2]);
+    }
+    let blocks = options
+        .sack
+        .len()
+        .min((MAX_HEADER_BYTES - out.len() - 4) / 8);
+    if blocks > 0 {
+        out.extend_from_slice(&[PAD, PAD, SACK, 2 + 8 * blocks as u8]);
+        for (start, end) in &options.sack[..blocks] {
+            out.extend_from_slice(&start.to_be_bytes());
+            out.extend_from_slice(&end.to_be_bytes());
+        }
+    }
+    out[12] = ((out.len() / 4) as u8) << 4;
+    out
+}

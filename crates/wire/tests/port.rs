@@ -1,0 +1,351 @@
+//! Ports talking to each other, and to frames built by an independent encoder.
+
+use std::collections::VecDeque;
+use std::net::{IpAddr, SocketAddr};
+use std::time::{Duration, Instant};
+
+use etherparse::{
+    IcmpEchoHeader, Icmpv4Type, Icmpv6Type, PacketBuilder, SlicedPacket, TransportSlice, icmpv4,
+};
+use proptest::prelude::*;
+use stratus_wire::{Frame, Inbound, Layout, Mac, Packet, Port, source_mac};
+use tcp::{Flags, Options, Transmit};
+
+const NODE: Mac = Mac([2, 0, 0, 0, 0, 1]);
+const OTHER_NODE: Mac = Mac([2, 0, 0, 0, 0, 2]);
+const ROUTER: Mac = Mac([2, 0, 0, 0, 0, 9]);
+const VNET_BYTES: usize = 10;
+
+fn service() -> Vec<IpAddr> {
+    vec!["192.0.2.1".parse().unwrap(), "2001:db8::1".parse().unwrap()]
+}
+
+fn gateways() -> Vec<IpAddr> {
+    vec!["192.0.2.9".parse().unwrap(), "2001:db8::9".parse().unwrap()]
+}
+
+fn node(mac: Mac) -> Port {
+    Port::new(Layout {
+        mac,
+        addresses: service(),
+        gateways: gateways(),
+        on_link: Vec::new(),
+    })
+}
+
+/// The mirror image of a node, which will do for a router with a peer on it.
+fn router() -> Port {
+    Port::new(Layout {
+        mac: ROUTER,
+        addresses: gateways(),
+        gateways: service(),
+        on_link: Vec::new(),
+    })
+}
+
+fn drain(port: &mut Port, now: Instant) -> Vec<Vec<u8>> {
+    std::iter::from_fn(|| port.poll_frame(now))
+        .map(|frame| frame.to_vec())
+        .collect()
+}
+
+fn deliver(frames: &[Vec<u8>], to: &mut Port, now: Instant) {
+    frames.iter().for_each(|frame| drop(to.receive(frame, now)));
+}
+
+fn transmit(src: IpAddr, dst: IpAddr, len: usize) -> Transmit {
+    Transmit {
+        src: SocketAddr::new(src, 179),
+        dst: SocketAddr::new(dst, 4000),
+        seq: u32::MAX - 5,
+        ack: 7,
+        flags: Flags::ACK | Flags::FIN,
+        window: 99,
+        options: Options {
+            sack: vec![(1, 2), (3, 4)].into(),
+            ..Options::default()
+        },
+        payload: (0..len)
+            .step_by(700)
+            .map(|at| (at..len.min(at + 700)).map(|n| n as u8).collect())
+            .collect(),
+        mss: 1000,
+    }
+}
+
+fn send(port: &mut Port, transmit: Transmit, key: Option<&[u8]>, now: Instant) -> Vec<Vec<u8>> {
+    let mut out = VecDeque::new();
+    port.send(transmit, 1, key, &mut out, now);
+    out.iter().map(Frame::to_vec).collect()
+}
+
+fn packet<'a>(port: &mut Port, frame: &'a [u8]) -> Option<Packet<'a>> {
+    match port.receive(frame, Instant::now()) {
+        Inbound::Tcp(packet) => Some(packet),
+        _ => None,
+    }
+}
+
+/// A router that has heard `NODE` announce the service addresses.
+fn informed_router(now: Instant) -> Port {
+    let (mut holder, mut router) = (node(NODE), router());
+    holder.hold_doors(service(), now);
+    deliver(&drain(&mut holder, now), &mut router, now);
+    router
+}
+
+#[test]
+fn a_node_without_doors_finds_its_gateways_and_claims_nothing() {
+    let now = Instant::now();
+    let (mut node, mut router) = (node(NODE), router());
+    router.hold_doors(gateways(), now);
+    let _announcements = drain(&mut router, now);
+    deliver(&drain(&mut node, now), &mut router, now);
+    let later = now + Duration::from_millis(1);
+    deliver(&drain(&mut router, later), &mut node, later);
+    for (ours, theirs) in service().into_iter().zip(gateways()) {
+        assert_eq!(
+            send(&mut node, transmit(ours, theirs, 0), None, later).len(),
+            1
+        );
+        assert_eq!(
+            send(&mut router, transmit(theirs, ours, 0), None, later).len(),
+            0
+        );
+    }
+}
+
+#[test]
+fn only_the_present_holder_of_a_door_answers_for_it() {
+    let now = Instant::now();
+    let (mut node, questions) = (node(NODE), drain(&mut router(), now));
+    node.hold_doors(service(), now);
+    drain(&mut node, now);
+    deliver(&questions, &mut node, now);
+    assert_eq!(drain(&mut node, now).len(), 2);
+    deliver(&questions, &mut node, now);
+    node.hold_doors(Vec::new(), now);
+    deliver(&questions, &mut node, now);
+    assert_eq!(drain(&mut node, now).len(), 0);
+}
+
+#[test]
+fn a_door_is_announced_in_a_burst_and_then_steadily() {
+    let start = Instant::now();
+    let mut node = Port::new(Layout {
+        mac: NODE,
+        addresses: service(),
+        gateways: Vec::new(),
+        on_link: Vec::new(),
+    });
+    let mut times_ms = Vec::new();
+    for _ in 0..9 {
+        let now = node.deadline().unwrap_or(start);
+        node.hold_doors(vec![service()[0]], now);
+        times_ms.extend(
+            drain(&mut node, now)
+                .iter()
+                .map(|_| (now - start).as_millis()),
+        );
+    }
+    assert_eq!(times_ms, [0, 5, 15, 35, 75, 155, 315, 565, 815]);
+}
+
+#[test]
+fn a_frame_that_is_handed_on_arrives_unchanged() {
+    let now = Instant::now();
+    for ((ours, theirs), len) in service().into_iter().zip(gateways()).zip([0, 60_000]) {
+        let sent = transmit(theirs, ours, len);
+        let frame = send(&mut informed_router(now), sent.clone(), None, now).remove(0);
+        assert!(packet(&mut node(OTHER_NODE), &frame).is_none());
+        let handed_on = node(NODE).hand_on(&frame, OTHER_NODE).to_vec();
+        assert_eq!(
+            (source_mac(&handed_on), &handed_on[..VNET_BYTES]),
+            (Some(NODE), &frame[..VNET_BYTES])
+        );
+        let packet = packet(&mut node(OTHER_NODE), &handed_on).unwrap();
+        assert_eq!(
+            (&packet.segment, packet.ttl),
+            (&sent.as_segment(&sent.payload.concat()), 1)
+        );
+        assert!(packet.verify(None) && !packet.verify(Some(b"key")));
+    }
+}
+
+#[test]
+fn a_signed_transmit_is_cut_into_segments_that_verify_only_with_the_key() {
+    let now = Instant::now();
+    let sent = transmit(gateways()[1], service()[1], 2_500);
+    let mut frames = send(&mut informed_router(now), sent.clone(), Some(b"key"), now);
+    let mut stream = Vec::new();
+    for frame in &frames {
+        let packet = packet(&mut node(NODE), frame).unwrap();
+        assert!(
+            packet.verify(Some(b"key")) && !packet.verify(Some(b"other")) && !packet.verify(None)
+        );
+        assert_eq!(
+            packet.segment.seq,
+            sent.seq.wrapping_add(stream.len() as u32)
+        );
+        stream.extend_from_slice(packet.segment.payload);
+        assert_eq!(
+            packet.segment.flags.contains(Flags::FIN),
+            stream.len() == 2_500
+        );
+    }
+    assert_eq!((frames.len(), stream), (3, sent.payload.concat()));
+    *frames[0].last_mut().unwrap() ^= 1;
+    assert!(
+        !packet(&mut node(NODE), &frames[0])
+            .unwrap()
+            .verify(Some(b"key"))
+    );
+}
+
+/// A frame from the router to the service address of each family, with no offload.
+macro_rules! from_router {
+    ($v4:ident $v4_args:tt, $v6:ident $v6_args:tt, $payloads:expr) => {{
+        let ([IpAddr::V4(src4), IpAddr::V6(src6)], [IpAddr::V4(dst4), IpAddr::V6(dst6)]) = (&gateways()[..], &service()[..]) else {
+            unreachable!()
+        };
+        let link = || PacketBuilder::ethernet2(ROUTER.0, NODE.0);
+        let (mut frames, payloads) = ([vec![0; VNET_BYTES], vec![0; VNET_BYTES]], $payloads);
+        link().ipv4(src4.octets(), dst4.octets(), 64).$v4 $v4_args.write(&mut frames[0], &payloads[0][..]).unwrap();
+        link().ipv6(src6.octets(), dst6.octets(), 64).$v6 $v6_args.write(&mut frames[1], &payloads[1][..]).unwrap();
+        frames
+    }};
+}
+
+fn plain_segments() -> [Vec<u8>; 2] {
+    from_router!(tcp(1, 2, 3, 4), tcp(1, 2, 3, 4), [b"odd"; 2])
+}
+
+fn pings() -> [Vec<u8>; 2] {
+    from_router!(
+        icmpv4_echo_request(5, 6),
+        icmpv6_echo_request(5, 6),
+        [b"odd"; 2]
+    )
+}
+
+/// Each quotes one of our segments from port 179 to port 4000.
+fn too_big_reports() -> [Vec<u8>; 2] {
+    let now = Instant::now();
+    let (mut node, mut router) = (node(NODE), router());
+    router.hold_doors(gateways(), now);
+    deliver(&drain(&mut router, now), &mut node, now);
+    let quotes = [0, 1].map(|i| {
+        send(
+            &mut node,
+            transmit(service()[i], gateways()[i], 0),
+            None,
+            now,
+        )[0]
+        .split_off(VNET_BYTES + 14)
+    });
+    let needed = icmpv4::DestUnreachableHeader::FragmentationNeeded { next_hop_mtu: 1400 };
+    from_router!(
+        icmpv4(Icmpv4Type::DestinationUnreachable(needed)),
+        icmpv6(Icmpv6Type::PacketTooBig { mtu: 1400 }),
+        quotes
+    )
+}
+
+#[test]
+fn a_checksum_is_checked_when_nobody_vouches_for_it() {
+    for mut frame in plain_segments() {
+        assert!(packet(&mut node(NODE), &frame).unwrap().verify(None));
+        *frame.last_mut().unwrap() ^= 1;
+        assert!(!packet(&mut node(NODE), &frame).unwrap().verify(None));
+    }
+}
+
+#[test]
+fn pings_are_answered_but_a_flood_is_not_queued() {
+    let now = Instant::now();
+    for ping in pings() {
+        let mut node = node(NODE);
+        drain(&mut node, now);
+        deliver(&vec![ping; 1_000], &mut node, now);
+        let answers = drain(&mut node, now);
+        assert_eq!(answers.len(), 64);
+        let echo = IcmpEchoHeader { id: 5, seq: 6 };
+        match SlicedPacket::from_ethernet(&answers[0][VNET_BYTES..])
+            .unwrap()
+            .transport
+            .unwrap()
+        {
+            TransportSlice::Icmpv4(icmp) => assert_eq!(
+                (icmp.icmp_type(), icmp.payload()),
+                (Icmpv4Type::EchoReply(echo), &b"odd"[..])
+            ),
+            TransportSlice::Icmpv6(icmp) => assert_eq!(
+                (icmp.icmp_type(), icmp.payload()),
+                (Icmpv6Type::EchoReply(echo), &b"odd"[..])
+            ),
+            other => panic!("{other:?}"),
+        }
+    }
+}
+
+#[test]
+fn too_big_names_the_connection_and_the_segment() {
+    for (report, theirs) in too_big_reports().iter().zip(gateways()) {
+        let Inbound::TooBig {
+            peer,
+            local,
+            remote,
+            quoted_seq,
+            mtu,
+        } = node(NODE).receive(report, Instant::now())
+        else {
+            panic!("not recognised");
+        };
+        assert_eq!(
+            (peer, local.port(), remote.port(), quoted_seq, mtu),
+            (theirs, 179, 4000, u32::MAX - 5, 1400)
+        );
+    }
+}
+
+fn specimens() -> Vec<Vec<u8>> {
+    let now = Instant::now();
+    let mut router = informed_router(now);
+    router.hold_doors(gateways(), now);
+    let mut frames = drain(&mut router, now + Duration::from_secs(60));
+    for (ours, theirs) in service().into_iter().zip(gateways()) {
+        frames.extend(send(
+            &mut router,
+            transmit(theirs, ours, 9),
+            Some(b"key"),
+            now,
+        ));
+    }
+    frames.extend([plain_segments(), pings(), too_big_reports()].concat());
+    frames
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(20_000))]
+
+    #[test]
+    fn no_damage_to_a_frame_causes_a_panic(
+        mut frame in prop::sample::select(specimens()),
+        damage in prop::collection::vec((any::<prop::sample::Index>(), any::<u8>()), 0..4),
+        keep in 0..400usize,
+    ) {
+        // Vouching for the checksum lets the damage reach the inner decoders.
+        frame[0] = 2;
+        for (at, byte) in damage {
+            *at.get_mut(&mut frame) = byte;
+        }
+        frame.truncate(keep);
+        let (mut node, now) = (node(NODE), Instant::now());
+        node.hold_doors(service(), now);
+        if let Inbound::Tcp(packet) = node.receive(&frame, now) {
+            packet.verify(Some(b"key"));
+        }
+        node.hand_on(&frame, OTHER_NODE);
+        drain(&mut node, now);
+    }
+}
