@@ -7,21 +7,32 @@
 //!
 //! Everything here runs on one thread, and no call takes long: big jobs are done in slices.
 
+mod adj_in;
 mod batch;
+mod best;
 mod decision;
 mod export;
+mod import;
 mod key;
 mod limits;
+mod pool;
+mod routes;
+mod shards;
 mod table;
 
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+pub use adj_in::AdjIn;
 pub use batch::BatchWriter;
+pub use best::Step;
 pub use decision::{Decision, DecisionWriter, Path};
 pub use export::{Chunk, Cursor, ExportStats, Exporter, Pulled, Slice, Treatment, WeakChunk};
+pub use import::{SessionId, Source};
 pub use key::{PrefixMap, SHARDS, ShardId, shard_of};
+pub use routes::{RouteWriter, read_routes};
+pub use shards::{Explained, Shards};
 pub use table::Table;
 
 /// A position in the cluster log. The first entry comes after zero.

@@ -1,4 +1,4 @@
-//! The sizes that bound the time and memory of the table and the exporter.
+//! The sizes that bound the time and memory of the shards, the table and the exporter.
 //!
 //! The crate's own tests run with tiny ones, so that a few hundred prefixes reach every bound.
 
@@ -24,3 +24,10 @@ pub(crate) const CHUNK_BUDGET_BYTES: usize = sized(64 << 20, 24_000);
 pub(crate) const PLAN_BUDGET_BYTES: usize = sized(32 << 20, 200_000);
 /// A chunk or plan that nobody has asked for during this many trims is dropped.
 pub(crate) const IDLE_TRIMS: usize = sized(16, 4);
+
+/// The paths that one slice of deciding weighs, however few prefixes they belong to.
+pub(crate) const WEIGHED_PATHS: usize = 65_536;
+/// The paths of released shards that one slice frees.
+pub(crate) const DROPPED_PATHS: usize = 8192;
+/// A batch is closed at this size, which only huge attribute sets reach.
+pub(crate) const BATCH_BYTES: usize = 1 << 20;

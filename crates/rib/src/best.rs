@@ -1,0 +1,150 @@
+//! The decision process: RFC 4271 section 9.1.2.2, with the additions of RFC 4456 section 9.
+//!
+//! Each step removes paths from those still in the running. Comparing paths in pairs would not
+//! do, because MED is not a total order, and the winner would depend on the order of arrival. By
+//! elimination it depends only on the set of paths, so any node that owns a shard chooses the same.
+
+use std::{
+    cmp::Reverse,
+    fmt,
+    net::{IpAddr, Ipv4Addr},
+};
+
+use bgp::Origin;
+use serde::{Deserialize, Serialize};
+
+use crate::SessionId;
+
+/// What the first three steps compare, in their order. Lower is better.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Merit {
+    pub(crate) local_pref: Reverse<u32>,
+    pub(crate) as_path_len: u16,
+    pub(crate) origin: Origin,
+}
+
+/// What the later steps compare of a path's attributes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Ties {
+    pub(crate) neighbour_as: u32,
+    pub(crate) med: u32,
+    pub(crate) external: bool,
+    pub(crate) igp_cost: u32,
+    /// ORIGINATOR_ID, or else the peer's router id.
+    pub(crate) originator: Ipv4Addr,
+    pub(crate) cluster_list_len: u16,
+}
+
+/// A path in the running.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Contender {
+    pub(crate) merit: Merit,
+    pub(crate) ties: Ties,
+    pub(crate) peer: IpAddr,
+    pub(crate) session: SessionId,
+    pub(crate) path_id: u32,
+    /// Where the caller keeps the path.
+    pub(crate) place: usize,
+}
+
+/// The step at which a path lost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Step {
+    /// Another has a higher LOCAL_PREF.
+    LocalPref,
+    /// Another has a shorter AS path.
+    AsPathLength,
+    /// Another has a lower origin.
+    Origin,
+    /// Another from the same neighbouring AS has a lower MED.
+    Med,
+    /// It came over iBGP, and another over eBGP.
+    External,
+    /// Another's next hop is nearer.
+    IgpCost,
+    /// Another has a lower ORIGINATOR_ID or router id.
+    RouterId,
+    /// Another has a shorter CLUSTER_LIST.
+    ClusterList,
+    /// Another came from a lower address.
+    PeerAddress,
+    /// The same peer sent another with a lower path id.
+    PathId,
+}
+
+impl fmt::Display for Step {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(match self {
+            Step::LocalPref => "lower LOCAL_PREF",
+            Step::AsPathLength => "longer AS path",
+            Step::Origin => "higher origin",
+            Step::Med => "higher MED from the same AS",
+            Step::External => "iBGP against eBGP",
+            Step::IgpCost => "higher IGP cost",
+            Step::RouterId => "higher router id",
+            Step::ClusterList => "longer CLUSTER_LIST",
+            Step::PeerAddress => "higher peer address",
+            Step::PathId => "higher path id",
+        })
+    }
+}
+
+/// Leaves only the best of `paths`, and tells `lost` of each of the others.
+pub(crate) fn eliminate(paths: &mut Vec<Contender>, lost: impl FnMut(&Contender, Step)) {
+    let mut running = Running { paths, lost };
+    // Section 9.1.1: the degree of preference.
+    running.keep_lowest(Step::LocalPref, |path| path.merit.local_pref);
+    // a) The fewest AS numbers.
+    running.keep_lowest(Step::AsPathLength, |path| path.merit.as_path_len);
+    // b) The lowest origin.
+    running.keep_lowest(Step::Origin, |path| path.merit.origin);
+    // c) The lowest MED from each neighbouring AS.
+    running.keep_lowest_med();
+    // d) eBGP over iBGP.
+    running.keep_lowest(Step::External, |path| !path.ties.external);
+    // e) The lowest cost to the next hop.
+    running.keep_lowest(Step::IgpCost, |path| path.ties.igp_cost);
+    // f) The lowest BGP identifier, for which RFC 4456 puts ORIGINATOR_ID.
+    running.keep_lowest(Step::RouterId, |path| path.ties.originator.to_bits());
+    // RFC 4456: the shortest CLUSTER_LIST.
+    running.keep_lowest(Step::ClusterList, |path| path.ties.cluster_list_len);
+    // g) The lowest peer address.
+    running.keep_lowest(Step::PeerAddress, |path| path.peer);
+    // What is left is one peer's: by ADD-PATH, or from a session whose end is still on its way.
+    running.keep_lowest(Step::PathId, |path| (path.path_id, Reverse(path.session)));
+}
+
+struct Running<'a, F> {
+    paths: &'a mut Vec<Contender>,
+    lost: F,
+}
+
+impl<F: FnMut(&Contender, Step)> Running<'_, F> {
+    fn keep_lowest<K: Ord + Copy>(&mut self, step: Step, key: impl Fn(&Contender) -> K) {
+        if self.paths.len() > 1 {
+            let lowest = self.paths.iter().map(&key).min();
+            self.keep(step, |path| Some(key(path)) == lowest);
+        }
+    }
+
+    fn keep_lowest_med(&mut self) {
+        self.paths
+            .sort_unstable_by_key(|path| (path.ties.neighbour_as, path.ties.med));
+        let mut lowest: Option<Ties> = None;
+        self.keep(Step::Med, |path| {
+            lowest.take_if(|lowest| lowest.neighbour_as != path.ties.neighbour_as);
+            lowest.get_or_insert(path.ties).med == path.ties.med
+        });
+    }
+
+    fn keep(&mut self, step: Step, mut stays: impl FnMut(&Contender) -> bool) {
+        self.paths.retain(|path| {
+            let stays = stays(path);
+            if !stays {
+                (self.lost)(path, step);
+            }
+            stays
+        });
+    }
+}

@@ -1,0 +1,130 @@
+//! What a shard's owner does with an attribute set before its routes may compete: loop checks,
+//! import policy, the IGP cost, and the attributes that reflection adds (RFC 4456 section 8).
+//!
+//! The result is the very decision that will be proposed if one of those routes wins. Choosing a
+//! best path therefore builds nothing.
+
+use std::{
+    cmp::Reverse,
+    net::{IpAddr, Ipv4Addr},
+};
+
+use bgp::{AttrView, Attributes, Prefix};
+use config::{Config, Policy, Role, Verdict};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Decision, DecisionWriter, Path,
+    best::{Merit, Ties},
+};
+
+const DEFAULT_LOCAL_PREF: u32 = 100;
+
+/// Names a session, and never another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct SessionId(pub u64);
+
+/// A session that routes come from.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Source {
+    /// The session.
+    pub session: SessionId,
+    /// The peer's address.
+    pub address: IpAddr,
+    /// The peer's BGP identifier.
+    pub router_id: Ipv4Addr,
+    /// The peer's AS.
+    pub asn: u32,
+    /// What the peer is to us.
+    pub role: Role,
+}
+
+/// An attribute set that was accepted.
+pub(crate) struct Imported<'a> {
+    pub(crate) decision: Decision<'a>,
+    pub(crate) merit: Merit,
+    pub(crate) ties: Ties,
+}
+
+/// The rules for the routes of one source.
+pub(crate) struct Import<'a> {
+    pub(crate) config: &'a Config,
+    pub(crate) source: &'a Source,
+    pub(crate) policy: &'a Policy,
+}
+
+/// Where an [`Imported`] is built.
+#[derive(Default)]
+pub(crate) struct Buffers {
+    attrs: Vec<u8>,
+    decision: DecisionWriter,
+}
+
+impl Import<'_> {
+    /// Imports `attrs` for `prefix`, and so for every prefix of its class. `None` if it is refused.
+    pub(crate) fn run<'b>(
+        &self,
+        prefix: Prefix,
+        attrs: &[u8],
+        buffers: &'b mut Buffers,
+    ) -> Option<Imported<'b>> {
+        let Import {
+            config,
+            source,
+            policy,
+        } = *self;
+        let external = source.role == Role::Ebgp;
+        let mut attrs = Attributes::parse(attrs).ok()?;
+        if external {
+            attrs.local_pref = None;
+            attrs.originator_id = None;
+            attrs.cluster_list.clear();
+        }
+        if self.has_looped(&attrs)
+            || policy.run(prefix, source.address, &mut attrs, config.router.asn) == Verdict::Reject
+        {
+            return None;
+        }
+        let local_pref = *attrs.local_pref.get_or_insert(DEFAULT_LOCAL_PREF);
+        let originator = attrs.originator_id.unwrap_or(source.router_id);
+        let cluster_list_len = attrs.cluster_list.len() as u16;
+        if !external {
+            attrs.originator_id = Some(originator);
+            attrs.cluster_list.insert(0, config.router.cluster_id);
+        }
+        buffers.attrs.clear();
+        attrs.write(&mut buffers.attrs);
+        // No message could carry more, and an attribute's length could not be written down.
+        u16::try_from(buffers.attrs.len()).ok()?;
+        let view = AttrView::new(&buffers.attrs).ok()?;
+        let path = Path {
+            id: 0,
+            source: source.address,
+            role: source.role,
+            attrs: &buffers.attrs,
+        };
+        Some(Imported {
+            decision: buffers.decision.write([path]),
+            merit: Merit {
+                local_pref: Reverse(local_pref),
+                as_path_len: view.as_path_len() as u16,
+                origin: attrs.origin,
+            },
+            ties: Ties {
+                neighbour_as: view.neighbour_as().unwrap_or(source.asn),
+                med: attrs.med.unwrap_or(0),
+                external,
+                igp_cost: config.igp.cost(attrs.next_hop),
+                originator,
+                cluster_list_len,
+            },
+        })
+    }
+
+    fn has_looped(&self, attrs: &Attributes) -> bool {
+        let router = &self.config.router;
+        attrs.as_path.asns().any(|asn| asn == router.asn)
+            || attrs.originator_id == Some(router.router_id)
+            || attrs.cluster_list.contains(&router.cluster_id)
+    }
+}

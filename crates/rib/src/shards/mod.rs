@@ -1,0 +1,314 @@
+//! All paths of the shards that this node owns, and the choice among them.
+//!
+//! Taking a route in only files it and puts its prefix on the agenda. The choice is made when the
+//! caller has room for a batch, so changes merge for as long as the log is busy. All of this
+//! state is derived from the sessions' Adj-RIBs-In, and a new owner builds it again from them.
+
+mod agenda;
+mod shard;
+mod store;
+
+use std::{collections::VecDeque, sync::Arc};
+
+use bgp::{Nlri, Prefix};
+use bytes::Bytes;
+use config::Config;
+use serde::{Deserialize, Serialize};
+
+use self::{
+    agenda::Agenda,
+    shard::Shard,
+    store::{Candidate, Set, Store},
+};
+use crate::{
+    BatchWriter, Malformed, SessionId, ShardId, Source, Step, Table, best,
+    import::{Buffers, Import},
+    limits::{BATCH_BYTES, DROPPED_PATHS, WEIGHED_PATHS},
+    read_routes, shard_of,
+};
+
+/// The paths of the shards that this node owns.
+pub struct Shards {
+    config: Arc<Config>,
+    shards: Vec<Option<Shard>>,
+    store: Store,
+    agenda: Agenda,
+    /// Shards that have been activated, or hold paths of a source that has ended.
+    to_review: VecDeque<ShardId>,
+    /// The paths of shards that have been released.
+    retired: Vec<Vec<Candidate>>,
+    buffers: Buffers,
+    batch: BatchWriter,
+}
+
+/// A path to a prefix, and how it fared.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Explained {
+    /// The session that it came over.
+    pub source: Source,
+    /// The id that the peer gave it.
+    pub path_id: u32,
+    /// Its canonical attribute set after import, as iBGP peers would get it.
+    pub attrs: Vec<u8>,
+    /// The cost of reaching its next hop.
+    pub igp_cost: u32,
+    /// The step that removed it. The best path has none.
+    pub lost_at: Option<Step>,
+}
+
+impl Shards {
+    /// Holds no shard.
+    pub fn new(config: Arc<Config>) -> Shards {
+        Shards {
+            config,
+            shards: ShardId::all().map(|_| None).collect(),
+            store: Store::default(),
+            agenda: Agenda::default(),
+            to_review: VecDeque::new(),
+            retired: Vec::new(),
+            buffers: Buffers::default(),
+            batch: BatchWriter::default(),
+        }
+    }
+
+    /// Imports later routes by `config`. To have it apply to earlier ones, acquire their shards again.
+    pub fn set_config(&mut self, config: Arc<Config>) {
+        self.config = config;
+    }
+
+    /// Starts a shard afresh. It takes routes, but decides nothing until it is activated.
+    pub fn acquire(&mut self, shard: ShardId) {
+        self.release(shard);
+        self.shards[shard.place()] = Some(Shard::default());
+    }
+
+    /// Forgets a shard.
+    pub fn release(&mut self, shard: ShardId) {
+        if let Some(held) = self.shards[shard.place()].take() {
+            held.retire(&mut self.retired);
+        }
+    }
+
+    /// Says that an acquired shard's inputs are complete. What `table` holds counts as last
+    /// proposed, and everything that differs from it will be decided.
+    pub fn activate(&mut self, shard: ShardId, table: &Table) {
+        if let Some(held) = &mut self.shards[shard.place()]
+            && held.activate(table.shard(shard))
+        {
+            // Clients may have been waiting since the last owner died.
+            self.to_review.retain(|&other| other != shard);
+            self.to_review.push_front(shard);
+        }
+    }
+
+    /// Lets a session's routes in. Adding it again changes nothing.
+    pub fn add_source(&mut self, source: Source) {
+        self.store.add_source(source);
+    }
+
+    /// Ends a session. None of its paths is chosen from now on, and [`Shards::decide`] sweeps them out.
+    pub fn remove_source(&mut self, session: SessionId) {
+        for shard in self.store.end_source(session) {
+            if !self.to_review.contains(&shard) {
+                self.to_review.push_back(shard);
+            }
+        }
+    }
+
+    /// Takes in what a [`RouteWriter`](crate::RouteWriter) wrote. Routes are ignored if their
+    /// session was not added, or their shard is not held or is one that `accept` refuses.
+    pub fn apply(
+        &mut self,
+        session: SessionId,
+        routes: &[u8],
+        accept: impl Fn(ShardId) -> bool,
+    ) -> Result<(), Malformed> {
+        let Shards {
+            config,
+            shards,
+            store,
+            agenda,
+            buffers,
+            ..
+        } = self;
+        let Some(id) = store.find_source(session) else {
+            return Ok(());
+        };
+        let source = &store.source(id).clone();
+        // A peer that has left the configuration is about to be closed. Until then it gets nothing in.
+        let import = config.peer(source.address).map(|peer| Import {
+            config,
+            source,
+            policy: &peer.group.import,
+        });
+        let mut classes = Classes::default();
+        read_routes(routes, |attrs, nlri| {
+            for &nlri in nlri {
+                let shard = shard_of(nlri.prefix);
+                let Some(held) = shards[shard.place()].as_mut().filter(|_| accept(shard)) else {
+                    continue;
+                };
+                let run = import.as_ref().zip(attrs);
+                match run.and_then(|(import, attrs)| {
+                    classes.set_for(nlri, attrs, import, buffers, store)
+                }) {
+                    Some(set) => {
+                        let path = store.new_path(id, nlri.path_id, set, shard);
+                        held.insert(nlri.prefix, path, store, agenda);
+                    }
+                    None => held.remove(nlri, id, store, agenda),
+                }
+            }
+            classes.clear(store);
+        })
+    }
+
+    /// Whether [`Shards::decide`] has anything to do.
+    pub fn has_work(&self) -> bool {
+        !self.agenda.changed.is_empty()
+            || self.agenda.has_waited()
+            || !self.to_review.is_empty()
+            || !self.retired.is_empty()
+    }
+
+    /// Does one slice of work, which looks at `max_prefixes` changed prefixes at most, and returns
+    /// a batch of those whose decision differs from the last. There may be none though work is left.
+    pub fn decide(&mut self, max_prefixes: usize) -> Option<Bytes> {
+        self.drop_retired();
+        let Shards {
+            shards,
+            store,
+            agenda,
+            batch,
+            ..
+        } = self;
+        if let Some(shard) = self.to_review.pop_front()
+            && let Some(held) = &mut shards[shard.place()]
+        {
+            held.review(store, agenda);
+        }
+        // Neither announcements nor withdrawals can starve the others.
+        let mut room = max_prefixes;
+        while room > agenda.changed.len().min(max_prefixes.div_ceil(2))
+            && let Some(prefix) = agenda.pop_waited()
+        {
+            room -= 1;
+            if let Some(held) = &mut shards[shard_of(prefix).place()] {
+                held.withdraw(prefix, agenda, batch);
+            }
+        }
+        let mut weighed = 0;
+        while room > 0
+            && weighed < WEIGHED_PATHS
+            && batch.size() < BATCH_BYTES
+            && let Some(prefix) = agenda.changed.pop_front()
+        {
+            room -= 1;
+            if let Some(held) = &mut shards[shard_of(prefix).place()] {
+                weighed += held.decide(prefix, store, agenda, batch);
+            }
+        }
+        (!batch.is_empty()).then(|| batch.take())
+    }
+
+    fn drop_retired(&mut self) {
+        let mut dropped = 0;
+        while dropped < DROPPED_PATHS
+            && let Some(paths) = self.retired.pop()
+        {
+            dropped += 1 + paths.len();
+            paths
+                .into_iter()
+                .for_each(|path| self.store.drop_path(path));
+        }
+    }
+
+    /// Whether a withdrawal waits for a round that has not finished, be it one that has begun.
+    pub fn wants_round(&self) -> bool {
+        self.agenda.wants_round()
+    }
+
+    /// Says that every node is about to be asked for all the input that it has acknowledged.
+    /// A round that was still running is void.
+    pub fn begin_round(&mut self) {
+        self.agenda.begin_round();
+    }
+
+    /// Says that all have answered, and that what they sent before their answers has been applied.
+    pub fn finish_round(&mut self) {
+        self.agenda.finish_round();
+    }
+
+    /// Every accepted path to a prefix: the best first, then the others from the last to lose.
+    pub fn explain(&self, prefix: Prefix) -> Vec<Explained> {
+        let held = self.shards[shard_of(prefix).place()].as_ref();
+        let paths = held.map_or(&[][..], |held| held.paths(prefix));
+        let live = paths
+            .iter()
+            .enumerate()
+            .filter(|(_, path)| !self.store.has_ended(path.source));
+        let mut running = live
+            .map(|(place, path)| self.store.contender(place, path))
+            .collect();
+        let mut fates = Vec::new();
+        best::eliminate(&mut running, |loser, step| fates.push((*loser, Some(step))));
+        fates.extend(running.into_iter().map(|winner| (winner, None)));
+        let explained = fates.into_iter().rev().filter_map(|(contender, lost_at)| {
+            let path = &paths[contender.place];
+            Some(Explained {
+                source: self.store.source(path.source).clone(),
+                path_id: path.path_id,
+                attrs: self.store.decision(path).best()?.attrs.to_vec(),
+                igp_cost: contender.ties.igp_cost,
+                lost_at,
+            })
+        });
+        explained.collect()
+    }
+
+    /// How many accepted paths it holds. Those of a released shard count until they are swept out.
+    pub fn path_count(&self) -> usize {
+        self.store.path_count()
+    }
+
+    /// How many distinct attribute sets its paths have.
+    pub fn set_count(&self) -> usize {
+        self.store.set_count()
+    }
+}
+
+/// What import made of one run's attribute set, for each class of prefix that has come up in it.
+#[derive(Default)]
+struct Classes(Vec<(u64, Option<Set>)>);
+
+impl Classes {
+    #[inline]
+    fn set_for(
+        &mut self,
+        nlri: Nlri,
+        attrs: &[u8],
+        import: &Import<'_>,
+        buffers: &mut Buffers,
+        store: &mut Store,
+    ) -> Option<&Set> {
+        let class = import.policy.prefix_class(nlri.prefix);
+        let place = self
+            .0
+            .iter()
+            .position(|&(known, _)| known == class)
+            .unwrap_or_else(|| {
+                let imported = import.run(nlri.prefix, attrs, buffers);
+                self.0
+                    .push((class, imported.map(|imported| store.hold_set(imported))));
+                self.0.len() - 1
+            });
+        self.0[place].1.as_ref()
+    }
+
+    fn clear(&mut self, store: &mut Store) {
+        self.0
+            .drain(..)
+            .filter_map(|(_, set)| set)
+            .for_each(|set| store.release_set(set));
+    }
+}

@@ -1,0 +1,243 @@
+//! One shard: the paths of each prefix, and what was last proposed for it.
+
+use std::num::NonZeroU64;
+
+use bgp::{Nlri, Prefix};
+
+use super::{
+    agenda::{Agenda, Round},
+    store::{Candidate, SourceId, Store},
+};
+use crate::{BatchWriter, Decision, PrefixMap};
+
+#[derive(Default)]
+pub(super) struct Shard {
+    entries: PrefixMap<Entry>,
+    /// The round that each prefix without a path waits for.
+    emptied: PrefixMap<Round>,
+    phase: Phase,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Phase {
+    /// Its inputs are incomplete, so it decides nothing.
+    #[default]
+    Filling,
+    /// Any prefix may differ from what was last proposed.
+    Unreviewed,
+    /// Only prefixes on the agenda, or with a path whose source has ended, may differ.
+    Steady,
+}
+
+#[derive(Default)]
+struct Entry {
+    paths: Vec<Candidate>,
+    proposed: Option<Fingerprint>,
+    /// It is on the agenda's list of changed prefixes, and stays at least until its turn.
+    queued: bool,
+}
+
+/// Stands for a decision, so that the shard need not keep one that no path has any more.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Fingerprint(NonZeroU64);
+
+impl Fingerprint {
+    #[inline]
+    fn of(decision: Decision<'_>) -> Fingerprint {
+        Fingerprint(NonZeroU64::new(decision.hash()).unwrap_or(NonZeroU64::MIN))
+    }
+}
+
+impl Entry {
+    #[inline]
+    fn place_of(&self, source: SourceId, path_id: u32) -> Option<usize> {
+        self.paths
+            .iter()
+            .position(|path| (path.source, path.path_id) == (source, path_id))
+    }
+
+    #[inline]
+    fn is_needed(&self) -> bool {
+        !self.paths.is_empty() || self.proposed.is_some() || self.queued
+    }
+
+    #[inline]
+    fn queue(&mut self, prefix: Prefix, agenda: &mut Agenda) {
+        if !std::mem::replace(&mut self.queued, true) {
+            agenda.changed.push_back(prefix);
+        }
+    }
+}
+
+/// Makes a prefix wait for a round that begins from now on.
+fn wait_for_round(prefix: Prefix, emptied: &mut PrefixMap<Round>, agenda: &mut Agenda) {
+    if emptied.insert(prefix, agenda.next_round()).is_none() {
+        agenda.wait_for_round(prefix);
+    }
+}
+
+impl Shard {
+    #[inline]
+    pub(super) fn insert(
+        &mut self,
+        prefix: Prefix,
+        path: Candidate,
+        store: &mut Store,
+        agenda: &mut Agenda,
+    ) {
+        let entry = self.entries.get_or_insert_with(prefix, Entry::default);
+        if let Some(place) = entry.place_of(path.source, path.path_id) {
+            store.drop_path(std::mem::replace(&mut entry.paths[place], path));
+        } else {
+            if entry.paths.len() == entry.paths.capacity() {
+                // Doubling would waste a third of the largest thing that a shard holds.
+                entry.paths.reserve_exact(2 + entry.paths.len() / 8);
+            }
+            entry.paths.push(path);
+        }
+        if self.phase != Phase::Filling {
+            entry.queue(prefix, agenda);
+        }
+    }
+
+    #[inline]
+    pub(super) fn remove(
+        &mut self,
+        nlri: Nlri,
+        source: SourceId,
+        store: &mut Store,
+        agenda: &mut Agenda,
+    ) {
+        let Some(entry) = self.entries.get_mut(nlri.prefix) else {
+            return;
+        };
+        let place = entry.place_of(source, nlri.path_id);
+        if let Some(place) = place {
+            store.drop_path(entry.paths.swap_remove(place));
+        }
+        if !entry.is_needed() {
+            self.entries.remove(nlri.prefix);
+        } else if entry.paths.is_empty() {
+            // Also if we never saw the path: its announcement may have merged with this withdrawal,
+            // and whatever replaced it may have come after the running round was answered.
+            wait_for_round(nlri.prefix, &mut self.emptied, agenda);
+        } else if place.is_some() && self.phase != Phase::Filling {
+            entry.queue(nlri.prefix, agenda);
+        }
+    }
+
+    /// Starts deciding, from what the cluster has decided so far. Returns false if it already had.
+    pub(super) fn activate<'a>(
+        &mut self,
+        decided: impl Iterator<Item = (Prefix, Decision<'a>)>,
+    ) -> bool {
+        if self.phase != Phase::Filling {
+            return false;
+        }
+        for (prefix, decision) in decided {
+            self.entries
+                .get_or_insert_with(prefix, Entry::default)
+                .proposed = Some(Fingerprint::of(decision));
+        }
+        self.phase = Phase::Unreviewed;
+        true
+    }
+
+    /// Drops the paths of sources that have ended, and puts on the agenda whatever differs from
+    /// what was last proposed. Prefixes with one decision go side by side, to share a batch.
+    pub(super) fn review(&mut self, store: &mut Store, agenda: &mut Agenda) {
+        let mut differing = Vec::new();
+        self.entries.retain(|prefix, entry| {
+            let lost_a_path = store.drop_ended(&mut entry.paths);
+            let may_differ = match self.phase {
+                Phase::Filling => false,
+                Phase::Unreviewed => true,
+                Phase::Steady => lost_a_path,
+            };
+            if may_differ {
+                match store.choose(&entry.paths).map(Fingerprint::of) {
+                    best if best == entry.proposed => {}
+                    None => wait_for_round(prefix, &mut self.emptied, agenda),
+                    Some(_) if std::mem::replace(&mut entry.queued, true) => {}
+                    Some(best) => differing.push((best, prefix)),
+                }
+            }
+            entry.is_needed()
+        });
+        differing.sort_unstable();
+        agenda
+            .changed
+            .extend(differing.into_iter().map(|(_, prefix)| prefix));
+        if self.phase == Phase::Unreviewed {
+            self.phase = Phase::Steady;
+        }
+    }
+
+    /// Decides a changed prefix whose turn has come. Returns how many paths it weighed.
+    #[inline]
+    pub(super) fn decide(
+        &mut self,
+        prefix: Prefix,
+        store: &mut Store,
+        agenda: &mut Agenda,
+        batch: &mut BatchWriter,
+    ) -> usize {
+        let Some(entry) = self.entries.get_mut(prefix).filter(|entry| entry.queued) else {
+            return 0;
+        };
+        entry.queued = false;
+        let weighed = entry.paths.len();
+        let lost_a_path = store.drop_ended(&mut entry.paths);
+        if let Some(decision) = store.choose(&entry.paths) {
+            let best = Some(Fingerprint::of(decision));
+            if std::mem::replace(&mut entry.proposed, best) != best {
+                batch.announce(prefix, decision);
+            }
+        } else if !entry.is_needed() {
+            self.entries.remove(prefix);
+        } else if lost_a_path {
+            wait_for_round(prefix, &mut self.emptied, agenda);
+        }
+        weighed
+    }
+
+    /// Withdraws a prefix that has waited for a round, unless it has changed since.
+    pub(super) fn withdraw(
+        &mut self,
+        prefix: Prefix,
+        agenda: &mut Agenda,
+        batch: &mut BatchWriter,
+    ) {
+        let Some(round) = self.emptied.remove(prefix) else {
+            return;
+        };
+        let Some(entry) = self
+            .entries
+            .get_mut(prefix)
+            .filter(|entry| entry.paths.is_empty())
+        else {
+            return;
+        };
+        if !agenda.is_finished(round) {
+            return wait_for_round(prefix, &mut self.emptied, agenda);
+        }
+        if entry.proposed.take().is_some() {
+            batch.withdraw(prefix);
+        }
+        if !entry.is_needed() {
+            self.entries.remove(prefix);
+        }
+    }
+
+    pub(super) fn paths(&self, prefix: Prefix) -> &[Candidate] {
+        self.entries.get(prefix).map_or(&[], |entry| &entry.paths)
+    }
+
+    /// Gives up all paths, for the caller to drop at leisure.
+    pub(super) fn retire(mut self, retired: &mut Vec<Vec<Candidate>>) {
+        self.entries.retain(|_, entry| {
+            retired.push(std::mem::take(&mut entry.paths));
+            true
+        });
+    }
+}

@@ -1,0 +1,215 @@
+//! What the paths of all shards share: their sources, and their imported attribute sets.
+//!
+//! A path holds the values of the first three steps of the decision process itself. Those settle
+//! most contests, which then read one short array and follow no pointer.
+
+use std::collections::BTreeMap;
+
+use crate::{
+    Decision, SHARDS, SessionId, ShardId, Source,
+    best::{self, Contender, Merit, Ties},
+    import::Imported,
+    pool::{Pool, PoolId},
+};
+
+/// A source's place in the store. It is reused once the source and all its paths are gone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct SourceId(u32);
+
+/// One accepted path to a prefix.
+#[derive(Clone, Copy)]
+pub(super) struct Candidate {
+    pub(super) source: SourceId,
+    pub(super) path_id: u32,
+    set: PoolId,
+    merit: Merit,
+}
+
+/// An imported attribute set, kept alive until it is given to [`Store::release_set`].
+pub(super) struct Set {
+    id: PoolId,
+    merit: Merit,
+}
+
+struct Known {
+    source: Source,
+    ended: bool,
+    paths: usize,
+    /// A bit for each shard in which it has had a path.
+    shards: [u64; SHARDS / 64],
+}
+
+#[derive(Default)]
+pub(super) struct Store {
+    sources: Vec<Known>,
+    free: Vec<SourceId>,
+    by_session: BTreeMap<SessionId, SourceId>,
+    /// Each set as the decision that it would make.
+    sets: Pool<Ties>,
+    contenders: Vec<Contender>,
+}
+
+impl Store {
+    pub(super) fn add_source(&mut self, source: Source) {
+        if self.by_session.contains_key(&source.session) {
+            return;
+        }
+        let id = self
+            .free
+            .pop()
+            .unwrap_or(SourceId(self.sources.len() as u32));
+        self.by_session.insert(source.session, id);
+        let known = Known {
+            source,
+            ended: false,
+            paths: 0,
+            shards: Default::default(),
+        };
+        match self.sources.get_mut(id.0 as usize) {
+            Some(vacant) => *vacant = known,
+            None => self.sources.push(known),
+        }
+    }
+
+    /// Ends a source, and returns the shards that may hold paths of it.
+    pub(super) fn end_source(&mut self, session: SessionId) -> Vec<ShardId> {
+        let Some(id) = self.by_session.remove(&session) else {
+            return Vec::new();
+        };
+        let known = &mut self.sources[id.0 as usize];
+        known.ended = true;
+        if known.paths == 0 {
+            self.free.push(id);
+            return Vec::new();
+        }
+        ShardId::all()
+            .filter(|shard| known.shards[shard.place() / 64] >> (shard.place() % 64) & 1 == 1)
+            .collect()
+    }
+
+    pub(super) fn find_source(&self, session: SessionId) -> Option<SourceId> {
+        self.by_session.get(&session).copied()
+    }
+
+    pub(super) fn source(&self, id: SourceId) -> &Source {
+        &self.sources[id.0 as usize].source
+    }
+
+    #[inline]
+    pub(super) fn has_ended(&self, id: SourceId) -> bool {
+        self.sources[id.0 as usize].ended
+    }
+
+    pub(super) fn hold_set(&mut self, imported: Imported<'_>) -> Set {
+        let Imported {
+            decision,
+            merit,
+            ties,
+        } = imported;
+        Set {
+            id: self.sets.intern(decision.hash(), decision.bytes(), ties),
+            merit,
+        }
+    }
+
+    pub(super) fn release_set(&mut self, set: Set) {
+        self.sets.release(set.id);
+    }
+
+    /// Makes a path, which must in the end be given to [`Store::drop_path`].
+    #[inline]
+    pub(super) fn new_path(
+        &mut self,
+        source: SourceId,
+        path_id: u32,
+        set: &Set,
+        shard: ShardId,
+    ) -> Candidate {
+        let known = &mut self.sources[source.0 as usize];
+        known.paths += 1;
+        known.shards[shard.place() / 64] |= 1 << (shard.place() % 64);
+        self.sets.share(set.id);
+        Candidate {
+            source,
+            path_id,
+            set: set.id,
+            merit: set.merit,
+        }
+    }
+
+    #[inline]
+    pub(super) fn drop_path(&mut self, path: Candidate) {
+        self.sets.release(path.set);
+        let known = &mut self.sources[path.source.0 as usize];
+        known.paths -= 1;
+        if known.ended && known.paths == 0 {
+            self.free.push(path.source);
+        }
+    }
+
+    /// Drops the paths whose sources have ended, and says whether there were any.
+    #[inline]
+    pub(super) fn drop_ended(&mut self, paths: &mut Vec<Candidate>) -> bool {
+        let before = paths.len();
+        paths.retain(|&path| {
+            let ended = self.has_ended(path.source);
+            if ended {
+                self.drop_path(path);
+            }
+            !ended
+        });
+        paths.len() < before
+    }
+
+    /// The decision that `path` would make.
+    #[inline]
+    pub(super) fn decision(&self, path: &Candidate) -> Decision<'_> {
+        Decision::from_bytes(self.sets.bytes(path.set)).expect("the pool holds only decisions")
+    }
+
+    pub(super) fn contender(&self, place: usize, path: &Candidate) -> Contender {
+        let source = self.source(path.source);
+        Contender {
+            merit: path.merit,
+            ties: *self.sets.extra(path.set),
+            peer: source.address,
+            session: source.session,
+            path_id: path.path_id,
+            place,
+        }
+    }
+
+    /// The decision for a prefix with these paths, none of whose sources has ended.
+    #[inline]
+    pub(super) fn choose(&mut self, paths: &[Candidate]) -> Option<Decision<'_>> {
+        let merit = paths.iter().map(|path| path.merit).min()?;
+        let leaders = || {
+            paths
+                .iter()
+                .enumerate()
+                .filter(|(_, path)| path.merit == merit)
+        };
+        let (mut winner, _) = leaders().next()?;
+        if leaders().nth(1).is_some() {
+            let mut contenders = std::mem::take(&mut self.contenders);
+            contenders.extend(leaders().map(|(place, path)| self.contender(place, path)));
+            best::eliminate(&mut contenders, |_, _| {});
+            winner = contenders.pop()?.place;
+            self.contenders = contenders;
+        }
+        Some(self.decision(&paths[winner]))
+    }
+
+    /// The paths of the sources that have not ended.
+    pub(super) fn path_count(&self) -> usize {
+        self.sources
+            .iter()
+            .filter(|known| !known.ended)
+            .map(|known| known.paths)
+            .sum()
+    }
+
+    pub(super) fn set_count(&self) -> usize {
+        self.sets.len()
+    }
+}
