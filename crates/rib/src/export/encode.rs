@@ -340,13 +340,17 @@ impl<'a> Encoder<'a> {
             write_withdrawals(out, nlri, dialect);
             return 0;
         }
-        if write_announcements(out, &self.route(route).attrs, nlri, dialect).is_ok() {
+        let attrs = &self.route(route).attrs;
+        if write_announcements(out, attrs, nlri, dialect).is_ok() {
             return 0;
         }
+        // A short prefix may fit where a long one does not, and must not share its fate.
+        let fails = |&one: &Nlri| write_announcements(out, attrs, &[one], dialect).is_err();
+        let failed: Vec<Nlri> = nlri.iter().copied().filter(fails).collect();
         // RFC 8654 section 4: the peer must not keep the route that this one replaces.
         if !self.pass.is_first() {
-            write_withdrawals(out, nlri, dialect);
+            write_withdrawals(out, &failed, dialect);
         }
-        nlri.len()
+        failed.len()
     }
 }

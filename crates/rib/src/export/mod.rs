@@ -16,6 +16,8 @@ mod chunk;
 mod cursor;
 mod encode;
 mod plan;
+#[cfg(test)]
+mod tests;
 mod treatment;
 
 use std::{collections::BTreeMap, net::IpAddr, rc::Rc};

@@ -1,0 +1,239 @@
+//! Times the decision table and the exporter at the size of the Internet's table.
+//!
+//! `cargo run --release -p stratus-rib --example export_bench`
+
+use std::{
+    net::{IpAddr, Ipv4Addr},
+    rc::Rc,
+    time::{Duration, Instant},
+};
+
+use bgp::{AsPath, Attributes, Dialect, Families, Family, Prefix};
+use config::{Config, Role};
+use rand::{Rng, SeedableRng, rngs::StdRng, seq::SliceRandom};
+use stratus_rib::{
+    BatchWriter, Cursor, DecisionWriter, Exporter, Index, Path, Pulled, ShardId, Table, Treatment,
+};
+
+const PREFIXES: usize = 1_100_000;
+const PREFIXES_PER_SET: usize = 7;
+const SESSIONS: usize = 75;
+const BULK_BATCH: usize = 2000;
+const LIVE_BATCH: usize = 300;
+
+const CONFIG: &str = r#"
+    router = { asn = 65000, router_id = "198.18.0.1", addresses = ["198.18.0.1", "2001:db8::1"] }
+    policy.all = { default = "accept" }
+    group.clients = { role = "client" }
+    group.transit = { role = "ebgp", export = "all" }
+    peer = [{ address = "198.19.0.0/16", group = "clients" },
+            { address = "198.18.1.0/24", group = "transit" }]
+"#;
+
+/// The times of the calls of one kind.
+#[derive(Default)]
+struct Calls(Vec<Duration>);
+
+impl Calls {
+    fn time<T>(&mut self, call: impl FnOnce() -> T) -> T {
+        let start = Instant::now();
+        let result = call();
+        self.0.push(start.elapsed());
+        result
+    }
+
+    fn report(mut self, what: &str, prefixes: usize) {
+        self.0.sort();
+        let total: Duration = self.0.iter().sum();
+        let [median, p99, most] = [50, 99, 100].map(|p| self.0[(self.0.len() - 1) * p / 100]);
+        let each = total.as_nanos() / prefixes as u128;
+        println!(
+            "{what:<24} {total:>8.1?} {each:>5} ns/prefix   \
+             calls: median {median:>8.1?}  p99 {p99:>8.1?}  max {most:>8.1?}"
+        );
+    }
+}
+
+struct Bench {
+    /// Neighbours in this list share attributes, and are nowhere near each other as addresses.
+    prefixes: Vec<Prefix>,
+    table: Table,
+    exporter: Exporter,
+}
+
+struct Sessions {
+    treatment: Rc<Treatment>,
+    cursors: Vec<(IpAddr, Cursor)>,
+}
+
+impl Sessions {
+    fn new(first: Ipv4Addr, count: usize) -> Sessions {
+        let config = Config::parse(CONFIG).expect("the configuration is valid");
+        let group = &config.peer(first.into()).expect("it is a peer").group;
+        let dialect = Dialect {
+            families: Families::ALL,
+            four_byte_as: true,
+            ..Dialect::default()
+        };
+        let address = |n| IpAddr::from(Ipv4Addr::from_bits(first.to_bits() + n as u32));
+        Sessions {
+            treatment: Treatment::new(&config, group, &dialect),
+            cursors: (0..count)
+                .map(|n| (address(n), Cursor::default()))
+                .collect(),
+        }
+    }
+}
+
+fn prefixes(rng: &mut StdRng) -> Vec<Prefix> {
+    let prefix = |n: usize| match n < PREFIXES / 5 {
+        true => Prefix::from_bits(Family::Ipv6, (0x2001 << 32 | (n as u128 * 9973)) << 80, 48),
+        false => Prefix::from_bits(Family::Ipv4, (n as u128 * 11) << 104, 24),
+    };
+    let mut all: Vec<Prefix> = (0..PREFIXES).filter_map(prefix).collect();
+    all[..PREFIXES / 5].shuffle(rng);
+    all[PREFIXES / 5..].shuffle(rng);
+    all
+}
+
+impl Bench {
+    /// Applies one batch, whose attribute sets come from 10 clients and 10 eBGP peers.
+    fn apply(&mut self, places: impl Iterator<Item = usize>, version: u32, calls: &mut Calls) {
+        let (mut batch, mut writer) = (BatchWriter::default(), DecisionWriter::default());
+        for place in places {
+            let (prefix, set) = (self.prefixes[place], (place / PREFIXES_PER_SET) as u32);
+            let next_hop = match prefix.family() {
+                Family::Ipv4 => IpAddr::from([9; 4]),
+                Family::Ipv6 => IpAddr::from([0x20; 16]),
+            };
+            let attrs = Attributes {
+                as_path: AsPath::sequence([64500, 3356, 1299, version, set]),
+                local_pref: Some(100),
+                communities: vec![1, 2, 3, 4],
+                ..Attributes::new(next_hop)
+            };
+            let (source, role) = match ((set + version) % 20) as u8 {
+                n @ ..10 => ([198, 19, 0, n], Role::Client),
+                n => ([198, 18, 1, n], Role::Ebgp),
+            };
+            let path = Path {
+                id: 0,
+                source: source.into(),
+                role,
+                attrs: &attrs.to_bytes(),
+            };
+            batch.announce(prefix, writer.write([path]));
+        }
+        let (index, batch) = (Index(self.table.applied().0 + 1), batch.take());
+        calls
+            .time(|| self.table.apply(index, &batch, |_| true))
+            .expect("the batch is sound");
+    }
+
+    fn apply_bulk(&mut self, what: &str, count: usize, version: u32) {
+        let mut calls = Calls::default();
+        for start in (0..count).step_by(BULK_BATCH) {
+            self.apply(start..count.min(start + BULK_BATCH), version, &mut calls);
+        }
+        calls.report(what, count);
+    }
+
+    /// Brings all sessions up to date, timing each round of pulls. Returns the last one's bytes.
+    fn serve(&mut self, sessions: &mut Sessions, calls: &mut Calls) -> u32 {
+        let Bench {
+            table, exporter, ..
+        } = self;
+        let (mut bytes, mut out) = (0, Vec::new());
+        loop {
+            let mut pulled = Pulled::UpToDate;
+            calls.time(|| {
+                for (peer, cursor) in &mut sessions.cursors {
+                    out.clear();
+                    pulled =
+                        exporter.pull(table, &sessions.treatment, *peer, cursor, true, &mut out);
+                }
+                exporter.work(table);
+            });
+            bytes += out.iter().map(|slice| slice.end - slice.start).sum::<u32>();
+            if pulled == Pulled::Slices && sessions.cursors[0].1.reached() == table.changed() {
+                return bytes;
+            }
+        }
+    }
+
+    fn serve_bulk(&mut self, what: &str, sessions: &mut Sessions, count: usize) {
+        let mut calls = Calls::default();
+        let bytes = self.serve(sessions, &mut calls);
+        calls.report(what, count);
+        println!(
+            "    {:.1} MB to a peer; {}",
+            f64::from(bytes) / 1e6,
+            resident()
+        );
+    }
+
+    fn tidy(&mut self, sessions: &Sessions, calls: &mut Calls) {
+        let cursors = sessions.cursors.iter().map(|(_, cursor)| cursor);
+        calls.time(|| self.exporter.trim(cursors.clone()));
+        self.table
+            .keep_history_for(cursors.filter_map(Cursor::oldest_needed));
+        while calls.time(|| self.table.tidy()) {}
+    }
+
+    fn live(&mut self, clients: &mut Sessions, rng: &mut StdRng) {
+        const BATCHES: usize = 2000;
+        let [mut applying, mut serving, mut tidying] = Default::default();
+        for round in 0..BATCHES {
+            let places = (0..LIVE_BATCH).map(|_| rng.random_range(0..PREFIXES));
+            self.apply(places, 10 + round as u32, &mut applying);
+            self.serve(clients, &mut serving);
+            if round % 25 == 0 {
+                self.tidy(clients, &mut tidying);
+            }
+        }
+        applying.report("live: apply 300", BATCHES * LIVE_BATCH);
+        serving.report("live: serve 300", BATCHES * LIVE_BATCH);
+        tidying.report("live: trim and tidy", BATCHES * LIVE_BATCH);
+    }
+
+    fn copy(&self) {
+        let (mut writing, mut merging) = (Calls::default(), Calls::default());
+        let mut copy = Table::skipping_to(self.table.applied());
+        for shard in ShardId::all() {
+            let bytes = writing.time(|| self.table.write_shard(shard));
+            merging
+                .time(|| copy.merge_shard(shard, &bytes))
+                .expect("the shard is sound");
+        }
+        writing.report("copy: write", PREFIXES);
+        merging.report("copy: merge", PREFIXES);
+    }
+}
+
+fn resident() -> String {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let line = status.lines().find(|line| line.starts_with("VmRSS"));
+    line.unwrap_or_default().to_owned()
+}
+
+fn main() {
+    let mut rng = StdRng::seed_from_u64(1);
+    let mut bench = Bench {
+        prefixes: prefixes(&mut rng),
+        table: Table::default(),
+        exporter: Exporter::default(),
+    };
+    let mut clients = Sessions::new(Ipv4Addr::new(198, 19, 0, 0), SESSIONS);
+    let mut transit = Sessions::new(Ipv4Addr::new(198, 18, 1, 100), 1);
+    println!("    {}", resident());
+    bench.apply_bulk("load: apply", PREFIXES, 1);
+    bench.tidy(&clients, &mut Calls::default());
+    println!("    {}", resident());
+    bench.serve_bulk("join: 75 clients", &mut clients, PREFIXES);
+    bench.serve_bulk("join: an eBGP peer", &mut transit, PREFIXES);
+    bench.apply_bulk("flap: apply", 900_000, 2);
+    bench.serve_bulk("flap: 75 clients", &mut clients, 900_000);
+    bench.copy();
+    bench.tidy(&clients, &mut Calls::default());
+    bench.live(&mut clients, &mut rng);
+}

@@ -1,0 +1,248 @@
+//! What export promises beyond correct tables: sharing, packing, thrift and bounded memory.
+
+mod model;
+mod world;
+
+use bgp::Family;
+
+use self::world::{Flavour, Log, Node, Peer, Route, Rule};
+use crate::{Index, Pulled, ShardId, Table, limits::IDLE_TRIMS};
+
+const PREFIXES: usize = 200;
+
+/// A table of `sets` attribute sets in each family, all from peer 2.
+fn loaded(sets: usize) -> (Log, Node) {
+    let (mut log, mut node) = (Log::default(), Node::default());
+    log.append((0..PREFIXES).map(|n| (n, Some(Route::plain(2, (n % sets) as u32)))));
+    node.follow(&log, 1);
+    (log, node)
+}
+
+fn joined(number: u8, rule: Rule, node: &mut Node, log: &Log) -> Peer {
+    let mut peer = Peer::new(number, rule);
+    peer.drain(node, log);
+    (peer.sent, peer.slices, peer.markers) = Default::default();
+    peer
+}
+
+fn change(log: &mut Log, node: &mut Node, n: usize, route: Option<Route>) {
+    log.append([(n, route)]);
+    node.follow(log, 1);
+}
+
+fn pull_one_chunk(peer: &mut Peer, node: &mut Node, log: &Log) {
+    while peer.pull(node, log, true) == Pulled::Later {
+        assert!(node.exporter.work(&node.table));
+    }
+}
+
+#[test]
+fn a_full_table_takes_one_update_for_each_attribute_set() {
+    let (log, mut node) = loaded(20);
+    let mut peer = Peer::new(0, Rule::All);
+    peer.drain(&mut node, &log);
+    let bytes = peer.bytes();
+    let messages = bytes
+        .windows(17)
+        .filter(|w| w[..16] == [0xff; 16] && w[16] != 0xff);
+    assert_eq!(messages.count(), 2 * 20 + peer.markers.len());
+    assert_eq!(peer.markers, ["end of ipv4", "end of ipv6"]);
+    assert!(node.exporter.stats().chunks_encoded > 5);
+}
+
+#[test]
+fn a_table_of_one_decision_is_still_cut_into_chunks() {
+    let (log, mut node) = loaded(1);
+    let mut peer = Peer::new(0, Rule::All);
+    pull_one_chunk(&mut peer, &mut node, &log);
+    assert!((1..40).contains(&peer.sent));
+    peer.drain(&mut node, &log);
+    assert_eq!(peer.sent, PREFIXES);
+}
+
+#[test]
+fn moving_in_mid_table_costs_not_one_byte() {
+    let (log, mut node) = loaded(20);
+    let (mut stays, mut moves) = (Peer::new(0, Rule::All), Peer::new(0, Rule::All));
+    stays.drain(&mut node, &log);
+    while !moves.cursor.has_first_table() {
+        let mut next = Node {
+            table: Table::skipping_to(log.last()),
+            ..Node::default()
+        };
+        for shard in ShardId::all() {
+            next.table
+                .merge_shard(shard, &node.table.write_shard(shard))
+                .unwrap();
+        }
+        assert_eq!(moves.pull(&mut next, &log, true), Pulled::Later);
+        next.table.mark_complete();
+        pull_one_chunk(&mut moves, &mut next, &log);
+    }
+    assert_eq!(moves.bytes().len(), stays.bytes().len());
+}
+
+#[test]
+fn a_late_joiner_shares_the_first_table_and_the_passes_after_it() {
+    let (mut log, mut node) = loaded(20);
+    let mut early = joined(0, Rule::All, &mut node, &log);
+    for n in 0..3 {
+        change(&mut log, &mut node, n, None);
+        early.drain(&mut node, &log);
+        node.exporter.trim([early.cursor].iter());
+    }
+    let encoded = node.exporter.stats().chunks_encoded;
+    joined(3, Rule::All, &mut node, &log);
+    assert_eq!(node.exporter.stats().chunks_encoded, encoded);
+}
+
+#[test]
+fn sessions_that_pull_in_turns_come_to_share_chunks() {
+    let (mut log, mut node) = loaded(20);
+    let mut peers = [0, 3].map(|number| joined(number, Rule::All, &mut node, &log));
+    change(&mut log, &mut node, 0, None);
+    peers[0].drain(&mut node, &log);
+    // The second peer falls off the chain.
+    (0..=IDLE_TRIMS).for_each(|_| node.exporter.trim([peers[0].cursor].iter()));
+    for n in 1..9 {
+        change(&mut log, &mut node, n, None);
+        peers[n % 2].drain(&mut node, &log);
+    }
+    peers[1].drain(&mut node, &log);
+    let [a, b] = peers
+        .each_ref()
+        .map(|peer| &peer.slices.last().unwrap().chunk);
+    assert_eq!(a.address(), b.address());
+}
+
+#[test]
+fn a_stalled_session_keeps_no_chunk_and_gets_its_changes_merged() {
+    let (mut log, mut node) = loaded(20);
+    let [mut quick, mut stalled] = [0, 3].map(|number| joined(number, Rule::All, &mut node, &log));
+    for version in 50..60 {
+        change(&mut log, &mut node, 1, Some(Route::plain(2, version)));
+        quick.drain(&mut node, &log);
+    }
+    let chunks: Vec<_> = quick
+        .slices
+        .drain(..)
+        .map(|s| s.chunk.downgrade())
+        .collect();
+    for _ in 0..=IDLE_TRIMS {
+        assert!(chunks.iter().all(|chunk| chunk.is_alive()));
+        node.exporter.trim([quick.cursor, stalled.cursor].iter());
+    }
+    assert!(!chunks.iter().any(|chunk| chunk.is_alive()));
+    assert_eq!(node.exporter.stats().cached_bytes, 0);
+    assert_eq!(stalled.pull(&mut node, &log, false), Pulled::Later);
+    stalled.drain(&mut node, &log);
+    assert_eq!(stalled.sent, 1);
+}
+
+#[test]
+fn changes_that_a_peer_cannot_see_cost_it_nothing() {
+    let (mut log, mut node) = loaded(20);
+    let mut peer = joined(5, Rule::Odd, &mut node, &log);
+    let (there, hidden) = (log.earlier(1, 0), log.earlier(3, 0).unwrap());
+    change(&mut log, &mut node, 1, None);
+    change(&mut log, &mut node, 1, there);
+    change(&mut log, &mut node, 2, None);
+    change(
+        &mut log,
+        &mut node,
+        3,
+        Some(Route {
+            local_pref: 7,
+            ..hidden
+        }),
+    );
+    change(&mut log, &mut node, 999, Some(Route::plain(5, 0)));
+    peer.drain(&mut node, &log);
+    assert_eq!(peer.sent, 0);
+}
+
+#[test]
+fn a_new_policy_sends_only_what_differs() {
+    let (log, mut node) = loaded(20);
+    let mut peer = joined(0, Rule::All, &mut node, &log);
+    peer.set_rule(Rule::Odd);
+    node.exporter.trim([peer.cursor].iter());
+    peer.drain(&mut node, &log);
+    assert_eq!((peer.sent, peer.held.len()), (PREFIXES / 2, PREFIXES / 2));
+}
+
+#[test]
+fn a_refresh_sends_one_family_between_markers() {
+    let (log, mut node) = loaded(20);
+    let mut peer = joined(0, Rule::All, &mut node, &log);
+    peer.cursor.request_refresh(Family::Ipv6);
+    peer.drain(&mut node, &log);
+    assert_eq!(peer.sent, PREFIXES.div_ceil(3));
+    assert_eq!(peer.markers, ["Begin ipv6", "End ipv6"]);
+}
+
+#[test]
+fn a_route_that_fits_no_message_is_withdrawn_and_counted() {
+    let (mut log, mut node) = loaded(20);
+    let mut peer = joined(0, Rule::All, &mut node, &log);
+    let huge = Route {
+        flavour: Flavour::Huge,
+        ..Route::plain(2, 0)
+    };
+    change(&mut log, &mut node, 1, Some(huge));
+    peer.drain(&mut node, &log);
+    assert_eq!(peer.held.len(), PREFIXES - 1);
+    assert_eq!(node.exporter.stats().unsendable_routes, 1);
+}
+
+#[test]
+fn a_peer_that_is_sent_nothing_pins_nothing() {
+    let (mut log, mut node) = loaded(20);
+    let mut peer = joined(5, Rule::Nothing, &mut node, &log);
+    change(&mut log, &mut node, 1, None);
+    assert_eq!(peer.pull(&mut node, &log, false), Pulled::UpToDate);
+    assert_eq!(peer.cursor.oldest_needed(), None);
+}
+
+#[test]
+fn tombstones_and_decisions_go_once_the_horizon_has_passed() {
+    let (mut log, mut node) = loaded(20);
+    let mut peer = joined(0, Rule::All, &mut node, &log);
+    for _ in 0..2 {
+        log.append((0..PREFIXES).map(|n| (n, None)));
+    }
+    node.follow(&log, 2);
+    node.table.set_horizon(Index(log.last().0 - 1));
+    node.table.keep_history_for(std::iter::empty());
+    while node.table.tidy() {}
+    assert_eq!(node.table.tombstones(), PREFIXES);
+    node.table.set_horizon(log.last());
+    while node.table.tidy() {}
+    assert_eq!((node.table.tombstones(), node.table.decisions()), (0, 0));
+    assert_eq!(peer.pull(&mut node, &log, true), Pulled::BehindHorizon);
+}
+
+#[test]
+fn a_refused_shard_is_left_as_it_was() {
+    let (_, mut node) = loaded(20);
+    let [kept, gone] = [1, 2].map(world::prefix);
+    let mut batch = crate::BatchWriter::default();
+    [kept, gone].into_iter().for_each(|p| batch.withdraw(p));
+    let accept = |shard| shard != crate::shard_of(kept);
+    node.table.apply(Index(9), &batch.take(), accept).unwrap();
+    assert!(node.table.get(kept).is_some() && node.table.get(gone).is_none());
+}
+
+#[test]
+fn damaged_copies_never_panic() {
+    let (log, node) = loaded(20);
+    let shard = crate::shard_of(world::prefix(1));
+    let good = node.table.write_shard(shard);
+    for (place, flip) in (0..good.len()).flat_map(|place| [(place, 1), (place, 0xff)]) {
+        let (mut table, mut bad) = (Table::skipping_to(log.last()), good.to_vec());
+        assert!(table.merge_shard(shard, &good[..place]).is_err() || table.is_empty());
+        bad[place] ^= flip;
+        _ = table.merge_shard(shard, &bad);
+        assert!(table.shard(shard).all(|(_, d)| d.paths().count() <= 1));
+    }
+}

@@ -1,0 +1,205 @@
+//! Everything at once, at random: churn, peers of all speeds that move between two nodes, copied
+//! tables, horizons, refreshes and changes of policy. The peers do the checking.
+
+use bgp::Family;
+use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+
+use super::world::{Flavour, Log, Node, Peer, Route, Rule};
+use crate::{Index, Pulled, ShardId, Table, limits::CHUNK_BUDGET_BYTES};
+
+const PEERS: u8 = 9;
+const RULES: [Rule; 5] = [
+    Rule::All,
+    Rule::All,
+    Rule::Odd,
+    Rule::Untagged,
+    Rule::Nothing,
+];
+
+struct Model {
+    rng: StdRng,
+    prefixes: usize,
+    log: Log,
+    nodes: [Node; 2],
+    /// The node that is being copied to, and the shards that it lacks.
+    copy: Option<(usize, Vec<ShardId>)>,
+    /// Each peer, and its node.
+    peers: Vec<(Peer, usize)>,
+}
+
+impl Model {
+    fn new(seed: u64) -> Model {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let peer = |n| (Peer::new(n, *RULES.choose(&mut rng).unwrap()), 0);
+        Model {
+            peers: (0..PEERS).map(peer).collect(),
+            prefixes: *[10, 60, 200].choose(&mut rng).unwrap(),
+            rng,
+            log: Log::default(),
+            nodes: Default::default(),
+            copy: None,
+        }
+    }
+
+    fn step(&mut self) {
+        let (n, peer) = (self.rng.random_range(0..2), self.rng.random_range(0..PEERS));
+        let (session, owner) = &mut self.peers[usize::from(peer)];
+        let node = &mut self.nodes[n];
+        match self.rng.random_range(0..1000) {
+            0..50 => self.decide(),
+            50..170 => node.follow(&self.log, self.rng.random_range(1..4)),
+            170..320 => _ = node.exporter.work(&node.table),
+            320..340 => _ = node.table.tidy(),
+            340..360 => *owner = n,
+            360..364 => session.set_rule(*RULES.choose(&mut self.rng).unwrap()),
+            364..368 => session.cursor.request_refresh(Family::ALL[n]),
+            368..370 => *session = Peer::new(peer, Rule::All),
+            370..390 => self.trim(n),
+            390..400 => self.raise_horizon(),
+            400..402 if self.copy.is_none() => self.begin_copy(n),
+            402..440 => self.copy_some(),
+            _ => self.pull(peer),
+        }
+    }
+
+    fn decide(&mut self) {
+        use Flavour::{Huge, NoAdvertise, NoExport, Plain, Tagged};
+        let rng = &mut self.rng;
+        let count = *[0, 1, 2, 3, 5, 8, 20, self.prefixes].choose(rng).unwrap();
+        let (sets, version) = (rng.random_range(1..9), self.log.last().0 as u32 * 8);
+        let flavour = *[Plain, Plain, Tagged, NoExport, NoAdvertise]
+            .choose(rng)
+            .unwrap();
+        let change = |_| {
+            let n = rng.random_range(0..self.prefixes);
+            let (now, set) = (self.log.earlier(n, 0), rng.random_range(0..sets));
+            let source = rng.random_range(0..PEERS);
+            let fresh = Route::plain(((version + set) % 11) as u8, version + set);
+            let route = match rng.random_range(0..100) {
+                0..15 => None,
+                15..25 => self.log.earlier(n, 1),
+                25..30 => now.map(|route| Route { source, ..route }),
+                30..35 => now.map(|route| Route {
+                    local_pref: version,
+                    ..route
+                }),
+                35..55 => Some(Route { flavour, ..fresh }),
+                55..60 if n % 8 == 0 => Some(Route {
+                    flavour: Huge,
+                    ..fresh
+                }),
+                _ => Some(fresh),
+            };
+            (n, route)
+        };
+        let changes: Vec<_> = (0..count).map(change).collect();
+        self.log.append(changes);
+    }
+
+    fn pull(&mut self, number: u8) {
+        let (peer, owner) = &mut self.peers[usize::from(number)];
+        let node = &mut self.nodes[*owner];
+        for _ in 0..self.rng.random_range(0..2 + 10 / (number + 1)) {
+            if peer.pull(node, &self.log, self.rng.random_bool(0.8)) == Pulled::BehindHorizon {
+                assert!(peer.cursor.oldest_needed().unwrap() < node.table.horizon());
+                *peer = Peer::new(number, Rule::All);
+            }
+        }
+        peer.slices.clear();
+    }
+
+    fn trim(&mut self, n: usize) {
+        let local = self.peers.iter().filter(|(_, owner)| *owner == n);
+        let cursors = local.map(|(peer, _)| &peer.cursor);
+        let Node { table, exporter } = &mut self.nodes[n];
+        exporter.trim(cursors.clone());
+        table.keep_history_for(cursors.filter_map(|cursor| cursor.oldest_needed()));
+        assert!(exporter.cache.chunk_bytes() <= 2 * CHUNK_BUDGET_BYTES);
+    }
+
+    /// Now and then it passes the slowest peers, as when they pin too many tombstones.
+    fn raise_horizon(&mut self) {
+        let considered = *[3, 9, 9, 9].choose(&mut self.rng).unwrap();
+        let cursors = self.peers[..considered].iter().map(|(peer, _)| peer.cursor);
+        let needed = cursors.filter_map(|cursor| cursor.oldest_needed());
+        let applied = self.nodes.iter().map(|node| node.table.applied());
+        let horizon = needed.chain(applied).min().unwrap();
+        (self.nodes.iter_mut()).for_each(|node| node.table.set_horizon(horizon));
+    }
+
+    fn begin_copy(&mut self, n: usize) {
+        let donor = &self.nodes[1 - n].table;
+        let skipped = Index(
+            donor
+                .applied()
+                .0
+                .saturating_sub(self.rng.random_range(0..9)),
+        );
+        let mut table = Table::skipping_to(skipped);
+        table.set_horizon(donor.horizon());
+        if donor.is_ready() {
+            self.nodes[n] = Node {
+                table,
+                ..Node::default()
+            };
+            self.copy = Some((n, ShardId::all().collect()));
+        }
+    }
+
+    fn copy_some(&mut self) {
+        let Some((n, lacking)) = &mut self.copy else {
+            return;
+        };
+        for shard in lacking.drain(..lacking.len().min(50)) {
+            let bytes = self.nodes[1 - *n].table.write_shard(shard);
+            self.nodes[*n].table.merge_shard(shard, &bytes).unwrap();
+        }
+        if lacking.is_empty() {
+            self.nodes[*n].table.mark_complete();
+            self.copy = None;
+        }
+    }
+
+    fn settle(&mut self) {
+        while self.copy.is_some() {
+            self.copy_some();
+        }
+        (self.nodes.iter_mut()).for_each(|node| node.follow(&self.log, usize::MAX));
+        for shard in ShardId::all() {
+            let [a, b] = self.nodes.each_ref().map(|node| &node.table);
+            assert_eq!(a.shard(shard).count(), b.shard(shard).count());
+            assert!(
+                a.shard(shard)
+                    .all(|(prefix, _)| a.get(prefix) == b.get(prefix))
+            );
+        }
+        for (peer, owner) in &mut self.peers {
+            let node = &mut self.nodes[*owner];
+            if peer.pull(node, &self.log, true) != Pulled::BehindHorizon {
+                peer.drain(node, &self.log);
+                let count = |word| peer.markers.iter().filter(|m| m.starts_with(word)).count();
+                assert_eq!(count("end of ipv6"), 1);
+                assert_eq!(count("Begin") > 0, count("End") > 0);
+            }
+        }
+    }
+}
+
+/// `STRATUS_SEEDS` asks for more runs than the usual few.
+#[test]
+fn peers_follow_the_log_whatever_happens() {
+    let seeds = std::env::var("STRATUS_SEEDS").map_or(30, |text| text.parse().unwrap());
+    let (mut sent, mut sent_exactly) = (0, 0);
+    for seed in 0..seeds {
+        println!("seed {seed}");
+        let mut model = Model::new(seed);
+        (0..3000).for_each(|_| model.step());
+        model.settle();
+        for (peer, _) in &model.peers {
+            sent += peer.sent;
+            sent_exactly += peer.sent_exactly;
+        }
+    }
+    println!("{sent_exactly} of {sent} prefixes were sent in exact passes");
+    assert!(sent_exactly > sent / 4);
+}

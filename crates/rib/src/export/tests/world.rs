@@ -1,0 +1,379 @@
+//! A log of decisions, nodes that follow it, and peers that check every message they are sent.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    net::{IpAddr, Ipv4Addr},
+    rc::Rc,
+};
+
+use bgp::{
+    AsPath, Attributes, Decoder, Dialect, Families, Family, Message, NO_ADVERTISE, NO_EXPORT,
+    Prefix, RefreshKind, message_len,
+};
+use bytes::Bytes;
+use config::{Config, Role};
+
+use super::super::cursor::Knowledge;
+use crate::{
+    BatchWriter, Cursor, DecisionWriter, Exporter, Index, Path, Pulled, Slice, Table, Treatment,
+};
+
+const TAG: u32 = 0x0001_0001;
+
+/// The `n`th prefix. Every third is IPv6, and the odd ones are in the set "odd".
+pub(super) fn prefix(n: usize) -> Prefix {
+    let text = match n % 3 {
+        0 => format!("{}:{n:x}::/{}", 2000 + n % 2, 32 + n % 97),
+        _ => format!("{}.{}.{}.0/24", 10 + n % 2, n % 251, n / 251),
+    };
+    text.parse().unwrap()
+}
+
+fn is_odd(prefix: Prefix) -> bool {
+    let text = prefix.to_string();
+    text.starts_with("11.") || text.starts_with("2001:")
+}
+
+/// Peers are numbered, and take the three roles in turn.
+fn address(peer: u8) -> IpAddr {
+    Ipv4Addr::new(192, 0, 2, peer).into()
+}
+
+fn role(peer: u8) -> Role {
+    [Role::Client, Role::NonClient, Role::Ebgp][usize::from(peer % 3)]
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Flavour {
+    Plain,
+    Tagged,
+    NoExport,
+    NoAdvertise,
+    Huge,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) struct Route {
+    pub(super) source: u8,
+    pub(super) version: u32,
+    pub(super) local_pref: u32,
+    pub(super) flavour: Flavour,
+}
+
+impl Route {
+    pub(super) fn plain(source: u8, version: u32) -> Route {
+        Route {
+            source,
+            version,
+            local_pref: 100,
+            flavour: Flavour::Plain,
+        }
+    }
+
+    fn attributes(self, family: Family) -> Attributes {
+        let next_hop = ["203.0.113.9", "2001:db8::9"][family as usize];
+        Attributes {
+            as_path: AsPath::sequence([64500, 100_000 + self.version]),
+            local_pref: Some(self.local_pref),
+            med: Some(9),
+            originator_id: Some(Ipv4Addr::new(1, 1, 1, 1)),
+            cluster_list: vec![Ipv4Addr::new(198, 18, 0, 1)],
+            extended_communities: vec![0x0002 << 48, 0x4004 << 48],
+            communities: match self.flavour {
+                Flavour::Plain => vec![],
+                Flavour::Tagged => vec![TAG],
+                Flavour::NoExport => vec![7, NO_EXPORT],
+                Flavour::NoAdvertise => vec![NO_ADVERTISE],
+                Flavour::Huge => (0..1100).collect(),
+            },
+            ..Attributes::new(next_hop.parse().unwrap())
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Rule {
+    All,
+    Odd,
+    Untagged,
+    Nothing,
+}
+
+const CONFIG: &str = r#"
+    router = { asn = 65000, router_id = "198.18.0.1", addresses = ["198.18.0.1"] }
+    policy.All = { default = "accept" }
+    policy.Nothing = { default = "reject" }
+    [[policy.Odd.term]]
+    match = { prefix = ["11.0.0.0/8 le 32", "2001::/16 le 128"] }
+    then = { action = "accept" }
+    [[policy.Untagged.term]]
+    match = { community = ["1:1"] }
+    then = { action = "reject" }
+    [[policy.Untagged.term]]
+    then = { med = 5, action = "accept" }
+    [[peer]]
+    address = "192.0.2.0/24"
+    group = "g"
+    [group.g]
+"#;
+
+#[derive(Default)]
+pub(super) struct Log {
+    batches: Vec<(Index, Bytes)>,
+    /// Every state that each prefix has had.
+    states: BTreeMap<Prefix, Vec<(Index, Option<Route>)>>,
+}
+
+impl Log {
+    pub(super) fn last(&self) -> Index {
+        self.batches.last().map_or(Index(0), |batch| batch.0)
+    }
+
+    pub(super) fn append(&mut self, changes: impl IntoIterator<Item = (usize, Option<Route>)>) {
+        let index = Index(self.last().0 + 2);
+        let (mut batch, mut writer) = (BatchWriter::default(), DecisionWriter::default());
+        for (n, route) in changes {
+            let prefix = prefix(n);
+            let states = self.states.entry(prefix).or_insert(vec![(Index(0), None)]);
+            states.pop_if(|state| state.0 == index);
+            states.push((index, route));
+            let Some(route) = route else {
+                batch.withdraw(prefix);
+                continue;
+            };
+            let path = Path {
+                id: 0,
+                source: address(route.source),
+                role: role(route.source),
+                attrs: &route.attributes(prefix.family()).to_bytes(),
+            };
+            batch.announce(prefix, writer.write([path]));
+        }
+        self.batches.push((index, batch.take()));
+    }
+
+    /// The state that a prefix had `back` changes ago.
+    pub(super) fn earlier(&self, n: usize, back: usize) -> Option<Route> {
+        self.states.get(&prefix(n))?.iter().nth_back(back)?.1
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Node {
+    pub(super) table: Table,
+    pub(super) exporter: Exporter,
+}
+
+impl Node {
+    /// Applies up to `most` more batches.
+    pub(super) fn follow(&mut self, log: &Log, most: usize) {
+        let next = (log.batches).partition_point(|batch| batch.0 <= self.table.applied());
+        for (index, batch) in log.batches[next..].iter().take(most) {
+            self.table.apply(*index, batch, |_| true).unwrap();
+        }
+    }
+}
+
+pub(super) struct Peer {
+    number: u8,
+    rule: Rule,
+    dialect: Dialect,
+    treatment: Rc<Treatment>,
+    pub(super) cursor: Cursor,
+    pub(super) held: BTreeMap<Prefix, Vec<u8>>,
+    /// The earliest state of each prefix that explains all that the peer was sent of it.
+    explained: BTreeMap<Prefix, usize>,
+    /// What a refresh has not yet sent again.
+    stale: BTreeSet<Prefix>,
+    pub(super) markers: Vec<String>,
+    pub(super) slices: Vec<Slice>,
+    /// The prefixes that it was sent, and how many of them in passes that had to be exact.
+    pub(super) sent: usize,
+    pub(super) sent_exactly: usize,
+}
+
+impl Peer {
+    pub(super) fn new(number: u8, rule: Rule) -> Peer {
+        let dialect = Dialect {
+            families: match number {
+                7 => Families::only(Family::Ipv6),
+                _ => Families::ALL,
+            },
+            four_byte_as: true,
+            enhanced_refresh: true,
+            ..Dialect::default()
+        };
+        Peer {
+            number,
+            rule,
+            dialect,
+            treatment: treatment(number, rule, &dialect),
+            cursor: Cursor::default(),
+            held: BTreeMap::new(),
+            explained: BTreeMap::new(),
+            stale: BTreeSet::new(),
+            markers: Vec::new(),
+            slices: Vec::new(),
+            sent: 0,
+            sent_exactly: 0,
+        }
+    }
+
+    pub(super) fn set_rule(&mut self, rule: Rule) {
+        self.rule = rule;
+        self.treatment = treatment(self.number, rule, &self.dialect);
+    }
+
+    pub(super) fn bytes(&self) -> Vec<u8> {
+        self.slices.iter().flat_map(Slice::bytes).collect()
+    }
+
+    /// The outbound rules, written a second time.
+    fn expected(&self, prefix: Prefix, route: Option<Route>) -> Option<Vec<u8>> {
+        let (route, ours) = (route?, role(self.number));
+        let withheld = route.source == self.number
+            || !self.dialect.families.contains(prefix.family())
+            || ours == Role::NonClient && role(route.source) == Role::NonClient
+            || matches!(route.flavour, Flavour::NoAdvertise | Flavour::Huge)
+            || route.flavour == Flavour::NoExport && ours == Role::Ebgp
+            || self.rule == Rule::Nothing
+            || self.rule == Rule::Odd && !is_odd(prefix)
+            || self.rule == Rule::Untagged && route.flavour == Flavour::Tagged;
+        if withheld {
+            return None;
+        }
+        let mut attrs = route.attributes(prefix.family());
+        if ours == Role::Ebgp {
+            attrs.as_path = AsPath::sequence([65000, 64500, 100_000 + route.version]);
+            (attrs.local_pref, attrs.med, attrs.originator_id) = (None, None, None);
+            attrs.cluster_list.clear();
+            attrs.extended_communities.truncate(1);
+            if prefix.family() == Family::Ipv4 {
+                attrs.next_hop = "198.18.0.1".parse().unwrap();
+            }
+        }
+        if self.rule == Rule::Untagged {
+            attrs.med = Some(5);
+        }
+        Some(attrs.to_bytes())
+    }
+
+    /// Pulls once, and checks all that comes of it.
+    pub(super) fn pull(&mut self, node: &mut Node, log: &Log, may_begin: bool) -> Pulled {
+        let (before, mut slices) = (self.cursor, Vec::new());
+        let (peer, cursor) = (address(self.number), &mut self.cursor);
+        let (table, treatment) = (&node.table, &self.treatment);
+        let pulled = (node.exporter).pull(table, treatment, peer, cursor, may_begin, &mut slices);
+        assert!(pulled == Pulled::Slices || slices.is_empty() && self.cursor == before);
+        let exact = self.must_be_exact(before, table);
+        for slice in &slices {
+            let mut rest = &slice.bytes()[..];
+            while !rest.is_empty() {
+                let len = message_len(rest, 4096).unwrap().unwrap();
+                self.receive(rest.split_off(..len).unwrap(), log, exact);
+            }
+        }
+        self.slices.extend(slices);
+        let wire = postcard::to_stdvec(&self.cursor).unwrap();
+        self.cursor = postcard::from_bytes(&wire).unwrap();
+        let settled =
+            self.cursor.underway().is_none() && self.cursor.seen() == self.cursor.reached();
+        if pulled == Pulled::Slices && settled {
+            self.assert_holds(log, self.cursor.reached());
+        }
+        pulled
+    }
+
+    /// Pulls until the peer is up to date.
+    pub(super) fn drain(&mut self, node: &mut Node, log: &Log) {
+        for _ in 0..10_000 {
+            match self.pull(node, log, true) {
+                Pulled::UpToDate => return self.assert_holds(log, log.last()),
+                Pulled::Later if !node.exporter.work(&node.table) => {
+                    node.exporter.trim([self.cursor].iter());
+                }
+                Pulled::BehindHorizon => panic!("behind the horizon"),
+                _ => (),
+            }
+        }
+        panic!("peer {} never catches up", self.number);
+    }
+
+    fn must_be_exact(&self, mut cursor: Cursor, table: &Table) -> bool {
+        cursor.adopt(&self.treatment);
+        let next = cursor.next_pass(table.changed(), &self.treatment);
+        let pass = cursor.underway().map_or(next, |(pass, _)| pass);
+        let recalled = !pass.is_full() && table.history().reaches(pass.from);
+        pass.is_first() || pass.knowledge == Knowledge::Exact && recalled
+    }
+
+    fn receive(&mut self, message: &[u8], log: &Log, exact: bool) {
+        match Decoder::default().decode(message, &self.dialect).unwrap() {
+            Message::Update(update) => {
+                assert!(update.faults.is_empty());
+                if let Some(family) = update.end_of_rib {
+                    self.assert_holds(log, self.cursor.reached());
+                    self.markers.push(format!("end of {family}"));
+                }
+                for nlri in &update.withdrawn {
+                    self.take(nlri.prefix, None, log, exact);
+                }
+                for (attrs, nlri) in update.announced() {
+                    for nlri in nlri {
+                        self.take(nlri.prefix, Some(attrs.to_vec()), log, exact);
+                    }
+                }
+            }
+            Message::RouteRefresh(refresh) => {
+                let family = refresh.family.unwrap();
+                let of_family = |prefix: &&Prefix| prefix.family() == family;
+                match refresh.kind {
+                    RefreshKind::Begin => self.stale.extend(self.held.keys().filter(of_family)),
+                    _ => assert_eq!(self.stale.iter().find(of_family), None),
+                }
+                self.markers.push(format!("{:?} {family}", refresh.kind));
+            }
+            _ => panic!("an exporter sends no other message"),
+        }
+    }
+
+    fn take(&mut self, prefix: Prefix, attrs: Option<Vec<u8>>, log: &Log, exact: bool) {
+        let states = &log.states[&prefix];
+        let earliest = self.explained.get(&prefix).copied().unwrap_or(0);
+        let mut possible = (earliest..states.len()).filter(|&n| states[n].0 <= self.cursor.seen());
+        let found = possible.find(|&n| self.expected(prefix, states[n].1) == attrs);
+        let found = found.unwrap_or_else(|| panic!("{prefix} went back, or is wrong: {states:?}"));
+        self.explained.insert(prefix, found);
+        // Whether a route fits a message is only found out by writing it.
+        let huge = |state: &(_, Option<Route>)| state.1.is_some_and(|r| r.flavour == Flavour::Huge);
+        if exact && (attrs.is_some() || !states.iter().any(huge)) {
+            assert_ne!(self.held.get(&prefix), attrs.as_ref(), "{prefix}: needless");
+            self.sent_exactly += 1;
+        }
+        self.sent += 1;
+        self.stale.remove(&prefix);
+        match attrs {
+            Some(attrs) => self.held.insert(prefix, attrs),
+            None => self.held.remove(&prefix),
+        };
+    }
+
+    fn assert_holds(&self, log: &Log, index: Index) {
+        for (&prefix, states) in &log.states {
+            let (_, route) = states[states.partition_point(|state| state.0 <= index) - 1];
+            let (held, peer) = (self.held.get(&prefix), self.number);
+            let expected = self.expected(prefix, route);
+            assert_eq!(
+                held,
+                expected.as_ref(),
+                "{prefix} of peer {peer} at {index}"
+            );
+        }
+    }
+}
+
+fn treatment(peer: u8, rule: Rule, dialect: &Dialect) -> Rc<Treatment> {
+    let role = ["client", "non-client", "ebgp"][usize::from(peer % 3)];
+    let config = Config::parse(&format!("{CONFIG}role = '{role}'\nexport = '{rule:?}'")).unwrap();
+    Treatment::new(&config, &config.peer(address(peer)).unwrap().group, dialect)
+}
