@@ -1,1 +1,31 @@
-//! One node: sessions, journals, shards and export, without I/O.
+//! One node of the reflector, without sockets, threads or a clock.
+//!
+//! A [`Worker`] takes packets from peers, messages from other workers and events from the cluster
+//! log, and gives back packets, messages and proposals. A route passes through the modules in
+//! this order:
+//!
+//! 1. `door` takes the packet in, or hands it on to the peer's owner.
+//! 2. `slot` finds the `session`, and has its bytes committed in the `journal`.
+//! 3. `session` parses them, and `feed` carries the changes to their shards' owners.
+//! 4. `decider` chooses best paths, and proposes them to the cluster log.
+//! 5. `decisions` applies the log to this node's decision table.
+//! 6. `session` pulls what its peer lacks, has it committed in the journal, and sends it.
+//!
+//! Workers talk to each other through a `mesh` of reliable channels.
+
+mod decider;
+mod decisions;
+mod door;
+mod export;
+mod feed;
+pub mod inspect;
+mod journal;
+mod mesh;
+mod pipeline;
+mod session;
+mod slot;
+mod view;
+mod worker;
+
+pub use view::settings;
+pub use worker::{Setup, Worker};

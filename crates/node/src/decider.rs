@@ -1,0 +1,185 @@
+//! The shards that this node owns: paths in from the feed, decisions out to the cluster log.
+//!
+//! A shard has no standby. Its new owner reads it from every slot, waits until all have reported
+//! (I7) and until its own decision table has everything that the last owner got into the log, and
+//! then proposes only what differs from that table.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::{Duration, Instant};
+
+use cluster::{Index, NodeId, Request, SlotId};
+use rib::{SessionId, ShardId, Shards, Source, Table};
+
+use crate::feed::{Feed, Feeder};
+use crate::view::{self, View};
+
+/// The most that goes into one proposal.
+const BATCH_PREFIXES: usize = 4096;
+
+/// One proposal is under way at a time, so that changes merge and batches grow with the load.
+/// Only while batches come out full may there be more.
+const FULL_BATCHES_IN_FLIGHT: usize = 3;
+
+/// A round costs a message to and from every node, so they are not run back to back.
+const ROUND_SPACING: Duration = Duration::from_millis(4);
+
+pub(crate) struct Decider {
+    pub(crate) shards: Shards,
+    /// Each shard that is held, with its epoch.
+    epochs: BTreeMap<ShardId, Index>,
+    /// Each shard that decides nothing yet, with the slots that have not reported.
+    reading: BTreeMap<ShardId, BTreeSet<SlotId>>,
+    sources: BTreeMap<SlotId, Vec<SessionId>>,
+    /// The owners that have not answered the round, while there is one.
+    unanswered: BTreeSet<NodeId>,
+    /// Names the round. It starts at the tenure, shifted, so that no answer is ever a former one's.
+    round: u64,
+    next_round: Option<Instant>,
+    in_flight: usize,
+    batches_are_full: bool,
+}
+
+impl Decider {
+    /// A decider lasts for one tenure.
+    pub(crate) fn new(view: &View) -> Decider {
+        Decider {
+            shards: Shards::new(view.config.clone()),
+            epochs: BTreeMap::new(),
+            reading: BTreeMap::new(),
+            sources: BTreeMap::new(),
+            unanswered: BTreeSet::new(),
+            round: view.tenure().unwrap_or_default().0 << 32,
+            next_round: None,
+            in_flight: 0,
+            batches_are_full: false,
+        }
+    }
+
+    pub(crate) fn shard_count(&self) -> usize {
+        self.epochs.len()
+    }
+
+    /// Whether the paths of `shard` are all here.
+    pub(crate) fn is_deciding(&self, shard: ShardId) -> bool {
+        self.epochs.contains_key(&shard) && !self.reading.contains_key(&shard)
+    }
+
+    /// Follows the map, which has given `moved` slots new epochs.
+    pub(crate) fn follow(&mut self, view: &View, moved: &[SlotId], feeder: &mut Feeder) {
+        let mut read = |slot, shard| feeder.send(view.slot(slot).owner, &Feed::Read { slot, shard });
+        for shard in view::all_shards() {
+            let placement = view.shard(shard);
+            if placement.owner != view.me || view.tenure().is_none() {
+                if self.epochs.remove(&shard).is_some() {
+                    self.reading.remove(&shard);
+                    self.shards.release(shard);
+                }
+            } else if self.epochs.insert(shard, placement.epoch) != Some(placement.epoch) {
+                self.shards.acquire(shard);
+                self.reading.insert(shard, view::all_slots().collect());
+                view::all_slots().for_each(|slot| read(slot, shard));
+            } else if let Some(missing) = self.reading.get(&shard) {
+                let orphaned = moved.iter().filter(|slot| missing.contains(slot));
+                orphaned.for_each(|&slot| read(slot, shard));
+            }
+        }
+        // The new owner may have acknowledged input that the old one never saw.
+        if !moved.is_empty() {
+            self.unanswered.clear();
+        }
+    }
+
+    pub(crate) fn handle_sources(&mut self, slot: SlotId, sources: Vec<Source>) {
+        let now: Vec<SessionId> = sources.iter().map(|source| source.session).collect();
+        let before = self.sources.insert(slot, now.clone()).unwrap_or_default();
+        for &ended in before.iter().filter(|session| !now.contains(session)) {
+            self.shards.remove_source(ended);
+        }
+        for source in sources.into_iter().filter(|s| !before.contains(&s.session)) {
+            self.shards.add_source(source);
+        }
+    }
+
+    /// Routes that were sent before we got their shard are left out: the read will bring them.
+    pub(crate) fn handle_routes(&mut self, session: SessionId, routes: &[u8], seen: Index, view: &View) {
+        let accept = |shard| view.speaks_for_shard(view.me, seen, shard);
+        let applied = self.shards.apply(session, routes, accept);
+        applied.expect("workers speak one version");
+    }
+
+    pub(crate) fn handle_read_done(&mut self, slot: SlotId, shard: ShardId) {
+        if let Some(missing) = self.reading.get_mut(&shard) {
+            missing.remove(&slot);
+        }
+    }
+
+    pub(crate) fn handle_answer(&mut self, from: NodeId, round: u64) {
+        if round == self.round && self.unanswered.remove(&from) && self.unanswered.is_empty() {
+            self.shards.finish_round();
+        }
+    }
+
+    /// So many of our proposals have come back through the log.
+    pub(crate) fn handle_applied(&mut self, proposals: usize) {
+        self.in_flight -= proposals;
+    }
+
+    /// Decides what can be decided. Returns when there will be more to do, if no input comes.
+    pub(crate) fn step(
+        &mut self,
+        table: &Table,
+        feeder: &mut Feeder,
+        view: &View,
+        requests: &mut VecDeque<Request>,
+        now: Instant,
+    ) -> Option<Instant> {
+        let tenure = view.tenure()?;
+        let activated = self.activate_one(table);
+        if self.may_propose()
+            && let Some(batch) = self.shards.decide(BATCH_PREFIXES)
+        {
+            self.in_flight += 1;
+            self.batches_are_full = self.shards.has_work();
+            let seen = view.map.version;
+            requests.push_back(Request::Propose { tenure, seen, batch });
+        }
+        let next_round = self.begin_round(feeder, view, now);
+        (activated || self.may_propose()).then_some(now).or(next_round)
+    }
+
+    fn may_propose(&self) -> bool {
+        let limit = if self.batches_are_full { FULL_BATCHES_IN_FLIGHT } else { 1 };
+        self.in_flight < limit && self.shards.has_work()
+    }
+
+    fn activate_one(&mut self, table: &Table) -> bool {
+        let caught_up = |shard: &ShardId| table.is_ready() && table.applied().0 >= self.epochs[shard].0;
+        let mut reading = self.reading.iter();
+        let ready = reading.find(|(shard, missing)| missing.is_empty() && caught_up(shard));
+        let Some((&shard, _)) = ready else {
+            return false;
+        };
+        self.reading.remove(&shard);
+        self.shards.activate(shard, table);
+        true
+    }
+
+    /// Begins a round if one is wanted. Returns when to try again, if it is only too early.
+    fn begin_round(&mut self, feeder: &mut Feeder, view: &View, now: Instant) -> Option<Instant> {
+        if !self.unanswered.is_empty() || !self.shards.wants_round() {
+            return None;
+        }
+        if let Some(at) = self.next_round.filter(|&at| now < at) {
+            return Some(at);
+        }
+        // An owner that is out of service never answers, and its slot's next epoch voids the round.
+        self.unanswered = view.map.slots.iter().map(|slot| slot.owner).collect();
+        self.round += 1;
+        self.next_round = Some(now + ROUND_SPACING);
+        self.shards.begin_round();
+        for &owner in &self.unanswered {
+            feeder.send(owner, &Feed::Ask(self.round));
+        }
+        None
+    }
+}

@@ -1,0 +1,106 @@
+//! When sessions may pull from the decision table.
+//!
+//! A pass costs one packet for every session, however few changes it carries. Passes are therefore
+//! spaced out, by more the more sessions there are. The first change after a quiet moment never
+//! waits.
+
+use std::net::IpAddr;
+use std::rc::Rc;
+use std::time::{Duration, Instant};
+
+use bgp::Dialect;
+use config::{Config, Group};
+use rib::{Cursor, Exporter, Pulled, Slice, Table, Treatment};
+
+use crate::session::Appetite;
+use crate::slot::Slots;
+
+/// The least time between two passes, for each session that they go to.
+const SPACING_PER_SESSION: Duration = Duration::from_micros(40);
+
+/// How soon a session that waits for a pass asks again.
+const RETRY: Duration = Duration::from_micros(500);
+
+const TRIM_INTERVAL: Duration = Duration::from_millis(250);
+
+#[derive(Default)]
+pub(crate) struct Exports {
+    pub(crate) exporter: Exporter,
+    /// By group name and dialect, under the current configuration.
+    treatments: Vec<(String, Dialect, Rc<Treatment>)>,
+    next_pass: Option<Instant>,
+    next_trim: Option<Instant>,
+}
+
+/// One turn, in which all sessions see the same table and so come to share passes.
+pub(crate) struct Export<'a> {
+    exports: &'a mut Exports,
+    table: &'a Table,
+    config: &'a Config,
+    may_begin: bool,
+    began: bool,
+}
+
+impl Exports {
+    pub(crate) fn forget_treatments(&mut self) {
+        self.treatments.clear();
+    }
+
+    /// Frees the chunks that no session will ask for.
+    pub(crate) fn trim(&mut self, slots: &Slots, now: Instant) {
+        if self.next_trim.is_none_or(|at| at <= now) {
+            self.next_trim = Some(now + TRIM_INTERVAL);
+            let established = slots.sessions().filter(|s| s.phase.established().is_some());
+            self.exporter.trim(established.map(|session| &session.cursor));
+        }
+    }
+
+    /// Gives every session a turn. Returns when the next one is wanted.
+    pub(crate) fn step(&mut self, slots: &mut Slots, table: &Table, config: &Config, now: Instant) -> Option<Instant> {
+        let preparing = self.exporter.work(table);
+        let may_begin = self.next_pass.is_none_or(|at| at <= now);
+        let mut export = Export { exports: self, table, config, may_begin, began: false };
+        let (mut appetite, mut sessions) = (Appetite::None, 0);
+        for session in slots.sessions_mut() {
+            appetite = appetite.max(session.pull(&mut export, now));
+            sessions += 1;
+        }
+        if export.began {
+            self.next_pass = Some(now + SPACING_PER_SESSION * sessions);
+        }
+        match appetite {
+            _ if preparing => Some(now),
+            Appetite::More => Some(now),
+            Appetite::Waiting => self.next_pass.filter(|&at| at > now).or(Some(now + RETRY)),
+            Appetite::None => None,
+        }
+    }
+}
+
+impl Export<'_> {
+    pub(crate) fn treatment(&mut self, group: &Group, dialect: &Dialect) -> Rc<Treatment> {
+        let known = &mut self.exports.treatments;
+        let found = known.iter().find(|(name, spoken, _)| (name, spoken) == (&group.name, dialect));
+        if let Some((_, _, treatment)) = found {
+            return treatment.clone();
+        }
+        let treatment = Treatment::new(self.config, group, dialect);
+        known.push((group.name.clone(), *dialect, treatment.clone()));
+        treatment
+    }
+
+    /// One pull, for a session that is `idle` enough to begin a pass or not.
+    pub(crate) fn pull(
+        &mut self,
+        treatment: &Rc<Treatment>,
+        peer: IpAddr,
+        cursor: &mut Cursor,
+        idle: bool,
+        out: &mut Vec<Slice>,
+    ) -> Pulled {
+        let (may_begin, had) = (self.may_begin && idle, out.len());
+        let pulled = self.exports.exporter.pull(self.table, treatment, peer, cursor, may_begin, out);
+        self.began |= may_begin && out.len() > had;
+        pulled
+    }
+}

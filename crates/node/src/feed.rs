@@ -1,0 +1,97 @@
+//! The feed: committed input, on its way from sessions' owners to shards' owners.
+//!
+//! Every route in it is the state of a prefix at the moment of sending, so a shard only ever moves
+//! forward. There is no queue beyond the channels' own: when one of them is full, parsing stops,
+//! and TCP windows close (I9).
+
+use std::time::Duration;
+
+use bgp::Nlri;
+use bytes::Bytes;
+use cluster::{Map, NodeId, SlotId};
+use rib::{RouteWriter, SessionId, ShardId, Source};
+use serde::{Deserialize, Serialize};
+
+use crate::mesh::Mesh;
+
+/// What one channel may have under way. It carries a burst across a failover without closing windows.
+const BACKLOG_BYTES: usize = 1 << 20;
+
+/// Only checkpoints wait for the feed's acknowledgements, and they are in no hurry.
+const ACK_DELAY: Duration = Duration::from_millis(10);
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Feed {
+    /// All established sessions of a slot. The routes of any other no longer count.
+    Sources { slot: SlotId, sources: Vec<Source> },
+    Routes { slot: SlotId, session: SessionId, routes: Bytes },
+    /// From a shard's new owner: send all the routes that this slot has for it.
+    Read { slot: SlotId, shard: ShardId },
+    ReadDone { slot: SlotId, shard: ShardId },
+    /// From a shard's owner, who has a prefix to withdraw: the start of a round.
+    Ask(u64),
+    Answer(u64),
+}
+
+pub(crate) struct Feeder {
+    pub(crate) mesh: Mesh,
+    /// One session's changes, for each node in service.
+    writers: Vec<(NodeId, RouteWriter)>,
+    /// Which of them each shard's changes go to.
+    writer_of_shard: Vec<Option<usize>>,
+}
+
+impl Feeder {
+    pub(crate) fn new(me: NodeId) -> Feeder {
+        Feeder {
+            mesh: Mesh::new(me, ACK_DELAY),
+            writers: Vec::new(),
+            writer_of_shard: Vec::new(),
+        }
+    }
+
+    pub(crate) fn set_map(&mut self, map: &Map) {
+        self.mesh.set_map(map);
+        self.writers = map.in_service().map(|node| (node, RouteWriter::default())).collect();
+        let position = |shard: &cluster::Shard| self.writers.iter().position(|(node, _)| *node == shard.owner);
+        self.writer_of_shard = map.shards.iter().map(position).collect();
+    }
+
+    pub(crate) fn has_room(&self) -> bool {
+        self.mesh.largest_backlog_bytes() < BACKLOG_BYTES
+    }
+
+    pub(crate) fn has_room_for(&self, node: NodeId) -> bool {
+        self.mesh.backlog_bytes(node) < BACKLOG_BYTES
+    }
+
+    /// Adds a change, with its attributes unless it is a withdrawal. `send_routes` must follow.
+    pub(crate) fn push(&mut self, shard: ShardId, nlri: Nlri, attrs: Option<&[u8]>) {
+        // A shard without an owner in service will be read by its next one.
+        if let Some(at) = self.writer_of_shard[usize::from(shard.0)] {
+            let (_, writer) = &mut self.writers[at];
+            match attrs {
+                Some(attrs) => writer.announce(attrs, nlri),
+                None => writer.withdraw(nlri),
+            }
+        }
+    }
+
+    /// Sends the changes that were pushed, as those of `session`.
+    pub(crate) fn send_routes(&mut self, slot: SlotId, session: SessionId) {
+        for (node, writer) in self.writers.iter_mut().filter(|(_, w)| !w.is_empty()) {
+            let routes = writer.take();
+            self.mesh.send(*node, &Feed::Routes { slot, session, routes });
+        }
+    }
+
+    pub(crate) fn send(&mut self, to: NodeId, message: &Feed) {
+        self.mesh.send(to, message);
+    }
+
+    pub(crate) fn broadcast(&mut self, message: &Feed) {
+        for (node, _) in &self.writers {
+            self.mesh.send(*node, message);
+        }
+    }
+}

@@ -1,0 +1,64 @@
+//! The journal: how a slot's owner gets its copies to hold something before it acts on it.
+//!
+//! A slot has one journal for all its sessions, a numbered sequence of batches. A batch commits
+//! once *every* current copy holds it, so any one copy can take over. Nobody applies a batch before
+//! it has committed: the owner, because applying is what releases ACKs and bytes to the peer (I1,
+//! I2); a standby, because the next owner may never have seen it.
+//!
+//! A new owner's tail therefore has everything that was ever committed, and perhaps more. It sends
+//! that tail to the other standbys, which replace theirs with it, and commits it as its own.
+
+mod followers;
+mod links;
+mod record;
+
+use std::collections::VecDeque;
+
+pub(crate) use followers::Followers;
+pub(crate) use links::{Links, Order};
+pub(crate) use record::{Batch, Origin, Phase, Record};
+
+#[derive(Default)]
+pub(crate) struct Journal {
+    /// The number of the last batch that was applied.
+    applied: u64,
+    /// The batches after it.
+    tail: VecDeque<Batch>,
+}
+
+impl Journal {
+    /// A journal whose batches up to `applied` were taken in by other means.
+    pub(crate) fn after(applied: u64) -> Journal {
+        let tail = VecDeque::new();
+        Journal { applied, tail }
+    }
+
+    pub(crate) fn applied(&self) -> u64 {
+        self.applied
+    }
+
+    pub(crate) fn last(&self) -> u64 {
+        self.applied + self.tail.len() as u64
+    }
+
+    pub(crate) fn append(&mut self, batch: Batch) {
+        self.tail.push_back(batch);
+    }
+
+    /// The next batch to apply, given that all up to `committed` have committed.
+    pub(crate) fn next_committed(&mut self, committed: u64) -> Option<Batch> {
+        if self.applied >= committed {
+            return None;
+        }
+        self.applied += 1;
+        Some(self.tail.pop_front().expect("copies hold all that commits"))
+    }
+
+    /// Replaces the tail with a new owner's, which starts after batch `after`.
+    pub(crate) fn adopt(&mut self, after: u64, tail: Vec<Batch>) {
+        let known = self.applied.checked_sub(after);
+        let known = known.filter(|&known| known <= tail.len() as u64);
+        let known = known.expect("an owner holds all that was committed");
+        self.tail = tail.into_iter().skip(known as usize).collect();
+    }
+}

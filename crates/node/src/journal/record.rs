@@ -1,0 +1,100 @@
+//! What a journal records.
+//!
+//! Output is a list of pieces. In memory a piece is a slice of a shared chunk; between nodes it
+//! only names that chunk. The type parameter `P` is one or the other.
+
+use bgp::{Agreement, Open};
+use bytes::Bytes;
+use rib::{Cursor, SessionId, Slice};
+use serde::{Deserialize, Serialize};
+
+/// Records that are held by a copy all together or not at all.
+pub(crate) type Batch<P = Slice> = Vec<(SessionId, Record<P>)>;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum Record<P = Slice> {
+    /// A connection exists. The offsets are 0, except in the first records that a joiner gets.
+    Opened {
+        origin: Box<Origin>,
+        fed: u64,
+        acked: u64,
+    },
+    /// The peer's next bytes.
+    Input(Bytes),
+    /// The peer's stream has ended.
+    PeerFin,
+    /// Our next bytes, and what the peer will hold once it has read them.
+    Output { pieces: Vec<P>, cursor: Cursor },
+    /// The peer has acknowledged our stream up to here.
+    Acked(u64),
+    /// The shards have taken in the peer's stream up to here, so a successor need not feed it again.
+    Fed(u64),
+    /// The ROUTE-REFRESH that ends here is in the cursor, so a successor must not act on it again.
+    Refreshed(u64),
+    /// The BGP state machine has moved on.
+    Phase(Box<Phase>),
+    /// The connection is gone.
+    Closed,
+}
+
+/// What never changes about a connection.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Origin {
+    pub(crate) tcp: tcp::Opened,
+    /// We opened it, not the peer.
+    pub(crate) dialed: bool,
+    /// The OPEN that we sent.
+    pub(crate) open: Open,
+    /// The fingerprint of the configuration that it was opened under.
+    pub(crate) terms: u64,
+}
+
+/// The states of RFC 4271 section 8 that a TCP connection can be in. It only moves forward.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum Phase {
+    OpenSent,
+    OpenConfirm(Agreement),
+    Established(Agreement),
+    /// The session has ended for the reason given, and our FIN follows the output.
+    Closing(String),
+}
+
+impl Phase {
+    pub(crate) fn agreement(&self) -> Option<&Agreement> {
+        match self {
+            Phase::OpenConfirm(agreement) | Phase::Established(agreement) => Some(agreement),
+            Phase::OpenSent | Phase::Closing(_) => None,
+        }
+    }
+
+    pub(crate) fn established(&self) -> Option<&Agreement> {
+        self.agreement().filter(|_| matches!(self, Phase::Established(_)))
+    }
+
+    pub(crate) fn is_closing(&self) -> bool {
+        matches!(self, Phase::Closing(_))
+    }
+}
+
+/// The same batch, with each piece of output translated.
+pub(super) fn translate<P, Q>(batch: &Batch<P>, mut piece: impl FnMut(&P) -> Q) -> Batch<Q> {
+    let mut one = |record: &Record<P>| match record {
+        Record::Output { pieces, cursor } => Record::Output {
+            pieces: pieces.iter().map(&mut piece).collect(),
+            cursor: *cursor,
+        },
+        Record::Opened { origin, fed, acked } => Record::Opened {
+            origin: origin.clone(),
+            fed: *fed,
+            acked: *acked,
+        },
+        Record::Input(bytes) => Record::Input(bytes.clone()),
+        Record::PeerFin => Record::PeerFin,
+        Record::Acked(offset) => Record::Acked(*offset),
+        Record::Fed(offset) => Record::Fed(*offset),
+        Record::Refreshed(offset) => Record::Refreshed(*offset),
+        Record::Phase(phase) => Record::Phase(phase.clone()),
+        Record::Closed => Record::Closed,
+    };
+    batch.iter().map(|(id, record)| (*id, one(record))).collect()
+}

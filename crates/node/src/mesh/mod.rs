@@ -1,0 +1,250 @@
+//! Reliable, ordered channels from this worker to every worker in service, itself included.
+//!
+//! Two rules spare the protocols above from most of their corner cases.
+//!
+//! **Nothing is lost while both ends stay in service.** Frames are numbered, kept until they are
+//! acknowledged, and sent again on a new connection. A channel ends only when the cluster log ends
+//! the tenure of one of its ends, and the same log entry moves everything that depended on it.
+//!
+//! **Nobody hears from the future.** A frame names the version of its sender's map, and waits here
+//! until ours is at least as new. That goes for acknowledgements too. So when a standby turns a
+//! deposed owner's records away, the owner learns that it is deposed before it sees the
+//! acknowledgement, and a plain acknowledgement can be trusted to mean "I hold this".
+
+mod channel;
+mod frame;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Bound::{Excluded, Unbounded};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use cluster::{Index, Map, NodeId};
+use serde::Serialize;
+
+use channel::Channel;
+use frame::Header;
+pub(crate) use frame::{FRAME_TAG, messages};
+
+/// A frame is ended, and an acknowledgement is due, at this size.
+const FRAME_BYTES: usize = 64 << 10;
+
+/// A node that acknowledges nothing for this long is reported to the leader.
+const PATIENCE: Duration = Duration::from_secs(1);
+
+pub(crate) struct Mesh {
+    me: NodeId,
+    /// How long an acknowledgement may wait for a frame to ride on.
+    ack_delay: Duration,
+    /// What all our frames say about their sender. None before the first map.
+    stamp: Option<Header>,
+    channels: BTreeMap<NodeId, Channel>,
+    /// Bounded by each sender's own limit on what it leaves unacknowledged.
+    inboxes: BTreeMap<NodeId, VecDeque<(Header, Bytes)>>,
+    last_heard: NodeId,
+    outbox: VecDeque<(NodeId, Bytes)>,
+}
+
+/// The messages of one frame.
+pub(crate) struct Delivery {
+    pub(crate) from: NodeId,
+    /// The version of the sender's map. Ours is no older.
+    pub(crate) seen: Index,
+    pub(crate) body: Bytes,
+}
+
+/// Everything sent up to some moment: each channel's other end, its tenure, and its last frame.
+pub(crate) struct Mark(Vec<(NodeId, Index, u64)>);
+
+impl Mesh {
+    pub(crate) fn new(me: NodeId, ack_delay: Duration) -> Mesh {
+        Mesh {
+            me,
+            ack_delay,
+            stamp: None,
+            channels: BTreeMap::new(),
+            inboxes: BTreeMap::new(),
+            last_heard: me,
+            outbox: VecDeque::new(),
+        }
+    }
+
+    /// Ends every channel. Frames that came early for the next generation stay.
+    pub(crate) fn reset(&mut self) {
+        self.stamp = None;
+        self.channels.clear();
+    }
+
+    /// Follows the map. Returns the nodes whose channels have ended.
+    pub(crate) fn set_map(&mut self, map: &Map) -> Vec<NodeId> {
+        let tenures = map.in_service().filter_map(|id| Some((id, map.tenure(id)?)));
+        self.set_tenures(map.generation, map.version, &tenures.collect())
+    }
+
+    fn set_tenures(
+        &mut self,
+        generation: u64,
+        version: Index,
+        tenures: &BTreeMap<NodeId, Index>,
+    ) -> Vec<NodeId> {
+        // What was written under the old map must leave under its version.
+        self.seal_where(|channel| channel.open_bytes() > 0);
+        let mine = tenures.get(&self.me).copied();
+        let continuing = self.stamp.map(|stamp| stamp.from_tenure) == mine;
+        let ended = self.channels.extract_if(.., |node, channel| {
+            !continuing || tenures.get(node) != Some(&channel.tenure)
+        });
+        let ended = ended.map(|(node, _)| node).collect();
+        for (&node, &tenure) in tenures.iter().filter(|_| mine.is_some()) {
+            let channel = self.channels.entry(node);
+            channel.or_insert_with(|| Channel::new(tenure));
+        }
+        self.stamp = Some(Header {
+            generation,
+            from_tenure: mine.unwrap_or_default(),
+            seen: version,
+            ..Header::default()
+        });
+        ended
+    }
+
+    /// Queues a message, and returns the number of the frame that will carry it. Without a channel
+    /// that number is never acknowledged.
+    pub(crate) fn send(&mut self, to: NodeId, message: &impl Serialize) -> u64 {
+        let Some(channel) = self.channels.get_mut(&to) else {
+            return u64::MAX;
+        };
+        channel.push(message);
+        let number = channel.last();
+        if channel.open_bytes() >= FRAME_BYTES {
+            self.seal_where(|channel| channel.open_bytes() >= FRAME_BYTES);
+        }
+        number
+    }
+
+    /// Ends all open frames, and sends the acknowledgements that are due.
+    pub(crate) fn flush(&mut self, now: Instant) {
+        let delay = self.ack_delay;
+        let due = |(since, bytes)| since + delay <= now || bytes >= FRAME_BYTES;
+        self.seal_where(|channel| channel.open_bytes() > 0 || channel.owing.is_some_and(due));
+        for channel in self.channels.values_mut() {
+            if !channel.unacked.is_empty() {
+                channel.waiting_since.get_or_insert(now);
+            }
+        }
+    }
+
+    fn seal_where(&mut self, wanted: impl Fn(&Channel) -> bool) {
+        let Some(stamp) = self.stamp else { return };
+        let mut own = None;
+        for (&node, channel) in self.channels.iter_mut().filter(|(_, c)| wanted(c)) {
+            let frame = channel.seal(stamp);
+            match node == self.me {
+                true => own = Some(frame),
+                false => self.outbox.push_back((node, frame)),
+            }
+        }
+        if let Some(frame) = own {
+            self.handle_frame(self.me, frame);
+        }
+    }
+
+    pub(crate) fn poll_frame(&mut self) -> Option<(NodeId, Bytes)> {
+        self.outbox.pop_front()
+    }
+
+    /// The last connection may have lost frames and acknowledgements, so both go again.
+    pub(crate) fn handle_link_up(&mut self, to: NodeId) {
+        if let (Some(channel), Some(stamp)) = (self.channels.get_mut(&to), self.stamp) {
+            let again = channel.unacked.iter().map(|frame| (to, frame.clone()));
+            self.outbox.extend(again);
+            self.outbox.push_back((to, channel.seal(stamp)));
+        }
+    }
+
+    pub(crate) fn handle_frame(&mut self, from: NodeId, mut frame: Bytes) {
+        let Some(header) = Header::take(&mut frame) else {
+            return;
+        };
+        let inbox = self.inboxes.entry(from).or_default();
+        // A sender never returns to a generation or a tenure that it has left.
+        let origin = |header: &Header| (header.generation, header.from_tenure, header.to_tenure);
+        if inbox.back().is_some_and(|(last, _)| origin(last) != origin(&header)) {
+            inbox.clear();
+        }
+        inbox.push_back((header, frame));
+    }
+
+    /// The next frame that is due, taking the senders in turn. It counts as held from now on.
+    pub(crate) fn receive(&mut self, now: Instant) -> Option<Delivery> {
+        loop {
+            let from = self.next_sender()?;
+            self.last_heard = from;
+            let (header, body) = self.inboxes.get_mut(&from)?.pop_front()?;
+            let mine = self.stamp?.from_tenure;
+            if let Some(channel) = self.channels.get_mut(&from)
+                && (header.from_tenure, header.to_tenure) == (channel.tenure, mine)
+                && channel.accept(&header, body.len(), now)
+            {
+                let seen = header.seen;
+                return Some(Delivery { from, seen, body });
+            }
+        }
+    }
+
+    fn next_sender(&self) -> Option<NodeId> {
+        let stamp = self.stamp.as_ref()?;
+        let due = |(header, _): &(Header, Bytes)| {
+            header.generation == stamp.generation && header.seen <= stamp.seen
+        };
+        let later = self.inboxes.range((Excluded(self.last_heard), Unbounded));
+        let mut in_turn = later.chain(self.inboxes.range(..=self.last_heard));
+        let found = in_turn.find(|(_, inbox)| inbox.front().is_some_and(due));
+        found.map(|(&node, _)| node)
+    }
+
+    /// When there is next something to do: `now` if a frame is waiting to be read or sent.
+    pub(crate) fn deadline(&self, now: Instant) -> Option<Instant> {
+        if self.next_sender().is_some() || self.channels.values().any(|c| c.open_bytes() > 0) {
+            return Some(now);
+        }
+        let owing = self.channels.values().filter_map(|channel| channel.owing);
+        owing.map(|(since, _)| since + self.ack_delay).min()
+    }
+
+    /// The last frame that `node` has acknowledged.
+    pub(crate) fn acked(&self, node: NodeId) -> u64 {
+        self.channels.get(&node).map_or(0, |channel| channel.acked)
+    }
+
+    pub(crate) fn backlog_bytes(&self, node: NodeId) -> usize {
+        self.channels.get(&node).map_or(0, Channel::backlog_bytes)
+    }
+
+    pub(crate) fn largest_backlog_bytes(&self) -> usize {
+        let backlogs = self.channels.values().map(Channel::backlog_bytes);
+        backlogs.max().unwrap_or(0)
+    }
+
+    pub(crate) fn mark(&self) -> Mark {
+        let channels = self.channels.iter();
+        Mark(channels.map(|(&id, c)| (id, c.tenure, c.last())).collect())
+    }
+
+    /// Whether all that `mark` covers was acknowledged, or went to a node that has left service.
+    pub(crate) fn reached(&self, mark: &Mark) -> bool {
+        mark.0.iter().all(|&(node, tenure, last)| {
+            let channel = self.channels.get(&node);
+            channel.is_none_or(|channel| channel.tenure != tenure || channel.acked >= last)
+        })
+    }
+
+    /// The nodes that have kept us waiting for too long.
+    pub(crate) fn overdue(&self, now: Instant) -> impl Iterator<Item = NodeId> {
+        let late = move |since: Instant| since + PATIENCE <= now;
+        let channels = self.channels.iter();
+        channels.filter_map(move |(&node, c)| c.waiting_since.is_some_and(late).then_some(node))
+    }
+}

@@ -1,0 +1,69 @@
+use super::*;
+
+const A: NodeId = NodeId(1);
+const B: NodeId = NodeId(2);
+
+fn set(mesh: &mut Mesh, version: u64, tenure_of_b: u64) -> Vec<NodeId> {
+    let tenures = [(A, Index(1)), (B, Index(tenure_of_b))];
+    mesh.set_tenures(7, Index(version), &tenures.into())
+}
+
+fn pair() -> (Mesh, Mesh) {
+    let [mut a, mut b] = [A, B].map(|me| Mesh::new(me, Duration::ZERO));
+    set(&mut a, 2, 2);
+    set(&mut b, 2, 2);
+    (a, b)
+}
+
+/// Carries over what `from` has sent, and returns what `to` gets of it.
+fn carry(from: &mut Mesh, to: &mut Mesh) -> Vec<u32> {
+    let now = Instant::now();
+    from.flush(now);
+    while let Some((_, frame)) = from.poll_frame() {
+        to.handle_frame(from.me, frame);
+    }
+    let deliveries = std::iter::from_fn(|| to.receive(now));
+    let bodies: Vec<Bytes> = deliveries.map(|delivery| delivery.body).collect();
+    bodies.iter().flat_map(|body| messages(body)).collect()
+}
+
+#[test]
+fn a_broken_connection_neither_loses_nor_repeats() {
+    let (mut a, mut b) = pair();
+    a.send(B, &1u32);
+    assert_eq!(carry(&mut a, &mut b), [1]);
+    a.send(B, &2u32);
+    a.flush(Instant::now());
+    a.poll_frame().expect("the frame that gets lost");
+    a.send(B, &3u32);
+    assert_eq!(carry(&mut a, &mut b), []);
+    a.handle_link_up(B);
+    assert_eq!(carry(&mut a, &mut b), [2, 3]);
+}
+
+#[test]
+fn an_acknowledgement_waits_for_the_map_that_it_was_given_under() {
+    let (mut a, mut b) = pair();
+    let frame = a.send(B, &1u32);
+    set(&mut b, 3, 2);
+    assert_eq!(carry(&mut a, &mut b), [1]);
+    carry(&mut b, &mut a);
+    assert!(a.acked(B) < frame);
+    set(&mut a, 3, 2);
+    carry(&mut b, &mut a);
+    assert_eq!(a.acked(B), frame);
+}
+
+#[test]
+fn a_new_tenure_gets_nothing_meant_for_the_old_one() {
+    let (mut a, mut b) = pair();
+    a.send(B, &1u32);
+    let mark = a.mark();
+    set(&mut b, 5, 5);
+    assert_eq!(carry(&mut a, &mut b), []);
+    assert!(!a.reached(&mark));
+    assert_eq!(set(&mut a, 5, 5), [B]);
+    assert!(a.reached(&mark));
+    a.send(B, &2u32);
+    assert_eq!(carry(&mut a, &mut b), [2]);
+}

@@ -1,0 +1,159 @@
+//! One step of a worker: a bounded share of every stage, in the order that a route passes them.
+
+use std::time::{Duration, Instant};
+
+use cluster::{Index, SlotId};
+use wire::Mac;
+
+use crate::decider::Decider;
+use crate::door::Door;
+use crate::export::Exports;
+use crate::feed::Feed;
+use crate::mesh::{self, Delivery};
+use crate::slot::{Slots, earliest};
+use crate::view::{self, View};
+use crate::worker::{Ends, Setup};
+
+/// Timers and housekeeping run together, so that all the records they cause share one frame.
+const TICK: Duration = Duration::from_millis(50);
+
+const FEED_BYTES_PER_STEP: usize = 192 << 10;
+
+/// A client that keeps more withdrawn prefixes than this from being forgotten is given up on.
+const TOMBSTONE_BUDGET: usize = 4_000_000;
+
+/// All that a worker can have only once it has a map.
+pub(crate) struct Pipeline {
+    pub(crate) view: View,
+    pub(crate) door: Door,
+    pub(crate) slots: Slots,
+    pub(crate) decider: Decider,
+    pub(crate) exports: Exports,
+    /// As of the last tick.
+    pub(crate) oldest_cursor: Option<Index>,
+    next_tick: Instant,
+}
+
+impl Pipeline {
+    pub(crate) fn new(view: View, setup: &Setup, ends: &mut Ends, now: Instant) -> Pipeline {
+        let mut pipeline = Pipeline {
+            door: Door::new(Mac(setup.mac), setup.mtu, &view),
+            slots: Slots::new(setup.seed ^ view.map.generation ^ view.map.version.0.rotate_left(32)),
+            decider: Decider::new(&view),
+            exports: Exports::default(),
+            oldest_cursor: None,
+            next_tick: now,
+            view: view.clone(),
+        };
+        pipeline.follow(view, ends, now);
+        pipeline
+    }
+
+    /// Brings every stage in line with a new map.
+    pub(crate) fn follow(&mut self, view: View, ends: &mut Ends, now: Instant) {
+        let old = std::mem::replace(&mut self.view, view);
+        let view = &self.view;
+        ends.links.set_map(&view.map);
+        ends.feeder.set_map(&view.map);
+        self.door.follow(view, now);
+        self.slots.follow(view, &mut ends.links);
+        if view.map.in_service().any(|node| view.map.tenure(node) != old.map.tenure(node)) {
+            self.slots.announce_sources();
+        }
+        if view.tenure() != old.tenure() {
+            self.decider = Decider::new(view);
+        }
+        if view.map.settings_version != old.map.settings_version {
+            self.decider.shards.set_config(view.config.clone());
+            self.exports.forget_treatments();
+            self.slots.sessions_mut().for_each(|session| session.reconfigure(&view.config, now));
+        }
+        let moved = view::all_slots().filter(|&slot| view.slot(slot).epoch != old.slot(slot).epoch);
+        self.decider.follow(view, &moved.collect::<Vec<SlotId>>(), &mut ends.feeder);
+    }
+
+    /// Returns when the next step is due. Without a lease, nothing is sent to peers or timed out.
+    pub(crate) fn step(&mut self, ends: &mut Ends, leased: bool, now: Instant) -> Instant {
+        let view = &self.view.clone();
+        self.slots.receive(&mut ends.links, view, now);
+        self.slots.commit(&ends.links, &mut self.door, view, now);
+
+        self.receive_feed(ends, now);
+        let mut more = self.slots.feed(&mut ends.feeder, view, now);
+
+        let applied = ends.decisions.step(view, now);
+        self.decider.handle_applied(applied);
+        let table = &ends.decisions.table;
+        let mut deadline = self.decider.step(table, &mut ends.feeder, view, &mut ends.requests, now);
+        deadline = earliest(deadline, self.exports.step(&mut self.slots, table, &view.config, now));
+
+        if self.next_tick <= now {
+            self.tick(ends, leased, now);
+        }
+        self.slots.seal(&mut ends.links, view, &mut ends.requests, now);
+        // A slot without other copies has committed by now.
+        more |= self.slots.commit(&ends.links, &mut self.door, view, now);
+        if leased {
+            deadline = earliest(deadline, self.slots.transmit(&mut self.door, view, now));
+            deadline = earliest(deadline, self.door.deadline());
+        }
+
+        more |= self.slots.tidy() | ends.decisions.table.tidy() | ends.decisions.is_behind();
+        for mesh in [&mut ends.links.mesh, &mut ends.feeder.mesh] {
+            mesh.flush(now);
+            deadline = earliest(deadline, mesh.deadline(now));
+        }
+        if more { now } else { deadline.map_or(self.next_tick, |at| at.min(self.next_tick)) }
+    }
+
+    fn receive_feed(&mut self, ends: &mut Ends, now: Instant) {
+        let mut bytes = 0;
+        while bytes < FEED_BYTES_PER_STEP
+            && let Some(delivery) = ends.feeder.mesh.receive(now)
+        {
+            bytes += delivery.body.len();
+            for message in mesh::messages(&delivery.body) {
+                self.handle_feed(&delivery, message);
+            }
+        }
+    }
+
+    /// What a former owner says is dropped. Its successor says it again, or asks again.
+    fn handle_feed(&mut self, &Delivery { from, seen, .. }: &Delivery, message: Feed) {
+        let view = &self.view;
+        let owners = |slot_owner, slot, shard_owner, shard| {
+            view.speaks_for_slot(slot_owner, seen, slot) && view.speaks_for_shard(shard_owner, seen, shard)
+        };
+        match message {
+            Feed::Sources { slot, sources } if view.speaks_for_slot(from, seen, slot) => {
+                self.decider.handle_sources(slot, sources);
+            }
+            Feed::Routes { slot, session, routes } if view.speaks_for_slot(from, seen, slot) => {
+                self.decider.handle_routes(session, &routes, seen, view);
+            }
+            Feed::Read { slot, shard } if owners(view.me, slot, from, shard) => {
+                self.slots.handle_read(slot, shard, view.shard(shard).epoch);
+            }
+            Feed::ReadDone { slot, shard } if owners(from, slot, view.me, shard) => {
+                self.decider.handle_read_done(slot, shard);
+            }
+            Feed::Ask(round) => self.slots.handle_ask(from, round),
+            Feed::Answer(round) => self.decider.handle_answer(from, round),
+            Feed::Sources { .. } | Feed::Routes { .. } | Feed::Read { .. } | Feed::ReadDone { .. } => {}
+        }
+    }
+
+    fn tick(&mut self, ends: &mut Ends, leased: bool, now: Instant) {
+        self.next_tick = now + TICK;
+        if leased {
+            self.slots.tick(&mut ends.links, &self.view, self.door.mtu, now);
+        }
+        self.exports.trim(&self.slots, now);
+        ends.links.forget_unused_chunks();
+        let needed = || self.slots.cursors().filter_map(rib::Cursor::oldest_needed);
+        let table = &mut ends.decisions.table;
+        table.keep_history_for(needed());
+        let oldest = needed().min().filter(|_| table.tombstones() <= TOMBSTONE_BUDGET);
+        self.oldest_cursor = oldest.map(|index| Index(index.0));
+    }
+}

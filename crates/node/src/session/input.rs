@@ -1,0 +1,211 @@
+//! The peer's committed bytes: the BGP state machine (RFC 4271 section 8), and routes for the feed.
+
+use std::time::Instant;
+
+use bgp::{Agreement, Cease, Decoder, ExpectedAs, Message, Notification, Open, RefreshKind, Update};
+use config::Role;
+
+use super::replica::take_update;
+use super::{Session, WINDOW_BYTES};
+use crate::feed::Feeder;
+use crate::journal::{Phase, Record};
+
+/// Parsing pauses this far ahead of what the shards have confirmed. It bounds a successor's replay.
+const UNFED_BYTES: u64 = 4 << 20;
+
+/// What came of a turn at reading.
+#[derive(Default)]
+pub(crate) struct Reading {
+    /// In units of about one prefix.
+    pub(crate) work: usize,
+    /// An acceptable OPEN. The slot must answer it with `confirm` or `fail`, as only it can see a
+    /// collision.
+    pub(crate) offer: Option<Agreement>,
+}
+
+impl Session {
+    /// Parses input, and feeds what it changes. Without a feeder this is a replay, which only
+    /// notes the prefixes: the shards may already have something newer than what it passes through.
+    pub(crate) fn read(
+        &mut self,
+        decoder: &mut Decoder,
+        mut feeder: Option<&mut Feeder>,
+        budget: usize,
+        now: Instant,
+    ) -> Reading {
+        let mut reading = Reading::default();
+        if self.replica.unparsed_bytes() > 0 {
+            reading.work = self.replica.follow(decoder, budget);
+        }
+        let limit = match feeder {
+            Some(_) => self.replica.fed + UNFED_BYTES,
+            None => self.owed,
+        };
+        while reading.work < budget
+            && reading.offer.is_none()
+            && self.replica.parsed < limit
+            && self.may_parse()
+            && let Some(message) = self.next_message(decoder, now)
+        {
+            reading.work += 1;
+            self.timers.heard(now);
+            match (message, &self.phase) {
+                (Message::Update(update), Phase::Established(_)) => {
+                    reading.work += self.handle_update(update, feeder.as_deref_mut(), now);
+                }
+                (Message::Open(open), Phase::OpenSent) => reading.offer = self.consider(&open, now),
+                (other, _) => self.handle_control(other, now),
+            }
+        }
+        self.tcp.set_receive_limit(self.replica.parsed + WINDOW_BYTES);
+        if self.replica.peer_fin && self.may_parse() && !self.has_message() {
+            self.close("the peer closed the connection".to_owned());
+        }
+        reading
+    }
+
+    fn may_parse(&self) -> bool {
+        !self.changing_phase() && !self.phase.is_closing()
+    }
+
+    /// Whether a whole message, or a broken header, waits to be parsed.
+    pub(super) fn has_message(&self) -> bool {
+        let replica = &self.replica;
+        !matches!(replica.input.message_at(replica.parsed, &replica.phase), Ok(None))
+    }
+
+    /// Whether `read` has anything to look at.
+    pub(crate) fn has_input(&self) -> bool {
+        self.replica.parsed < self.replica.input.end() || self.replica.peer_fin
+    }
+
+    fn next_message<'d>(&mut self, decoder: &'d mut Decoder, now: Instant) -> Option<Message<'d>> {
+        let replica = &mut self.replica;
+        let dialect = replica.phase.agreement().map(|agreed| agreed.dialect);
+        let framed = replica.input.message_at(replica.parsed, &replica.phase);
+        let decoded = framed.transpose()?.and_then(|bytes| {
+            replica.parsed += bytes.len() as u64;
+            decoder.decode(bytes, &dialect.unwrap_or_default())
+        });
+        decoded.map_err(|error| self.fail(error, now)).ok()
+    }
+
+    fn consider(&mut self, theirs: &Open, now: Instant) -> Option<Agreement> {
+        let peer = self.peer.as_ref()?;
+        let expected = match peer.group.role {
+            Role::Ebgp => ExpectedAs::External(peer.asn),
+            Role::Client | Role::NonClient => ExpectedAs::Internal,
+        };
+        let agreed = bgp::negotiate(&self.replica.origin.open, theirs, expected);
+        agreed.map_err(|refusal| self.fail(refusal, now)).ok()
+    }
+
+    /// Accepts the peer's OPEN.
+    pub(crate) fn confirm(&mut self, agreed: Agreement, now: Instant) {
+        self.say(bgp::KEEPALIVE, now);
+        self.advance_to(Phase::OpenConfirm(agreed));
+    }
+
+    /// There are no routes yet, so the input so far counts as fed, and is never parsed again.
+    fn advance_to(&mut self, phase: Phase) {
+        self.propose_phase(phase);
+        self.note_fed(self.replica.parsed);
+    }
+
+    fn handle_control(&mut self, message: Message<'_>, now: Instant) {
+        match (message, &self.phase) {
+            (Message::Notification(notification), _) => self.close(format!("received {notification}")),
+            (Message::Keepalive, Phase::OpenConfirm(agreed)) => {
+                self.advance_to(Phase::Established(agreed.clone()));
+            }
+            (Message::Keepalive, Phase::Established(_)) => {}
+            (Message::RouteRefresh(refresh), Phase::Established(agreed)) => {
+                let family = refresh.family.filter(|&f| agreed.dialect.families.contains(f));
+                let replayed = self.replica.parsed <= self.replica.refreshed;
+                if let (Some(family), RefreshKind::Request, false) = (family, refresh.kind, replayed) {
+                    self.cursor.request_refresh(family);
+                    self.write(Vec::new(), now);
+                    self.propose(Record::Refreshed(self.replica.parsed));
+                }
+            }
+            // The subcodes are those of RFC 6608.
+            (_, Phase::OpenSent) => self.fail(Notification::fsm_error(1), now),
+            (_, Phase::OpenConfirm(_)) => self.fail(Notification::fsm_error(2), now),
+            (_, _) => self.fail(Notification::fsm_error(3), now),
+        }
+    }
+
+    fn handle_update(&mut self, update: &Update, feeder: Option<&mut Feeder>, now: Instant) -> usize {
+        let routes = &mut self.replica.routes;
+        let Some(feeder) = feeder else {
+            self.touched.extend(&update.withdrawn);
+            update.announced().for_each(|(_, nlri)| self.touched.extend(nlri));
+            return take_update(routes, update, |_, _, _| {});
+        };
+        let work = take_update(routes, update, |shard, nlri, attrs| feeder.push(shard, nlri, attrs));
+        let limit = self.peer.as_ref().and_then(|peer| peer.group.max_prefixes);
+        if limit.is_some_and(|limit| routes.len() > limit as usize) {
+            self.fail(Notification::cease(Cease::MaxPrefixes), now);
+        }
+        self.counters.updates_in += 1;
+        if !update.faults.is_empty() {
+            self.counters.faulty_updates += 1;
+            if self.timers.may_log_fault(now) {
+                for fault in &update.faults {
+                    tracing::warn!(peer = %self.address(), "malformed UPDATE: {fault}");
+                }
+            }
+        }
+        work
+    }
+
+    /// Feeds the present state of what the replay touched. Returns the work done.
+    pub(crate) fn refeed(&mut self, feeder: &mut Feeder, budget: usize) -> usize {
+        if self.replica.phase.established().is_none() {
+            self.touched.clear();
+        }
+        let rest = self.touched.len().saturating_sub(budget);
+        let work = self.touched.len() - rest;
+        for nlri in self.touched.drain(rest..) {
+            feeder.push(rib::shard_of(nlri.prefix), nlri, self.replica.routes.get(nlri));
+        }
+        self.touched.shrink_to_fit();
+        work
+    }
+
+    pub(crate) fn has_refed(&self) -> bool {
+        self.touched.is_empty()
+    }
+
+    /// Makes `has_paid` wait for all the input that has been committed so far.
+    pub(crate) fn owe_input(&mut self) {
+        self.owed = self.replica.input.end();
+    }
+
+    /// Whether the routes are at least as new as the input that was owed.
+    pub(crate) fn has_paid(&self) -> bool {
+        let parsed = self.replica.parsed >= self.owed || !self.has_message();
+        self.replica.phase.is_closing() || (parsed && !self.changing_phase())
+    }
+
+    /// How much parsed input is in no checkpoint yet.
+    pub(crate) fn unconfirmed_bytes(&self) -> u64 {
+        self.replica.parsed.saturating_sub(self.checkpoint)
+    }
+
+    pub(crate) fn begin_checkpoint(&mut self) {
+        self.checkpoint = self.replica.parsed;
+    }
+
+    /// The shards have taken in all that was in the feed when the checkpoint began.
+    pub(crate) fn end_checkpoint(&mut self) {
+        self.note_fed(self.checkpoint);
+    }
+
+    fn note_fed(&mut self, offset: u64) {
+        if offset > self.noted.fed {
+            self.noted.fed = offset;
+            self.propose(Record::Fed(offset));
+        }
+    }
+}

@@ -1,0 +1,255 @@
+//! A session on its owner: a replica, with a TCP connection and timers attached.
+//!
+//! A session never acts directly. It *proposes* records, and when one comes back committed,
+//! [`Session::apply`] lets TCP acknowledge or send the bytes in it. So the session runs a little
+//! ahead of its replica: `phase`, `cursor`, `written` and `received` here include what is still on
+//! its way through the journal.
+
+mod handshake;
+mod input;
+mod output;
+mod replica;
+mod timers;
+
+use std::mem::discriminant;
+use std::net::IpAddr;
+use std::rc::Rc;
+use std::time::Instant;
+
+use bgp::{Cease, Nlri, Notification};
+use config::{Config, Peer};
+use rib::{Cursor, SessionId, Source, Treatment};
+use tcp::{Connection, Event};
+
+use crate::door::Door;
+use crate::journal::{Batch, Origin, Phase, Record};
+pub(crate) use handshake::{BGP_PORT, Handshakes};
+pub(crate) use output::Appetite;
+pub(crate) use replica::Replica;
+use timers::Timers;
+
+/// How far the peer may send ahead of our parser. Overload closes this window (I9).
+const WINDOW_BYTES: u64 = 512 << 10;
+
+pub(crate) struct Session {
+    pub(crate) replica: Replica,
+    pub(crate) tcp: Connection,
+    /// None if the peer was taken out of the configuration before we took its session over.
+    pub(crate) peer: Option<Peer>,
+    pub(crate) phase: Phase,
+    pub(crate) counters: Counters,
+    pub(crate) cursor: Cursor,
+    written: u64,
+    received: u64,
+    treatment: Option<Rc<Treatment>>,
+    proposed: Vec<Record>,
+    /// `Closed` has been proposed.
+    ending: bool,
+    our_fin_acked: bool,
+    timers: Timers,
+
+    /// Someone waits until the input up to here has been parsed: a replay, or a round.
+    owed: u64,
+    /// What a replay has parsed, and the shards must be told again.
+    touched: Vec<Nlri>,
+    /// The input up to here was in the feed when the current checkpoint was taken.
+    checkpoint: u64,
+    /// What the last records of their kinds said.
+    noted: Noted,
+}
+
+struct Noted {
+    fed: u64,
+    acked: u64,
+    cursor: Cursor,
+}
+
+/// Counted since this node took the session on.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Counters {
+    pub(crate) updates_in: u64,
+    pub(crate) faulty_updates: u64,
+}
+
+impl Session {
+    /// A session whose handshake has just committed.
+    pub(crate) fn open(id: SessionId, origin: Origin, mut tcp: Connection, config: &Config, now: Instant) -> Session {
+        tcp.commit_open();
+        let open = origin.open.encode();
+        let mut session = Session::new(Replica::new(id, origin, 0, 0), tcp, config, now);
+        session.say(open, now);
+        session.reconfigure(config, now);
+        session.take_tcp_events();
+        session
+    }
+
+    /// A session taken over from another owner, or from this node's last tenure.
+    pub(crate) fn resume(mut replica: Replica, config: &Config, mtu: u16, now: Instant) -> Session {
+        replica.parsed = replica.parsed.min(replica.fed);
+        let settings = tcp_settings(config.peer(replica.peer()), mtu);
+        let tcp = Connection::resume(replica.origin.tcp.clone(), replica.position(), settings, now);
+        let mut session = Session::new(replica, tcp, config, now);
+        session.reconfigure(config, now);
+        // Whatever the predecessor's last KEEPALIVE was, it is older than the outage.
+        session.timers.keepalive_now();
+        session
+    }
+
+    fn new(replica: Replica, mut tcp: Connection, config: &Config, now: Instant) -> Session {
+        tcp.set_receive_limit(replica.input.end() + WINDOW_BYTES);
+        Session {
+            tcp,
+            peer: config.peer(replica.peer()).cloned(),
+            phase: replica.phase.clone(),
+            counters: Counters::default(),
+            cursor: replica.cursor,
+            written: replica.written,
+            received: replica.input.end(),
+            treatment: None,
+            proposed: Vec::new(),
+            ending: false,
+            our_fin_acked: false,
+            timers: Timers::new(now),
+            owed: replica.input.end(),
+            touched: Vec::new(),
+            checkpoint: replica.fed,
+            noted: Noted {
+                fed: replica.fed,
+                acked: replica.acked,
+                cursor: replica.cursor,
+            },
+            replica,
+        }
+    }
+
+    pub(crate) fn address(&self) -> IpAddr {
+        self.replica.peer()
+    }
+
+    /// Follows a new configuration, or ends the session if it cannot.
+    pub(crate) fn reconfigure(&mut self, config: &Config, now: Instant) {
+        match config.session_fingerprint(self.address()) {
+            None => self.fail(Notification::cease(Cease::Deconfigured), now),
+            Some(terms) if terms != self.replica.origin.terms => {
+                self.fail(Notification::cease(Cease::ConfigurationChange), now);
+            }
+            Some(_) => {
+                self.peer = config.peer(self.address()).cloned();
+                self.treatment = None;
+            }
+        }
+    }
+
+    /// How the shards know this session, while its routes count.
+    pub(crate) fn source(&self) -> Option<Source> {
+        let agreed = self.replica.phase.established()?;
+        Some(Source {
+            session: self.replica.id,
+            address: self.address(),
+            router_id: agreed.peer_router_id,
+            asn: agreed.peer_asn,
+            role: self.peer.as_ref()?.group.role,
+        })
+    }
+
+    /// Proposes whatever the last segment brought.
+    pub(crate) fn take_tcp_events(&mut self) {
+        while let Some(event) = self.tcp.poll_event() {
+            match event {
+                Event::Data(bytes) => {
+                    self.received += bytes.len() as u64;
+                    self.propose(Record::Input(bytes));
+                }
+                Event::PeerFin => self.propose(Record::PeerFin),
+                Event::Finished => self.our_fin_acked = true,
+                Event::Reset => self.drop_connection("the peer reset the connection"),
+                Event::Opened(_) => {}
+            }
+        }
+    }
+
+    fn propose(&mut self, record: Record) {
+        if !self.ending {
+            self.ending = matches!(record, Record::Closed);
+            self.proposed.push(record);
+        }
+    }
+
+    pub(crate) fn collect_records(&mut self, batch: &mut Batch) {
+        let id = self.replica.id;
+        batch.extend(self.proposed.drain(..).map(|record| (id, record)));
+    }
+
+    /// Applies a committed record. This is the only place where TCP is allowed to go on (I1, I2).
+    pub(crate) fn apply(&mut self, record: Record) {
+        match &record {
+            Record::Input(bytes) => {
+                self.tcp.commit_input(self.replica.input.end() + bytes.len() as u64);
+            }
+            Record::PeerFin => self.tcp.commit_peer_fin(),
+            Record::Output { pieces, .. } => {
+                pieces.iter().for_each(|piece| self.tcp.send(piece.bytes()));
+            }
+            Record::Phase(phase) => self.enter(phase),
+            _ => {}
+        }
+        self.replica.apply(record);
+    }
+
+    fn enter(&mut self, phase: &Phase) {
+        let peer = self.address();
+        match phase {
+            Phase::Established(_) => tracing::info!(%peer, "session established"),
+            Phase::Closing(reason) => {
+                match self.replica.phase.established() {
+                    Some(_) => tracing::warn!(%peer, "session ended: {reason}"),
+                    None => tracing::info!(%peer, "session not established: {reason}"),
+                }
+                self.tcp.close();
+            }
+            Phase::OpenSent | Phase::OpenConfirm(_) => {}
+        }
+    }
+
+    fn propose_phase(&mut self, phase: Phase) {
+        self.phase = phase.clone();
+        self.propose(Record::Phase(Box::new(phase)));
+    }
+
+    /// A change of phase is on its way through the journal. Parsing waits for it.
+    fn changing_phase(&self) -> bool {
+        discriminant(&self.phase) != discriminant(&self.replica.phase)
+    }
+
+    /// Ends the session with a NOTIFICATION.
+    pub(crate) fn fail(&mut self, notification: Notification, now: Instant) {
+        if !self.phase.is_closing() {
+            self.say(notification.encode(), now);
+            self.close(format!("sent {notification}"));
+        }
+    }
+
+    fn close(&mut self, reason: String) {
+        if !self.phase.is_closing() {
+            self.propose_phase(Phase::Closing(reason));
+        }
+    }
+
+    fn drop_connection(&mut self, reason: &str) {
+        self.close(reason.to_owned());
+        self.propose(Record::Closed);
+    }
+
+    /// The end of a session whose `Closed` has committed.
+    pub(crate) fn finish(self, door: &mut Door, now: Instant) -> Replica {
+        if !(self.our_fin_acked && self.replica.peer_fin) {
+            door.send(self.tcp.abort(), self.peer.as_ref(), now);
+        }
+        self.replica
+    }
+}
+
+fn tcp_settings(peer: Option<&Peer>, mtu: u16) -> tcp::Settings {
+    let signed = peer.is_some_and(|peer| peer.group.password.is_some());
+    tcp::Settings { mtu, signed }
+}

@@ -1,0 +1,108 @@
+//! Our half of the stream: what goes into the journal, and what then goes onto the wire.
+
+use std::time::Instant;
+
+use bgp::{Cease, Notification};
+use bytes::Bytes;
+use rib::{Chunk, Pulled, Slice};
+
+use super::Session;
+use crate::door::Door;
+use crate::export::Export;
+use crate::journal::Record;
+
+/// A session pulls until this much waits to be sent: enough to cover a trip through the journal.
+const BACKLOG_BYTES: u64 = 512 << 10;
+
+/// A session with more than this waiting begins no pass, so that changes merge meanwhile.
+const IDLE_BYTES: u64 = 32 << 10;
+
+const PULLS_PER_TURN: usize = 64;
+
+/// Why a session stopped pulling.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Appetite {
+    /// It has everything, or no room. A decision or an ACK will change that.
+    None,
+    /// It waits for a pass.
+    Waiting,
+    /// Its turn was over.
+    More,
+}
+
+impl Session {
+    /// Sends one message of our own.
+    pub(super) fn say(&mut self, message: impl Into<Bytes>, now: Instant) {
+        self.write(vec![Chunk::new(message.into()).into()], now);
+    }
+
+    pub(super) fn write(&mut self, pieces: Vec<Slice>, now: Instant) {
+        if !pieces.is_empty() {
+            self.timers.spoke(now);
+        }
+        self.written += bytes_in(&pieces);
+        self.noted.cursor = self.cursor;
+        let cursor = self.cursor;
+        self.propose(Record::Output { pieces, cursor });
+    }
+
+    /// What has been written and not yet sent.
+    pub(crate) fn backlog_bytes(&self) -> u64 {
+        self.written - self.replica.written + self.tcp.unsent()
+    }
+
+    /// Takes what the peer lacks from the decision table, as far as there is room.
+    pub(crate) fn pull(&mut self, export: &mut Export<'_>, now: Instant) -> Appetite {
+        let (Some(agreed), Some(peer)) = (self.phase.established(), &self.peer) else {
+            return Appetite::None;
+        };
+        let address = self.address();
+        let mut backlog = self.backlog_bytes();
+        let treatment = self.treatment.get_or_insert_with(|| export.treatment(&peer.group, &agreed.dialect));
+        let mut pieces = Vec::new();
+        let mut appetite = Appetite::More;
+        for _ in 0..PULLS_PER_TURN {
+            if backlog >= BACKLOG_BYTES {
+                appetite = Appetite::None;
+                break;
+            }
+            let (idle, had) = (backlog <= IDLE_BYTES, pieces.len());
+            appetite = match export.pull(treatment, address, &mut self.cursor, idle, &mut pieces) {
+                Pulled::Slices => Appetite::More,
+                Pulled::Later if idle => Appetite::Waiting,
+                Pulled::Later | Pulled::UpToDate => Appetite::None,
+                Pulled::BehindHorizon => {
+                    self.fail(Notification::cease(Cease::OutOfResources), now);
+                    return Appetite::None;
+                }
+            };
+            backlog += bytes_in(&pieces[had..]);
+            if appetite != Appetite::More {
+                break;
+            }
+        }
+        // A cursor that moved without any bytes can wait for the next tick to be recorded.
+        if !pieces.is_empty() {
+            self.write(pieces, now);
+        }
+        appetite
+    }
+
+    /// Sends up to `frames` frames. Returns whether it stopped for that reason.
+    pub(crate) fn transmit(&mut self, door: &mut Door, frames: usize, now: Instant) -> bool {
+        for _ in 0..frames {
+            let Some(transmit) = self.tcp.poll_transmit(now) else {
+                while let Some(sequence) = self.tcp.poll_wake() {
+                    door.wake(&self.replica.origin.tcp, sequence, now);
+                }
+                return false;
+            };
+            door.send(transmit, self.peer.as_ref(), now);
+        }
+        true
+    }
+}
+
+fn bytes_in(pieces: &[Slice]) -> u64 {
+    pieces.iter().map(|slice| u64::from(slice.end - slice.start)).sum()
+}

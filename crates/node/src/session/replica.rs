@@ -1,0 +1,209 @@
+//! A session as every copy holds it: the result of applying its committed records.
+//!
+//! The routes are not journalled. Each copy parses the input for itself, and `parsed` says how far
+//! it has come. A standby stops at `fed`, so that what is left to parse after a takeover is exactly
+//! what the shards may have missed. Parsing an UPDATE a second time is harmless as long as
+//! everything after it is parsed again too, which is why `parsed` may be wound back, and why a
+//! joiner may be given routes that are ahead of its input.
+
+use std::collections::VecDeque;
+use std::net::IpAddr;
+
+use bgp::{Decoder, Message, Nlri, Notification, Update};
+use bytes::{Buf, Bytes, BytesMut};
+use rib::{AdjIn, Cursor, SessionId, ShardId, Slice};
+
+use crate::journal::{Origin, Phase, Record};
+
+pub(crate) struct Replica {
+    pub(crate) id: SessionId,
+    pub(crate) origin: Origin,
+    pub(crate) phase: Phase,
+    pub(crate) routes: AdjIn,
+    pub(crate) cursor: Cursor,
+
+    pub(super) input: Input,
+    pub(super) parsed: u64,
+    pub(super) fed: u64,
+    pub(super) refreshed: u64,
+    pub(super) peer_fin: bool,
+
+    /// Our stream from `acked` to `written`.
+    unacked: VecDeque<Slice>,
+    pub(super) acked: u64,
+    pub(super) written: u64,
+}
+
+/// The end of the peer's stream.
+pub(super) struct Input {
+    start: u64,
+    bytes: BytesMut,
+}
+
+impl Input {
+    pub(super) fn end(&self) -> u64 {
+        self.start + self.bytes.len() as u64
+    }
+
+    fn from(&self, offset: u64) -> &[u8] {
+        &self.bytes[(offset - self.start) as usize..]
+    }
+
+    /// The message that starts at `offset`, if all of it is here.
+    pub(super) fn message_at(&self, offset: u64, phase: &Phase) -> Result<Option<&[u8]>, Notification> {
+        let dialect = phase.agreement().map(|agreed| agreed.dialect);
+        let rest = self.from(offset);
+        let len = bgp::message_len(rest, dialect.unwrap_or_default().max_message)?;
+        Ok(len.and_then(|len| rest.get(..len)))
+    }
+
+    fn forget_before(&mut self, offset: u64) {
+        if offset > self.start {
+            self.bytes.advance((offset - self.start) as usize);
+            self.start = offset;
+        }
+        // A full feed grows the buffer to megabytes, which a quiet session should not keep.
+        if self.bytes.is_empty() {
+            self.bytes = BytesMut::new();
+        }
+    }
+}
+
+impl Replica {
+    pub(crate) fn new(id: SessionId, origin: Origin, fed: u64, acked: u64) -> Replica {
+        Replica {
+            id,
+            origin,
+            phase: Phase::OpenSent,
+            routes: AdjIn::default(),
+            cursor: Cursor::default(),
+            input: Input { start: fed, bytes: BytesMut::new() },
+            parsed: fed,
+            fed,
+            refreshed: 0,
+            peer_fin: false,
+            unacked: VecDeque::new(),
+            acked,
+            written: acked,
+        }
+    }
+
+    pub(crate) fn peer(&self) -> IpAddr {
+        self.origin.tcp.remote.ip()
+    }
+
+    /// Applies a record. The beginning and the end of a session are its slot's business.
+    pub(crate) fn apply(&mut self, record: Record) {
+        match record {
+            Record::Opened { .. } | Record::Closed => {}
+            Record::Input(bytes) => self.input.bytes.extend_from_slice(&bytes),
+            Record::PeerFin => self.peer_fin = true,
+            Record::Output { pieces, cursor } => {
+                self.written += pieces.iter().map(len).sum::<u64>();
+                self.unacked.extend(pieces);
+                self.cursor = cursor;
+            }
+            Record::Acked(offset) => self.forget_output_before(offset),
+            Record::Fed(offset) => {
+                self.fed = self.fed.max(offset);
+                self.input.forget_before(self.fed.min(self.parsed));
+            }
+            Record::Refreshed(offset) => self.refreshed = offset,
+            Record::Phase(phase) => self.phase = *phase,
+        }
+    }
+
+    fn forget_output_before(&mut self, offset: u64) {
+        while self.acked < offset
+            && let Some(first) = self.unacked.front_mut()
+        {
+            let gone = len(first).min(offset - self.acked);
+            self.acked += gone;
+            first.start += gone as u32;
+            if first.start == first.end {
+                self.unacked.pop_front();
+            }
+        }
+    }
+
+    /// Records that rebuild this replica from nothing, but for its routes.
+    pub(crate) fn to_records(&self) -> impl Iterator<Item = Record> {
+        let records = [
+            Record::Opened {
+                origin: Box::new(self.origin.clone()),
+                fed: self.fed,
+                acked: self.acked,
+            },
+            Record::Input(Bytes::copy_from_slice(self.input.from(self.fed))),
+            Record::Output {
+                pieces: self.unacked.iter().cloned().collect(),
+                cursor: self.cursor,
+            },
+            Record::Refreshed(self.refreshed),
+            Record::Phase(Box::new(self.phase.clone())),
+        ];
+        records.into_iter().chain(self.peer_fin.then_some(Record::PeerFin))
+    }
+
+    /// Where a TCP connection takes this session up.
+    pub(super) fn position(&self) -> tcp::Position {
+        tcp::Position {
+            received: self.input.end(),
+            peer_fin: self.peer_fin,
+            acked: self.acked,
+            unacked: self.unacked.iter().map(Slice::bytes).collect(),
+            fin: self.phase.is_closing(),
+        }
+    }
+
+    /// How much input a standby has yet to parse.
+    pub(crate) fn unparsed_bytes(&self) -> u64 {
+        self.fed.saturating_sub(self.parsed)
+    }
+
+    /// Parses, as a standby, what the owner has parsed and fed. Returns the work done.
+    pub(crate) fn follow(&mut self, decoder: &mut Decoder, budget: usize) -> usize {
+        let mut work = 0;
+        while self.parsed < self.fed && work < budget {
+            let (Some(agreed), Ok(Some(bytes))) =
+                (self.phase.established(), self.input.message_at(self.parsed, &self.phase))
+            else {
+                // No routes come before a session is established, and none count after it.
+                self.parsed = self.fed;
+                break;
+            };
+            self.parsed += bytes.len() as u64;
+            work += match decoder.decode(bytes, &agreed.dialect) {
+                Ok(Message::Update(update)) => take_update(&mut self.routes, update, |_, _, _| {}),
+                _ => 1,
+            };
+        }
+        self.input.forget_before(self.fed.min(self.parsed));
+        work
+    }
+}
+
+fn len(slice: &Slice) -> u64 {
+    u64::from(slice.end - slice.start)
+}
+
+/// Puts an UPDATE into `routes`, and reports each real change with its new attributes, if any.
+/// Returns the work done, in units of about one prefix.
+pub(super) fn take_update(
+    routes: &mut AdjIn,
+    update: &Update,
+    mut changed: impl FnMut(ShardId, Nlri, Option<&[u8]>),
+) -> usize {
+    const WORK_OF_A_MESSAGE: usize = 3;
+    let mut work = WORK_OF_A_MESSAGE + update.withdrawn.len();
+    for &nlri in &update.withdrawn {
+        if routes.withdraw(nlri) {
+            changed(rib::shard_of(nlri.prefix), nlri, None);
+        }
+    }
+    for (attrs, nlri) in update.announced() {
+        work += nlri.len();
+        routes.announce(attrs, nlri, |shard, nlri| changed(shard, nlri, Some(attrs)));
+    }
+    work
+}

@@ -1,0 +1,134 @@
+//! A session's timers. They belong to its owner, and start afresh with each new one.
+
+use std::time::{Duration, Instant};
+
+use bgp::Notification;
+
+use super::Session;
+use crate::journal::{Phase, Record};
+
+/// How long a peer may take over its OPEN.
+const OPEN_TIME: Duration = Duration::from_secs(30);
+
+/// How long a peer may acknowledge nothing of what we have for it (RFC 9687).
+const SEND_HOLD_TIME: Duration = Duration::from_secs(8 * 60);
+
+/// How long a peer may take to close its end after we have closed ours.
+const LINGER: Duration = Duration::from_secs(3);
+
+/// A KEEPALIVE after a ninth of the hold time leaves eight ninths for a takeover.
+const KEEPALIVES_PER_HOLD_TIME: u32 = 9;
+
+/// So many malformed UPDATEs of one session are logged in each period. The rest are only counted.
+const FAULTS_LOGGED: u32 = 50;
+const FAULT_PERIOD: Duration = Duration::from_secs(60);
+
+pub(super) struct Timers {
+    started: Instant,
+    heard: Instant,
+    /// None makes a KEEPALIVE due at once.
+    spoke: Option<Instant>,
+    drained: Instant,
+    closing: Option<Instant>,
+    faults: (Instant, u32),
+}
+
+impl Timers {
+    pub(super) fn new(now: Instant) -> Timers {
+        Timers {
+            started: now,
+            heard: now,
+            spoke: Some(now),
+            drained: now,
+            closing: None,
+            faults: (now, 0),
+        }
+    }
+
+    pub(super) fn heard(&mut self, now: Instant) {
+        self.heard = now;
+    }
+
+    pub(super) fn spoke(&mut self, now: Instant) {
+        self.spoke = Some(now);
+    }
+
+    pub(super) fn keepalive_now(&mut self) {
+        self.spoke = None;
+    }
+
+    pub(super) fn may_log_fault(&mut self, now: Instant) -> bool {
+        if now >= self.faults.0 + FAULT_PERIOD {
+            self.faults = (now, 0);
+        }
+        self.faults.1 = self.faults.1.saturating_add(1);
+        self.faults.1 <= FAULTS_LOGGED
+    }
+}
+
+impl Session {
+    /// Since when this node has had the session.
+    pub(crate) fn owned_since(&self) -> Instant {
+        self.timers.started
+    }
+
+    /// We have been silent for want of a lease, so the peer's silence meant nothing.
+    pub(crate) fn forgive_silence(&mut self, now: Instant) {
+        self.timers.heard = now;
+        self.timers.drained = now;
+    }
+
+    /// Sends a KEEPALIVE soon. A peer that has lost this connection answers it with a reset.
+    pub(crate) fn probe(&mut self) {
+        self.timers.keepalive_now();
+    }
+
+    pub(crate) fn tick(&mut self, now: Instant) {
+        self.note_progress(now);
+        let hold_time = match &self.phase {
+            Phase::Closing(_) => return self.linger(now),
+            Phase::OpenSent => OPEN_TIME,
+            Phase::OpenConfirm(agreed) | Phase::Established(agreed) => {
+                Duration::from_secs(agreed.hold_time.into())
+            }
+        };
+        // While we hold back an ACK or the window, the peer is not the one that is late.
+        if self.has_message() || self.received > self.replica.input.end() {
+            self.timers.heard = now;
+        }
+        if now >= self.timers.drained + SEND_HOLD_TIME {
+            self.fail(Notification::send_hold_timer_expired(), now);
+        } else if hold_time.is_zero() {
+            // RFC 4271 section 4.4: no KEEPALIVEs either.
+        } else if now >= self.timers.heard + hold_time {
+            self.fail(Notification::hold_timer_expired(), now);
+        } else if self.phase.agreement().is_some() && self.backlog_bytes() == 0 {
+            let interval = hold_time / KEEPALIVES_PER_HOLD_TIME;
+            if self.timers.spoke.is_none_or(|spoke| now >= spoke + interval) {
+                self.say(bgp::KEEPALIVE, now);
+            }
+        }
+    }
+
+    /// Records what nothing waits for, but what lets the copies free memory.
+    fn note_progress(&mut self, now: Instant) {
+        let acked = self.tcp.acked();
+        if acked > self.noted.acked || acked == self.replica.written {
+            self.timers.drained = now;
+        }
+        if acked > self.noted.acked {
+            self.noted.acked = acked;
+            self.propose(Record::Acked(acked));
+        }
+        if self.cursor != self.noted.cursor && !self.phase.is_closing() {
+            self.write(Vec::new(), now);
+        }
+    }
+
+    fn linger(&mut self, now: Instant) {
+        let since = *self.timers.closing.get_or_insert(now);
+        if (self.our_fin_acked && self.replica.peer_fin) || now >= since + LINGER {
+            self.propose(Record::Closed);
+        }
+    }
+}

@@ -1,0 +1,30 @@
+//! Two connections to one peer (RFC 4271 section 6.8).
+
+use std::time::Instant;
+
+use bgp::{Agreement, Cease, Notification};
+
+use crate::journal::Phase;
+use crate::session::Session;
+
+/// Answers the acceptable OPEN that `sessions[newcomer]` has just received.
+pub(super) fn settle(sessions: &mut [Session], newcomer: usize, agreed: Agreement, now: Instant) {
+    let address = sessions[newcomer].address();
+    let origin = &sessions[newcomer].replica.origin;
+    let (dialed, we_win) = (origin.dialed, bgp::we_win_collision(&origin.open, &agreed));
+    let lost = Notification::cease(Cease::Collision);
+    let mut rivals = sessions.iter_mut().filter(|session| session.address() == address);
+    if let Some(rival) = rivals.find(|session| session.phase.agreement().is_some()) {
+        if let Phase::Established(_) = rival.phase {
+            // Perhaps the peer has restarted. If so, its next try should find the way clear.
+            rival.probe();
+            return sessions[newcomer].fail(lost, now);
+        }
+        // Of two connections in the same direction, the peer has given up on the older.
+        if rival.replica.origin.dialed != dialed && dialed != we_win {
+            return sessions[newcomer].fail(lost, now);
+        }
+        rival.fail(lost, now);
+    }
+    sessions[newcomer].confirm(agreed, now);
+}

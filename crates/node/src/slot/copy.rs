@@ -1,0 +1,126 @@
+//! A slot as a standby or a joiner holds it, and as its next owner does until it may speak.
+
+use std::collections::VecDeque;
+
+use cluster::{Index, NodeId, SlotId};
+use rib::{SessionId, ShardId};
+
+use super::Scrap;
+use crate::journal::{Batch, Followers, Journal, Links, Order, Record};
+use crate::session::Replica;
+
+pub(crate) struct Copy {
+    pub(super) born: Index,
+    pub(super) journal: Journal,
+    pub(super) replicas: Vec<Replica>,
+    pub(super) duty: Duty,
+}
+
+pub(super) enum Duty {
+    /// It has heard nothing from the present owner, or is itself an owner out of service.
+    Waiting,
+    /// It follows the owner of this epoch.
+    Following(Index),
+    /// It is the new owner, and waits for the standbys to hold its tail.
+    Inheriting {
+        followers: Followers,
+        /// Reads that have come meanwhile.
+        reads: VecDeque<(ShardId, Index)>,
+    },
+}
+
+impl Copy {
+    pub(super) fn empty(born: Index) -> Copy {
+        Copy {
+            born,
+            journal: Journal::default(),
+            replicas: Vec::new(),
+            duty: Duty::Waiting,
+        }
+    }
+
+    /// Follows the map, in which the slot is `mine` to serve or not.
+    pub(super) fn follow(&mut self, id: SlotId, placement: &cluster::Slot, mine: bool, links: &mut Links) {
+        match &mut self.duty {
+            Duty::Inheriting { followers, .. } if mine && followers.epoch == placement.epoch => {
+                followers.follow(placement);
+            }
+            Duty::Following(epoch) if *epoch == placement.epoch => {}
+            _ if mine => {
+                let followers = Followers::begin(id, placement, &self.journal, links);
+                self.duty = Duty::Inheriting { followers, reads: VecDeque::new() };
+            }
+            _ => self.duty = Duty::Waiting,
+        }
+    }
+
+    /// Applies what an heir's standbys now hold. Returns whether it is ready to take over.
+    pub(super) fn inherit(&mut self, links: &Links, scrap: &mut Scrap) -> bool {
+        let Duty::Inheriting { followers, .. } = &mut self.duty else {
+            return false;
+        };
+        let committed = followers.committed(&self.journal, links);
+        self.commit(committed, scrap);
+        committed == self.journal.last()
+    }
+
+    /// Carries out an order from the present owner.
+    pub(super) fn obey(&mut self, order: Order, me: NodeId, placement: &cluster::Slot, scrap: &mut Scrap) {
+        let following = matches!(self.duty, Duty::Following(epoch) if epoch == placement.epoch);
+        match order {
+            Order::Resume { committed, tail } if placement.standbys.iter().any(|s| s.node == me) => {
+                self.commit(committed, scrap);
+                self.journal.adopt(committed, tail);
+                self.duty = Duty::Following(placement.epoch);
+            }
+            Order::Base { joiner, committed, sessions, tail } if placement.joiners.contains(&joiner) => {
+                self.replicas.drain(..).for_each(|old| scrap.add(old.routes));
+                self.apply(sessions, scrap);
+                self.journal = Journal::after(committed);
+                self.journal.adopt(committed, tail);
+                self.duty = Duty::Following(placement.epoch);
+            }
+            Order::Routes { session, shard, routes } if following => {
+                if let Some(replica) = self.replica(session) {
+                    let replaced = replica.routes.replace_shard(shard, &routes);
+                    replaced.expect("workers speak one version");
+                }
+            }
+            Order::Append { number, batch } if following => {
+                assert_eq!(number, self.journal.last() + 1, "a channel loses nothing");
+                self.journal.append(batch);
+            }
+            Order::Commit(committed) if following => self.commit(committed, scrap),
+            // Meant for an earlier time as a joiner. The owner will know that before our ack.
+            _ => {}
+        }
+    }
+
+    fn commit(&mut self, committed: u64, scrap: &mut Scrap) {
+        while let Some(batch) = self.journal.next_committed(committed) {
+            self.apply(batch, scrap);
+        }
+    }
+
+    fn apply(&mut self, batch: Batch, scrap: &mut Scrap) {
+        for (id, record) in batch {
+            match record {
+                Record::Opened { origin, fed, acked } => {
+                    self.replicas.push(Replica::new(id, *origin, fed, acked));
+                }
+                Record::Closed => {
+                    let closed = self.replicas.extract_if(.., |replica| replica.id == id);
+                    closed.for_each(|replica| scrap.add(replica.routes));
+                }
+                record => {
+                    let replica = self.replica(id).expect("a session's records follow its start");
+                    replica.apply(record);
+                }
+            }
+        }
+    }
+
+    fn replica(&mut self, id: SessionId) -> Option<&mut Replica> {
+        self.replicas.iter_mut().find(|replica| replica.id == id)
+    }
+}

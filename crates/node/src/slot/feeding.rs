@@ -1,0 +1,123 @@
+//! What a slot's owner sends to the shards.
+//!
+//! A new owner cannot know how much of its input the shards have had. Feeding that input again as
+//! it comes would take a shard back through states that it has left (I5). So it first *replays* all
+//! of it without a word, and then *refeeds* the present state of each prefix that it touched.
+
+use std::time::Instant;
+
+use bgp::Decoder;
+use rib::RouteWriter;
+
+use super::collision;
+use super::owner::Owner;
+use crate::feed::{Feed, Feeder};
+use crate::session::Session;
+use crate::view::View;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Stage {
+    Replaying,
+    Refeeding,
+    Serving,
+}
+
+/// The work of one step, shared among all slots.
+pub(super) struct Turn<'a> {
+    pub(super) view: &'a View,
+    pub(super) feeder: &'a mut Feeder,
+    pub(super) decoder: &'a mut Decoder,
+    /// What each session may do, in units of about one prefix.
+    pub(super) share: usize,
+    /// How many sessions used all their share.
+    pub(super) busy: usize,
+    /// What is left for answering reads.
+    pub(super) read_budget: usize,
+    pub(super) now: Instant,
+}
+
+impl Turn<'_> {
+    fn count(&mut self, work: usize) {
+        self.busy += usize::from(work >= self.share);
+    }
+}
+
+impl Owner {
+    pub(super) fn feed(&mut self, turn: &mut Turn<'_>) {
+        if self.stage == Stage::Replaying {
+            self.read(turn);
+            if !self.sessions.iter().all(Session::has_paid) {
+                return;
+            }
+            self.stage = Stage::Refeeding;
+        }
+        if std::mem::take(&mut self.sources_changed) {
+            let sources = self.sessions.iter().filter_map(Session::source).collect();
+            turn.feeder.broadcast(&Feed::Sources { slot: self.id(), sources });
+        }
+        if self.stage == Stage::Refeeding && turn.feeder.has_room() {
+            self.refeed(turn);
+        }
+        if self.stage == Stage::Serving {
+            self.answer_reads(turn);
+            if turn.feeder.has_room() {
+                self.read(turn);
+            }
+        }
+    }
+
+    fn read(&mut self, turn: &mut Turn<'_>) {
+        let slot = self.id();
+        for at in 0..self.sessions.len() {
+            let session = &mut self.sessions[at];
+            if !session.has_input() {
+                continue;
+            }
+            let feeder = (self.stage == Stage::Serving).then_some(&mut *turn.feeder);
+            let reading = session.read(turn.decoder, feeder, turn.share, turn.now);
+            turn.feeder.send_routes(slot, session.replica.id);
+            turn.count(reading.work);
+            if let Some(agreed) = reading.offer {
+                collision::settle(&mut self.sessions, at, agreed, turn.now);
+            }
+        }
+    }
+
+    fn refeed(&mut self, turn: &mut Turn<'_>) {
+        let slot = self.id();
+        for session in &mut self.sessions {
+            let work = session.refeed(turn.feeder, turn.share);
+            turn.feeder.send_routes(slot, session.replica.id);
+            turn.count(work);
+        }
+        if self.sessions.iter().all(Session::has_refed) {
+            self.stage = Stage::Serving;
+        }
+    }
+
+    /// Sends new shard owners all that we have for them (I7).
+    fn answer_reads(&mut self, turn: &mut Turn<'_>) {
+        let slot = self.id();
+        while turn.read_budget > 0
+            && let Some(&(shard, epoch)) = self.reads.front()
+        {
+            let &cluster::Shard { owner, epoch: current } = turn.view.shard(shard);
+            if epoch == current {
+                if !turn.feeder.has_room_for(owner) {
+                    return;
+                }
+                for session in self.sessions.iter().filter(|s| s.source().is_some()) {
+                    let mut writer = RouteWriter::default();
+                    session.replica.routes.write_shard(shard, &mut writer);
+                    if !writer.is_empty() {
+                        let (session, routes) = (session.replica.id, writer.take());
+                        turn.read_budget = turn.read_budget.saturating_sub(routes.len());
+                        turn.feeder.send(owner, &Feed::Routes { slot, session, routes });
+                    }
+                }
+                turn.feeder.send(owner, &Feed::ReadDone { slot, shard });
+            }
+            self.reads.pop_front();
+        }
+    }
+}

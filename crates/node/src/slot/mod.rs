@@ -1,0 +1,259 @@
+//! The slots that this node owns or copies.
+//!
+//! A slot is a group of peers that share a placement and a journal. What a node does with one
+//! follows from the map alone, whichever way the map came to say so:
+//!
+//! ```text
+//!           named as owner               its tail has committed
+//!   Copy ─────────────────► Copy (heir) ───────────────────────► Owner
+//!    ▲                                                             │
+//!    └───────────────────── the epoch changed ─────────────────────┘
+//! ```
+
+mod catch_up;
+mod collision;
+mod copy;
+mod feeding;
+mod owner;
+mod promises;
+mod scrap;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Instant;
+
+use bgp::Decoder;
+use cluster::{Index, Request, SlotId, slot_of};
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use rib::{Cursor, ShardId};
+use wire::Inbound;
+
+use crate::door::Door;
+use crate::feed::Feeder;
+use crate::journal::Links;
+use crate::session::{Replica, Session};
+use crate::view::{self, View};
+use copy::{Copy, Duty};
+use feeding::Turn;
+use owner::Owner;
+use promises::Promises;
+use scrap::Scrap;
+
+/// Prefixes parsed in one step as an owner, and again as a standby: a millisecond or two each.
+const PARSE_WORK: usize = 6_000;
+const LEAST_SHARE: usize = 200;
+
+/// Routes sent to new shard owners in one step.
+const READ_BYTES: usize = 256 << 10;
+
+/// A standby that has this much left to parse takes no more, which slows its owners down.
+const UNPARSED_BYTES: u64 = 8 << 20;
+
+/// Packets built in one step, if there are fewer sessions than this.
+const FRAMES_PER_STEP: usize = 128;
+
+pub(crate) struct Slots {
+    owned: BTreeMap<SlotId, Owner>,
+    copies: BTreeMap<SlotId, Copy>,
+    promises: Promises,
+    scrap: Scrap,
+    decoder: Decoder,
+    rng: StdRng,
+    busy_sessions: usize,
+    unparsed_bytes: u64,
+    pub(crate) refused_packets: u64,
+}
+
+impl Slots {
+    pub(crate) fn new(seed: u64) -> Slots {
+        Slots {
+            owned: BTreeMap::new(),
+            copies: BTreeMap::new(),
+            promises: Promises::default(),
+            scrap: Scrap::default(),
+            decoder: Decoder::default(),
+            rng: StdRng::seed_from_u64(seed),
+            busy_sessions: 0,
+            unparsed_bytes: 0,
+            refused_packets: 0,
+        }
+    }
+
+    pub(crate) fn sessions(&self) -> impl Iterator<Item = &Session> {
+        self.owned.values().flat_map(|owner| &owner.sessions)
+    }
+
+    pub(crate) fn sessions_mut(&mut self) -> impl Iterator<Item = &mut Session> {
+        self.owned.values_mut().flat_map(|owner| &mut owner.sessions)
+    }
+
+    /// The sessions that this node holds for other owners.
+    pub(crate) fn copied(&self) -> impl Iterator<Item = &Replica> {
+        self.copies.values().flat_map(|copy| &copy.replicas)
+    }
+
+    /// Every position from which this node may have to serve a session.
+    pub(crate) fn cursors(&self) -> impl Iterator<Item = &Cursor> {
+        let replicas = self.sessions().map(|session| &session.replica).chain(self.copied());
+        let established = replicas.filter(|replica| replica.phase.established().is_some());
+        established.map(|replica| &replica.cursor)
+    }
+
+    /// Brings every slot in line with the map.
+    pub(crate) fn follow(&mut self, view: &View, links: &mut Links) {
+        for id in view::all_slots() {
+            let placement = view.slot(id);
+            let mine = placement.owner == view.me && view.tenure().is_some();
+            if let Some(owner) = self.owned.get_mut(&id)
+                && mine
+                && owner.followers.epoch == placement.epoch
+            {
+                owner.followers.follow(placement);
+                continue;
+            }
+            let mut copy = self.owned.remove(&id).map(Owner::step_down).or_else(|| self.copies.remove(&id));
+            if let Some(old) = copy.take_if(|copy| copy.born != placement.born || !placement.involves(view.me)) {
+                old.replicas.into_iter().for_each(|replica| self.scrap.add(replica.routes));
+            }
+            if placement.involves(view.me) {
+                let mut copy = copy.unwrap_or_else(|| Copy::empty(placement.born));
+                copy.follow(id, placement, mine, links);
+                self.copies.insert(id, copy);
+            }
+        }
+    }
+
+    /// A node has entered service, and knows none of our sessions.
+    pub(crate) fn announce_sources(&mut self) {
+        self.owned.values_mut().for_each(|owner| owner.sources_changed = true);
+    }
+
+    pub(crate) fn handle_packet(&mut self, inbound: Inbound<'_>, view: &View, mtu: u16, now: Instant) {
+        match inbound {
+            Inbound::Tcp(packet) => {
+                if let Some(owner) = self.owned.get_mut(&slot_of(packet.segment.src.ip())) {
+                    let accepted = owner.handle_packet(&packet, view, mtu, &mut self.rng, now);
+                    self.refused_packets += u64::from(!accepted);
+                }
+            }
+            Inbound::TooBig { peer, local, remote, quoted_seq, mtu } => {
+                let owner = self.owned.get_mut(&slot_of(peer));
+                if let Some(session) = owner.and_then(|owner| owner.session(local, remote)) {
+                    session.tcp.handle_too_big(quoted_seq, mtu, now);
+                }
+            }
+            Inbound::Other => {}
+        }
+    }
+
+    /// Takes in other owners' orders, and other copies' acknowledgements.
+    pub(crate) fn receive(&mut self, links: &mut Links, view: &View, now: Instant) {
+        let mut obey = |id, epoch, order| {
+            if let Some(copy) = self.copies.get_mut(&id)
+                && view.slot(id).epoch == epoch
+            {
+                copy.obey(order, view.me, view.slot(id), &mut self.scrap);
+            }
+        };
+        while self.unparsed_bytes < UNPARSED_BYTES && links.receive(now, &mut obey) {}
+    }
+
+    /// Applies what has committed, and lets heirs take over. Returns whether anything did.
+    pub(crate) fn commit(&mut self, links: &Links, door: &mut Door, view: &View, now: Instant) -> bool {
+        let mut any = false;
+        let heirs = self.copies.extract_if(.., |_, copy| copy.inherit(links, &mut self.scrap));
+        for (id, copy) in heirs {
+            self.owned.insert(id, Owner::take_over(copy, view, door.mtu, now));
+            any = true;
+        }
+        for owner in self.owned.values_mut() {
+            any |= owner.commit(links, door, view, &mut self.scrap, now);
+        }
+        any
+    }
+
+    /// A shard's new owner wants all routes of a slot.
+    pub(crate) fn handle_read(&mut self, slot: SlotId, shard: ShardId, epoch: Index) {
+        let reads = match (self.owned.get_mut(&slot), self.copies.get_mut(&slot)) {
+            (Some(owner), _) => &mut owner.reads,
+            (_, Some(Copy { duty: Duty::Inheriting { reads, .. }, .. })) => reads,
+            _ => return,
+        };
+        reads.push_back((shard, epoch));
+    }
+
+    /// Parses committed input, and feeds the shards. Returns whether there may be more to do.
+    pub(crate) fn feed(&mut self, feeder: &mut Feeder, view: &View, now: Instant) -> bool {
+        let mut turn = Turn {
+            view,
+            feeder,
+            decoder: &mut self.decoder,
+            share: LEAST_SHARE.max(PARSE_WORK / self.busy_sessions.max(1)),
+            busy: 0,
+            read_budget: READ_BYTES,
+            now,
+        };
+        self.owned.values_mut().for_each(|owner| owner.feed(&mut turn));
+        self.busy_sessions = turn.busy;
+        let more = turn.busy > 0 || turn.read_budget == 0;
+        self.answer_rounds(feeder);
+        self.checkpoint(feeder, now);
+        more
+    }
+
+    pub(crate) fn tick(&mut self, links: &mut Links, view: &View, mtu: u16, now: Instant) {
+        for owner in self.owned.values_mut() {
+            owner.sessions.iter_mut().for_each(|session| session.tick(now));
+            owner.followers.tell_commit(&owner.journal, links);
+        }
+        for (remote, peer) in view.config.active_peers() {
+            let mut addresses = view.config.router.addresses.iter();
+            if let Some(owner) = self.owned.get_mut(&slot_of(remote))
+                && owner.sessions_of(remote).next().is_none()
+                && let Some(&local) = addresses.find(|local| local.is_ipv4() == remote.is_ipv4())
+            {
+                owner.handshakes.dial(local, remote, peer, mtu, &mut self.rng, now);
+            }
+        }
+    }
+
+    /// Sends what sessions have proposed to their copies, and goes on making new copies.
+    pub(crate) fn seal(&mut self, links: &mut Links, view: &View, requests: &mut VecDeque<Request>, now: Instant) {
+        for owner in self.owned.values_mut() {
+            owner.seal(links, view, &mut self.rng, now);
+            owner.catch_up(links, view, requests);
+        }
+    }
+
+    /// The work that nobody waits for. Returns whether more is left.
+    pub(crate) fn tidy(&mut self) -> bool {
+        let mut budget = PARSE_WORK;
+        self.unparsed_bytes = 0;
+        for replica in self.copies.values_mut().flat_map(|copy| &mut copy.replicas) {
+            if replica.unparsed_bytes() > 0 {
+                budget = budget.saturating_sub(replica.follow(&mut self.decoder, budget));
+                self.unparsed_bytes += replica.unparsed_bytes();
+            }
+        }
+        self.scrap.step() | (self.unparsed_bytes > 0)
+    }
+
+    /// Builds the packets that are due. Returns when more will be.
+    pub(crate) fn transmit(&mut self, door: &mut Door, view: &View, now: Instant) -> Option<Instant> {
+        let sending = self.sessions().filter(|session| session.tcp.unsent() > 0).count();
+        let frames = (FRAMES_PER_STEP / sending.max(1)).max(2);
+        let mut deadline = None;
+        for owner in self.owned.values_mut() {
+            deadline = earliest(deadline, owner.handshakes.transmit(door, view, now));
+            for session in &mut owner.sessions {
+                let more = session.transmit(door, frames, now);
+                deadline = earliest(deadline, more.then_some(now).or_else(|| session.tcp.deadline()));
+            }
+        }
+        deadline
+    }
+}
+
+pub(crate) fn earliest(a: Option<Instant>, b: Option<Instant>) -> Option<Instant> {
+    a.into_iter().chain(b).min()
+}

@@ -1,0 +1,160 @@
+//! A slot on its owner: packets in, records through the journal, packets out.
+
+use std::collections::VecDeque;
+use std::net::{IpAddr, SocketAddr};
+use std::time::Instant;
+
+use cluster::{Index, SlotId};
+use rand::rngs::StdRng;
+use rib::ShardId;
+use tcp::Transmit;
+use wire::Packet;
+
+use super::Scrap;
+use super::catch_up::CatchUp;
+use super::copy::{Copy, Duty};
+use super::feeding::Stage;
+use crate::door::{self, Door};
+use crate::journal::{Followers, Journal, Links, Record};
+use crate::session::{BGP_PORT, Handshakes, Session};
+use crate::view::View;
+
+/// Room for an established session, both halves of a collision, and one that is closing.
+const CONNECTIONS_PER_PEER: usize = 4;
+
+const PENDING_RESETS: usize = 16;
+
+pub(crate) struct Owner {
+    born: Index,
+    pub(super) journal: Journal,
+    pub(super) followers: Followers,
+    pub(super) sessions: Vec<Session>,
+    pub(super) handshakes: Handshakes,
+    /// Resets for connections that we do not know, each with the batch that must commit first. If
+    /// we have been deposed, the connection may be the new owner's, and that batch never commits.
+    resets: VecDeque<(u64, Transmit)>,
+    pub(super) catch_ups: Vec<CatchUp>,
+
+    pub(super) stage: Stage,
+    /// The shards have not been told the present list of sessions.
+    pub(super) sources_changed: bool,
+    /// Shards whose new owners want all our routes, each with its epoch.
+    pub(super) reads: VecDeque<(ShardId, Index)>,
+}
+
+impl Owner {
+    /// Takes up a copy whose whole journal has committed in this epoch.
+    pub(super) fn take_over(copy: Copy, view: &View, mtu: u16, now: Instant) -> Owner {
+        let Duty::Inheriting { followers, reads } = copy.duty else {
+            unreachable!("only an heir takes over");
+        };
+        let resume = |replica| Session::resume(replica, &view.config, mtu, now);
+        Owner {
+            born: copy.born,
+            journal: copy.journal,
+            followers,
+            sessions: copy.replicas.into_iter().map(resume).collect(),
+            handshakes: Handshakes::default(),
+            resets: VecDeque::new(),
+            catch_ups: Vec::new(),
+            stage: Stage::Replaying,
+            sources_changed: true,
+            reads,
+        }
+    }
+
+    /// Keeps what the journal holds, and forgets the rest.
+    pub(super) fn step_down(self) -> Copy {
+        Copy {
+            born: self.born,
+            journal: self.journal,
+            replicas: self.sessions.into_iter().map(|s| s.replica).collect(),
+            duty: Duty::Waiting,
+        }
+    }
+
+    pub(super) fn id(&self) -> SlotId {
+        self.followers.slot
+    }
+
+    pub(super) fn session(&mut self, local: SocketAddr, remote: SocketAddr) -> Option<&mut Session> {
+        let mut sessions = self.sessions.iter_mut();
+        sessions.find(|session| (session.tcp.local(), session.tcp.remote()) == (local, remote))
+    }
+
+    pub(super) fn sessions_of(&self, peer: IpAddr) -> impl Iterator<Item = &Session> {
+        self.sessions.iter().filter(move |session| session.address() == peer)
+    }
+
+    /// Returns false if the packet was refused as forged, damaged or from a stranger.
+    pub(super) fn handle_packet(&mut self, packet: &Packet<'_>, view: &View, mtu: u16, rng: &mut StdRng, now: Instant) -> bool {
+        let segment = &packet.segment;
+        if let Some(session) = self.session(segment.dst, segment.src) {
+            let genuine = door::is_genuine(packet, session.peer.as_ref());
+            if genuine {
+                session.tcp.handle_segment(segment, now);
+                session.take_tcp_events();
+            }
+            return genuine;
+        }
+        let peer = view.config.peer(segment.src.ip());
+        let Some(peer) = peer.filter(|_| door::is_genuine(packet, peer)) else {
+            return false;
+        };
+        if let Some(tcp) = self.handshakes.find(segment.dst, segment.src) {
+            tcp.handle_segment(segment, now);
+        } else if segment.is_syn() && segment.dst.port() == BGP_PORT {
+            if self.sessions_of(segment.src.ip()).count() < CONNECTIONS_PER_PEER {
+                self.handshakes.accept(segment, peer, mtu, rng, now);
+            }
+        } else if let Some(reset) = segment.reset_reply()
+            && self.resets.len() < PENDING_RESETS
+        {
+            self.resets.push_back((self.journal.last() + 1, reset));
+        }
+        true
+    }
+
+    /// Sends all that has been proposed to the followers, as one batch.
+    pub(super) fn seal(&mut self, links: &mut Links, view: &View, rng: &mut StdRng, now: Instant) {
+        let mut batch = Vec::new();
+        self.handshakes.collect_records(&mut batch, view, rng, now);
+        for session in &mut self.sessions {
+            session.collect_records(&mut batch);
+        }
+        let awaited = self.resets.back().is_some_and(|(batch, _)| *batch > self.journal.last());
+        if !batch.is_empty() || awaited {
+            self.followers.append(&mut self.journal, batch, links);
+        }
+    }
+
+    /// Applies all that has committed. Returns whether there was any.
+    pub(super) fn commit(&mut self, links: &Links, door: &mut Door, view: &View, scrap: &mut Scrap, now: Instant) -> bool {
+        let committed = self.followers.committed(&self.journal, links);
+        let any = committed > self.journal.applied();
+        while let Some(batch) = self.journal.next_committed(committed) {
+            for (id, record) in batch {
+                if let Record::Opened { origin, .. } = record {
+                    let tcp = self.handshakes.take(id);
+                    self.sessions.push(Session::open(id, *origin, tcp, &view.config, now));
+                    continue;
+                }
+                let at = self.sessions.iter().position(|session| session.replica.id == id);
+                let at = at.expect("a session's records follow its start");
+                if let Record::Closed = record {
+                    scrap.add(self.sessions.remove(at).finish(door, now).routes);
+                    continue;
+                }
+                let session = &mut self.sessions[at];
+                let counted = session.replica.phase.established().is_some();
+                session.apply(record);
+                self.sources_changed |= counted != session.replica.phase.established().is_some();
+            }
+        }
+        while let Some((_, reset)) = self.resets.pop_front_if(|(batch, _)| *batch <= committed) {
+            let peer = view.config.peer(reset.dst.ip());
+            door.send(reset, peer, now);
+        }
+        any
+    }
+}

@@ -1,0 +1,69 @@
+//! The cluster as this worker sees it: the map, and the configuration that the map carries.
+
+use std::sync::Arc;
+
+use cluster::{Index, Map, NodeId, Seat, Settings, SlotId};
+use config::Config;
+use rib::ShardId;
+
+const _: () = assert!(cluster::SHARDS == rib::SHARDS);
+
+/// What the cluster log needs to know of a configuration.
+pub fn settings(config: &Config) -> Settings {
+    let seats = config.nodes.iter().map(|node| Seat {
+        name: node.name.clone(),
+        zone: node.zone.clone(),
+    });
+    Settings {
+        text: config.text().to_owned(),
+        seats: seats.collect(),
+        doors: config.doors().len(),
+        import_fingerprint: config.import_fingerprint(),
+    }
+}
+
+#[derive(Clone)]
+pub(crate) struct View {
+    pub(crate) me: NodeId,
+    pub(crate) map: Arc<Map>,
+    pub(crate) config: Arc<Config>,
+}
+
+impl View {
+    /// This node's tenure, if it is in service.
+    pub(crate) fn tenure(&self) -> Option<Index> {
+        self.map.tenure(self.me)
+    }
+
+    pub(crate) fn slot(&self, slot: SlotId) -> &cluster::Slot {
+        &self.map.slots[usize::from(slot.0)]
+    }
+
+    pub(crate) fn shard(&self, shard: ShardId) -> &cluster::Shard {
+        &self.map.shards[usize::from(shard.0)]
+    }
+
+    /// Whether `node` owns `slot`, and already did in the map version that it had `seen`.
+    pub(crate) fn speaks_for_slot(&self, node: NodeId, seen: Index, slot: SlotId) -> bool {
+        let placement = self.map.slot(slot);
+        placement.is_some_and(|slot| slot.owner == node && slot.epoch <= seen)
+    }
+
+    /// Whether `node` owns `shard`, and already did in the map version that was `seen`.
+    pub(crate) fn speaks_for_shard(&self, node: NodeId, seen: Index, shard: ShardId) -> bool {
+        speaks_for_shard(&self.map, node, seen, shard)
+    }
+}
+
+pub(crate) fn speaks_for_shard(map: &Map, node: NodeId, seen: Index, shard: ShardId) -> bool {
+    let placement = map.shards.get(usize::from(shard.0));
+    placement.is_some_and(|shard| shard.owner == node && shard.epoch <= seen)
+}
+
+pub(crate) fn all_slots() -> impl Iterator<Item = SlotId> {
+    (0..cluster::SLOTS as u16).map(SlotId)
+}
+
+pub(crate) fn all_shards() -> impl Iterator<Item = ShardId> {
+    (0..rib::SHARDS as u16).map(ShardId)
+}

@@ -1,0 +1,220 @@
+//! The worker's edge: what a runtime or a simulator feeds in and takes out.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use cluster::{Event, Lane, Map, NodeId, Progress, Request};
+use config::Config;
+
+use crate::decisions::{Decisions, Entry};
+use crate::feed::Feeder;
+use crate::journal::Links;
+use crate::mesh::FRAME_TAG;
+use crate::pipeline::Pipeline;
+use crate::view::View;
+
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(25);
+
+/// What a worker knows of its machine.
+#[derive(Clone, Debug)]
+pub struct Setup {
+    /// The node's name.
+    pub name: String,
+    /// The address of its peer-facing interface.
+    pub mac: [u8; 6],
+    /// That interface's MTU.
+    pub mtu: u16,
+    /// Gives sequence numbers and session ids, so it must be secret and differ at every start.
+    pub seed: u64,
+}
+
+/// The data plane of one node.
+///
+/// A driver feeds in whatever is ready, calls [`step`](Worker::step), sends the messages and
+/// requests, then the packets, and waits for more input or the deadline.
+pub struct Worker {
+    pub(crate) setup: Setup,
+    pub(crate) me: NodeId,
+    pub(crate) ends: Ends,
+    pub(crate) pipeline: Option<Pipeline>,
+    lease: Option<Instant>,
+    peer_link_up: bool,
+    next_progress: Instant,
+}
+
+/// The worker's ends of the links and of the log, which take input before there is a map.
+pub(crate) struct Ends {
+    pub(crate) links: Links,
+    pub(crate) feeder: Feeder,
+    pub(crate) decisions: Decisions,
+    pub(crate) requests: VecDeque<Request>,
+}
+
+impl Worker {
+    /// A worker that does nothing until the log gives it a map, and with it a configuration.
+    pub fn new(setup: Setup, now: Instant) -> Worker {
+        let me = NodeId::of(&setup.name);
+        Worker {
+            setup,
+            me,
+            ends: Ends {
+                links: Links::new(me),
+                feeder: Feeder::new(me),
+                decisions: Decisions::default(),
+                requests: VecDeque::new(),
+            },
+            pipeline: None,
+            lease: None,
+            peer_link_up: true,
+            next_progress: now,
+        }
+    }
+
+    /// Takes in the next event of the cluster log.
+    pub fn handle_event(&mut self, event: Event, now: Instant) {
+        match event {
+            Event::Reset => {
+                self.leave();
+                self.ends.decisions = Decisions::default();
+                self.ends.requests.clear();
+                self.lease = None;
+            }
+            Event::Snapshot { index } => {
+                self.ends.decisions = Decisions::after(index);
+                if let Some(pipeline) = &mut self.pipeline {
+                    pipeline.exports = Default::default();
+                }
+            }
+            Event::Map(map) => self.handle_map(map, now),
+            Event::Decisions { index, proposer, seen, batch } => {
+                let pipeline = self.pipeline.as_ref().expect("a map comes before any decision");
+                let map = pipeline.view.map.clone();
+                self.ends.decisions.push(Entry::Batch { index, proposer, seen, batch, map });
+            }
+            Event::Horizon(index) => self.ends.decisions.push(Entry::Horizon(index)),
+            Event::Lease { until } => {
+                if let (false, Some(pipeline)) = (self.is_leased(now), &mut self.pipeline) {
+                    pipeline.slots.sessions_mut().for_each(|session| session.forgive_silence(now));
+                }
+                self.lease = Some(until);
+            }
+        }
+    }
+
+    fn leave(&mut self) {
+        self.pipeline = None;
+        self.ends.links.reset();
+        self.ends.feeder.mesh.reset();
+    }
+
+    fn handle_map(&mut self, map: Arc<Map>, now: Instant) {
+        self.ends.decisions.push(Entry::Other(map.version));
+        let config = match self.pipeline.as_ref().map(|pipeline| &pipeline.view) {
+            Some(old) if old.map.settings == map.settings => old.config.clone(),
+            _ => {
+                let parsed = Config::parse(&map.settings.text);
+                Arc::new(parsed.expect("only a checked configuration enters the log"))
+            }
+        };
+        let view = View { me: self.me, map, config };
+        match &mut self.pipeline {
+            Some(pipeline) => pipeline.follow(view, &mut self.ends, now),
+            None => self.pipeline = Some(Pipeline::new(view, &self.setup, &mut self.ends, now)),
+        }
+    }
+
+    /// Takes in a frame from the peer-facing link, with its virtio header.
+    pub fn handle_packet(&mut self, frame: &[u8], now: Instant) {
+        if let Some(Pipeline { door, slots, view, .. }) = &mut self.pipeline
+            && let Some(inbound) = door.receive(frame, view, now)
+        {
+            slots.handle_packet(inbound, view, door.mtu, now);
+        }
+    }
+
+    /// The peer-facing link has gained or lost its carrier.
+    pub fn handle_peer_link(&mut self, up: bool) {
+        self.peer_link_up = up;
+    }
+
+    /// There is a new connection to another node. The last one may have lost messages.
+    pub fn handle_link_up(&mut self, to: NodeId, lane: Lane) {
+        match lane {
+            Lane::Journal => self.ends.links.mesh.handle_link_up(to),
+            Lane::Feed => self.ends.feeder.mesh.handle_link_up(to),
+            _ => {}
+        }
+    }
+
+    /// Takes in a message from another worker.
+    pub fn handle_message(&mut self, from: NodeId, lane: Lane, bytes: Bytes, _now: Instant) {
+        match (lane, bytes.first(), &self.pipeline) {
+            (Lane::Journal, ..) => self.ends.links.mesh.handle_frame(from, bytes),
+            (Lane::Feed, Some(&FRAME_TAG), _) => self.ends.feeder.mesh.handle_frame(from, bytes),
+            (Lane::Feed, _, Some(pipeline)) => self.ends.decisions.handle_copy(from, &bytes, &pipeline.view),
+            _ => {}
+        }
+    }
+
+    /// Does a bounded amount of work. Returns when to call again at the latest.
+    pub fn step(&mut self, now: Instant) -> Instant {
+        let leased = self.is_leased(now);
+        let pipeline = self.pipeline.as_mut();
+        let deadline = pipeline.map(|pipeline| pipeline.step(&mut self.ends, leased, now));
+        if self.next_progress <= now {
+            self.next_progress = now + PROGRESS_INTERVAL;
+            self.ends.requests.push_back(Request::Progress(self.progress(now)));
+        }
+        deadline.map_or(self.next_progress, |at| at.min(self.next_progress))
+    }
+
+    fn progress(&self, now: Instant) -> Progress {
+        let Ends { links, feeder, decisions, .. } = &self.ends;
+        let pipeline = self.pipeline.as_ref();
+        let mut waiting_for: Vec<NodeId> = links.mesh.overdue(now).chain(feeder.mesh.overdue(now)).collect();
+        waiting_for.retain(|&node| node != self.me);
+        waiting_for.sort_unstable();
+        waiting_for.dedup();
+        Progress {
+            map_version: pipeline.map(|p| p.view.map.version).unwrap_or_default(),
+            applied: decisions.applied,
+            table_complete: decisions.is_complete(),
+            snapshot: decisions.snapshot,
+            oldest_cursor: pipeline.and_then(|pipeline| pipeline.oldest_cursor),
+            waiting_for,
+            peer_link_up: self.peer_link_up,
+        }
+    }
+
+    pub(crate) fn is_leased(&self, now: Instant) -> bool {
+        self.lease.is_some_and(|until| now < until)
+    }
+
+    /// The next message for another worker.
+    pub fn poll_message(&mut self) -> Option<(NodeId, Lane, Bytes)> {
+        let Ends { links, feeder, decisions, .. } = &mut self.ends;
+        let on = |lane| move |(to, bytes)| (to, lane, bytes);
+        let journal = links.mesh.poll_frame().map(on(Lane::Journal));
+        journal
+            .or_else(|| feeder.mesh.poll_frame().map(on(Lane::Feed)))
+            .or_else(|| decisions.poll_message().map(on(Lane::Feed)))
+    }
+
+    /// The next request for this node's member of the cluster.
+    pub fn poll_request(&mut self) -> Option<Request> {
+        self.ends.requests.pop_front()
+    }
+
+    /// The next frame for the peer-facing link. There is none without a lease, so `now` must be fresh.
+    pub fn poll_packet(&mut self, now: Instant) -> Option<wire::Frame> {
+        let leased = self.is_leased(now);
+        let door = &mut self.pipeline.as_mut()?.door;
+        if !leased {
+            door.discard();
+            return None;
+        }
+        door.poll_frame(now)
+    }
+}
