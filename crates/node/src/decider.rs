@@ -66,7 +66,8 @@ impl Decider {
 
     /// Follows the map, which has given `moved` slots new epochs.
     pub(crate) fn follow(&mut self, view: &View, moved: &[SlotId], feeder: &mut Feeder) {
-        let mut read = |slot, shard| feeder.send(view.slot(slot).owner, &Feed::Read { slot, shard });
+        let mut read =
+            |slot, shard| feeder.send(view.slot(slot).owner, &Feed::Read { slot, shard });
         for shard in view::all_shards() {
             let placement = view.shard(shard);
             if placement.owner != view.me || view.tenure().is_none() {
@@ -101,7 +102,13 @@ impl Decider {
     }
 
     /// Routes that were sent before we got their shard are left out: the read will bring them.
-    pub(crate) fn handle_routes(&mut self, session: SessionId, routes: &[u8], seen: Index, view: &View) {
+    pub(crate) fn handle_routes(
+        &mut self,
+        session: SessionId,
+        routes: &[u8],
+        seen: Index,
+        view: &View,
+    ) {
         let accept = |shard| view.speaks_for_shard(view.me, seen, shard);
         let applied = self.shards.apply(session, routes, accept);
         applied.expect("workers speak one version");
@@ -141,19 +148,30 @@ impl Decider {
             self.in_flight += 1;
             self.batches_are_full = self.shards.has_work();
             let seen = view.map.version;
-            requests.push_back(Request::Propose { tenure, seen, batch });
+            requests.push_back(Request::Propose {
+                tenure,
+                seen,
+                batch,
+            });
         }
         let next_round = self.begin_round(feeder, view, now);
-        (activated || self.may_propose()).then_some(now).or(next_round)
+        (activated || self.may_propose())
+            .then_some(now)
+            .or(next_round)
     }
 
     fn may_propose(&self) -> bool {
-        let limit = if self.batches_are_full { FULL_BATCHES_IN_FLIGHT } else { 1 };
+        let limit = if self.batches_are_full {
+            FULL_BATCHES_IN_FLIGHT
+        } else {
+            1
+        };
         self.in_flight < limit && self.shards.has_work()
     }
 
     fn activate_one(&mut self, table: &Table) -> bool {
-        let caught_up = |shard: &ShardId| table.is_ready() && table.applied().0 >= self.epochs[shard].0;
+        let caught_up =
+            |shard: &ShardId| table.is_ready() && table.applied().0 >= self.epochs[shard].0;
         let mut reading = self.reading.iter();
         let ready = reading.find(|(shard, missing)| missing.is_empty() && caught_up(shard));
         let Some((&shard, _)) = ready else {

@@ -41,11 +41,17 @@ impl Door {
         self.node_macs = view.map.nodes.values().map(|node| Mac(node.mac)).collect();
         let doors = view.config.doors().into_iter().zip(&view.map.doors);
         let held = doors.filter(|&(_, &holder)| holder == view.me && view.tenure().is_some());
-        self.port.hold_doors(held.map(|(door, _)| door).collect(), now);
+        self.port
+            .hold_doors(held.map(|(door, _)| door).collect(), now);
     }
 
     /// Returns the packet if it is for a slot of ours.
-    pub(crate) fn receive<'a>(&mut self, frame: &'a [u8], view: &View, now: Instant) -> Option<Inbound<'a>> {
+    pub(crate) fn receive<'a>(
+        &mut self,
+        frame: &'a [u8],
+        view: &View,
+        now: Instant,
+    ) -> Option<Inbound<'a>> {
         let inbound = self.port.receive(frame, now);
         let peer = match &inbound {
             Inbound::Tcp(packet) => packet.segment.src.ip(),
@@ -66,23 +72,28 @@ impl Door {
             && node.tenure.is_some()
             && !handed_on
         {
-            self.outgoing.push_back(self.port.hand_on(frame, Mac(node.mac)));
+            self.outgoing
+                .push_back(self.port.hand_on(frame, Mac(node.mac)));
         }
     }
 
     pub(crate) fn send(&mut self, transmit: tcp::Transmit, peer: Option<&Peer>, now: Instant) {
-        self.port.send(transmit, TTL, password(peer), &mut self.outgoing, now);
+        self.port
+            .send(transmit, TTL, password(peer), &mut self.outgoing, now);
     }
 
     /// Prompts a peer that has backed off to resend from `sequence` at once.
     pub(crate) fn wake(&mut self, tcp: &tcp::Opened, sequence: u32, now: Instant) {
         if self.wake_peers {
-            self.port.wake(tcp.local, tcp.remote, sequence, &mut self.outgoing, now);
+            self.port
+                .wake(tcp.local, tcp.remote, sequence, &mut self.outgoing, now);
         }
     }
 
     pub(crate) fn poll_frame(&mut self, now: Instant) -> Option<Frame> {
-        self.port.poll_frame(now).or_else(|| self.outgoing.pop_front())
+        self.port
+            .poll_frame(now)
+            .or_else(|| self.outgoing.pop_front())
     }
 
     /// Drops what may not be sent. To TCP that is ordinary loss.

@@ -51,15 +51,28 @@ impl Exports {
         if self.next_trim.is_none_or(|at| at <= now) {
             self.next_trim = Some(now + TRIM_INTERVAL);
             let established = slots.sessions().filter(|s| s.phase.established().is_some());
-            self.exporter.trim(established.map(|session| &session.cursor));
+            self.exporter
+                .trim(established.map(|session| &session.cursor));
         }
     }
 
     /// Gives every session a turn. Returns when the next one is wanted.
-    pub(crate) fn step(&mut self, slots: &mut Slots, table: &Table, config: &Config, now: Instant) -> Option<Instant> {
+    pub(crate) fn step(
+        &mut self,
+        slots: &mut Slots,
+        table: &Table,
+        config: &Config,
+        now: Instant,
+    ) -> Option<Instant> {
         let preparing = self.exporter.work(table);
         let may_begin = self.next_pass.is_none_or(|at| at <= now);
-        let mut export = Export { exports: self, table, config, may_begin, began: false };
+        let mut export = Export {
+            exports: self,
+            table,
+            config,
+            may_begin,
+            began: false,
+        };
         let (mut appetite, mut sessions) = (Appetite::None, 0);
         for session in slots.sessions_mut() {
             appetite = appetite.max(session.pull(&mut export, now));
@@ -80,7 +93,9 @@ impl Exports {
 impl Export<'_> {
     pub(crate) fn treatment(&mut self, group: &Group, dialect: &Dialect) -> Rc<Treatment> {
         let known = &mut self.exports.treatments;
-        let found = known.iter().find(|(name, spoken, _)| (name, spoken) == (&group.name, dialect));
+        let found = known
+            .iter()
+            .find(|(name, spoken, _)| (name, spoken) == (&group.name, dialect));
         if let Some((_, _, treatment)) = found {
             return treatment.clone();
         }
@@ -99,7 +114,10 @@ impl Export<'_> {
         out: &mut Vec<Slice>,
     ) -> Pulled {
         let (may_begin, had) = (self.may_begin && idle, out.len());
-        let pulled = self.exports.exporter.pull(self.table, treatment, peer, cursor, may_begin, out);
+        let pulled = self
+            .exports
+            .exporter
+            .pull(self.table, treatment, peer, cursor, may_begin, out);
         self.began |= may_begin && out.len() > had;
         pulled
     }

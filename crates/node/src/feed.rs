@@ -23,11 +23,24 @@ const ACK_DELAY: Duration = Duration::from_millis(10);
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Feed {
     /// All established sessions of a slot. The routes of any other no longer count.
-    Sources { slot: SlotId, sources: Vec<Source> },
-    Routes { slot: SlotId, session: SessionId, routes: Bytes },
+    Sources {
+        slot: SlotId,
+        sources: Vec<Source>,
+    },
+    Routes {
+        slot: SlotId,
+        session: SessionId,
+        routes: Bytes,
+    },
     /// From a shard's new owner: send all the routes that this slot has for it.
-    Read { slot: SlotId, shard: ShardId },
-    ReadDone { slot: SlotId, shard: ShardId },
+    Read {
+        slot: SlotId,
+        shard: ShardId,
+    },
+    ReadDone {
+        slot: SlotId,
+        shard: ShardId,
+    },
     /// From a shard's owner, who has a prefix to withdraw: the start of a round.
     Ask(u64),
     Answer(u64),
@@ -52,8 +65,15 @@ impl Feeder {
 
     pub(crate) fn set_map(&mut self, map: &Map) {
         self.mesh.set_map(map);
-        self.writers = map.in_service().map(|node| (node, RouteWriter::default())).collect();
-        let position = |shard: &cluster::Shard| self.writers.iter().position(|(node, _)| *node == shard.owner);
+        self.writers = map
+            .in_service()
+            .map(|node| (node, RouteWriter::default()))
+            .collect();
+        let position = |shard: &cluster::Shard| {
+            self.writers
+                .iter()
+                .position(|(node, _)| *node == shard.owner)
+        };
         self.writer_of_shard = map.shards.iter().map(position).collect();
     }
 
@@ -81,7 +101,14 @@ impl Feeder {
     pub(crate) fn send_routes(&mut self, slot: SlotId, session: SessionId) {
         for (node, writer) in self.writers.iter_mut().filter(|(_, w)| !w.is_empty()) {
             let routes = writer.take();
-            self.mesh.send(*node, &Feed::Routes { slot, session, routes });
+            self.mesh.send(
+                *node,
+                &Feed::Routes {
+                    slot,
+                    session,
+                    routes,
+                },
+            );
         }
     }
 

@@ -48,7 +48,10 @@ pub struct Totals {
 impl Worker {
     /// The sessions that this node owns.
     pub fn sessions(&self, now: Instant) -> Vec<SessionReport> {
-        let sessions = self.pipeline.iter().flat_map(|pipeline| pipeline.slots.sessions());
+        let sessions = self
+            .pipeline
+            .iter()
+            .flat_map(|pipeline| pipeline.slots.sessions());
         sessions.map(|session| report(session, now)).collect()
     }
 
@@ -70,7 +73,9 @@ impl Worker {
     /// The paths of the shard that `prefix` is in, if this node decides it.
     pub fn shards_for(&self, prefix: bgp::Prefix) -> Option<&rib::Shards> {
         let decider = &self.pipeline.as_ref()?.decider;
-        decider.is_deciding(rib::shard_of(prefix)).then_some(&decider.shards)
+        decider
+            .is_deciding(rib::shard_of(prefix))
+            .then_some(&decider.shards)
     }
 }
 
@@ -84,7 +89,9 @@ fn report(session: &Session, now: Instant) -> SessionReport {
     SessionReport {
         address: session.address(),
         state,
-        owned_s: now.saturating_duration_since(session.owned_since()).as_secs(),
+        owned_s: now
+            .saturating_duration_since(session.owned_since())
+            .as_secs(),
         routes: session.replica.routes.len(),
         updates_in: session.counters.updates_in,
         faulty_updates: session.counters.faulty_updates,

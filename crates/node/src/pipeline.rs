@@ -38,7 +38,9 @@ impl Pipeline {
     pub(crate) fn new(view: View, setup: &Setup, ends: &mut Ends, now: Instant) -> Pipeline {
         let mut pipeline = Pipeline {
             door: Door::new(Mac(setup.mac), setup.mtu, &view),
-            slots: Slots::new(setup.seed ^ view.map.generation ^ view.map.version.0.rotate_left(32)),
+            slots: Slots::new(
+                setup.seed ^ view.map.generation ^ view.map.version.0.rotate_left(32),
+            ),
             decider: Decider::new(&view),
             exports: Exports::default(),
             oldest_cursor: None,
@@ -57,7 +59,11 @@ impl Pipeline {
         ends.feeder.set_map(&view.map);
         self.door.follow(view, now);
         self.slots.follow(view, &mut ends.links);
-        if view.map.in_service().any(|node| view.map.tenure(node) != old.map.tenure(node)) {
+        if view
+            .map
+            .in_service()
+            .any(|node| view.map.tenure(node) != old.map.tenure(node))
+        {
             self.slots.announce_sources();
         }
         if view.tenure() != old.tenure() {
@@ -66,10 +72,13 @@ impl Pipeline {
         if view.map.settings_version != old.map.settings_version {
             self.decider.shards.set_config(view.config.clone());
             self.exports.forget_treatments();
-            self.slots.sessions_mut().for_each(|session| session.reconfigure(&view.config, now));
+            self.slots
+                .sessions_mut()
+                .for_each(|session| session.reconfigure(&view.config, now));
         }
         let moved = view::all_slots().filter(|&slot| view.slot(slot).epoch != old.slot(slot).epoch);
-        self.decider.follow(view, &moved.collect::<Vec<SlotId>>(), &mut ends.feeder);
+        self.decider
+            .follow(view, &moved.collect::<Vec<SlotId>>(), &mut ends.feeder);
     }
 
     /// Returns when the next step is due. Without a lease, nothing is sent to peers or timed out.
@@ -84,13 +93,19 @@ impl Pipeline {
         let applied = ends.decisions.step(view, now);
         self.decider.handle_applied(applied);
         let table = &ends.decisions.table;
-        let mut deadline = self.decider.step(table, &mut ends.feeder, view, &mut ends.requests, now);
-        deadline = earliest(deadline, self.exports.step(&mut self.slots, table, &view.config, now));
+        let mut deadline =
+            self.decider
+                .step(table, &mut ends.feeder, view, &mut ends.requests, now);
+        deadline = earliest(
+            deadline,
+            self.exports.step(&mut self.slots, table, &view.config, now),
+        );
 
         if self.next_tick <= now {
             self.tick(ends, leased, now);
         }
-        self.slots.seal(&mut ends.links, view, &mut ends.requests, now);
+        self.slots
+            .seal(&mut ends.links, view, &mut ends.requests, now);
         // A slot without other copies has committed by now.
         more |= self.slots.commit(&ends.links, &mut self.door, view, now);
         if leased {
@@ -103,7 +118,11 @@ impl Pipeline {
             mesh.flush(now);
             deadline = earliest(deadline, mesh.deadline(now));
         }
-        if more { now } else { deadline.map_or(self.next_tick, |at| at.min(self.next_tick)) }
+        if more {
+            now
+        } else {
+            deadline.map_or(self.next_tick, |at| at.min(self.next_tick))
+        }
     }
 
     fn receive_feed(&mut self, ends: &mut Ends, now: Instant) {
@@ -122,13 +141,18 @@ impl Pipeline {
     fn handle_feed(&mut self, &Delivery { from, seen, .. }: &Delivery, message: Feed) {
         let view = &self.view;
         let owners = |slot_owner, slot, shard_owner, shard| {
-            view.speaks_for_slot(slot_owner, seen, slot) && view.speaks_for_shard(shard_owner, seen, shard)
+            view.speaks_for_slot(slot_owner, seen, slot)
+                && view.speaks_for_shard(shard_owner, seen, shard)
         };
         match message {
             Feed::Sources { slot, sources } if view.speaks_for_slot(from, seen, slot) => {
                 self.decider.handle_sources(slot, sources);
             }
-            Feed::Routes { slot, session, routes } if view.speaks_for_slot(from, seen, slot) => {
+            Feed::Routes {
+                slot,
+                session,
+                routes,
+            } if view.speaks_for_slot(from, seen, slot) => {
                 self.decider.handle_routes(session, &routes, seen, view);
             }
             Feed::Read { slot, shard } if owners(view.me, slot, from, shard) => {
@@ -139,21 +163,27 @@ impl Pipeline {
             }
             Feed::Ask(round) => self.slots.handle_ask(from, round),
             Feed::Answer(round) => self.decider.handle_answer(from, round),
-            Feed::Sources { .. } | Feed::Routes { .. } | Feed::Read { .. } | Feed::ReadDone { .. } => {}
+            Feed::Sources { .. }
+            | Feed::Routes { .. }
+            | Feed::Read { .. }
+            | Feed::ReadDone { .. } => {}
         }
     }
 
     fn tick(&mut self, ends: &mut Ends, leased: bool, now: Instant) {
         self.next_tick = now + TICK;
         if leased {
-            self.slots.tick(&mut ends.links, &self.view, self.door.mtu, now);
+            self.slots
+                .tick(&mut ends.links, &self.view, self.door.mtu, now);
         }
         self.exports.trim(&self.slots, now);
         ends.links.forget_unused_chunks();
         let needed = || self.slots.cursors().filter_map(rib::Cursor::oldest_needed);
         let table = &mut ends.decisions.table;
         table.keep_history_for(needed());
-        let oldest = needed().min().filter(|_| table.tombstones() <= TOMBSTONE_BUDGET);
+        let oldest = needed()
+            .min()
+            .filter(|_| table.tombstones() <= TOMBSTONE_BUDGET);
         self.oldest_cursor = oldest.map(|index| Index(index.0));
     }
 }

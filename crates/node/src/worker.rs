@@ -88,15 +88,32 @@ impl Worker {
                 }
             }
             Event::Map(map) => self.handle_map(map, now),
-            Event::Decisions { index, proposer, seen, batch } => {
-                let pipeline = self.pipeline.as_ref().expect("a map comes before any decision");
+            Event::Decisions {
+                index,
+                proposer,
+                seen,
+                batch,
+            } => {
+                let pipeline = self
+                    .pipeline
+                    .as_ref()
+                    .expect("a map comes before any decision");
                 let map = pipeline.view.map.clone();
-                self.ends.decisions.push(Entry::Batch { index, proposer, seen, batch, map });
+                self.ends.decisions.push(Entry::Batch {
+                    index,
+                    proposer,
+                    seen,
+                    batch,
+                    map,
+                });
             }
             Event::Horizon(index) => self.ends.decisions.push(Entry::Horizon(index)),
             Event::Lease { until } => {
                 if let (false, Some(pipeline)) = (self.is_leased(now), &mut self.pipeline) {
-                    pipeline.slots.sessions_mut().for_each(|session| session.forgive_silence(now));
+                    pipeline
+                        .slots
+                        .sessions_mut()
+                        .for_each(|session| session.forgive_silence(now));
                 }
                 self.lease = Some(until);
             }
@@ -118,7 +135,11 @@ impl Worker {
                 Arc::new(parsed.expect("only a checked configuration enters the log"))
             }
         };
-        let view = View { me: self.me, map, config };
+        let view = View {
+            me: self.me,
+            map,
+            config,
+        };
         match &mut self.pipeline {
             Some(pipeline) => pipeline.follow(view, &mut self.ends, now),
             None => self.pipeline = Some(Pipeline::new(view, &self.setup, &mut self.ends, now)),
@@ -127,7 +148,9 @@ impl Worker {
 
     /// Takes in a frame from the peer-facing link, with its virtio header.
     pub fn handle_packet(&mut self, frame: &[u8], now: Instant) {
-        if let Some(Pipeline { door, slots, view, .. }) = &mut self.pipeline
+        if let Some(Pipeline {
+            door, slots, view, ..
+        }) = &mut self.pipeline
             && let Some(inbound) = door.receive(frame, view, now)
         {
             slots.handle_packet(inbound, view, door.mtu, now);
@@ -153,7 +176,11 @@ impl Worker {
         match (lane, bytes.first(), &self.pipeline) {
             (Lane::Journal, ..) => self.ends.links.mesh.handle_frame(from, bytes),
             (Lane::Feed, Some(&FRAME_TAG), _) => self.ends.feeder.mesh.handle_frame(from, bytes),
-            (Lane::Feed, _, Some(pipeline)) => self.ends.decisions.handle_copy(from, &bytes, &pipeline.view),
+            (Lane::Feed, _, Some(pipeline)) => {
+                self.ends
+                    .decisions
+                    .handle_copy(from, &bytes, &pipeline.view)
+            }
             _ => {}
         }
     }
@@ -165,15 +192,26 @@ impl Worker {
         let deadline = pipeline.map(|pipeline| pipeline.step(&mut self.ends, leased, now));
         if self.next_progress <= now {
             self.next_progress = now + PROGRESS_INTERVAL;
-            self.ends.requests.push_back(Request::Progress(self.progress(now)));
+            self.ends
+                .requests
+                .push_back(Request::Progress(self.progress(now)));
         }
         deadline.map_or(self.next_progress, |at| at.min(self.next_progress))
     }
 
     fn progress(&self, now: Instant) -> Progress {
-        let Ends { links, feeder, decisions, .. } = &self.ends;
+        let Ends {
+            links,
+            feeder,
+            decisions,
+            ..
+        } = &self.ends;
         let pipeline = self.pipeline.as_ref();
-        let mut waiting_for: Vec<NodeId> = links.mesh.overdue(now).chain(feeder.mesh.overdue(now)).collect();
+        let mut waiting_for: Vec<NodeId> = links
+            .mesh
+            .overdue(now)
+            .chain(feeder.mesh.overdue(now))
+            .collect();
         waiting_for.retain(|&node| node != self.me);
         waiting_for.sort_unstable();
         waiting_for.dedup();
@@ -194,7 +232,12 @@ impl Worker {
 
     /// The next message for another worker.
     pub fn poll_message(&mut self) -> Option<(NodeId, Lane, Bytes)> {
-        let Ends { links, feeder, decisions, .. } = &mut self.ends;
+        let Ends {
+            links,
+            feeder,
+            decisions,
+            ..
+        } = &mut self.ends;
         let on = |lane| move |(to, bytes)| (to, lane, bytes);
         let journal = links.mesh.poll_frame().map(on(Lane::Journal));
         journal

@@ -63,7 +63,10 @@ impl Decisions {
         let Some(copying) = &mut self.copying else {
             return;
         };
-        for (shard, (donor, _)) in copying.asked.extract_if(.., |_, (_, at)| *at + PATIENCE <= now) {
+        for (shard, (donor, _)) in copying
+            .asked
+            .extract_if(.., |_, (_, at)| *at + PATIENCE <= now)
+        {
             copying.silent.insert(donor);
             copying.unasked.insert(shard);
         }
@@ -73,7 +76,11 @@ impl Decisions {
         {
             copying.unasked.remove(&shard);
             copying.asked.insert(shard, (donor, now));
-            let question = Question { generation: view.map.generation, snapshot: self.snapshot, shard };
+            let question = Question {
+                generation: view.map.generation,
+                snapshot: self.snapshot,
+                shard,
+            };
             self.outbox.push_back((donor, encode(question, None)));
         }
         if copying.asked.is_empty() && copying.unasked.is_empty() {
@@ -84,16 +91,21 @@ impl Decisions {
 
     /// A question from a newcomer, or an answer for us.
     pub(crate) fn handle_copy(&mut self, from: NodeId, message: &[u8], view: &View) {
-        let Ok((COPY_TAG, question, answer)) = postcard::from_bytes::<(u8, Question, Option<Bytes>)>(message) else {
+        let Ok((COPY_TAG, question, answer)) =
+            postcard::from_bytes::<(u8, Question, Option<Bytes>)>(message)
+        else {
             return;
         };
-        if question.generation != view.map.generation || usize::from(question.shard.0) >= rib::SHARDS {
+        if question.generation != view.map.generation
+            || usize::from(question.shard.0) >= rib::SHARDS
+        {
             return;
         }
         match (answer, &mut self.copying) {
             (None, _) if self.table.is_ready() && self.applied >= question.snapshot => {
                 let entries = self.table.write_shard(question.shard);
-                self.outbox.push_back((from, encode(question, Some(entries))));
+                self.outbox
+                    .push_back((from, encode(question, Some(entries))));
             }
             (Some(entries), Some(copying)) if question.snapshot == self.snapshot => {
                 let shard = question.shard;

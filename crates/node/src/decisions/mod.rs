@@ -74,14 +74,22 @@ impl Decisions {
             && let Some(entry) = self.queue.pop_front()
         {
             match entry {
-                Entry::Batch { index, proposer, seen, batch, map } => {
+                Entry::Batch {
+                    index,
+                    proposer,
+                    seen,
+                    batch,
+                    map,
+                } => {
                     // A shard that changed hands before this entry is its new owner's to decide (I3).
                     let accept = |shard| view::speaks_for_shard(&map, proposer, seen, shard);
                     let applied = self.table.apply(rib::Index(index.0), &batch, accept);
                     applied.expect("workers speak one version");
                     self.applied = index;
                     bytes += batch.len();
-                    own += usize::from(proposer == view.me && view.tenure().is_some_and(|since| since <= seen));
+                    own += usize::from(
+                        proposer == view.me && view.tenure().is_some_and(|since| since <= seen),
+                    );
                 }
                 Entry::Other(index) => self.table.advance(rib::Index(index.0)),
                 Entry::Horizon(index) => self.table.set_horizon(rib::Index(index.0)),

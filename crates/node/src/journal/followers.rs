@@ -27,7 +27,12 @@ struct Follower {
 
 impl Followers {
     /// Begins an epoch, by giving each standby our tail in place of its own.
-    pub(crate) fn begin(slot: SlotId, placement: &cluster::Slot, journal: &Journal, links: &mut Links) -> Followers {
+    pub(crate) fn begin(
+        slot: SlotId,
+        placement: &cluster::Slot,
+        journal: &Journal,
+        links: &mut Links,
+    ) -> Followers {
         let mut followers = Followers {
             slot,
             epoch: placement.epoch,
@@ -46,7 +51,13 @@ impl Followers {
 
     /// Starts a joiner off with `sessions`, which must be as of the last applied batch.
     /// Returns the frame that carries them.
-    pub(crate) fn admit(&mut self, joiner: Holder, sessions: &Batch, journal: &Journal, links: &mut Links) -> u64 {
+    pub(crate) fn admit(
+        &mut self,
+        joiner: Holder,
+        sessions: &Batch,
+        journal: &Journal,
+        links: &mut Links,
+    ) -> u64 {
         let order = Order::Base {
             joiner,
             committed: journal.applied,
@@ -56,7 +67,13 @@ impl Followers {
         self.add(joiner, order, journal, links)
     }
 
-    fn add(&mut self, holder: Holder, first: Order<&Batch>, journal: &Journal, links: &mut Links) -> u64 {
+    fn add(
+        &mut self,
+        holder: Holder,
+        first: Order<&Batch>,
+        journal: &Journal,
+        links: &mut Links,
+    ) -> u64 {
         let frame = self.send(holder.node, first, links);
         self.list.push(Follower {
             holder,
@@ -85,7 +102,10 @@ impl Followers {
         self.tell_commit(journal, links);
         let number = journal.last() + 1;
         for follower in &mut self.list {
-            let order = Order::Append { number, batch: &batch };
+            let order = Order::Append {
+                number,
+                batch: &batch,
+            };
             let frame = links.send(follower.holder.node, self.slot, self.epoch, order);
             follower.under_way.push_back((frame, number));
         }

@@ -51,14 +51,30 @@ impl<B> Order<B> {
                 committed,
                 tail: tail.into_iter().map(f).collect(),
             },
-            Order::Base { joiner, committed, sessions, tail } => Order::Base {
+            Order::Base {
+                joiner,
+                committed,
+                sessions,
+                tail,
+            } => Order::Base {
                 joiner,
                 committed,
                 sessions: f(sessions),
                 tail: tail.into_iter().map(f).collect(),
             },
-            Order::Routes { session, shard, routes } => Order::Routes { session, shard, routes },
-            Order::Append { number, batch } => Order::Append { number, batch: f(batch) },
+            Order::Routes {
+                session,
+                shard,
+                routes,
+            } => Order::Routes {
+                session,
+                shard,
+                routes,
+            },
+            Order::Append { number, batch } => Order::Append {
+                number,
+                batch: f(batch),
+            },
             Order::Commit(committed) => Order::Commit(committed),
         }
     }
@@ -111,7 +127,13 @@ impl Links {
     }
 
     /// Sends an order, and returns the number of the frame that carries it.
-    pub(crate) fn send(&mut self, to: NodeId, slot: SlotId, epoch: Index, order: Order<&Batch>) -> u64 {
+    pub(crate) fn send(
+        &mut self,
+        to: NodeId,
+        slot: SlotId,
+        epoch: Index,
+        order: Order<&Batch>,
+    ) -> u64 {
         let order = order.map(|batch| translate(batch, |slice| self.name(to, slice)));
         self.mesh.send(to, &Message::Order(slot, epoch, order))
     }
@@ -128,7 +150,11 @@ impl Links {
             self.mesh.send(to, &message);
             (chunks.names_used, chunk.downgrade())
         });
-        Piece::Named { chunk: *name, start: *start, end: *end }
+        Piece::Named {
+            chunk: *name,
+            start: *start,
+            end: *end,
+        }
     }
 
     /// Tells the other ends which chunks will not be named again.
@@ -145,7 +171,11 @@ impl Links {
     }
 
     /// Passes the orders of the next frame to `obey`. Returns false if no frame was waiting.
-    pub(crate) fn receive(&mut self, now: Instant, mut obey: impl FnMut(SlotId, Index, Order)) -> bool {
+    pub(crate) fn receive(
+        &mut self,
+        now: Instant,
+        mut obey: impl FnMut(SlotId, Index, Order),
+    ) -> bool {
         let Some(delivery) = self.mesh.receive(now) else {
             return false;
         };

@@ -68,7 +68,8 @@ impl Phase {
     }
 
     pub(crate) fn established(&self) -> Option<&Agreement> {
-        self.agreement().filter(|_| matches!(self, Phase::Established(_)))
+        self.agreement()
+            .filter(|_| matches!(self, Phase::Established(_)))
     }
 
     pub(crate) fn is_closing(&self) -> bool {
@@ -96,5 +97,8 @@ pub(super) fn translate<P, Q>(batch: &Batch<P>, mut piece: impl FnMut(&P) -> Q) 
         Record::Phase(phase) => Record::Phase(phase.clone()),
         Record::Closed => Record::Closed,
     };
-    batch.iter().map(|(id, record)| (*id, one(record))).collect()
+    batch
+        .iter()
+        .map(|(id, record)| (*id, one(record)))
+        .collect()
 }

@@ -79,7 +79,9 @@ impl Mesh {
 
     /// Follows the map. Returns the nodes whose channels have ended.
     pub(crate) fn set_map(&mut self, map: &Map) -> Vec<NodeId> {
-        let tenures = map.in_service().filter_map(|id| Some((id, map.tenure(id)?)));
+        let tenures = map
+            .in_service()
+            .filter_map(|id| Some((id, map.tenure(id)?)));
         self.set_tenures(map.generation, map.version, &tenures.collect())
     }
 
@@ -171,7 +173,10 @@ impl Mesh {
         let inbox = self.inboxes.entry(from).or_default();
         // A sender never returns to a generation or a tenure that it has left.
         let origin = |header: &Header| (header.generation, header.from_tenure, header.to_tenure);
-        if inbox.back().is_some_and(|(last, _)| origin(last) != origin(&header)) {
+        if inbox
+            .back()
+            .is_some_and(|(last, _)| origin(last) != origin(&header))
+        {
             inbox.clear();
         }
         inbox.push_back((header, frame));

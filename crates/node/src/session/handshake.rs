@@ -42,16 +42,28 @@ struct Handshake {
 }
 
 impl Handshakes {
-    pub(crate) fn find(&mut self, local: SocketAddr, remote: SocketAddr) -> Option<&mut Connection> {
+    pub(crate) fn find(
+        &mut self,
+        local: SocketAddr,
+        remote: SocketAddr,
+    ) -> Option<&mut Connection> {
         let mut connections = self.list.iter_mut().map(|handshake| &mut handshake.tcp);
         connections.find(|tcp| (tcp.local(), tcp.remote()) == (local, remote))
     }
 
-    pub(crate) fn accept(&mut self, syn: &Segment<'_>, peer: &Peer, mtu: u16, rng: &mut StdRng, now: Instant) {
+    pub(crate) fn accept(
+        &mut self,
+        syn: &Segment<'_>,
+        peer: &Peer,
+        mtu: u16,
+        rng: &mut StdRng,
+        now: Instant,
+    ) {
         let own = |handshake: &Handshake| handshake.tcp.remote().ip() == syn.src.ip();
         let crowded = self.list.iter().filter(|h| own(h)).count() >= PER_PEER;
         if crowded || self.list.len() >= PER_SLOT {
-            let evictable = |h: &Handshake| h.session.is_none() && !h.dialed && (own(h) || !crowded);
+            let evictable =
+                |h: &Handshake| h.session.is_none() && !h.dialed && (own(h) || !crowded);
             let Some(oldest) = self.list.iter().position(evictable) else {
                 return;
             };
@@ -62,8 +74,17 @@ impl Handshakes {
     }
 
     /// Dials a peer that has no session, unless that was tried a moment ago.
-    pub(crate) fn dial(&mut self, local: IpAddr, remote: IpAddr, peer: &Peer, mtu: u16, rng: &mut StdRng, now: Instant) {
-        let dialing = |h: &Handshake| h.tcp.remote().ip() == remote && (h.dialed || h.session.is_some());
+    pub(crate) fn dial(
+        &mut self,
+        local: IpAddr,
+        remote: IpAddr,
+        peer: &Peer,
+        mtu: u16,
+        rng: &mut StdRng,
+        now: Instant,
+    ) {
+        let dialing =
+            |h: &Handshake| h.tcp.remote().ip() == remote && (h.dialed || h.session.is_some());
         if self.dial_at.get(&remote).is_some_and(|&at| now < at) || self.list.iter().any(dialing) {
             return;
         }
@@ -72,15 +93,30 @@ impl Handshakes {
         let local = SocketAddr::new(local, rng.random_range(49152..=u16::MAX));
         let remote = SocketAddr::new(remote, BGP_PORT);
         let settings = tcp_settings(Some(peer), mtu);
-        self.add(Connection::connect(local, remote, rng.random(), settings, now), true, now);
+        self.add(
+            Connection::connect(local, remote, rng.random(), settings, now),
+            true,
+            now,
+        );
     }
 
     fn add(&mut self, tcp: Connection, dialed: bool, started: Instant) {
-        self.list.push(Handshake { tcp, dialed, started, session: None });
+        self.list.push(Handshake {
+            tcp,
+            dialed,
+            started,
+            session: None,
+        });
     }
 
     /// Proposes a session for each handshake that has ended, and drops those that have failed.
-    pub(crate) fn collect_records(&mut self, batch: &mut Batch, view: &View, rng: &mut StdRng, now: Instant) {
+    pub(crate) fn collect_records(
+        &mut self,
+        batch: &mut Batch,
+        view: &View,
+        rng: &mut StdRng,
+        now: Instant,
+    ) {
         self.list.retain_mut(|handshake| {
             if handshake.session.is_some() {
                 return true;
@@ -94,7 +130,14 @@ impl Handshakes {
                 return false;
             };
             let id = *handshake.session.insert(SessionId(rng.random()));
-            batch.push((id, Record::Opened { origin, fed: 0, acked: 0 }));
+            batch.push((
+                id,
+                Record::Opened {
+                    origin,
+                    fed: 0,
+                    acked: 0,
+                },
+            ));
             true
         });
     }
@@ -102,11 +145,18 @@ impl Handshakes {
     /// The connection of a session that has just committed.
     pub(crate) fn take(&mut self, session: SessionId) -> Connection {
         let at = self.list.iter().position(|h| h.session == Some(session));
-        self.list.remove(at.expect("a proposed handshake is kept")).tcp
+        self.list
+            .remove(at.expect("a proposed handshake is kept"))
+            .tcp
     }
 
     /// Sends what is due, and returns when more will be.
-    pub(crate) fn transmit(&mut self, door: &mut Door, view: &View, now: Instant) -> Option<Instant> {
+    pub(crate) fn transmit(
+        &mut self,
+        door: &mut Door,
+        view: &View,
+        now: Instant,
+    ) -> Option<Instant> {
         for Handshake { tcp, .. } in &mut self.list {
             while let Some(transmit) = tcp.poll_transmit(now) {
                 door.send(transmit, view.config.peer(tcp.remote().ip()), now);
@@ -126,5 +176,10 @@ fn origin(tcp: tcp::Opened, dialed: bool, view: &View) -> Option<Origin> {
         router_id: router.router_id,
         capabilities: bgp::Capabilities::usual(group.families),
     };
-    Some(Origin { tcp, dialed, open, terms })
+    Some(Origin {
+        tcp,
+        dialed,
+        open,
+        terms,
+    })
 }

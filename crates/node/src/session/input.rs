@@ -2,7 +2,9 @@
 
 use std::time::Instant;
 
-use bgp::{Agreement, Cease, Decoder, ExpectedAs, Message, Notification, Open, RefreshKind, Update};
+use bgp::{
+    Agreement, Cease, Decoder, ExpectedAs, Message, Notification, Open, RefreshKind, Update,
+};
 use config::Role;
 
 use super::replica::take_update;
@@ -57,7 +59,8 @@ impl Session {
                 (other, _) => self.handle_control(other, now),
             }
         }
-        self.tcp.set_receive_limit(self.replica.parsed + WINDOW_BYTES);
+        self.tcp
+            .set_receive_limit(self.replica.parsed + WINDOW_BYTES);
         if self.replica.peer_fin && self.may_parse() && !self.has_message() {
             self.close("the peer closed the connection".to_owned());
         }
@@ -71,7 +74,10 @@ impl Session {
     /// Whether a whole message, or a broken header, waits to be parsed.
     pub(super) fn has_message(&self) -> bool {
         let replica = &self.replica;
-        !matches!(replica.input.message_at(replica.parsed, &replica.phase), Ok(None))
+        !matches!(
+            replica.input.message_at(replica.parsed, &replica.phase),
+            Ok(None)
+        )
     }
 
     /// Whether `read` has anything to look at.
@@ -114,15 +120,21 @@ impl Session {
 
     fn handle_control(&mut self, message: Message<'_>, now: Instant) {
         match (message, &self.phase) {
-            (Message::Notification(notification), _) => self.close(format!("received {notification}")),
+            (Message::Notification(notification), _) => {
+                self.close(format!("received {notification}"))
+            }
             (Message::Keepalive, Phase::OpenConfirm(agreed)) => {
                 self.advance_to(Phase::Established(agreed.clone()));
             }
             (Message::Keepalive, Phase::Established(_)) => {}
             (Message::RouteRefresh(refresh), Phase::Established(agreed)) => {
-                let family = refresh.family.filter(|&f| agreed.dialect.families.contains(f));
+                let family = refresh
+                    .family
+                    .filter(|&f| agreed.dialect.families.contains(f));
                 let replayed = self.replica.parsed <= self.replica.refreshed;
-                if let (Some(family), RefreshKind::Request, false) = (family, refresh.kind, replayed) {
+                if let (Some(family), RefreshKind::Request, false) =
+                    (family, refresh.kind, replayed)
+                {
                     self.cursor.request_refresh(family);
                     self.write(Vec::new(), now);
                     self.propose(Record::Refreshed(self.replica.parsed));
@@ -135,14 +147,23 @@ impl Session {
         }
     }
 
-    fn handle_update(&mut self, update: &Update, feeder: Option<&mut Feeder>, now: Instant) -> usize {
+    fn handle_update(
+        &mut self,
+        update: &Update,
+        feeder: Option<&mut Feeder>,
+        now: Instant,
+    ) -> usize {
         let routes = &mut self.replica.routes;
         let Some(feeder) = feeder else {
             self.touched.extend(&update.withdrawn);
-            update.announced().for_each(|(_, nlri)| self.touched.extend(nlri));
+            update
+                .announced()
+                .for_each(|(_, nlri)| self.touched.extend(nlri));
             return take_update(routes, update, |_, _, _| {});
         };
-        let work = take_update(routes, update, |shard, nlri, attrs| feeder.push(shard, nlri, attrs));
+        let work = take_update(routes, update, |shard, nlri, attrs| {
+            feeder.push(shard, nlri, attrs)
+        });
         let limit = self.peer.as_ref().and_then(|peer| peer.group.max_prefixes);
         if limit.is_some_and(|limit| routes.len() > limit as usize) {
             self.fail(Notification::cease(Cease::MaxPrefixes), now);
@@ -167,7 +188,11 @@ impl Session {
         let rest = self.touched.len().saturating_sub(budget);
         let work = self.touched.len() - rest;
         for nlri in self.touched.drain(rest..) {
-            feeder.push(rib::shard_of(nlri.prefix), nlri, self.replica.routes.get(nlri));
+            feeder.push(
+                rib::shard_of(nlri.prefix),
+                nlri,
+                self.replica.routes.get(nlri),
+            );
         }
         self.touched.shrink_to_fit();
         work

@@ -73,7 +73,13 @@ pub(crate) struct Counters {
 
 impl Session {
     /// A session whose handshake has just committed.
-    pub(crate) fn open(id: SessionId, origin: Origin, mut tcp: Connection, config: &Config, now: Instant) -> Session {
+    pub(crate) fn open(
+        id: SessionId,
+        origin: Origin,
+        mut tcp: Connection,
+        config: &Config,
+        now: Instant,
+    ) -> Session {
         tcp.commit_open();
         let open = origin.open.encode();
         let mut session = Session::new(Replica::new(id, origin, 0, 0), tcp, config, now);
@@ -87,7 +93,12 @@ impl Session {
     pub(crate) fn resume(mut replica: Replica, config: &Config, mtu: u16, now: Instant) -> Session {
         replica.parsed = replica.parsed.min(replica.fed);
         let settings = tcp_settings(config.peer(replica.peer()), mtu);
-        let tcp = Connection::resume(replica.origin.tcp.clone(), replica.position(), settings, now);
+        let tcp = Connection::resume(
+            replica.origin.tcp.clone(),
+            replica.position(),
+            settings,
+            now,
+        );
         let mut session = Session::new(replica, tcp, config, now);
         session.reconfigure(config, now);
         // Whatever the predecessor's last KEEPALIVE was, it is older than the outage.
@@ -184,7 +195,8 @@ impl Session {
     pub(crate) fn apply(&mut self, record: Record) {
         match &record {
             Record::Input(bytes) => {
-                self.tcp.commit_input(self.replica.input.end() + bytes.len() as u64);
+                self.tcp
+                    .commit_input(self.replica.input.end() + bytes.len() as u64);
             }
             Record::PeerFin => self.tcp.commit_peer_fin(),
             Record::Output { pieces, .. } => {

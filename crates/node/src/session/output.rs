@@ -58,7 +58,9 @@ impl Session {
         };
         let address = self.address();
         let mut backlog = self.backlog_bytes();
-        let treatment = self.treatment.get_or_insert_with(|| export.treatment(&peer.group, &agreed.dialect));
+        let treatment = self
+            .treatment
+            .get_or_insert_with(|| export.treatment(&peer.group, &agreed.dialect));
         let mut pieces = Vec::new();
         let mut appetite = Appetite::More;
         for _ in 0..PULLS_PER_TURN {
@@ -104,5 +106,8 @@ impl Session {
 }
 
 fn bytes_in(pieces: &[Slice]) -> u64 {
-    pieces.iter().map(|slice| u64::from(slice.end - slice.start)).sum()
+    pieces
+        .iter()
+        .map(|slice| u64::from(slice.end - slice.start))
+        .sum()
 }

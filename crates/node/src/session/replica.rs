@@ -50,7 +50,11 @@ impl Input {
     }
 
     /// The message that starts at `offset`, if all of it is here.
-    pub(super) fn message_at(&self, offset: u64, phase: &Phase) -> Result<Option<&[u8]>, Notification> {
+    pub(super) fn message_at(
+        &self,
+        offset: u64,
+        phase: &Phase,
+    ) -> Result<Option<&[u8]>, Notification> {
         let dialect = phase.agreement().map(|agreed| agreed.dialect);
         let rest = self.from(offset);
         let len = bgp::message_len(rest, dialect.unwrap_or_default().max_message)?;
@@ -77,7 +81,10 @@ impl Replica {
             phase: Phase::OpenSent,
             routes: AdjIn::default(),
             cursor: Cursor::default(),
-            input: Input { start: fed, bytes: BytesMut::new() },
+            input: Input {
+                start: fed,
+                bytes: BytesMut::new(),
+            },
             parsed: fed,
             fed,
             refreshed: 0,
@@ -142,7 +149,9 @@ impl Replica {
             Record::Refreshed(self.refreshed),
             Record::Phase(Box::new(self.phase.clone())),
         ];
-        records.into_iter().chain(self.peer_fin.then_some(Record::PeerFin))
+        records
+            .into_iter()
+            .chain(self.peer_fin.then_some(Record::PeerFin))
     }
 
     /// Where a TCP connection takes this session up.
@@ -165,9 +174,10 @@ impl Replica {
     pub(crate) fn follow(&mut self, decoder: &mut Decoder, budget: usize) -> usize {
         let mut work = 0;
         while self.parsed < self.fed && work < budget {
-            let (Some(agreed), Ok(Some(bytes))) =
-                (self.phase.established(), self.input.message_at(self.parsed, &self.phase))
-            else {
+            let (Some(agreed), Ok(Some(bytes))) = (
+                self.phase.established(),
+                self.input.message_at(self.parsed, &self.phase),
+            ) else {
                 // No routes come before a session is established, and none count after it.
                 self.parsed = self.fed;
                 break;

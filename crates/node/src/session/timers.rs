@@ -104,7 +104,11 @@ impl Session {
             self.fail(Notification::hold_timer_expired(), now);
         } else if self.phase.agreement().is_some() && self.backlog_bytes() == 0 {
             let interval = hold_time / KEEPALIVES_PER_HOLD_TIME;
-            if self.timers.spoke.is_none_or(|spoke| now >= spoke + interval) {
+            if self
+                .timers
+                .spoke
+                .is_none_or(|spoke| now >= spoke + interval)
+            {
                 self.say(bgp::KEEPALIVE, now);
             }
         }

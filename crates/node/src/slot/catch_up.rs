@@ -24,7 +24,12 @@ pub(super) struct CatchUp {
 }
 
 impl Owner {
-    pub(super) fn catch_up(&mut self, links: &mut Links, view: &View, requests: &mut impl Extend<Request>) {
+    pub(super) fn catch_up(
+        &mut self,
+        links: &mut Links,
+        view: &View,
+        requests: &mut impl Extend<Request>,
+    ) {
         if self.stage != Stage::Serving {
             return;
         }
@@ -40,9 +45,14 @@ impl Owner {
                 return false;
             }
             self.send_routes(catch_up, links);
-            let done = catch_up.sessions.is_empty() && links.mesh.acked(joiner.node) >= catch_up.last_frame;
+            let done = catch_up.sessions.is_empty()
+                && links.mesh.acked(joiner.node) >= catch_up.last_frame;
             let (slot, epoch) = (self.id(), self.followers.epoch);
-            requests.extend(done.then_some(Request::Synced { slot, epoch, joiner }));
+            requests.extend(done.then_some(Request::Synced {
+                slot,
+                epoch,
+                joiner,
+            }));
             !done
         });
         self.catch_ups = catch_ups;
@@ -51,10 +61,17 @@ impl Owner {
     fn admit(&mut self, joiner: Holder, links: &mut Links) {
         let replicas = || self.sessions.iter().map(|session| &session.replica);
         let base = replicas().flat_map(|r| r.to_records().map(|record| (r.id, record)));
-        let last_frame = self.followers.admit(joiner, &base.collect(), &self.journal, links);
+        let last_frame = self
+            .followers
+            .admit(joiner, &base.collect(), &self.journal, links);
         let with_routes = replicas().filter(|replica| !replica.routes.is_empty());
         let sessions = with_routes.map(|replica| replica.id).collect();
-        self.catch_ups.push(CatchUp { joiner, sessions, shard: 0, last_frame });
+        self.catch_ups.push(CatchUp {
+            joiner,
+            sessions,
+            shard: 0,
+            last_frame,
+        });
     }
 
     fn send_routes(&self, catch_up: &mut CatchUp, links: &mut Links) {
@@ -62,7 +79,10 @@ impl Owner {
         while links.mesh.backlog_bytes(to) < BACKLOG_BYTES
             && let Some(&id) = catch_up.sessions.last()
         {
-            let session = self.sessions.iter().find(|session| session.replica.id == id);
+            let session = self
+                .sessions
+                .iter()
+                .find(|session| session.replica.id == id);
             let Some(session) = session.filter(|_| usize::from(catch_up.shard) < SHARDS) else {
                 catch_up.sessions.pop();
                 catch_up.shard = 0;
@@ -71,7 +91,11 @@ impl Owner {
             let shard = ShardId(catch_up.shard);
             let mut writer = RouteWriter::default();
             session.replica.routes.write_shard(shard, &mut writer);
-            let order = Order::Routes { session: id, shard, routes: writer.take() };
+            let order = Order::Routes {
+                session: id,
+                shard,
+                routes: writer.take(),
+            };
             catch_up.last_frame = self.followers.send(to, order, links);
             catch_up.shard += 1;
         }

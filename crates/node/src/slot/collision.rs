@@ -13,7 +13,9 @@ pub(super) fn settle(sessions: &mut [Session], newcomer: usize, agreed: Agreemen
     let origin = &sessions[newcomer].replica.origin;
     let (dialed, we_win) = (origin.dialed, bgp::we_win_collision(&origin.open, &agreed));
     let lost = Notification::cease(Cease::Collision);
-    let mut rivals = sessions.iter_mut().filter(|session| session.address() == address);
+    let mut rivals = sessions
+        .iter_mut()
+        .filter(|session| session.address() == address);
     if let Some(rival) = rivals.find(|session| session.phase.agreement().is_some()) {
         if let Phase::Established(_) = rival.phase {
             // Perhaps the peer has restarted. If so, its next try should find the way clear.

@@ -40,7 +40,13 @@ impl Copy {
     }
 
     /// Follows the map, in which the slot is `mine` to serve or not.
-    pub(super) fn follow(&mut self, id: SlotId, placement: &cluster::Slot, mine: bool, links: &mut Links) {
+    pub(super) fn follow(
+        &mut self,
+        id: SlotId,
+        placement: &cluster::Slot,
+        mine: bool,
+        links: &mut Links,
+    ) {
         match &mut self.duty {
             Duty::Inheriting { followers, .. } if mine && followers.epoch == placement.epoch => {
                 followers.follow(placement);
@@ -48,7 +54,10 @@ impl Copy {
             Duty::Following(epoch) if *epoch == placement.epoch => {}
             _ if mine => {
                 let followers = Followers::begin(id, placement, &self.journal, links);
-                self.duty = Duty::Inheriting { followers, reads: VecDeque::new() };
+                self.duty = Duty::Inheriting {
+                    followers,
+                    reads: VecDeque::new(),
+                };
             }
             _ => self.duty = Duty::Waiting,
         }
@@ -65,22 +74,41 @@ impl Copy {
     }
 
     /// Carries out an order from the present owner.
-    pub(super) fn obey(&mut self, order: Order, me: NodeId, placement: &cluster::Slot, scrap: &mut Scrap) {
+    pub(super) fn obey(
+        &mut self,
+        order: Order,
+        me: NodeId,
+        placement: &cluster::Slot,
+        scrap: &mut Scrap,
+    ) {
         let following = matches!(self.duty, Duty::Following(epoch) if epoch == placement.epoch);
         match order {
-            Order::Resume { committed, tail } if placement.standbys.iter().any(|s| s.node == me) => {
+            Order::Resume { committed, tail }
+                if placement.standbys.iter().any(|s| s.node == me) =>
+            {
                 self.commit(committed, scrap);
                 self.journal.adopt(committed, tail);
                 self.duty = Duty::Following(placement.epoch);
             }
-            Order::Base { joiner, committed, sessions, tail } if placement.joiners.contains(&joiner) => {
-                self.replicas.drain(..).for_each(|old| scrap.add(old.routes));
+            Order::Base {
+                joiner,
+                committed,
+                sessions,
+                tail,
+            } if placement.joiners.contains(&joiner) => {
+                self.replicas
+                    .drain(..)
+                    .for_each(|old| scrap.add(old.routes));
                 self.apply(sessions, scrap);
                 self.journal = Journal::after(committed);
                 self.journal.adopt(committed, tail);
                 self.duty = Duty::Following(placement.epoch);
             }
-            Order::Routes { session, shard, routes } if following => {
+            Order::Routes {
+                session,
+                shard,
+                routes,
+            } if following => {
                 if let Some(replica) = self.replica(session) {
                     let replaced = replica.routes.replace_shard(shard, &routes);
                     replaced.expect("workers speak one version");
@@ -113,7 +141,9 @@ impl Copy {
                     closed.for_each(|replica| scrap.add(replica.routes));
                 }
                 record => {
-                    let replica = self.replica(id).expect("a session's records follow its start");
+                    let replica = self
+                        .replica(id)
+                        .expect("a session's records follow its start");
                     replica.apply(record);
                 }
             }

@@ -53,7 +53,10 @@ impl Owner {
         }
         if std::mem::take(&mut self.sources_changed) {
             let sources = self.sessions.iter().filter_map(Session::source).collect();
-            turn.feeder.broadcast(&Feed::Sources { slot: self.id(), sources });
+            turn.feeder.broadcast(&Feed::Sources {
+                slot: self.id(),
+                sources,
+            });
         }
         if self.stage == Stage::Refeeding && turn.feeder.has_room() {
             self.refeed(turn);
@@ -101,7 +104,10 @@ impl Owner {
         while turn.read_budget > 0
             && let Some(&(shard, epoch)) = self.reads.front()
         {
-            let &cluster::Shard { owner, epoch: current } = turn.view.shard(shard);
+            let &cluster::Shard {
+                owner,
+                epoch: current,
+            } = turn.view.shard(shard);
             if epoch == current {
                 if !turn.feeder.has_room_for(owner) {
                     return;
@@ -112,7 +118,14 @@ impl Owner {
                     if !writer.is_empty() {
                         let (session, routes) = (session.replica.id, writer.take());
                         turn.read_budget = turn.read_budget.saturating_sub(routes.len());
-                        turn.feeder.send(owner, &Feed::Routes { slot, session, routes });
+                        turn.feeder.send(
+                            owner,
+                            &Feed::Routes {
+                                slot,
+                                session,
+                                routes,
+                            },
+                        );
                     }
                 }
                 turn.feeder.send(owner, &Feed::ReadDone { slot, shard });

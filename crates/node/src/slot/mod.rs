@@ -84,7 +84,9 @@ impl Slots {
     }
 
     pub(crate) fn sessions_mut(&mut self) -> impl Iterator<Item = &mut Session> {
-        self.owned.values_mut().flat_map(|owner| &mut owner.sessions)
+        self.owned
+            .values_mut()
+            .flat_map(|owner| &mut owner.sessions)
     }
 
     /// The sessions that this node holds for other owners.
@@ -94,7 +96,10 @@ impl Slots {
 
     /// Every position from which this node may have to serve a session.
     pub(crate) fn cursors(&self) -> impl Iterator<Item = &Cursor> {
-        let replicas = self.sessions().map(|session| &session.replica).chain(self.copied());
+        let replicas = self
+            .sessions()
+            .map(|session| &session.replica)
+            .chain(self.copied());
         let established = replicas.filter(|replica| replica.phase.established().is_some());
         established.map(|replica| &replica.cursor)
     }
@@ -111,9 +116,17 @@ impl Slots {
                 owner.followers.follow(placement);
                 continue;
             }
-            let mut copy = self.owned.remove(&id).map(Owner::step_down).or_else(|| self.copies.remove(&id));
-            if let Some(old) = copy.take_if(|copy| copy.born != placement.born || !placement.involves(view.me)) {
-                old.replicas.into_iter().for_each(|replica| self.scrap.add(replica.routes));
+            let mut copy = self
+                .owned
+                .remove(&id)
+                .map(Owner::step_down)
+                .or_else(|| self.copies.remove(&id));
+            if let Some(old) =
+                copy.take_if(|copy| copy.born != placement.born || !placement.involves(view.me))
+            {
+                old.replicas
+                    .into_iter()
+                    .for_each(|replica| self.scrap.add(replica.routes));
             }
             if placement.involves(view.me) {
                 let mut copy = copy.unwrap_or_else(|| Copy::empty(placement.born));
@@ -125,10 +138,18 @@ impl Slots {
 
     /// A node has entered service, and knows none of our sessions.
     pub(crate) fn announce_sources(&mut self) {
-        self.owned.values_mut().for_each(|owner| owner.sources_changed = true);
+        self.owned
+            .values_mut()
+            .for_each(|owner| owner.sources_changed = true);
     }
 
-    pub(crate) fn handle_packet(&mut self, inbound: Inbound<'_>, view: &View, mtu: u16, now: Instant) {
+    pub(crate) fn handle_packet(
+        &mut self,
+        inbound: Inbound<'_>,
+        view: &View,
+        mtu: u16,
+        now: Instant,
+    ) {
         match inbound {
             Inbound::Tcp(packet) => {
                 if let Some(owner) = self.owned.get_mut(&slot_of(packet.segment.src.ip())) {
@@ -136,7 +157,13 @@ impl Slots {
                     self.refused_packets += u64::from(!accepted);
                 }
             }
-            Inbound::TooBig { peer, local, remote, quoted_seq, mtu } => {
+            Inbound::TooBig {
+                peer,
+                local,
+                remote,
+                quoted_seq,
+                mtu,
+            } => {
                 let owner = self.owned.get_mut(&slot_of(peer));
                 if let Some(session) = owner.and_then(|owner| owner.session(local, remote)) {
                     session.tcp.handle_too_big(quoted_seq, mtu, now);
@@ -159,11 +186,20 @@ impl Slots {
     }
 
     /// Applies what has committed, and lets heirs take over. Returns whether anything did.
-    pub(crate) fn commit(&mut self, links: &Links, door: &mut Door, view: &View, now: Instant) -> bool {
+    pub(crate) fn commit(
+        &mut self,
+        links: &Links,
+        door: &mut Door,
+        view: &View,
+        now: Instant,
+    ) -> bool {
         let mut any = false;
-        let heirs = self.copies.extract_if(.., |_, copy| copy.inherit(links, &mut self.scrap));
+        let heirs = self
+            .copies
+            .extract_if(.., |_, copy| copy.inherit(links, &mut self.scrap));
         for (id, copy) in heirs {
-            self.owned.insert(id, Owner::take_over(copy, view, door.mtu, now));
+            self.owned
+                .insert(id, Owner::take_over(copy, view, door.mtu, now));
             any = true;
         }
         for owner in self.owned.values_mut() {
@@ -176,7 +212,13 @@ impl Slots {
     pub(crate) fn handle_read(&mut self, slot: SlotId, shard: ShardId, epoch: Index) {
         let reads = match (self.owned.get_mut(&slot), self.copies.get_mut(&slot)) {
             (Some(owner), _) => &mut owner.reads,
-            (_, Some(Copy { duty: Duty::Inheriting { reads, .. }, .. })) => reads,
+            (
+                _,
+                Some(Copy {
+                    duty: Duty::Inheriting { reads, .. },
+                    ..
+                }),
+            ) => reads,
             _ => return,
         };
         reads.push_back((shard, epoch));
@@ -193,7 +235,9 @@ impl Slots {
             read_budget: READ_BYTES,
             now,
         };
-        self.owned.values_mut().for_each(|owner| owner.feed(&mut turn));
+        self.owned
+            .values_mut()
+            .for_each(|owner| owner.feed(&mut turn));
         self.busy_sessions = turn.busy;
         let more = turn.busy > 0 || turn.read_budget == 0;
         self.answer_rounds(feeder);
@@ -203,7 +247,10 @@ impl Slots {
 
     pub(crate) fn tick(&mut self, links: &mut Links, view: &View, mtu: u16, now: Instant) {
         for owner in self.owned.values_mut() {
-            owner.sessions.iter_mut().for_each(|session| session.tick(now));
+            owner
+                .sessions
+                .iter_mut()
+                .for_each(|session| session.tick(now));
             owner.followers.tell_commit(&owner.journal, links);
         }
         for (remote, peer) in view.config.active_peers() {
@@ -212,13 +259,21 @@ impl Slots {
                 && owner.sessions_of(remote).next().is_none()
                 && let Some(&local) = addresses.find(|local| local.is_ipv4() == remote.is_ipv4())
             {
-                owner.handshakes.dial(local, remote, peer, mtu, &mut self.rng, now);
+                owner
+                    .handshakes
+                    .dial(local, remote, peer, mtu, &mut self.rng, now);
             }
         }
     }
 
     /// Sends what sessions have proposed to their copies, and goes on making new copies.
-    pub(crate) fn seal(&mut self, links: &mut Links, view: &View, requests: &mut VecDeque<Request>, now: Instant) {
+    pub(crate) fn seal(
+        &mut self,
+        links: &mut Links,
+        view: &View,
+        requests: &mut VecDeque<Request>,
+        now: Instant,
+    ) {
         for owner in self.owned.values_mut() {
             owner.seal(links, view, &mut self.rng, now);
             owner.catch_up(links, view, requests);
@@ -239,15 +294,26 @@ impl Slots {
     }
 
     /// Builds the packets that are due. Returns when more will be.
-    pub(crate) fn transmit(&mut self, door: &mut Door, view: &View, now: Instant) -> Option<Instant> {
-        let sending = self.sessions().filter(|session| session.tcp.unsent() > 0).count();
+    pub(crate) fn transmit(
+        &mut self,
+        door: &mut Door,
+        view: &View,
+        now: Instant,
+    ) -> Option<Instant> {
+        let sending = self
+            .sessions()
+            .filter(|session| session.tcp.unsent() > 0)
+            .count();
         let frames = (FRAMES_PER_STEP / sending.max(1)).max(2);
         let mut deadline = None;
         for owner in self.owned.values_mut() {
             deadline = earliest(deadline, owner.handshakes.transmit(door, view, now));
             for session in &mut owner.sessions {
                 let more = session.transmit(door, frames, now);
-                deadline = earliest(deadline, more.then_some(now).or_else(|| session.tcp.deadline()));
+                deadline = earliest(
+                    deadline,
+                    more.then_some(now).or_else(|| session.tcp.deadline()),
+                );
             }
         }
         deadline

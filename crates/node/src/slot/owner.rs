@@ -77,17 +77,30 @@ impl Owner {
         self.followers.slot
     }
 
-    pub(super) fn session(&mut self, local: SocketAddr, remote: SocketAddr) -> Option<&mut Session> {
+    pub(super) fn session(
+        &mut self,
+        local: SocketAddr,
+        remote: SocketAddr,
+    ) -> Option<&mut Session> {
         let mut sessions = self.sessions.iter_mut();
         sessions.find(|session| (session.tcp.local(), session.tcp.remote()) == (local, remote))
     }
 
     pub(super) fn sessions_of(&self, peer: IpAddr) -> impl Iterator<Item = &Session> {
-        self.sessions.iter().filter(move |session| session.address() == peer)
+        self.sessions
+            .iter()
+            .filter(move |session| session.address() == peer)
     }
 
     /// Returns false if the packet was refused as forged, damaged or from a stranger.
-    pub(super) fn handle_packet(&mut self, packet: &Packet<'_>, view: &View, mtu: u16, rng: &mut StdRng, now: Instant) -> bool {
+    pub(super) fn handle_packet(
+        &mut self,
+        packet: &Packet<'_>,
+        view: &View,
+        mtu: u16,
+        rng: &mut StdRng,
+        now: Instant,
+    ) -> bool {
         let segment = &packet.segment;
         if let Some(session) = self.session(segment.dst, segment.src) {
             let genuine = door::is_genuine(packet, session.peer.as_ref());
@@ -122,24 +135,38 @@ impl Owner {
         for session in &mut self.sessions {
             session.collect_records(&mut batch);
         }
-        let awaited = self.resets.back().is_some_and(|(batch, _)| *batch > self.journal.last());
+        let awaited = self
+            .resets
+            .back()
+            .is_some_and(|(batch, _)| *batch > self.journal.last());
         if !batch.is_empty() || awaited {
             self.followers.append(&mut self.journal, batch, links);
         }
     }
 
     /// Applies all that has committed. Returns whether there was any.
-    pub(super) fn commit(&mut self, links: &Links, door: &mut Door, view: &View, scrap: &mut Scrap, now: Instant) -> bool {
+    pub(super) fn commit(
+        &mut self,
+        links: &Links,
+        door: &mut Door,
+        view: &View,
+        scrap: &mut Scrap,
+        now: Instant,
+    ) -> bool {
         let committed = self.followers.committed(&self.journal, links);
         let any = committed > self.journal.applied();
         while let Some(batch) = self.journal.next_committed(committed) {
             for (id, record) in batch {
                 if let Record::Opened { origin, .. } = record {
                     let tcp = self.handshakes.take(id);
-                    self.sessions.push(Session::open(id, *origin, tcp, &view.config, now));
+                    self.sessions
+                        .push(Session::open(id, *origin, tcp, &view.config, now));
                     continue;
                 }
-                let at = self.sessions.iter().position(|session| session.replica.id == id);
+                let at = self
+                    .sessions
+                    .iter()
+                    .position(|session| session.replica.id == id);
                 let at = at.expect("a session's records follow its start");
                 if let Record::Closed = record {
                     scrap.add(self.sessions.remove(at).finish(door, now).routes);

@@ -39,7 +39,9 @@ impl Slots {
 
     /// A slot that changes hands meanwhile does no harm: the asker then voids its round.
     pub(super) fn answer_rounds(&mut self, feeder: &mut Feeder) {
-        while !(self.promises.asked.is_empty() && self.promises.answering.is_empty()) && self.all_serving() {
+        while !(self.promises.asked.is_empty() && self.promises.answering.is_empty())
+            && self.all_serving()
+        {
             if self.promises.answering.is_empty() {
                 self.promises.answering = std::mem::take(&mut self.promises.asked);
                 self.sessions_mut().for_each(Session::owe_input);
@@ -55,7 +57,9 @@ impl Slots {
 
     fn all_serving(&self) -> bool {
         let mut copies = self.copies.values();
-        self.owned.values().all(|owner| owner.stage == Stage::Serving)
+        self.owned
+            .values()
+            .all(|owner| owner.stage == Stage::Serving)
             && !copies.any(|copy| matches!(copy.duty, Duty::Inheriting { .. }))
     }
 
@@ -67,11 +71,20 @@ impl Slots {
             self.promises.checkpoint = None;
             self.sessions_mut().for_each(Session::end_checkpoint);
         }
-        let unconfirmed = self.sessions().map(Session::unconfirmed_bytes).max().unwrap_or(0);
+        let unconfirmed = self
+            .sessions()
+            .map(Session::unconfirmed_bytes)
+            .max()
+            .unwrap_or(0);
         let due = self.promises.next_checkpoint.is_none_or(|at| at <= now);
         if unconfirmed >= CHECKPOINT_BYTES || (unconfirmed > 0 && due) {
-            let serving = self.owned.values_mut().filter(|owner| owner.stage == Stage::Serving);
-            serving.flat_map(|owner| &mut owner.sessions).for_each(Session::begin_checkpoint);
+            let serving = self
+                .owned
+                .values_mut()
+                .filter(|owner| owner.stage == Stage::Serving);
+            serving
+                .flat_map(|owner| &mut owner.sessions)
+                .for_each(Session::begin_checkpoint);
             self.promises.checkpoint = Some(feeder.mesh.mark());
             self.promises.next_checkpoint = Some(now + CHECKPOINT_INTERVAL);
         }
