@@ -36,7 +36,7 @@ fn a_broken_connection_neither_loses_nor_repeats() {
     a.flush(Instant::now());
     a.poll_frame().expect("the frame that gets lost");
     a.send(B, &3u32);
-    assert_eq!(carry(&mut a, &mut b), []);
+    assert!(carry(&mut a, &mut b).is_empty());
     a.handle_link_up(B);
     assert_eq!(carry(&mut a, &mut b), [2, 3]);
 }
@@ -60,7 +60,7 @@ fn a_new_tenure_gets_nothing_meant_for_the_old_one() {
     a.send(B, &1u32);
     let mark = a.mark();
     set(&mut b, 5, 5);
-    assert_eq!(carry(&mut a, &mut b), []);
+    assert!(carry(&mut a, &mut b).is_empty());
     assert!(!a.reached(&mark));
     assert_eq!(set(&mut a, 5, 5), [B]);
     assert!(a.reached(&mark));
