@@ -1,0 +1,234 @@
+//! Times the way in on one core: the codec, an Adj-RIB-In, and the shards of one node in sixteen.
+//!
+//! `cargo run --release -p stratus-rib --example input_bench -- [FEEDS] [near|scattered]`
+//!
+//! Each feed has 1.1M prefixes, seven to an attribute set on average. Those of one set are either
+//! neighbours, or scattered over the whole table, which leaves a node almost nothing to share.
+
+use std::{
+    error::Error,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use bgp::{AsPath, Attributes, Decoder, Dialect, Families, Family, Message, Nlri, Prefix};
+use config::{Config, Role};
+use rand::{Rng, SeedableRng, rngs::StdRng, seq::SliceRandom};
+use stratus_rib::{AdjIn, RouteWriter, SessionId, ShardId, Shards, Source, Table};
+
+const PREFIXES: u32 = 1_100_000;
+const OWNED_SHARDS: usize = stratus_rib::SHARDS / 16;
+const BATCH: usize = 2048;
+
+const CONFIG: &str = r#"
+router = { asn = 65000, router_id = "192.0.2.1", addresses = ["192.0.2.1"] }
+group.upstreams = { role = "ebgp", import = "in" }
+peer = [{ address = "10.0.0.0/8", group = "upstreams" }]
+[policy.in]
+default = "accept"
+term = [{ name = "backup", match = { community = ["65000:80"] }, then = { local_pref = 80 } }]
+"#;
+
+type Outcome<T> = Result<T, Box<dyn Error>>;
+type Feed = Vec<(Vec<u8>, Vec<Nlri>)>;
+
+fn main() -> Outcome<()> {
+    let feeds: u8 = std::env::args()
+        .nth(1)
+        .map_or(Ok(4), |count| count.parse())?;
+    let scattered = std::env::args()
+        .nth(2)
+        .is_some_and(|layout| layout == "scattered");
+    let first = feed(0, scattered);
+    time_codec(&first)?;
+    let adj_in = time_adj_in(&first);
+    let mut inputs = Vec::new();
+    for number in 0..feeds {
+        let mut routes = AdjIn::default();
+        for (attrs, nlri) in feed(number, scattered) {
+            routes.announce(&attrs, &nlri, |_, _| {});
+        }
+        let mut writer = RouteWriter::default();
+        owned().for_each(|shard| routes.write_shard(shard, &mut writer));
+        inputs.push(writer.take());
+    }
+    time_shards(&inputs)?;
+    drop(adj_in);
+    Ok(())
+}
+
+fn owned() -> impl Iterator<Item = ShardId> {
+    ShardId::all().take(OWNED_SHARDS)
+}
+
+fn feed(number: u8, scattered: bool) -> Feed {
+    let mut rng = StdRng::seed_from_u64(number.into());
+    let mut feed = Vec::new();
+    for (family, count) in [
+        (Family::Ipv4, PREFIXES / 5 * 4),
+        (Family::Ipv6, PREFIXES / 5),
+    ] {
+        let nth = |n: u32| match family {
+            Family::Ipv4 => Prefix::from_bits(family, u128::from(0x10_0000 + n * 8) << 104, 24),
+            Family::Ipv6 => Prefix::from_bits(family, (0x2a00 << 112) + (u128::from(n) << 92), 48),
+        };
+        let mut routes: Vec<Nlri> = (0..count).filter_map(nth).map(Nlri::from).collect();
+        if scattered {
+            routes.shuffle(&mut rng);
+        }
+        while !routes.is_empty() {
+            let size = if rng.random_ratio(1, 5) {
+                rng.random_range(2..56)
+            } else {
+                rng.random_range(1..3)
+            };
+            feed.push((
+                attributes(family, number, &mut rng),
+                routes.split_off(routes.len().saturating_sub(size)),
+            ));
+        }
+    }
+    feed.shuffle(&mut rng);
+    feed
+}
+
+fn attributes(family: Family, number: u8, rng: &mut StdRng) -> Vec<u8> {
+    let mut attrs = Attributes::new(match family {
+        Family::Ipv4 => [10, 0, 0, number].into(),
+        Family::Ipv6 => [0x2001, 0xdb8, 0, 0, 0, 0, 0, u16::from(number)].into(),
+    });
+    attrs.as_path =
+        AsPath::sequence((0..rng.random_range(3..9)).map(|_| rng.random_range(1..60_000)));
+    attrs.communities = (0..rng.random_range(0..9))
+        .map(|_| rng.random_range(1..1 << 30))
+        .collect();
+    attrs.med = rng.random_ratio(1, 3).then(|| rng.random());
+    attrs.to_bytes()
+}
+
+fn time_codec(feed: &Feed) -> Outcome<()> {
+    let dialect = Dialect {
+        families: Families::ALL,
+        four_byte_as: true,
+        external: true,
+        ..Dialect::default()
+    };
+    let mut stream = Vec::new();
+    let start = Instant::now();
+    for (attrs, nlri) in feed {
+        bgp::write_announcements(&mut stream, attrs, nlri, &dialect)?;
+    }
+    println!(
+        "encode: {:.1?} for {} sets, {} bytes",
+        start.elapsed(),
+        feed.len(),
+        stream.len()
+    );
+    let (mut decoder, mut rest, mut routes) = (Decoder::default(), &stream[..], 0);
+    let start = Instant::now();
+    while let Some(len) = bgp::message_len(rest, dialect.max_message)? {
+        if let Message::Update(update) = decoder.decode(&rest[..len], &dialect)? {
+            routes += update
+                .announced()
+                .map(|(_, nlri)| nlri.len())
+                .sum::<usize>();
+        }
+        rest = &rest[len..];
+    }
+    println!("decode: {:.1?} for {routes} routes", start.elapsed());
+    Ok(())
+}
+
+fn time_adj_in(feed: &Feed) -> AdjIn {
+    let (mut adj_in, mut calls, memory) = (AdjIn::default(), Calls::default(), heap_bytes());
+    for sets in feed.chunks(100) {
+        calls.time(|| {
+            sets.iter()
+                .for_each(|(attrs, nlri)| adj_in.announce(attrs, nlri, |_, _| {}))
+        });
+    }
+    calls.report("Adj-RIB-In, 100 sets a call");
+    println!(
+        "  {} bytes a path",
+        heap_bytes().saturating_sub(memory) / adj_in.len()
+    );
+    for shard in ShardId::all() {
+        calls.time(|| adj_in.write_shard(shard, &mut RouteWriter::default()));
+    }
+    calls.report("write_shard");
+    adj_in
+}
+
+fn time_shards(inputs: &[bytes::Bytes]) -> Outcome<()> {
+    let mut shards = Shards::new(Arc::new(Config::parse(CONFIG)?));
+    let (mut calls, memory) = (Calls::default(), heap_bytes());
+    for shard in owned() {
+        shards.acquire(shard);
+        shards.activate(shard, &Table::default());
+    }
+    let mut deciding = Calls::default();
+    for (number, routes) in (0..).zip(inputs) {
+        let (session, address) = (SessionId(number.into()), [10, 0, 0, number]);
+        shards.add_source(Source {
+            session,
+            address: address.into(),
+            router_id: address.into(),
+            asn: 64500,
+            role: Role::Ebgp,
+        });
+        calls.time(|| shards.apply(session, routes, |_| true))?;
+        deciding.settle(&mut shards);
+    }
+    calls.report("apply, a feed a call");
+    deciding.report("decide, after each feed");
+    let (paths, sets) = (shards.path_count(), shards.set_count());
+    println!(
+        "  {paths} paths, {sets} sets, {} bytes a path",
+        heap_bytes().saturating_sub(memory) / paths.max(1)
+    );
+    shards.remove_source(SessionId(0));
+    calls.settle(&mut shards);
+    calls.report("decide, after a session ends");
+    owned().for_each(|shard| calls.time(|| shards.release(shard)));
+    calls.settle(&mut shards);
+    calls.report("release");
+    Ok(())
+}
+
+#[derive(Default)]
+struct Calls(Vec<Duration>);
+
+impl Calls {
+    fn time<T>(&mut self, call: impl FnOnce() -> T) -> T {
+        let start = Instant::now();
+        let result = call();
+        self.0.push(start.elapsed());
+        result
+    }
+
+    fn settle(&mut self, shards: &mut Shards) {
+        while shards.has_work() {
+            self.time(|| shards.decide(BATCH));
+        }
+    }
+
+    fn report(&mut self, what: &str) {
+        let (total, longest) = (
+            self.0.iter().sum::<Duration>(),
+            self.0.iter().max().copied().unwrap_or_default(),
+        );
+        println!(
+            "{what}: {total:.1?} in {} calls, the longest {longest:.1?}",
+            self.0.len()
+        );
+        self.0.clear();
+    }
+}
+
+fn heap_bytes() -> usize {
+    HEAP.stats().bytes_allocated - HEAP.stats().bytes_deallocated
+}
+
+/// Counts what is asked of the allocator, without the allocator's own overhead.
+#[global_allocator]
+static HEAP: &stats_alloc::StatsAlloc<std::alloc::System> = &stats_alloc::INSTRUMENTED_SYSTEM;

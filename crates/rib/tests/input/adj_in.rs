@@ -1,0 +1,80 @@
+//! The Adj-RIB-In against an ordered map, and the route lists that it is copied by.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use proptest::{collection::vec, option, prelude::*};
+use stratus_rib::{AdjIn, read_routes, shard_of};
+
+use super::*;
+use crate::model::nlri;
+
+proptest! {
+    #[test]
+    fn it_holds_what_a_map_would_and_so_does_a_copy(steps in vec((option::of(1..5_u32), vec(nlri(), 1..5)), 0..60)) {
+        let (mut adj_in, mut copy, mut map) = (AdjIn::default(), AdjIn::default(), BTreeMap::new());
+        copy.announce(b"left over", &[prefix("20.0.7.0/24").into()], |_, _| {});
+        for (asn, routes) in steps {
+            let Some(attrs) = asn.map(|asn| through(&[asn]).to_bytes()) else {
+                for route in routes {
+                    prop_assert_eq!(adj_in.withdraw(route), map.remove(&route).is_some());
+                }
+                continue;
+            };
+            let mut changed = Vec::new();
+            adj_in.announce(&attrs, &routes, |shard, route| changed.push((shard, route)));
+            let differs = |&route: &Nlri| map.insert(route, attrs.clone()).as_ref() != Some(&attrs);
+            let expected: Vec<_> = routes.into_iter().filter(differs).map(|r| (shard_of(r.prefix), r)).collect();
+            prop_assert_eq!(changed, expected);
+        }
+        for shard in ShardId::all() {
+            let mut routes = RouteWriter::default();
+            adj_in.write_shard(shard, &mut routes);
+            let routes = routes.take();
+            let mut sets = BTreeSet::new();
+            read_routes(&routes, |attrs, _| assert!(sets.insert(attrs.unwrap().to_vec()))).unwrap();
+            copy.replace_shard(shard, &routes).unwrap();
+        }
+        for held in [&adj_in, &copy] {
+            prop_assert_eq!(held.len(), map.len());
+            prop_assert_eq!(held.set_count(), map.values().collect::<BTreeSet<_>>().len());
+            prop_assert!(map.iter().all(|(&route, attrs)| held.get(route) == Some(attrs)));
+        }
+        ShardId::all().for_each(|shard| adj_in.clear_shard(shard));
+        prop_assert_eq!((adj_in.len(), adj_in.set_count()), (0, 0));
+    }
+
+    #[test]
+    fn a_list_reads_back_in_order(routes in vec((option::of(vec(0..2_u8, 0..2)), nlri()), 0..40), cut in 0..40_usize) {
+        let (mut writer, mut bytes) = (RouteWriter::default(), Vec::new());
+        for (position, (attrs, route)) in routes.iter().enumerate() {
+            match attrs {
+                Some(attrs) => writer.announce(attrs, *route),
+                None => writer.withdraw(*route),
+            }
+            if position == cut {
+                bytes.extend(writer.take());
+            }
+        }
+        bytes.extend(writer.take());
+        let mut read = Vec::new();
+        read_routes(&bytes, |attrs, run| read.extend(run.iter().map(|&r| (attrs.map(<[u8]>::to_vec), r)))).unwrap();
+        prop_assert_eq!(read, routes);
+    }
+
+    #[test]
+    fn a_damaged_list_cannot_panic(route in nlri(), damage in vec(any::<(usize, u8)>(), 1..4)) {
+        let mut writer = RouteWriter::default();
+        writer.announce(&through(&[1, 2]).to_bytes(), route);
+        writer.withdraw(prefix("2001:db8::/32").into());
+        let mut bytes = writer.take().to_vec();
+        for (at, value) in damage {
+            let at = at % bytes.len();
+            bytes[at] = value;
+        }
+        let _ = AdjIn::default().replace_shard(shard_of(route.prefix), &bytes);
+        let (mut owner, from) = (Owner::new(), source(Role::Ebgp, 1));
+        owner.shards.add_source(from.clone());
+        let _ = owner.shards.apply(from.session, &bytes, |_| true);
+        owner.settle();
+    }
+}

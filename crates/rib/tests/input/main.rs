@@ -1,0 +1,145 @@
+//! The input side of the RIB, from a session's routes to the decision table.
+
+mod adj_in;
+mod best_path;
+mod model;
+mod rounds;
+
+use std::{
+    net::{IpAddr, Ipv4Addr},
+    sync::Arc,
+};
+
+use bgp::{AsPath, Attributes, Nlri, Prefix};
+use config::{Config, Role};
+use stratus_rib::{Index, RouteWriter, SessionId, ShardId, Shards, Source, Table};
+
+const OWN_AS: u32 = 65000;
+const ROUTER_ID: Ipv4Addr = Ipv4Addr::new(192, 0, 2, 1);
+const CLUSTER_ID: Ipv4Addr = Ipv4Addr::new(192, 0, 2, 2);
+const FAR_NEXT_HOP: Ipv4Addr = Ipv4Addr::new(10, 9, 9, 9);
+const PREFERRED: u32 = 65000 << 16 | 120;
+
+const CONFIG: &str = r#"
+[router]
+asn = 65000
+router_id = "192.0.2.1"
+cluster_id = "192.0.2.2"
+addresses = ["192.0.2.1"]
+
+[igp]
+costs = { "10.9.9.9" = 50 }
+
+[group.clients]
+role = "client"
+[group.core]
+role = "non-client"
+[group.upstreams]
+role = "ebgp"
+import = "in"
+
+[[peer]]
+address = "10.0.0.0/24"
+group = "clients"
+[[peer]]
+address = "10.0.1.0/24"
+group = "core"
+[[peer]]
+address = "10.0.2.0/24"
+group = "upstreams"
+
+[policy.in]
+default = "accept"
+[[policy.in.term]]
+name = "too-long"
+match = { prefix = ["0.0.0.0/0 ge 25"] }
+then = { action = "reject" }
+[[policy.in.term]]
+name = "preferred"
+match = { community = ["65000:120"] }
+then = { local_pref = 120 }
+"#;
+
+fn source(role: Role, host: u8) -> Source {
+    let (net, asn) = match role {
+        Role::Client => (0, OWN_AS),
+        Role::NonClient => (1, OWN_AS),
+        Role::Ebgp => (2, 64500),
+    };
+    Source {
+        session: SessionId(u64::from(net) << 8 | u64::from(host)),
+        address: [10, 0, net, host].into(),
+        router_id: [1, 1, 1, host].into(),
+        asn,
+        role,
+    }
+}
+
+fn through(path: &[u32]) -> Attributes {
+    Attributes {
+        as_path: AsPath::sequence(path.iter().copied()),
+        ..Attributes::new([10, 1, 1, 1].into())
+    }
+}
+
+fn prefix(text: &str) -> Prefix {
+    text.parse().unwrap()
+}
+
+/// A node that owns every shard, and whose proposals commit at once.
+struct Owner {
+    shards: Shards,
+    table: Table,
+}
+
+impl Owner {
+    fn new() -> Owner {
+        let config = Arc::new(Config::parse(CONFIG).unwrap());
+        let mut owner = Owner {
+            shards: Shards::new(config),
+            table: Table::default(),
+        };
+        for shard in ShardId::all() {
+            owner.shards.acquire(shard);
+            owner.shards.activate(shard, &owner.table);
+        }
+        owner.settle();
+        owner
+    }
+
+    fn send(&mut self, from: &Source, nlri: impl Into<Nlri>, attrs: Option<&Attributes>) {
+        let mut routes = RouteWriter::default();
+        match attrs {
+            Some(attrs) => routes.announce(&attrs.to_bytes(), nlri.into()),
+            None => routes.withdraw(nlri.into()),
+        }
+        self.shards.add_source(from.clone());
+        self.shards
+            .apply(from.session, &routes.take(), |_| true)
+            .unwrap();
+    }
+
+    /// Returns whether there was a batch.
+    fn decide(&mut self, max_prefixes: usize) -> bool {
+        let Some(batch) = self.shards.decide(max_prefixes) else {
+            return false;
+        };
+        let index = Index(self.table.applied().0 + 1);
+        self.table.apply(index, &batch, |_| true).unwrap();
+        true
+    }
+
+    /// Returns how many batches it took.
+    fn settle(&mut self) -> usize {
+        let mut batches = 0;
+        while self.shards.has_work() {
+            batches += usize::from(self.decide(100));
+        }
+        batches
+    }
+
+    fn best(&self, prefix: Prefix) -> Option<(IpAddr, Attributes)> {
+        let path = self.table.get(prefix)?.0.best().unwrap();
+        Some((path.source, Attributes::parse(path.attrs).unwrap()))
+    }
+}

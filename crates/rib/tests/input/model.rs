@@ -1,0 +1,372 @@
+//! Random histories against a model that keeps every route and works everything out afresh.
+//!
+//! Each decision is checked as it is made: it is the model's choice at that moment, it differs
+//! from the last, its shard is active, and if it is a withdrawal, a round has vouched for it.
+
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+};
+
+use bgp::Origin;
+use proptest::{collection::vec, option, prelude::*, sample::select};
+use stratus_rib::shard_of;
+
+use super::*;
+
+const PREFIXES: [&str; 6] = [
+    "20.0.0.0/24",
+    "20.0.1.0/24",
+    "20.0.1.0/25",
+    "21.0.0.0/16",
+    "2001:db8::/32",
+    "2001:db8::1/128",
+];
+const ROLES: [Role; 5] = [
+    Role::Client,
+    Role::Client,
+    Role::NonClient,
+    Role::Ebgp,
+    Role::Ebgp,
+];
+
+fn some_prefix() -> impl Strategy<Value = Prefix> {
+    select(&PREFIXES[..]).prop_map(prefix)
+}
+
+pub(crate) fn nlri() -> impl Strategy<Value = Nlri> {
+    (some_prefix(), select(&[0, 0, 0, 7][..]))
+        .prop_map(|(prefix, path_id)| Nlri { prefix, path_id })
+}
+
+prop_compose! {
+    /// Few values, and most of them alike, so that contests reach the late steps.
+    fn attributes()(
+        path in select(vec![&[1][..], &[1], &[1], &[2], &[2], &[1, 2], &[], &[OWN_AS]]),
+        local_pref in option::weighted(0.2, 100..102_u32),
+        origin in select(&[Origin::Igp, Origin::Igp, Origin::Igp, Origin::Egp][..]),
+        med in option::of(0..3_u32),
+        far in prop::bool::weighted(0.2),
+        preferred in option::weighted(0.1, Just(PREFERRED)),
+        originator_id in option::weighted(0.3, select(vec![Ipv4Addr::new(1, 1, 1, 1), Ipv4Addr::new(1, 1, 1, 1), ROUTER_ID])),
+        cluster_list in vec(select(vec![ROUTER_ID, ROUTER_ID, ROUTER_ID, CLUSTER_ID]), 0..2),
+    ) -> Attributes {
+        let plain = through(path);
+        let next_hop = if far { FAR_NEXT_HOP.into() } else { plain.next_hop };
+        let communities = preferred.into_iter().collect();
+        Attributes { next_hop, local_pref, origin, med, communities, originator_id, cluster_list, ..plain }
+    }
+}
+
+#[derive(Clone, Debug)]
+enum Action {
+    Send(usize, Option<Attributes>, Vec<Nlri>),
+    Reconnect(usize),
+    Decide(usize),
+    Settle,
+    BeginRound,
+    FinishRound,
+    Acquire(Prefix),
+    Activate(Prefix),
+    Release(Prefix),
+}
+
+fn action() -> impl Strategy<Value = Action> {
+    let peer = || 0..ROLES.len();
+    prop_oneof![
+        16 => (peer(), option::weighted(0.6, attributes()), vec(nlri(), 1..4)).prop_map(|(p, a, n)| Action::Send(p, a, n)),
+        4 => peer().prop_map(Action::Reconnect),
+        8 => (1..4_usize).prop_map(Action::Decide),
+        2 => Just(Action::Settle),
+        4 => Just(Action::BeginRound),
+        4 => Just(Action::FinishRound),
+        2 => some_prefix().prop_map(Action::Acquire),
+        6 => some_prefix().prop_map(Action::Activate),
+        1 => some_prefix().prop_map(Action::Release),
+    ]
+}
+
+/// A route after import, before reflection.
+struct Accepted<'a> {
+    from: &'a Source,
+    path_id: u32,
+    attrs: Attributes,
+}
+
+fn import(from: &Source, to: Prefix, attrs: &Attributes) -> Option<Attributes> {
+    let mut attrs = attrs.clone();
+    if from.role == Role::Ebgp {
+        if to.address().is_ipv4() && to.len() > 24 {
+            return None;
+        }
+        attrs.local_pref = attrs.communities.contains(&PREFERRED).then_some(120);
+        (attrs.originator_id, attrs.cluster_list) = (None, Vec::new());
+    }
+    attrs.local_pref = attrs.local_pref.or(Some(100));
+    let looped = attrs.as_path.asns().any(|asn| asn == OWN_AS)
+        || attrs.originator_id == Some(ROUTER_ID)
+        || attrs.cluster_list.contains(&CLUSTER_ID);
+    (!looped).then_some(attrs)
+}
+
+fn choose(paths: &[Accepted<'_>]) -> Option<(IpAddr, Attributes)> {
+    let early = |p: &Accepted<'_>| {
+        (
+            Reverse(p.attrs.local_pref),
+            p.attrs.as_path.asns().count(),
+            p.attrs.origin,
+        )
+    };
+    let neighbour = |p: &Accepted<'_>| p.attrs.as_path.asns().next().unwrap_or(p.from.asn);
+    let med = |p: &Accepted<'_>| p.attrs.med.unwrap_or(0);
+    let originator = |p: &Accepted<'_>| p.attrs.originator_id.unwrap_or(p.from.router_id);
+    let beats = |q: &Accepted<'_>, p: &Accepted<'_>| {
+        early(q) < early(p)
+            || (early(q) == early(p) && neighbour(q) == neighbour(p) && med(q) < med(p))
+    };
+    let best = paths
+        .iter()
+        .filter(|p| !paths.iter().any(|q| beats(q, p)))
+        .min_by_key(|p| {
+            let (internal, far) = (p.from.role != Role::Ebgp, p.attrs.next_hop == FAR_NEXT_HOP);
+            (
+                internal,
+                far,
+                originator(p),
+                p.attrs.cluster_list.len(),
+                p.from.address,
+                p.path_id,
+            )
+        })?;
+    let mut attrs = best.attrs.clone();
+    if best.from.role != Role::Ebgp {
+        attrs.originator_id = Some(originator(best));
+        attrs.cluster_list.insert(0, CLUSTER_ID);
+    }
+    Some((best.from.address, attrs))
+}
+
+struct World {
+    owner: Owner,
+    peers: Vec<(Source, BTreeMap<Nlri, Attributes>)>,
+    /// The shards that are held, and whether each is active.
+    held: BTreeMap<ShardId, bool>,
+    now: u64,
+    changed_at: BTreeMap<Prefix, u64>,
+    round_began_at: u64,
+    vouched_until: u64,
+}
+
+impl World {
+    fn new() -> World {
+        let mut owner = Owner::new();
+        // Router ids repeat, and fall as addresses rise.
+        let peer = |(host, role)| Source {
+            router_id: [1, 1, 1, 3 - host / 2].into(),
+            ..source(role, host)
+        };
+        let peers: Vec<_> = (0..)
+            .zip(ROLES)
+            .map(|seat| (peer(seat), BTreeMap::new()))
+            .collect();
+        peers
+            .iter()
+            .for_each(|(from, _)| owner.shards.add_source(from.clone()));
+        let held = ShardId::all().map(|shard| (shard, true)).collect();
+        World {
+            owner,
+            peers,
+            held,
+            now: 0,
+            changed_at: BTreeMap::new(),
+            round_began_at: 0,
+            vouched_until: 0,
+        }
+    }
+
+    fn accepted(&self, to: Prefix) -> Vec<Accepted<'_>> {
+        let all = self
+            .peers
+            .iter()
+            .flat_map(|(from, routes)| routes.iter().map(move |route| (from, route)));
+        all.filter(|(_, (nlri, _))| nlri.prefix == to)
+            .filter_map(|(from, (nlri, attrs))| {
+                Some(Accepted {
+                    from,
+                    path_id: nlri.path_id,
+                    attrs: import(from, to, attrs)?,
+                })
+            })
+            .collect()
+    }
+
+    fn is_active(&self, to: Prefix) -> bool {
+        self.held.get(&shard_of(to)) == Some(&true)
+    }
+
+    fn act(&mut self, action: Action) {
+        self.now += 1;
+        match action {
+            Action::Send(peer, attrs, nlri) => self.send(peer, attrs, nlri),
+            Action::Reconnect(peer) => self.reconnect(peer),
+            Action::Decide(max_prefixes) => self.decide(max_prefixes),
+            Action::Settle => self.settle(),
+            Action::BeginRound => {
+                self.owner.shards.begin_round();
+                self.round_began_at = self.now;
+            }
+            Action::FinishRound => {
+                self.owner.shards.finish_round();
+                self.vouched_until = self.round_began_at;
+            }
+            Action::Acquire(of) => self.acquire(shard_of(of)),
+            Action::Activate(of) => self.activate(shard_of(of)),
+            Action::Release(of) => {
+                self.owner.shards.release(shard_of(of));
+                self.held.remove(&shard_of(of));
+            }
+        }
+    }
+
+    fn send(&mut self, peer: usize, attrs: Option<Attributes>, nlri: Vec<Nlri>) {
+        let (from, routes) = &mut self.peers[peer];
+        let mut writer = RouteWriter::default();
+        for route in nlri {
+            self.changed_at.insert(route.prefix, self.now);
+            if let Some(attrs) = &attrs {
+                writer.announce(&attrs.to_bytes(), route);
+                routes.insert(route, attrs.clone());
+            } else {
+                writer.withdraw(route);
+                routes.remove(&route);
+            }
+        }
+        self.owner
+            .shards
+            .apply(from.session, &writer.take(), |_| true)
+            .unwrap();
+    }
+
+    fn reconnect(&mut self, peer: usize) {
+        let (from, routes) = &mut self.peers[peer];
+        self.owner.shards.remove_source(from.session);
+        for (route, attrs) in std::mem::take(routes) {
+            if import(from, route.prefix, &attrs).is_some() {
+                self.changed_at.insert(route.prefix, self.now);
+            }
+        }
+        from.session = SessionId(self.now << 16);
+        self.owner.shards.add_source(from.clone());
+    }
+
+    fn acquire(&mut self, shard: ShardId) {
+        self.owner.shards.acquire(shard);
+        self.held.insert(shard, false);
+        for (from, routes) in &self.peers {
+            let mut writer = RouteWriter::default();
+            routes
+                .iter()
+                .for_each(|(&route, attrs)| writer.announce(&attrs.to_bytes(), route));
+            self.owner
+                .shards
+                .apply(from.session, &writer.take(), |other| other == shard)
+                .unwrap();
+        }
+    }
+
+    fn activate(&mut self, shard: ShardId) {
+        self.owner.shards.activate(shard, &self.owner.table);
+        if self.held.get(&shard) == Some(&false) {
+            self.held.insert(shard, true);
+            let inside = PREFIXES
+                .map(prefix)
+                .into_iter()
+                .filter(|&to| shard_of(to) == shard);
+            self.changed_at.extend(inside.map(|to| (to, self.now)));
+        }
+    }
+
+    fn decide(&mut self, max_prefixes: usize) {
+        let state =
+            |owner: &Owner, to| (owner.best(to), owner.table.get(to).map(|(_, index)| index));
+        let before = PREFIXES.map(prefix).map(|to| (to, state(&self.owner, to)));
+        let proposed = self.owner.decide(max_prefixes);
+        let decided: Vec<_> = before
+            .into_iter()
+            .filter(|(to, old)| *old != state(&self.owner, *to))
+            .collect();
+        assert!(decided.len() <= max_prefixes);
+        assert_eq!(proposed, !decided.is_empty());
+        for (to, (old, _)) in decided {
+            let new = self.owner.best(to);
+            assert!(
+                self.is_active(to),
+                "{to} was decided by a shard that is not active"
+            );
+            assert_ne!(new, old, "{to} was decided again for nothing");
+            assert_eq!(new, choose(&self.accepted(to)));
+            assert!(
+                new.is_some() || self.changed_at[&to] < self.vouched_until,
+                "{to} was withdrawn too early"
+            );
+        }
+    }
+
+    /// With no work left, only withdrawals may be outstanding, and they ask for a round.
+    fn settle(&mut self) {
+        while self.owner.shards.has_work() {
+            self.decide(3);
+        }
+        let mut paths = 0;
+        for to in PREFIXES
+            .map(prefix)
+            .into_iter()
+            .filter(|&to| self.held.contains_key(&shard_of(to)))
+        {
+            let accepted = self.accepted(to);
+            paths += accepted.len();
+            assert_eq!(self.owner.shards.explain(to).len(), accepted.len());
+            let waits = accepted.is_empty() && self.owner.shards.wants_round();
+            assert!(
+                !self.is_active(to) || waits || self.owner.best(to) == choose(&accepted),
+                "{to} is stale"
+            );
+        }
+        assert_eq!(self.owner.shards.path_count(), paths);
+    }
+
+    fn converge(&mut self) {
+        for shard in PREFIXES
+            .map(prefix)
+            .map(shard_of)
+            .into_iter()
+            .collect::<BTreeSet<_>>()
+        {
+            if !self.held.contains_key(&shard) {
+                self.acquire(shard);
+            }
+            self.activate(shard);
+        }
+        for action in [
+            Action::Settle,
+            Action::BeginRound,
+            Action::FinishRound,
+            Action::Settle,
+        ] {
+            self.act(action);
+        }
+        assert!(!self.owner.shards.wants_round());
+    }
+}
+
+proptest! {
+    #[test]
+    fn every_decision_is_the_models(actions in vec(action(), 0..200)) {
+        let mut world = World::new();
+        actions.into_iter().for_each(|action| world.act(action));
+        world.converge();
+        (0..ROLES.len()).for_each(|peer| world.act(Action::Reconnect(peer)));
+        world.converge();
+        prop_assert_eq!((world.owner.table.len(), world.owner.shards.set_count()), (0, 0));
+    }
+}
