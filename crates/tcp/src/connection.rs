@@ -189,19 +189,23 @@ impl Connection {
             }
         } else if seg.flags.contains(Flags::SYN) {
             self.challenge(now);
-        } else if !self.receiver.is_acceptable(offset, len) {
-            // An ACK never draws data, so answering data every time cannot start a loop.
-            match len {
-                0 => self.challenge(now),
-                _ => self.receiver.owe_ack(),
-            }
         } else if seg.flags.contains(Flags::ACK) {
             let upto = self.ours().offset(seg.ack, self.sender.oldest_unacked());
-            let Some(upto) = self.sender.plausible(upto) else {
-                return self.challenge(now);
-            };
-            self.handle_ack(&self.read_ack(seg, offset, upto), now);
-            self.receiver.handle_data(offset, seg.payload, fin);
+            match self.sender.plausible(upto) {
+                Some(upto) if self.receiver.is_acceptable(offset, len) => {
+                    self.handle_ack(&self.read_ack(seg, offset, upto), now);
+                    self.receiver.handle_data(offset, seg.payload, fin);
+                }
+                Some(upto) => {
+                    self.sender.hear_rumour(upto);
+                    // An ACK never draws data, so answering data every time cannot start a loop.
+                    match len {
+                        0 => self.challenge(now),
+                        _ => self.receiver.owe_ack(),
+                    }
+                }
+                None => self.challenge(now),
+            }
         }
     }
 

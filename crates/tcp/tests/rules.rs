@@ -345,3 +345,13 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn two_ends_that_move_at_once_find_each_other() {
+    let mut script = Script::resumed(50, 100, &[7; 200_000]);
+    script.wait(0);
+    assert_eq!(
+        brief(script.hear(segment(Flags::ACK, 10, 120, b"x"))),
+        ["120 50 "]
+    );
+}

@@ -68,6 +68,8 @@ pub(crate) struct Sender {
     window_end: u64,
     /// The `segment_offset` that set it. `None` until the peer is first heard.
     window_set_by: Option<i64>,
+    /// Until then, the ACK of a segment that was too old to be trusted.
+    rumoured_position: Option<u64>,
     widest_window: u64,
     /// Runs whenever anything is unacknowledged: to resend it, or to probe a closed window.
     timer: Option<Instant>,
@@ -87,6 +89,7 @@ impl Sender {
             round_trip: RoundTrip::default(),
             window_end: acked,
             window_set_by: None,
+            rumoured_position: None,
             widest_window: 0,
             timer: None,
             search: None,
@@ -144,8 +147,14 @@ impl Sender {
     pub(crate) fn bare_offset(&self) -> u64 {
         match self.window_set_by {
             Some(_) => self.flight.sent().min(self.sendable_end()),
-            None => self.end(),
+            None => self.rumoured_position.unwrap_or(self.end()),
         }
+    }
+
+    /// If both ends have just moved, each sends only old bytes, and would reject the other's answer
+    /// for ever. So the answer takes its sequence number from the ACK of what it answers.
+    pub(crate) fn hear_rumour(&mut self, upto: u64) {
+        self.rumoured_position = Some(upto);
     }
 
     /// A FIN takes no room in the peer's buffer, so it needs no window.

@@ -247,6 +247,25 @@ fn a_takeover_wakes_a_peer_that_has_backed_off() {
 }
 
 #[test]
+fn a_nudge_wakes_a_peer_whose_door_was_away() {
+    in_private_network(|| {
+        let mut speaker = Speaker::new(Plan::default());
+        let peer = spawn_peer(V4, Plan::default(), 100 * MB);
+        let received = |sessions: &[Session]| {
+            sessions
+                .iter()
+                .map(|s| s.connection.committed_input())
+                .sum::<u64>()
+        };
+        speaker.run_until(|sessions| received(sessions) > MB);
+        speaker.lose_door(ms(2_000));
+        let goal = received(&speaker.sessions) + 2 * MB;
+        assert!(speaker.run_until(|sessions| received(sessions) > goal) < ms(700));
+        finish(&mut speaker, peer);
+    });
+}
+
+#[test]
 #[ignore = "a measurement"]
 fn measure_takeover() {
     in_private_network(|| {

@@ -161,10 +161,22 @@ impl Speaker {
         self.sessions.push(Session::new(connection));
     }
 
-    /// Is dead for `outage`, and then resumes every session from what a journal would hold.
-    pub(crate) fn take_over(&mut self, outage: Duration) {
+    fn miss_everything(&self, outage: Duration) {
         std::thread::sleep(outage);
         while (&self.socket).read(&mut [0; 64]).is_ok() {}
+    }
+
+    /// Hears nothing for `outage`, as when the door's holder dies, and then nudges every session.
+    pub(crate) fn lose_door(&mut self, outage: Duration) {
+        self.miss_everything(outage);
+        for session in &mut self.sessions {
+            session.connection.nudge(Instant::now());
+        }
+    }
+
+    /// Is dead for `outage`, and then resumes every session from what a journal would hold.
+    pub(crate) fn take_over(&mut self, outage: Duration) {
+        self.miss_everything(outage);
         let settings = self.settings();
         for session in &mut self.sessions {
             let acked = session.connection.acked().saturating_sub(100_000);
