@@ -1,0 +1,91 @@
+//! How the API reaches the rest of the node, and other nodes.
+//!
+//! Nothing is shared: a question travels to the thread that owns the answer, and runs there between
+//! two steps. It must therefore be as short as a step. Long listings are asked for in slices.
+
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use bytes::Bytes;
+use cluster::{Change, Member, NodeId, Refusal, Status};
+use node::Worker;
+use tokio::sync::oneshot;
+
+use crate::{
+    reactor::Mailbox,
+    threads::{admin, control, worker},
+};
+
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
+/// The member answers every change by itself, sooner than this, unless it is stuck.
+const CHANGE_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// A thread, or another node, is stuck or out of reach.
+#[derive(Debug, thiserror::Error)]
+#[error("the node did not answer")]
+pub(crate) struct NoAnswer;
+
+/// The mailboxes of a node's threads.
+#[derive(Clone)]
+pub(crate) struct Handle {
+    /// This node's name.
+    pub(crate) name: Arc<str>,
+    pub(crate) control: Mailbox<control::Letter>,
+    pub(crate) worker: Mailbox<worker::Letter>,
+    pub(crate) admin: Mailbox<admin::Letter>,
+}
+
+impl Handle {
+    /// Runs `action` on the control thread.
+    pub(crate) async fn on_member<T: Send + 'static>(
+        &self,
+        action: impl FnOnce(&mut Member, Instant) -> T + Send + 'static,
+    ) -> Result<T, NoAnswer> {
+        let (reply, answer) = oneshot::channel();
+        let call = move |member: &mut Member, now| drop(reply.send(action(member, now)));
+        self.control.send(control::Letter::Call(Box::new(call)));
+        within(ANSWER_TIMEOUT, answer).await
+    }
+
+    /// Runs `action` on the worker thread.
+    #[allow(dead_code)]
+    pub(crate) async fn on_worker<T: Send + 'static>(
+        &self,
+        action: impl FnOnce(&mut Worker, Instant) -> T + Send + 'static,
+    ) -> Result<T, NoAnswer> {
+        let (reply, answer) = oneshot::channel();
+        let call = move |worker: &mut Worker, now| drop(reply.send(action(worker, now)));
+        self.worker.send(worker::Letter::Call(Box::new(call)));
+        within(ANSWER_TIMEOUT, answer).await
+    }
+
+    /// The cluster as this node sees it.
+    pub(crate) async fn status(&self) -> Result<Status, NoAnswer> {
+        self.on_member(|member, now| member.status(now)).await
+    }
+
+    /// Asks the cluster for a change, and waits for its outcome.
+    pub(crate) async fn submit(&self, change: Change) -> Result<Result<(), Refusal>, NoAnswer> {
+        let (reply, answer) = oneshot::channel();
+        self.control.send(control::Letter::Submit(change, reply));
+        within(CHANGE_TIMEOUT, answer).await
+    }
+
+    /// Has [`crate::api::answer`] run on `node`, which may be this one.
+    #[allow(dead_code)]
+    pub(crate) async fn ask(&self, node: NodeId, question: Bytes) -> Result<Bytes, NoAnswer> {
+        if node == NodeId::of(&self.name) {
+            return Ok(crate::api::answer(self, question).await);
+        }
+        let (reply, answer) = oneshot::channel();
+        self.admin.send(admin::Letter::Ask(node, question, reply));
+        within(ANSWER_TIMEOUT, answer).await
+    }
+}
+
+async fn within<T>(limit: Duration, answer: oneshot::Receiver<T>) -> Result<T, NoAnswer> {
+    let answer = tokio::time::timeout(limit, answer).await;
+    answer.ok().and_then(Result::ok).ok_or(NoAnswer)
+}

@@ -1,0 +1,120 @@
+//! `stratus init`: a first configuration, and the certificates by which nodes know each other.
+//!
+//! It only adds what is missing, so it is also the way to prepare a new node.
+
+use std::{
+    fs::{self, File},
+    io::Write,
+    os::unix::fs::OpenOptionsExt,
+    path::Path,
+};
+
+use anyhow::Context;
+use config::Config;
+use rcgen::{
+    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
+    KeyUsagePurpose,
+};
+
+use crate::links::certificate_name;
+
+const FIRST_CONFIGURATION: &str = include_str!("first.toml");
+const PUBLIC: u32 = 0o644;
+const SECRET: u32 = 0o600;
+
+pub(crate) fn init(path: &Path) -> anyhow::Result<()> {
+    if !path.exists() {
+        create(path, FIRST_CONFIGURATION, PUBLIC)?;
+        println!("Edit it, then run this again to make certificates for any nodes that you add.");
+    }
+    let config = Config::load(path)?;
+    let names = config.nodes.iter().map(|node| node.name.as_str());
+    make_certificates(&config.certificates, names)
+}
+
+/// Makes the authority if `folder` has none, and a certificate for each node that has none.
+pub(crate) fn make_certificates<'a>(
+    folder: &Path,
+    nodes: impl Iterator<Item = &'a str>,
+) -> anyhow::Result<()> {
+    if !folder.join("ca.pem").exists() {
+        make_authority(folder)?;
+    }
+    for name in nodes {
+        let certificate_path = folder.join(format!("{name}.pem"));
+        if certificate_path.exists() {
+            continue;
+        }
+        let authority = load_authority(folder)?;
+        let mut params = CertificateParams::new([certificate_name(name)?.to_str().into_owned()])?;
+        params.distinguished_name.push(DnType::CommonName, name);
+        params.extended_key_usages = vec![
+            ExtendedKeyUsagePurpose::ServerAuth,
+            ExtendedKeyUsagePurpose::ClientAuth,
+        ];
+        let key = KeyPair::generate()?;
+        let certificate = params.signed_by(&key, &authority)?;
+        let key_path = folder.join(format!("{name}.key"));
+        create(&key_path, &key.serialize_pem(), SECRET)?;
+        create(&certificate_path, &certificate.pem(), PUBLIC)?;
+    }
+    Ok(())
+}
+
+fn make_authority(folder: &Path) -> anyhow::Result<()> {
+    let mut params = CertificateParams::default();
+    params
+        .distinguished_name
+        .push(DnType::CommonName, "Stratus cluster");
+    params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+    params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+    let key = KeyPair::generate()?;
+    let certificate = params.self_signed(&key)?;
+    create(&folder.join("ca.key"), &key.serialize_pem(), SECRET)?;
+    create(&folder.join("ca.pem"), &certificate.pem(), PUBLIC)
+}
+
+fn load_authority(folder: &Path) -> anyhow::Result<Issuer<'static, KeyPair>> {
+    let load = || {
+        let key = KeyPair::from_pem(&fs::read_to_string(folder.join("ca.key"))?)?;
+        let certificate = fs::read_to_string(folder.join("ca.pem"))?;
+        anyhow::Ok(Issuer::from_ca_cert_pem(&certificate, key)?)
+    };
+    load().with_context(|| {
+        let folder = folder.display();
+        format!(
+            "a new certificate needs ca.pem and ca.key in {folder}; run this where they are kept"
+        )
+    })
+}
+
+/// Writes a new file. Nothing is ever overwritten, least of all a key.
+fn create(path: &Path, text: &str, mode: u32) -> anyhow::Result<()> {
+    let write = || {
+        path.parent().map_or(Ok(()), fs::create_dir_all)?;
+        let mut options = File::options();
+        let mut file = options.write(true).create_new(true).mode(mode).open(path)?;
+        file.write_all(text.as_bytes())
+    };
+    write().with_context(|| format!("cannot write {}", path.display()))?;
+    println!("Wrote {}", path.display());
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_first_configuration_is_valid_and_a_second_run_adds_only_what_is_missing() {
+        let folder = tempfile::tempdir().unwrap();
+        let (path, certs) = (folder.path().join("a.toml"), folder.path().join("certs"));
+        init(&path).unwrap();
+        let before = fs::read(certs.join("n0.pem")).unwrap();
+        let more = "\n[[node]]\nname = \"n3\"\naddress = \"192.0.2.13:7179\"\n";
+        fs::write(&path, format!("{FIRST_CONFIGURATION}{more}")).unwrap();
+        init(&path).unwrap();
+        assert_eq!(fs::read(certs.join("n0.pem")).unwrap(), before);
+        assert!(certs.join("n3.key").exists());
+    }
+}

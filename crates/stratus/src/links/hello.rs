@@ -1,0 +1,114 @@
+//! The first words on a connection: TLS, the caller's hello, and the answer.
+//!
+//! Both are JSON, the one encoding that every version of the program must be able to read, so that
+//! two nodes that cannot work together can at least say why.
+
+use std::{net::SocketAddr, time::Duration};
+
+use anyhow::{anyhow, ensure};
+use cluster::Lane;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use socket2::{SockRef, TcpKeepalive};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+};
+use tokio_rustls::TlsStream;
+
+use super::tls::{self, Tls};
+
+/// Raised whenever nodes of the previous version could no longer understand this one.
+pub(super) const VERSION: u32 = 1;
+
+/// The kernel ends a connection that has had no answer for this long. A new one is then made as
+/// soon as the network allows, where the old one would wait out its ever longer timeouts.
+const SILENCE: Duration = Duration::from_secs(2);
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+
+pub(super) type Stream = TlsStream<TcpStream>;
+
+/// Tells one start of a process from another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Boot(pub(super) u64);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Hello {
+    pub(super) name: String,
+    pub(super) address: SocketAddr,
+    pub(super) boot: Boot,
+    /// Without a lane this is a knock, which only asks to be called.
+    pub(super) lane: Option<Lane>,
+}
+
+type Answer = Result<Boot, String>;
+
+/// Introduces this node to `name`, and returns which start of it answered.
+pub(super) async fn call(
+    tls: &Tls,
+    socket: TcpStream,
+    name: &str,
+    version: u32,
+    hello: &Hello,
+) -> anyhow::Result<(Stream, Boot)> {
+    tune(&socket)?;
+    let name = tls::certificate_name(name)?;
+    let mut stream = Stream::from(tls.connector.connect(name, socket).await?);
+    write(&mut stream, &(version, hello)).await?;
+    let answer: Answer = read(&mut stream).await?;
+    let boot = answer.map_err(|reason| anyhow!("it refuses: {reason}"))?;
+    Ok((stream, boot))
+}
+
+/// Hears a caller out. The name in the hello that this returns is authenticated.
+pub(super) async fn answer(
+    tls: &Tls,
+    socket: TcpStream,
+    boot: Boot,
+) -> anyhow::Result<(Stream, Hello)> {
+    tune(&socket)?;
+    let mut stream = Stream::from(tls.acceptor.accept(socket).await?);
+    let (version, hello) = read(&mut stream).await?;
+    let verdict = judge(&stream, version, hello);
+    let answer: Answer = verdict.as_ref().map(|_| boot).map_err(|e| e.to_string());
+    write(&mut stream, &answer).await?;
+    Ok((stream, verdict?))
+}
+
+fn judge(stream: &Stream, version: u32, hello: serde_json::Value) -> anyhow::Result<Hello> {
+    ensure!(
+        version == VERSION,
+        "the caller speaks version {version} of the protocol between nodes, and the called node \
+         version {VERSION}; run the same release on both"
+    );
+    let hello: Hello = serde_json::from_value(hello)?;
+    let certificates = stream.get_ref().1.peer_certificates().unwrap_or_default();
+    ensure!(
+        (certificates.first()).is_some_and(|certificate| tls::names(certificate, &hello.name)),
+        "the caller's certificate is not that of {:?}",
+        hello.name
+    );
+    Ok(hello)
+}
+
+fn tune(socket: &TcpStream) -> std::io::Result<()> {
+    let socket = SockRef::from(socket);
+    let probes = TcpKeepalive::new()
+        .with_time(PROBE_INTERVAL)
+        .with_interval(PROBE_INTERVAL);
+    socket.set_tcp_nodelay(true)?;
+    socket.set_tcp_keepalive(&probes)?;
+    socket.set_tcp_user_timeout(Some(SILENCE))
+}
+
+async fn write(stream: &mut Stream, value: &impl Serialize) -> anyhow::Result<()> {
+    let text = serde_json::to_vec(value)?;
+    let len = u16::try_from(text.len())?.to_be_bytes();
+    stream.write_all(&[&len[..], &text].concat()).await?;
+    Ok(stream.flush().await?)
+}
+
+async fn read<T: DeserializeOwned>(stream: &mut Stream) -> anyhow::Result<T> {
+    let mut text = vec![0; stream.read_u16().await?.into()];
+    stream.read_exact(&mut text).await?;
+    Ok(serde_json::from_slice(&text)?)
+}

@@ -1,0 +1,163 @@
+//! Links between nodes: one TCP connection for each pair and lane, under mutual TLS.
+//!
+//! The [`Switchboard`] makes connections. Each then belongs to the thread that uses its lane, which
+//! keeps it in its [`Links`] and reads and writes it directly, so a message crosses no other thread.
+//! Messages arrive whole and in order. They are dropped while there is no connection, and a break may
+//! lose the last ones; both ends hear of each new connection.
+
+mod connection;
+mod hello;
+mod switchboard;
+#[cfg(test)]
+mod tests;
+mod tls;
+
+use std::io;
+
+use bytes::Bytes;
+use cluster::{Lane, NodeId};
+use mio::{Interest, Registry, Token, event::Event};
+use tokio::sync::oneshot;
+use tracing::{debug, info};
+
+use connection::{BYTES_PER_TURN, Connection};
+pub(crate) use switchboard::{Directory, Switchboard};
+pub(crate) use tls::{Tls, certificate_name};
+
+/// An authenticated connection on its way to the thread that will use it.
+pub(crate) struct Established {
+    name: String,
+    pub(crate) lane: Lane,
+    socket: mio::net::TcpStream,
+    tls: Box<rustls::Connection>,
+    /// Dropping it tells the switchboard to make another.
+    _alive: oneshot::Sender<()>,
+}
+
+/// What happens on a link.
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum News {
+    Up,
+    Message(Bytes),
+    Down,
+}
+
+/// One thread's connections. It uses the low tokens of that thread's reactor.
+pub(crate) struct Links {
+    /// The index is the token. A place, once given to a node and lane, stays theirs.
+    places: Vec<Place>,
+    scratch: Vec<u8>,
+    unreported: Vec<(NodeId, Lane, News)>,
+}
+
+struct Place {
+    node: NodeId,
+    lane: Lane,
+    connection: Option<Connection>,
+}
+
+impl Place {
+    /// Runs `action` on the connection, if there is one, and closes that if it fails.
+    fn attempt(
+        &mut self,
+        unreported: &mut Vec<(NodeId, Lane, News)>,
+        action: impl FnOnce(&mut Connection) -> io::Result<()>,
+    ) {
+        if let Some(connection) = &mut self.connection
+            && let Err(error) = action(connection)
+        {
+            let name = &connection.link.name;
+            match self.lane {
+                Lane::Heartbeat => info!("lost the link to {name}: {error}"),
+                lane => debug!(?lane, "lost the link to {name}: {error}"),
+            }
+            self.connection = None;
+            unreported.push((self.node, self.lane, News::Down));
+        }
+    }
+}
+
+impl Links {
+    pub(crate) fn new() -> Self {
+        Self {
+            places: Vec::new(),
+            scratch: vec![0; BYTES_PER_TURN],
+            unreported: Vec::new(),
+        }
+    }
+
+    fn find(&self, node: NodeId, lane: Lane) -> Option<usize> {
+        (self.places.iter()).position(|place| (place.node, place.lane) == (node, lane))
+    }
+
+    /// Takes over a new connection, which replaces any older one on its lane.
+    pub(crate) fn adopt(&mut self, link: Established, registry: &Registry) {
+        let (node, lane) = (NodeId::of(&link.name), link.lane);
+        match lane {
+            Lane::Heartbeat => info!("linked with {}", link.name),
+            _ => debug!(?lane, "linked with {}", link.name),
+        }
+        let index = self.find(node, lane).unwrap_or_else(|| {
+            self.places.push(Place {
+                node,
+                lane,
+                connection: None,
+            });
+            self.places.len() - 1
+        });
+        let place = &mut self.places[index];
+        if place.connection.replace(Connection::new(link)).is_some() {
+            self.unreported.push((node, lane, News::Down));
+        }
+        self.unreported.push((node, lane, News::Up));
+        place.attempt(&mut self.unreported, |connection| {
+            let interest = Interest::READABLE | Interest::WRITABLE;
+            registry.register(&mut connection.link.socket, Token(index), interest)
+        });
+    }
+
+    /// Notes that a socket is ready.
+    pub(crate) fn note(&mut self, event: &Event) {
+        let place = self.places.get_mut(event.token().0);
+        if let Some(connection) = place.and_then(|place| place.connection.as_mut()) {
+            connection.note(event);
+        }
+    }
+
+    /// Reports what has happened, reading a bounded amount from each connection.
+    pub(crate) fn receive(&mut self, mut report: impl FnMut(NodeId, Lane, News)) {
+        for (node, lane, news) in self.unreported.drain(..) {
+            report(node, lane, news);
+        }
+        for place in &mut self.places {
+            let (node, lane) = (place.node, place.lane);
+            let mut deliver = |bytes| report(node, lane, News::Message(bytes));
+            place.attempt(&mut self.unreported, |connection| {
+                connection.read(&mut self.scratch, &mut deliver)
+            });
+        }
+    }
+
+    /// Queues a message for the next [`Links::flush`], and says whether there is a connection for it.
+    pub(crate) fn send(&mut self, to: NodeId, lane: Lane, message: Bytes) -> bool {
+        let Some(index) = self.find(to, lane) else {
+            return false;
+        };
+        let place = &mut self.places[index];
+        place.attempt(&mut self.unreported, |connection| connection.push(message));
+        place.connection.is_some()
+    }
+
+    /// Writes once to each connection that has something to say.
+    pub(crate) fn flush(&mut self) {
+        for place in &mut self.places {
+            place.attempt(&mut self.unreported, Connection::write);
+        }
+    }
+
+    /// Whether another turn would get further without waiting.
+    pub(crate) fn has_work(&self) -> bool {
+        let mut connections = self.places.iter().flat_map(|place| &place.connection);
+        !self.unreported.is_empty() || connections.any(Connection::has_work)
+    }
+}

@@ -1,0 +1,186 @@
+//! Real links over loopback.
+
+use std::{
+    io::Write,
+    net::{SocketAddr, TcpListener, TcpStream},
+    path::Path,
+    time::{Duration, Instant},
+};
+
+use tokio::{runtime::Runtime, sync::watch};
+
+use super::{hello::Boot, switchboard::LANES, *};
+use crate::{init::make_certificates, reactor::Reactor};
+
+/// A node with all its lanes on the test's thread.
+struct End {
+    id: NodeId,
+    address: SocketAddr,
+    directory: watch::Sender<Directory>,
+    reactor: Reactor<Established>,
+    links: Links,
+    heard: Vec<(Lane, News)>,
+}
+
+fn runtime() -> Runtime {
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    builder.enable_all().build().unwrap()
+}
+
+impl End {
+    fn start(certificates: &Path, name: &str) -> End {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = listener.local_addr().unwrap();
+        let reactor = Reactor::new("test").unwrap();
+        let (tls, mailbox) = (Tls::load(certificates, name).unwrap(), reactor.mailbox());
+        let board = Switchboard::new(name, address, tls, move |link| mailbox.send(link));
+        let (directory, follow) = watch::channel(Directory::new());
+        std::thread::spawn(move || runtime().block_on(board.run(listener, follow)));
+        End {
+            id: NodeId::of(name),
+            address,
+            directory,
+            reactor,
+            links: Links::new(),
+            heard: Vec::new(),
+        }
+    }
+
+    fn knows(&self, name: &str, other: &End) {
+        self.directory
+            .send_replace([(name.to_owned(), other.address)].into());
+    }
+
+    fn turn(&mut self) {
+        let wait = Duration::from_micros(if self.links.has_work() { 0 } else { 200 });
+        let mut inbox = Vec::new();
+        self.reactor
+            .wait(Instant::now() + wait, &mut inbox)
+            .unwrap();
+        self.reactor.events().for_each(|e| self.links.note(e));
+        for link in inbox {
+            self.links.adopt(link, self.reactor.registry());
+        }
+        self.links
+            .receive(|_, lane, news| self.heard.push((lane, news)));
+        self.links.flush();
+    }
+
+    fn count(&self, wanted: &News) -> usize {
+        self.heard.iter().filter(|(_, news)| news == wanted).count()
+    }
+}
+
+/// A folder of certificates, and the names of the node that calls and the one that is called.
+fn cluster() -> (tempfile::TempDir, [&'static str; 2]) {
+    let folder = tempfile::tempdir().unwrap();
+    let mut names = ["a", "b"];
+    names.sort_by_key(|name| NodeId::of(name));
+    make_certificates(folder.path(), names.into_iter()).unwrap();
+    (folder, names)
+}
+
+fn turn_until(a: &mut End, b: &mut End, done: impl Fn(&End, &End) -> bool) {
+    let deadline = Instant::now() + Duration::from_secs(20);
+    while !done(a, b) {
+        assert!(Instant::now() < deadline, "timed out");
+        a.turn();
+        b.turn();
+    }
+}
+
+fn link(a: &mut End, b: &mut End) {
+    turn_until(a, b, |a, b| {
+        [a, b].iter().all(|end| end.count(&News::Up) == LANES.len())
+    });
+}
+
+#[test]
+fn messages_of_every_size_arrive_whole_and_in_order() {
+    let (folder, names) = cluster();
+    let [mut a, mut b] = names.map(|name| End::start(folder.path(), name));
+    a.knows(names[1], &b);
+    link(&mut a, &mut b);
+    b.heard.clear();
+    let sizes = [0, 1, 8191, 8192, 3, 16_384, 20 << 20, 0, 300_000, 5].into_iter();
+    let message = |len| (0..len).map(|i| (i % 251) as u8).collect::<Bytes>();
+    let messages: Vec<_> = sizes.chain(0..3000).map(message).collect();
+    for message in &messages {
+        assert!(a.links.send(b.id, Lane::Feed, message.clone()));
+    }
+    turn_until(&mut a, &mut b, |_, b| b.heard.len() == messages.len());
+    let expected = messages.into_iter().map(|m| (Lane::Feed, News::Message(m)));
+    assert!(b.heard.into_iter().eq(expected));
+}
+
+#[test]
+fn a_restarted_node_is_called_again_although_its_old_connections_never_closed() {
+    let (folder, names) = cluster();
+    let [mut a, mut old] = names.map(|name| End::start(folder.path(), name));
+    old.knows(names[0], &a);
+    link(&mut a, &mut old);
+    a.heard.clear();
+    let mut new = End::start(folder.path(), names[1]);
+    new.knows(names[0], &a);
+    link(&mut a, &mut new);
+    assert_eq!(a.count(&News::Down), LANES.len());
+}
+
+#[test]
+fn a_node_that_reads_nothing_loses_its_connection_and_gets_a_new_one() {
+    let (folder, names) = cluster();
+    let [mut a, mut b] = names.map(|name| End::start(folder.path(), name));
+    a.knows(names[1], &b);
+    link(&mut a, &mut b);
+    let large = Bytes::from(vec![0; 50 << 20]);
+    let taken = (0..3).filter(|_| a.links.send(b.id, Lane::Log, large.clone()));
+    assert_eq!(taken.count(), 2);
+    turn_until(&mut a, &mut b, |a, b| {
+        [a, b]
+            .iter()
+            .all(|end| end.count(&News::Up) == LANES.len() + 1)
+    });
+}
+
+#[test]
+fn strangers_on_the_port_keep_no_node_out() {
+    let (folder, names) = cluster();
+    let [mut a, mut b] = names.map(|name| End::start(folder.path(), name));
+    let stranger = |number: usize| {
+        let mut socket = TcpStream::connect(b.address).unwrap();
+        let words: [&[u8]; 3] = [b"", b"\x16\x03\x01\x40", b"GET / HTTP/1.1\r\n\r\n"];
+        socket.write_all(words[number % 3]).unwrap();
+        socket
+    };
+    let _strangers: Vec<_> = (0..120).map(stranger).collect();
+    a.knows(names[1], &b);
+    link(&mut a, &mut b);
+}
+
+#[test]
+fn a_caller_that_may_not_join_is_told_why() {
+    let (folder, [caller, called]) = cluster();
+    let end = End::start(folder.path(), called);
+    let refusal = |certificates: &Path, name: &str, version| {
+        let tls = Tls::load(certificates, caller).unwrap();
+        let hello = hello::Hello {
+            name: name.to_owned(),
+            address: end.address,
+            boot: Boot(1),
+            lane: Some(Lane::Log),
+        };
+        let call = runtime().block_on(async {
+            let socket = tokio::net::TcpStream::connect(end.address).await?;
+            hello::call(&tls, socket, called, version, &hello).await
+        });
+        call.err().map(|e| format!("{e:#}")).unwrap_or_default()
+    };
+    let ours = folder.path();
+    assert_eq!(refusal(ours, caller, hello::VERSION), "");
+    assert!(refusal(ours, caller, hello::VERSION + 1).contains("same release"));
+    assert!(refusal(ours, "c", hello::VERSION).contains("certificate is not that of"));
+
+    let (foreign, _) = cluster();
+    std::fs::copy(ours.join("ca.pem"), foreign.path().join("ca.pem")).unwrap();
+    assert!(refusal(foreign.path(), caller, hello::VERSION).contains("alert"));
+}

@@ -1,0 +1,82 @@
+//! Mutual TLS. The cluster's own authority signs each node's certificate, which names that node.
+
+use std::{path::Path, sync::Arc};
+
+use anyhow::Context;
+use rustls::{
+    CipherSuite, ClientConfig, RootCertStore, ServerConfig,
+    client::{Resumption, verify_server_name},
+    pki_types::{CertificateDer, PrivateKeyDer, ServerName, pem::PemObject},
+    server::{ParsedCertificate, WebPkiClientVerifier},
+};
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+/// The DNS name under which a node's name stands in its certificate.
+pub(crate) fn certificate_name(node: &str) -> anyhow::Result<ServerName<'static>> {
+    ServerName::try_from(format!("{node}.stratus"))
+        .with_context(|| format!("{node:?} cannot name a certificate; use letters, digits and `-`"))
+}
+
+/// Whether a certificate, already known to be genuine, is that node's.
+pub(super) fn names(certificate: &CertificateDer<'_>, node: &str) -> bool {
+    match (
+        ParsedCertificate::try_from(certificate),
+        certificate_name(node),
+    ) {
+        (Ok(parsed), Ok(name)) => verify_server_name(&parsed, &name).is_ok(),
+        _ => false,
+    }
+}
+
+/// A node's credentials, ready for both ends of a connection.
+pub(crate) struct Tls {
+    pub(super) connector: TlsConnector,
+    pub(super) acceptor: TlsAcceptor,
+}
+
+impl Tls {
+    pub(crate) fn load(folder: &Path, node: &str) -> anyhow::Result<Self> {
+        let mut roots = RootCertStore::empty();
+        roots.add(read(folder, "ca.pem")?)?;
+        let roots = Arc::new(roots);
+        let certificate: CertificateDer = read(folder, &format!("{node}.pem"))?;
+        let key: PrivateKeyDer = read(folder, &format!("{node}.key"))?;
+        anyhow::ensure!(
+            names(&certificate, node),
+            "{node}.pem is another node's certificate; delete it and its key, and run `stratus init`"
+        );
+
+        #[allow(deprecated, reason = "ring lacks only post-quantum key exchange")]
+        let mut provider = rustls::crypto::ring::default_provider();
+        // Of the three ciphers this one costs least where the processor has AES instructions.
+        provider
+            .cipher_suites
+            .sort_by_key(|suite| suite.suite() != CipherSuite::TLS13_AES_128_GCM_SHA256);
+        let provider = Arc::new(provider);
+
+        let mut client = ClientConfig::builder_with_provider(provider.clone())
+            .with_safe_default_protocol_versions()?
+            .with_root_certificates(roots.clone())
+            .with_client_auth_cert(vec![certificate.clone()], key.clone_key())
+            .with_context(|| format!("{node}.key does not fit {node}.pem"))?;
+        client.resumption = Resumption::disabled();
+        let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider.clone());
+        let mut server = ServerConfig::builder_with_provider(provider)
+            .with_safe_default_protocol_versions()?
+            .with_client_cert_verifier(verifier.build()?)
+            .with_single_cert(vec![certificate], key)?;
+        server.send_tls13_tickets = 0;
+        Ok(Self {
+            connector: Arc::new(client).into(),
+            acceptor: Arc::new(server).into(),
+        })
+    }
+}
+
+fn read<T: PemObject>(folder: &Path, name: &str) -> anyhow::Result<T> {
+    let path = folder.join(name);
+    T::from_pem_file(&path).with_context(|| {
+        let path = path.display();
+        format!("cannot read {path}; `stratus init` makes it")
+    })
+}

@@ -1,0 +1,248 @@
+//! The packet socket through which the worker hears and speaks to peers.
+//!
+//! Frames carry a vnet header, so that one frame can hold 64 KB and leave its checksum to the card.
+//! They move in batches, and outgoing ones are gathered straight from the chunks that sessions share.
+
+use std::{
+    collections::VecDeque,
+    io::{self, ErrorKind, IoSlice},
+    net::IpAddr,
+    os::fd::AsRawFd,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, bail};
+use mio::{Interest, Registry, Token, unix::SourceFd};
+use socket2::{Domain, SockFilter, Socket, Type};
+use tracing::warn;
+use wire::Frame;
+
+use crate::sys::{self, BATCH};
+
+/// Room for the vnet header, Ethernet, and the largest IPv6 packet.
+const SLOT_BYTES: usize = 65_536 + 128;
+const BUFFER_BYTES: usize = 32 << 20;
+/// With less than this, a busy node drops ACKs.
+const SMALL_BUFFER_BYTES: usize = 8 << 20;
+/// How much is read before the worker gets its next step.
+const FRAMES_PER_TURN: usize = 1024;
+const BYTES_PER_TURN: usize = 2 << 20;
+/// A frame that waits longer for the card is dropped, so that none outlives the node's lease by much.
+const MAX_WAIT: Duration = Duration::from_millis(20);
+const RETRY: Duration = Duration::from_micros(200);
+/// The kernel's limit on the parts of one frame.
+const MAX_PARTS: usize = 1024;
+
+/// The socket on the peer-facing interface.
+pub(crate) struct PacketSocket {
+    socket: Socket,
+    name: String,
+    interface: sys::Interface,
+    buffer: Vec<u8>,
+    readable: bool,
+    unsent: VecDeque<Frame>,
+    unsent_since: Instant,
+}
+
+impl PacketSocket {
+    /// Opens the socket. Packets for `own_address` are the kernel's business and are left out.
+    pub(crate) fn open(name: &str, own_address: IpAddr) -> anyhow::Result<Self> {
+        // Without a protocol the socket hears nothing until it is bound, by when it has its filter.
+        let socket = Socket::new(Domain::PACKET, Type::RAW.nonblocking(), None)
+            .context("cannot open a packet socket; the node needs CAP_NET_RAW")?;
+        let interface = sys::interface(&socket, name).with_context(|| {
+            format!("cannot use interface {name}; check `interface` in the configuration")
+        })?;
+        listen(&socket, interface.index, own_address)
+            .with_context(|| format!("cannot listen on interface {name}"))?;
+        enlarge_buffers(&socket)?;
+        Ok(Self {
+            socket,
+            name: name.to_owned(),
+            interface,
+            buffer: vec![0; SLOT_BYTES * BATCH],
+            readable: true,
+            unsent: VecDeque::new(),
+            unsent_since: Instant::now(),
+        })
+    }
+
+    pub(crate) fn mac(&self) -> [u8; 6] {
+        self.interface.mac
+    }
+
+    pub(crate) fn mtu(&self) -> u16 {
+        u16::try_from(self.interface.mtu).unwrap_or(u16::MAX)
+    }
+
+    /// Whether the interface is up and has a carrier. It is an error if it is no longer the same one.
+    pub(crate) fn has_carrier(&self) -> anyhow::Result<bool> {
+        let Ok(now) = sys::interface(&self.socket, &self.name) else {
+            return Ok(false);
+        };
+        if (now.index, now.mac) != (self.interface.index, self.interface.mac) {
+            bail!("interface {} was replaced; start the node again", self.name);
+        }
+        Ok(now.running)
+    }
+
+    pub(crate) fn register(&self, registry: &Registry, token: Token) -> io::Result<()> {
+        let fd = self.socket.as_raw_fd();
+        registry.register(&mut SourceFd(&fd), token, Interest::READABLE)
+    }
+
+    pub(crate) fn mark_readable(&mut self) {
+        self.readable = true;
+    }
+
+    /// When to come back without being woken, if there is anything left to do.
+    pub(crate) fn deadline(&self) -> Option<Instant> {
+        if self.readable {
+            return Some(Instant::now());
+        }
+        (!self.unsent.is_empty()).then(|| Instant::now() + RETRY)
+    }
+
+    /// Hands over a bounded number of the frames that have arrived.
+    pub(crate) fn receive(&mut self, mut handle: impl FnMut(&[u8])) {
+        let (mut frames, mut bytes) = (0, 0);
+        let mut lengths = [0; BATCH];
+        while self.readable && frames < FRAMES_PER_TURN && bytes < BYTES_PER_TURN {
+            match sys::receive_many(&self.socket, &mut self.buffer, SLOT_BYTES, &mut lengths) {
+                Ok(count) => {
+                    // Should an error have cut the batch short, the next frame wakes us again.
+                    self.readable = count == BATCH;
+                    for (slot, &length) in self.buffer.chunks(SLOT_BYTES).zip(&lengths[..count]) {
+                        slot.get(..length).map(&mut handle);
+                        bytes += length;
+                    }
+                    frames += count;
+                }
+                Err(error) if error.kind() == ErrorKind::WouldBlock => self.readable = false,
+                Err(error) => {
+                    tracing::debug!(%error, "cannot receive on {}", self.name);
+                    frames += BATCH;
+                }
+            }
+        }
+    }
+
+    /// Sends what `next` yields, until it has no more or the card has no room.
+    pub(crate) fn send(&mut self, mut next: impl FnMut(Instant) -> Option<Frame>) {
+        let mut more = true;
+        while more || !self.unsent.is_empty() {
+            let now = Instant::now();
+            if now > self.unsent_since + MAX_WAIT {
+                self.unsent.clear();
+            }
+            if self.unsent.is_empty() && more {
+                self.unsent_since = now;
+                self.unsent
+                    .extend(std::iter::from_fn(|| next(now)).take(BATCH).map(compact));
+                more = self.unsent.len() == BATCH;
+            }
+            if self.unsent.is_empty() {
+                return;
+            }
+            match send_batch(&self.socket, &self.unsent) {
+                Ok(sent) => drop(self.unsent.drain(..sent)),
+                Err(error) if error.kind() == ErrorKind::WouldBlock => return,
+                Err(error) => {
+                    // As if it were lost on the wire. A full queue or a dead link is not news.
+                    let expected = [libc::ENOBUFS, libc::ENETDOWN, libc::ENXIO];
+                    if !error.raw_os_error().is_some_and(|e| expected.contains(&e)) {
+                        warn!(%error, "cannot send a frame on {}", self.name);
+                    }
+                    self.unsent.pop_front();
+                }
+            }
+        }
+    }
+}
+
+fn compact(mut frame: Frame) -> Frame {
+    if frame.payload.len() >= MAX_PARTS {
+        let whole = frame.payload.concat();
+        frame.payload = std::iter::once(whole.into()).collect();
+    }
+    frame
+}
+
+fn send_batch(socket: &Socket, frames: &VecDeque<Frame>) -> io::Result<usize> {
+    let mut parts = Vec::with_capacity(frames.iter().map(|f| 1 + f.payload.len()).sum());
+    for frame in frames {
+        parts.push(IoSlice::new(&frame.head));
+        parts.extend(frame.payload.iter().map(|bytes| IoSlice::new(bytes)));
+    }
+    let mut rest = parts.as_slice();
+    let gathered = frames
+        .iter()
+        .map_while(|frame| rest.split_off(..1 + frame.payload.len()));
+    sys::send_many(socket, gathered)
+}
+
+fn listen(socket: &Socket, index: i32, own_address: IpAddr) -> io::Result<()> {
+    sys::set_option(socket, libc::SOL_PACKET, libc::PACKET_VNET_HDR, 1)?;
+    sys::set_option(socket, libc::SOL_PACKET, libc::PACKET_IGNORE_OUTGOING, 1)?;
+    socket.attach_filter(&filter(own_address))?;
+    // Neighbour solicitations for a door go to a multicast group that the kernel knows nothing of.
+    let all_multicast = libc::packet_mreq {
+        mr_ifindex: index,
+        mr_type: libc::PACKET_MR_ALLMULTI as u16,
+        mr_alen: 0,
+        mr_address: [0; 8],
+    };
+    let membership = libc::PACKET_ADD_MEMBERSHIP;
+    sys::set_option(socket, libc::SOL_PACKET, membership, all_multicast)?;
+    sys::bind_to_interface(socket, index)
+}
+
+/// A classic BPF program that keeps frames for our MAC, broadcasts and multicasts. It drops packets
+/// for the node's own address, which on a shared interface would be all traffic between nodes.
+fn filter(own_address: IpAddr) -> Vec<SockFilter> {
+    use libc::{BPF_ABS, BPF_H, BPF_JEQ, BPF_JGT, BPF_JMP, BPF_LD, BPF_RET, BPF_W};
+    let (ethertype, offset, octets) = match own_address {
+        IpAddr::V4(address) => (libc::ETH_P_IP, 30, address.octets().to_vec()),
+        IpAddr::V6(address) => (libc::ETH_P_IPV6, 38, address.octets().to_vec()),
+    };
+    let mut marks = vec![(BPF_H, 12, ethertype as u32)];
+    let words = octets.as_chunks().0.iter().zip((offset..).step_by(4));
+    marks.extend(words.map(|(word, at)| (BPF_W, at, u32::from_be_bytes(*word))));
+
+    let op =
+        |code: u32, yes: usize, no: usize, k| SockFilter::new(code as u16, yes as u8, no as u8, k);
+    let packet_type = (libc::SKF_AD_OFF + libc::SKF_AD_PKTTYPE) as u32;
+    let multicast = libc::PACKET_MULTICAST.into();
+    let mut program = vec![
+        op(BPF_LD | BPF_W | BPF_ABS, 0, 0, packet_type),
+        op(BPF_JMP | BPF_JGT, 2 * marks.len(), 0, multicast),
+    ];
+    for (done, &(size, at, value)) in marks.iter().enumerate() {
+        program.push(op(BPF_LD | size | BPF_ABS, 0, 0, at));
+        program.push(op(
+            BPF_JMP | BPF_JEQ,
+            0,
+            2 * (marks.len() - done) - 1,
+            value,
+        ));
+    }
+    program.extend([op(BPF_RET, 0, 0, 0), op(BPF_RET, 0, 0, u32::MAX)]);
+    program
+}
+
+/// With CAP_NET_ADMIN the buffers may pass the system's limit; without, they go up to it.
+fn enlarge_buffers(socket: &Socket) -> io::Result<()> {
+    let size = BUFFER_BYTES as libc::c_int;
+    sys::set_option(socket, libc::SOL_SOCKET, libc::SO_RCVBUFFORCE, size)
+        .or_else(|_| socket.set_recv_buffer_size(BUFFER_BYTES))?;
+    sys::set_option(socket, libc::SOL_SOCKET, libc::SO_SNDBUFFORCE, size)
+        .or_else(|_| socket.set_send_buffer_size(BUFFER_BYTES))?;
+    let granted = socket.recv_buffer_size()?;
+    if granted < SMALL_BUFFER_BYTES {
+        warn!(
+            "the packet buffer holds only {granted} bytes, so a busy node will drop packets; \
+             set net.core.rmem_max to {BUFFER_BYTES}"
+        );
+    }
+    Ok(())
+}

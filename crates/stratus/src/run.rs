@@ -1,0 +1,187 @@
+//! `stratus run`: starts a node's threads, and stops the process when told to.
+//!
+//! | thread | does |
+//! | --- | --- |
+//! | control | [`cluster::Member`], and the heartbeat and log lanes |
+//! | worker | [`node::Worker`], the packet socket, and the journal and feed lanes |
+//! | admin | the admin lane |
+//! | switchboard | makes connections for those three |
+//! | disk | saves the configuration |
+//! | logs | writes to standard error |
+//! | main | the HTTP API and signals |
+
+use std::{net::TcpListener, path::Path, sync::Arc, time::Duration};
+
+use anyhow::Context;
+use cluster::{Change, Lane, Settings};
+use config::Config;
+use tokio::{
+    runtime::Runtime,
+    signal::unix::{SignalKind, signal},
+    sync::{mpsc, watch},
+    time::{sleep, timeout},
+};
+use tracing::{info, warn};
+
+use crate::{
+    api,
+    disk::DataDir,
+    handle::Handle,
+    links::{Directory, Switchboard, Tls},
+    logs,
+    packets::PacketSocket,
+    reactor::Reactor,
+    spawn,
+    threads::{admin, control, worker},
+};
+
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(20);
+const DRAIN_POLL: Duration = Duration::from_millis(20);
+
+pub(crate) fn run(file: &Path, name: &str, data_dir: &Path) -> anyhow::Result<()> {
+    exit_on_panic();
+    logs::start()?;
+    let config = Config::load(file)?;
+    let node = config.nodes.iter().find(|node| node.name == name);
+    let node =
+        node.with_context(|| format!("{} has no [[node]] named {name:?}", file.display()))?;
+    let api_listener = TcpListener::bind(node.api)
+        .with_context(|| format!("cannot listen on {}, this node's `api`", node.api))?;
+    let (handle, questions) = start(&config, node, DataDir::open(data_dir)?)?;
+    info!(
+        "{name} listens on {}, with its API on {}",
+        node.address, node.api
+    );
+    runtime()?.block_on(async {
+        tokio::select! {
+            stopped = api::serve(api_listener, handle.clone(), questions) => stopped,
+            stopped = leave_on_signal(&handle) => stopped,
+        }
+    })
+}
+
+fn start(
+    config: &Config,
+    node: &config::Node,
+    disk: DataDir,
+) -> anyhow::Result<(Handle, mpsc::Receiver<admin::Question>)> {
+    let tls = Tls::load(&config.certificates, &node.name)?;
+    let listener = listen(node)
+        .with_context(|| format!("cannot listen on {}, this node's `address`", node.address))?;
+    let packets = PacketSocket::open(&node.interface, node.address.ip())?;
+
+    let (control, worker) = (Reactor::new("control")?, Reactor::new("worker")?);
+    let admin = Reactor::new("admin")?;
+    let handle = Handle {
+        name: node.name.as_str().into(),
+        control: control.mailbox(),
+        worker: worker.mailbox(),
+        admin: admin.mailbox(),
+    };
+    let setup = cluster::Setup {
+        name: node.name.clone(),
+        mac: packets.mac(),
+        seed: rand::random(),
+        settings: node::settings(config),
+        disk: disk.load().map(Into::into),
+    };
+    let (publish, settings) = watch::channel(Arc::new(setup.settings.clone()));
+    control::start(setup, control, worker.mailbox(), disk, publish)?;
+    worker::start(&node.name, worker, handle.control.clone(), packets)?;
+    let questions = admin::start(admin)?;
+    start_switchboard(node, tls, listener, settings, handle.clone())?;
+    Ok((handle, questions))
+}
+
+/// Listens with room for every node's connections at once.
+fn listen(node: &config::Node) -> std::io::Result<TcpListener> {
+    let listener = TcpListener::bind(node.address)?;
+    socket2::SockRef::from(&listener).listen(1024)?;
+    Ok(listener)
+}
+
+fn start_switchboard(
+    node: &config::Node,
+    tls: Tls,
+    listener: TcpListener,
+    settings: watch::Receiver<Arc<Settings>>,
+    threads: Handle,
+) -> std::io::Result<()> {
+    let board = Switchboard::new(&node.name, node.address, tls, move |link| match link.lane {
+        Lane::Heartbeat | Lane::Log => threads.control.send(control::Letter::Link(link)),
+        Lane::Journal | Lane::Feed => threads.worker.send(worker::Letter::Link(link)),
+        Lane::Admin => threads.admin.send(admin::Letter::Link(link)),
+    });
+    spawn("switchboard", move || {
+        let (publish, directory) = watch::channel(Directory::new());
+        let runtime = runtime()?;
+        runtime.spawn(follow_settings(settings, publish));
+        runtime.block_on(board.run(listener, directory))
+    })
+}
+
+/// Keeps the nodes' addresses those of the newest configuration.
+async fn follow_settings(
+    mut settings: watch::Receiver<Arc<Settings>>,
+    directory: watch::Sender<Directory>,
+) {
+    settings.mark_changed();
+    while settings.changed().await.is_ok() {
+        // The control thread must not wait for the lock while a long configuration is parsed.
+        let newest = settings.borrow_and_update().clone();
+        match Config::parse(&newest.text) {
+            Ok(config) => {
+                let nodes = config.nodes.iter();
+                directory.send_replace(nodes.map(|n| (n.name.clone(), n.address)).collect());
+            }
+            Err(error) => warn!("cannot read the nodes' addresses from the configuration: {error}"),
+        }
+    }
+}
+
+fn runtime() -> std::io::Result<Runtime> {
+    tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .build()
+}
+
+fn exit_on_panic() {
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        logs::flush();
+        report(panic);
+        std::process::exit(101);
+    }));
+}
+
+/// Returns once the node has been told to stop and has drained. A second signal cuts that short.
+async fn leave_on_signal(handle: &Handle) -> anyhow::Result<()> {
+    let mut terminate = signal(SignalKind::terminate())?;
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut told_to_stop = async || {
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+    };
+    told_to_stop().await;
+    info!("draining before exit; a second signal stops the node at once");
+    tokio::select! {
+        () = told_to_stop() => {}
+        drained = timeout(DRAIN_TIMEOUT, drain(handle)) => match drained {
+            Ok(Ok(())) => info!("drained"),
+            Ok(Err(reason)) => warn!("stopping without a drain: {reason}"),
+            Err(_) => warn!("stopping although the drain has not finished"),
+        },
+    }
+    Ok(())
+}
+
+async fn drain(handle: &Handle) -> anyhow::Result<()> {
+    anyhow::ensure!(handle.status().await?.has_majority, "there is no majority");
+    handle.submit(Change::Leave).await??;
+    while !handle.status().await?.drained {
+        sleep(DRAIN_POLL).await;
+    }
+    Ok(())
+}

@@ -1,0 +1,154 @@
+//! The system calls that no safe wrapper offers. All of the program's `unsafe` is here.
+#![allow(unsafe_code)]
+
+use std::{
+    io::{self, IoSlice},
+    mem,
+    os::fd::AsRawFd,
+    ptr,
+    time::Duration,
+};
+
+/// The most frames that one system call moves.
+pub(crate) const BATCH: usize = 64;
+
+fn check(result: libc::c_int) -> io::Result<usize> {
+    usize::try_from(result).map_err(|_| io::Error::last_os_error())
+}
+
+/// Waits until `fd` is readable, or for `timeout`, which is not rounded to milliseconds.
+pub(crate) fn wait_readable(fd: &impl AsRawFd, timeout: Duration) -> io::Result<bool> {
+    let mut entry = libc::pollfd {
+        fd: fd.as_raw_fd(),
+        events: libc::POLLIN,
+        revents: 0,
+    };
+    let timeout = libc::timespec {
+        tv_sec: timeout.as_secs() as _,
+        tv_nsec: timeout.subsec_nanos() as _,
+    };
+    // SAFETY: both pointers are to locals that outlive the call, and there is one entry.
+    check(unsafe { libc::ppoll(&mut entry, 1, &timeout, ptr::null()) }).map(|ready| ready > 0)
+}
+
+/// Sets the calling thread's niceness. On Linux that is a property of the thread.
+pub(crate) fn set_thread_niceness(niceness: i32) -> io::Result<()> {
+    // SAFETY: the call takes no pointers.
+    check(unsafe { libc::setpriority(libc::PRIO_PROCESS, 0, niceness) }).map(drop)
+}
+
+/// Sets a socket option whose value is plain data.
+pub(crate) fn set_option<T: Copy>(
+    socket: &impl AsRawFd,
+    level: libc::c_int,
+    name: libc::c_int,
+    value: T,
+) -> io::Result<()> {
+    let (pointer, len) = ((&raw const value).cast(), size_of::<T>() as libc::socklen_t);
+    // SAFETY: the kernel reads at most `len` bytes, which is the size of `value`.
+    check(unsafe { libc::setsockopt(socket.as_raw_fd(), level, name, pointer, len) }).map(drop)
+}
+
+/// Makes a packet socket receive every protocol on one interface.
+pub(crate) fn bind_to_interface(socket: &impl AsRawFd, index: i32) -> io::Result<()> {
+    let address = libc::sockaddr_ll {
+        sll_family: libc::AF_PACKET as u16,
+        sll_protocol: (libc::ETH_P_ALL as u16).to_be(),
+        sll_ifindex: index,
+        sll_hatype: 0,
+        sll_pkttype: 0,
+        sll_halen: 0,
+        sll_addr: [0; 8],
+    };
+    let len = size_of_val(&address) as libc::socklen_t;
+    // SAFETY: the kernel reads `len` bytes, which is the size of `address`.
+    check(unsafe { libc::bind(socket.as_raw_fd(), (&raw const address).cast(), len) }).map(drop)
+}
+
+/// What the kernel says about a network interface.
+pub(crate) struct Interface {
+    pub(crate) index: i32,
+    pub(crate) mac: [u8; 6],
+    pub(crate) mtu: i32,
+    /// Up, and with a carrier.
+    pub(crate) running: bool,
+}
+
+/// Looks an interface up by name. Any socket will do to ask through.
+pub(crate) fn interface(socket: &impl AsRawFd, name: &str) -> io::Result<Interface> {
+    if name.len() >= libc::IFNAMSIZ {
+        return Err(io::Error::other("the name is too long"));
+    }
+    let ask = |question| {
+        // SAFETY: `ifreq` is plain data, for which zeros are valid.
+        let mut request: libc::ifreq = unsafe { mem::zeroed() };
+        for (to, from) in request.ifr_name.iter_mut().zip(name.bytes()) {
+            *to = from as libc::c_char;
+        }
+        // SAFETY: each of the questions below reads and writes one `ifreq`.
+        check(unsafe { libc::ioctl(socket.as_raw_fd(), question as _, &mut request) })?;
+        io::Result::Ok(request.ifr_ifru)
+    };
+    // SAFETY: each field is read from the answer to the question that fills it.
+    unsafe {
+        let address = ask(libc::SIOCGIFHWADDR)?.ifru_hwaddr.sa_data;
+        Ok(Interface {
+            index: ask(libc::SIOCGIFINDEX)?.ifru_ifindex,
+            mac: std::array::from_fn(|i| address[i] as u8),
+            mtu: ask(libc::SIOCGIFMTU)?.ifru_mtu,
+            running: i32::from(ask(libc::SIOCGIFFLAGS)?.ifru_flags) & libc::IFF_RUNNING != 0,
+        })
+    }
+}
+
+fn empty_headers() -> [libc::mmsghdr; BATCH] {
+    // SAFETY: `mmsghdr` is plain data, for which zeros are valid.
+    unsafe { mem::zeroed() }
+}
+
+/// Receives frames into the `slot`-byte parts of `buffer`, and returns how many came.
+/// `lengths` gets each frame's whole length, which is above `slot` if it was cut short.
+pub(crate) fn receive_many(
+    socket: &impl AsRawFd,
+    buffer: &mut [u8],
+    slot: usize,
+    lengths: &mut [usize; BATCH],
+) -> io::Result<usize> {
+    let mut headers = empty_headers();
+    let mut parts = [libc::iovec {
+        iov_base: ptr::null_mut(),
+        iov_len: slot,
+    }; BATCH];
+    let mut count = 0;
+    let slots = buffer.chunks_exact_mut(slot);
+    for ((header, part), bytes) in headers.iter_mut().zip(&mut parts).zip(slots) {
+        part.iov_base = bytes.as_mut_ptr().cast();
+        header.msg_hdr.msg_iov = part;
+        header.msg_hdr.msg_iovlen = 1;
+        count += 1;
+    }
+    let (fd, flags) = (socket.as_raw_fd(), libc::MSG_TRUNC as _);
+    // SAFETY: the first `count` headers each name one part of `buffer`, which we hold exclusively.
+    let received =
+        check(unsafe { libc::recvmmsg(fd, headers.as_mut_ptr(), count, flags, ptr::null_mut()) })?;
+    for (length, header) in lengths.iter_mut().zip(&headers[..received]) {
+        *length = header.msg_len as usize;
+    }
+    Ok(received)
+}
+
+/// Sends up to [`BATCH`] frames, each gathered from its parts, and returns how many went.
+pub(crate) fn send_many<'a>(
+    socket: &impl AsRawFd,
+    frames: impl Iterator<Item = &'a [IoSlice<'a>]>,
+) -> io::Result<usize> {
+    let mut headers = empty_headers();
+    let mut count = 0;
+    for (header, parts) in headers.iter_mut().zip(frames) {
+        header.msg_hdr.msg_iov = parts.as_ptr().cast_mut().cast();
+        header.msg_hdr.msg_iovlen = parts.len() as _;
+        count += 1;
+    }
+    // SAFETY: `IoSlice` has the layout of `iovec`, the parts outlive the call, and are only read.
+    check(unsafe { libc::sendmmsg(socket.as_raw_fd(), headers.as_mut_ptr(), count, 0) })
+}

@@ -1,0 +1,162 @@
+//! The control thread drives the [`Member`]. It does no route work and never waits for the disk, so
+//! that its silence means something.
+
+use std::{
+    collections::BTreeMap,
+    io,
+    sync::{Arc, mpsc},
+    time::{Duration, Instant},
+};
+
+use bytes::Bytes;
+use cluster::{Change, Member, Output, Refusal, Request, Settings, Setup, Ticket};
+use tokio::sync::{oneshot, watch};
+use tracing::{debug, error};
+
+use super::worker;
+use crate::{
+    disk::DataDir,
+    links::{Established, Links, News},
+    reactor::{Mailbox, Reactor},
+    spawn, sys,
+};
+
+const NICENESS: i32 = -15;
+const SETTINGS_INTERVAL: Duration = Duration::from_millis(100);
+/// Saves beyond these fail at once: the disk is stuck.
+const QUEUED_SAVES: usize = 16;
+
+type Outcome = oneshot::Sender<Result<(), Refusal>>;
+type Call = Box<dyn FnOnce(&mut Member, Instant) + Send>;
+
+pub(crate) enum Letter {
+    Link(Established),
+    Request(Request),
+    Saved { ticket: u64, ok: bool },
+    Submit(Change, Outcome),
+    Call(Call),
+}
+
+struct Control {
+    member: Member,
+    reactor: Reactor<Letter>,
+    links: Links,
+    worker: Mailbox<worker::Letter>,
+    saves: mpsc::SyncSender<(u64, Bytes)>,
+    outcomes: BTreeMap<Ticket, Outcome>,
+    settings: watch::Sender<Arc<Settings>>,
+}
+
+pub(crate) fn start(
+    setup: Setup,
+    reactor: Reactor<Letter>,
+    worker: Mailbox<worker::Letter>,
+    disk: DataDir,
+    settings: watch::Sender<Arc<Settings>>,
+) -> io::Result<()> {
+    let saves = start_saving(disk, reactor.mailbox())?;
+    spawn("control", move || {
+        if let Err(error) = sys::set_thread_niceness(NICENESS) {
+            debug!(%error, "heartbeats run at ordinary priority");
+        }
+        let control = Control {
+            member: Member::new(setup, Instant::now()),
+            reactor,
+            links: Links::new(),
+            worker,
+            saves,
+            outcomes: BTreeMap::new(),
+            settings,
+        };
+        control.run()
+    })
+}
+
+fn start_saving(
+    disk: DataDir,
+    control: Mailbox<Letter>,
+) -> io::Result<mpsc::SyncSender<(u64, Bytes)>> {
+    let (saves, queue) = mpsc::sync_channel::<(u64, Bytes)>(QUEUED_SAVES);
+    spawn("disk", move || {
+        for (ticket, bytes) in queue {
+            let saved = disk.save(&bytes);
+            let saved = saved.inspect_err(|error| error!(%error, "cannot save the configuration"));
+            let ok = saved.is_ok();
+            control.send(Letter::Saved { ticket, ok });
+        }
+        Ok(())
+    })?;
+    Ok(saves)
+}
+
+impl Control {
+    fn run(mut self) -> anyhow::Result<()> {
+        let mut inbox = Vec::new();
+        let mut deadline = Instant::now();
+        let mut settings_due = deadline;
+        loop {
+            self.reactor.wait(deadline, &mut inbox)?;
+            let now = Instant::now();
+            self.reactor.events().for_each(|e| self.links.note(e));
+            inbox.drain(..).for_each(|letter| self.read(letter, now));
+            self.links.receive(|from, lane, news| match news {
+                News::Message(bytes) => self.member.handle_message(from, lane, bytes, now),
+                News::Up => self.member.handle_link(from, lane, true, now),
+                News::Down => self.member.handle_link(from, lane, false, now),
+            });
+            // With a later time, a pause in the lines above would look like the others' silence.
+            deadline = self.member.step(now);
+            self.carry_out(now);
+            self.links.flush();
+            if self.links.has_work() {
+                deadline = now;
+            }
+            if now >= settings_due {
+                settings_due = now + SETTINGS_INTERVAL;
+                self.publish_settings(now);
+            }
+        }
+    }
+
+    fn read(&mut self, letter: Letter, now: Instant) {
+        match letter {
+            Letter::Link(link) => self.links.adopt(link, self.reactor.registry()),
+            Letter::Request(request) => self.member.handle_request(request, now),
+            Letter::Saved { ticket, ok } => self.member.handle_saved(ticket, ok, now),
+            Letter::Submit(change, outcome) => {
+                let ticket = self.member.submit(change, now);
+                self.outcomes.retain(|_, outcome| !outcome.is_closed());
+                self.outcomes.insert(ticket, outcome);
+            }
+            Letter::Call(call) => call(&mut self.member, now),
+        }
+    }
+
+    fn carry_out(&mut self, now: Instant) {
+        while let Some(output) = self.member.poll_output() {
+            match output {
+                Output::Send { to, lane, bytes } => _ = self.links.send(to, lane, bytes),
+                Output::Event(event) => self.worker.send(worker::Letter::Event(event)),
+                Output::Save { ticket, bytes } => {
+                    if self.saves.try_send((ticket, bytes)).is_err() {
+                        self.member.handle_saved(ticket, false, now);
+                    }
+                }
+                Output::Done { ticket, result } => {
+                    if let Some(outcome) = self.outcomes.remove(&ticket) {
+                        drop(outcome.send(result));
+                    }
+                }
+            }
+        }
+    }
+
+    fn publish_settings(&self, now: Instant) {
+        let newest = self.member.status(now).settings;
+        self.settings.send_if_modified(|published| {
+            let changed = !Arc::ptr_eq(published, &newest);
+            *published = newest;
+            changed
+        });
+    }
+}

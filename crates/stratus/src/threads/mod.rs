@@ -1,0 +1,6 @@
+//! The threads that own links. Each runs the same loop: take in a bounded amount of whatever is
+//! ready, step, send, and sleep until there is input or the core's deadline comes.
+
+pub(crate) mod admin;
+pub(crate) mod control;
+pub(crate) mod worker;

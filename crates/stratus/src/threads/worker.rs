@@ -1,0 +1,143 @@
+//! The worker thread drives the [`Worker`]: peers' packets, journals, shards and export.
+
+use std::{
+    io,
+    time::{Duration, Instant},
+};
+
+use cluster::Event;
+use mio::Token;
+use node::Worker;
+use tracing::{info, warn};
+
+use super::control;
+use crate::{
+    links::{Established, Links, News},
+    packets::PacketSocket,
+    reactor::{Mailbox, Reactor},
+    spawn,
+};
+
+const PACKETS: Token = Token(usize::MAX - 1);
+const CARRIER_INTERVAL: Duration = Duration::from_millis(50);
+
+type Call = Box<dyn FnOnce(&mut Worker, Instant) + Send>;
+
+pub(crate) enum Letter {
+    Link(Established),
+    Event(Event),
+    Call(Call),
+}
+
+struct Driver {
+    worker: Worker,
+    reactor: Reactor<Letter>,
+    links: Links,
+    packets: PacketSocket,
+    control: Mailbox<control::Letter>,
+    carrier: Option<bool>,
+    carrier_due: Instant,
+}
+
+pub(crate) fn start(
+    name: &str,
+    reactor: Reactor<Letter>,
+    control: Mailbox<control::Letter>,
+    packets: PacketSocket,
+) -> io::Result<()> {
+    packets.register(reactor.registry(), PACKETS)?;
+    let setup = node::Setup {
+        name: name.to_owned(),
+        mac: packets.mac(),
+        mtu: packets.mtu(),
+        seed: rand::random(),
+    };
+    spawn("worker", move || {
+        let driver = Driver {
+            worker: Worker::new(setup, Instant::now()),
+            reactor,
+            links: Links::new(),
+            packets,
+            control,
+            carrier: None,
+            carrier_due: Instant::now(),
+        };
+        driver.run()
+    })
+}
+
+impl Driver {
+    fn run(mut self) -> anyhow::Result<()> {
+        let mut inbox = Vec::new();
+        let mut deadline = Instant::now();
+        loop {
+            self.reactor.wait(deadline, &mut inbox)?;
+            let now = Instant::now();
+            self.watch_carrier(now)?;
+            self.take_in(&mut inbox, now);
+            deadline = self.worker.step(now);
+            self.send();
+            if self.links.has_work() {
+                deadline = now;
+            }
+            if let Some(sooner) = self.packets.deadline() {
+                deadline = deadline.min(sooner);
+            }
+        }
+    }
+
+    /// The worker steps at least every 25 ms, so this needs no deadline of its own.
+    fn watch_carrier(&mut self, now: Instant) -> anyhow::Result<()> {
+        if now < self.carrier_due {
+            return Ok(());
+        }
+        self.carrier_due = now + CARRIER_INTERVAL;
+        let up = self.packets.has_carrier()?;
+        let before = self.carrier.replace(up);
+        if before != Some(up) {
+            self.worker.handle_peer_link(up);
+            if !up {
+                warn!("the peer-facing interface is down");
+            } else if before.is_some() {
+                info!("the peer-facing interface is up again");
+            }
+        }
+        Ok(())
+    }
+
+    fn take_in(&mut self, inbox: &mut Vec<Letter>, now: Instant) {
+        for event in self.reactor.events() {
+            match event.token() {
+                PACKETS => self.packets.mark_readable(),
+                _ => self.links.note(event),
+            }
+        }
+        let worker = &mut self.worker;
+        for letter in inbox.drain(..) {
+            match letter {
+                Letter::Link(link) => self.links.adopt(link, self.reactor.registry()),
+                Letter::Event(event) => worker.handle_event(event, now),
+                Letter::Call(call) => call(worker, now),
+            }
+        }
+        self.links.receive(|from, lane, news| match news {
+            News::Message(bytes) => worker.handle_message(from, lane, bytes, now),
+            News::Up => worker.handle_link_up(from, lane),
+            News::Down => {}
+        });
+        self.packets
+            .receive(|frame| worker.handle_packet(frame, now));
+    }
+
+    /// Other nodes wait for messages and requests, so those go before the packets.
+    fn send(&mut self) {
+        while let Some(request) = self.worker.poll_request() {
+            self.control.send(control::Letter::Request(request));
+        }
+        while let Some((to, lane, bytes)) = self.worker.poll_message() {
+            self.links.send(to, lane, bytes);
+        }
+        self.links.flush();
+        self.packets.send(|now| self.worker.poll_packet(now));
+    }
+}
