@@ -11,7 +11,31 @@ use bgp::{Family, Prefix, Reader};
 use bytes::Bytes;
 use hashbrown::HashTable;
 
-use crate::{Decision, Malformed, ShardId, shard_of};
+use crate::{Decision, Malformed, SHARDS, ShardId, shard_of};
+
+/// A prefix's new state.
+pub(crate) struct Change {
+    pub(crate) shard: ShardId,
+    number: u32,
+    pub(crate) prefix: Prefix,
+}
+
+impl Change {
+    fn new(prefix: Prefix, number: u32) -> Change {
+        let shard = shard_of(prefix);
+        Change {
+            shard,
+            number,
+            prefix,
+        }
+    }
+
+    /// The place of its decision in the batch's list, unless it is a withdrawal.
+    #[inline]
+    pub(crate) fn decision(&self) -> Option<usize> {
+        (self.number as usize).checked_sub(1)
+    }
+}
 
 /// Collects changes into a batch.
 #[derive(Default)]
@@ -19,7 +43,7 @@ pub struct BatchWriter {
     /// The distinct decisions, each after its length.
     decisions: Vec<u8>,
     listed: HashTable<Listed>,
-    changes: Vec<(ShardId, u32, Prefix)>,
+    changes: Vec<Change>,
 }
 
 struct Listed {
@@ -32,12 +56,12 @@ impl BatchWriter {
     /// Sets a prefix's decision. Of two changes to one prefix, the later wins.
     pub fn announce(&mut self, prefix: Prefix, decision: Decision<'_>) {
         let number = self.number_of(decision);
-        self.changes.push((shard_of(prefix), number, prefix));
+        self.changes.push(Change::new(prefix, number));
     }
 
     /// Says that a prefix has no path left.
     pub fn withdraw(&mut self, prefix: Prefix) {
-        self.changes.push((shard_of(prefix), 0, prefix));
+        self.changes.push(Change::new(prefix, 0));
     }
 
     /// How many changes it holds.
@@ -57,16 +81,16 @@ impl BatchWriter {
 
     /// Returns the batch, and starts the next.
     pub fn take(&mut self) -> Bytes {
-        self.changes.sort_by_key(|&(shard, ..)| shard);
+        self.changes.sort_by_key(|change| change.shard);
         let mut out = Vec::with_capacity(self.size());
         out.extend_from_slice(&(self.listed.len() as u32).to_be_bytes());
         out.append(&mut self.decisions);
-        for section in self.changes.chunk_by(|a, b| a.0 == b.0) {
-            let ShardId(shard) = section[0].0;
+        for section in self.changes.chunk_by(|a, b| a.shard == b.shard) {
+            let ShardId(shard) = section[0].shard;
             out.extend_from_slice(&shard.to_be_bytes());
             let length_at = out.len();
             out.extend_from_slice(&[0; 4]);
-            for &(_, number, prefix) in section {
+            for Change { number, prefix, .. } in section {
                 out.extend_from_slice(&number.to_be_bytes());
                 out.push(u8::from(prefix.family() == Family::Ipv6));
                 prefix.write(&mut out);
@@ -110,18 +134,28 @@ pub(crate) fn read_decisions<'a>(reader: &mut Reader<'a>) -> Result<Vec<Decision
     Ok(decisions)
 }
 
-/// Reads a section: its shard, and its changes.
-#[inline]
-pub(crate) fn read_section<'a>(reader: &mut Reader<'a>) -> Option<(ShardId, Reader<'a>)> {
-    Some((ShardId(reader.u16()?), Reader::new(read_counted(reader)?)))
-}
-
-/// Reads a change: its prefix, and the place of its decision unless it is a withdrawal.
-#[inline]
-pub(crate) fn read_change(section: &mut Reader<'_>) -> Option<(Prefix, Option<usize>)> {
-    let number = section.u32()? as usize;
-    let family = *Family::ALL.get(usize::from(section.u8()?))?;
-    Some((Prefix::read(family, section)?, number.checked_sub(1)))
+/// Reads the changes that follow the decisions, but for the shards that `accept` refuses.
+pub(crate) fn read_changes(
+    mut reader: Reader<'_>,
+    accept: impl Fn(ShardId) -> bool,
+) -> Option<Vec<Change>> {
+    let mut changes = Vec::with_capacity(reader.rest().len() / 9);
+    while !reader.is_empty() {
+        let shard = ShardId(reader.u16().filter(|&shard| usize::from(shard) < SHARDS)?);
+        let mut section = Reader::new(read_counted(&mut reader)?);
+        let accepted = accept(shard);
+        while accepted && !section.is_empty() {
+            let number = section.u32()?;
+            let family = *Family::ALL.get(usize::from(section.u8()?))?;
+            let prefix = Prefix::read(family, &mut section)?;
+            changes.push(Change {
+                shard,
+                number,
+                prefix,
+            });
+        }
+    }
+    Some(changes)
 }
 
 #[inline]

@@ -172,6 +172,18 @@ impl<'a> Encoder<'a> {
         let entries: Vec<Entry> = (share.items.iter())
             .map(|item| *self.table.entry(item.entry))
             .collect();
+        let olds = share
+            .items
+            .iter()
+            .filter(|_| share.recalled)
+            .map(|item| item.old);
+        (self.table).warm(
+            entries
+                .iter()
+                .map(|entry| entry.decision)
+                .chain(olds)
+                .flatten(),
+        );
         let mut left_out = share.left_out;
         for (entry, item) in entries.iter().zip(&share.items) {
             if entry.index > self.pass.to {

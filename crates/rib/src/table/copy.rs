@@ -31,6 +31,7 @@ impl Table {
         out.extend(self.changed.0.to_be_bytes());
         out.extend(self.forgotten.0.to_be_bytes());
         out.extend((slab.len() as u32).to_be_bytes());
+        self.warm(slab.entries.iter().filter_map(|entry| entry.decision));
         let mut batch = BatchWriter::default();
         for entry in slab.entries.iter().filter(|entry| !entry.is_vacant()) {
             out.extend(entry.index.0.to_be_bytes());

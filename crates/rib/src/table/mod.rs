@@ -20,7 +20,21 @@ pub(crate) use self::{
     store::DecisionId,
 };
 use self::{history::Undo, store::Store};
-use crate::{Decision, Index, Malformed, SHARDS, ShardId, batch, limits::SLICE, shard_of};
+use crate::{
+    Decision, Index, Malformed, SHARDS, ShardId, batch,
+    limits::{IDLE_TRIMS, SLICE},
+    shard_of,
+};
+
+/// How many entries are brought into the cache before the first of them is changed.
+const WARM_RUN: usize = 256;
+
+/// Brings memory into the cache. Nearly every entry and decision that is used is a cache miss, and
+/// a loop that does nothing but read lets the processor wait for many of them at once.
+#[inline]
+fn warm(reads: impl Iterator<Item = u8>) {
+    std::hint::black_box(reads.fold(0, |all, byte| all ^ byte));
+}
 
 /// The decision table. A default one is whole, and stands before the first entry of the log.
 pub struct Table {
@@ -35,6 +49,8 @@ pub struct Table {
     forgotten: Index,
     /// The history is kept for cursors from here on.
     oldest_cursor: Index,
+    /// What `changed` was the last few times that cursors were looked at, oldest first.
+    lately_changed: [Index; IDLE_TRIMS],
     /// Shards are still to be merged in.
     copying: bool,
 }
@@ -50,6 +66,7 @@ impl Default for Table {
             horizon: Index(0),
             forgotten: Index(0),
             oldest_cursor: Index(0),
+            lately_changed: [Index(0); IDLE_TRIMS],
             copying: false,
         }
     }
@@ -81,18 +98,22 @@ impl Table {
     ) -> Result<(), Malformed> {
         let mut reader = Reader::new(batch);
         let listed = batch::read_decisions(&mut reader)?;
+        let changes = batch::read_changes(reader, accept).ok_or(Malformed)?;
         let mut ids = vec![None; listed.len()];
-        while !reader.is_empty() {
-            let (shard, mut section) = batch::read_section(&mut reader).ok_or(Malformed)?;
-            let accepted = shard.place() == usize::from(shard.0) && accept(shard);
-            while accepted && !section.is_empty() {
-                let (prefix, number) = batch::read_change(&mut section).ok_or(Malformed)?;
+        warm(
+            listed
+                .iter()
+                .map(|&decision| self.store.touch_place_of(decision)),
+        );
+        for changes in changes.chunks(WARM_RUN) {
+            warm(changes.iter().map(|c| self.slab(c.shard).touch(c.prefix)));
+            for change in changes {
                 let index = indexes().filter(|&i| i > Index(0)).ok_or(Malformed)?;
-                let decision = match number {
+                let decision = match change.decision() {
                     Some(n) => Some((*listed.get(n).ok_or(Malformed)?, &mut ids[n])),
                     None => None,
                 };
-                self.set(shard, prefix, decision, index)?;
+                self.set(change.shard, change.prefix, decision, index)?;
             }
         }
         Ok(())
@@ -154,11 +175,16 @@ impl Table {
         self.horizon = self.horizon.max(horizon);
     }
 
-    /// Says where the cursors stand that this node may have to serve.
+    /// Says where the cursors stand that this node may have to serve. Call it about four times a
+    /// second: a cursor that is some seconds behind is not waited for, because the history keeps
+    /// replaced decisions alive and a stalled session must cost little.
     pub fn keep_history_for(&mut self, cursors: impl Iterator<Item = Index>) {
-        let reached = cursors.filter(|&index| self.history.reaches(index));
+        self.lately_changed.rotate_left(1);
+        self.lately_changed[IDLE_TRIMS - 1] = self.changed;
+        let oldest = self.lately_changed[0];
+        let recent = cursors.filter(|&index| index >= oldest && self.history.reaches(index));
         // A session that begins now needs the history from here on.
-        self.oldest_cursor = reached.min().unwrap_or(self.changed);
+        self.oldest_cursor = recent.min().unwrap_or(self.changed);
     }
 
     /// Does one slice of forgetting history and tombstones. Returns whether more is left.
@@ -237,6 +263,12 @@ impl Table {
     #[inline]
     pub(crate) fn decision(&self, id: DecisionId) -> Decision<'_> {
         self.store.get(id)
+    }
+
+    /// Brings decisions that are about to be read into the cache.
+    #[inline]
+    pub(crate) fn warm(&self, ids: impl Iterator<Item = DecisionId>) {
+        warm(ids.map(|id| self.store.touch(id)));
     }
 
     pub(crate) fn history(&self) -> &History {

@@ -118,6 +118,15 @@ impl Slab {
         (self.places.find(wanted.hash(), same)).map(|&place| place as usize)
     }
 
+    /// Reads the memory that [`Slab::find`] most likely will.
+    #[inline]
+    pub(super) fn touch(&self, prefix: Prefix) -> u8 {
+        let likely = self.places.iter_hash(Entry::vacant(prefix).hash()).next();
+        likely.map_or(0, |&place| {
+            self.entries[place as usize].len ^ self.entries[place as usize].bits[0] as u8
+        })
+    }
+
     /// Makes a place for a prefix that has none. The caller must go on to set it.
     pub(super) fn add(&mut self, prefix: Prefix) -> Result<usize, Malformed> {
         let (entry, entries) = (Entry::vacant(prefix), &mut self.entries);

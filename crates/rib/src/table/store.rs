@@ -58,6 +58,23 @@ impl Store {
         Decision::from_bytes(&self.stored[id.place()].bytes).expect("the decision is still held")
     }
 
+    /// Reads both ends of a decision, which seldom spans more than two cache lines.
+    #[inline]
+    pub(crate) fn touch(&self, id: DecisionId) -> u8 {
+        match *self.stored[id.place()].bytes {
+            [first, .., last] => first ^ last,
+            _ => 0,
+        }
+    }
+
+    /// Reads the memory that [`Store::intern`] most likely will.
+    #[inline]
+    pub(crate) fn touch_place_of(&self, decision: Decision<'_>) -> u8 {
+        let (part, tag) = part_and_tag(decision);
+        let likely = self.index[part].iter_hash(spread(tag.into())).next();
+        likely.map_or(0, |&id| self.touch(id))
+    }
+
     pub(crate) fn len(&self) -> usize {
         self.stored.len() - self.vacant.len()
     }

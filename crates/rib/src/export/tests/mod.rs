@@ -140,6 +140,22 @@ fn a_stalled_session_keeps_no_chunk_and_gets_its_changes_merged() {
 }
 
 #[test]
+fn a_stalled_session_keeps_the_history_only_for_a_while() {
+    let (mut log, mut node) = loaded(20);
+    let mut stalled = joined(0, Rule::All, &mut node, &log);
+    log.append((0..PREFIXES).map(|n| (n, Some(Route::plain(2, 99)))));
+    node.follow(&log, 1);
+    for _ in 0..IDLE_TRIMS {
+        assert!(node.table.history().reaches(stalled.cursor.reached()));
+        node.table
+            .keep_history_for(stalled.cursor.oldest_needed().into_iter());
+        while node.table.tidy() {}
+    }
+    assert!(!node.table.history().reaches(stalled.cursor.reached()));
+    stalled.drain(&mut node, &log);
+}
+
+#[test]
 fn changes_that_a_peer_cannot_see_cost_it_nothing() {
     let (mut log, mut node) = loaded(20);
     let mut peer = joined(5, Rule::Odd, &mut node, &log);
