@@ -30,6 +30,28 @@ fn change(log: &mut Log, node: &mut Node, n: usize, route: Option<Route>) {
     node.follow(log, 1);
 }
 
+fn change_all(log: &mut Log, node: &mut Node, first_version: u32) {
+    log.append((0..PREFIXES).map(|n| (n, Some(Route::plain(2, first_version + n as u32 % 20)))));
+    node.follow(log, 1);
+}
+
+fn fill(table: &mut Table, donor: &Table) {
+    for shard in ShardId::all() {
+        table.merge_shard(shard, &donor.write_shard(shard)).unwrap();
+    }
+    assert!(!table.is_ready());
+    table.mark_complete();
+}
+
+fn copy_of(donor: &Node) -> Node {
+    let mut table = Table::skipping_to(donor.table.applied());
+    fill(&mut table, &donor.table);
+    Node {
+        table,
+        ..Node::default()
+    }
+}
+
 fn pull_one_chunk(peer: &mut Peer, node: &mut Node, log: &Log) {
     while peer.pull(node, log, true) == Pulled::Later {
         assert!(node.exporter.work(&node.table));
@@ -66,17 +88,7 @@ fn moving_in_mid_table_costs_not_one_byte() {
     let (mut stays, mut moves) = (Peer::new(0, Rule::All), Peer::new(0, Rule::All));
     stays.drain(&mut node, &log);
     while !moves.cursor.has_first_table() {
-        let mut next = Node {
-            table: Table::skipping_to(log.last()),
-            ..Node::default()
-        };
-        for shard in ShardId::all() {
-            next.table
-                .merge_shard(shard, &node.table.write_shard(shard))
-                .unwrap();
-        }
-        assert_eq!(moves.pull(&mut next, &log, true), Pulled::Later);
-        next.table.mark_complete();
+        let mut next = copy_of(&node);
         pull_one_chunk(&mut moves, &mut next, &log);
     }
     assert_eq!(moves.bytes().len(), stays.bytes().len());
@@ -143,8 +155,7 @@ fn a_stalled_session_keeps_no_chunk_and_gets_its_changes_merged() {
 fn a_stalled_session_keeps_the_history_only_for_a_while() {
     let (mut log, mut node) = loaded(20);
     let mut stalled = joined(0, Rule::All, &mut node, &log);
-    log.append((0..PREFIXES).map(|n| (n, Some(Route::plain(2, 99)))));
-    node.follow(&log, 1);
+    change_all(&mut log, &mut node, 100);
     for _ in 0..IDLE_TRIMS {
         assert!(node.table.history().reaches(stalled.cursor.reached()));
         node.table
@@ -236,6 +247,51 @@ fn tombstones_and_decisions_go_once_the_horizon_has_passed() {
     while node.table.tidy() {}
     assert_eq!((node.table.tombstones(), node.table.decisions()), (0, 0));
     assert_eq!(peer.pull(&mut node, &log, true), Pulled::BehindHorizon);
+    assert_eq!(
+        peer.pull(&mut copy_of(&node), &log, true),
+        Pulled::BehindHorizon
+    );
+}
+
+#[test]
+fn an_older_copy_does_not_bring_a_withdrawn_route_back() {
+    let (mut log, donor) = loaded(20);
+    let table = Table::skipping_to(log.last());
+    let mut node = Node {
+        table,
+        ..Node::default()
+    };
+    change(&mut log, &mut node, 1, None);
+    node.table.set_horizon(log.last());
+    while node.table.tidy() {}
+    fill(&mut node.table, &donor.table);
+    assert_eq!(node.table.len(), PREFIXES - 1);
+}
+
+#[test]
+fn a_policy_that_is_taken_back_half_way_leaves_no_trace() {
+    let (log, mut node) = loaded(20);
+    let mut peer = joined(0, Rule::All, &mut node, &log);
+    peer.set_rule(Rule::Nothing);
+    pull_one_chunk(&mut peer, &mut node, &log);
+    assert!((1..PREFIXES).contains(&peer.held.len()));
+    peer.set_rule(Rule::All);
+    peer.drain(&mut node, &log);
+}
+
+#[test]
+fn a_cached_pass_never_takes_a_peer_back() {
+    let (mut log, mut node) = loaded(20);
+    let [mut first, mut second] = [0, 3].map(|number| joined(number, Rule::All, &mut node, &log));
+    // Both give up a pass from the same index for a new policy, but the second has seen more.
+    change_all(&mut log, &mut node, 100);
+    pull_one_chunk(&mut first, &mut node, &log);
+    first.set_rule(Rule::Odd);
+    first.drain(&mut node, &log);
+    change_all(&mut log, &mut node, 200);
+    pull_one_chunk(&mut second, &mut copy_of(&node), &log);
+    second.set_rule(Rule::Odd);
+    second.drain(&mut node, &log);
 }
 
 #[test]
