@@ -66,6 +66,17 @@ impl Pipeline {
         {
             self.slots.announce_sources();
         }
+        if view.map.doors != old.map.doors
+            && old
+                .map
+                .doors
+                .iter()
+                .any(|&holder| view.map.tenure(holder).is_none())
+        {
+            self.slots
+                .sessions_mut()
+                .for_each(|session| session.end_outage(now));
+        }
         if view.tenure() != old.tenure() {
             self.decider = Decider::new(view);
         }

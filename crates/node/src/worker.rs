@@ -113,7 +113,7 @@ impl Worker {
                     pipeline
                         .slots
                         .sessions_mut()
-                        .for_each(|session| session.forgive_silence(now));
+                        .for_each(|session| session.end_outage(now));
                 }
                 self.lease = Some(until);
             }

@@ -72,8 +72,9 @@ impl Session {
         self.timers.started
     }
 
-    /// We have been silent for want of a lease, so the peer's silence meant nothing.
-    pub(crate) fn forgive_silence(&mut self, now: Instant) {
+    /// Packets were lost for want of a door or a lease, so the peer's silence meant nothing.
+    pub(crate) fn end_outage(&mut self, now: Instant) {
+        self.tcp.nudge(now);
         self.timers.heard = now;
         self.timers.drained = now;
     }
@@ -122,7 +123,8 @@ impl Session {
         }
         if acked > self.noted.acked {
             self.noted.acked = acked;
-            self.propose(Record::Acked(acked));
+            // A successor needs one old byte: resending it always draws the peer's position.
+            self.propose(Record::Acked(acked - 1));
         }
         if self.cursor != self.noted.cursor && !self.phase.is_closing() {
             self.write(Vec::new(), now);
