@@ -46,13 +46,14 @@ impl Exports {
         self.treatments.clear();
     }
 
-    /// Frees the chunks that no session will ask for.
-    pub(crate) fn trim(&mut self, slots: &Slots, now: Instant) {
+    /// Frees the chunks and the history that no session will ask for.
+    pub(crate) fn trim(&mut self, slots: &Slots, table: &mut Table, now: Instant) {
         if self.next_trim.is_none_or(|at| at <= now) {
             self.next_trim = Some(now + TRIM_INTERVAL);
             let established = slots.sessions().filter(|s| s.phase.established().is_some());
             self.exporter
                 .trim(established.map(|session| &session.cursor));
+            table.keep_history_for(slots.cursors().filter_map(Cursor::oldest_needed));
         }
     }
 

@@ -187,12 +187,11 @@ impl Pipeline {
             self.slots
                 .tick(&mut ends.links, &self.view, self.door.mtu, now);
         }
-        self.exports.trim(&self.slots, now);
-        ends.links.forget_unused_chunks();
-        let needed = || self.slots.cursors().filter_map(rib::Cursor::oldest_needed);
         let table = &mut ends.decisions.table;
-        table.keep_history_for(needed());
-        let oldest = needed()
+        self.exports.trim(&self.slots, table, now);
+        ends.links.forget_unused_chunks();
+        let needed = self.slots.cursors().filter_map(rib::Cursor::oldest_needed);
+        let oldest = needed
             .min()
             .filter(|_| table.tombstones() <= TOMBSTONE_BUDGET);
         self.oldest_cursor = oldest.map(|index| Index(index.0));
