@@ -22,6 +22,8 @@ pub struct Settings {
     pub doors: usize,
     /// A change of this raises every shard's epoch.
     pub import_fingerprint: u64,
+    /// Earlier configurations and a pending rollback, opaque here. Empty if read from a file.
+    pub history: String,
 }
 
 /// A configured node.

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 
 use ipnet::IpNet;
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use toml::{Table, Value};
 
@@ -17,7 +18,7 @@ use crate::{Config, Secret, fingerprint, is_one_address};
 const LISTED: usize = 20;
 
 /// The difference between two configurations. It holds no secret.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Diff {
     /// The settings that differ, in order of key.
     pub changes: Vec<Change>,
@@ -26,7 +27,7 @@ pub struct Diff {
 }
 
 /// A setting, or an entry of a list, that comes, goes or changes.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Change {
     /// Such as `group.clients.hold_time` or `peer[192.0.2.7].asn`.
     pub key: String,
@@ -37,9 +38,10 @@ pub struct Change {
 }
 
 /// Peers whose sessions end.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Reset {
     /// A range stands for those of its addresses that have no narrower entry.
+    #[schemars(with = "String")]
     pub peers: IpNet,
     /// Why, in a few words.
     pub reason: String,

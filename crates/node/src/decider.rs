@@ -35,7 +35,7 @@ pub(crate) struct Decider {
     /// Names the round. It starts at the tenure, shifted, so that no answer is ever a former one's.
     round: u64,
     next_round: Option<Instant>,
-    in_flight: usize,
+    pub(crate) in_flight: usize,
     batches_are_full: bool,
 }
 
@@ -53,10 +53,6 @@ impl Decider {
             in_flight: 0,
             batches_are_full: false,
         }
-    }
-
-    pub(crate) fn shard_count(&self) -> usize {
-        self.epochs.len()
     }
 
     /// Whether the paths of `shard` are all here.

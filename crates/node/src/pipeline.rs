@@ -96,7 +96,7 @@ impl Pipeline {
     pub(crate) fn step(&mut self, ends: &mut Ends, leased: bool, now: Instant) -> Instant {
         let view = &self.view.clone();
         self.slots.receive(&mut ends.links, view, now);
-        self.slots.commit(&ends.links, &mut self.door, view, now);
+        self.slots.commit(ends, &mut self.door, view, now);
 
         self.receive_feed(ends, now);
         let mut more = self.slots.feed(&mut ends.feeder, view, now);
@@ -107,6 +107,7 @@ impl Pipeline {
         let mut deadline =
             self.decider
                 .step(table, &mut ends.feeder, view, &mut ends.requests, now);
+        (ends.diary).note_proposals(applied, self.decider.in_flight, now);
         deadline = earliest(
             deadline,
             self.exports.step(&mut self.slots, table, &view.config, now),
@@ -118,7 +119,7 @@ impl Pipeline {
         self.slots
             .seal(&mut ends.links, view, &mut ends.requests, now);
         // A slot without other copies has committed by now.
-        more |= self.slots.commit(&ends.links, &mut self.door, view, now);
+        more |= self.slots.commit(ends, &mut self.door, view, now);
         if leased {
             deadline = earliest(deadline, self.slots.transmit(&mut self.door, view, now));
             deadline = earliest(deadline, self.door.deadline());
@@ -187,6 +188,7 @@ impl Pipeline {
             self.slots
                 .tick(&mut ends.links, &self.view, self.door.mtu, now);
         }
+        ends.diary.note_table(&ends.decisions.table, now);
         let table = &mut ends.decisions.table;
         self.exports.trim(&self.slots, table, now);
         ends.links.forget_unused_chunks();

@@ -19,6 +19,7 @@ pub fn settings(config: &Config) -> Settings {
         seats: seats.collect(),
         doors: config.doors().len(),
         import_fingerprint: config.import_fingerprint(),
+        history: String::new(),
     }
 }
 

@@ -10,6 +10,7 @@ use config::Config;
 
 use crate::decisions::{Decisions, Entry};
 use crate::feed::Feeder;
+use crate::inspect::Diary;
 use crate::journal::Links;
 use crate::mesh::FRAME_TAG;
 use crate::pipeline::Pipeline;
@@ -50,6 +51,7 @@ pub(crate) struct Ends {
     pub(crate) feeder: Feeder,
     pub(crate) decisions: Decisions,
     pub(crate) requests: VecDeque<Request>,
+    pub(crate) diary: Diary,
 }
 
 impl Worker {
@@ -64,6 +66,7 @@ impl Worker {
                 feeder: Feeder::new(me),
                 decisions: Decisions::default(),
                 requests: VecDeque::new(),
+                diary: Diary::default(),
             },
             pipeline: None,
             lease: None,

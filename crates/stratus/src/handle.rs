@@ -50,7 +50,6 @@ impl Handle {
     }
 
     /// Runs `action` on the worker thread.
-    #[allow(dead_code)]
     pub(crate) async fn on_worker<T: Send + 'static>(
         &self,
         action: impl FnOnce(&mut Worker, Instant) -> T + Send + 'static,
@@ -74,7 +73,6 @@ impl Handle {
     }
 
     /// Has [`crate::api::answer`] run on `node`, which may be this one.
-    #[allow(dead_code)]
     pub(crate) async fn ask(&self, node: NodeId, question: Bytes) -> Result<Bytes, NoAnswer> {
         if node == NodeId::of(&self.name) {
             return Ok(crate::api::answer(self, question).await);

@@ -1,22 +1,28 @@
-//! `stratus init`: a first configuration, and the certificates by which nodes know each other.
+//! `stratus init`: a first configuration, the certificates by which nodes know each other, and
+//! the API's tokens.
 //!
 //! It only adds what is missing, so it is also the way to prepare a new node.
 
 use std::{
+    collections::BTreeSet,
     fs::{self, File},
     io::Write,
+    net::{IpAddr, Ipv4Addr},
     os::unix::fs::OpenOptionsExt,
     path::Path,
 };
 
 use anyhow::Context;
-use config::Config;
+use config::{Config, Node};
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
-    KeyUsagePurpose,
+    KeyUsagePurpose, SanType,
 };
 
-use crate::links::certificate_name;
+use crate::{
+    api::{ADMIN_TOKEN, READER_TOKEN},
+    links::certificate_name,
+};
 
 const FIRST_CONFIGURATION: &str = include_str!("first.toml");
 const PUBLIC: u32 = 0o644;
@@ -28,25 +34,42 @@ pub(crate) fn init(path: &Path) -> anyhow::Result<()> {
         println!("Edit it, then run this again to make certificates for any nodes that you add.");
     }
     let config = Config::load(path)?;
-    let names = config.nodes.iter().map(|node| node.name.as_str());
-    make_certificates(&config.certificates, names)
+    let folder = &config.certificates;
+    // A client of the API knows a node by its address, not by its name.
+    let addresses =
+        |node: &Node| vec![node.address.ip(), node.api.ip(), Ipv4Addr::LOCALHOST.into()];
+    let nodes = config
+        .nodes
+        .iter()
+        .map(|node| (node.name.as_str(), addresses(node)));
+    make_certificates(folder, nodes)?;
+    let tokens = [ADMIN_TOKEN, READER_TOKEN].map(|name| folder.join(name));
+    for path in tokens.iter().filter(|path| !path.exists()) {
+        create(path, &format!("{:032x}\n", rand::random::<u128>()), SECRET)?;
+    }
+    Ok(())
 }
 
 /// Makes the authority if `folder` has none, and a certificate for each node that has none.
 pub(crate) fn make_certificates<'a>(
     folder: &Path,
-    nodes: impl Iterator<Item = &'a str>,
+    nodes: impl Iterator<Item = (&'a str, Vec<IpAddr>)>,
 ) -> anyhow::Result<()> {
     if !folder.join("ca.pem").exists() {
         make_authority(folder)?;
     }
-    for name in nodes {
+    for (name, addresses) in nodes {
         let certificate_path = folder.join(format!("{name}.pem"));
         if certificate_path.exists() {
             continue;
         }
         let authority = load_authority(folder)?;
         let mut params = CertificateParams::new([certificate_name(name)?.to_str().into_owned()])?;
+        let addresses = BTreeSet::from_iter(addresses).into_iter();
+        let addresses = addresses.filter(|address| !address.is_unspecified());
+        params
+            .subject_alt_names
+            .extend(addresses.map(SanType::IpAddress));
         params.distinguished_name.push(DnType::CommonName, name);
         params.extended_key_usages = vec![
             ExtendedKeyUsagePurpose::ServerAuth,

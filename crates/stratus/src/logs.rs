@@ -25,6 +25,7 @@ static LEFT_OUT: AtomicUsize = AtomicUsize::new(0);
 static UNWRITTEN: AtomicUsize = AtomicUsize::new(0);
 
 /// Starts logging. `STRATUS_LOG` is a level, or a list such as `info,stratus_node=debug`.
+/// With `STRATUS_LOG_FORMAT=json` each line is a JSON object.
 pub(crate) fn start() -> anyhow::Result<()> {
     let levels: Targets = match std::env::var("STRATUS_LOG") {
         Ok(text) => text
@@ -32,13 +33,17 @@ pub(crate) fn start() -> anyhow::Result<()> {
             .map_err(|error| anyhow::anyhow!("STRATUS_LOG: {error}; try `debug`"))?,
         Err(_) => Targets::new().with_default(Level::INFO),
     };
+    let json = std::env::var("STRATUS_LOG_FORMAT").is_ok_and(|format| format == "json");
     let (queue, lines) = mpsc::sync_channel::<Vec<u8>>(QUEUED_LINES);
     crate::spawn("logs", move || {
         for line in lines {
             // There is nowhere to report that the log cannot be written.
             let left_out = LEFT_OUT.swap(0, Relaxed);
             if left_out > 0 {
-                let _ = writeln!(io::stderr(), "({left_out} repetitive lines left out)");
+                let _ = match json {
+                    true => writeln!(io::stderr(), "{{\"lines_left_out\":{left_out}}}"),
+                    false => writeln!(io::stderr(), "({left_out} repetitive lines left out)"),
+                };
             }
             let _ = io::stderr().write_all(&line);
             UNWRITTEN.fetch_sub(1, Relaxed);
@@ -49,6 +54,10 @@ pub(crate) fn start() -> anyhow::Result<()> {
         .with_target(false)
         .with_ansi(io::stderr().is_terminal())
         .with_writer(move || Queue(queue.clone()));
+    let format = match json {
+        true => format.json().flatten_event(true).boxed(),
+        false => format.boxed(),
+    };
     let logs = tracing_subscriber::registry().with(levels);
     Ok(logs.with(Limiter::default()).with(format).try_init()?)
 }

@@ -3,6 +3,7 @@
 //! [`run`] starts a node and shows how its threads fit together.
 
 mod api;
+mod cli;
 mod disk;
 mod handle;
 mod init;
@@ -14,46 +15,13 @@ mod run;
 mod sys;
 mod threads;
 
-use std::{fmt, path::PathBuf, process::ExitCode};
-
-use clap::Parser;
+use std::{fmt, process::ExitCode};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-/// One BGP route reflector, spread across a cluster.
-#[derive(Parser)]
-#[command(version)]
-enum Command {
-    /// Runs one node. SIGTERM drains it, and then it exits.
-    Run {
-        /// The cluster's configuration. A newer one that was confirmed on disk wins over it.
-        #[arg(long, value_name = "FILE")]
-        config: PathBuf,
-        /// Which of the configuration's nodes this is.
-        #[arg(long, value_name = "NAME")]
-        node: String,
-        /// Where the node keeps the confirmed configuration.
-        #[arg(long, value_name = "DIR")]
-        data_dir: PathBuf,
-    },
-    /// Makes the certificates that the nodes lack, and a first configuration if there is none.
-    Init {
-        /// The cluster's configuration.
-        #[arg(long, value_name = "FILE")]
-        config: PathBuf,
-    },
-}
-
 fn main() -> ExitCode {
-    let outcome = match Command::parse() {
-        Command::Run {
-            config,
-            node,
-            data_dir,
-        } => run::run(&config, &node, &data_dir),
-        Command::Init { config } => init::init(&config),
-    };
+    let outcome = cli::main();
     logs::flush();
     match outcome {
         Ok(()) => ExitCode::SUCCESS,

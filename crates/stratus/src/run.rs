@@ -45,8 +45,7 @@ pub(crate) fn run(file: &Path, name: &str, data_dir: &Path) -> anyhow::Result<()
     let node = config.nodes.iter().find(|node| node.name == name);
     let node =
         node.with_context(|| format!("{} has no [[node]] named {name:?}", file.display()))?;
-    let api_listener = TcpListener::bind(node.api)
-        .with_context(|| format!("cannot listen on {}, this node's `api`", node.api))?;
+    let server = api::Server::bind(node.api, &config.certificates, name)?;
     let (handle, questions) = start(&config, node, DataDir::open(data_dir)?)?;
     info!(
         "{name} listens on {}, with its API on {}",
@@ -54,7 +53,7 @@ pub(crate) fn run(file: &Path, name: &str, data_dir: &Path) -> anyhow::Result<()
     );
     runtime()?.block_on(async {
         tokio::select! {
-            stopped = api::serve(api_listener, handle.clone(), questions) => stopped,
+            stopped = api::serve(server, handle.clone(), questions) => stopped,
             stopped = leave_on_signal(&handle) => stopped,
         }
     })
@@ -139,7 +138,7 @@ async fn follow_settings(
     }
 }
 
-fn runtime() -> std::io::Result<Runtime> {
+pub(crate) fn runtime() -> std::io::Result<Runtime> {
     tokio::runtime::Builder::new_current_thread()
         .enable_all()
         .build()

@@ -16,7 +16,7 @@ use std::collections::VecDeque;
 
 pub(crate) use followers::Followers;
 pub(crate) use links::{Links, Order};
-pub(crate) use record::{Batch, Origin, Phase, Record};
+pub(crate) use record::{Batch, Life, Origin, Phase, Record};
 
 #[derive(Default)]
 pub(crate) struct Journal {

@@ -35,6 +35,16 @@ pub(crate) enum Record<P = Slice> {
     Phase(Box<Phase>),
     /// The connection is gone.
     Closed,
+    /// The session has been established, or has moved.
+    Life(Life),
+}
+
+/// A session's past, which only operators care about.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct Life {
+    /// When it was established, in seconds since 1970.
+    pub(crate) since_s: Option<u64>,
+    pub(crate) moves: u32,
 }
 
 /// What never changes about a connection.
@@ -96,6 +106,7 @@ pub(super) fn translate<P, Q>(batch: &Batch<P>, mut piece: impl FnMut(&P) -> Q) 
         Record::Refreshed(offset) => Record::Refreshed(*offset),
         Record::Phase(phase) => Record::Phase(phase.clone()),
         Record::Closed => Record::Closed,
+        Record::Life(life) => Record::Life(*life),
     };
     batch
         .iter()

@@ -168,7 +168,6 @@ impl Session {
         if limit.is_some_and(|limit| routes.len() > limit as usize) {
             self.fail(Notification::cease(Cease::MaxPrefixes), now);
         }
-        self.counters.updates_in += 1;
         if !update.faults.is_empty() {
             self.counters.faulty_updates += 1;
             if self.timers.may_log_fault(now) {

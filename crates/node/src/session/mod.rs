@@ -22,7 +22,7 @@ use rib::{Cursor, SessionId, Source, Treatment};
 use tcp::{Connection, Event};
 
 use crate::door::Door;
-use crate::journal::{Batch, Origin, Phase, Record};
+use crate::journal::{Batch, Life, Origin, Phase, Record};
 pub(crate) use handshake::{BGP_PORT, Handshakes};
 pub(crate) use output::Appetite;
 pub(crate) use replica::Replica;
@@ -67,7 +67,6 @@ struct Noted {
 /// Counted since this node took the session on.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Counters {
-    pub(crate) updates_in: u64,
     pub(crate) faulty_updates: u64,
 }
 
@@ -184,6 +183,14 @@ impl Session {
             self.ending = matches!(record, Record::Closed);
             self.proposed.push(record);
         }
+    }
+
+    pub(crate) fn record_life(&mut self, life: Life) {
+        self.propose(Record::Life(life));
+    }
+
+    pub(crate) fn received_bytes(&self) -> u64 {
+        self.received
     }
 
     pub(crate) fn collect_records(&mut self, batch: &mut Batch) {

@@ -13,7 +13,7 @@ use bgp::{Decoder, Message, Nlri, Notification, Update};
 use bytes::{Buf, Bytes, BytesMut};
 use rib::{AdjIn, Cursor, SessionId, ShardId, Slice};
 
-use crate::journal::{Origin, Phase, Record};
+use crate::journal::{Life, Origin, Phase, Record};
 
 pub(crate) struct Replica {
     pub(crate) id: SessionId,
@@ -21,6 +21,7 @@ pub(crate) struct Replica {
     pub(crate) phase: Phase,
     pub(crate) routes: AdjIn,
     pub(crate) cursor: Cursor,
+    pub(crate) life: Life,
 
     pub(super) input: Input,
     pub(super) parsed: u64,
@@ -81,6 +82,7 @@ impl Replica {
             phase: Phase::OpenSent,
             routes: AdjIn::default(),
             cursor: Cursor::default(),
+            life: Life::default(),
             input: Input {
                 start: fed,
                 bytes: BytesMut::new(),
@@ -117,6 +119,7 @@ impl Replica {
             }
             Record::Refreshed(offset) => self.refreshed = offset,
             Record::Phase(phase) => self.phase = *phase,
+            Record::Life(life) => self.life = life,
         }
     }
 
@@ -147,6 +150,7 @@ impl Replica {
                 cursor: self.cursor,
             },
             Record::Refreshed(self.refreshed),
+            Record::Life(self.life),
             Record::Phase(Box::new(self.phase.clone())),
         ];
         records

@@ -33,6 +33,7 @@ use crate::feed::Feeder;
 use crate::journal::Links;
 use crate::session::{Replica, Session};
 use crate::view::{self, View};
+use crate::worker::Ends;
 use copy::{Copy, Duty};
 use feeding::Turn;
 use owner::Owner;
@@ -188,22 +189,24 @@ impl Slots {
     /// Applies what has committed, and lets heirs take over. Returns whether anything did.
     pub(crate) fn commit(
         &mut self,
-        links: &Links,
+        ends: &mut Ends,
         door: &mut Door,
         view: &View,
         now: Instant,
     ) -> bool {
+        let Ends { links, diary, .. } = ends;
         let mut any = false;
         let heirs = self
             .copies
             .extract_if(.., |_, copy| copy.inherit(links, &mut self.scrap));
         for (id, copy) in heirs {
-            self.owned
-                .insert(id, Owner::take_over(copy, view, door.mtu, now));
+            let mut owner = Owner::take_over(copy, view, door.mtu, now);
+            (owner.sessions.iter_mut()).for_each(|session| diary.note_takeover(session, now));
+            self.owned.insert(id, owner);
             any = true;
         }
         for owner in self.owned.values_mut() {
-            any |= owner.commit(links, door, view, &mut self.scrap, now);
+            any |= owner.commit(links, door, view, &mut self.scrap, diary, now);
         }
         any
     }

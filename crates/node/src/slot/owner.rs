@@ -15,6 +15,7 @@ use super::catch_up::CatchUp;
 use super::copy::{Copy, Duty};
 use super::feeding::Stage;
 use crate::door::{self, Door};
+use crate::inspect::Diary;
 use crate::journal::{Followers, Journal, Links, Record};
 use crate::session::{BGP_PORT, Handshakes, Session};
 use crate::view::View;
@@ -151,6 +152,7 @@ impl Owner {
         door: &mut Door,
         view: &View,
         scrap: &mut Scrap,
+        diary: &mut Diary,
         now: Instant,
     ) -> bool {
         let committed = self.followers.committed(&self.journal, links);
@@ -174,6 +176,7 @@ impl Owner {
                 }
                 let session = &mut self.sessions[at];
                 let counted = session.replica.phase.established().is_some();
+                diary.note_record(session, &record, now);
                 session.apply(record);
                 self.sources_changed |= counted != session.replica.phase.established().is_some();
             }

@@ -61,6 +61,15 @@ impl Treatment {
         self.fingerprint
     }
 
+    /// The attributes with which `peer` gets a best path, if it does: for showing to an operator.
+    pub fn preview(&self, peer: IpAddr, prefix: Prefix, path: &Path<'_>) -> Option<Vec<u8>> {
+        let wanted = path.source != peer && self.dialect.families.contains(prefix.family());
+        let attrs = self.attributes(prefix, path).filter(|_| wanted)?;
+        let fits =
+            bgp::write_announcements(&mut Vec::new(), &attrs, &[prefix.into()], &self.dialect);
+        fits.ok().map(|()| attrs.into_owned())
+    }
+
     pub(super) fn dialect(&self) -> &Dialect {
         &self.dialect
     }

@@ -1,131 +1,167 @@
-//! The HTTP API. Any node answers for the whole cluster, and one without a majority says so.
+//! The HTTP API and the web page. Any node answers for the whole cluster, and one without a
+//! majority says so.
+//!
+//! It all runs on the main thread, apart from routing. What only a worker knows is fetched in small
+//! pieces (`questions`), and turned into text here. `operations` lists everything that is served.
 
-use std::{net::IpAddr, sync::Arc};
+mod access;
+mod cluster;
+mod events;
+mod history;
+mod metrics;
+pub(crate) mod model;
+mod mrt;
+mod operations;
+mod peers;
+mod questions;
+mod routes;
+mod server;
+mod settings;
 
-use axum::{
-    Json, Router,
-    extract::{Path, State},
-    http::StatusCode,
-    response::{IntoResponse, Response},
-    routing::{get, post},
-};
-use bytes::Bytes;
-use cluster::{Change, Holder, Map, NodeId, Refusal, Status};
-use serde_json::{Value, json};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, SystemTime};
+
+use ::cluster::{Map, NodeId, Refusal, Status};
+use axum::Json;
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
 use tokio::sync::mpsc;
 
-use crate::{
-    handle::{Handle, NoAnswer},
-    threads::admin::Question,
-};
+pub(crate) use access::{ADMIN_TOKEN, READER_TOKEN};
+pub(crate) use questions::answer;
+pub(crate) use server::Server;
 
-/// Serves HTTP, and answers the questions of other nodes.
+use crate::handle::{Handle, NoAnswer};
+use crate::threads::admin::Question;
+
+const WATCH_INTERVAL: Duration = Duration::from_millis(100);
+
+/// What every request can reach.
+#[derive(Clone)]
+struct Api {
+    handle: Handle,
+    running: Arc<Mutex<Option<Arc<settings::Running>>>>,
+    events: Arc<Mutex<events::Log>>,
+    /// Held while a shard is read, so that many listings cost a worker no more than one does.
+    listing: Arc<tokio::sync::Mutex<()>>,
+}
+
+/// The cluster, as a node that is in touch with a majority sees it.
+struct View {
+    status: Status,
+    map: Arc<Map>,
+}
+
+/// Serves HTTP, answers other nodes, and keeps watch for events and overdue confirmations.
 pub(crate) async fn serve(
-    listener: std::net::TcpListener,
+    server: Server,
     handle: Handle,
     mut questions: mpsc::Receiver<Question>,
 ) -> anyhow::Result<()> {
-    let routes = Router::new()
-        .route("/ready", get(ready))
-        .route("/v1/cluster", get(cluster))
-        .route("/v1/peers/{address}", get(peer))
-        .route("/v1/nodes/{name}/drain", post(drain))
-        .route("/v1/nodes/{name}/undrain", post(undrain))
-        .with_state(handle.clone());
+    let api = Api {
+        handle: handle.clone(),
+        running: Arc::default(),
+        events: Arc::default(),
+        listing: Arc::default(),
+    };
     tokio::spawn(async move {
         while let Some(question) = questions.recv().await {
             let body = answer(&handle, question.body.clone()).await;
             question.answer(&body);
         }
     });
-    listener.set_nonblocking(true)?;
-    Ok(axum::serve(tokio::net::TcpListener::from_std(listener)?, routes).await?)
+    tokio::spawn(keep_time(api.handle.clone()));
+    tokio::spawn(events::watch(api.clone()));
+    tokio::spawn(settings::roll_back_when_due(api.clone()));
+    server.serve(operations::router().with_state(api)).await
 }
 
-/// Answers [`Handle::ask`]. The only question so far is whether the node is there, and it is echoed.
-pub(crate) async fn answer(_handle: &Handle, question: Bytes) -> Bytes {
-    question
+/// The worker has no clock of its own, and the wall clock may be set at any time.
+async fn keep_time(handle: Handle) {
+    loop {
+        let tell = handle.on_worker(|worker, now| worker.set_wall_clock(unix_time(), now));
+        // A worker that is slow to answer still gets the call.
+        let _ = tell.await;
+        tokio::time::sleep(Duration::from_secs(10)).await;
+    }
 }
 
+impl Api {
+    async fn view(&self) -> Result<View, Failure> {
+        let status = self.handle.status().await?;
+        match status.map.clone() {
+            Some(map) if status.has_majority => Ok(View { status, map }),
+            _ => Err(Failure::unavailable(format!(
+                "{} is not in touch with a majority of the nodes; ask another node",
+                self.handle.name
+            ))),
+        }
+    }
+}
+
+fn name_of(map: &Map, node: NodeId) -> String {
+    let known = map.nodes.get(&node).map(|node| node.name.clone());
+    known.unwrap_or_else(|| format!("{node:?}"))
+}
+
+fn lock<T>(shared: &Mutex<T>) -> MutexGuard<'_, T> {
+    shared.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+fn unix_time() -> Duration {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+}
+
+/// An answer other than 200.
+#[derive(Debug, thiserror::Error)]
+#[error("{1}")]
 struct Failure(StatusCode, String);
+
+type Reply<T> = Result<Json<T>, Failure>;
+
+impl Failure {
+    fn unavailable(error: impl Into<String>) -> Failure {
+        Failure(StatusCode::SERVICE_UNAVAILABLE, error.into())
+    }
+
+    fn not_found(error: impl Into<String>) -> Failure {
+        Failure(StatusCode::NOT_FOUND, error.into())
+    }
+
+    fn conflict(error: impl Into<String>) -> Failure {
+        Failure(StatusCode::CONFLICT, error.into())
+    }
+
+    fn invalid(error: impl Into<String>) -> Failure {
+        Failure(StatusCode::BAD_REQUEST, error.into())
+    }
+}
 
 impl IntoResponse for Failure {
     fn into_response(self) -> Response {
-        (self.0, Json(json!({ "error": self.1 }))).into_response()
+        (self.0, Json(model::Problem { error: self.1 })).into_response()
     }
 }
 
 impl From<NoAnswer> for Failure {
-    fn from(error: NoAnswer) -> Self {
-        Self(StatusCode::SERVICE_UNAVAILABLE, error.to_string())
+    fn from(error: NoAnswer) -> Failure {
+        Failure::unavailable(error.to_string())
+    }
+}
+
+impl From<config::Error> for Failure {
+    fn from(error: config::Error) -> Failure {
+        Failure::invalid(error.to_string())
     }
 }
 
 impl From<Refusal> for Failure {
-    fn from(refusal: Refusal) -> Self {
+    fn from(refusal: Refusal) -> Failure {
         let status = match refusal {
             Refusal::NoMajority => StatusCode::SERVICE_UNAVAILABLE,
             Refusal::UnknownNode => StatusCode::NOT_FOUND,
             Refusal::Conflict { .. } | Refusal::Unsafe(_) => StatusCode::CONFLICT,
         };
-        Self(status, refusal.to_string())
+        Failure(status, refusal.to_string())
     }
-}
-
-async fn with_majority(handle: &Handle) -> Result<(Status, Arc<Map>), Failure> {
-    let status = handle.status().await?;
-    match status.map.clone() {
-        Some(map) if status.has_majority => Ok((status, map)),
-        _ => Err(Failure(
-            StatusCode::SERVICE_UNAVAILABLE,
-            "this node is not in touch with a majority of the nodes".into(),
-        )),
-    }
-}
-
-fn name(map: &Map, node: NodeId) -> Option<&str> {
-    map.nodes.get(&node).map(|node| node.name.as_str())
-}
-
-async fn ready(State(handle): State<Handle>) -> Result<(StatusCode, &'static str), Failure> {
-    Ok(match handle.status().await?.ready {
-        true => (StatusCode::OK, "ready\n"),
-        false => (StatusCode::SERVICE_UNAVAILABLE, "not ready\n"),
-    })
-}
-
-async fn cluster(State(handle): State<Handle>) -> Result<Json<Value>, Failure> {
-    let (status, map) = with_majority(&handle).await?;
-    let mut nodes: Vec<_> = map.nodes.iter().collect();
-    nodes.sort_by_key(|(_, node)| (node.name.len(), &node.name));
-    let nodes = nodes.into_iter();
-    let nodes = nodes.map(|(&id, node)| json!({ "name": node.name, "state": map.state(id) }));
-    Ok(Json(json!({
-        "leader": status.leader.and_then(|leader| name(&map, leader)),
-        "settled": status.settled,
-        "nodes": nodes.collect::<Vec<_>>(),
-    })))
-}
-
-async fn peer(
-    State(handle): State<Handle>,
-    Path(address): Path<IpAddr>,
-) -> Result<Json<Value>, Failure> {
-    let (_, map) = with_majority(&handle).await?;
-    let slot = map.slot(cluster::slot_of(address)).ok_or(NoAnswer)?;
-    let standby = |holder: &Holder| name(&map, holder.node);
-    Ok(Json(json!({
-        "owner": name(&map, slot.owner),
-        "standbys": slot.standbys.iter().filter_map(standby).collect::<Vec<_>>(),
-    })))
-}
-
-async fn drain(State(handle): State<Handle>, Path(name): Path<String>) -> Result<(), Failure> {
-    with_majority(&handle).await?;
-    Ok(handle.submit(Change::Drain(NodeId::of(&name))).await??)
-}
-
-async fn undrain(State(handle): State<Handle>, Path(name): Path<String>) -> Result<(), Failure> {
-    with_majority(&handle).await?;
-    Ok(handle.submit(Change::Undrain(NodeId::of(&name))).await??)
 }

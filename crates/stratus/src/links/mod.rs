@@ -22,7 +22,7 @@ use tracing::{debug, info};
 
 use connection::{BYTES_PER_TURN, Connection};
 pub(crate) use switchboard::{Directory, Switchboard};
-pub(crate) use tls::{Tls, certificate_name};
+pub(crate) use tls::{Tls, certificate_name, provider};
 
 /// An authenticated connection on its way to the thread that will use it.
 pub(crate) struct Established {

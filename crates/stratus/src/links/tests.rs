@@ -76,7 +76,7 @@ fn cluster() -> (tempfile::TempDir, [&'static str; 2]) {
     let folder = tempfile::tempdir().unwrap();
     let mut names = ["a", "b"];
     names.sort_by_key(|name| NodeId::of(name));
-    make_certificates(folder.path(), names.into_iter()).unwrap();
+    make_certificates(folder.path(), names.into_iter().zip([vec![], vec![]])).unwrap();
     (folder, names)
 }
 

@@ -6,6 +6,7 @@ use anyhow::Context;
 use rustls::{
     CipherSuite, ClientConfig, RootCertStore, ServerConfig,
     client::{Resumption, verify_server_name},
+    crypto::CryptoProvider,
     pki_types::{CertificateDer, PrivateKeyDer, ServerName, pem::PemObject},
     server::{ParsedCertificate, WebPkiClientVerifier},
 };
@@ -28,6 +29,17 @@ pub(super) fn names(certificate: &CertificateDer<'_>, node: &str) -> bool {
     }
 }
 
+/// The cryptography for every TLS connection that the program makes or takes.
+pub(crate) fn provider() -> Arc<CryptoProvider> {
+    #[allow(deprecated, reason = "ring lacks only post-quantum key exchange")]
+    let mut provider = rustls::crypto::ring::default_provider();
+    // Of the three ciphers this one costs least where the processor has AES instructions.
+    provider
+        .cipher_suites
+        .sort_by_key(|suite| suite.suite() != CipherSuite::TLS13_AES_128_GCM_SHA256);
+    Arc::new(provider)
+}
+
 /// A node's credentials, ready for both ends of a connection.
 pub(crate) struct Tls {
     pub(super) connector: TlsConnector,
@@ -46,14 +58,7 @@ impl Tls {
             "{node}.pem is another node's certificate; delete it and its key, and run `stratus init`"
         );
 
-        #[allow(deprecated, reason = "ring lacks only post-quantum key exchange")]
-        let mut provider = rustls::crypto::ring::default_provider();
-        // Of the three ciphers this one costs least where the processor has AES instructions.
-        provider
-            .cipher_suites
-            .sort_by_key(|suite| suite.suite() != CipherSuite::TLS13_AES_128_GCM_SHA256);
-        let provider = Arc::new(provider);
-
+        let provider = provider();
         let mut client = ClientConfig::builder_with_provider(provider.clone())
             .with_safe_default_protocol_versions()?
             .with_root_certificates(roots.clone())

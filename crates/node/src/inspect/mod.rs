@@ -1,0 +1,204 @@
+//! What an operator can see of a worker, and the one thing that can be done to it directly.
+//!
+//! Every call runs between two steps, so none reads more than one shard, and none formats a route:
+//! it copies bytes out, and the caller's thread does the rest.
+
+mod diary;
+mod reports;
+
+use std::collections::BTreeMap;
+use std::net::IpAddr;
+use std::time::{Duration, Instant};
+
+use bgp::{Cease, Notification, Prefix};
+use bytes::Bytes;
+use rib::{RouteWriter, ShardId, Table};
+
+use crate::journal::Phase;
+use crate::session::Session;
+use crate::worker::Worker;
+pub(crate) use diary::Diary;
+pub use reports::*;
+
+impl Worker {
+    /// Tells the worker the time since 1970. It only dates sessions; nothing else depends on it.
+    pub fn set_wall_clock(&mut self, unix_time: Duration, now: Instant) {
+        self.ends.diary.wall_clock = Some((unix_time, now));
+    }
+
+    fn sessions(&self) -> impl Iterator<Item = &Session> {
+        self.pipeline
+            .iter()
+            .flat_map(|pipeline| pipeline.slots.sessions())
+    }
+
+    fn established(&self) -> impl Iterator<Item = &Session> {
+        self.sessions().filter(|session| is_established(session))
+    }
+
+    fn whole_table(&self) -> Option<&Table> {
+        let decisions = &self.ends.decisions;
+        (self.pipeline.is_some() && decisions.is_complete()).then_some(&decisions.table)
+    }
+
+    /// This node's sizes and counters.
+    pub fn stats(&self, now: Instant) -> Stats {
+        let (diary, table) = (&self.ends.diary, &self.ends.decisions.table);
+        let lags = self.established().map(|session| diary.lag_s(session, now));
+        let mut stats = Stats {
+            sessions: self.established().count() as u64,
+            prefixes: table.len() as u64,
+            tombstones: table.tombstones() as u64,
+            longest_lag_s: lags.fold(0.0, f64::max),
+            counters: diary.counters.clone(),
+            ..Stats::default()
+        };
+        if let Some(pipeline) = &self.pipeline {
+            let export = pipeline.exports.exporter.stats();
+            stats.copied_sessions = pipeline.slots.copied().count() as u64;
+            stats.paths = pipeline.decider.shards.path_count() as u64;
+            stats.update_groups = export.groups as u64;
+            stats.counters.unsendable_routes = export.unsendable_routes;
+            stats.counters.refused_packets = pipeline.slots.refused_packets;
+        }
+        stats
+    }
+
+    /// The peers that this node owns, if they have a connection or have had one here.
+    pub fn peers(&self, now: Instant) -> Vec<PeerInfo> {
+        let Some(pipeline) = &self.pipeline else {
+            return Vec::new();
+        };
+        let owned = |peer: &IpAddr| pipeline.view.slot(cluster::slot_of(*peer)).owner == self.me;
+        let gone = self.ends.diary.last_errors.keys().copied().filter(owned);
+        let mut peers: BTreeMap<_, _> = gone.map(|peer| (peer, None)).collect();
+        for session in self.sessions() {
+            let shown = peers.entry(session.address()).or_default();
+            if !shown.is_some_and(is_established) {
+                *shown = Some(session);
+            }
+        }
+        let describe = |(peer, session)| self.describe(peer, session, now);
+        peers.into_iter().map(describe).collect()
+    }
+
+    /// One peer that this node owns.
+    pub fn peer(&self, peer: IpAddr, now: Instant) -> PeerInfo {
+        let connections = self.sessions().filter(|session| session.address() == peer);
+        self.describe(peer, connections.max_by_key(|s| is_established(s)), now)
+    }
+
+    fn describe(&self, address: IpAddr, session: Option<&Session>, now: Instant) -> PeerInfo {
+        let diary = &self.ends.diary;
+        let agreed = session.and_then(|session| session.replica.phase.established());
+        PeerInfo {
+            address,
+            session: session.map(|session| session_info(session, diary, now)),
+            dialect: agreed.map(|agreed| agreed.dialect),
+            last_error: diary.last_errors.get(&address).cloned(),
+        }
+    }
+
+    /// The best paths of one shard, unless this node is still copying its table.
+    pub fn best(&self, shard: ShardId) -> Option<Vec<(RawRoute, config::Role)>> {
+        let routes = self
+            .whole_table()?
+            .shard(shard)
+            .filter_map(|(prefix, decision)| {
+                let path = decision.best()?;
+                Some((RawRoute::new(prefix, path.source, path.attrs), path.role))
+            });
+        Some(routes.collect())
+    }
+
+    /// The longest prefix that covers `prefix` and has a best path.
+    pub fn longest_match(&self, prefix: Prefix) -> Option<Prefix> {
+        let table = self.whole_table()?;
+        covering(prefix).find(|&shorter| table.get(shorter).is_some())
+    }
+
+    /// What `peer` has announced in one shard, before policy, for [`rib::read_routes`].
+    pub fn received(&self, peer: IpAddr, shard: ShardId) -> Option<Bytes> {
+        let session = self.established().find(|s| s.address() == peer)?;
+        let mut routes = RouteWriter::default();
+        session.replica.routes.write_shard(shard, &mut routes);
+        Some(routes.take())
+    }
+
+    /// What this node's peers have announced for `prefix`, before policy.
+    pub fn offers(&self, prefix: Prefix) -> Vec<RawRoute> {
+        let offer = |session: &Session| {
+            let attrs = session.replica.routes.get(prefix.into())?;
+            Some(RawRoute::new(prefix, session.address(), attrs))
+        };
+        self.established().filter_map(offer).collect()
+    }
+
+    /// Every accepted path to `prefix`, the best first, if this node decides its shard.
+    pub fn explain(&self, prefix: Prefix) -> Option<Vec<Fate>> {
+        let decider = &self.pipeline.as_ref()?.decider;
+        decider.is_deciding(rib::shard_of(prefix)).then_some(())?;
+        let fates = decider.shards.explain(prefix).into_iter().map(|path| Fate {
+            route: RawRoute::new(prefix, path.source.address, &path.attrs),
+            igp_cost: path.igp_cost,
+            lost_at: path.lost_at,
+        });
+        Some(fates.collect())
+    }
+
+    /// What has happened to sessions here since the event numbered `after`.
+    pub fn events(&self, after: u64, now: Instant) -> RecentEvents {
+        self.ends.diary.events_after(after, now)
+    }
+
+    /// Ends every connection with `peer` with a Cease. Returns whether there was any.
+    pub fn clear(&mut self, peer: IpAddr, now: Instant) -> bool {
+        let sessions = self
+            .pipeline
+            .iter_mut()
+            .flat_map(|p| p.slots.sessions_mut());
+        let mut any = false;
+        for session in sessions.filter(|session| session.address() == peer) {
+            session.fail(Notification::cease(Cease::Reset), now);
+            any = true;
+        }
+        any
+    }
+}
+
+/// `prefix` and every prefix around it, the longest first.
+pub fn covering(prefix: Prefix) -> impl Iterator<Item = Prefix> {
+    let lengths = (0..=prefix.len()).rev();
+    lengths.filter_map(move |length| Prefix::new(prefix.address(), length))
+}
+
+fn is_established(session: &Session) -> bool {
+    session.replica.phase.established().is_some()
+}
+
+fn session_info(session: &Session, diary: &Diary, now: Instant) -> SessionInfo {
+    let replica = &session.replica;
+    let agreed = replica.phase.agreement();
+    let state = match replica.phase {
+        Phase::OpenSent => "open-sent",
+        Phase::OpenConfirm(_) => "open-confirm",
+        Phase::Established(_) => "established",
+        Phase::Closing(_) => "closing",
+    };
+    let families = agreed.into_iter().flat_map(|a| a.dialect.families.iter());
+    SessionInfo {
+        state: state.to_owned(),
+        asn: agreed.map(|agreed| agreed.peer_asn),
+        router_id: agreed.map(|agreed| agreed.peer_router_id),
+        hold_time_s: agreed.map(|agreed| agreed.hold_time),
+        families: families.map(|family| family.to_string()).collect(),
+        uptime_s: diary.uptime_s(session, now),
+        moves: replica.life.moves,
+        routes: replica.routes.len() as u64,
+        received_bytes: session.received_bytes(),
+        sent_bytes: session.tcp.acked(),
+        backlog_bytes: session.backlog_bytes(),
+        lag_s: diary.lag_s(session, now),
+        faulty_updates: session.counters.faulty_updates,
+    }
+}

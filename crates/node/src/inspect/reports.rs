@@ -1,0 +1,173 @@
+//! Plain copies of a worker's state, which can leave its thread and its node.
+
+use std::net::{IpAddr, Ipv4Addr};
+
+use bgp::{Dialect, Prefix};
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+
+/// The upper bounds of [`Histogram::counts`], but for the last, which has none.
+pub const BUCKETS_S: [f64; 12] = [
+    0.0005, 0.001, 0.002, 0.005, 0.01, 0.02, 0.05, 0.1, 0.2, 0.5, 1.0, 2.0,
+];
+
+/// One node's sizes and counters.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, JsonSchema)]
+pub struct Stats {
+    /// Established sessions that it owns.
+    pub sessions: u64,
+    /// Sessions that it copies for other owners.
+    pub copied_sessions: u64,
+    /// Paths in its shards.
+    pub paths: u64,
+    /// Prefixes in its decision table.
+    pub prefixes: u64,
+    /// Withdrawn prefixes that it still remembers.
+    pub tombstones: u64,
+    /// Different ways in which it encodes decisions.
+    pub update_groups: u64,
+    /// The lag of its slowest peer.
+    pub longest_lag_s: f64,
+    /// What only ever rises.
+    pub counters: Counters,
+}
+
+/// Counts that start with the process, or with its last return to the cluster.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, JsonSchema)]
+pub struct Counters {
+    /// Sessions that were established here.
+    pub sessions_established: u64,
+    /// Established sessions that ended here.
+    pub sessions_ended: u64,
+    /// Established sessions that came here from another owner.
+    pub sessions_taken_over: u64,
+    /// BGP bytes from peers.
+    pub received_bytes: u64,
+    /// BGP bytes for peers.
+    pub sent_bytes: u64,
+    /// Routes withheld from an update group because no UPDATE could carry them.
+    pub unsendable_routes: u64,
+    /// Packets from strangers, and damaged or wrongly signed ones.
+    pub refused_packets: u64,
+    /// For each batch of decisions, the time from proposing it to having it back from the log.
+    pub commit_time: Histogram,
+}
+
+/// Times, counted in buckets that end at 0.5, 1, 2, 5 ... 2,000 ms, and one for the rest.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, JsonSchema)]
+pub struct Histogram {
+    /// How many fell into each bucket.
+    pub counts: [u64; BUCKETS_S.len() + 1],
+    /// Their sum.
+    pub sum_s: f64,
+}
+
+/// A peer, as its owner sees it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PeerInfo {
+    /// Its address.
+    pub address: IpAddr,
+    /// Its established connection, or else any other.
+    pub session: Option<SessionInfo>,
+    /// How its established session speaks.
+    pub dialect: Option<Dialect>,
+    /// Why its last connection with this node ended.
+    pub last_error: Option<String>,
+}
+
+impl PeerInfo {
+    /// A peer of which nothing is known.
+    pub fn idle(address: IpAddr) -> PeerInfo {
+        PeerInfo {
+            address,
+            session: None,
+            dialect: None,
+            last_error: None,
+        }
+    }
+}
+
+/// A connection with a peer.
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+pub struct SessionInfo {
+    /// "open-sent", "open-confirm", "established" or "closing".
+    pub state: String,
+    /// The peer's AS, once its OPEN has come.
+    pub asn: Option<u32>,
+    /// Its BGP identifier.
+    pub router_id: Option<Ipv4Addr>,
+    /// The hold time agreed on.
+    pub hold_time_s: Option<u16>,
+    /// The families agreed on.
+    pub families: Vec<String>,
+    /// How long it has been established, on whichever nodes.
+    pub uptime_s: Option<u64>,
+    /// How often it has changed owners.
+    pub moves: u32,
+    /// Routes that the peer has announced, before policy.
+    pub routes: u64,
+    /// BGP bytes from the peer.
+    pub received_bytes: u64,
+    /// BGP bytes that the peer has acknowledged.
+    pub sent_bytes: u64,
+    /// Bytes that wait for room in the peer's window.
+    pub backlog_bytes: u64,
+    /// The age of the oldest decision that has yet to be written for it, to about 0.1 s.
+    pub lag_s: f64,
+    /// UPDATEs that RFC 7606 had to mend, since its last move.
+    pub faulty_updates: u64,
+}
+
+/// A route whose attributes are still canonical bytes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RawRoute {
+    /// Where it leads.
+    pub prefix: Prefix,
+    /// The peer that sent it.
+    pub from: IpAddr,
+    /// Its attribute set.
+    pub attrs: Vec<u8>,
+}
+
+impl RawRoute {
+    /// Copies `attrs`.
+    pub fn new(prefix: Prefix, from: IpAddr, attrs: &[u8]) -> RawRoute {
+        let attrs = attrs.to_vec();
+        RawRoute {
+            prefix,
+            from,
+            attrs,
+        }
+    }
+}
+
+/// How a path did in the decision process.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Fate {
+    /// The path, after import.
+    pub route: RawRoute,
+    /// The cost of its next hop.
+    pub igp_cost: u32,
+    /// The best path has none.
+    pub lost_at: Option<rib::Step>,
+}
+
+/// Some of a worker's events, the oldest first.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RecentEvents {
+    /// The number of the newest, for asking again.
+    pub last: u64,
+    /// The events.
+    pub events: Vec<SessionEvent>,
+}
+
+/// A session began, moved or ended.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SessionEvent {
+    /// How long ago.
+    pub age_ms: u64,
+    /// Whose it is.
+    pub peer: IpAddr,
+    /// What happened.
+    pub text: String,
+}

@@ -1,0 +1,96 @@
+//! The nodes: their health, their share of the work, and draining them.
+
+use axum::Json;
+use axum::extract::{Path, State};
+use cluster::{Change, Map, NodeId};
+use node::inspect::Stats;
+
+use super::model::{Cluster, Node, Summary};
+use super::questions::Question;
+use super::{Api, Failure, Reply, View, name_of};
+
+/// Both threads answer. A restart helps when this fails, which is not so for `ready`.
+pub(super) async fn live(State(api): State<Api>) -> Result<&'static str, Failure> {
+    api.handle.status().await?;
+    api.handle.on_worker(|_, _| ()).await?;
+    Ok("live\n")
+}
+
+pub(super) async fn ready(State(api): State<Api>) -> Result<&'static str, Failure> {
+    match api.view().await?.status.ready {
+        true => Ok("ready\n"),
+        false => Err(Failure::unavailable("this node is not serving yet")),
+    }
+}
+
+pub(super) async fn cluster(State(api): State<Api>) -> Reply<Cluster> {
+    Ok(Json(describe(&api.view().await?)))
+}
+
+pub(super) async fn summary(State(api): State<Api>) -> Reply<Summary> {
+    let view = api.view().await?;
+    let running = api.running(&view.map)?;
+    let poll = api.ask_all::<Stats>(&view.map, |_| Question::Stats).await;
+    let all = || poll.answers.iter().map(|(_, stats)| stats);
+    let mut cluster = describe(&view);
+    for node in &mut cluster.nodes {
+        let id = NodeId::of(&node.name);
+        let answer = poll.answers.iter().find(|(from, _)| *from == id);
+        node.stats = answer.map(|(_, stats)| stats.clone());
+    }
+    Ok(Json(Summary {
+        node: api.handle.name.to_string(),
+        asn: running.config.router.asn,
+        router_id: running.config.router.router_id,
+        sessions: all().map(|stats| stats.sessions).sum(),
+        prefixes: all().map(|stats| stats.prefixes).max().unwrap_or(0),
+        paths: all().map(|stats| stats.paths).sum(),
+        rollback_in_s: running.time_left().map(|left| left.as_secs()),
+        silent_nodes: poll.silent,
+        cluster,
+    }))
+}
+
+fn describe(view: &View) -> Cluster {
+    let map = &view.map;
+    let mut nodes: Vec<Node> = map.nodes.keys().map(|&id| node(map, id)).collect();
+    // So that n10 comes after n9.
+    nodes.sort_by(|a, b| (a.name.len(), &a.name).cmp(&(b.name.len(), &b.name)));
+    Cluster {
+        leader: view.status.leader.map(|leader| name_of(map, leader)),
+        settled: view.status.settled,
+        config_version: map.settings_version,
+        nodes,
+    }
+}
+
+pub(super) fn node(map: &Map, id: NodeId) -> Node {
+    let name = name_of(map, id);
+    let seat = map.settings.seats.iter().find(|seat| seat.name == name);
+    let standbys = map.slots.iter().flat_map(|slot| &slot.standbys);
+    Node {
+        state: format!("{:?}", map.state(id)).to_lowercase(),
+        zone: seat.and_then(|seat| seat.zone.clone()),
+        slots: map.slots.iter().filter(|slot| slot.owner == id).count(),
+        standby_slots: standbys.filter(|holder| holder.node == id).count(),
+        shards: map.shards.iter().filter(|shard| shard.owner == id).count(),
+        doors: map.doors.iter().filter(|&&holder| holder == id).count(),
+        stats: None,
+        name,
+    }
+}
+
+pub(super) async fn drain(State(api): State<Api>, Path(name): Path<String>) -> Reply<Cluster> {
+    change(&api, Change::Drain(NodeId::of(&name))).await
+}
+
+pub(super) async fn undrain(State(api): State<Api>, Path(name): Path<String>) -> Reply<Cluster> {
+    change(&api, Change::Undrain(NodeId::of(&name))).await
+}
+
+async fn change(api: &Api, change: Change) -> Reply<Cluster> {
+    let before = api.view().await?;
+    api.handle.submit(change).await??;
+    // The change is made, even if it has caused an election.
+    Ok(Json(describe(&api.view().await.unwrap_or(before))))
+}

@@ -1,0 +1,130 @@
+//! This node's metrics, in the text format of Prometheus.
+//!
+//! Each node reports only on itself, so that a scrape works, and says so, without a majority.
+
+use std::fmt::Display;
+
+use axum::extract::State;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::IntoResponse;
+use cluster::{Map, NodeId, Status};
+use node::inspect::{BUCKETS_S, Histogram, PeerInfo, Stats};
+
+use super::{Api, Failure};
+
+const WANTED_COPIES: usize = 3;
+
+#[derive(Default)]
+struct Text(String);
+
+impl Text {
+    fn family(&mut self, name: &str, kind: &str, help: &str) {
+        self.0 += &format!("# HELP stratus_{name} {help}.\n# TYPE stratus_{name} {kind}\n");
+    }
+
+    fn sample(&mut self, name: &str, value: impl Display) {
+        self.0 += &format!("stratus_{name} {value}\n");
+    }
+
+    /// By Prometheus's convention the name says whether it is a counter.
+    fn table(&mut self, rows: &[(&str, u64, &str)]) {
+        for (name, value, help) in rows {
+            let counts = name.ends_with("_total");
+            self.family(name, if counts { "counter" } else { "gauge" }, help);
+            self.sample(name, value);
+        }
+    }
+
+    fn histogram(&mut self, name: &str, help: &str, histogram: &Histogram) {
+        self.family(name, "histogram", help);
+        let bounds = BUCKETS_S.iter().map(f64::to_string).chain(["+Inf".into()]);
+        let mut total = 0;
+        for (bound, count) in bounds.zip(histogram.counts) {
+            total += count;
+            self.sample(&format!("{name}_bucket{{le=\"{bound}\"}}"), total);
+        }
+        self.sample(&format!("{name}_sum"), histogram.sum_s);
+        self.sample(&format!("{name}_count"), total);
+    }
+}
+
+pub(super) async fn metrics(State(api): State<Api>) -> Result<impl IntoResponse, Failure> {
+    let status = api.handle.status().await?;
+    let both = api.handle.on_worker(|w, now| (w.stats(now), w.peers(now)));
+    let (stats, peers) = both.await?;
+    let me = NodeId::of(&api.handle.name);
+    let mut text = Text::default();
+    membership(&mut text, &status, me);
+    if let Some(map) = status.map.as_ref().filter(|_| status.has_majority) {
+        placement(&mut text, map, me, &peers);
+    }
+    work(&mut text, &stats);
+    sessions(&mut text, &peers);
+    Ok(([(CONTENT_TYPE, "text/plain; version=0.0.4")], text.0))
+}
+
+#[rustfmt::skip]
+fn membership(text: &mut Text, status: &Status, me: NodeId) {
+    text.table(&[
+        ("ready", status.ready.into(), "Whether this node votes and serves"),
+        ("has_majority", status.has_majority.into(), "Whether it is in touch with a majority"),
+        ("leader", (status.leader == Some(me)).into(), "Whether it leads the cluster log"),
+        ("settled", status.settled.into(), "Whether all copies are restored and nothing moves"),
+    ]);
+}
+
+#[rustfmt::skip]
+fn placement(text: &mut Text, map: &Map, me: NodeId, peers: &[PeerInfo]) {
+    let wanted = WANTED_COPIES.min(map.settings.seats.len());
+    let connected = peers.iter().filter(|peer| peer.session.is_some());
+    let slots = connected.filter_map(|peer| map.slot(cluster::slot_of(peer.address)));
+    let short = slots.filter(|slot| 1 + slot.standbys.len() < wanted).count();
+    let share = super::cluster::node(map, me);
+    text.table(&[
+        ("config_version", map.settings_version, "The version of the configuration in force"),
+        ("nodes_configured", map.settings.seats.len() as u64, "Nodes in the configuration"),
+        ("nodes_in_service", map.in_service().count() as u64, "Nodes that are up or drained"),
+        ("slots", share.slots as u64, "Groups of peers that this node owns"),
+        ("shards", share.shards as u64, "Groups of prefixes that this node decides"),
+        ("sessions_short_of_copies", short as u64, "Its sessions that lack a standby"),
+    ]);
+}
+
+#[rustfmt::skip]
+fn work(text: &mut Text, stats: &Stats) {
+    let count = &stats.counters;
+    text.table(&[
+        ("sessions", stats.sessions, "Established sessions that this node owns"),
+        ("copied_sessions", stats.copied_sessions, "Sessions that it copies for other owners"),
+        ("paths", stats.paths, "Paths in its shards"),
+        ("prefixes", stats.prefixes, "Prefixes in its decision table"),
+        ("tombstones", stats.tombstones, "Withdrawn prefixes that it still remembers"),
+        ("update_groups", stats.update_groups, "Different ways in which it encodes decisions"),
+        ("sessions_established_total", count.sessions_established, "Sessions established here"),
+        ("sessions_ended_total", count.sessions_ended, "Established sessions that ended here"),
+        ("sessions_taken_over_total", count.sessions_taken_over, "Sessions that moved here"),
+        ("received_bytes_total", count.received_bytes, "BGP bytes from peers"),
+        ("sent_bytes_total", count.sent_bytes, "BGP bytes for peers"),
+        ("unsendable_routes_total", count.unsendable_routes, "Routes that fit no UPDATE"),
+        ("refused_packets_total", count.refused_packets, "Foreign, damaged or forged packets"),
+    ]);
+    let help = "From proposing a batch of decisions to having it back from the cluster log";
+    text.histogram("commit_duration_seconds", help, &count.commit_time);
+}
+
+fn sessions(text: &mut Text, peers: &[PeerInfo]) {
+    let established = peers.iter().filter(|peer| peer.dialect.is_some());
+    let sessions = established.filter_map(|peer| Some((peer.address, peer.session.as_ref()?)));
+    text.family("peer_routes", "gauge", "Routes that a peer has announced");
+    for (peer, session) in sessions.clone() {
+        text.sample(&format!("peer_routes{{peer=\"{peer}\"}}"), session.routes);
+    }
+    let help = "The age of the oldest decision that has yet to be written for a peer";
+    text.family("peer_lag_seconds", "gauge", help);
+    for (peer, session) in sessions {
+        text.sample(
+            &format!("peer_lag_seconds{{peer=\"{peer}\"}}"),
+            session.lag_s,
+        );
+    }
+}

@@ -1,0 +1,252 @@
+//! What the API sends and takes. The command line reads these same types, and their comments
+//! become the OpenAPI description.
+
+use std::net::{IpAddr, Ipv4Addr};
+
+use ipnet::IpNet;
+use node::inspect::{SessionInfo, Stats};
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+
+/// Why a request failed.
+#[derive(Serialize, Deserialize, JsonSchema)]
+pub(crate) struct Problem {
+    pub(crate) error: String,
+}
+
+/// Who is in service, and who holds what.
+#[derive(Serialize, Deserialize, JsonSchema)]
+pub(crate) struct Cluster {
+    pub(crate) leader: Option<String>,
+    /// All copies are restored and no move is pending.
+    pub(crate) settled: bool,
+    pub(crate) config_version: u64,
+    pub(crate) nodes: Vec<Node>,
+}
+
+/// One node's share of the work. A slot is a group of peers that move together.
+#[derive(Serialize, Deserialize, JsonSchema)]
+pub(crate) struct Node {
+    pub(crate) name: String,
+    /// "up", "down", "joining", "draining" or "drained".
+    pub(crate) state: String,
+    pub(crate) zone: Option<String>,
+    pub(crate) slots: usize,
+    pub(crate) standby_slots: usize,
+    pub(crate) shards: usize,
+    pub(crate) doors: usize,
+    /// Only in a summary, and only if the node answered.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(crate) stats: Option<Stats>,
+}
+
+/// The cluster as one router.
+#[derive(Serialize, Deserialize, JsonSchema)]
+pub(crate) struct Summary {
+    /// The node that answered.
+    pub(crate) node: String,
+    pub(crate) asn: u32,
+    pub(crate) router_id: Ipv4Addr,
+    /// Established sessions, on the nodes that answered.
+    pub(crate) sessions: u64,
+    /// Prefixes that have a best path.
+    pub(crate) prefixes: u64,
+    /// Paths that passed import, on the nodes that answered.
+    pub(crate) paths: u64,
+    /// Nodes in service that did not answer.
+    pub(crate) silent_nodes: Vec<String>,
+    /// Seconds until an unconfirmed configuration is rolled back.
+    pub(crate) rollback_in_s: Option<u64>,
+    pub(crate) cluster: Cluster,
+}
+
+/// Which peers to list.
+#[derive(Default, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct PeerQuery {
+    /// Words that must each be part of the address, AS, group, description, state or owner.
+    pub(crate) search: Option<String>,
+    /// The most peers to list.
+    pub(crate) limit: Option<usize>,
+}
+
+/// Every peer that has a connection or its own entry, in order of address.
+#[derive(Serialize, Deserialize, JsonSchema)]
+pub(crate) struct Peers {
+    /// How many there are before `limit`.
+    pub(crate) total: usize,
+    /// Nodes in service that did not answer. Their sessions are missing.
+    pub(crate) silent_nodes: Vec<String>,
+    pub(crate) peers: Vec<Peer>,
+}
+
+/// An address: its configuration, its place in the cluster, and its session.
+#[derive(Serialize, Deserialize, JsonSchema)]
+pub(crate) struct Peer {
+    pub(crate) address: IpAddr,
+    /// That of its session, or "idle", "disabled", "unconfigured", or "unknown" if its owner is silent.
+    pub(crate) state: String,
+    pub(crate) group: Option<String>,
+    pub(crate) role: Option<config::Role>,
+    pub(crate) description: Option<String>,
+    pub(crate) owner: String,
+    pub(crate) standbys: Vec<String>,
+    pub(crate) session: Option<SessionInfo>,
+    /// Why its last session ended.
+    pub(crate) last_error: Option<String>,
+}
+
+/// Which routes to list. With no peer, they are the best paths, as iBGP peers get them.
+#[derive(Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct RouteQuery {
+    /// A prefix, or an address for its longest match. Default: all routes.
+    pub(crate) prefix: Option<String>,
+    #[serde(rename = "match")]
+    pub(crate) matching: Option<Match>,
+    /// What this peer has sent, before import policy.
+    pub(crate) from: Option<IpAddr>,
+    /// What this peer holds once it has caught up, after export policy.
+    pub(crate) to: Option<IpAddr>,
+}
+
+/// How routes are compared with the prefix that was asked for.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize, JsonSchema, clap::ValueEnum)]
+#[serde(rename_all = "lowercase")]
+pub(crate) enum Match {
+    /// That very prefix
+    Exact,
+    /// The longest prefix that covers it
+    Longest,
+    /// It, and every prefix inside it
+    Within,
+}
+
+/// One path to a prefix.
+#[derive(Serialize, Deserialize, JsonSchema)]
+pub(crate) struct Route {
+    #[schemars(with = "String")]
+    pub(crate) prefix: IpNet,
+    /// The peer that sent it.
+    pub(crate) from: IpAddr,
+    pub(crate) next_hop: IpAddr,
+    pub(crate) as_path: String,
+    pub(crate) origin: String,
+    pub(crate) local_pref: Option<u32>,
+    pub(crate) med: Option<u32>,
+    /// All three kinds, spelt as in a policy.
+    pub(crate) communities: Vec<String>,
+    pub(crate) originator_id: Option<Ipv4Addr>,
+    pub(crate) cluster_list: Vec<Ipv4Addr>,
+}
+
+/// What to explain.
+#[derive(Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct ExplainQuery {
+    /// A prefix, or an address for its longest match.
+    pub(crate) prefix: String,
+}
+
+/// Every path to a prefix, the best first.
+#[derive(Serialize, Deserialize, JsonSchema)]
+pub(crate) struct Explanation {
+    #[schemars(with = "String")]
+    pub(crate) prefix: IpNet,
+    /// The owner of the prefix's shard.
+    pub(crate) decided_by: String,
+    pub(crate) paths: Vec<Candidate>,
+}
+
+/// A path, and how far it came.
+#[derive(Serialize, Deserialize, JsonSchema)]
+pub(crate) struct Candidate {
+    /// The step at which it lost. The best path has none.
+    pub(crate) lost_at: Option<String>,
+    /// A path that was refused on import has none.
+    pub(crate) igp_cost: Option<u32>,
+    pub(crate) route: Route,
+}
+
+/// Something that happened.
+#[derive(Clone, Serialize, Deserialize, JsonSchema)]
+pub(crate) struct Event {
+    /// Milliseconds since 1970, by the clock of the node that answered.
+    pub(crate) time_ms: u64,
+    /// The node that saw it.
+    pub(crate) node: String,
+    pub(crate) peer: Option<IpAddr>,
+    pub(crate) text: String,
+}
+
+/// Which events to list.
+#[derive(Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct EventQuery {
+    /// Keep the answer open, and send events as they happen.
+    #[serde(default)]
+    pub(crate) follow: bool,
+}
+
+/// A version of the configuration.
+#[derive(Clone, Serialize, Deserialize, JsonSchema)]
+pub(crate) struct Revision {
+    pub(crate) version: u64,
+    /// Seconds since 1970. The file that the cluster started from has none.
+    pub(crate) time_s: Option<u64>,
+    pub(crate) comment: String,
+}
+
+/// A version of the configuration, with passwords hidden.
+#[derive(Serialize, Deserialize, JsonSchema)]
+pub(crate) struct ConfigText {
+    pub(crate) version: u64,
+    pub(crate) text: String,
+}
+
+/// Which version to show.
+#[derive(Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct ConfigQuery {
+    /// Default: the one in force.
+    pub(crate) version: Option<u64>,
+}
+
+/// A change of configuration.
+#[derive(Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Proposal {
+    pub(crate) source: Source,
+    /// Only say what would change.
+    #[serde(default)]
+    pub(crate) dry_run: bool,
+    /// Refuse the change unless this version is still in force.
+    pub(crate) if_version: Option<u64>,
+    /// Roll the change back unless it is confirmed within so many seconds.
+    pub(crate) confirm_within_s: Option<u64>,
+    /// Allow the change to take nodes out of the cluster.
+    #[serde(default)]
+    pub(crate) remove_nodes: bool,
+    /// For the history.
+    pub(crate) comment: Option<String>,
+}
+
+/// Where a new configuration comes from.
+#[derive(Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "lowercase")]
+pub(crate) enum Source {
+    /// TOML that names no other file.
+    Text(String),
+    /// A version in the history, or null for the one before that in force.
+    Version(Option<u64>),
+}
+
+/// What a change did, or would do.
+#[derive(Serialize, Deserialize, JsonSchema)]
+pub(crate) struct Outcome {
+    /// The version now in force.
+    pub(crate) version: u64,
+    /// False after a dry run, and if the configuration was the same already.
+    pub(crate) applied: bool,
+    pub(crate) diff: config::Diff,
+}

@@ -1,0 +1,126 @@
+//! The best paths as an MRT table dump (RFC 6396), for `bgpdump` and its kin.
+
+use std::collections::BTreeMap;
+use std::net::{IpAddr, Ipv4Addr};
+
+use axum::extract::State;
+use axum::response::Response;
+use bgp::{Family, Prefix};
+use bytes::{BufMut, Bytes};
+use futures_util::{StreamExt, stream};
+use node::inspect::{PeerInfo, RawRoute};
+use rib::ShardId;
+
+use super::questions::Question;
+use super::routes::{Listing, streamed};
+use super::{Api, Failure, unix_time};
+
+const TABLE_DUMP_V2: u16 = 13;
+const PEER_INDEX_TABLE: u16 = 1;
+const RIB_IPV4_UNICAST: u16 = 2;
+const RIB_IPV6_UNICAST: u16 = 4;
+
+struct Writer {
+    time_s: u32,
+    /// Place 0 stands for any peer whose session began after the dump did.
+    places: BTreeMap<IpAddr, u16>,
+    sequence: u32,
+}
+
+pub(super) async fn dump(State(api): State<Api>) -> Result<Response, Failure> {
+    let map = api.view().await?.map;
+    let poll = api
+        .ask_all::<Vec<PeerInfo>>(&map, |_| Question::Peers)
+        .await;
+    let peers: Vec<PeerInfo> = poll.answers.into_iter().flat_map(|(_, all)| all).collect();
+    let mut writer = Writer {
+        time_s: unix_time().as_secs() as u32,
+        places: BTreeMap::new(),
+        sequence: 0,
+    };
+    let index = writer.peer_index(api.running(&map)?.config.router.router_id, &peers);
+    let shards = stream::iter(ShardId::all()).then(move |shard| {
+        let api = api.clone();
+        async move { api.read(&Listing::Best, shard).await }
+    });
+    let records = shards.map(move |routes| Ok(writer.routes(&routes?)));
+    let all = stream::iter([Ok(index)]).chain(records);
+    Ok(streamed("application/octet-stream", all))
+}
+
+impl Writer {
+    fn record(&self, out: &mut Vec<u8>, subtype: u16, body: &[u8]) {
+        out.put_u32(self.time_s);
+        out.put_u16(TABLE_DUMP_V2);
+        out.put_u16(subtype);
+        out.put_u32(body.len() as u32);
+        out.put(body);
+    }
+
+    fn peer_index(&mut self, router_id: Ipv4Addr, peers: &[PeerInfo]) -> Bytes {
+        const FOUR_BYTE_AS: u8 = 2;
+        let nobody = (IpAddr::V4(Ipv4Addr::UNSPECIFIED), Ipv4Addr::UNSPECIFIED, 0);
+        let known = peers.iter().filter_map(|peer| {
+            let session = peer.session.as_ref()?;
+            Some((peer.address, session.router_id?, session.asn?))
+        });
+        let all: Vec<_> = [nobody].into_iter().chain(known).take(0xffff).collect();
+        let mut body = router_id.octets().to_vec();
+        // The view has no name.
+        body.put_u16(0);
+        body.put_u16(all.len() as u16);
+        for (place, (address, router_id, asn)) in (0..u16::MAX).zip(all) {
+            self.places.insert(address, place);
+            body.put_u8(FOUR_BYTE_AS | u8::from(address.is_ipv6()));
+            body.put(&router_id.octets()[..]);
+            body.put(&octets(address)[..]);
+            body.put_u32(asn);
+        }
+        let mut out = Vec::new();
+        self.record(&mut out, PEER_INDEX_TABLE, &body);
+        out.into()
+    }
+
+    fn routes(&mut self, routes: &[RawRoute]) -> Bytes {
+        let (mut out, mut body) = (Vec::new(), Vec::new());
+        for route in routes {
+            let Some(attributes) = attributes(route.prefix, &route.attrs) else {
+                continue;
+            };
+            body.clear();
+            body.put_u32(self.sequence);
+            self.sequence = self.sequence.wrapping_add(1);
+            route.prefix.write(&mut body);
+            body.put_u16(1);
+            body.put_u16(self.places.get(&route.from).copied().unwrap_or(0));
+            // A route's age is not kept, because no decision may depend on it.
+            body.put_u32(self.time_s);
+            body.put_u16(attributes.len() as u16);
+            body.put(&attributes[..]);
+            let subtype = match route.prefix.family() {
+                Family::Ipv4 => RIB_IPV4_UNICAST,
+                Family::Ipv6 => RIB_IPV6_UNICAST,
+            };
+            self.record(&mut out, subtype, &body);
+        }
+        out.into()
+    }
+}
+
+/// The attributes as on the wire, but MP_REACH_NLRI holds only the next hop (section 4.3.4).
+fn attributes(prefix: Prefix, canonical: &[u8]) -> Option<Vec<u8>> {
+    let (length, rest) = canonical.split_first()?;
+    let (next_hop, others) = rest.split_at_checked(usize::from(*length))?;
+    let header = match (prefix.family(), length) {
+        (Family::Ipv4, 4) => vec![0x40, 3, 4],
+        _ => vec![0x80, 14, length + 1, *length],
+    };
+    Some([others, &header, next_hop].concat()).filter(|all| all.len() <= 0xffff)
+}
+
+fn octets(address: IpAddr) -> Vec<u8> {
+    match address {
+        IpAddr::V4(address) => address.octets().to_vec(),
+        IpAddr::V6(address) => address.octets().to_vec(),
+    }
+}

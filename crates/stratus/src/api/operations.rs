@@ -1,0 +1,204 @@
+//! Everything that is served. One table gives both the router and the OpenAPI description, so
+//! that neither can have an operation that the other lacks.
+
+use axum::handler::Handler;
+use axum::http::header::CONTENT_TYPE;
+use axum::routing::{MethodFilter, MethodRouter, get, on};
+use axum::{Json, Router};
+use config::NewNode;
+use schemars::generate::SchemaSettings;
+use schemars::{JsonSchema, Schema, SchemaGenerator};
+use serde_json::{Value, json};
+
+use super::model::*;
+use super::{Api, cluster, events, metrics, mrt, peers, routes, settings};
+
+const JSON: &str = "application/json";
+
+/// The web page needs nothing but these.
+const PAGE: [(&str, &str, &str); 4] = [
+    ("/", "text/html", include_str!("../../web/index.html")),
+    ("/page.css", "text/css", include_str!("../../web/page.css")),
+    (
+        "/page.js",
+        "text/javascript",
+        include_str!("../../web/page.js"),
+    ),
+    (
+        "/icon.svg",
+        "image/svg+xml",
+        include_str!("../../web/icon.svg"),
+    ),
+];
+
+type Describe = fn(&mut SchemaGenerator) -> Schema;
+
+struct Operation {
+    method: &'static str,
+    path: &'static str,
+    summary: &'static str,
+    handler: MethodRouter<Api>,
+    query: Option<Describe>,
+    body: Option<Describe>,
+    reply: (&'static str, Describe),
+}
+
+#[rustfmt::skip]
+fn operations() -> Vec<Operation> {
+    vec![
+        op("get /live", "Whether the node's threads answer", cluster::live),
+        op("get /ready", "Whether the node votes and serves", cluster::ready),
+        op("get /metrics", "This node's metrics, for Prometheus", metrics::metrics),
+        op("get /v1/cluster", "Who is in service, and who holds what", cluster::cluster)
+            .gives::<Cluster>(),
+        op("get /v1/summary", "The cluster with every node's figures", cluster::summary)
+            .gives::<Summary>(),
+        op("get /v1/events", "Recent events, one to a line", events::list)
+            .query::<EventQuery>().streams::<Event>(),
+        op("get /v1/peers", "The peers", peers::list).query::<PeerQuery>().gives::<Peers>(),
+        op("get /v1/peers/{address}", "Any address, with or without a session", peers::one)
+            .gives::<Peer>(),
+        op("post /v1/peers/{address}/clear", "End a session; it may come back", peers::clear)
+            .gives::<Peer>(),
+        op("post /v1/peers/{address}/disable", "Keep a peer down", settings::disable)
+            .gives::<Outcome>(),
+        op("post /v1/peers/{address}/enable", "Let a peer up again", settings::enable)
+            .gives::<Outcome>(),
+        op("get /v1/routes", "Routes, one to a line, shard by shard", routes::list)
+            .query::<RouteQuery>().streams::<Route>(),
+        op("get /v1/explain", "Every path, and the step at which it lost", routes::explain)
+            .query::<ExplainQuery>().gives::<Explanation>(),
+        op("get /v1/mrt", "The best paths as MRT TABLE_DUMP_V2", mrt::dump)
+            .reply::<String>("application/octet-stream"),
+        op("get /v1/config", "The configuration, without passwords", settings::show)
+            .query::<ConfigQuery>().gives::<ConfigText>(),
+        op("post /v1/config", "Compare, apply or roll back", settings::propose)
+            .takes::<Proposal>().gives::<Outcome>(),
+        op("post /v1/config/confirm", "Call off a pending rollback", settings::confirm)
+            .gives::<Outcome>(),
+        op("get /v1/config/history", "Versions, the newest first", settings::history)
+            .gives::<Vec<Revision>>(),
+        op("post /v1/nodes", "Add a node", settings::add_node)
+            .takes::<NewNode>().gives::<Outcome>(),
+        op("delete /v1/nodes/{name}", "Drain a node, and take it out", settings::remove_node)
+            .gives::<Outcome>(),
+        op("post /v1/nodes/{name}/drain", "Begin to move everything off a node", cluster::drain)
+            .gives::<Cluster>(),
+        op("post /v1/nodes/{name}/undrain", "Let a node work again", cluster::undrain)
+            .gives::<Cluster>(),
+    ]
+}
+
+pub(super) fn router() -> Router<Api> {
+    let mut router = Router::new().route("/v1/openapi.json", get(async || Json(openapi())));
+    for operation in operations() {
+        router = router.route(operation.path, operation.handler);
+    }
+    for (path, kind, text) in PAGE {
+        router = router.route(path, get(async move || ([(CONTENT_TYPE, kind)], text)));
+    }
+    router
+}
+
+fn op<T: 'static>(
+    request: &'static str,
+    summary: &'static str,
+    handler: impl Handler<T, Api>,
+) -> Operation {
+    let (method, path) = request.split_once(' ').expect("a method and a path");
+    let filter = match method {
+        "post" => MethodFilter::POST,
+        "delete" => MethodFilter::DELETE,
+        _ => MethodFilter::GET,
+    };
+    Operation {
+        method,
+        path,
+        summary,
+        handler: on(filter, handler),
+        query: None,
+        body: None,
+        reply: ("text/plain", String::json_schema),
+    }
+}
+
+impl Operation {
+    fn query<T: JsonSchema>(mut self) -> Self {
+        self.query = Some(T::json_schema);
+        self
+    }
+
+    fn takes<T: JsonSchema>(mut self) -> Self {
+        self.body = Some(SchemaGenerator::subschema_for::<T>);
+        self
+    }
+
+    fn reply<T: JsonSchema>(mut self, kind: &'static str) -> Self {
+        self.reply = (kind, SchemaGenerator::subschema_for::<T>);
+        self
+    }
+
+    fn gives<T: JsonSchema>(self) -> Self {
+        self.reply::<T>(JSON)
+    }
+
+    fn streams<T: JsonSchema>(self) -> Self {
+        self.reply::<T>("application/x-ndjson")
+    }
+
+    fn parameters(&self, schemas: &mut SchemaGenerator) -> Vec<Value> {
+        let in_path = self.path.split(['{', '}']).skip(1).step_by(2).map(|name| {
+            json!({ "name": name, "in": "path", "required": true, "schema": { "type": "string" } })
+        });
+        let query = self
+            .query
+            .map_or(Value::Null, |query| query(schemas).into());
+        let required = query["required"].as_array();
+        let properties = query["properties"].as_object().into_iter().flatten();
+        let in_query = properties.map(|(name, schema)| {
+            let required = required.is_some_and(|names| names.iter().any(|other| other == name));
+            json!({ "name": name, "in": "query", "required": required, "schema": schema })
+        });
+        in_path.chain(in_query).collect()
+    }
+
+    fn describe(&self, schemas: &mut SchemaGenerator) -> Value {
+        let (kind, reply) = self.reply;
+        let mut description = json!({
+            "summary": self.summary,
+            "parameters": self.parameters(schemas),
+            "responses": {
+                "200": { "description": "Done", "content": { kind: { "schema": reply(schemas) } } },
+                "default": {
+                    "description": "Refused; 503 if the node has no majority",
+                    "content": { JSON: { "schema": schemas.subschema_for::<Problem>() } },
+                },
+            },
+        });
+        if let Some(body) = self.body {
+            description["requestBody"] =
+                json!({ "content": { JSON: { "schema": body(schemas) } } });
+        }
+        description
+    }
+}
+
+fn openapi() -> Value {
+    let mut settings = SchemaSettings::draft2020_12();
+    settings.definitions_path = "/components/schemas".into();
+    let mut schemas = settings.into_generator();
+    let mut paths = json!({});
+    for operation in operations() {
+        paths[operation.path][operation.method] = operation.describe(&mut schemas);
+    }
+    json!({
+        "openapi": "3.1.0",
+        "info": { "title": "Stratus", "version": env!("CARGO_PKG_VERSION") },
+        "paths": paths,
+        "security": [{}, { "token": [] }],
+        "components": {
+            "schemas": schemas.definitions(),
+            "securitySchemes": { "token": { "type": "http", "scheme": "bearer" } },
+        },
+    })
+}

@@ -1,0 +1,115 @@
+//! Peers. The configuration and the map say what and where one is; its owner says how it is.
+
+use std::collections::BTreeMap;
+use std::net::IpAddr;
+
+use axum::Json;
+use axum::extract::{Path, Query, State};
+use cluster::{Map, NodeId};
+use config::Config;
+use node::inspect::PeerInfo;
+
+use super::model::{Peer, PeerQuery, Peers};
+use super::questions::Question;
+use super::{Api, Failure, Reply, name_of};
+
+pub(super) async fn list(State(api): State<Api>, Query(query): Query<PeerQuery>) -> Reply<Peers> {
+    let map = api.view().await?.map;
+    let config = &api.running(&map)?.config;
+    let poll = api
+        .ask_all::<Vec<PeerInfo>>(&map, |_| Question::Peers)
+        .await;
+    let answered: Vec<NodeId> = poll.answers.iter().map(|(node, _)| *node).collect();
+
+    let mut known = BTreeMap::new();
+    let entries = config.peers().map(|(range, _)| range);
+    let single = entries.filter(|range| range.prefix_len() == range.max_prefix_len());
+    let disabled = config.router.disabled_peers.iter().copied();
+    for address in single.map(|range| range.addr()).chain(disabled) {
+        let heard = answered.contains(&owner(&map, address)?);
+        known.insert(address, heard.then(|| PeerInfo::idle(address)));
+    }
+    let reported = poll.answers.into_iter().flat_map(|(_, peers)| peers);
+    known.extend(reported.map(|info| (info.address, Some(info))));
+
+    let search = query.search.unwrap_or_default().to_lowercase();
+    let mut peers = Vec::new();
+    for (address, info) in known {
+        peers.push(describe(&map, config, address, info)?);
+    }
+    peers.retain(|peer| fits(peer, &search));
+    let total = peers.len();
+    peers.truncate(query.limit.unwrap_or(total));
+    Ok(Json(Peers {
+        total,
+        silent_nodes: poll.silent,
+        peers,
+    }))
+}
+
+fn fits(peer: &Peer, search: &str) -> bool {
+    if search.is_empty() {
+        return true;
+    }
+    let asn = peer.session.as_ref().and_then(|session| session.asn);
+    let asn = asn.map(|asn| format!("as{asn}"));
+    let optional = [&asn, &peer.group, &peer.description].map(|text| text.as_deref());
+    let optional = optional.map(Option::unwrap_or_default).join(" ");
+    let text = format!("{} {} {} {optional}", peer.address, peer.state, peer.owner).to_lowercase();
+    search.split_whitespace().all(|word| text.contains(word))
+}
+
+pub(super) async fn one(State(api): State<Api>, Path(address): Path<IpAddr>) -> Reply<Peer> {
+    let map = api.view().await?.map;
+    let info = api.ask(&map, owner(&map, address)?, Question::Peer(address));
+    let info = info.await.ok();
+    describe(&map, &api.running(&map)?.config, address, info).map(Json)
+}
+
+pub(super) async fn clear(State(api): State<Api>, Path(address): Path<IpAddr>) -> Reply<Peer> {
+    let map = api.view().await?.map;
+    let cleared = api.ask::<bool>(&map, owner(&map, address)?, Question::Clear(address));
+    if !cleared.await? {
+        return Err(Failure::not_found(format!("{address} has no session")));
+    }
+    one(State(api), Path(address)).await
+}
+
+fn slot(map: &Map, address: IpAddr) -> Result<&cluster::Slot, Failure> {
+    let slot = map.slot(cluster::slot_of(address));
+    slot.ok_or_else(|| Failure::unavailable("peers have not been placed yet"))
+}
+
+pub(super) fn owner(map: &Map, address: IpAddr) -> Result<NodeId, Failure> {
+    Ok(slot(map, address)?.owner)
+}
+
+/// `info` is missing if the owner did not answer.
+fn describe(
+    map: &Map,
+    config: &Config,
+    address: IpAddr,
+    info: Option<PeerInfo>,
+) -> Result<Peer, Failure> {
+    let (slot, configured) = (slot(map, address)?, config.peer(address));
+    let state = match info.as_ref().map(|info| &info.session) {
+        _ if config.router.disabled_peers.contains(&address) => "disabled",
+        Some(Some(session)) => &session.state,
+        _ if configured.is_none() => "unconfigured",
+        Some(None) => "idle",
+        None => "unknown",
+    };
+    let state = state.to_owned();
+    let info = info.unwrap_or_else(|| PeerInfo::idle(address));
+    Ok(Peer {
+        address,
+        state,
+        group: configured.map(|peer| peer.group.name.clone()),
+        role: configured.map(|peer| peer.group.role),
+        description: configured.and_then(|peer| peer.description.clone()),
+        owner: name_of(map, slot.owner),
+        standbys: slot.standbys.iter().map(|s| name_of(map, s.node)).collect(),
+        session: info.session,
+        last_error: info.last_error,
+    })
+}

@@ -1,0 +1,110 @@
+//! What one node's API asks of another's worker, or of its own.
+//!
+//! Each question takes a worker a fraction of a millisecond or reads one shard, and its answer is
+//! encoded after it has left the worker's thread.
+
+use std::net::IpAddr;
+use std::time::{Duration, Instant};
+
+use bgp::Prefix;
+use bytes::Bytes;
+use cluster::{Map, NodeId};
+use futures_util::future::join_all;
+use node::Worker;
+use rib::ShardId;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+use super::{Api, Failure, name_of};
+use crate::handle::Handle;
+
+/// How long an answer about all nodes waits for one that has just died.
+const PATIENCE: Duration = Duration::from_secs(1);
+
+/// New kinds go at the end, so that nodes of different releases still understand each other.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) enum Question {
+    Stats,
+    Peers,
+    Peer(IpAddr),
+    Received(IpAddr, u16),
+    Offers(Prefix),
+    Explain(Prefix),
+    Events { after: u64 },
+    Clear(IpAddr),
+}
+
+/// Answers [`Handle::ask`]. The answer is empty if the question could not be answered.
+pub(crate) async fn answer(handle: &Handle, question: Bytes) -> Bytes {
+    let Ok(question) = postcard::from_bytes(&question) else {
+        return Bytes::new();
+    };
+    match question {
+        Question::Stats => call(handle, |worker, now| worker.stats(now)).await,
+        Question::Peers => call(handle, |worker, now| worker.peers(now)).await,
+        Question::Peer(peer) => call(handle, move |worker, now| worker.peer(peer, now)).await,
+        Question::Received(peer, shard) if usize::from(shard) < rib::SHARDS => {
+            call(handle, move |worker, _| {
+                worker.received(peer, ShardId(shard))
+            })
+            .await
+        }
+        Question::Received(..) => Bytes::new(),
+        Question::Offers(prefix) => call(handle, move |worker, _| worker.offers(prefix)).await,
+        Question::Explain(prefix) => call(handle, move |worker, _| worker.explain(prefix)).await,
+        Question::Events { after } => call(handle, move |w, now| w.events(after, now)).await,
+        Question::Clear(peer) => call(handle, move |worker, now| worker.clear(peer, now)).await,
+    }
+}
+
+async fn call<T: Serialize + Send + 'static>(
+    handle: &Handle,
+    action: impl FnOnce(&mut Worker, Instant) -> T + Send + 'static,
+) -> Bytes {
+    let answer = handle.on_worker(action).await.ok();
+    let encoded = answer.and_then(|answer| postcard::to_stdvec(&answer).ok());
+    encoded.unwrap_or_default().into()
+}
+
+/// What the nodes in service said, and the names of those that said nothing.
+pub(super) struct Poll<T> {
+    pub(super) answers: Vec<(NodeId, T)>,
+    pub(super) silent: Vec<String>,
+}
+
+impl Api {
+    pub(super) async fn ask<T: DeserializeOwned>(
+        &self,
+        map: &Map,
+        node: NodeId,
+        question: Question,
+    ) -> Result<T, Failure> {
+        let exchange = async {
+            let question = postcard::to_stdvec(&question).ok()?;
+            let answer = self.handle.ask(node, question.into());
+            let answer = tokio::time::timeout(PATIENCE, answer).await.ok()?.ok()?;
+            postcard::from_bytes(&answer).ok()
+        };
+        let silent = || format!("{} did not answer; try again", name_of(map, node));
+        exchange.await.ok_or_else(|| Failure::unavailable(silent()))
+    }
+
+    pub(super) async fn ask_all<T: DeserializeOwned>(
+        &self,
+        map: &Map,
+        question: impl Fn(NodeId) -> Question,
+    ) -> Poll<T> {
+        let nodes: Vec<NodeId> = map.in_service().collect();
+        let asked: Vec<_> = nodes
+            .iter()
+            .map(|&n| self.ask(map, n, question(n)))
+            .collect();
+        let (mut answers, mut silent) = (Vec::new(), Vec::new());
+        for (node, answer) in nodes.into_iter().zip(join_all(asked).await) {
+            match answer {
+                Ok(answer) => answers.push((node, answer)),
+                Err(_) => silent.push(name_of(map, node)),
+            }
+        }
+        Poll { answers, silent }
+    }
+}

@@ -1,0 +1,260 @@
+//! Routes, and why one won.
+//!
+//! A listing is read a shard at a time, and the next shard only when the client has taken the last,
+//! so a million routes cost no more memory than four thousand. It is therefore not a snapshot, and
+//! sorted only within each shard.
+
+use std::collections::BTreeSet;
+use std::net::{IpAddr, Ipv4Addr};
+use std::time::Duration;
+
+use axum::Json;
+use axum::body::Body;
+use axum::extract::{Query, State};
+use axum::http::header::CONTENT_TYPE;
+use axum::response::{IntoResponse, Response};
+use bgp::{Attributes, Dialect, Prefix};
+use bytes::Bytes;
+use cluster::Map;
+use config::Role;
+use futures_util::{Stream, StreamExt, stream};
+use node::inspect::{Fate, PeerInfo, RawRoute, covering};
+use rib::{Path, ShardId, Treatment, shard_of};
+use serde::Serialize;
+
+use super::model::{Candidate, ExplainQuery, Explanation, Match, Route, RouteQuery};
+use super::questions::Question;
+use super::{Api, Failure, Reply, name_of, peers};
+
+/// After each shard, the worker that gave it is left alone for this long.
+const PAUSE: Duration = Duration::from_millis(3);
+const REFUSED: &str = "refused on import, by policy or as a loop";
+
+#[derive(Clone, Copy)]
+pub(super) enum Listing {
+    Best,
+    From(IpAddr),
+    To(IpAddr, Dialect),
+}
+
+impl Api {
+    /// One shard of a listing, in order.
+    pub(super) async fn read(
+        &self,
+        listing: &Listing,
+        shard: ShardId,
+    ) -> Result<Vec<RawRoute>, Failure> {
+        let _turn = self.listing.lock().await;
+        let map = self.view().await?.map;
+        let mut routes = match *listing {
+            Listing::Best => self.best(shard).await?.into_iter().map(|b| b.0).collect(),
+            Listing::From(peer) => self.received(&map, peer, shard).await?,
+            Listing::To(peer, dialect) => {
+                let best = self.best(shard).await?;
+                exported(&self.running(&map)?.config, peer, &dialect, best)?
+            }
+        };
+        routes.sort_by_key(|route| route.prefix);
+        tokio::time::sleep(PAUSE).await;
+        Ok(routes)
+    }
+
+    async fn best(&self, shard: ShardId) -> Result<Vec<(RawRoute, Role)>, Failure> {
+        let routes = self.handle.on_worker(move |worker, _| worker.best(shard));
+        let unready = "this node is still copying the table; ask another";
+        routes.await?.ok_or_else(|| Failure::unavailable(unready))
+    }
+
+    async fn received(
+        &self,
+        map: &Map,
+        peer: IpAddr,
+        shard: ShardId,
+    ) -> Result<Vec<RawRoute>, Failure> {
+        let question = Question::Received(peer, shard.0);
+        let runs: Option<Bytes> = self.ask(map, peers::owner(map, peer)?, question).await?;
+        let mut routes = Vec::new();
+        let read = rib::read_routes(&runs.ok_or_else(|| no_session(peer))?, |attrs, all| {
+            let attrs = attrs.unwrap_or_default();
+            routes.extend(all.iter().map(|one| RawRoute::new(one.prefix, peer, attrs)));
+        });
+        read.map_err(|error| Failure::unavailable(error.to_string()))?;
+        Ok(routes)
+    }
+
+    async fn listing(&self, query: &RouteQuery) -> Result<Listing, Failure> {
+        let map = self.view().await?.map;
+        let Some(peer) = query.from.or(query.to) else {
+            return Ok(Listing::Best);
+        };
+        let owner = peers::owner(&map, peer)?;
+        let info: PeerInfo = self.ask(&map, owner, Question::Peer(peer)).await?;
+        let dialect = info.dialect.ok_or_else(|| no_session(peer))?;
+        match (query.from, query.to) {
+            (Some(_), Some(_)) => Err(Failure::invalid("give `from` or `to`, not both")),
+            (Some(_), None) => Ok(Listing::From(peer)),
+            (None, _) => Ok(Listing::To(peer, dialect)),
+        }
+    }
+}
+
+fn no_session(peer: IpAddr) -> Failure {
+    Failure::not_found(format!("{peer} has no established session"))
+}
+
+/// No table is kept of what each peer was sent, so the export rules are run again.
+fn exported(
+    config: &config::Config,
+    peer: IpAddr,
+    dialect: &Dialect,
+    best: Vec<(RawRoute, Role)>,
+) -> Result<Vec<RawRoute>, Failure> {
+    let group = &config.peer(peer).ok_or_else(|| no_session(peer))?.group;
+    let treatment = Treatment::new(config, group, dialect);
+    let export = |(route, role): &(RawRoute, Role)| {
+        let path = Path {
+            id: 0,
+            source: route.from,
+            role: *role,
+            attrs: &route.attrs,
+        };
+        let attrs = treatment.preview(peer, route.prefix, &path)?;
+        Some(RawRoute::new(route.prefix, route.from, &attrs))
+    };
+    Ok(best.iter().filter_map(export).collect())
+}
+
+/// An address asks for its longest match, and a prefix for itself.
+fn parse(text: &str) -> Result<(Prefix, Match), Failure> {
+    let address = text.parse::<IpAddr>().map(|a| (a.into(), Match::Longest));
+    let either = address.or_else(|_| text.parse().map(|prefix| (prefix, Match::Exact)));
+    either.map_err(|error: bgp::BadPrefix| Failure::invalid(error.to_string()))
+}
+
+pub(super) async fn list(
+    State(api): State<Api>,
+    Query(query): Query<RouteQuery>,
+) -> Result<Response, Failure> {
+    let listing = api.listing(&query).await?;
+    let asked = query.prefix.as_deref().map(parse).transpose()?;
+    let asked = asked.map(|(prefix, implied)| (prefix, query.matching.unwrap_or(implied)));
+    let candidates: Vec<Prefix> = match asked {
+        Some((prefix, Match::Exact)) => vec![prefix],
+        Some((prefix, Match::Longest)) => covering(prefix).collect(),
+        _ => return Ok(every_shard(api, listing, asked.map(|(prefix, _)| prefix))),
+    };
+    let mut found = Vec::new();
+    for shard in BTreeSet::from_iter(candidates.iter().copied().map(shard_of)) {
+        let routes = api.read(&listing, shard).await?.into_iter();
+        found.extend(routes.filter(|route| candidates.contains(&route.prefix)));
+    }
+    let longest = found.iter().map(|route| route.prefix.len()).max();
+    found.retain(|route| Some(route.prefix.len()) == longest);
+    let lines = json_lines(found.iter().filter_map(readable));
+    Ok(streamed("application/x-ndjson", stream::iter([Ok(lines)])))
+}
+
+fn every_shard(api: Api, listing: Listing, within: Option<Prefix>) -> Response {
+    let lines = stream::iter(ShardId::all()).then(move |shard| {
+        let api = api.clone();
+        async move {
+            let mut routes = api.read(&listing, shard).await?;
+            routes.retain(|route| within.is_none_or(|outer| outer.contains(route.prefix)));
+            Ok(json_lines(routes.iter().filter_map(readable)))
+        }
+    });
+    streamed("application/x-ndjson", lines)
+}
+
+pub(super) async fn explain(
+    State(api): State<Api>,
+    Query(query): Query<ExplainQuery>,
+) -> Reply<Explanation> {
+    let map = api.view().await?.map;
+    let (mut prefix, matching) = parse(&query.prefix)?;
+    if matching == Match::Longest {
+        let longest = api.handle.on_worker(move |w, _| w.longest_match(prefix));
+        prefix = longest.await?.unwrap_or(prefix);
+    }
+    let moving = || Failure::unavailable("this prefix's shard is moving; try again");
+    let owner = map
+        .shards
+        .get(shard_of(prefix).place())
+        .ok_or_else(moving)?
+        .owner;
+    let fates: Option<Vec<Fate>> = api.ask(&map, owner, Question::Explain(prefix)).await?;
+    let fates = fates.ok_or_else(moving)?;
+    let offers = api.ask_all::<Vec<RawRoute>>(&map, |_| Question::Offers(prefix));
+    let offers = offers.await.answers.into_iter().flat_map(|(_, all)| all);
+
+    let accepted = fates.iter().filter_map(|fate| {
+        Some(Candidate {
+            lost_at: fate.lost_at.map(|step| step.to_string()),
+            igp_cost: Some(fate.igp_cost),
+            route: readable(&fate.route)?,
+        })
+    });
+    let refused = offers.filter(|offer| fates.iter().all(|fate| fate.route.from != offer.from));
+    let refused = refused.filter_map(|offer| {
+        Some(Candidate {
+            lost_at: Some(REFUSED.to_owned()),
+            igp_cost: None,
+            route: readable(&offer)?,
+        })
+    });
+    Ok(Json(Explanation {
+        prefix: prefix.into(),
+        decided_by: name_of(&map, owner),
+        paths: accepted.chain(refused).collect(),
+    }))
+}
+
+fn readable(route: &RawRoute) -> Option<Route> {
+    let attrs = Attributes::parse(&route.attrs).ok()?;
+    let standard = attrs.communities.iter();
+    let standard = standard.map(|value| format!("{}:{}", value >> 16, value & 0xffff));
+    let large = attrs.large_communities.iter();
+    let large = large.map(|[global, first, second]| format!("{global}:{first}:{second}"));
+    let extended = attrs.extended_communities.iter().copied().map(extended);
+    Some(Route {
+        prefix: route.prefix.into(),
+        from: route.from,
+        next_hop: attrs.next_hop,
+        as_path: attrs.as_path.to_string(),
+        origin: format!("{:?}", attrs.origin).to_lowercase(),
+        local_pref: attrs.local_pref,
+        med: attrs.med,
+        communities: standard.chain(large).chain(extended).collect(),
+        originator_id: attrs.originator_id,
+        cluster_list: attrs.cluster_list,
+    })
+}
+
+fn extended(value: u64) -> String {
+    let [kind, subtype, ..] = value.to_be_bytes();
+    let name = if subtype == 2 { "rt" } else { "ro" };
+    let (wide, short) = ((value >> 16) as u32, value as u16);
+    match (kind, subtype) {
+        (0, 2 | 3) => format!("{name}:{}:{}", (value >> 32) as u16, value as u32),
+        (1, 2 | 3) => format!("{name}:{}:{short}", Ipv4Addr::from(wide)),
+        (2, 2 | 3) => format!("{name}:{wide}:{short}"),
+        _ => format!("{value:#018x}"),
+    }
+}
+
+pub(super) fn json_lines(items: impl IntoIterator<Item = impl Serialize>) -> Bytes {
+    let mut out = Vec::new();
+    for item in items {
+        serde_json::to_writer(&mut out, &item).expect("plain data always serialises");
+        out.push(b'\n');
+    }
+    out.into()
+}
+
+/// A failure on the way breaks the connection, so that a short listing cannot pass for a whole one.
+pub(super) fn streamed(
+    kind: &'static str,
+    pieces: impl Stream<Item = Result<Bytes, Failure>> + Send + 'static,
+) -> Response {
+    ([(CONTENT_TYPE, kind)], Body::from_stream(pieces)).into_response()
+}

@@ -1,0 +1,244 @@
+//! Changing the configuration.
+//!
+//! Every change, whether a whole file or one node more, is a new text that replaces a named
+//! version. The cluster log refuses it if that version is no longer in force, so of two changes at
+//! once, one fails.
+
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use axum::Json;
+use axum::extract::{Path, Query, State};
+use cluster::{Change, Map, NodeId, Refusal, Settings};
+use config::{Config, NewNode};
+use tracing::warn;
+
+use super::history::History;
+use super::model::{ConfigQuery, ConfigText, Outcome, Proposal, Revision, Source};
+use super::{Api, Failure, Reply, WATCH_INTERVAL, lock, unix_time};
+
+const LONGEST_COMMENT: usize = 200;
+
+/// The configuration in force, parsed once.
+pub(super) struct Running {
+    version: u64,
+    settings: Arc<Settings>,
+    pub(super) config: Config,
+    history: History,
+    /// A confirmation's time runs from here, on each node's own monotonic clock.
+    first_seen: Instant,
+}
+
+impl Running {
+    /// How long until this configuration is rolled back, if it awaits confirmation.
+    pub(super) fn time_left(&self) -> Option<Duration> {
+        let allowed = Duration::from_secs(self.history.confirm_within_s?);
+        Some(allowed.saturating_sub(self.first_seen.elapsed()))
+    }
+
+    fn earlier(&self, version: Option<u64>) -> Result<(u64, Config), Failure> {
+        let missing = "the history has no such earlier version; see `stratus config history`";
+        let (version, text) = self
+            .history
+            .find(version)
+            .ok_or(Failure::not_found(missing))?;
+        Ok((version, Config::parse(text)?))
+    }
+
+    /// A further change would be undone with the unconfirmed one, or confirm it by accident.
+    fn require_confirmed(&self) -> Result<(), Failure> {
+        match self.time_left() {
+            None => Ok(()),
+            Some(_) => Err(Failure::conflict(format!(
+                "version {} awaits `stratus config confirm` or `stratus config rollback`",
+                self.version
+            ))),
+        }
+    }
+}
+
+impl Api {
+    pub(super) fn running(&self, map: &Map) -> Result<Arc<Running>, Failure> {
+        let mut cached = lock(&self.running);
+        if let Some(running) = &*cached
+            && running.version == map.settings_version
+            && running.settings == map.settings
+        {
+            return Ok(running.clone());
+        }
+        let running = Running {
+            version: map.settings_version,
+            settings: map.settings.clone(),
+            config: Config::parse(&map.settings.text)?,
+            history: History::decode(&map.settings.history),
+            first_seen: Instant::now(),
+        };
+        Ok(cached.insert(Arc::new(running)).clone())
+    }
+
+    async fn in_force(&self) -> Result<Arc<Running>, Failure> {
+        self.running(&self.view().await?.map)
+    }
+
+    /// Returns once a majority has `new` on disk.
+    async fn replace(
+        &self,
+        old: &Running,
+        new: &Config,
+        comment: String,
+        confirm_within_s: Option<u64>,
+    ) -> Reply<Outcome> {
+        if new.nodes.is_empty() {
+            return Err(Failure::invalid("the configuration has no [[node]]"));
+        }
+        let (now, text) = (unix_time().as_secs(), old.config.text());
+        let mut history = old.history.after(old.version, text, now, comment);
+        history.confirm_within_s = confirm_within_s;
+        let settings = Settings {
+            history: history.encode(),
+            ..node::settings(new)
+        };
+        let change = Change::Configure {
+            settings,
+            replaces_version: old.version,
+        };
+        self.handle.submit(change).await??;
+        Ok(outcome(old, new, true))
+    }
+
+    async fn edit(
+        &self,
+        comment: String,
+        edit: impl FnOnce(&Config) -> Result<Config, Failure>,
+    ) -> Reply<Outcome> {
+        let old = self.in_force().await?;
+        old.require_confirmed()?;
+        let new = edit(&old.config)?;
+        if new.text() == old.config.text() {
+            return Ok(outcome(&old, &new, false));
+        }
+        self.replace(&old, &new, comment, None).await
+    }
+}
+
+fn outcome(old: &Running, new: &Config, applied: bool) -> Json<Outcome> {
+    Json(Outcome {
+        version: old.version + u64::from(applied),
+        applied,
+        diff: Config::diff(&old.config, new),
+    })
+}
+
+pub(super) async fn show(
+    State(api): State<Api>,
+    Query(query): Query<ConfigQuery>,
+) -> Reply<ConfigText> {
+    let running = api.in_force().await?;
+    let version = query.version.unwrap_or(running.version);
+    let text = match version == running.version {
+        true => running.config.public_text(),
+        false => running.earlier(Some(version))?.1.public_text(),
+    };
+    Ok(Json(ConfigText { version, text }))
+}
+
+pub(super) async fn history(State(api): State<Api>) -> Reply<Vec<Revision>> {
+    let running = api.in_force().await?;
+    Ok(Json(running.history.revisions(running.version)))
+}
+
+pub(super) async fn propose(State(api): State<Api>, Json(asked): Json<Proposal>) -> Reply<Outcome> {
+    let old = api.in_force().await?;
+    let current = old.version;
+    if asked.if_version.is_some_and(|version| version != current) {
+        return Err(Refusal::Conflict { current }.into());
+    }
+    let (new, comment) = match &asked.source {
+        Source::Text(text) => (Config::parse(text)?, "applied a file".to_owned()),
+        Source::Version(version) => {
+            let (version, config) = old.earlier(*version)?;
+            (config, format!("rolled back to version {version}"))
+        }
+    };
+    let from_file = matches!(asked.source, Source::Text(_));
+    if asked.dry_run || (from_file && new.text() == old.config.text()) {
+        return Ok(outcome(&old, &new, false));
+    }
+    if from_file || asked.confirm_within_s.is_some() {
+        old.require_confirmed()?;
+    }
+    let mut dropped = old
+        .config
+        .nodes
+        .iter()
+        .filter(|n| new.node(&n.name).is_none());
+    if let Some(node) = dropped.next().filter(|_| !asked.remove_nodes) {
+        return Err(Failure::conflict(format!(
+            "this would take {} out of the cluster; if that is meant, add --remove-nodes",
+            node.name
+        )));
+    }
+    let comment = asked.comment.unwrap_or(comment);
+    let printable = comment.chars().filter(|c| !c.is_control());
+    let comment = printable.take(LONGEST_COMMENT).collect();
+    api.replace(&old, &new, comment, asked.confirm_within_s)
+        .await
+}
+
+pub(super) async fn confirm(State(api): State<Api>) -> Reply<Outcome> {
+    let old = api.in_force().await?;
+    if old.time_left().is_none() {
+        let error = "nothing awaits confirmation; `stratus config history` shows any rollback";
+        return Err(Failure::conflict(error));
+    }
+    let comment = format!("confirmed version {}", old.version);
+    api.replace(&old, &old.config, comment, None).await
+}
+
+/// Every node keeps the time, and whichever leads when it is up does the rollback.
+pub(super) async fn roll_back_when_due(api: Api) {
+    let attempt = async || {
+        let view = api.view().await.ok()?;
+        let running = api.running(&view.map).ok()?;
+        let leading = view.status.leader == Some(NodeId::of(&api.handle.name));
+        if !leading || !running.time_left()?.is_zero() {
+            return None;
+        }
+        let (version, config) = running.earlier(None).ok()?;
+        let comment = format!("not confirmed in time, so rolled back to version {version}");
+        api.replace(&running, &config, comment, None).await.err()
+    };
+    loop {
+        tokio::time::sleep(WATCH_INTERVAL).await;
+        if let Some(error) = attempt().await {
+            warn!(%error, "cannot roll the configuration back yet");
+        }
+    }
+}
+
+pub(super) async fn add_node(State(api): State<Api>, Json(node): Json<NewNode>) -> Reply<Outcome> {
+    let comment = format!("added node {}", node.name);
+    api.edit(comment, |old| Ok(old.with_node(&node)?)).await
+}
+
+pub(super) async fn remove_node(
+    State(api): State<Api>,
+    Path(name): Path<String>,
+) -> Reply<Outcome> {
+    let remove = |old: &Config| {
+        old.node(&name).ok_or(Refusal::UnknownNode)?;
+        Ok(old.without_node(&name)?)
+    };
+    api.edit(format!("removed node {name}"), remove).await
+}
+
+pub(super) async fn disable(State(api): State<Api>, Path(peer): Path<IpAddr>) -> Reply<Outcome> {
+    let disable = |old: &Config| Ok(old.with_peer_disabled(peer, true)?);
+    api.edit(format!("disabled peer {peer}"), disable).await
+}
+
+pub(super) async fn enable(State(api): State<Api>, Path(peer): Path<IpAddr>) -> Reply<Outcome> {
+    let enable = |old: &Config| Ok(old.with_peer_disabled(peer, false)?);
+    api.edit(format!("enabled peer {peer}"), enable).await
+}

@@ -1,0 +1,251 @@
+//! The command line's grammar. Its comments are the help text and the manual.
+
+use std::net::{IpAddr, SocketAddr};
+use std::path::PathBuf;
+
+use clap::{Args, Parser, Subcommand};
+
+use crate::api::model::Match;
+
+/// One BGP route reflector, spread across a cluster.
+///
+/// `run` starts a node. Most other commands ask a running node, and any node will do.
+#[derive(Parser)]
+#[command(name = "stratus", version)]
+pub(super) struct Arguments {
+    #[command(subcommand)]
+    pub(super) command: Command,
+    #[command(flatten)]
+    pub(super) connection: Connection,
+}
+
+#[derive(Args)]
+#[command(next_help_heading = "Asking a node")]
+pub(super) struct Connection {
+    /// The API of the node to ask
+    #[arg(long, global = true, env = "STRATUS_API", value_name = "ADDRESS:PORT")]
+    #[arg(default_value = "127.0.0.1:7180")]
+    pub(super) api: SocketAddr,
+    /// For an API that is not on loopback: the folder with ca.pem, and admin.token or reader.token
+    #[arg(long, global = true, env = "STRATUS_CREDENTIALS", value_name = "DIR")]
+    pub(super) credentials: Option<PathBuf>,
+    /// Print the API's JSON instead of text
+    #[arg(long, global = true)]
+    pub(super) json: bool,
+}
+
+#[derive(Subcommand)]
+pub(super) enum Command {
+    /// Run one node. SIGTERM drains it, and then it exits
+    Run {
+        /// The cluster's configuration. A newer one that was confirmed on disk wins over it
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+        /// Which of the configuration's nodes this is
+        #[arg(long, value_name = "NAME")]
+        node: String,
+        /// Where the node keeps the confirmed configuration
+        #[arg(long, value_name = "DIR")]
+        data_dir: PathBuf,
+    },
+    /// Make the certificates and tokens that are missing, and a first configuration if there is none
+    Init {
+        /// The cluster's configuration
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+    },
+    /// Show the router, a peer, routes or the nodes
+    #[command(subcommand)]
+    Show(Show),
+    /// Show every path to a prefix, and the step at which each lost
+    Explain {
+        /// A prefix, or an address for its longest match
+        prefix: String,
+    },
+    /// Show what has happened lately to nodes and sessions
+    Events {
+        /// Go on showing events as they happen
+        #[arg(short, long)]
+        follow: bool,
+    },
+    /// Check, compare and change the configuration
+    #[command(subcommand)]
+    Config(Configure),
+    /// Reset a session, or keep a peer down
+    #[command(subcommand)]
+    Peer(Peer),
+    /// Drain, add and remove nodes
+    #[command(subcommand)]
+    Node(Node),
+    /// Write routes to a file
+    #[command(subcommand)]
+    Dump(Dump),
+    /// Print the completion script for a shell
+    Completions {
+        /// The shell
+        shell: clap_complete::Shell,
+    },
+    /// Write the manual pages
+    Manual {
+        /// Where to put them
+        folder: PathBuf,
+    },
+}
+
+#[derive(Subcommand)]
+pub(super) enum Show {
+    /// The router and all its peers
+    Summary {
+        /// Only peers whose address, AS, group, description, state or owner has these words
+        search: Vec<String>,
+    },
+    /// One peer: its session, owner, standbys, moves, lag and last error
+    Peer {
+        /// The peer's address
+        address: IpAddr,
+    },
+    /// Best paths, or what one peer has sent or is sent
+    Route {
+        /// A prefix, or an address for its longest match. Default: every route
+        prefix: Option<String>,
+        /// Which routes count as matching it
+        #[arg(long = "match", value_name = "HOW", requires = "prefix")]
+        matching: Option<Match>,
+        /// What this peer has sent, before import policy
+        #[arg(long, value_name = "PEER", conflicts_with = "to")]
+        from: Option<IpAddr>,
+        /// What this peer holds once it has caught up, after export policy
+        #[arg(long, value_name = "PEER")]
+        to: Option<IpAddr>,
+    },
+    /// The nodes, and each one's share of the work
+    Cluster,
+}
+
+#[derive(Subcommand)]
+pub(super) enum Configure {
+    /// Check a file. No node is asked
+    Check {
+        /// The configuration
+        file: PathBuf,
+    },
+    /// Say what applying a file would change, and which sessions it would reset
+    Diff {
+        /// The configuration
+        file: PathBuf,
+    },
+    /// Put a file in force on all nodes at once
+    Apply {
+        /// The configuration
+        file: PathBuf,
+        #[command(flatten)]
+        options: ChangeOptions,
+    },
+    /// Keep a change that was made with --confirm-within
+    Confirm,
+    /// Go back to an earlier version
+    Rollback {
+        /// A number from `config history`. Default: the version before this one
+        version: Option<u64>,
+        #[command(flatten)]
+        options: ChangeOptions,
+    },
+    /// List the versions that can be gone back to
+    History,
+    /// Print the configuration, without its passwords
+    Show {
+        /// A number from `config history`. Default: the version in force
+        version: Option<u64>,
+    },
+    /// Print the file's JSON Schema
+    Schema,
+}
+
+#[derive(Args, Default)]
+pub(super) struct ChangeOptions {
+    /// Roll back unless `config confirm` follows within this time, such as 90s or 5m
+    #[arg(long, value_name = "TIME", value_parser = seconds)]
+    pub(super) confirm_within: Option<u64>,
+    /// Refuse if another version is in force, because somebody has changed it since your diff
+    #[arg(long, value_name = "NUMBER")]
+    pub(super) if_version: Option<u64>,
+    /// Allow the change to take nodes out of the cluster
+    #[arg(long)]
+    pub(super) remove_nodes: bool,
+    /// A note for the history
+    #[arg(short = 'm', long, value_name = "TEXT")]
+    pub(super) comment: Option<String>,
+}
+
+#[derive(Subcommand)]
+pub(super) enum Peer {
+    /// End its session. The peer may connect again at once
+    Clear {
+        /// The peer's address
+        address: IpAddr,
+    },
+    /// End its session and refuse new ones. This is a change of configuration
+    Disable {
+        /// The peer's address
+        address: IpAddr,
+    },
+    /// Undo `disable`
+    Enable {
+        /// The peer's address
+        address: IpAddr,
+    },
+}
+
+#[derive(Subcommand)]
+pub(super) enum Node {
+    /// Move all work off a node, and wait until that is done
+    Drain {
+        /// The node's name
+        name: String,
+    },
+    /// Let a drained node work again
+    Undrain {
+        /// The node's name
+        name: String,
+    },
+    /// Add a node to the configuration in force
+    Add {
+        /// The node's name
+        name: String,
+        /// Where other nodes reach it
+        #[arg(value_name = "ADDRESS:PORT")]
+        address: SocketAddr,
+        /// Its failure zone
+        #[arg(long)]
+        zone: Option<String>,
+        /// Its interface towards peers, if not that of [steering]
+        #[arg(long)]
+        interface: Option<String>,
+        /// Where its own API listens, if not on 127.0.0.1:7180
+        #[arg(long, value_name = "ADDRESS:PORT")]
+        node_api: Option<SocketAddr>,
+    },
+    /// Take a node, alive or dead, out of the configuration, and wait until it has left
+    Remove {
+        /// The node's name
+        name: String,
+    },
+}
+
+#[derive(Subcommand)]
+pub(super) enum Dump {
+    /// The best paths, as an MRT table dump
+    Mrt {
+        /// The file to write
+        file: PathBuf,
+    },
+}
+
+fn seconds(text: &str) -> Result<u64, &'static str> {
+    let mut units = [("s", 1), ("m", 60), ("h", 3600)].into_iter();
+    let seconds = units.find_map(|(unit, factor)| {
+        let number: u32 = text.strip_suffix(unit)?.parse().ok()?;
+        (number > 0).then(|| u64::from(number) * factor)
+    });
+    seconds.ok_or("write a number and a unit, such as 90s, 5m or 1h")
+}

@@ -1,0 +1,191 @@
+//! The command line's way to a node's API.
+
+use std::io::Write;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use bytes::Bytes;
+use http_body_util::{BodyExt, Full};
+use hyper::body::Incoming;
+use hyper::client::conn::http1::{self, SendRequest};
+use hyper::{Method, Request, header};
+use hyper_util::rt::TokioIo;
+use rustls::ClientConfig;
+use rustls::pki_types::{CertificateDer, pem::PemObject};
+use serde::{Serialize, de::DeserializeOwned};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+use tokio_rustls::TlsConnector;
+
+use super::args::Connection;
+use crate::api::{ADMIN_TOKEN, READER_TOKEN, model::Problem};
+
+/// Longer than a node itself waits for a change to be confirmed.
+const PATIENCE: Duration = Duration::from_secs(70);
+
+/// A request that has yet to be sent.
+pub(super) struct Call<'a> {
+    to: &'a Connection,
+    method: Method,
+    path: String,
+    body: Vec<u8>,
+}
+
+impl Connection {
+    pub(super) fn call(&self, method: Method, path: impl Into<String>) -> Call<'_> {
+        Call {
+            to: self,
+            method,
+            path: path.into(),
+            body: Vec::new(),
+        }
+    }
+
+    pub(super) fn get(&self, path: impl Into<String>) -> Call<'_> {
+        self.call(Method::GET, path)
+    }
+
+    pub(super) fn post(&self, path: impl Into<String>) -> Call<'_> {
+        self.call(Method::POST, path)
+    }
+
+    /// Prints `value` as text, or as JSON if that was asked for.
+    pub(super) fn print<T: Serialize>(
+        &self,
+        value: &T,
+        text: impl FnOnce(&T) -> String,
+    ) -> anyhow::Result<()> {
+        let text = match self.json {
+            true => serde_json::to_string_pretty(value)? + "\n",
+            false => text(value),
+        };
+        Ok(std::io::stdout().write_all(text.as_bytes())?)
+    }
+
+    async fn open(&self) -> anyhow::Result<(SendRequest<Full<Bytes>>, Option<String>)> {
+        let api = self.api;
+        let socket = TcpStream::connect(api).await.with_context(|| {
+            format!("cannot reach a node at {api}; start one, or name another with --api")
+        })?;
+        if api.ip().is_loopback() && self.credentials.is_none() {
+            return Ok((speak_http(socket).await?, None));
+        }
+        let missing = "an API that is not on loopback needs --credentials";
+        let (tls, token) = credentials(self.credentials.as_deref().context(missing)?)?;
+        let stream = tls.connect(api.ip().into(), socket).await;
+        let stream = stream.with_context(|| format!("cannot set up TLS with {api}"))?;
+        Ok((speak_http(stream).await?, Some(token)))
+    }
+}
+
+fn credentials(folder: &Path) -> anyhow::Result<(TlsConnector, String)> {
+    let missing = |name: &str| format!("cannot read {name} in {}", folder.display());
+    let authority = CertificateDer::from_pem_file(folder.join("ca.pem"));
+    let mut roots = rustls::RootCertStore::empty();
+    roots.add(authority.with_context(|| missing("ca.pem"))?)?;
+    let tls = ClientConfig::builder_with_provider(crate::links::provider());
+    let tls = tls
+        .with_safe_default_protocol_versions()?
+        .with_root_certificates(roots);
+    let read = |name| std::fs::read_to_string(folder.join(name));
+    let token = read(ADMIN_TOKEN).or_else(|_| read(READER_TOKEN));
+    let token = token.with_context(|| missing("admin.token or reader.token"))?;
+    Ok((
+        Arc::new(tls.with_no_client_auth()).into(),
+        token.trim().into(),
+    ))
+}
+
+async fn speak_http(
+    stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+) -> hyper::Result<SendRequest<Full<Bytes>>> {
+    let (sender, connection) = http1::handshake(TokioIo::new(stream)).await?;
+    tokio::spawn(connection);
+    Ok(sender)
+}
+
+impl Call<'_> {
+    pub(super) fn query(mut self, query: impl Serialize) -> anyhow::Result<Self> {
+        self.path += &format!("?{}", serde_urlencoded::to_string(query)?);
+        Ok(self)
+    }
+
+    pub(super) fn body(mut self, body: impl Serialize) -> anyhow::Result<Self> {
+        self.body = serde_json::to_vec(&body)?;
+        Ok(self)
+    }
+
+    async fn send(self) -> anyhow::Result<Incoming> {
+        let api = self.to.api;
+        let exchange = async {
+            let (mut sender, token) = self.to.open().await?;
+            let mut request = Request::builder().method(self.method).uri(self.path);
+            request = request.header(header::HOST, api.to_string());
+            request = request.header(header::CONTENT_TYPE, "application/json");
+            if let Some(token) = token {
+                request = request.header(header::AUTHORIZATION, format!("Bearer {token}"));
+            }
+            anyhow::Ok(sender.send_request(request.body(self.body.into())?).await?)
+        };
+        let response = timeout(PATIENCE, exchange).await;
+        let response = response.with_context(|| format!("{api} does not answer"))??;
+        let status = response.status();
+        if status.is_success() {
+            return Ok(response.into_body());
+        }
+        let body = response.collect().await?.to_bytes();
+        match serde_json::from_slice::<Problem>(&body) {
+            Ok(problem) => anyhow::bail!(problem.error),
+            Err(_) => anyhow::bail!("{status}: {}", String::from_utf8_lossy(&body)),
+        }
+    }
+
+    pub(super) async fn fetch<T: DeserializeOwned>(self) -> anyhow::Result<T> {
+        let body = self.send().await?.collect().await?.to_bytes();
+        serde_json::from_slice(&body).context("cannot read the node's answer")
+    }
+
+    /// Fetches the answer and prints it.
+    pub(super) async fn show<T: Serialize + DeserializeOwned>(
+        self,
+        text: impl FnOnce(&T) -> String,
+    ) -> anyhow::Result<()> {
+        self.to.print(&self.fetch().await?, text)
+    }
+
+    /// Hands on the answer's bytes as they come.
+    pub(super) async fn stream(
+        self,
+        mut take: impl FnMut(&[u8]) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        let mut body = self.send().await?;
+        while let Some(frame) = body.frame().await {
+            let frame = frame.context("the answer was cut short; try again, or another node")?;
+            frame.data_ref().map_or(Ok(()), |bytes| take(bytes))?;
+        }
+        Ok(())
+    }
+
+    /// Prints an answer that has one item to a line, as it comes.
+    pub(super) async fn show_each<T: DeserializeOwned>(
+        self,
+        mut text: impl FnMut(&T) -> String,
+    ) -> anyhow::Result<()> {
+        let (json, mut pending) = (self.to.json, Vec::new());
+        let take = |bytes: &[u8]| {
+            pending.extend_from_slice(bytes);
+            let whole = pending.iter().rposition(|&byte| byte == b'\n');
+            let mut out: Vec<u8> = pending.drain(..whole.map_or(0, |last| last + 1)).collect();
+            if !json {
+                let items = serde_json::Deserializer::from_slice(&out).into_iter();
+                let lines = items.map(|item| item.map(|item| text(&item)));
+                out = lines.collect::<Result<String, _>>()?.into_bytes();
+            }
+            Ok(std::io::stdout().write_all(&out)?)
+        };
+        self.stream(take).await
+    }
+}

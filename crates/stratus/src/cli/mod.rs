@@ -1,0 +1,279 @@
+//! The command line. All but `run`, `init` and `config check` is a thin client of the HTTP API.
+
+mod args;
+mod client;
+mod text;
+
+use std::io::{ErrorKind, Write};
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use clap::{CommandFactory, Parser};
+use config::{Config, NewNode};
+use hyper::Method;
+use serde_json::json;
+
+use crate::api::model::{
+    self, Cluster, ConfigQuery, ConfigText, EventQuery, ExplainQuery, Outcome, PeerQuery, Peers,
+    Proposal, RouteQuery, Source, Summary,
+};
+use crate::{init, run};
+use args::{Arguments, ChangeOptions, Command, Configure, Connection, Dump, Node, Peer, Show};
+
+const MOVE_PATIENCE: Duration = Duration::from_secs(120);
+const MOVE_POLL: Duration = Duration::from_millis(100);
+
+/// Does what the process's arguments say.
+pub(crate) fn main() -> anyhow::Result<()> {
+    let Arguments {
+        command,
+        connection,
+    } = Arguments::parse();
+    let api = &connection;
+    let outcome = match command {
+        Command::Run {
+            config,
+            node,
+            data_dir,
+        } => return run::run(&config, &node, &data_dir),
+        Command::Init { config } => init::init(&config),
+        Command::Show(what) => wait(show(api, what)),
+        Command::Explain { prefix } => {
+            let call = api.get("/v1/explain").query(ExplainQuery { prefix })?;
+            wait(call.show(text::explanation))
+        }
+        Command::Events { follow } => {
+            let call = api.get("/v1/events").query(EventQuery { follow })?;
+            wait(call.show_each(text::event))
+        }
+        Command::Config(what) => wait(configure(api, what)),
+        Command::Peer(what) => wait(peer(api, what)),
+        Command::Node(what) => wait(node(api, what)),
+        Command::Dump(Dump::Mrt { file }) => wait(dump(api, &file)),
+        Command::Completions { shell } => {
+            let mut script = Vec::new();
+            clap_complete::generate(shell, &mut Arguments::command(), "stratus", &mut script);
+            Ok(std::io::stdout().write_all(&script)?)
+        }
+        Command::Manual { folder } => Ok(clap_mangen::generate_to(Arguments::command(), folder)?),
+    };
+    // A reader such as `head` may stop when it has had enough.
+    outcome.or_else(|error| match error.downcast_ref::<std::io::Error>() {
+        Some(cause) if cause.kind() == ErrorKind::BrokenPipe => Ok(()),
+        _ => Err(error),
+    })
+}
+
+fn wait(work: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
+    run::runtime()?.block_on(work)
+}
+
+async fn show(api: &Connection, what: Show) -> anyhow::Result<()> {
+    match what {
+        Show::Summary { search } => {
+            let query = PeerQuery {
+                search: Some(search.join(" ")),
+                limit: None,
+            };
+            let summary: Summary = api.get("/v1/summary").fetch().await?;
+            let peers: Peers = api.get("/v1/peers").query(query)?.fetch().await?;
+            let both = json!({ "summary": summary, "peers": peers.peers });
+            api.print(&both, |_| {
+                text::summary(&summary) + "\n" + &text::peers(&peers)
+            })
+        }
+        Show::Peer { address } => {
+            api.get(format!("/v1/peers/{address}"))
+                .show(text::peer)
+                .await
+        }
+        Show::Route {
+            prefix,
+            matching,
+            from,
+            to,
+        } => {
+            let query = RouteQuery {
+                prefix,
+                matching,
+                from,
+                to,
+            };
+            let mut heading = Some(text::route_heading());
+            let line = |route: &_| heading.take().unwrap_or_default() + &text::route(route);
+            api.get("/v1/routes").query(query)?.show_each(line).await?;
+            if heading.is_some() && !api.json {
+                eprintln!("No route.");
+            }
+            Ok(())
+        }
+        Show::Cluster => api.get("/v1/summary").show(text::cluster).await,
+    }
+}
+
+async fn configure(api: &Connection, what: Configure) -> anyhow::Result<()> {
+    let read = |file| anyhow::Ok(Source::Text(Config::load(file)?.text().to_owned()));
+    match what {
+        Configure::Check { file } => {
+            let config = Config::load(&file)?;
+            let (nodes, peers) = (config.nodes.len(), config.peers().count());
+            let file = file.display();
+            let verdict = format!("{file} is valid. Nodes: {nodes}. Peers and ranges: {peers}.\n");
+            api.print(&json!({ "nodes": nodes, "peers": peers }), |_| verdict)
+        }
+        Configure::Diff { file } => propose(api, read(file)?, None).await,
+        Configure::Apply { file, options } => propose(api, read(file)?, Some(options)).await,
+        Configure::Rollback { version, options } => {
+            propose(api, Source::Version(version), Some(options)).await
+        }
+        Configure::Confirm => {
+            let text = |done: &Outcome| format!("Confirmed, as version {}.\n", done.version);
+            api.post("/v1/config/confirm").show(text).await
+        }
+        Configure::History => {
+            let call = api.get("/v1/config/history");
+            call.show(|all: &Vec<_>| text::history(all)).await
+        }
+        Configure::Show { version } => {
+            let call = api.get("/v1/config").query(ConfigQuery { version })?;
+            call.show(|shown: &ConfigText| shown.text.clone()).await
+        }
+        Configure::Schema => Ok(std::io::stdout().write_all(config::schema().as_bytes())?),
+    }
+}
+
+/// Without options, it only asks what would change.
+async fn propose(
+    api: &Connection,
+    source: Source,
+    options: Option<ChangeOptions>,
+) -> anyhow::Result<()> {
+    let dry_run = options.is_none();
+    let options = options.unwrap_or_default();
+    let proposal = Proposal {
+        source,
+        dry_run,
+        if_version: options.if_version,
+        confirm_within_s: options.confirm_within,
+        remove_nodes: options.remove_nodes,
+        comment: options.comment,
+    };
+    let text = |outcome: &Outcome| match options.confirm_within.filter(|_| outcome.applied) {
+        Some(seconds) => format!(
+            "{}It is rolled back unless you run `stratus config confirm` within {seconds} s.\n",
+            text::outcome(outcome)
+        ),
+        None => text::outcome(outcome),
+    };
+    api.post("/v1/config").body(proposal)?.show(text).await
+}
+
+async fn peer(api: &Connection, what: Peer) -> anyhow::Result<()> {
+    let call = |address, verb| api.post(format!("/v1/peers/{address}/{verb}"));
+    match what {
+        Peer::Clear { address } => {
+            let text = |_: &model::Peer| format!("Ended the session with {address}.\n");
+            call(address, "clear").show(text).await
+        }
+        Peer::Disable { address } => call(address, "disable").show(text::outcome).await,
+        Peer::Enable { address } => call(address, "enable").show(text::outcome).await,
+    }
+}
+
+async fn node(api: &Connection, what: Node) -> anyhow::Result<()> {
+    match what {
+        Node::Drain { name } => {
+            let _: Cluster = api.post(format!("/v1/nodes/{name}/drain")).fetch().await?;
+            let drained = |state: Option<&str>| matches!(state, Some("drained" | "down"));
+            let cluster = await_state(api, &name, drained).await?;
+            api.print(&cluster, |_| {
+                format!("{name} holds nothing, and can be stopped.\n")
+            })
+        }
+        Node::Undrain { name } => {
+            let call = api.post(format!("/v1/nodes/{name}/undrain"));
+            call.show(|_: &Cluster| format!("{name} may take work again.\n"))
+                .await
+        }
+        Node::Add {
+            name,
+            address,
+            zone,
+            interface,
+            node_api,
+        } => {
+            let node = NewNode {
+                name,
+                address,
+                api: node_api,
+                zone,
+                interface,
+            };
+            api.post("/v1/nodes").body(node)?.show(text::outcome).await
+        }
+        Node::Remove { name } => {
+            let asked = api.get("/v1/summary").fetch::<Summary>().await?.node;
+            anyhow::ensure!(
+                asked != name,
+                "{name} cannot see itself leave; ask another node"
+            );
+            let call = api.call(Method::DELETE, format!("/v1/nodes/{name}"));
+            let outcome: Outcome = call.fetch().await?;
+            await_state(api, &name, |state| state.is_none()).await?;
+            api.print(&outcome, |done| {
+                format!("{}{name} has left.\n", text::outcome(done))
+            })
+        }
+    }
+}
+
+async fn await_state(
+    api: &Connection,
+    name: &str,
+    reached: impl Fn(Option<&str>) -> bool,
+) -> anyhow::Result<Cluster> {
+    let deadline = Instant::now() + MOVE_PATIENCE;
+    loop {
+        // There is no majority for a moment when the leader hands over.
+        let cluster = api.get("/v1/cluster").fetch::<Cluster>().await;
+        let done = cluster.as_ref().is_ok_and(|cluster| {
+            let node = cluster.nodes.iter().find(|node| node.name == name);
+            reached(node.map(|node| node.state.as_str()))
+        });
+        if done {
+            return cluster;
+        }
+        if Instant::now() > deadline {
+            cluster?;
+            anyhow::bail!(
+                "{name} still holds work, which goes on moving; see `stratus show cluster`"
+            );
+        }
+        tokio::time::sleep(MOVE_POLL).await;
+    }
+}
+
+async fn dump(api: &Connection, path: &Path) -> anyhow::Result<()> {
+    let name = path.display();
+    let mut file = std::fs::File::create(path).with_context(|| format!("cannot write {name}"))?;
+    let mut bytes = 0;
+    let write = |piece: &[u8]| {
+        bytes += piece.len();
+        Ok(file.write_all(piece)?)
+    };
+    api.get("/v1/mrt").stream(write).await?;
+    api.print(&json!({ "bytes": bytes }), |_| {
+        format!("Wrote {bytes} bytes to {name}.\n")
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_grammar_is_consistent() {
+        Arguments::command().debug_assert();
+    }
+}

@@ -1,0 +1,267 @@
+//! The API's answers, laid out for a terminal.
+
+use std::fmt::Display;
+
+use node::inspect::{SessionInfo, Stats};
+
+use crate::api::model::{Event, Explanation, Outcome, Peer, Peers, Revision, Route, Summary};
+
+/// The cells of a row, from values of any types.
+macro_rules! row {
+    ($($cell:expr),* $(,)?) => { vec![$($cell.to_string()),*] };
+}
+
+/// Each column is as wide as its widest cell.
+fn table(rows: impl IntoIterator<Item = Vec<String>>) -> String {
+    let rows: Vec<_> = rows.into_iter().collect();
+    let mut widths = vec![0; rows.iter().map(Vec::len).max().unwrap_or(0)];
+    for (column, cell) in rows.iter().flat_map(|row| row.iter().enumerate()) {
+        widths[column] = cell.len().max(widths[column]);
+    }
+    let line = |row: &Vec<String>| {
+        let cells = row
+            .iter()
+            .zip(&widths)
+            .map(|(cell, width)| format!("{cell:width$}  "));
+        format!("{}\n", cells.collect::<String>().trim_end())
+    };
+    rows.iter().map(line).collect()
+}
+
+fn heading(names: &str) -> Vec<String> {
+    names.split(", ").map(str::to_owned).collect()
+}
+
+fn or_dash(value: Option<impl Display>) -> String {
+    value.map_or_else(|| "-".to_owned(), |value| value.to_string())
+}
+
+fn duration(seconds: u64) -> String {
+    let (minutes, hours) = (seconds / 60, seconds / 3600);
+    match hours {
+        24.. => format!("{}d{:02}h", hours / 24, hours % 24),
+        _ => format!("{hours:02}:{:02}:{:02}", minutes % 60, seconds % 60),
+    }
+}
+
+fn date(unix_ms: u64) -> String {
+    let time = std::time::UNIX_EPOCH + std::time::Duration::from_millis(unix_ms);
+    humantime::format_rfc3339_millis(time).to_string()
+}
+
+pub(super) fn summary(summary: &Summary) -> String {
+    let Summary {
+        asn,
+        router_id,
+        sessions,
+        prefixes,
+        paths,
+        cluster,
+        ..
+    } = summary;
+    let up = cluster
+        .nodes
+        .iter()
+        .filter(|node| node.state == "up")
+        .count();
+    let mut text = format!(
+        "Router {router_id}, AS {asn}, configuration version {}\n\
+         {up} of {} nodes up, led by {}, {}\n\
+         {sessions} sessions, {prefixes} prefixes, {paths} paths\n",
+        cluster.config_version,
+        cluster.nodes.len(),
+        or_dash(cluster.leader.as_ref()),
+        if cluster.settled {
+            "settled"
+        } else {
+            "not settled"
+        },
+    );
+    if !summary.silent_nodes.is_empty() {
+        let silent = summary.silent_nodes.join(", ");
+        text += &format!("Incomplete: no answer from {silent}\n");
+    }
+    if let Some(seconds) = summary.rollback_in_s {
+        text += &format!("Unconfirmed: the configuration is rolled back in {seconds} s\n");
+    }
+    text
+}
+
+pub(super) fn cluster(all: &Summary) -> String {
+    let rows = all.cluster.nodes.iter().map(|node| {
+        let stat = |pick: fn(&Stats) -> u64| or_dash(node.stats.as_ref().map(pick));
+        row![
+            node.name,
+            node.state,
+            or_dash(node.zone.as_ref()),
+            stat(|stats| stats.sessions),
+            stat(|stats| stats.copied_sessions),
+            node.slots,
+            node.shards,
+            stat(|stats| stats.paths),
+            node.doors,
+        ]
+    });
+    let heading = heading("NODE, STATE, ZONE, SESSIONS, COPIES, SLOTS, SHARDS, PATHS, DOORS");
+    summary(all) + "\n" + &table([heading].into_iter().chain(rows))
+}
+
+pub(super) fn peers(all: &Peers) -> String {
+    let rows = all.peers.iter().map(|peer| {
+        let session = peer.session.as_ref();
+        let trouble = peer
+            .last_error
+            .as_ref()
+            .filter(|_| peer.state != "established");
+        row![
+            peer.address,
+            or_dash(session.and_then(|session| session.asn)),
+            or_dash(peer.group.as_ref()),
+            peer.state,
+            or_dash(session.and_then(|session| session.uptime_s).map(duration)),
+            or_dash(session.map(|session| session.routes)),
+            or_dash(session.map(|session| format!("{:.1}s", session.lag_s))),
+            peer.owner,
+            trouble
+                .or(peer.description.as_ref())
+                .map_or("", String::as_str),
+        ]
+    });
+    let heading = heading("PEER, AS, GROUP, STATE, UP, ROUTES, LAG, OWNER, NOTE");
+    table([heading].into_iter().chain(rows))
+}
+
+pub(super) fn peer(peer: &Peer) -> String {
+    let standbys = Some(peer.standbys.join(", ")).filter(|names| !names.is_empty());
+    let mut rows = vec![
+        row!["Peer", peer.address],
+        row!["Description", or_dash(peer.description.as_ref())],
+        row!["Group", or_dash(peer.group.as_ref())],
+        row!["Role", or_dash(peer.role)],
+        row!["State", peer.state],
+        row!["Owner", peer.owner],
+        row!["Standbys", or_dash(standbys)],
+    ];
+    rows.extend(peer.session.iter().flat_map(session));
+    rows.push(row!["Last error", or_dash(peer.last_error.as_ref())]);
+    table(rows)
+}
+
+fn session(session: &SessionInfo) -> Vec<Vec<String>> {
+    let SessionInfo {
+        routes,
+        received_bytes,
+        sent_bytes,
+        backlog_bytes,
+        lag_s,
+        ..
+    } = session;
+    vec![
+        row!["Up", or_dash(session.uptime_s.map(duration))],
+        row!["Moves", session.moves],
+        row!["AS", or_dash(session.asn)],
+        row!["Router id", or_dash(session.router_id)],
+        row!["Hold time", or_dash(session.hold_time_s)],
+        row!["Families", session.families.join(", ")],
+        row![
+            "Received",
+            format!("{routes} routes, {received_bytes} bytes")
+        ],
+        row!["Sent", format!("{sent_bytes} bytes")],
+        row![
+            "Lag",
+            format!("{lag_s:.1} s, {backlog_bytes} bytes waiting")
+        ],
+        row!["Faulty UPDATEs", session.faulty_updates],
+    ]
+}
+
+/// A listing streams, so its columns cannot wait for the widest cell.
+fn route_line([prefix, next_hop, from, preference, med, path]: [&str; 6]) -> String {
+    format!("{prefix:<19} {next_hop:<15} {from:<15} {preference:>7} {med:>6}  {path}\n")
+}
+
+pub(super) fn route_heading() -> String {
+    route_line(["PREFIX", "NEXT HOP", "FROM", "LOCPREF", "MED", "PATH"])
+}
+
+pub(super) fn route(route: &Route) -> String {
+    route_line([
+        &route.prefix.to_string(),
+        &route.next_hop.to_string(),
+        &route.from.to_string(),
+        &or_dash(route.local_pref),
+        &or_dash(route.med),
+        &path(route),
+    ])
+}
+
+/// The AS path, the origin's letter, and any communities.
+fn path(route: &Route) -> String {
+    let origin = match route.origin.as_str() {
+        "igp" => "i",
+        "egp" => "e",
+        _ => "?",
+    };
+    let path = format!(
+        "{} {origin}  {}",
+        route.as_path,
+        route.communities.join(" ")
+    );
+    path.trim().to_owned()
+}
+
+pub(super) fn explanation(explanation: &Explanation) -> String {
+    let Explanation {
+        prefix,
+        decided_by,
+        paths,
+    } = explanation;
+    if paths.is_empty() {
+        return format!("No peer has announced {prefix}.\n");
+    }
+    let rows = paths.iter().map(|candidate| {
+        let route = &candidate.route;
+        let lost = candidate.lost_at.as_ref();
+        row![
+            lost.map_or("best".to_owned(), |step| format!("lost: {step}")),
+            route.from,
+            route.next_hop,
+            or_dash(route.local_pref),
+            or_dash(route.med),
+            or_dash(candidate.igp_cost),
+            path(route),
+        ]
+    });
+    let heading = heading("RESULT, FROM, NEXT HOP, LOCPREF, MED, IGP, PATH");
+    format!("{prefix}, decided by {decided_by}\n") + &table([heading].into_iter().chain(rows))
+}
+
+pub(super) fn event(event: &Event) -> String {
+    let subject = event.peer.map(|peer| format!("{peer} on {}: ", event.node));
+    let (time, subject) = (date(event.time_ms), subject.unwrap_or_default());
+    format!("{time}  {subject}{}\n", event.text)
+}
+
+pub(super) fn history(revisions: &[Revision]) -> String {
+    let rows = revisions.iter().map(|revision| {
+        let time = revision
+            .time_s
+            .map(|seconds| date(seconds * 1000).replace(".000", ""));
+        row![revision.version, or_dash(time), revision.comment]
+    });
+    table([heading("VERSION, TIME, COMMENT")].into_iter().chain(rows))
+}
+
+pub(super) fn outcome(
+    Outcome {
+        version,
+        applied,
+        diff,
+    }: &Outcome,
+) -> String {
+    match applied {
+        true => format!("{diff}Version {version} is in force, and on a majority of the disks.\n"),
+        false => format!("{diff}Compared with version {version}, which stays in force.\n"),
+    }
+}

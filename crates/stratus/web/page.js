@@ -1,0 +1,226 @@
+// The page polls the same API as the command line. Whatever a peer could have written reaches the
+// document only as text, never as markup.
+
+const POINTS = 120;
+const LISTED_PEERS = 200;
+const NEWS_MS = 15000;
+// The buckets of `commit_time`, as the API describes them.
+const BUCKETS_MS = [0.5, 1, 2, 5, 10, 20, 50, 100, 200, 500, 1000, 2000, Infinity];
+
+const byId = (id) => document.getElementById(id);
+const number = (value) => value?.toLocaleString("en") ?? "–";
+const sum = (values) => values.reduce((total, value) => total + value, 0);
+
+function element(tag, className, ...children) {
+  const made = Object.assign(document.createElement(tag), { className });
+  made.append(...children.map((child) => child ?? "–"));
+  return made;
+}
+
+function fill(id, headings, rows) {
+  const row = (tag, cells) => element("tr", "", ...cells.map((cell) => element(tag, "", cell)));
+  const head = rows.length && headings.length ? [row("th", headings)] : [];
+  byId(id).replaceChildren(...head, ...rows.map((cells) => row("td", cells)));
+}
+
+async function ask(path) {
+  const url = new URL(path, location.origin + location.pathname);
+  const response = await fetch(url, { signal: AbortSignal.timeout(5000) }).catch(() => {
+    throw new Error("This node does not answer. Every other node serves the same page.");
+  });
+  if (!response.ok) throw new Error((await response.json()).error);
+  return response;
+}
+
+function bytesPerSecond(rate) {
+  const power = Math.max(0, Math.min(3, Math.floor(Math.log10(rate || 1) / 3)));
+  return `${(rate / 1000 ** power).toFixed(power ? 1 : 0)} ${["B", "kB", "MB", "GB"][power]}/s`;
+}
+
+function duration(seconds) {
+  if (seconds == null) return null;
+  const clock = new Date(seconds * 1000).toISOString().slice(11, 19);
+  return seconds < 86400 ? clock : `${Math.floor(seconds / 86400)}d ${clock}`;
+}
+
+// Totals and rates
+
+const samples = [];
+
+/** How much a counter rose on each node that answered both times. */
+function rises(before, after, pick) {
+  return after.nodes.flatMap((node) => {
+    const earlier = before.nodes.find((other) => other.name === node.name)?.stats;
+    return earlier && node.stats ? [Math.max(0, pick(node.stats.counters) - pick(earlier.counters))] : [];
+  });
+}
+
+function commitP99(before, after) {
+  const counts = BUCKETS_MS.map((_, at) => sum(rises(before, after, (c) => c.commit_time.counts[at])));
+  let left = sum(counts) * 0.99;
+  return left ? BUCKETS_MS[counts.findIndex((count) => (left -= count) <= 0)] : 0;
+}
+
+function sample(summary) {
+  const now = { ...summary, nodes: summary.cluster.nodes, time: performance.now() };
+  const before = samples.at(-2) ?? now;
+  const rate = (pick) => (sum(rises(before, now, pick)) * 1000) / (now.time - before.time || 1);
+  now.received = rate((counters) => counters.received_bytes);
+  now.sent = rate((counters) => counters.sent_bytes);
+  now.commit = commitP99(before, now);
+  now.lag = Math.max(0, ...now.nodes.map((node) => node.stats?.longest_lag_s ?? 0));
+  if (samples.push(now) > POINTS) samples.shift();
+}
+
+function sparkline(values) {
+  const svg = (tag) => document.createElementNS("http://www.w3.org/2000/svg", tag);
+  const [chart, line] = [svg("svg"), svg("polyline")];
+  const capped = values.map((value) => (Number.isFinite(value) ? value : 5000));
+  const top = Math.max(...capped) || 1;
+  chart.setAttribute("viewBox", `0 0 ${Math.max(1, values.length - 1)} 1`);
+  chart.setAttribute("preserveAspectRatio", "none");
+  line.setAttribute("points", capped.map((value, at) => `${at},${1 - (0.9 * value) / top}`).join(" "));
+  chart.append(line);
+  return chart;
+}
+
+const FIGURES = [
+  ["Sessions", "sessions", number],
+  ["Prefixes", "prefixes", number],
+  ["Paths", "paths", number],
+  ["From peers", "received", bytesPerSecond],
+  ["To peers", "sent", bytesPerSecond],
+  ["Log commit, p99", "commit", (ms) => (!ms ? "idle" : ms > 2000 ? "> 2 s" : `≤ ${ms} ms`)],
+  ["Slowest peer's lag", "lag", (seconds) => `${seconds.toFixed(1)} s`],
+];
+
+function showFigures() {
+  const figure = ([label, key, format]) =>
+    element("div", "figure", element("span", "quiet", label), element("b", "", format(samples.at(-1)[key])),
+      sparkline(samples.map((each) => each[key])));
+  byId("figures").replaceChildren(...FIGURES.map(figure));
+}
+
+// Nodes
+
+function showNodes() {
+  const now = samples.at(-1);
+  const lately = samples.find((each) => now.time - each.time < NEWS_MS);
+  const share = (label, node, pick) => {
+    const bar = element("div", "");
+    const most = Math.max(1, ...now.nodes.map((other) => pick(other) ?? 0));
+    bar.style.width = `${(100 * (pick(node) ?? 0)) / most}%`;
+    return element("div", "share", element("span", "quiet", label), element("div", "track", bar),
+      element("span", "", number(pick(node))));
+  };
+  const card = (node) => {
+    const gained = sum(rises(lately, { nodes: [node] }, (counters) => counters.sessions_taken_over));
+    const notes = [node.name === now.cluster.leader && "leader", node.zone].filter(Boolean).join(" · ");
+    return element("div", gained ? "node gaining" : "node",
+      element("h3", "", node.name, element("span", "quiet", notes), element("span", `badge ${node.state}`, node.state)),
+      share("sessions", node, (each) => each.stats?.sessions),
+      share("copies", node, (each) => each.stats?.copied_sessions),
+      share("shards", node, (each) => each.shards),
+      share("paths", node, (each) => each.stats?.paths),
+      element("p", "news", gained ? `took over ${number(gained)} session${gained > 1 ? "s" : ""}` : ""));
+  };
+  byId("nodes").replaceChildren(...now.nodes.map(card));
+}
+
+function showHealth(state, label, notice) {
+  Object.assign(byId("health"), { className: `badge ${state}`, textContent: label });
+  Object.assign(byId("notice"), { hidden: !notice, textContent: notice });
+  document.body.classList.toggle("stale", state === "down");
+}
+
+async function refreshSummary() {
+  try {
+    const summary = await (await ask("v1/summary")).json();
+    const { cluster, silent_nodes: silent, rollback_in_s: rollback } = summary;
+    byId("identity").textContent =
+      `AS ${summary.asn} · router ${summary.router_id} · configuration ${cluster.config_version} · seen from ${summary.node}`;
+    const notices = [
+      silent.length && `No answer from ${silent.join(", ")}.`,
+      rollback != null && `The configuration is rolled back in ${rollback} s unless it is confirmed.`,
+    ];
+    const state = cluster.settled ? "settled" : "moving";
+    showHealth(state, cluster.settled ? "settled" : "not settled", notices.filter(Boolean).join(" "));
+    sample(summary);
+    showFigures();
+    showNodes();
+  } catch (error) {
+    showHealth("down", "out of touch", error.message);
+  }
+}
+
+// Events, peers and the looking glass
+
+async function refreshEvents() {
+  const lines = (await (await ask("v1/events")).text()).split("\n").filter(Boolean);
+  const rows = [];
+  // A takeover moves many sessions at once, and is one line for each new owner.
+  for (const event of lines.map((line) => JSON.parse(line)).reverse()) {
+    const alike = (row) => event.peer && row.text === event.text && row.node === event.node && row.time_ms - event.time_ms < 2000;
+    const row = rows.find(alike);
+    if (row) row.count += 1;
+    else rows.push({ ...event, count: 1 });
+  }
+  fill("events", [], rows.map(({ time_ms, node, peer, text, count }) => [
+    element("span", "quiet", new Date(time_ms).toLocaleTimeString("en-GB")),
+    peer ? `${count > 1 ? `${count} peers` : peer} on ${node}: ${text}` : text,
+  ]));
+}
+
+async function refreshPeers() {
+  const search = byId("search").value;
+  const query = new URLSearchParams({ search, limit: LISTED_PEERS });
+  const { total, peers } = await (await ask(`v1/peers?${query}`)).json();
+  if (search !== byId("search").value) return;
+  byId("peer-count").textContent = total > peers.length ? `the first ${peers.length} of ${number(total)}` : number(total);
+  const headings = ["Address", "AS", "Group", "State", "Up", "Routes", "Lag", "Owner", "Standbys", "Moves", "Note"];
+  fill("peers", headings, peers.map(({ session, ...peer }) => [
+    peer.address, session?.asn, peer.group, element("span", peer.state, peer.state), duration(session?.uptime_s),
+    number(session?.routes), session && `${session.lag_s.toFixed(1)} s`, peer.owner, peer.standbys.join(", "),
+    session?.moves, (peer.state !== "established" && peer.last_error) || peer.description || "",
+  ]));
+}
+
+async function explain() {
+  const prefix = byId("prefix").value.trim();
+  history.replaceState(null, "", `#${prefix}`);
+  try {
+    const answer = await (await ask(`v1/explain?${new URLSearchParams({ prefix })}`)).json();
+    byId("verdict").textContent = answer.paths.length
+      ? `${answer.prefix}, decided by ${answer.decided_by}`
+      : `No peer has announced ${answer.prefix}.`;
+    const headings = ["Result", "From", "Next hop", "Pref", "MED", "IGP", "Path and communities"];
+    fill("paths", headings, answer.paths.map(({ lost_at, igp_cost, route }) => [
+      lost_at ?? element("b", "best", "best"), route.from, route.next_hop, route.local_pref, route.med, igp_cost,
+      element("span", "", route.as_path, " ", element("span", "quiet", [route.origin, ...route.communities].join(" "))),
+    ]));
+  } catch (error) {
+    byId("verdict").textContent = error.message;
+    fill("paths", [], []);
+  }
+}
+
+// The summary reports a failure for all of them.
+const quietly = (refresh) => () => refresh().catch(() => {});
+
+async function every(milliseconds, refresh) {
+  for (;;) {
+    if (!document.hidden) await refresh();
+    await new Promise((resume) => setTimeout(resume, milliseconds));
+  }
+}
+
+byId("search").addEventListener("input", quietly(refreshPeers));
+byId("glass").addEventListener("submit", (event) => {
+  event.preventDefault();
+  explain();
+});
+byId("prefix").value = location.hash.slice(1);
+if (location.hash) explain();
+every(500, refreshSummary);
+every(1000, quietly(refreshEvents));
+every(2000, quietly(refreshPeers));
