@@ -44,10 +44,13 @@ pub enum Lane {
 pub enum Event {
     /// This process is a new incarnation: forget everything.
     Reset,
-    /// The worker must drop its table and copy it from another worker. A map follows.
+    /// The worker must drop its table and copy it from another worker.
     Snapshot {
-        /// Decisions up to here were skipped.
+        /// The last entry whose decisions were skipped.
         index: Index,
+        /// The map after the gap, in which this node is out of service. It comes in the same event
+        /// because the end of the node's tenure may be among what was skipped.
+        map: Arc<Map>,
     },
     /// The map has changed.
     Map(Arc<Map>),
@@ -205,6 +208,7 @@ pub struct Status {
     pub drained: bool,
     /// None until the node is in a cluster.
     pub map: Option<Arc<Map>>,
-    /// The newest configuration known, also before there is a map. Links follow its nodes.
+    /// The newest configuration known, also before there is a map. Links are needed to its nodes,
+    /// and to removed nodes for as long as they are in the map.
     pub settings: Arc<Settings>,
 }

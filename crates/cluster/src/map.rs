@@ -12,10 +12,12 @@ use serde::{Deserialize, Serialize};
 use crate::ids::{Incarnation, Index, NodeId, SlotId};
 
 /// The configuration, and the little of it that the cluster itself must understand.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Settings {
     /// The whole configuration, opaque here.
     pub text: String,
+    /// Earlier configurations and a pending rollback, opaque here. Empty from a file.
+    pub history: String,
     /// The nodes.
     pub seats: Vec<Seat>,
     /// How many doors there are.
@@ -26,8 +28,15 @@ pub struct Settings {
     pub history: String,
 }
 
+impl Settings {
+    /// The ids of the seats.
+    pub fn nodes(&self) -> impl Iterator<Item = NodeId> + '_ {
+        self.seats.iter().map(|seat| NodeId::of(&seat.name))
+    }
+}
+
 /// A configured node.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Seat {
     /// Its name.
     pub name: String,
@@ -36,7 +45,7 @@ pub struct Seat {
 }
 
 /// The roster and the placement, as of one log entry.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Map {
     /// Names this life of the cluster. Indexes of different generations cannot be compared.
     pub generation: u64,
@@ -52,12 +61,12 @@ pub struct Map {
     pub doors: Vec<NodeId>,
     /// The configuration in force.
     pub settings: Arc<Settings>,
-    /// Rises with each change of configuration, also across generations.
+    /// 1 for the configuration file. Rises with each change, also across generations.
     pub settings_version: u64,
 }
 
 /// A seat, and the process that sits in it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Node {
     /// Its name.
     pub name: String,
@@ -74,7 +83,7 @@ pub struct Node {
 }
 
 /// A node's state, as an operator would put it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum NodeState {
     /// In service.
@@ -90,7 +99,7 @@ pub enum NodeState {
 }
 
 /// The placement of a group of peers.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Slot {
     /// Changes when the slot's sessions are given up: all copies then start empty.
     pub born: Index,
@@ -105,10 +114,15 @@ pub struct Slot {
 }
 
 impl Slot {
+    /// The nodes with a whole copy: the owner, then the standbys.
+    pub fn copies(&self) -> impl Iterator<Item = NodeId> + '_ {
+        std::iter::once(self.owner).chain(self.standbys.iter().map(|standby| standby.node))
+    }
+
     /// Whether `node` has, or is getting, a copy.
     pub fn involves(&self, node: NodeId) -> bool {
-        let mut others = self.standbys.iter().chain(&self.joiners);
-        self.owner == node || others.any(|holder| holder.node == node)
+        self.copies().any(|copy| copy == node)
+            || self.joiners.iter().any(|joiner| joiner.node == node)
     }
 }
 
@@ -122,7 +136,7 @@ pub struct Holder {
 }
 
 /// The placement of a group of prefixes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Shard {
     /// Out of service only while no node at all is in service.
     pub owner: NodeId,

@@ -1,54 +1,243 @@
-//! One node's part in the cluster.
+//! One process's part in the cluster, through all the incarnations that it may have.
+//!
+//! It opens envelopes, greets the other nodes, and keeps the disk. While it is in a generation it
+//! passes everything else on to its `Life`.
 
-use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Instant;
 
 use bytes::Bytes;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{Change, Lane, NodeId, Output, Request, Settings, Setup, Status, Ticket};
+use crate::api::{Change, Event, Lane, Output, Refusal, Request, Setup, Status, Ticket};
+use crate::clock::{BEAT, Clock, Moment};
+use crate::disk::Disk;
+use crate::formation;
+use crate::ids::{Incarnation, Index, NodeId};
+use crate::life::Life;
+use crate::local::Local;
+use crate::message::{Envelope, Hello, Message};
+use crate::neighbours::{HELLO_EVERY, Neighbours};
 
 /// One node's part in the cluster.
+///
+/// A driver feeds it all input that is ready, calls [`step`](Member::step), and then takes all of
+/// its output. The more input a step covers, the fewer messages it sends.
 pub struct Member {
-    settings: Arc<Settings>,
+    local: Local,
+    /// None while this incarnation is fresh.
+    life: Option<Life>,
+    fresh_since: Moment,
+    next_hello: Moment,
+    next_ticket: u64,
+    leaving: bool,
 }
 
 impl Member {
     /// Starts a new incarnation.
-    pub fn new(setup: Setup, _now: Instant) -> Member {
+    pub fn new(setup: Setup, now: Instant) -> Member {
+        let node = NodeId::of(&setup.name);
+        let local = Local {
+            node,
+            mac: setup.mac,
+            incarnation: incarnation(node, setup.seed),
+            generation: None,
+            clock: Clock::new(now),
+            disk: Disk::new(setup.settings, setup.disk.as_deref()),
+            neighbours: Neighbours::default(),
+            output: VecDeque::new(),
+        };
+        let start = local.now();
         Member {
-            settings: Arc::new(setup.settings),
+            local,
+            life: None,
+            fresh_since: start,
+            next_hello: start,
+            next_ticket: 1,
+            leaving: false,
         }
     }
+
     /// Takes a message from another member.
-    pub fn handle_message(&mut self, _from: NodeId, _lane: Lane, _bytes: Bytes, _now: Instant) {}
-    /// Notes that a connection was made or lost.
-    pub fn handle_link(&mut self, _to: NodeId, _lane: Lane, _up: bool, _now: Instant) {}
-    /// Takes a request from the worker.
-    pub fn handle_request(&mut self, _request: Request, _now: Instant) {}
-    /// Notes how an [`Output::Save`] ended.
-    pub fn handle_saved(&mut self, _ticket: u64, _ok: bool, _now: Instant) {}
-    /// Asks for a change, which is answered by [`Output::Done`].
-    pub fn submit(&mut self, _change: Change, _now: Instant) -> Ticket {
-        Ticket(0)
+    pub fn handle_message(&mut self, from: NodeId, lane: Lane, bytes: Bytes, now: Instant) {
+        let local = &mut self.local;
+        local.clock.advance(now);
+        let Some((envelope, payload)) = Envelope::decode(&bytes).filter(|_| from != local.node)
+        else {
+            return tracing::warn!(?from, "ignoring a message that makes no sense");
+        };
+        let is_new = lane == Lane::Heartbeat && local.neighbours.hear(from, &envelope, local.now());
+        if let Some(life) = self.life.as_mut().filter(|_| is_new) {
+            life.stir();
+        }
+        match envelope.message {
+            Message::Hello(hello) => {
+                if envelope.generation.is_none() && hello.known < local.disk.known().stamp {
+                    local.send(
+                        envelope.from,
+                        Message::Record(local.disk.known().clone()),
+                        &[],
+                    );
+                }
+            }
+            Message::Record(record) if self.life.is_none() => local.disk.learn(record),
+            Message::Record(_) => {}
+            _ if envelope.generation.is_none()
+                || envelope.to.is_some_and(|to| to != local.incarnation) => {}
+            message => {
+                if self.life.is_none() && envelope.to.is_some() {
+                    tracing::info!("joining the cluster");
+                    local.generation = envelope.generation;
+                    self.life = Some(Life::new(local, None));
+                }
+                if let Some(life) = self
+                    .life
+                    .as_mut()
+                    .filter(|_| envelope.generation == local.generation)
+                {
+                    life.handle_message(from, envelope.from, message, payload, local);
+                }
+            }
+        }
     }
+
+    /// Notes that a connection was made or lost.
+    pub fn handle_link(&mut self, to: NodeId, lane: Lane, up: bool, now: Instant) {
+        self.local.clock.advance(now);
+        self.local.neighbours.handle_link(to, lane, up);
+        if up && lane == Lane::Heartbeat {
+            self.greet([to]);
+        }
+        if let Some(life) = &mut self.life {
+            life.handle_link(to, lane, up, &self.local);
+        }
+    }
+
+    /// Takes a request from the worker.
+    pub fn handle_request(&mut self, request: Request, now: Instant) {
+        self.local.clock.advance(now);
+        if let Some(life) = &mut self.life {
+            life.handle_request(request, &self.local);
+        }
+    }
+
+    /// Notes how an [`Output::Save`] ended.
+    pub fn handle_saved(&mut self, ticket: u64, ok: bool, now: Instant) {
+        self.local.clock.advance(now);
+        self.local.disk.handle_saved(ticket, ok, self.local.now());
+        self.next_hello = self.local.now();
+    }
+
+    /// Asks for a change, which is answered by [`Output::Done`].
+    pub fn submit(&mut self, change: Change, now: Instant) -> Ticket {
+        self.local.clock.advance(now);
+        let ticket = Ticket(self.next_ticket);
+        self.next_ticket += 1;
+        self.leaving |= change == Change::Leave;
+        match &mut self.life {
+            Some(life) => life.submit(ticket, change, &self.local),
+            None => self.local.output.push_back(Output::Done {
+                ticket,
+                result: Err(Refusal::NoMajority),
+            }),
+        }
+        ticket
+    }
+
     /// Acts on all input so far, and says when to call again at the latest.
     pub fn step(&mut self, now: Instant) -> Instant {
-        now + Duration::from_millis(25)
+        self.local.clock.advance(now);
+        let now = self.local.now();
+        if self.life.is_none()
+            && let Some(genesis) = formation::found(&self.local, self.fresh_since)
+        {
+            tracing::info!(
+                founders = genesis.sitting().count(),
+                "founding a new generation"
+            );
+            self.local.generation = Some(genesis.map.generation);
+            self.life = Some(Life::new(&mut self.local, Some(genesis)));
+        }
+        let wake = self
+            .life
+            .as_mut()
+            .and_then(|life| life.step(&mut self.local));
+        if let Some(reason) = self
+            .life
+            .as_ref()
+            .and_then(|life| life.why_over(&self.local))
+        {
+            self.start_afresh(reason);
+        }
+        self.local.output.extend(self.local.disk.poll_save(now));
+        if now >= self.next_hello {
+            self.next_hello = now + HELLO_EVERY;
+            let mut nodes: BTreeSet<NodeId> = self.local.disk.known().settings.nodes().collect();
+            nodes.extend(
+                self.life
+                    .iter()
+                    .filter_map(Life::state)
+                    .flat_map(|state| state.map.nodes.keys()),
+            );
+            self.greet(nodes);
+        }
+        // Never sleeping long is also how a member notices that it was not scheduled.
+        let latest = now + BEAT * 2;
+        self.local
+            .clock
+            .sleep_until(wake.map_or(latest, |wake| wake.min(latest)))
     }
+
     /// The next thing to do.
     pub fn poll_output(&mut self) -> Option<Output> {
-        None
+        self.local.output.pop_front()
     }
+
     /// The cluster as this member sees it.
-    pub fn status(&self, _now: Instant) -> Status {
-        Status {
+    pub fn status(&self, now: Instant) -> Status {
+        let mut status = Status {
             leader: None,
             ready: false,
             has_majority: false,
             settled: false,
-            drained: false,
+            drained: self.leaving,
             map: None,
-            settings: self.settings.clone(),
+            settings: self.local.disk.known().settings.clone(),
+        };
+        if let Some(life) = &self.life {
+            life.describe(&mut status, &self.local, now);
         }
+        status
     }
+
+    fn greet(&mut self, nodes: impl IntoIterator<Item = NodeId>) {
+        let hello = Hello {
+            mac: self.local.mac,
+            known: self.local.disk.known().stamp,
+            saved: self.local.disk.saved(),
+            led: self
+                .life
+                .as_ref()
+                .is_some_and(|life| life.is_led(&self.local)),
+            applied: self.life.as_ref().map_or(Index(0), Life::applied),
+        };
+        self.local.broadcast(nodes, Message::Hello(hello), &[]);
+    }
+
+    fn start_afresh(&mut self, reason: &str) {
+        tracing::warn!("starting afresh, without any sessions: {reason}");
+        if let Some(life) = self.life.take() {
+            life.end(&mut self.local);
+        }
+        self.local.incarnation = incarnation(self.local.node, self.local.incarnation.0);
+        self.local.generation = None;
+        self.local.emit(Event::Reset);
+        self.fresh_since = self.local.now();
+        self.next_hello = self.local.now();
+    }
+}
+
+/// Raft reserves 0.
+fn incarnation(node: NodeId, seed: u64) -> Incarnation {
+    Incarnation(xxh3_64_with_seed(&node.0.to_le_bytes(), seed).max(1))
 }

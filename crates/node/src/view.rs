@@ -16,6 +16,7 @@ pub fn settings(config: &Config) -> Settings {
     });
     Settings {
         text: config.text().to_owned(),
+        history: String::new(),
         seats: seats.collect(),
         doors: config.doors().len(),
         import_fingerprint: config.import_fingerprint(),

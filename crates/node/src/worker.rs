@@ -84,11 +84,12 @@ impl Worker {
                 self.ends.requests.clear();
                 self.lease = None;
             }
-            Event::Snapshot { index } => {
+            Event::Snapshot { index, map } => {
                 self.ends.decisions = Decisions::after(index);
                 if let Some(pipeline) = &mut self.pipeline {
                     pipeline.exports = Default::default();
                 }
+                self.handle_map(map, now);
             }
             Event::Map(map) => self.handle_map(map, now),
             Event::Decisions {

@@ -1,0 +1,146 @@
+//! How a generation begins and ends.
+//!
+//! A process starts *fresh*. It joins the first generation that addresses it by its incarnation,
+//! and never another. To found a generation, one fresh node writes a first state in which other
+//! fresh nodes vote, and campaigns. No agreement is needed before that: of rival generations at
+//! most one can collect a majority of the seats, and the others find that they are hopeless.
+//!
+//! A member leaves by *starting afresh* under a new incarnation. To the others that is a crash and
+//! a restart, so it is always safe. It costs sessions, so it is done only on evidence.
+
+use std::time::Duration;
+
+use crate::clock::Moment;
+use crate::ids::{Index, NodeId, SHARDS, SLOTS};
+use crate::local::Local;
+use crate::state::{Newcomer, State};
+
+/// How long founders must have been fresh, unless all seats are. By then every lease that an
+/// earlier generation granted with the help of their predecessors has run out.
+const RIPE: Duration = Duration::from_secs(2);
+/// Nodes that keep arriving are waited for, so that the cluster starts balanced, but not for ever.
+const LONGEST_WAIT: Duration = Duration::from_secs(6);
+/// The lowest id founds. The others do so in turn, in case it cannot hear enough of them.
+const TURN: Duration = Duration::from_secs(1);
+/// Time for a leader to turn up before anything is concluded.
+const GRACE: Duration = Duration::from_millis(500);
+/// How long a member that never got the state waits for a leader.
+const STATELESS_WAIT: Duration = Duration::from_secs(2);
+/// How long a leaderless majority waits for an absent voter. Most sessions have died by then.
+const LAST_HOPE: Duration = Duration::from_secs(30);
+
+/// The first state of a new generation, if this fresh node should found one now.
+pub(crate) fn found(local: &Local, fresh_since: Moment) -> Option<State> {
+    let (now, known) = (local.now(), local.disk.known());
+    let seats: Vec<NodeId> = known.settings.nodes().collect();
+    let mut others = local.neighbours.all_present(now);
+    if others.any(|(_, hello)| hello.led || hello.known > known.stamp)
+        || !seats.contains(&local.node)
+    {
+        return None;
+    }
+    let fresh = |&node: &NodeId| {
+        if node == local.node {
+            let me = Newcomer {
+                node,
+                incarnation: local.incarnation,
+                mac: local.mac,
+            };
+            return Some((me, now.since(fresh_since)));
+        }
+        let (other, hello) = local.neighbours.present(node, now)?;
+        let founder = Newcomer {
+            node,
+            incarnation: other.incarnation,
+            mac: hello.mac,
+        };
+        other
+            .generation
+            .is_none()
+            .then_some((founder, now.since(other.met)))
+    };
+    let mut founders: Vec<(Newcomer, Duration)> = seats.iter().filter_map(fresh).collect();
+    let turn = TURN
+        * founders
+            .iter()
+            .filter(|(other, _)| other.node < local.node)
+            .count() as u32;
+    if founders.len() < seats.len() || !turn.is_zero() {
+        let arrived = founders.len();
+        founders.retain(|&(_, age)| age >= RIPE + turn);
+        let own_age = now.since(fresh_since);
+        let waited = founders.len() == arrived || own_age >= LONGEST_WAIT + turn;
+        if !waited || founders.len() < founders_needed(seats.len(), known.stamp.era) {
+            return None;
+        }
+    }
+    let founders: Vec<Newcomer> = founders.into_iter().map(|(founder, _)| founder).collect();
+    Some(State::genesis(
+        local.incarnation.0,
+        known,
+        &founders,
+        SLOTS,
+        SHARDS,
+    ))
+}
+
+/// A majority, if no disk shows that the cluster has ever run. Otherwise enough to include two of
+/// any majority that confirmed a configuration, because one disk may be old or empty.
+fn founders_needed(seats: usize, era: u64) -> usize {
+    let majority = seats / 2 + 1;
+    if era == 0 {
+        majority
+    } else {
+        (seats + 2 - majority).min(seats)
+    }
+}
+
+/// Why a member that has been without a leader for a while should start afresh, if it should.
+pub(crate) fn why_hopeless(
+    local: &Local,
+    state: Option<&State>,
+    applied: Index,
+    leaderless: Duration,
+) -> Option<&'static str> {
+    if leaderless < GRACE {
+        return None;
+    }
+    let Some(state) = state else {
+        return (leaderless >= STATELESS_WAIT).then_some("no leader sent the state");
+    };
+    let now = local.now();
+    // Its roster may be newer than ours, so it is the one to judge.
+    let mut others = local.neighbours.all_present(now);
+    if others.any(|(other, hello)| other.generation == local.generation && hello.applied > applied)
+    {
+        return None;
+    }
+    // Being unreachable is no evidence of anything.
+    let is_gone = |node, voter| {
+        local
+            .neighbours
+            .present(node, now)
+            .is_some_and(|(other, _)| {
+                other.incarnation != voter
+                    || other
+                        .generation
+                        .is_some_and(|it| Some(it) != local.generation)
+            })
+    };
+    if !state.roster.has_quorum(|node, voter| !is_gone(node, voter)) {
+        return Some("too many nodes have restarted for a quorum to be possible");
+    }
+    let seats = &state.map.settings;
+    let is_idle = |&node: &NodeId| {
+        node == local.node
+            || local
+                .neighbours
+                .present(node, now)
+                .is_some_and(|(_, hello)| !hello.led)
+    };
+    let could_found = seats.nodes().filter(is_idle).count()
+        >= founders_needed(seats.seats.len(), state.stamp.era);
+    let some_gone = state.roster.all().any(|(node, voter)| is_gone(node, voter));
+    (leaderless >= LAST_HOPE && could_found && some_gone)
+        .then_some("the voters needed for a quorum stay away")
+}

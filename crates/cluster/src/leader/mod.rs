@@ -1,0 +1,261 @@
+//! What a member does while it leads.
+//!
+//! All of this is forgotten when the term ends. Nothing here is needed by the next leader, which
+//! starts from the replicated state and from what the followers tell it.
+
+mod duties;
+mod followers;
+mod horizon;
+mod inbox;
+mod judge;
+
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use crate::clock::{BEAT, Moment};
+use crate::election::succession;
+use crate::ids::{Incarnation, Index, NodeId};
+use crate::local::Local;
+use crate::log::Log;
+use crate::message::{Ack, Beat, Grant, Message};
+use crate::state::State;
+use duties::Duties;
+use followers::Followers;
+pub(crate) use followers::LEASE;
+use inbox::Inbox;
+
+/// Proposals wait while a worker in service has this much of the log still to take in.
+const MOST_LAG_BYTES: u64 = 4 << 20;
+/// Nothing is appended during a transfer of leadership, so a failed one must end soon.
+const TRANSFER_TIMEOUT: Duration = Duration::from_millis(150);
+const BETWEEN_TRANSFERS: Duration = Duration::from_secs(1);
+
+/// All that the leader knows, to be read only.
+struct View<'a> {
+    local: &'a Local,
+    log: &'a Log,
+    state: &'a State,
+    followers: &'a Followers,
+}
+
+impl View<'_> {
+    fn name(&self, node: NodeId) -> &str {
+        self.state
+            .map
+            .nodes
+            .get(&node)
+            .map_or("", |node| &node.name)
+    }
+
+    fn is_far_behind(&self, taken: Index) -> bool {
+        self.log.bytes_after(taken) > MOST_LAG_BYTES
+    }
+}
+
+pub(crate) struct Leader {
+    pub(crate) term: u64,
+    /// Stands in for the position of a worker that has not reported to this leader yet.
+    elected_at: Index,
+    followers: Followers,
+    inbox: Inbox,
+    duties: Duties,
+    next_beat: Moment,
+    /// Something happened that may call for a command.
+    stirred: bool,
+    last_command: Index,
+    transfer_ends: Option<Moment>,
+    next_transfer: Moment,
+}
+
+impl Leader {
+    /// `predecessor` is the last leader and its jitter. Its silence so far counts against it, so
+    /// that its successor takes it out of service first thing.
+    pub(crate) fn new(
+        log: &Log,
+        state: &State,
+        predecessor: Option<(NodeId, Duration)>,
+        local: &Local,
+    ) -> Leader {
+        let now = local.now();
+        let mut followers = Followers::default();
+        followers.follow_roster(state, now);
+        if let Some((node, jitter)) = predecessor
+            && let Some(neighbour) = local.neighbours.get(node)
+        {
+            followers.backdate(node, neighbour.heard, jitter);
+        }
+        Leader {
+            term: log.term(),
+            elected_at: log.applied(),
+            followers,
+            inbox: Inbox::default(),
+            duties: Duties::new(now),
+            next_beat: now,
+            stirred: true,
+            last_command: Index(0),
+            transfer_ends: None,
+            next_transfer: now,
+        }
+    }
+
+    pub(crate) fn stir(&mut self) {
+        self.stirred = true;
+    }
+
+    pub(crate) fn next_beat(&self) -> Moment {
+        self.next_beat
+    }
+
+    pub(crate) fn handle_ack(
+        &mut self,
+        node: NodeId,
+        from: Incarnation,
+        ack: Ack,
+        log: &mut Log,
+        now: Moment,
+    ) {
+        self.followers.handle_ack(node, from, ack, log, now);
+    }
+
+    pub(crate) fn handle_request(
+        &mut self,
+        from: NodeId,
+        request: Message,
+        payload: Bytes,
+        state: &State,
+    ) {
+        match request {
+            Message::Proposal(proposal) => return self.inbox.add_proposal(proposal, payload),
+            Message::Synced(all) => self.inbox.add_synced(all, state),
+            Message::Order(order) => self.inbox.add_order(from, order),
+            _ => return,
+        }
+        self.stir();
+    }
+
+    /// Whether a quorum still answers. A leader that can talk but not hear must fall silent, or
+    /// nobody would replace it.
+    pub(crate) fn is_followed(&self, state: &State, local: &Local) -> bool {
+        let span = local.clock.patience(Duration::ZERO) * 2;
+        state
+            .roster
+            .has_quorum(|node, voter| self.followers.heard_within(node, voter, span, local.now()))
+    }
+
+    /// Sends everybody a heartbeat, and returns this node's own lease.
+    pub(crate) fn beat(
+        &mut self,
+        own: Ack,
+        local: &mut Local,
+        log: &mut Log,
+        state: &State,
+    ) -> Option<Grant> {
+        let now = local.now();
+        self.next_beat = now + BEAT;
+        self.stirred = true;
+        self.followers.follow_roster(state, now);
+        self.followers
+            .handle_ack(local.node, local.incarnation, own, log, now);
+        self.duties.judge.note_applied(log.applied(), now);
+        let cursors = state
+            .map
+            .in_service()
+            .filter_map(|node| self.followers.ack(node)?.oldest_cursor);
+        self.duties.horizon.note(state.last_decision, cursors, now);
+
+        let may_grant = log.is_established() && self.followers.may_grant(state, local);
+        let grant = |node| self.followers.grant(node, state).filter(|_| may_grant);
+        for (node, follower) in self.followers.iter() {
+            let beat = Beat {
+                term: self.term,
+                commit: log.matched(follower.incarnation).min(log.applied()),
+                sent: local.clock.uptime(),
+                jitter: local.clock.jitter(),
+                grant: grant(node),
+            };
+            local.send(follower.incarnation, Message::Beat(beat), &[]);
+        }
+        grant(local.node)
+    }
+
+    /// Appends what is due, and returns whether there was anything. The log must be applied as far
+    /// as it is committed.
+    pub(crate) fn append(&mut self, local: &Local, log: &mut Log, state: &State) -> bool {
+        if self.is_transferring(local.now(), log) {
+            return false;
+        }
+        let before = log.last();
+        let is_idle = log.is_established() && log.applied().0 == before.index;
+        if is_idle && self.inbox.has_proposals() && !self.must_hold_back(local, log, state) {
+            let round = self.inbox.take_round(state);
+            if !round.is_empty() {
+                log.append(round);
+            }
+        }
+        if self.stirred && log.applied() >= self.last_command {
+            self.stirred = false;
+            self.followers.follow_roster(state, local.now());
+            let view = View {
+                local,
+                log,
+                state,
+                followers: &self.followers,
+            };
+            let command = self.duties.next(&view, &mut self.inbox);
+            let heir = self.heir(&view);
+            if let Some(command) = command {
+                self.last_command = log.append([(command, Bytes::new())]);
+            }
+            if let Some(heir) = heir {
+                self.transfer_ends = Some(local.now() + TRANSFER_TIMEOUT);
+                self.next_transfer = local.now() + BETWEEN_TRANSFERS;
+                log.begin_transfer(heir);
+            }
+        }
+        log.last() != before
+    }
+
+    fn must_hold_back(&self, local: &Local, log: &Log, state: &State) -> bool {
+        let view = View {
+            local,
+            log,
+            state,
+            followers: &self.followers,
+        };
+        state
+            .map
+            .in_service()
+            .any(|node| match self.followers.ack(node) {
+                Some(ack) => view.is_far_behind(ack.taken),
+                None => view.is_far_behind(self.elected_at),
+            })
+    }
+
+    fn is_transferring(&mut self, now: Moment, log: &mut Log) -> bool {
+        if self.transfer_ends.take_if(|ends| now >= *ends).is_some() {
+            log.abort_transfer();
+        }
+        self.transfer_ends.is_some()
+    }
+
+    /// Whom to hand the lead to, if this node is draining.
+    fn heir(&self, view: &View) -> Option<Incarnation> {
+        let (state, local) = (view.state, view.local);
+        let is_draining = |node| state.map.nodes.get(&node).is_none_or(|node| node.draining);
+        if !is_draining(local.node) || local.now() < self.next_transfer {
+            return None;
+        }
+        succession(state, Some(local.node))
+            .into_iter()
+            .find(|&heir| {
+                let seat = local
+                    .neighbours
+                    .seat_of(heir)
+                    .filter(|&node| state.map.tenure(node).is_some());
+                seat.is_some_and(|node| {
+                    !is_draining(node) && self.duties.judge.has_caught_up(node, view)
+                })
+            })
+    }
+}

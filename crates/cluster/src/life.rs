@@ -1,0 +1,532 @@
+//! One incarnation's life in its generation: it feeds the log, applies it, and tells the worker.
+
+use std::cell::OnceCell;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+
+use crate::api::{Change, Event, Lane, Progress, Request, Status, Ticket};
+use crate::clock::Moment;
+use crate::disk::Stamp;
+use crate::election::Election;
+use crate::formation;
+use crate::ids::{Incarnation, Index, NodeId};
+use crate::leader::{LEASE, Leader};
+use crate::local::Local;
+use crate::log::{GENESIS, Log, Outgoing, Position};
+use crate::map::Map;
+use crate::message::{Ack, Answer, Beat, Grant, Message};
+use crate::plan;
+use crate::requests::Requests;
+use crate::state::{Command, Outcome, State, Synced};
+
+/// A worker that has not reported for this long is stuck.
+const VOUCH_LASTS: Duration = Duration::from_secs(1);
+/// The worker is not woken for a lease that is only this much longer than the last.
+const LEASE_STEP: Duration = Duration::from_millis(90);
+/// A lone node commits as it appends. This bounds how often it does so in one step.
+const APPENDS_PER_STEP: usize = 8;
+
+pub(crate) struct Life {
+    log: Log,
+    /// None until the leader's snapshot has come.
+    state: Option<State>,
+    election: Election,
+    leader: Option<Leader>,
+    requests: Requests,
+    progress: Option<(Progress, Moment)>,
+    /// The index of the last snapshot event, or 0.
+    snapshot: Index,
+    lease: Option<Instant>,
+    /// The stamp of the last configuration that was handed to the disk.
+    kept: Option<Stamp>,
+    /// The tenure in which this node has had all its copies.
+    ready_in: Option<Index>,
+    /// Whether the present map is settled, worked out when first asked for.
+    settled: OnceCell<bool>,
+    /// Why this incarnation must end.
+    over: Option<&'static str>,
+}
+
+impl Life {
+    /// Joins a generation, or founds the one whose first state is given.
+    pub(crate) fn new(local: &mut Local, genesis: Option<State>) -> Life {
+        let mut life = Life {
+            log: Log::new(local.incarnation, genesis.as_ref()),
+            state: genesis,
+            election: Election::new(local.now()),
+            leader: None,
+            requests: Requests::default(),
+            progress: None,
+            snapshot: Index(0),
+            lease: None,
+            kept: None,
+            ready_in: None,
+            settled: OnceCell::new(),
+            over: None,
+        };
+        life.publish_map(local);
+        life.log.campaign(GENESIS.term);
+        life
+    }
+
+    pub(crate) fn end(self, local: &mut Local) {
+        self.requests.abandon(local);
+    }
+
+    pub(crate) fn state(&self) -> Option<&State> {
+        self.state.as_ref()
+    }
+
+    pub(crate) fn applied(&self) -> Index {
+        self.log.applied()
+    }
+
+    pub(crate) fn is_led(&self, local: &Local) -> bool {
+        self.election.leader(local).is_some()
+    }
+
+    /// Why this member must start afresh, if it must.
+    pub(crate) fn why_over(&self, local: &Local) -> Option<&'static str> {
+        let leaderless = self.election.leaderless_for(local.now());
+        self.over
+            .or_else(|| formation::why_hopeless(local, self.state(), self.applied(), leaderless))
+    }
+
+    pub(crate) fn stir(&mut self) {
+        if let Some(leader) = &mut self.leader {
+            leader.stir();
+        }
+    }
+
+    pub(crate) fn handle_link(&mut self, to: NodeId, lane: Lane, up: bool, local: &Local) {
+        self.stir();
+        let is_leader = self
+            .election
+            .last_leader()
+            .is_some_and(|(leader, _)| leader == to);
+        if up && lane == Lane::Log && is_leader && to != local.node {
+            self.requests.send_again();
+        }
+    }
+
+    pub(crate) fn handle_request(&mut self, request: Request, local: &Local) {
+        match (request, &self.state) {
+            (Request::Progress(progress), _) => self.progress = Some((progress, local.now())),
+            (
+                Request::Propose {
+                    tenure,
+                    seen,
+                    batch,
+                },
+                Some(state),
+            ) => {
+                self.requests
+                    .propose(local.node, tenure, seen, batch, state);
+            }
+            (
+                Request::Synced {
+                    slot,
+                    epoch,
+                    joiner,
+                },
+                Some(state),
+            ) => {
+                self.requests.synced(
+                    Synced {
+                        slot,
+                        epoch,
+                        joiner,
+                    },
+                    state,
+                );
+            }
+            (_, None) => {}
+        }
+    }
+
+    pub(crate) fn submit(&mut self, ticket: Ticket, change: Change, local: &Local) {
+        self.requests.order(ticket, change, local);
+    }
+
+    pub(crate) fn handle_message(
+        &mut self,
+        node: NodeId,
+        from: Incarnation,
+        message: Message,
+        payload: Bytes,
+        local: &mut Local,
+    ) {
+        match message {
+            Message::Raft(packet) => self.log.receive(from, packet, payload),
+            Message::Snapshot { term, at, state } => self.restore(from, term, at, *state, local),
+            Message::Beat(beat) => self.handle_beat(node, from, &beat, local),
+            Message::Ack(ack) if ack.term > self.log.term() => self.log.stand_down(ack.term),
+            Message::Ack(ack) => {
+                if let Some(leader) = self
+                    .leader
+                    .as_mut()
+                    .filter(|leader| leader.term == ack.term)
+                {
+                    leader.handle_ack(node, from, ack, &mut self.log, local.now());
+                }
+            }
+            Message::Canvass if self.election.is_willing(local) => {
+                let eligible = self
+                    .state()
+                    .is_some_and(|state| state.roster.votes(local.incarnation));
+                let answer = Answer {
+                    term: self.log.term(),
+                    last: self.log.last(),
+                    eligible,
+                };
+                local.send(from, Message::Answer(answer), &[]);
+            }
+            Message::Answer(answer) => self.election.handle_answer(from, answer, local),
+            Message::Nominate { term }
+                if term >= self.log.term() && self.election.is_willing(local) =>
+            {
+                self.log.campaign(term);
+            }
+            request => {
+                if let Some((leader, state)) = self.leader.as_mut().zip(self.state.as_ref()) {
+                    leader.handle_request(node, request, payload, state);
+                }
+            }
+        }
+        self.apply(local);
+        self.take_role(local);
+    }
+
+    /// Acts on all input so far, and says when to be called again.
+    pub(crate) fn step(&mut self, local: &mut Local) -> Option<Moment> {
+        self.apply(local);
+        self.take_role(local);
+        let mut wake = None;
+        if let (Some(state), None) = (&self.state, &self.leader) {
+            wake = Some(self.election.step(local, &mut self.log, state));
+            self.take_role(local);
+        }
+        self.send_requests(local);
+        if self.leader.is_some() {
+            wake = Some(self.lead(local));
+        }
+        self.requests.conclude_orders(local);
+        self.send_log(local);
+        wake
+    }
+
+    pub(crate) fn describe(&self, status: &mut Status, local: &Local, now: Instant) {
+        let Some(state) = &self.state else { return };
+        let map = &state.map;
+        let tenure = map.tenure(local.node);
+        status.leader = self.election.leader(local).map(|(node, _)| node);
+        status.has_majority = status.leader.is_some();
+        status.ready = tenure.is_some() && tenure == self.ready_in && self.lease > Some(now);
+        status.settled = status.has_majority
+            && !state.roster.is_joint()
+            && map.nodes.len() == map.settings.seats.len()
+            && !map.nodes.iter().any(|(&id, node)| {
+                node.joining && local.neighbours.present(id, local.now()).is_some()
+            })
+            && *self.settled.get_or_init(|| plan::is_settled(map));
+        let is_draining = |node| map.nodes.get(&node).is_none_or(|node| node.draining);
+        let has_heirs = map.in_service().any(|node| !is_draining(node));
+        let is_idle = self.leader.is_none() && !map.holds_anything(local.node);
+        if tenure.is_some() {
+            status.drained = is_draining(local.node) && (is_idle || !has_heirs);
+        }
+        status.map = Some(map.clone());
+    }
+
+    fn handle_beat(&mut self, node: NodeId, from: Incarnation, beat: &Beat, local: &mut Local) {
+        if self.log.follow(from, beat.term, beat.commit) {
+            self.election
+                .hear_leader((node, from), beat.term, beat.jitter, local.now());
+            self.apply(local);
+            self.take_lease(beat.grant, local);
+        }
+        // A deposed leader learns the new term from this.
+        local.send(from, Message::Ack(self.ack(beat.sent, local)), &[]);
+    }
+
+    fn ack(&self, echo: Duration, local: &Local) -> Ack {
+        let now = local.now();
+        let unreported = Progress::default();
+        let progress = self
+            .progress
+            .as_ref()
+            .map_or(&unreported, |(progress, _)| progress);
+        let lasts = VOUCH_LASTS + local.clock.jitter() * 4;
+        let vouched = self
+            .progress
+            .as_ref()
+            .is_some_and(|&(_, at)| now.since(at) < lasts);
+        let is_level = self
+            .state()
+            .is_some_and(|state| progress.applied >= state.last_decision);
+        let nodes = self
+            .state()
+            .into_iter()
+            .flat_map(|state| state.map.nodes.keys().copied());
+        Ack {
+            term: self.log.term(),
+            echo,
+            sent: local.clock.uptime(),
+            jitter: local.clock.jitter(),
+            taken: if is_level {
+                self.applied()
+            } else {
+                progress.applied
+            },
+            vouched,
+            table_complete: self.state.is_some()
+                && progress.table_complete
+                && progress.snapshot == self.snapshot,
+            peer_link_up: progress.peer_link_up,
+            oldest_cursor: progress.oldest_cursor,
+            unheard: nodes
+                .filter(|&node| node != local.node && local.neighbours.present(node, now).is_none())
+                .collect(),
+            waiting_for: progress.waiting_for.clone(),
+        }
+    }
+
+    /// A lease counts only once the worker has been given the map in which its tenure began.
+    fn take_lease(&mut self, grant: Option<Grant>, local: &mut Local) {
+        let tenure = self.state().and_then(|state| state.map.tenure(local.node));
+        let Some(grant) = grant.filter(|grant| Some(grant.tenure) == tenure) else {
+            return;
+        };
+        let until = local
+            .clock
+            .instant_at(grant.asked.min(local.clock.uptime()))
+            + LEASE;
+        if self.lease.is_none_or(|last| until >= last + LEASE_STEP) {
+            self.lease = Some(until);
+            local.emit(Event::Lease { until });
+        }
+    }
+
+    /// Follows Raft into and out of the lead.
+    fn take_role(&mut self, local: &Local) {
+        let (term, is_leader) = (self.log.term(), self.log.is_leader());
+        self.election.note_term(term, local.now());
+        self.leader
+            .take_if(|leader| !is_leader || leader.term != term);
+        if let (true, None, Some(state)) = (is_leader, &self.leader, &self.state) {
+            tracing::info!(term, "leading the cluster");
+            self.leader = Some(Leader::new(
+                &self.log,
+                state,
+                self.election.last_leader(),
+                local,
+            ));
+            self.election.hear_leader(
+                (local.node, local.incarnation),
+                term,
+                Duration::ZERO,
+                local.now(),
+            );
+        }
+    }
+
+    fn lead(&mut self, local: &mut Local) -> Moment {
+        let now = local.now();
+        if self
+            .leader
+            .as_ref()
+            .is_some_and(|leader| now >= leader.next_beat())
+        {
+            self.beat(local);
+        }
+        for _ in 0..APPENDS_PER_STEP {
+            let Some((leader, state)) = self.leader.as_mut().zip(self.state.as_ref()) else {
+                break;
+            };
+            if self.over.is_some() || !leader.append(local, &mut self.log, state) {
+                return leader.next_beat();
+            }
+            self.apply(local);
+        }
+        now
+    }
+
+    fn beat(&mut self, local: &mut Local) {
+        let own = self.ack(local.clock.uptime(), local);
+        let Some((leader, state)) = self.leader.as_mut().zip(self.state.as_ref()) else {
+            return;
+        };
+        let grant = leader.beat(own, local, &mut self.log, state);
+        if leader.is_followed(state, local) {
+            self.election.hear_leader(
+                (local.node, local.incarnation),
+                leader.term,
+                Duration::ZERO,
+                local.now(),
+            );
+            self.take_lease(grant, local);
+        } else {
+            tracing::warn!("no longer leading: a majority of the nodes does not answer");
+            self.log.stand_down(leader.term);
+            self.election.resign();
+            self.leader = None;
+        }
+    }
+
+    fn send_requests(&mut self, local: &mut Local) {
+        let Some(((_, to), state)) = self.election.leader(local).zip(self.state.as_ref()) else {
+            return;
+        };
+        while let Some((message, payload)) = self.requests.poll(self.log.term(), local.now()) {
+            match &mut self.leader {
+                Some(leader) => leader.handle_request(local.node, message, payload, state),
+                None => local.send(to, message, &[payload]),
+            }
+        }
+    }
+
+    fn send_log(&mut self, local: &mut Local) {
+        for outgoing in self.log.take_outgoing() {
+            match outgoing {
+                Outgoing::Append(to, packet, payloads) => {
+                    let nodes: Vec<NodeId> = to
+                        .into_iter()
+                        .filter_map(|to| local.neighbours.seat_of(to))
+                        .collect();
+                    if !nodes.is_empty() {
+                        local.broadcast(nodes, Message::Raft(packet), &payloads);
+                    }
+                }
+                Outgoing::Single(to, packet) => local.send(to, Message::Raft(packet), &[]),
+                Outgoing::Snapshot(to) => {
+                    let Some(state) = self.state.clone().map(Box::new) else {
+                        continue;
+                    };
+                    let (term, at) = (self.log.term(), self.log.applied_position());
+                    local.send(to, Message::Snapshot { term, at, state }, &[]);
+                }
+            }
+        }
+    }
+
+    fn restore(
+        &mut self,
+        from: Incarnation,
+        term: u64,
+        at: Position,
+        state: State,
+        local: &mut Local,
+    ) {
+        if !self.log.restore(from, term, at, &state) {
+            return;
+        }
+        // The worker's table stays as it is if no decision was skipped.
+        let (index, horizon) = (state.last_decision, state.horizon);
+        let has_gap = index > self.state().map_or(Index(0), |old| old.last_decision);
+        if has_gap && state.map.tenure(local.node).is_some() {
+            self.over = Some("it fell behind the log while in service");
+            return;
+        }
+        self.requests.settle(&state, local.now());
+        self.state = Some(state);
+        match self.note_map(local) {
+            Some(map) if has_gap => {
+                self.snapshot = index;
+                local.emit(Event::Snapshot { index, map });
+            }
+            Some(map) => local.emit(Event::Map(map)),
+            None => return,
+        }
+        if horizon > Index(0) {
+            local.emit(Event::Horizon(horizon));
+        }
+    }
+
+    fn apply(&mut self, local: &mut Local) {
+        let before = self.applied();
+        while self.over.is_none()
+            && let Some((index, command, batch)) = self.log.next_committed()
+        {
+            match command {
+                Some(command) => self.apply_command(index, command, batch, local),
+                None => self.stir(),
+            }
+        }
+        let Some(state) = &self.state else { return };
+        if self.applied() != before {
+            self.requests.settle(state, local.now());
+        }
+        // The first state counts only once a quorum has committed something on top of it.
+        if self.kept != Some(state.stamp) && self.log.applied().0 > GENESIS.index {
+            self.kept = Some(state.stamp);
+            local.disk.keep(state.record());
+        }
+    }
+
+    fn apply_command(&mut self, index: Index, command: Command, batch: Bytes, local: &mut Local) {
+        let Some(state) = &mut self.state else { return };
+        let (map, horizon) = (Arc::clone(&state.map), state.horizon);
+        let changes_roster = command.changes_roster();
+        match state.apply(index, command) {
+            Outcome::Decided(proposal) => {
+                return local.emit(Event::Decisions {
+                    index,
+                    proposer: proposal.node,
+                    seen: proposal.seen,
+                    batch,
+                });
+            }
+            Outcome::Obeyed {
+                incarnation,
+                ticket,
+                result,
+            } if incarnation == local.incarnation => {
+                self.requests.obeyed(
+                    ticket,
+                    result,
+                    state.stamp,
+                    map.settings.nodes().collect(),
+                    local,
+                );
+            }
+            Outcome::Dissolved => self.over = Some("no node has a whole decision table"),
+            Outcome::Obeyed { .. } | Outcome::Nothing => {}
+        }
+        if changes_roster {
+            self.log.adopt_roster(state);
+        }
+        if state.horizon != horizon {
+            local.emit(Event::Horizon(state.horizon));
+        }
+        if state.map.version != map.version {
+            self.publish_map(local);
+        }
+        self.stir();
+    }
+
+    fn publish_map(&mut self, local: &mut Local) {
+        if let Some(map) = self.note_map(local) {
+            local.emit(Event::Map(map));
+        }
+    }
+
+    /// Takes note of a new map, and returns it unless it belongs to another incarnation.
+    fn note_map(&mut self, local: &Local) -> Option<Arc<Map>> {
+        let state = self.state.as_ref()?;
+        if !state.sits(local.node, local.incarnation) {
+            self.over = Some("its seat was removed or taken");
+            return None;
+        }
+        let tenure = state.map.tenure(local.node);
+        if tenure.is_some()
+            && tenure != self.ready_in
+            && plan::has_its_copies(&state.map, local.node)
+        {
+            self.ready_in = tenure;
+        }
+        self.settled = OnceCell::new();
+        Some(state.map.clone())
+    }
+}

@@ -1,0 +1,96 @@
+//! What all parts of a member share: who it is, its clock, its disk, and the way out.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+
+use crate::api::{Event, Output};
+use crate::clock::{Clock, Moment};
+use crate::disk::{Disk, Stamp};
+use crate::ids::{Incarnation, NodeId};
+use crate::message::{Envelope, Message};
+use crate::neighbours::Neighbours;
+
+pub(crate) struct Local {
+    pub(crate) node: NodeId,
+    pub(crate) mac: [u8; 6],
+    pub(crate) incarnation: Incarnation,
+    /// Set at most once for each incarnation.
+    pub(crate) generation: Option<u64>,
+    pub(crate) clock: Clock,
+    pub(crate) disk: Disk,
+    pub(crate) neighbours: Neighbours,
+    /// Drained by the caller after every step.
+    pub(crate) output: VecDeque<Output>,
+}
+
+impl Local {
+    pub(crate) fn now(&self) -> Moment {
+        self.clock.now()
+    }
+
+    pub(crate) fn emit(&mut self, event: Event) {
+        self.output.push_back(Output::Event(event));
+    }
+
+    /// Sends to one incarnation. Nothing is sent to one that is known to be gone.
+    pub(crate) fn send(&mut self, to: Incarnation, message: Message, payloads: &[Bytes]) {
+        if let Some(node) = self.neighbours.seat_of(to) {
+            self.post([node], Some(to), message, payloads);
+        }
+    }
+
+    /// Sends the same bytes to whoever sits in these seats.
+    pub(crate) fn broadcast(
+        &mut self,
+        nodes: impl IntoIterator<Item = NodeId>,
+        message: Message,
+        payloads: &[Bytes],
+    ) {
+        self.post(nodes, None, message, payloads);
+    }
+
+    fn post(
+        &mut self,
+        nodes: impl IntoIterator<Item = NodeId>,
+        to: Option<Incarnation>,
+        message: Message,
+        payloads: &[Bytes],
+    ) {
+        let lane = message.lane();
+        let envelope = Envelope {
+            generation: self.generation,
+            from: self.incarnation,
+            to,
+            message,
+        };
+        let bytes = envelope.encode(payloads);
+        for to in nodes.into_iter().filter(|&to| to != self.node) {
+            self.output.push_back(Output::Send {
+                to,
+                lane,
+                bytes: bytes.clone(),
+            });
+        }
+    }
+
+    /// Whether a majority of `nodes` have said that they synced this record or a later one.
+    pub(crate) fn majority_saved(&self, nodes: &[NodeId], stamp: Stamp) -> bool {
+        let saved = |node: NodeId| {
+            if node == self.node {
+                return self.disk.saved();
+            }
+            let known = self.neighbours.get(node)?;
+            known
+                .hello
+                .filter(|_| known.generation == self.generation)?
+                .saved
+        };
+        let holds = |saved: Stamp| saved.era == stamp.era && saved >= stamp;
+        let count = nodes
+            .iter()
+            .filter(|&&node| saved(node).is_some_and(holds))
+            .count();
+        count * 2 > nodes.len()
+    }
+}

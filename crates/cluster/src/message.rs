@@ -1,0 +1,146 @@
+//! What members say to each other.
+//!
+//! A message is a postcard-encoded [`Envelope`], followed by raw payloads whose lengths it gives.
+//! Batches of decisions travel as payloads, so a receiver slices them and never copies.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::api::Lane;
+use crate::disk::{Record, Stamp};
+use crate::ids::{Incarnation, Index, NodeId};
+use crate::log::{Packet, Position};
+use crate::state::{Order, Proposal, State, Synced};
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Envelope {
+    /// None while the sender is fresh.
+    pub(crate) generation: Option<u64>,
+    pub(crate) from: Incarnation,
+    /// None if any process in that seat may read it, so that one encoding serves many.
+    pub(crate) to: Option<Incarnation>,
+    pub(crate) message: Message,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Message {
+    Hello(Hello),
+    /// For a fresh node whose hello showed an older one.
+    Record(Record),
+    Beat(Beat),
+    Ack(Ack),
+    /// "I have lost the leader. Have you?"
+    Canvass,
+    /// "So have I."
+    Answer(Answer),
+    /// "A quorum would vote for you in the term after this one."
+    Nominate {
+        term: u64,
+    },
+    Raft(Packet),
+    Snapshot {
+        term: u64,
+        at: Position,
+        state: Box<State>,
+    },
+    /// The batch follows.
+    Proposal(Proposal),
+    Synced(Vec<Synced>),
+    Order(Order),
+}
+
+/// From everybody to everybody, a few times a second.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Hello {
+    pub(crate) mac: [u8; 6],
+    /// The newest configuration that the sender knows.
+    pub(crate) known: Stamp,
+    /// The one that it has synced to its disk.
+    pub(crate) saved: Option<Stamp>,
+    /// It has a leader.
+    pub(crate) led: bool,
+    pub(crate) applied: Index,
+}
+
+/// From the leader to each follower.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Beat {
+    pub(crate) term: u64,
+    pub(crate) commit: Index,
+    /// The leader's uptime.
+    pub(crate) sent: Duration,
+    pub(crate) jitter: Duration,
+    pub(crate) grant: Option<Grant>,
+}
+
+/// A lease.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Grant {
+    pub(crate) tenure: Index,
+    /// The holder's uptime when it sent the [`Ack`] that asked for it.
+    pub(crate) asked: Duration,
+}
+
+/// The answer to a [`Beat`], and the request for the next lease.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Ack {
+    pub(crate) term: u64,
+    /// [`Beat::sent`].
+    pub(crate) echo: Duration,
+    /// The follower's uptime.
+    pub(crate) sent: Duration,
+    pub(crate) jitter: Duration,
+    /// Its worker has dealt with the log up to here.
+    pub(crate) taken: Index,
+    /// Its worker has reported lately.
+    pub(crate) vouched: bool,
+    pub(crate) table_complete: bool,
+    pub(crate) peer_link_up: bool,
+    pub(crate) oldest_cursor: Option<Index>,
+    /// Nodes whose hellos do not arrive.
+    pub(crate) unheard: Vec<NodeId>,
+    pub(crate) waiting_for: Vec<NodeId>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Answer {
+    pub(crate) term: u64,
+    pub(crate) last: Position,
+    /// It knows that it has a vote, so it could lead.
+    pub(crate) eligible: bool,
+}
+
+impl Message {
+    pub(crate) fn lane(&self) -> Lane {
+        match self {
+            Message::Raft(packet) if packet.is_vote() => Lane::Heartbeat,
+            Message::Hello(_)
+            | Message::Beat(_)
+            | Message::Ack(_)
+            | Message::Canvass
+            | Message::Answer(_)
+            | Message::Nominate { .. } => Lane::Heartbeat,
+            _ => Lane::Log,
+        }
+    }
+}
+
+impl Envelope {
+    pub(crate) fn encode(&self, payloads: &[Bytes]) -> Bytes {
+        let payload_bytes: usize = payloads.iter().map(Bytes::len).sum();
+        let room = Vec::with_capacity(128 + 16 * payloads.len() + payload_bytes);
+        let mut bytes = postcard::to_extend(self, room).expect("a message is plain data");
+        for payload in payloads {
+            bytes.extend_from_slice(payload);
+        }
+        bytes.into()
+    }
+
+    /// The envelope, and the payloads after it.
+    pub(crate) fn decode(bytes: &Bytes) -> Option<(Envelope, Bytes)> {
+        let (envelope, rest) = postcard::take_from_bytes(bytes).ok()?;
+        Some((envelope, bytes.slice_ref(rest)))
+    }
+}

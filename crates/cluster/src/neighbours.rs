@@ -1,0 +1,97 @@
+//! What this process has itself heard from each other node.
+//!
+//! Who sits in a seat is learned from the heartbeat lane alone. That lane is in order, so a late
+//! message from a dead process is never taken for a restart.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use crate::api::Lane;
+use crate::clock::Moment;
+use crate::ids::{Incarnation, NodeId};
+use crate::message::{Envelope, Hello, Message};
+
+/// How often everybody greets everybody.
+pub(crate) const HELLO_EVERY: Duration = Duration::from_millis(200);
+/// After this long without a word, what a neighbour last said no longer counts.
+const FORGET_AFTER: Duration = Duration::from_secs(1);
+
+pub(crate) struct Neighbour {
+    pub(crate) incarnation: Incarnation,
+    pub(crate) generation: Option<u64>,
+    /// When that incarnation was first heard.
+    pub(crate) met: Moment,
+    pub(crate) heard: Moment,
+    pub(crate) hello: Option<Hello>,
+}
+
+#[derive(Default)]
+pub(crate) struct Neighbours {
+    known: BTreeMap<NodeId, Neighbour>,
+    closed: BTreeSet<(NodeId, Lane)>,
+}
+
+impl Neighbours {
+    /// Notes a message on the heartbeat lane. Returns whether its sender is new.
+    pub(crate) fn hear(&mut self, from: NodeId, envelope: &Envelope, now: Moment) -> bool {
+        let before = self.known.get(&from);
+        let before = before.filter(|known| known.incarnation == envelope.from);
+        let is_new = before.is_none_or(|known| known.hello.is_none());
+        let neighbour = Neighbour {
+            incarnation: envelope.from,
+            generation: envelope.generation,
+            met: before.map_or(now, |known| known.met),
+            heard: now,
+            hello: match envelope.message {
+                Message::Hello(hello) => Some(hello),
+                _ => before.and_then(|known| known.hello),
+            },
+        };
+        self.known.insert(from, neighbour);
+        is_new
+    }
+
+    pub(crate) fn handle_link(&mut self, to: NodeId, lane: Lane, up: bool) {
+        if up {
+            self.closed.remove(&(to, lane));
+        } else if matches!(lane, Lane::Heartbeat | Lane::Log) {
+            self.closed.insert((to, lane));
+        }
+    }
+
+    /// Whether there is proof that this incarnation cannot be reached just now.
+    pub(crate) fn is_cut_off(&self, node: NodeId, incarnation: Incarnation) -> bool {
+        self.closed.contains(&(node, Lane::Heartbeat))
+            || self.closed.contains(&(node, Lane::Log))
+            || self
+                .get(node)
+                .is_some_and(|known| known.incarnation != incarnation)
+    }
+
+    pub(crate) fn get(&self, node: NodeId) -> Option<&Neighbour> {
+        self.known.get(&node)
+    }
+
+    /// The neighbour and its last hello, if it was heard lately.
+    pub(crate) fn present(&self, node: NodeId, now: Moment) -> Option<(&Neighbour, Hello)> {
+        let known = self
+            .get(node)
+            .filter(|known| now.since(known.heard) < FORGET_AFTER)?;
+        Some((known, known.hello?))
+    }
+
+    pub(crate) fn all_present(&self, now: Moment) -> impl Iterator<Item = (&Neighbour, Hello)> {
+        self.known
+            .keys()
+            .filter_map(move |&node| self.present(node, now))
+    }
+
+    /// Where an incarnation sits, unless it has been replaced or was never heard.
+    pub(crate) fn seat_of(&self, incarnation: Incarnation) -> Option<NodeId> {
+        let found = self
+            .known
+            .iter()
+            .find(|(_, known)| known.incarnation == incarnation);
+        found.map(|(&node, _)| node)
+    }
+}

@@ -1,0 +1,200 @@
+//! What this node wants in the log, kept until the log shows it.
+//!
+//! The leader promises nothing: it may die, or a link may break, with a request half-way. So
+//! everything unsettled is sent again to each new leader, on each new connection, and after a long
+//! wait. Applying the log ignores what comes twice.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use crate::api::{Change, Output, Refusal, Ticket};
+use crate::clock::Moment;
+use crate::disk::Stamp;
+use crate::ids::{Index, NodeId};
+use crate::local::Local;
+use crate::message::Message;
+use crate::state::{Order, Proposal, State, Synced};
+
+const RESEND_AFTER: Duration = Duration::from_secs(1);
+const ORDER_TIMEOUT: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub(crate) struct Requests {
+    /// The worker keeps only a few in flight. The first `proposals_sent` are with the leader.
+    proposals: VecDeque<(Proposal, Bytes)>,
+    proposals_sent: usize,
+    /// Whether each has been sent. There is at most one for each joiner in the map.
+    synced: BTreeMap<Synced, bool>,
+    /// Sent one at a time, so that they take effect in order. Each expires.
+    orders: VecDeque<PendingOrder>,
+    /// The term of the leader that has what was sent.
+    term: u64,
+    resend_at: Moment,
+}
+
+struct PendingOrder {
+    order: Order,
+    expires: Moment,
+    stage: Stage,
+}
+
+enum Stage {
+    Unsent,
+    Sent,
+    /// In force, and waiting for the disks of a majority of the nodes that it found configured.
+    Saving(Stamp, Vec<NodeId>),
+}
+
+impl Requests {
+    pub(crate) fn propose(
+        &mut self,
+        node: NodeId,
+        tenure: Index,
+        seen: Index,
+        batch: Bytes,
+        state: &State,
+    ) {
+        if let Some(first) = state.next_proposal(node, tenure) {
+            let number = self
+                .proposals
+                .back()
+                .map_or(first, |(last, _)| last.number + 1);
+            self.proposals.push_back((
+                Proposal {
+                    node,
+                    tenure,
+                    number,
+                    seen,
+                },
+                batch,
+            ));
+        }
+    }
+
+    pub(crate) fn synced(&mut self, synced: Synced, state: &State) {
+        if synced.applies_to(&state.map) {
+            self.synced.entry(synced).or_insert(false);
+        }
+    }
+
+    pub(crate) fn order(&mut self, ticket: Ticket, change: Change, local: &Local) {
+        let order = Order {
+            node: local.node,
+            incarnation: local.incarnation,
+            ticket,
+            change,
+        };
+        self.orders.push_back(PendingOrder {
+            order,
+            expires: local.now() + ORDER_TIMEOUT,
+            stage: Stage::Unsent,
+        });
+    }
+
+    /// Forgets what `state` shows to be done, or to be impossible.
+    pub(crate) fn settle(&mut self, state: &State, now: Moment) {
+        let is_settled = |(proposal, _): &mut (Proposal, Bytes)| {
+            state
+                .next_proposal(proposal.node, proposal.tenure)
+                .is_none_or(|next| next > proposal.number)
+        };
+        while self.proposals.pop_front_if(is_settled).is_some() {
+            self.proposals_sent = self.proposals_sent.saturating_sub(1);
+            self.resend_at = now + RESEND_AFTER;
+        }
+        self.synced
+            .retain(|synced, _| synced.applies_to(&state.map));
+    }
+
+    /// Notes that the log has applied one of this node's orders. `seats` are those before it.
+    pub(crate) fn obeyed(
+        &mut self,
+        ticket: Ticket,
+        result: Result<(), Refusal>,
+        stamp: Stamp,
+        seats: Vec<NodeId>,
+        local: &mut Local,
+    ) {
+        let Some(first) = self
+            .orders
+            .front_mut()
+            .filter(|first| first.order.ticket == ticket)
+        else {
+            return;
+        };
+        if result.is_ok() && matches!(first.order.change, Change::Configure { .. }) {
+            first.stage = Stage::Saving(stamp, seats);
+        } else {
+            self.orders.pop_front();
+            local.output.push_back(Output::Done { ticket, result });
+        }
+    }
+
+    /// Answers the orders that are confirmed, or have waited too long.
+    pub(crate) fn conclude_orders(&mut self, local: &mut Local) {
+        while let Some(first) = self.orders.front() {
+            let result = match &first.stage {
+                Stage::Saving(stamp, seats) if local.majority_saved(seats, *stamp) => Ok(()),
+                _ if local.now() >= first.expires => Err(Refusal::NoMajority),
+                _ => return,
+            };
+            local.output.push_back(Output::Done {
+                ticket: first.order.ticket,
+                result,
+            });
+            self.orders.pop_front();
+        }
+    }
+
+    pub(crate) fn abandon(self, local: &mut Local) {
+        for pending in self.orders {
+            local.output.push_back(Output::Done {
+                ticket: pending.order.ticket,
+                result: Err(Refusal::NoMajority),
+            });
+        }
+    }
+
+    pub(crate) fn send_again(&mut self) {
+        self.proposals_sent = 0;
+        self.synced.values_mut().for_each(|sent| *sent = false);
+        if let Some(first) = self
+            .orders
+            .front_mut()
+            .filter(|first| matches!(first.stage, Stage::Sent))
+        {
+            first.stage = Stage::Unsent;
+        }
+    }
+
+    /// The next message for the leader of `term`, and its payload.
+    pub(crate) fn poll(&mut self, term: u64, now: Moment) -> Option<(Message, Bytes)> {
+        if term != self.term || now >= self.resend_at {
+            (self.term, self.resend_at) = (term, now + RESEND_AFTER);
+            self.send_again();
+        }
+        if let Some((proposal, batch)) = self.proposals.get(self.proposals_sent) {
+            if self.proposals_sent == 0 {
+                self.resend_at = now + RESEND_AFTER;
+            }
+            self.proposals_sent += 1;
+            return Some((Message::Proposal(*proposal), batch.clone()));
+        }
+        let unsent = self
+            .synced
+            .iter_mut()
+            .filter_map(|(synced, sent)| (!std::mem::replace(sent, true)).then_some(*synced));
+        let unsent: Vec<Synced> = unsent.collect();
+        if !unsent.is_empty() {
+            return Some((Message::Synced(unsent), Bytes::new()));
+        }
+        let first = self
+            .orders
+            .front_mut()
+            .filter(|first| matches!(first.stage, Stage::Unsent))?;
+        first.stage = Stage::Sent;
+        Some((Message::Order(first.order.clone()), Bytes::new()))
+    }
+}

@@ -1,0 +1,118 @@
+//! What an entry of the log can say.
+//!
+//! A command may be committed late, twice, or by another leader than the one that wrote it. So each
+//! names the tenure, epoch or incarnation that it was meant for, and does nothing if that has passed.
+
+use serde::{Deserialize, Serialize};
+
+use crate::api::{Change, Ticket};
+use crate::ids::{Incarnation, Index, NodeId, SlotId};
+use crate::map::{Holder, Map};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Command {
+    /// The entry's batch holds the decisions.
+    Decide(Proposal),
+    /// Ends these tenures, the most surely dead first, and moves everything that they held.
+    Down(Vec<(NodeId, Index)>),
+    /// Begins a tenure for each of these voters.
+    Up(Vec<(NodeId, Incarnation)>),
+    /// Gives up the sessions whose only copy has been out of service since `down_at`.
+    GiveUp {
+        node: NodeId,
+        down_at: Index,
+    },
+    /// Makes a new process a learner. Whatever sat in its seat is dead.
+    Admit(Newcomer),
+    /// Begins a joint change: learners take their seats' votes, and removed seats lose theirs.
+    Reseat {
+        enter: Vec<(NodeId, Incarnation)>,
+        retire: Vec<NodeId>,
+    },
+    /// Ends a joint change, and forgets removed nodes that no longer vote.
+    Settle,
+    Synced(Vec<Synced>),
+    Move(Vec<Move>),
+    Order(Order),
+    Horizon(Index),
+    /// Ends the generation.
+    Dissolve,
+}
+
+impl Command {
+    pub(crate) fn changes_roster(&self) -> bool {
+        matches!(
+            self,
+            Command::Admit(_) | Command::Reseat { .. } | Command::Settle
+        )
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Proposal {
+    pub(crate) node: NodeId,
+    pub(crate) tenure: Index,
+    /// Counts from 0 in each tenure.
+    pub(crate) number: u64,
+    pub(crate) seen: Index,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Newcomer {
+    pub(crate) node: NodeId,
+    pub(crate) incarnation: Incarnation,
+    pub(crate) mac: [u8; 6],
+}
+
+/// An owner's word that a joiner has caught up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(crate) struct Synced {
+    pub(crate) slot: SlotId,
+    pub(crate) epoch: Index,
+    pub(crate) joiner: Holder,
+}
+
+impl Synced {
+    pub(crate) fn applies_to(&self, map: &Map) -> bool {
+        let slot = map.slot(self.slot);
+        slot.is_some_and(|slot| slot.epoch == self.epoch && slot.joiners.contains(&self.joiner))
+    }
+}
+
+/// One planned change of placement.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Move {
+    Slot {
+        slot: SlotId,
+        epoch: Index,
+        step: Step,
+        node: NodeId,
+    },
+    Shard {
+        shard: usize,
+        to: NodeId,
+    },
+    Door {
+        door: usize,
+        to: NodeId,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) enum Step {
+    /// The node becomes a joiner.
+    Join,
+    /// The node, a standby, changes places with the owner.
+    HandOver,
+    /// The node stops being a standby or a joiner.
+    Drop,
+}
+
+/// An operator's change, as submitted on one node.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Order {
+    pub(crate) node: NodeId,
+    pub(crate) incarnation: Incarnation,
+    pub(crate) ticket: Ticket,
+    pub(crate) change: Change,
+}

@@ -1,0 +1,334 @@
+//! The replicated state, and what each entry does to it.
+//!
+//! It is a pure function of the log: no clock, no knowledge of who is reachable. It is small, a few
+//! kilobytes and the configuration, and a snapshot is simply all of it. The decisions themselves
+//! pass through to the worker and are not kept.
+
+mod command;
+mod orders;
+mod placement;
+mod roster;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::api::{Refusal, Ticket};
+use crate::disk::{Record, Stamp};
+use crate::ids::{Incarnation, Index, NodeId, SlotId};
+use crate::log::GENESIS;
+use crate::map::{Map, Shard, Slot};
+pub(crate) use command::{Command, Move, Newcomer, Order, Proposal, Step, Synced};
+pub(crate) use roster::Roster;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct State {
+    pub(crate) map: Arc<Map>,
+    pub(crate) roster: Roster,
+    /// Has the same keys as the map's nodes.
+    pub(crate) tenants: BTreeMap<NodeId, Tenant>,
+    /// Slots with no copy left, to be reborn as soon as any node is in service.
+    lost: BTreeSet<SlotId>,
+    pub(crate) stamp: Stamp,
+    pub(crate) horizon: Index,
+    /// The last entry whose decisions counted, or 0.
+    pub(crate) last_decision: Index,
+}
+
+/// What the log knows about a node that workers need not.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Tenant {
+    pub(crate) next_proposal: u64,
+    /// The entry that ended its last tenure.
+    pub(crate) down_at: Index,
+    last_order: Option<Ticket>,
+    drained_by_operator: bool,
+    leaving: bool,
+}
+
+/// What an entry means beyond the change to the state.
+pub(crate) enum Outcome {
+    Nothing,
+    Decided(Proposal),
+    Obeyed {
+        incarnation: Incarnation,
+        ticket: Ticket,
+        result: Result<(), Refusal>,
+    },
+    Dissolved,
+}
+
+impl State {
+    /// A generation's first state, in which nobody is in service and all slots are still to be born.
+    pub(crate) fn genesis(
+        generation: u64,
+        record: &Record,
+        founders: &[Newcomer],
+        slots: usize,
+        shards: usize,
+    ) -> State {
+        let (nobody, first) = (NodeId(0), Index(GENESIS.index));
+        let owner = founders.first().map_or(nobody, |founder| founder.node);
+        let slot = Slot {
+            born: first,
+            owner,
+            epoch: first,
+            standbys: Vec::new(),
+            joiners: Vec::new(),
+        };
+        let mut map = Map {
+            generation,
+            version: first,
+            nodes: BTreeMap::new(),
+            slots: vec![slot; slots],
+            shards: vec![
+                Shard {
+                    owner,
+                    epoch: first
+                };
+                shards
+            ],
+            doors: Vec::new(),
+            settings: record.settings.clone(),
+            settings_version: record.version,
+        };
+        let voters = record
+            .settings
+            .nodes()
+            .map(|node| (node, roster::vacancy(node)))
+            .collect();
+        let mut state = State {
+            map: Arc::new(map.clone()),
+            roster: Roster {
+                voters,
+                outgoing: BTreeMap::new(),
+            },
+            tenants: BTreeMap::new(),
+            lost: (0..).map(SlotId).take(slots).collect(),
+            stamp: Stamp {
+                era: record.stamp.era.saturating_add(1),
+                edits: 0,
+            },
+            horizon: Index(0),
+            last_decision: Index(0),
+        };
+        state.add_seats(&mut map);
+        map.doors.fill(owner);
+        for &founder in founders {
+            state.admit(&mut map, founder, first);
+            state
+                .roster
+                .voters
+                .insert(founder.node, founder.incarnation);
+        }
+        state.map = Arc::new(map);
+        state
+    }
+
+    pub(crate) fn record(&self) -> Record {
+        Record {
+            stamp: self.stamp,
+            version: self.map.settings_version,
+            settings: self.map.settings.clone(),
+        }
+    }
+
+    /// Whether this is the newest incarnation admitted to that seat.
+    pub(crate) fn sits(&self, node: NodeId, incarnation: Incarnation) -> bool {
+        self.map
+            .nodes
+            .get(&node)
+            .is_some_and(|seat| seat.incarnation == Some(incarnation))
+    }
+
+    /// The newest incarnation in each seat that has one.
+    pub(crate) fn sitting(&self) -> impl Iterator<Item = (NodeId, Incarnation)> + '_ {
+        self.map
+            .nodes
+            .iter()
+            .filter_map(|(&node, seat)| Some((node, seat.incarnation?)))
+    }
+
+    pub(crate) fn learners(&self) -> impl Iterator<Item = Incarnation> + '_ {
+        self.sitting()
+            .map(|(_, sitter)| sitter)
+            .filter(|&sitter| !self.roster.votes(sitter))
+    }
+
+    /// Nodes that are no longer configured, and hold nothing any more.
+    pub(crate) fn retirees(&self) -> Vec<NodeId> {
+        let seats: BTreeSet<NodeId> = self.map.settings.nodes().collect();
+        let removed = self.map.nodes.keys().filter(|node| !seats.contains(node));
+        removed
+            .copied()
+            .filter(|&node| !self.map.holds_anything(node))
+            .collect()
+    }
+
+    /// The number that the next proposal of this tenure must have, if the tenure still lasts.
+    pub(crate) fn next_proposal(&self, node: NodeId, tenure: Index) -> Option<u64> {
+        let tenant = self.tenants.get(&node)?;
+        (self.map.tenure(node) == Some(tenure)).then_some(tenant.next_proposal)
+    }
+
+    pub(crate) fn apply(&mut self, index: Index, command: Command) -> Outcome {
+        match command {
+            Command::Decide(proposal) => return self.decide(proposal, index),
+            Command::Dissolve => return Outcome::Dissolved,
+            Command::Horizon(horizon) => self.horizon = self.horizon.max(horizon),
+            Command::Order(order) if self.is_due(&order) => {
+                let (incarnation, ticket) = (order.incarnation, order.ticket);
+                let result = self.edit(index, |state, map| state.obey(map, order, index));
+                return Outcome::Obeyed {
+                    incarnation,
+                    ticket,
+                    result,
+                };
+            }
+            Command::Order(_) => {}
+            Command::Down(tenures) => {
+                self.edit(index, |state, map| state.down(map, &tenures, index))
+            }
+            Command::Up(voters) => self.edit(index, |state, map| state.up(map, &voters, index)),
+            Command::GiveUp { node, down_at } => self.edit(index, |state, map| {
+                let same_absence = state
+                    .tenants
+                    .get(&node)
+                    .is_some_and(|it| it.down_at == down_at);
+                if same_absence && map.tenure(node).is_none() {
+                    state.give_up(map, node, index);
+                }
+            }),
+            Command::Admit(newcomer) => {
+                self.edit(index, |state, map| state.admit(map, newcomer, index))
+            }
+            Command::Reseat { enter, retire } => self.reseat(&enter, &retire),
+            Command::Settle => self.edit(index, State::settle),
+            Command::Synced(all) => self.edit(index, |_, map| {
+                all.iter()
+                    .for_each(|synced| placement::promote_joiner(map, synced));
+            }),
+            Command::Move(moves) => self.edit(index, |_, map| {
+                moves
+                    .into_iter()
+                    .for_each(|planned| placement::make_move(map, planned, index));
+            }),
+        }
+        Outcome::Nothing
+    }
+
+    /// Lets `change` work on a copy of the map, which gets a new version only if it then differs.
+    fn edit<T>(&mut self, index: Index, change: impl FnOnce(&mut State, &mut Map) -> T) -> T {
+        let mut map = Map::clone(&self.map);
+        let result = change(self, &mut map);
+        let seats: BTreeSet<NodeId> = map.settings.nodes().collect();
+        for ((id, node), tenant) in map.nodes.iter_mut().zip(self.tenants.values()) {
+            node.draining = tenant.drained_by_operator || tenant.leaving || !seats.contains(id);
+        }
+        if map != *self.map {
+            map.version = index;
+            self.map = Arc::new(map);
+        }
+        result
+    }
+
+    fn decide(&mut self, proposal: Proposal, index: Index) -> Outcome {
+        if self.next_proposal(proposal.node, proposal.tenure) != Some(proposal.number) {
+            return Outcome::Nothing;
+        }
+        self.tenants.entry(proposal.node).or_default().next_proposal += 1;
+        self.last_decision = index;
+        Outcome::Decided(proposal)
+    }
+
+    fn down(&mut self, map: &mut Map, tenures: &[(NodeId, Index)], index: Index) {
+        let current = tenures
+            .iter()
+            .filter(|&&(node, tenure)| map.tenure(node) == Some(tenure));
+        let doomed: Vec<NodeId> = current.map(|&(node, _)| node).collect();
+        for &node in &doomed {
+            self.tenants.entry(node).or_default().down_at = index;
+            placement::take_out(map, node, &doomed, index);
+        }
+        placement::rehome(map, |map, node| map.tenure(node).is_none(), index);
+    }
+
+    fn up(&mut self, map: &mut Map, voters: &[(NodeId, Incarnation)], index: Index) {
+        let nobody_served = map.in_service().next().is_none();
+        for &(node, voter) in voters {
+            if self.sits(node, voter) && self.roster.votes(voter) && map.tenure(node).is_none() {
+                self.tenants.entry(node).or_default().next_proposal = 0;
+                placement::bring_in(map, node, index);
+            }
+        }
+        if nobody_served {
+            placement::rehome(map, |_, _| true, index);
+            self.replace_lost(map, index);
+        }
+    }
+
+    /// Gives up the slots of a node that is out of service. It has their only copy.
+    fn give_up(&mut self, map: &mut Map, node: NodeId, index: Index) {
+        let owned = map
+            .slots
+            .iter()
+            .zip(0..)
+            .filter(|(slot, _)| slot.owner == node);
+        self.lost.extend(owned.map(|(_, number)| SlotId(number)));
+        self.replace_lost(map, index);
+    }
+
+    fn replace_lost(&mut self, map: &mut Map, index: Index) {
+        if placement::rebirth(map, |slot| self.lost.contains(&slot), index) {
+            self.lost.clear();
+        }
+    }
+
+    fn admit(&mut self, map: &mut Map, newcomer: Newcomer, index: Index) {
+        let Newcomer {
+            node,
+            incarnation,
+            mac,
+        } = newcomer;
+        if self.roster.is_joint() || self.sits(node, incarnation) {
+            return;
+        }
+        if let Some(tenure) = map.tenure(node) {
+            self.down(map, &[(node, tenure)], index);
+        }
+        self.give_up(map, node, index);
+        if let Some((seat, tenant)) = map.nodes.get_mut(&node).zip(self.tenants.get_mut(&node)) {
+            (seat.incarnation, seat.mac, seat.joining) = (Some(incarnation), mac, true);
+            *tenant = Tenant {
+                drained_by_operator: tenant.drained_by_operator,
+                ..Tenant::default()
+            };
+        }
+    }
+
+    fn reseat(&mut self, enter: &[(NodeId, Incarnation)], retire: &[NodeId]) {
+        let retirees = self.retirees();
+        let mut voters = self.roster.voters.clone();
+        voters.extend(
+            enter
+                .iter()
+                .copied()
+                .filter(|&(node, learner)| self.sits(node, learner)),
+        );
+        voters.retain(|node, _| !(retire.contains(node) && retirees.contains(node)));
+        if !self.roster.is_joint() && !voters.is_empty() && voters != self.roster.voters {
+            self.roster.outgoing = std::mem::replace(&mut self.roster.voters, voters);
+        }
+    }
+
+    fn settle(&mut self, map: &mut Map) {
+        self.roster.outgoing.clear();
+        for node in self.retirees() {
+            if !self.roster.voters.contains_key(&node) {
+                map.nodes.remove(&node);
+                self.tenants.remove(&node);
+            }
+        }
+    }
+}

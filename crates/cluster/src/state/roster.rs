@@ -1,0 +1,52 @@
+//! Who votes.
+//!
+//! A vote belongs to an incarnation, never to a seat: a restarted process has forgotten what its
+//! predecessor promised. The dead predecessor goes on counting towards the size of the quorum until
+//! a joint change hands its vote on.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::ids::{Incarnation, NodeId};
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Roster {
+    pub(crate) voters: BTreeMap<NodeId, Incarnation>,
+    /// The voters before the joint change that is under way, if there is one.
+    pub(crate) outgoing: BTreeMap<NodeId, Incarnation>,
+}
+
+impl Roster {
+    pub(crate) fn is_joint(&self) -> bool {
+        !self.outgoing.is_empty()
+    }
+
+    pub(crate) fn votes(&self, incarnation: Incarnation) -> bool {
+        self.all().any(|(_, voter)| voter == incarnation)
+    }
+
+    /// Every voter, some of them twice during a joint change.
+    pub(crate) fn all(&self) -> impl Iterator<Item = (NodeId, Incarnation)> + '_ {
+        self.voters
+            .iter()
+            .chain(&self.outgoing)
+            .map(|(&node, &voter)| (node, voter))
+    }
+
+    /// Whether the voters that `count` are enough to commit.
+    pub(crate) fn has_quorum(&self, count: impl Fn(NodeId, Incarnation) -> bool) -> bool {
+        [&self.voters, &self.outgoing].into_iter().all(|half| {
+            let counted = half
+                .iter()
+                .filter(|&(&node, &voter)| count(node, voter))
+                .count();
+            half.is_empty() || counted * 2 > half.len()
+        })
+    }
+}
+
+/// Holds the vote of a seat that was absent when the generation began. No process has this name.
+pub(crate) fn vacancy(node: NodeId) -> Incarnation {
+    Incarnation(node.0.max(1))
+}

@@ -1,0 +1,289 @@
+//! Dead and half-dead nodes are taken out of service quickly, and busy ones are not.
+
+use std::time::Duration;
+
+use crate::world::{World, id, ms};
+
+fn is_out(world: &World, node: usize) -> bool {
+    world
+        .alive()
+        .filter(|&other| other != node)
+        .all(|other| world.map(other).tenure(id(node)).is_none())
+}
+
+/// How long until all have applied the entries that take these nodes out. No lease may lapse.
+fn time_to_take_out(world: &mut World, nodes: &[usize], limit: Duration) -> Duration {
+    let healthy: Vec<usize> = world.alive().filter(|node| !nodes.contains(node)).collect();
+    let leases_hold = |world: &World| assert!(healthy.iter().all(|&node| world.has_lease(node)));
+    let took = world.wait("the down entry", limit, |world| {
+        leases_hold(world);
+        healthy.iter().all(|&node| {
+            nodes
+                .iter()
+                .all(|&out| world.map(node).tenure(id(out)).is_none())
+        })
+    });
+    for _ in 0..150 {
+        world.run(ms(10));
+        leases_hold(world);
+    }
+    assert_eq!(world.checker.tenures_ended, nodes.len());
+    took
+}
+
+fn sweep(name: &str, limit: Duration, fault: impl Fn(&mut World) -> Vec<usize>) {
+    let run = |seed| {
+        let mut world = World::running(16, seed);
+        world.run(Duration::from_micros(500_000 + seed * 1_371));
+        let nodes = fault(&mut world);
+        let took = time_to_take_out(&mut world, &nodes, limit);
+        assert_eq!(world.checker.rebirths, 0);
+        took
+    };
+    let mut times: Vec<Duration> = (0..20).map(run).collect();
+    times.sort();
+    println!("{name}: median {:?}, most {:?}", times[10], times[19]);
+}
+
+fn kill(world: &mut World, nodes: &[usize]) -> Vec<usize> {
+    nodes.iter().for_each(|&node| world.kill(node));
+    nodes.to_vec()
+}
+
+#[test]
+fn a_silent_follower_is_out_within_280_ms() {
+    sweep("silent follower", ms(280), |world| {
+        kill(world, &[world.followers()[3]])
+    });
+}
+
+#[test]
+fn a_silent_leader_is_out_within_280_ms() {
+    sweep("silent leader", ms(280), |world| {
+        kill(world, &[world.leader()])
+    });
+}
+
+#[test]
+fn a_successor_with_a_short_log_costs_no_second_election() {
+    sweep("short log", ms(280), |world| {
+        let (leader, successor) = (
+            world.leader(),
+            world
+                .followers()
+                .into_iter()
+                .min_by_key(|&node| id(node))
+                .unwrap(),
+        );
+        world.cut(leader, successor);
+        world.run(ms(30));
+        kill(world, &[leader])
+    });
+}
+
+#[test]
+fn a_crashed_leader_is_out_within_30_ms() {
+    sweep("crashed leader", ms(30), |world| {
+        let leader = world.leader();
+        world.crash(leader);
+        vec![leader]
+    });
+}
+
+#[test]
+fn the_leader_and_its_successor_may_die_together() {
+    sweep("leader and successor", ms(700), |world| {
+        let successor = world
+            .followers()
+            .into_iter()
+            .min_by_key(|&node| id(node))
+            .unwrap();
+        kill(world, &[world.leader(), successor])
+    });
+}
+
+#[test]
+fn an_owner_and_its_standby_may_die_together() {
+    sweep("owner and standby", ms(450), |world| {
+        let first = (world.leader() + 1) % 16;
+        kill(world, &[first, (first + 1) % 16])
+    });
+}
+
+#[test]
+fn a_leader_that_cannot_hear_is_replaced() {
+    let mut world = World::running(5, 1);
+    let leader = world.leader();
+    world
+        .followers()
+        .into_iter()
+        .for_each(|node| world.cut(node, leader));
+    world.wait("a new leader", ms(1200), |world| is_out(world, leader));
+    assert_eq!(world.checker.tenures_ended, 1);
+}
+
+#[test]
+fn half_dead_nodes_leave_service_and_return() {
+    type Sickness = fn(&mut crate::worker::Health);
+    let cases: [(Sickness, u64); 3] = [
+        (|health| health.stuck = true, 1200),
+        (|health| health.peer_link_down = true, 150),
+        (|health| health.lagging = true, 2200),
+    ];
+    for (sicken, limit) in cases {
+        for is_leader in [false, true] {
+            let mut world = World::running(5, 2);
+            let node = if is_leader {
+                world.leader()
+            } else {
+                world.followers()[0]
+            };
+            sicken(&mut world.process(node).worker.health);
+            time_to_take_out(&mut world, &[node], ms(limit));
+            world.run(ms(3000));
+            assert!(is_out(&world, node) && !world.has_lease(node));
+            world.process(node).worker.health = Default::default();
+            world.settle();
+            assert_eq!(
+                (world.checker.tenures_ended, world.checker.rebirths),
+                (1, 0)
+            );
+        }
+    }
+}
+
+#[test]
+fn one_end_of_a_cut_link_stays_out_until_the_heal() {
+    for one_way in [false, true] {
+        let mut world = World::running(5, 3);
+        let (a, b) = (world.followers()[0], world.followers()[2]);
+        world.cut(a, b);
+        if !one_way {
+            world.cut(b, a);
+        }
+        world.wait("one end", ms(1600), |world| {
+            is_out(world, a) || is_out(world, b)
+        });
+        world.run(ms(20_000));
+        assert!(is_out(&world, a) != is_out(&world, b));
+        assert_eq!(world.checker.tenures_ended, 1);
+        world.heal();
+        world.settle();
+    }
+}
+
+#[test]
+fn an_owner_that_blames_both_standbys_is_moved_ever_less_often() {
+    let mut world = World::running(5, 4);
+    world.process(1).worker.health.waiting_for = vec![id(2), id(3)];
+    world.wait("the owner", ms(1200), |world| is_out(world, 1));
+    world.run(ms(60_000));
+    assert!(
+        world.checker.tenures_ended <= 8,
+        "{} verdicts",
+        world.checker.tenures_ended
+    );
+    let first = world
+        .checker
+        .generations
+        .values()
+        .flat_map(|history| history.maps.values())
+        .nth(1)
+        .unwrap();
+    assert!(
+        [0, 2, 3, 4]
+            .iter()
+            .all(|&node| world.map(0).tenure(id(node)) == first.0.tenure(id(node)))
+    );
+}
+
+#[test]
+fn a_starved_cluster_keeps_its_nodes() {
+    for seed in 0..5 {
+        let mut world = World::running(16, seed);
+        for starvation in [20, 60, 120, 200] {
+            world.starvation = ms(starvation);
+            world.run(ms(10_000));
+        }
+        assert_eq!(world.checker.tenures_ended, 0);
+    }
+}
+
+#[test]
+fn a_pause_of_everybody_deposes_nobody() {
+    let mut world = World::running(16, 5);
+    let leader = world.leader();
+    (0..16).for_each(|node| world.process(node).paused = true);
+    world.run(ms(20_000));
+    for node in (leader..16).chain(0..leader) {
+        world.process(node).paused = false;
+        world.run(ms(10));
+    }
+    world.settle();
+    assert_eq!((world.checker.tenures_ended, world.leader()), (0, leader));
+}
+
+#[test]
+fn a_pause_costs_no_session() {
+    for pause in [100, 300, 3000, 30_000] {
+        for is_leader in [false, true] {
+            let mut world = World::running(3, pause);
+            let node = if is_leader {
+                world.leader()
+            } else {
+                world.followers()[0]
+            };
+            world.process(node).paused = true;
+            world.run(ms(pause));
+            world.process(node).paused = false;
+            world.run(ms(50));
+            assert!(
+                pause < 3000 || !world.has_lease(node),
+                "a lease from before the pause"
+            );
+            world.settle();
+            assert_eq!(
+                (world.checker.tenures_ended, world.checker.rebirths),
+                (usize::from(pause > 100), 0)
+            );
+        }
+    }
+}
+
+#[test]
+fn a_minority_is_silent_within_two_seconds() {
+    for size in [1, 7, 8] {
+        for with_leader in [false, true] {
+            let mut world = World::running(16, size as u64);
+            let mut side = world.followers()[..size].to_vec();
+            if with_leader {
+                side[0] = world.leader();
+            }
+            world.isolate(&side);
+            world.run(ms(1700));
+            for _ in 0..120 {
+                for node in 0..16 {
+                    assert_eq!(world.has_lease(node), size < 8 && !side.contains(&node));
+                }
+                world.run(ms(100));
+            }
+            world.heal();
+            world.settle();
+            assert_eq!(world.checker.generations.len(), 1);
+        }
+    }
+}
+
+#[test]
+fn last_copies_are_waited_for_ten_seconds() {
+    for (absence, is_reborn) in [(8000, false), (12_000, true)] {
+        let mut world = World::running(7, 6);
+        let side: Vec<usize> = (1..4).map(|step| (world.leader() + step) % 7).collect();
+        world.isolate(&side);
+        world.run(ms(absence));
+        assert_eq!(world.checker.tenures_ended, 3);
+        world.heal();
+        world.settle();
+        assert_eq!(world.checker.rebirths > 0, is_reborn);
+    }
+}

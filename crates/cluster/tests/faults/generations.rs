@@ -1,0 +1,221 @@
+//! Forming, restarting, and the configuration on disk.
+
+use bytes::Bytes;
+use rand::seq::SliceRandom;
+use stratus_cluster::{Change, Index, Refusal};
+
+use crate::world::{World, id, ms, settings};
+
+#[test]
+fn a_new_cluster_starts_balanced_in_any_order() {
+    for (nodes, seed) in [1, 2, 3, 16]
+        .into_iter()
+        .flat_map(|nodes| (0..5).map(move |seed| (nodes, seed)))
+    {
+        let mut world = World::new(nodes, seed);
+        let mut order: Vec<usize> = (0..nodes).collect();
+        order.shuffle(&mut world.rng);
+        for node in order {
+            world.run(ms(seed * 50));
+            world.start(node);
+        }
+        assert!(world.settle() < ms(400));
+        let history = world.checker.generations.values().next().unwrap();
+        assert_eq!(history.maps.len(), 2, "something moved");
+        assert!(
+            world
+                .alive()
+                .all(|node| world.worker(node).snapshot == Index(0))
+        );
+    }
+}
+
+#[test]
+fn a_majority_forms_a_cluster_and_a_minority_does_not() {
+    let mut world = World::new(16, 1);
+    (0..8).for_each(|node| world.start(node));
+    world.run(ms(30_000));
+    assert!(world.checker.generations.is_empty());
+    world.start(8);
+    assert!(world.settle() < ms(2500));
+    (9..16).for_each(|node| world.start(node));
+    world.settle();
+    assert_eq!(
+        (world.checker.generations.len(), world.checker.rebirths),
+        (1, 0)
+    );
+}
+
+#[test]
+fn a_restart_faster_than_detection_loses_nothing() {
+    for node in 0..3 {
+        let mut world = World::running(3, 2);
+        world.run(ms(200));
+        world.start(node);
+        world.run(ms(100));
+        world.settle();
+        assert!(world.worker(node).snapshot > Index(0));
+        assert_eq!(
+            (world.checker.tenures_ended, world.checker.rebirths),
+            (1, 0)
+        );
+    }
+}
+
+#[test]
+fn a_node_without_a_table_has_no_vote() {
+    let mut world = World::running(3, 3);
+    world.run(ms(200));
+    let followers = world.followers();
+    world.start(followers[0]);
+    world.process(followers[0]).worker.health.copies_no_table = true;
+    world.run(ms(2000));
+    world.process(followers[1]).paused = true;
+    world.run(ms(2000));
+    assert!(world.alive().all(|node| !world.has_lease(node)));
+}
+
+#[test]
+fn nodes_may_die_one_after_another_while_a_majority_is_left() {
+    let mut world = World::running(16, 4);
+    for _ in 0..7 {
+        world.kill(world.leader());
+        world.settle();
+    }
+    assert_eq!(
+        (world.checker.tenures_ended, world.checker.rebirths),
+        (7, 0)
+    );
+}
+
+#[test]
+fn a_new_generation_follows_the_loss_of_half_the_nodes() {
+    for (nodes, restarted) in [(3, 2), (16, 8), (16, 16)] {
+        let mut world = World::running(nodes, 5);
+        world.configure(0, settings(0..nodes, "confirmed")).unwrap();
+        (0..restarted).for_each(|node| world.kill(node));
+        world.run(ms(100));
+        (0..restarted).for_each(|node| world.start(node));
+        assert!(world.settle() < ms(2000));
+        assert_eq!(world.checker.generations.len(), 2);
+        assert_eq!(world.map(0).settings.text, "confirmed");
+    }
+}
+
+#[test]
+fn a_new_generation_outwaits_the_leases_of_a_leader_that_is_cut_off() {
+    let mut world = World::running(16, 6);
+    let (leader, followers) = (world.leader(), world.followers());
+    world.isolate(&[leader]);
+    followers.iter().for_each(|&node| world.start(node));
+    world.wait("a new generation", ms(3000), |world| {
+        world.has_lease(followers[0])
+    });
+    world.heal();
+    world.settle();
+}
+
+#[test]
+fn one_voter_that_stays_away_is_not_waited_for_for_ever() {
+    let mut world = World::running(16, 7);
+    (0..8).for_each(|node| world.kill(node));
+    (0..7).for_each(|node| world.start(node));
+    world.run(ms(25_000));
+    assert_eq!(world.checker.generations.len(), 1);
+    world.settle();
+}
+
+#[test]
+fn one_bad_disk_never_brings_back_an_old_configuration() {
+    let spoilers: [fn(Bytes, Bytes) -> Option<Bytes>; 4] = [
+        |_, _| None,
+        |old, _| Some(old),
+        |_, new| Some(new.slice(..new.len() - 1)),
+        |_, new| {
+            Some(
+                new.iter()
+                    .map(|&byte| if byte == b'w' { b'x' } else { byte })
+                    .collect(),
+            )
+        },
+    ];
+    for spoil in spoilers {
+        let mut world = World::running(3, 8);
+        world.configure(0, settings(0..3, "old")).unwrap();
+        world.run(ms(100));
+        let old = world.machines[0].disk.clone().unwrap();
+        world.machines[1].disk_full = true;
+        world.configure(0, settings(0..3, "new")).unwrap();
+        (0..3).for_each(|node| world.kill(node));
+        world.machines[0].disk = spoil(old, world.machines[0].disk.clone().unwrap());
+        (0..2).for_each(|node| world.start(node));
+        world.run(ms(20_000));
+        assert_eq!(
+            world.checker.generations.len(),
+            1,
+            "formed without the only good disk"
+        );
+        world.start(2);
+        world.settle();
+        assert_eq!(world.map(0).settings.text, "new");
+    }
+}
+
+#[test]
+fn a_confirmed_change_beats_an_unconfirmed_one_of_the_same_version() {
+    let mut world = World::running(5, 9);
+    world.run(ms(100));
+    (1..5).for_each(|node| world.machines[node].disk_full = true);
+    assert_eq!(
+        world.configure(0, settings(0..5, "unconfirmed")),
+        Err(Refusal::NoMajority)
+    );
+    (0..5).for_each(|node| world.kill(node));
+    (1..5).for_each(|node| world.machines[node].disk_full = false);
+    (1..5).for_each(|node| world.start(node));
+    world.settle();
+    world.configure(1, settings(0..5, "confirmed")).unwrap();
+    (0..5).for_each(|node| world.start(node));
+    world.settle();
+    assert_eq!(
+        (
+            world.map(0).settings.text.as_str(),
+            world.map(0).settings_version
+        ),
+        ("confirmed", 2)
+    );
+}
+
+#[test]
+fn the_file_counts_until_the_configuration_is_changed() {
+    let mut world = World::running(3, 10);
+    world.run(ms(100));
+    world.file.text = "edited".into();
+    (0..3).for_each(|node| world.start(node));
+    world.settle();
+    assert_eq!(world.map(0).settings.text, "edited");
+    let stale = Change::Configure {
+        settings: world.file.clone(),
+        replaces_version: 7,
+    };
+    assert_eq!(
+        world.change(1, stale),
+        Err(Refusal::Conflict { current: 1 })
+    );
+    assert_eq!(
+        world.change(1, Change::Drain(id(9))),
+        Err(Refusal::UnknownNode)
+    );
+}
+
+#[test]
+fn a_generation_with_no_whole_table_ends() {
+    let mut world = World::running(3, 11);
+    world.run(ms(200));
+    (0..3).for_each(|node| world.process(node).worker.health.disowns_table = true);
+    world.wait("the end", ms(11_000), |world| {
+        world.checker.generations.len() == 2
+    });
+    (0..3).for_each(|node| world.process(node).worker.health = Default::default());
+    world.settle();
+}

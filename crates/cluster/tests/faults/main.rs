@@ -1,0 +1,9 @@
+//! Whole clusters of members on virtual time. The checker watches every event of every test.
+
+mod checker;
+mod detection;
+mod generations;
+mod operations;
+mod storm;
+mod worker;
+mod world;

@@ -1,0 +1,153 @@
+//! A stand-in for the worker: it proposes numbered batches, copies tables and catches joiners up.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use stratus_cluster::{Event, Holder, Index, Map, NodeId, Progress, Request, SlotId};
+
+pub(crate) const TICK: Duration = Duration::from_millis(20);
+const IN_FLIGHT: u64 = 3;
+const TABLE_COPY: Duration = Duration::from_millis(100);
+const SLOT_COPY: Duration = Duration::from_millis(10);
+
+/// What a test can do to a worker.
+#[derive(Clone, Default)]
+pub(crate) struct Health {
+    pub(crate) stuck: bool,
+    pub(crate) peer_link_down: bool,
+    /// It reports, but takes in no decisions.
+    pub(crate) lagging: bool,
+    pub(crate) copies_no_table: bool,
+    pub(crate) disowns_table: bool,
+    pub(crate) waiting_for: Vec<NodeId>,
+    pub(crate) oldest_cursor: Option<Index>,
+}
+
+#[derive(Default)]
+pub(crate) struct Worker {
+    pub(crate) health: Health,
+    pub(crate) map: Option<Arc<Map>>,
+    pub(crate) lease: Option<Instant>,
+    pub(crate) horizon: Index,
+    pub(crate) last_decision: Index,
+    pub(crate) snapshot: Index,
+    pub(crate) copying_since: Option<Instant>,
+    applied: Index,
+    tenure: Option<Index>,
+    proposed: u64,
+    decided: u64,
+    /// When each joiner will have caught up, until that has been said once.
+    joiners: BTreeMap<(SlotId, Index, Holder), Option<Instant>>,
+}
+
+impl Worker {
+    pub(crate) fn handle(&mut self, me: NodeId, event: Event, now: Instant) {
+        match event {
+            Event::Reset => {
+                *self = Worker {
+                    health: self.health.clone(),
+                    ..Worker::default()
+                }
+            }
+            Event::Snapshot { index, map } => {
+                self.take_map(me, map, now);
+                (self.snapshot, self.last_decision, self.copying_since) = (index, index, Some(now));
+            }
+            Event::Map(map) => self.take_map(me, map, now),
+            Event::Decisions {
+                index, proposer, ..
+            } => {
+                self.last_decision = index;
+                self.decided += u64::from(proposer == me && self.tenure.is_some());
+            }
+            Event::Horizon(horizon) => self.horizon = horizon,
+            Event::Lease { until } => self.lease = Some(until),
+        }
+    }
+
+    fn take_map(&mut self, me: NodeId, map: Arc<Map>, now: Instant) {
+        if map.tenure(me) != self.tenure {
+            (self.tenure, self.proposed, self.decided) = (map.tenure(me), 0, 0);
+        }
+        let before = std::mem::take(&mut self.joiners);
+        for (slot, number) in map
+            .slots
+            .iter()
+            .zip(0..)
+            .filter(|(slot, _)| slot.owner == me)
+        {
+            for &joiner in &slot.joiners {
+                let key = (SlotId(number), slot.epoch, joiner);
+                self.joiners.insert(
+                    key,
+                    before.get(&key).copied().unwrap_or(Some(now + SLOT_COPY)),
+                );
+            }
+        }
+        self.map = Some(map);
+    }
+
+    pub(crate) fn undecided(&self) -> u64 {
+        self.proposed - self.decided
+    }
+
+    /// `load` is the size of a batch, if any are to be proposed.
+    pub(crate) fn tick(
+        &mut self,
+        load: Option<usize>,
+        has_source: bool,
+        now: Instant,
+    ) -> Vec<Request> {
+        if self.health.stuck {
+            return Vec::new();
+        }
+        let may_finish = has_source && !self.health.copies_no_table;
+        self.copying_since
+            .take_if(|since| may_finish && now >= *since + TABLE_COPY);
+        if !self.health.lagging {
+            self.applied = self.last_decision;
+        }
+        let seen = self.map.as_ref().map_or(Index(0), |map| map.version);
+        let mut requests = vec![Request::Progress(Progress {
+            map_version: seen,
+            applied: self.applied,
+            table_complete: self.copying_since.is_none() && !self.health.disowns_table,
+            snapshot: self.snapshot,
+            oldest_cursor: self.health.oldest_cursor,
+            waiting_for: self.health.waiting_for.clone(),
+            peer_link_up: !self.health.peer_link_down,
+        })];
+        for (&(slot, epoch, joiner), due) in &mut self.joiners {
+            if due.take_if(|due| now >= *due).is_some() {
+                requests.push(Request::Synced {
+                    slot,
+                    epoch,
+                    joiner,
+                });
+            }
+        }
+        if let Some((tenure, size)) = self
+            .tenure
+            .zip(load)
+            .filter(|_| self.undecided() < IN_FLIGHT)
+        {
+            let mut batch = [tenure.0.to_le_bytes(), self.proposed.to_le_bytes()].concat();
+            batch.resize(size.max(batch.len()), 0);
+            self.proposed += 1;
+            requests.push(Request::Propose {
+                tenure,
+                seen,
+                batch: Bytes::from(batch),
+            });
+        }
+        requests
+    }
+}
+
+/// The tenure and the number of a batch.
+pub(crate) fn label(batch: &[u8]) -> (Index, u64) {
+    let word = |at: usize| u64::from_le_bytes(batch[at..at + 8].try_into().unwrap());
+    (Index(word(0)), word(8))
+}

@@ -1,0 +1,491 @@
+//! Members on virtual time, joined by links that keep order, lose their tails, and can be cut.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use stratus_cluster::{
+    Change, Lane, Map, Member, NodeId, Output, Refusal, Seat, Settings, Setup, Status, Ticket,
+};
+
+use crate::checker::Checker;
+use crate::worker::{TICK, Worker};
+
+const LANES: [Lane; 2] = [Lane::Heartbeat, Lane::Log];
+
+pub(crate) fn ms(millis: u64) -> Duration {
+    Duration::from_millis(millis)
+}
+
+pub(crate) fn id(node: usize) -> NodeId {
+    NodeId::of(&format!("n{node}"))
+}
+
+pub(crate) fn settings(nodes: impl IntoIterator<Item = usize>, text: &str) -> Settings {
+    let seats = nodes.into_iter().map(|node| Seat {
+        name: format!("n{node}"),
+        zone: None,
+    });
+    Settings {
+        text: text.into(),
+        history: String::new(),
+        seats: seats.collect(),
+        doors: 3,
+        import_fingerprint: 0,
+    }
+}
+
+enum Input {
+    Message {
+        from: usize,
+        lane: Lane,
+        connection: u64,
+        bytes: Bytes,
+    },
+    Link {
+        to: usize,
+        lane: Lane,
+        up: bool,
+    },
+    Saved {
+        ticket: u64,
+        bytes: Bytes,
+    },
+}
+
+pub(crate) struct Process {
+    pub(crate) member: Member,
+    pub(crate) worker: Worker,
+    pub(crate) paused: bool,
+    pub(crate) done: BTreeMap<Ticket, Result<(), Refusal>>,
+    inbox: BTreeMap<(Instant, u64), Input>,
+    pub(crate) wake: Instant,
+    tick: Instant,
+    /// It waits for a processor until then.
+    runnable: Instant,
+}
+
+#[derive(Default)]
+pub(crate) struct Machine {
+    pub(crate) process: Option<Process>,
+    pub(crate) disk: Option<Bytes>,
+    pub(crate) disk_full: bool,
+}
+
+/// One direction of a connection.
+#[derive(Default)]
+struct Pipe {
+    connection: u64,
+    last_arrival: Option<Instant>,
+    held: Vec<Bytes>,
+}
+
+pub(crate) struct World {
+    pub(crate) now: Instant,
+    pub(crate) rng: StdRng,
+    pub(crate) machines: Vec<Machine>,
+    pub(crate) file: Settings,
+    pub(crate) checker: Checker,
+    /// The size of the batch that each worker proposes every tick.
+    pub(crate) load: Option<usize>,
+    /// The longest that a process waits for a processor after each turn.
+    pub(crate) starvation: Duration,
+    pub(crate) messages: usize,
+    ids: Vec<NodeId>,
+    pipes: BTreeMap<(usize, usize, Lane), Pipe>,
+    cuts: BTreeSet<(usize, usize)>,
+    /// Connections that broke while cut, of which the ends learn at the heal.
+    severed: BTreeSet<(usize, usize)>,
+    sequence: u64,
+}
+
+impl World {
+    /// Machines for `nodes` nodes, all configured and none running.
+    pub(crate) fn new(nodes: usize, seed: u64) -> World {
+        World {
+            now: Instant::now(),
+            rng: StdRng::seed_from_u64(seed),
+            machines: (0..nodes).map(|_| Machine::default()).collect(),
+            file: settings(0..nodes, "file"),
+            checker: Checker::default(),
+            load: Some(64),
+            starvation: Duration::ZERO,
+            messages: 0,
+            ids: (0..nodes).map(id).collect(),
+            pipes: BTreeMap::new(),
+            cuts: BTreeSet::new(),
+            severed: BTreeSet::new(),
+            sequence: 0,
+        }
+    }
+
+    pub(crate) fn running(nodes: usize, seed: u64) -> World {
+        let mut world = World::new(nodes, seed);
+        (0..nodes).for_each(|node| world.start(node));
+        world.settle();
+        world
+    }
+
+    pub(crate) fn start(&mut self, node: usize) {
+        self.kill(node);
+        let setup = Setup {
+            name: format!("n{node}"),
+            mac: [2, 0, 0, 0, 0, node as u8],
+            seed: self.rng.random(),
+            settings: self.file.clone(),
+            disk: self.machines[node].disk.clone(),
+        };
+        self.machines[node].process = Some(Process {
+            member: Member::new(setup, self.now),
+            worker: Worker::default(),
+            paused: false,
+            done: BTreeMap::new(),
+            inbox: BTreeMap::new(),
+            wake: self.now,
+            tick: self.now,
+            runnable: self.now,
+        });
+        (0..self.machines.len()).for_each(|other| self.reconnect(node, other));
+    }
+
+    /// A power cut: nobody is told, and some of what it had sent never arrives.
+    pub(crate) fn kill(&mut self, node: usize) {
+        self.machines[node].process = None;
+        self.checker.process_ended(id(node));
+        for (_, pipe) in self
+            .pipes
+            .iter_mut()
+            .filter(|((from, ..), _)| *from == node)
+        {
+            pipe.connection += u64::from(self.rng.random_bool(0.5));
+            pipe.held.clear();
+        }
+    }
+
+    /// The kernel closes its connections.
+    pub(crate) fn crash(&mut self, node: usize) {
+        self.kill(node);
+        (0..self.machines.len()).for_each(|other| self.reconnect(node, other));
+    }
+
+    /// Breaks the connections between two nodes, and makes new ones if they can be made.
+    pub(crate) fn reconnect(&mut self, a: usize, b: usize) {
+        let is_cut = self.cuts.contains(&(a, b)) || self.cuts.contains(&(b, a));
+        let is_possible =
+            !is_cut && self.alive().filter(|&node| node == a || node == b).count() == 2;
+        for (from, to) in [(a, b), (b, a)].into_iter().filter(|_| a != b) {
+            if self.cuts.contains(&(from, to)) {
+                self.severed.insert((from, to));
+            }
+            for lane in LANES {
+                let pipe = self.pipes.entry((from, to, lane)).or_default();
+                pipe.connection += 1;
+                pipe.held.clear();
+                if !is_cut {
+                    self.deliver(
+                        from,
+                        to,
+                        lane,
+                        Input::Link {
+                            to: from,
+                            lane,
+                            up: false,
+                        },
+                    );
+                }
+                if is_possible {
+                    self.deliver(
+                        from,
+                        to,
+                        lane,
+                        Input::Link {
+                            to: from,
+                            lane,
+                            up: true,
+                        },
+                    );
+                }
+            }
+        }
+    }
+
+    /// Silently holds up everything from one node to another.
+    pub(crate) fn cut(&mut self, from: usize, to: usize) {
+        self.cuts.insert((from, to));
+    }
+
+    pub(crate) fn isolate(&mut self, side: &[usize]) {
+        for outside in (0..self.machines.len()).filter(|node| !side.contains(node)) {
+            for &inside in side {
+                self.cut(inside, outside);
+                self.cut(outside, inside);
+            }
+        }
+    }
+
+    /// What was held up arrives after all, unless the connection has timed out meanwhile.
+    pub(crate) fn heal(&mut self) {
+        for (from, to) in std::mem::take(&mut self.cuts) {
+            if self.severed.remove(&(from, to)) || self.rng.random_bool(0.2) {
+                self.reconnect(from, to);
+            }
+            for lane in LANES {
+                let held =
+                    std::mem::take(&mut self.pipes.entry((from, to, lane)).or_default().held);
+                held.into_iter()
+                    .for_each(|bytes| self.send(from, to, lane, bytes));
+            }
+        }
+    }
+
+    pub(crate) fn alive(&self) -> impl Iterator<Item = usize> + '_ {
+        (0..self.machines.len()).filter(|&node| self.machines[node].process.is_some())
+    }
+
+    pub(crate) fn process(&mut self, node: usize) -> &mut Process {
+        self.machines[node].process.as_mut().unwrap()
+    }
+
+    pub(crate) fn worker(&self, node: usize) -> &Worker {
+        &self.machines[node].process.as_ref().unwrap().worker
+    }
+
+    pub(crate) fn status(&self, node: usize) -> Status {
+        self.machines[node]
+            .process
+            .as_ref()
+            .unwrap()
+            .member
+            .status(self.now)
+    }
+
+    pub(crate) fn map(&self, node: usize) -> Arc<Map> {
+        self.worker(node).map.clone().unwrap()
+    }
+
+    pub(crate) fn has_lease(&self, node: usize) -> bool {
+        self.worker(node).lease > Some(self.now)
+    }
+
+    pub(crate) fn leader(&self) -> usize {
+        self.alive()
+            .find(|&node| self.status(node).leader == Some(id(node)))
+            .unwrap()
+    }
+
+    pub(crate) fn followers(&self) -> Vec<usize> {
+        let leader = self.leader();
+        self.alive().filter(|&node| node != leader).collect()
+    }
+
+    pub(crate) fn submit(&mut self, node: usize, change: Change) -> Ticket {
+        let now = self.now;
+        let process = self.process(node);
+        process.wake = now;
+        process.member.submit(change, now)
+    }
+
+    /// Submits a change and waits for the answer.
+    pub(crate) fn change(&mut self, node: usize, change: Change) -> Result<(), Refusal> {
+        let ticket = self.submit(node, change);
+        self.wait("an answer", ms(6000), |world| {
+            world.machines[node]
+                .process
+                .as_ref()
+                .unwrap()
+                .done
+                .contains_key(&ticket)
+        });
+        self.process(node).done[&ticket].clone()
+    }
+
+    pub(crate) fn configure(&mut self, node: usize, settings: Settings) -> Result<(), Refusal> {
+        let replaces_version = self.map(node).settings_version;
+        self.change(
+            node,
+            Change::Configure {
+                settings,
+                replaces_version,
+            },
+        )
+    }
+
+    /// Waits until every running node is ready, and all agree that nothing is left to do.
+    pub(crate) fn settle(&mut self) -> Duration {
+        self.wait("the cluster to settle", ms(60_000), |world| {
+            world.alive().all(|node| {
+                let status = world.status(node);
+                let serving = status.map.iter().flat_map(|map| map.in_service()).count();
+                status.ready && status.settled && serving == world.alive().count()
+            })
+        })
+    }
+
+    /// Runs until `is_done`, and returns how long that took.
+    #[track_caller]
+    pub(crate) fn wait(
+        &mut self,
+        what: &str,
+        limit: Duration,
+        mut is_done: impl FnMut(&World) -> bool,
+    ) -> Duration {
+        let began = self.now;
+        while !is_done(self) {
+            assert!(self.now - began < limit, "waited {limit:?} for {what}");
+            self.run(if self.now - began < ms(500) {
+                ms(1)
+            } else {
+                ms(10)
+            });
+        }
+        self.now - began
+    }
+
+    pub(crate) fn run(&mut self, span: Duration) {
+        let end = self.now + span;
+        while let Some((at, node)) = self.next_turn().filter(|&(at, _)| at <= end) {
+            self.now = self.now.max(at);
+            self.turn(node);
+        }
+        self.now = end;
+    }
+
+    fn next_turn(&self) -> Option<(Instant, usize)> {
+        let turns = self
+            .machines
+            .iter()
+            .enumerate()
+            .filter_map(|(node, machine)| {
+                let process = machine.process.as_ref().filter(|process| !process.paused)?;
+                let input = process
+                    .inbox
+                    .first_key_value()
+                    .map_or(process.wake, |(&(at, _), _)| at);
+                Some((
+                    input
+                        .min(process.wake)
+                        .min(process.tick)
+                        .max(process.runnable),
+                    node,
+                ))
+            });
+        turns.min()
+    }
+
+    fn turn(&mut self, node: usize) {
+        let now = self.now;
+        let mut process = self.machines[node].process.take().unwrap();
+        while let Some(entry) = process
+            .inbox
+            .first_entry()
+            .filter(|entry| entry.key().0 <= now)
+        {
+            self.feed(node, &mut process.member, entry.remove());
+        }
+        if now >= process.tick {
+            process.tick = now + TICK;
+            let has_source =
+                process.worker.copying_since.is_some() && self.has_table(&process.worker);
+            for request in process.worker.tick(self.load, has_source, now) {
+                process.member.handle_request(request, now);
+            }
+        }
+        process.wake = process.member.step(now);
+        process.runnable = now
+            + Duration::from_micros(20)
+            + self.starvation.mul_f64(self.rng.random::<f64>().powi(4));
+        while let Some(output) = process.member.poll_output() {
+            self.carry_out(node, &mut process, output);
+        }
+        self.machines[node].process = Some(process);
+    }
+
+    fn has_table(&self, copier: &Worker) -> bool {
+        let generation = |worker: &Worker| worker.map.as_ref().map(|map| map.generation);
+        self.alive().map(|node| self.worker(node)).any(|source| {
+            source.copying_since.is_none() && generation(source) == generation(copier)
+        })
+    }
+
+    fn feed(&mut self, node: usize, member: &mut Member, input: Input) {
+        match input {
+            Input::Message {
+                from,
+                lane,
+                connection,
+                bytes,
+            } => {
+                if self.pipes[&(from, node, lane)].connection == connection {
+                    member.handle_message(self.ids[from], lane, bytes, self.now);
+                }
+            }
+            Input::Link { to, lane, up } => member.handle_link(self.ids[to], lane, up, self.now),
+            Input::Saved { ticket, bytes } => {
+                let machine = &mut self.machines[node];
+                if !machine.disk_full {
+                    machine.disk = Some(bytes);
+                }
+                member.handle_saved(ticket, !machine.disk_full, self.now);
+            }
+        }
+    }
+
+    fn carry_out(&mut self, node: usize, process: &mut Process, output: Output) {
+        match output {
+            Output::Send { to, lane, bytes } => {
+                self.messages += 1;
+                let to = self.ids.iter().position(|&id| id == to).unwrap();
+                self.send(node, to, lane, bytes);
+            }
+            Output::Event(event) => {
+                self.checker
+                    .observe(self.ids[node], &process.worker, &event, self.now);
+                process.worker.handle(self.ids[node], event, self.now);
+            }
+            Output::Save { ticket, bytes } => {
+                self.sequence += 1;
+                let done = self.now + ms(self.rng.random_range(1..30));
+                process
+                    .inbox
+                    .insert((done, self.sequence), Input::Saved { ticket, bytes });
+            }
+            Output::Done { ticket, result } => {
+                assert!(process.done.insert(ticket, result).is_none())
+            }
+        }
+    }
+
+    fn send(&mut self, from: usize, to: usize, lane: Lane, bytes: Bytes) {
+        let pipe = self.pipes.entry((from, to, lane)).or_default();
+        if self.cuts.contains(&(from, to)) {
+            pipe.held.push(bytes);
+        } else {
+            let connection = pipe.connection;
+            self.deliver(
+                from,
+                to,
+                lane,
+                Input::Message {
+                    from,
+                    lane,
+                    connection,
+                    bytes,
+                },
+            );
+        }
+    }
+
+    fn deliver(&mut self, from: usize, to: usize, lane: Lane, input: Input) {
+        let most_us = if lane == Lane::Log { 2000 } else { 500 };
+        let arrival = self.now + Duration::from_micros(self.rng.random_range(50..most_us));
+        let last = &mut self.pipes.entry((from, to, lane)).or_default().last_arrival;
+        let arrival = *last.insert(last.map_or(arrival, |last| last.max(arrival)));
+        self.sequence += 1;
+        if let Some(process) = &mut self.machines[to].process {
+            process.inbox.insert((arrival, self.sequence), input);
+        }
+    }
+}
