@@ -27,8 +27,10 @@ pub(crate) const PLAN_BUDGET_BYTES: usize = sized(32 << 20, 200_000);
 pub(crate) const IDLE_TRIMS: usize = sized(16, 4);
 
 /// The paths that one slice of deciding weighs, however few prefixes they belong to.
-pub(crate) const WEIGHED_PATHS: usize = 65_536;
+pub(crate) const WEIGHED_PATHS: usize = sized(32_768, 512);
+/// The paths that one slice of a review looks at: a whole shard of a full table with four feeds.
+pub(crate) const REVIEWED_PATHS: usize = sized(24_576, 3);
 /// The paths of released shards that one slice frees.
-pub(crate) const DROPPED_PATHS: usize = 8192;
+pub(crate) const DROPPED_PATHS: usize = sized(8192, 4);
 /// A batch is closed at this size, which only huge attribute sets reach.
 pub(crate) const BATCH_BYTES: usize = 1 << 20;

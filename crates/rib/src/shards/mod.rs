@@ -7,6 +7,8 @@
 mod agenda;
 mod shard;
 mod store;
+#[cfg(test)]
+mod tests;
 
 use std::{collections::VecDeque, sync::Arc};
 
@@ -17,7 +19,7 @@ use serde::{Deserialize, Serialize};
 
 use self::{
     agenda::Agenda,
-    shard::Shard,
+    shard::{Review, Shard},
     store::{Candidate, Set, Store},
 };
 use crate::{
@@ -35,6 +37,7 @@ pub struct Shards {
     agenda: Agenda,
     /// Shards that have been activated, or hold paths of a source that has ended.
     to_review: VecDeque<ShardId>,
+    review: Option<(ShardId, Review)>,
     /// The paths of shards that have been released.
     retired: Vec<Vec<Candidate>>,
     buffers: Buffers,
@@ -65,6 +68,7 @@ impl Shards {
             store: Store::default(),
             agenda: Agenda::default(),
             to_review: VecDeque::new(),
+            review: None,
             retired: Vec::new(),
             buffers: Buffers::default(),
             batch: BatchWriter::default(),
@@ -168,6 +172,7 @@ impl Shards {
         !self.agenda.changed.is_empty()
             || self.agenda.has_waited()
             || !self.to_review.is_empty()
+            || self.review.is_some()
             || !self.retired.is_empty()
     }
 
@@ -175,6 +180,7 @@ impl Shards {
     /// a batch of those whose decision differs from the last. There may be none though work is left.
     pub fn decide(&mut self, max_prefixes: usize) -> Option<Bytes> {
         self.drop_retired();
+        self.review();
         let Shards {
             shards,
             store,
@@ -182,11 +188,6 @@ impl Shards {
             batch,
             ..
         } = self;
-        if let Some(shard) = self.to_review.pop_front()
-            && let Some(held) = &mut shards[shard.place()]
-        {
-            held.review(store, agenda);
-        }
         // Neither announcements nor withdrawals can starve the others.
         let mut room = max_prefixes;
         while room > agenda.changed.len().min(max_prefixes.div_ceil(2))
@@ -209,6 +210,17 @@ impl Shards {
             }
         }
         (!batch.is_empty()).then(|| batch.take())
+    }
+
+    fn review(&mut self) {
+        let (shard, begun) = self.review.take().unzip();
+        if let Some(shard) = shard.or_else(|| self.to_review.pop_front())
+            && let Some(held) = &mut self.shards[shard.place()]
+        {
+            let mut review = begun.unwrap_or_else(|| held.begin_review());
+            held.review(&mut review, &mut self.store, &mut self.agenda);
+            self.review = (!review.is_done()).then_some((shard, review));
+        }
     }
 
     fn drop_retired(&mut self) {

@@ -8,7 +8,7 @@ use super::{
     agenda::{Agenda, Round},
     store::{Candidate, SourceId, Store},
 };
-use crate::{BatchWriter, Decision, PrefixMap};
+use crate::{BatchWriter, Decision, PrefixMap, best::Merit, limits::REVIEWED_PATHS};
 
 #[derive(Default)]
 pub(super) struct Shard {
@@ -23,10 +23,24 @@ enum Phase {
     /// Its inputs are incomplete, so it decides nothing.
     #[default]
     Filling,
-    /// Any prefix may differ from what was last proposed.
+    /// Any prefix may differ from what was last proposed, and no review has begun since.
     Unreviewed,
-    /// Only prefixes on the agenda, or with a path whose source has ended, may differ.
+    /// It decides.
     Steady,
+}
+
+/// A walk over a shard's prefixes, which is done in slices.
+pub(super) struct Review {
+    left: Vec<Prefix>,
+    differing: Vec<(Fingerprint, Prefix)>,
+    /// All are compared with what was last proposed, not only those that lose a path.
+    thorough: bool,
+}
+
+impl Review {
+    pub(super) fn is_done(&self) -> bool {
+        self.left.is_empty()
+    }
 }
 
 #[derive(Default)]
@@ -54,6 +68,13 @@ impl Entry {
         self.paths
             .iter()
             .position(|path| (path.source, path.path_id) == (source, path_id))
+    }
+
+    /// Whether a path of this merit loses before MED is compared. Only then is it sure that its
+    /// coming or going changes nothing.
+    #[inline]
+    fn outranks(&self, merit: Merit) -> bool {
+        self.paths.iter().any(|path| path.merit < merit)
     }
 
     #[inline]
@@ -86,7 +107,9 @@ impl Shard {
         agenda: &mut Agenda,
     ) {
         let entry = self.entries.get_or_insert_with(prefix, Entry::default);
+        let mut merit = path.merit;
         if let Some(place) = entry.place_of(path.source, path.path_id) {
+            merit = merit.min(entry.paths[place].merit);
             store.drop_path(std::mem::replace(&mut entry.paths[place], path));
         } else {
             if entry.paths.len() == entry.paths.capacity() {
@@ -95,7 +118,7 @@ impl Shard {
             }
             entry.paths.push(path);
         }
-        if self.phase != Phase::Filling {
+        if self.phase != Phase::Filling && !entry.outranks(merit) {
             entry.queue(prefix, agenda);
         }
     }
@@ -112,8 +135,9 @@ impl Shard {
             return;
         };
         let place = entry.place_of(source, nlri.path_id);
-        if let Some(place) = place {
-            store.drop_path(entry.paths.swap_remove(place));
+        let removed = place.map(|place| entry.paths.swap_remove(place));
+        if let Some(path) = removed {
+            store.drop_path(path);
         }
         if !entry.is_needed() {
             self.entries.remove(nlri.prefix);
@@ -121,7 +145,9 @@ impl Shard {
             // Also if we never saw the path: its announcement may have merged with this withdrawal,
             // and whatever replaced it may have come after the running round was answered.
             wait_for_round(nlri.prefix, &mut self.emptied, agenda);
-        } else if place.is_some() && self.phase != Phase::Filling {
+        } else if self.phase != Phase::Filling
+            && removed.is_some_and(|path| !entry.outranks(path.merit))
+        {
             entry.queue(nlri.prefix, agenda);
         }
     }
@@ -143,33 +169,51 @@ impl Shard {
         true
     }
 
-    /// Drops the paths of sources that have ended, and puts on the agenda whatever differs from
-    /// what was last proposed. Prefixes with one decision go side by side, to share a batch.
-    pub(super) fn review(&mut self, store: &mut Store, agenda: &mut Agenda) {
-        let mut differing = Vec::new();
-        self.entries.retain(|prefix, entry| {
-            let lost_a_path = store.drop_ended(&mut entry.paths);
-            let may_differ = match self.phase {
-                Phase::Filling => false,
-                Phase::Unreviewed => true,
-                Phase::Steady => lost_a_path,
+    pub(super) fn begin_review(&mut self) -> Review {
+        let thorough = self.phase == Phase::Unreviewed;
+        if thorough {
+            self.phase = Phase::Steady;
+        }
+        Review {
+            left: self.entries.iter().map(|(prefix, _)| prefix).collect(),
+            differing: Vec::new(),
+            thorough,
+        }
+    }
+
+    /// Does one slice of a review: drops the paths of sources that have ended, and notes what
+    /// differs from what was last proposed. The last slice puts that on the agenda, with the
+    /// prefixes of one decision side by side, so that they share a batch.
+    pub(super) fn review(&mut self, review: &mut Review, store: &mut Store, agenda: &mut Agenda) {
+        let mut reviewed = 0;
+        while reviewed < REVIEWED_PATHS
+            && let Some(prefix) = review.left.pop()
+        {
+            let Some(entry) = self.entries.get_mut(prefix) else {
+                continue;
             };
-            if may_differ {
+            reviewed += 1 + entry.paths.len();
+            let may_differ = store.drop_ended(&mut entry.paths) || review.thorough;
+            if may_differ && self.phase != Phase::Filling {
                 match store.choose(&entry.paths).map(Fingerprint::of) {
                     best if best == entry.proposed => {}
                     None => wait_for_round(prefix, &mut self.emptied, agenda),
-                    Some(_) if std::mem::replace(&mut entry.queued, true) => {}
-                    Some(best) => differing.push((best, prefix)),
+                    Some(_) if entry.queued => {}
+                    Some(best) => {
+                        entry.queued = true;
+                        review.differing.push((best, prefix));
+                    }
                 }
             }
-            entry.is_needed()
-        });
-        differing.sort_unstable();
-        agenda
-            .changed
-            .extend(differing.into_iter().map(|(_, prefix)| prefix));
-        if self.phase == Phase::Unreviewed {
-            self.phase = Phase::Steady;
+            if !entry.is_needed() {
+                self.entries.remove(prefix);
+            }
+        }
+        if review.is_done() {
+            review.differing.sort_unstable();
+            agenda
+                .changed
+                .extend(review.differing.iter().map(|&(_, prefix)| prefix));
         }
     }
 

@@ -22,7 +22,7 @@ pub(super) struct Candidate {
     pub(super) source: SourceId,
     pub(super) path_id: u32,
     set: PoolId,
-    merit: Merit,
+    pub(super) merit: Merit,
 }
 
 /// An imported attribute set, kept alive until it is given to [`Store::release_set`].

@@ -10,9 +10,9 @@ use std::{
     sync::Arc,
 };
 
+use crate::{Index, RouteWriter, SessionId, ShardId, Shards, Source, Table};
 use bgp::{AsPath, Attributes, Nlri, Prefix};
 use config::{Config, Role};
-use stratus_rib::{Index, RouteWriter, SessionId, ShardId, Shards, Source, Table};
 
 const OWN_AS: u32 = 65000;
 const ROUTER_ID: Ipv4Addr = Ipv4Addr::new(192, 0, 2, 1);

@@ -2,11 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use crate::{AdjIn, read_routes, shard_of};
 use proptest::{collection::vec, option, prelude::*};
-use stratus_rib::{AdjIn, read_routes, shard_of};
 
+use super::model::nlri;
 use super::*;
-use crate::model::nlri;
 
 proptest! {
     #[test]

@@ -8,9 +8,9 @@ use std::{
     collections::{BTreeMap, BTreeSet},
 };
 
+use crate::shard_of;
 use bgp::Origin;
 use proptest::{collection::vec, option, prelude::*, sample::select};
-use stratus_rib::shard_of;
 
 use super::*;
 
@@ -34,7 +34,7 @@ fn some_prefix() -> impl Strategy<Value = Prefix> {
     select(&PREFIXES[..]).prop_map(prefix)
 }
 
-pub(crate) fn nlri() -> impl Strategy<Value = Nlri> {
+pub(super) fn nlri() -> impl Strategy<Value = Nlri> {
     (some_prefix(), select(&[0, 0, 0, 7][..]))
         .prop_map(|(prefix, path_id)| Nlri { prefix, path_id })
 }

@@ -1,6 +1,6 @@
 //! When a prefix may be withdrawn, and what a new owner proposes.
 
-use stratus_rib::shard_of;
+use crate::shard_of;
 
 use super::*;
 

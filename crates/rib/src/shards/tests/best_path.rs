@@ -1,7 +1,7 @@
 //! Import and the decision process, one rule at a time.
 
+use crate::Step;
 use bgp::{Origin, Segment, SegmentKind};
-use stratus_rib::Step;
 
 use super::*;
 
