@@ -16,8 +16,6 @@ use crate::ids::{Incarnation, Index, NodeId, SlotId};
 pub struct Settings {
     /// The whole configuration, opaque here.
     pub text: String,
-    /// Earlier configurations and a pending rollback, opaque here. Empty from a file.
-    pub history: String,
     /// The nodes.
     pub seats: Vec<Seat>,
     /// How many doors there are.

@@ -16,7 +16,6 @@ pub fn settings(config: &Config) -> Settings {
     });
     Settings {
         text: config.text().to_owned(),
-        history: String::new(),
         seats: seats.collect(),
         doors: config.doors().len(),
         import_fingerprint: config.import_fingerprint(),
