@@ -3,8 +3,14 @@
 //! The lab shares no code with the reflector, so that one bug cannot hide itself. Its only evidence
 //! is what peers sent and received.
 
+mod bgp;
+mod judge;
 mod open;
+mod peers;
+mod reference;
 mod report;
+mod traffic;
+mod world;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -28,6 +34,9 @@ enum Command {
     Run(RunArgs),
     #[command(flatten)]
     Open(open::Command),
+    /// Host simulated peers for a run, which gives its orders on standard input
+    #[command(hide = true)]
+    HostPeers,
 }
 
 /// What `stratus-lab run` was asked to do.
@@ -71,10 +80,12 @@ fn main() -> Result<ExitCode> {
     match Cli::parse().command {
         Command::Run(args) => run(&args),
         Command::Open(command) => command.run(),
+        Command::HostPeers => peers::serve().map(|()| ExitCode::SUCCESS),
     }
 }
 
 fn run(args: &RunArgs) -> Result<ExitCode> {
+    rig::become_privileged()?;
     let path = args.scenario.display();
     let text =
         std::fs::read_to_string(&args.scenario).with_context(|| format!("reading {path}"))?;
@@ -103,6 +114,6 @@ fn run(args: &RunArgs) -> Result<ExitCode> {
 fn run_kind(args: &RunArgs, text: &str) -> Result<Report> {
     match toml::from_str::<Heading>(text)?.kind.as_deref() {
         Some(kind) => bail!("unknown kind of scenario `{kind}`"),
-        None => bail!("{} names no kind", args.scenario.display()),
+        None => traffic::run(args, text),
     }
 }

@@ -57,8 +57,13 @@ pub(crate) struct PhaseReport {
     pub(crate) lab_cpu_s: f64,
     pub(crate) bytes_to_peers: u64,
     pub(crate) bytes_between_nodes: u64,
-    /// The most memory that any node held when the phase ended.
-    pub(crate) node_rss_mib: f64,
+    /// The most memory that any node has held up to the end of the phase.
+    pub(crate) peak_node_rss_mib: f64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(crate) takeover_s: Option<f64>,
+    /// The longest time for which a busy session did not flow.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(crate) longest_pause_s: Option<f64>,
     /// The most bytes that a joining client got, over its table perfectly packed.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(crate) packing: Option<f64>,
@@ -163,12 +168,19 @@ impl fmt::Display for PhaseReport {
         {
             write!(
                 f,
-                "{p50_ms:>9.1}{p99_ms:>9.1}{worst_client_p99_ms:>10.1}{max_ms:>9.1}"
+                " {p50_ms:>8.1} {p99_ms:>8.1} {worst_client_p99_ms:>9.1} {max_ms:>8.1}"
             )?;
         }
-        match self.packing {
-            Some(packing) => write!(f, "  ({packing:.3} x perfectly packed)"),
-            None => Ok(()),
-        }
+        let extras = [
+            ("packing", self.packing, "x"),
+            ("takeover", self.takeover_s, " s"),
+            ("longest pause", self.longest_pause_s, " s"),
+        ];
+        extras
+            .iter()
+            .try_for_each(|(name, value, unit)| match value {
+                Some(value) => write!(f, "  {name} {value:.3}{unit}"),
+                None => Ok(()),
+            })
     }
 }

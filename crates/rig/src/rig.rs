@@ -80,6 +80,9 @@ impl Rig {
             program,
             dir,
         };
+        if rig.program.is_vacant() {
+            return Ok(rig);
+        }
         (0..rig.nodes()).try_for_each(|node| rig.start_node(node))?;
         rig.wait_settled(START_TIMEOUT)?;
         (0..rig.nodes()).try_for_each(|node| rig.node(node).disk.remember())?;

@@ -1,12 +1,11 @@
 //! The programs that can stand at the service address, and how each is configured and started.
 
-use std::ffi::OsString;
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::{env, fs};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use ipnet::IpNet;
 use toml_edit::DocumentMut;
 
@@ -25,9 +24,8 @@ pub enum Target {
     Bird(Speaker),
     /// One FRR.
     Frr(Speaker),
-    /// Any program and its arguments. Its kernel owns the service addresses, and it is ready when
-    /// it listens on port 179.
-    Command(Vec<OsString>),
+    /// No program. Node 0's kernel owns the service addresses, for a server of the caller's own.
+    Vacant,
 }
 
 /// A target whose configuration has been written.
@@ -56,7 +54,7 @@ impl Program {
                 .with_context(|| format!("cannot use {}", file.display()))?,
             Target::Bird(speaker) => fs::write(&program.config, speaker.for_bird())?,
             Target::Frr(speaker) => fs::write(&program.config, speaker.for_frr())?,
-            Target::Command(_) => {}
+            Target::Vacant => {}
         }
         Ok(program)
     }
@@ -71,6 +69,10 @@ impl Program {
         let complaint = String::from_utf8_lossy(&init.stderr);
         ensure!(init.status.success(), "stratus init failed:\n{complaint}");
         Ok(())
+    }
+
+    pub(crate) fn is_vacant(&self) -> bool {
+        matches!(self.target, Target::Vacant)
     }
 
     pub(crate) fn is_cluster(&self) -> bool {
@@ -91,11 +93,7 @@ impl Program {
                 command.arg("-s").arg(disk.join("bird.ctl"));
             }
             Target::Frr(_) => command = frr_command(&self.config, disk)?,
-            Target::Command(words) => {
-                let (program, arguments) = words.split_first().context("the command is empty")?;
-                command = Command::new(program);
-                command.args(arguments);
-            }
+            Target::Vacant => bail!("there is no program to start"),
         }
         Ok(command)
     }

@@ -1,0 +1,295 @@
+//! Whole messages: framing, OPEN, KEEPALIVE and UPDATE (RFC 4271, 4760 and 6793).
+
+use std::net::{IpAddr, Ipv6Addr};
+
+use anyhow::{Result, bail, ensure};
+
+use super::attributes::{AS_PATH, EXTENDED_LENGTH, NEXT_HOP, ORIGIN, put};
+use super::{Attributes, OPTIONAL, Prefix, number, take};
+
+pub(crate) const HEADER: usize = 19;
+const LONGEST: usize = 4096;
+const MARKER: [u8; 16] = [0xff; 16];
+const MP_REACH: u8 = 14;
+const MP_UNREACH: u8 = 15;
+const IPV4_UNICAST: [u8; 3] = [0, 1, 1];
+const IPV6_UNICAST: [u8; 3] = [0, 2, 1];
+const AS_TRANS: u16 = 23456;
+
+pub(crate) const KEEPALIVE: [u8; HEADER] = {
+    let mut message = [0xff; HEADER];
+    (message[16], message[17], message[18]) = (0, HEADER as u8, Kind::Keepalive as u8);
+    message
+};
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Kind {
+    Open = 1,
+    Update,
+    Notification,
+    Keepalive,
+    RouteRefresh,
+}
+
+/// Finds the first message of `bytes`, if all of it is there.
+pub(crate) fn frame(bytes: &[u8]) -> Result<Option<(Kind, &[u8])>> {
+    let Some(header) = bytes.first_chunk::<HEADER>() else {
+        return Ok(None);
+    };
+    let length = usize::from(u16::from_be_bytes([header[16], header[17]]));
+    ensure!(
+        header[..16] == MARKER && (HEADER..=LONGEST).contains(&length),
+        "the stream does not parse at {header:02x?}"
+    );
+    let kind = match header[18] {
+        1 => Kind::Open,
+        2 => Kind::Update,
+        3 => Kind::Notification,
+        4 => Kind::Keepalive,
+        5 => Kind::RouteRefresh,
+        other => bail!("a message of type {other}"),
+    };
+    Ok(bytes.get(..length).map(|message| (kind, message)))
+}
+
+fn write(out: &mut Vec<u8>, kind: Kind, parts: &[&[u8]]) {
+    let length = HEADER + parts.iter().map(|part| part.len()).sum::<usize>();
+    out.extend(MARKER);
+    out.extend((length as u16).to_be_bytes());
+    out.push(kind as u8);
+    parts.iter().for_each(|part| out.extend(*part));
+}
+
+/// An OPEN that offers both families, route refresh and 4-byte AS numbers.
+pub(crate) fn open(asn: u32, hold_time_s: u16, router_id: u32) -> Vec<u8> {
+    let capabilities = [
+        20 + 2,
+        2,
+        20,
+        1,
+        4,
+        0,
+        1,
+        0,
+        1,
+        1,
+        4,
+        0,
+        2,
+        0,
+        1,
+        2,
+        0,
+        65,
+        4,
+    ];
+    let short_asn = u16::try_from(asn).unwrap_or(AS_TRANS);
+    let mut out = Vec::new();
+    let parts: [&[u8]; 6] = [
+        &[4],
+        &short_asn.to_be_bytes(),
+        &hold_time_s.to_be_bytes(),
+        &router_id.to_be_bytes(),
+        &capabilities,
+        &asn.to_be_bytes(),
+    ];
+    write(&mut out, Kind::Open, &parts);
+    out
+}
+
+/// The hold time, in seconds, that an OPEN offers.
+pub(crate) fn hold_time_in(mut open: &[u8]) -> Result<u16> {
+    take(&mut open, HEADER + 3)?;
+    Ok(number(&mut open, 2)? as u16)
+}
+
+fn write_update(out: &mut Vec<u8>, withdrawn: &[u8], attributes: &[u8], announced: &[u8]) {
+    let length = |part: &[u8]| (part.len() as u16).to_be_bytes();
+    let parts = [
+        &length(withdrawn),
+        withdrawn,
+        &length(attributes),
+        attributes,
+        announced,
+    ];
+    write(out, Kind::Update, &parts);
+}
+
+/// Hands `emit` the encoded prefixes in as few lots of at most `room` bytes as will do.
+fn pack(prefixes: impl Iterator<Item = Prefix>, room: usize, mut emit: impl FnMut(&[u8])) {
+    let mut lot = Vec::new();
+    for prefix in prefixes {
+        let before = lot.len();
+        prefix.encode(&mut lot);
+        if lot.len() > room {
+            emit(&lot[..before]);
+            lot.drain(..before);
+        }
+    }
+    if !lot.is_empty() {
+        emit(&lot);
+    }
+}
+
+/// Announces prefixes of the next hop's family, perfectly packed.
+pub(crate) fn announce(
+    out: &mut Vec<u8>,
+    attributes: &Attributes,
+    prefixes: impl Iterator<Item = Prefix>,
+) {
+    let mut common = Vec::with_capacity(128);
+    attributes.encode(&mut common);
+    let room = LONGEST - HEADER - 4 - common.len();
+    let IpAddr::V6(next_hop) = attributes.next_hop else {
+        return pack(prefixes, room, |lot| write_update(out, &[], &common, lot));
+    };
+    let lead = [&IPV6_UNICAST[..], &[16], &next_hop.octets(), &[0]].concat();
+    pack(prefixes, room - 4 - lead.len(), |lot| {
+        let mut all = Vec::new();
+        put(&mut all, OPTIONAL, MP_REACH, &[&lead, lot].concat());
+        all.extend(&common);
+        write_update(out, &[], &all, &[]);
+    });
+}
+
+/// Withdraws prefixes of either family, perfectly packed.
+pub(crate) fn withdraw(out: &mut Vec<u8>, prefixes: impl Iterator<Item = Prefix> + Clone) {
+    let room = LONGEST - HEADER - 4;
+    let ipv4 = prefixes.clone().filter(|prefix| !prefix.ipv6);
+    pack(ipv4, room, |lot| write_update(out, lot, &[], &[]));
+    pack(
+        prefixes.filter(|prefix| prefix.ipv6),
+        room - 4 - IPV6_UNICAST.len(),
+        |lot| {
+            let mut unreach = Vec::new();
+            put(
+                &mut unreach,
+                OPTIONAL,
+                MP_UNREACH,
+                &[&IPV6_UNICAST, lot].concat(),
+            );
+            write_update(out, &[], &unreach, &[]);
+        },
+    );
+}
+
+/// A decoded UPDATE. `attributes` means something only if `announced` is not empty.
+#[derive(Debug, Default, PartialEq)]
+pub(crate) struct Update {
+    pub(crate) withdrawn: Vec<Prefix>,
+    pub(crate) announced: Vec<Prefix>,
+    pub(crate) attributes: Attributes,
+}
+
+impl Update {
+    pub(crate) fn decode(mut message: &[u8]) -> Result<Self> {
+        let (bytes, mut update) = (&mut message, Self::default());
+        take(bytes, HEADER)?;
+        let length = number(bytes, 2)? as usize;
+        Prefix::decode_all(take(bytes, length)?, false, &mut update.withdrawn)?;
+        let length = number(bytes, 2)? as usize;
+        let mut attributes = take(bytes, length)?;
+        let mut seen = [false; 256];
+        while !attributes.is_empty() {
+            let flags = number(&mut attributes, 1)? as u8;
+            let code = number(&mut attributes, 1)? as u8;
+            let length = number(
+                &mut attributes,
+                if flags & EXTENDED_LENGTH == 0 { 1 } else { 2 },
+            )?;
+            let value = take(&mut attributes, length as usize)?;
+            ensure!(!seen[usize::from(code)], "attribute {code} appears twice");
+            seen[usize::from(code)] = true;
+            match code {
+                MP_REACH => update.reach(value)?,
+                MP_UNREACH => update.unreach(value)?,
+                _ => update
+                    .attributes
+                    .absorb(flags & !EXTENDED_LENGTH, code, value)?,
+            }
+        }
+        let has = |code| seen[usize::from(code)];
+        // The lab's routes of the two families never share their attributes.
+        ensure!(
+            bytes.is_empty() || has(NEXT_HOP) && !has(MP_REACH),
+            "no one next hop"
+        );
+        Prefix::decode_all(bytes, false, &mut update.announced)?;
+        ensure!(
+            update.announced.is_empty() || has(ORIGIN) && has(AS_PATH),
+            "no origin or path"
+        );
+        Ok(update)
+    }
+
+    fn reach(&mut self, mut value: &[u8]) -> Result<()> {
+        let bytes = &mut value;
+        ensure!(
+            take(bytes, 3)? == IPV6_UNICAST,
+            "MP_REACH for a family other than IPv6"
+        );
+        let length = number(bytes, 1)? as usize;
+        // A link-local next hop may follow the global one.
+        let global: [u8; 16] = take(&mut take(bytes, length)?, 16)?.try_into()?;
+        self.attributes.next_hop = Ipv6Addr::from(global).into();
+        take(bytes, 1)?;
+        Prefix::decode_all(bytes, true, &mut self.announced)
+    }
+
+    fn unreach(&mut self, mut value: &[u8]) -> Result<()> {
+        let family = take(&mut value, 3)?;
+        ensure!(
+            family == IPV4_UNICAST || family == IPV6_UNICAST,
+            "an unknown family"
+        );
+        Prefix::decode_all(value, family == IPV6_UNICAST, &mut self.withdrawn)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn long_lists_are_split_into_full_messages_that_decode_again() {
+        for next_hop in ["192.0.2.1", "2001:db8::7"] {
+            let next_hop: IpAddr = next_hop.parse().unwrap();
+            let attributes = Attributes {
+                next_hop,
+                med: Some(5),
+                ..Attributes::default()
+            };
+            let prefixes: Vec<_> = (0..3000)
+                .map(|n| Prefix::new(n << 104, 24, next_hop.is_ipv6()))
+                .collect();
+            let mut stream = Vec::new();
+            announce(&mut stream, &attributes, prefixes.iter().copied());
+            withdraw(&mut stream, prefixes.iter().copied());
+
+            let (mut rest, mut updates) = (&stream[..], Vec::new());
+            while let Some((_, message)) = frame(rest).unwrap() {
+                updates.push(Update::decode(message).unwrap());
+                rest = &rest[message.len()..];
+            }
+            assert_eq!(updates.len(), 6);
+            assert_eq!(updates[0].attributes, attributes);
+            assert!(
+                updates
+                    .iter()
+                    .flat_map(|update| &update.announced)
+                    .eq(&prefixes)
+            );
+            assert!(
+                updates
+                    .iter()
+                    .flat_map(|update| &update.withdrawn)
+                    .eq(&prefixes)
+            );
+        }
+    }
+
+    #[test]
+    fn a_shifted_stream_does_not_parse() {
+        assert!(frame(&[KEEPALIVE, KEEPALIVE].concat()[1..]).is_err());
+    }
+}

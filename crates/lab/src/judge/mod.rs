@@ -1,0 +1,318 @@
+//! The judge: checks a phase against the promises, from what peers sent and received alone.
+//!
+//! It works after the phase, when the reflector is idle. Every peer's stream is replayed in full
+//! into a scratch table that starts as the reference's table before the phase, and must end as the
+//! reference's table after it. On the way, [`order`] must be able to explain every advertisement.
+
+mod ledger;
+mod order;
+mod pauses;
+mod propagation;
+mod tape;
+#[cfg(test)]
+mod tests;
+
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use rayon::prelude::*;
+
+pub(crate) use ledger::Ledger;
+pub(crate) use tape::Tape;
+
+use crate::peers::PeerId;
+use crate::reference::View;
+use crate::report::Violation;
+use crate::world::{NOTHING, Peer, PrefixId, Version, World};
+use order::{CutId, Cuts, Wrong};
+use tape::{Note, Stretch};
+
+/// More threads would spend more on building their own cuts than they save.
+const MOST_THREADS: usize = 16;
+
+/// Everything that is known about one phase.
+pub(crate) struct Case<'a> {
+    world: &'a World,
+    ledger: &'a Ledger,
+    /// For each peer that had a session, its stretches in order.
+    peers: Vec<(&'a Peer, Vec<Stretch<'a>>)>,
+}
+
+#[derive(Default)]
+pub(crate) struct Verdict {
+    /// What no later UPDATE can make good.
+    pub(crate) violations: Vec<Violation>,
+    /// One for each peer that does not hold the right table yet.
+    pub(crate) unconverged: Vec<Violation>,
+    pub(crate) advertisements: u64,
+}
+
+#[derive(Clone, Copy)]
+struct Slot {
+    held: Version,
+    cut: CutId,
+}
+
+/// Replays one peer after another.
+struct Replay<'a> {
+    case: &'a Case<'a>,
+    cuts: Cuts<'a>,
+    slots: Vec<Slot>,
+    verdict: Verdict,
+}
+
+impl<'a> Case<'a> {
+    pub(crate) fn new(world: &'a World, ledger: &'a Ledger, tapes: &'a [Tape]) -> Self {
+        let mut peers: Vec<_> = world.peers.iter().map(|peer| (peer, Vec::new())).collect();
+        for tape in tapes {
+            for trace in &tape.traces {
+                peers[usize::from(trace.peer)]
+                    .1
+                    .push(Stretch { tape, trace });
+            }
+        }
+        peers.retain(|(_, stretches)| !stretches.is_empty());
+        Self {
+            world,
+            ledger,
+            peers,
+        }
+    }
+
+    /// Checks every peer, prefix and attribute.
+    pub(crate) fn judge(&self) -> Verdict {
+        let next = AtomicUsize::new(0);
+        let threads = rayon::current_num_threads()
+            .min(MOST_THREADS)
+            .min(self.peers.len());
+        let replays = (0..threads).into_par_iter().map(|_| {
+            let cuts = Cuts::new(self.world, self.ledger);
+            let mut replay = Replay {
+                case: self,
+                cuts,
+                slots: vec![],
+                verdict: Verdict::default(),
+            };
+            while let Some((peer, stretches)) = self.peers.get(next.fetch_add(1, Relaxed)) {
+                replay.run(peer, stretches);
+            }
+            (replay.cuts, replay.verdict)
+        });
+        let (cuts, parts): (Vec<_>, Vec<_>) = replays.unzip();
+        let mut verdict = Verdict::default();
+        for part in parts {
+            verdict.violations.extend(part.violations);
+            verdict.unconverged.extend(part.unconverged);
+            verdict.advertisements += part.advertisements;
+        }
+        if let Some((prefix, a, b)) = order::crossing(&cuts) {
+            let [a, b] = [a, b].map(|version| self.world.describe(version));
+            let story = self.story(prefix);
+            let detail = format!("no one order explains that clients got {a} and {b}; {story}");
+            verdict.violations.push(Violation::new("P4", detail));
+        }
+        verdict
+    }
+
+    /// When each peer got each UPDATE that says anything, latest first.
+    fn arrivals(&self) -> impl Iterator<Item = (&Peer, impl Iterator<Item = u64>)> {
+        self.peers.iter().map(|(peer, stretches)| {
+            let notes = stretches
+                .iter()
+                .rev()
+                .flat_map(|stretch| stretch.notes().rev());
+            (
+                *peer,
+                notes
+                    .filter(|(_, note)| note.size() > 0)
+                    .map(|(at_us, _)| at_us),
+            )
+        })
+    }
+
+    pub(crate) fn last_update_us(&self) -> Option<u64> {
+        self.arrivals()
+            .filter_map(|(_, mut times)| times.next())
+            .max()
+    }
+
+    /// Some peer that got an UPDATE within a span of time.
+    pub(crate) fn updated_within(&self, span_us: &std::ops::Range<u64>) -> Option<PeerId> {
+        let mut peers = self.arrivals();
+        peers.find_map(|(peer, mut times)| times.any(|at| span_us.contains(&at)).then_some(peer.id))
+    }
+
+    /// The newest route that any peer got before some time.
+    pub(crate) fn newest_route_before(&self, until_us: u64) -> Option<(PeerId, Version)> {
+        let stretches = self.peers.iter().flat_map(|(_, stretches)| stretches);
+        let routes = stretches.flat_map(|stretch| {
+            let notes = stretch.notes().take_while(|&(at_us, _)| at_us < until_us);
+            notes.map(|(_, note)| (stretch.trace.peer, note.path.version))
+        });
+        routes
+            .filter(|&(_, version)| version != NOTHING)
+            .max_by_key(|&(_, version)| version)
+    }
+
+    /// The most bytes of UPDATEs that any one peer got.
+    pub(crate) fn most_update_bytes(&self) -> u64 {
+        let bytes = |stretches: &[Stretch]| stretches.iter().map(|s| s.trace.update_bytes).sum();
+        self.peers
+            .iter()
+            .map(|(_, stretches)| bytes(stretches))
+            .max()
+            .unwrap_or(0)
+    }
+
+    /// The input for a prefix in this phase, for people.
+    fn story(&self, prefix: PrefixId) -> String {
+        let name = self.world.prefixes[prefix as usize];
+        let Some(history) = &self.ledger.histories[prefix as usize] else {
+            let best = self
+                .world
+                .describe(self.ledger.before[prefix as usize].version);
+            return format!("{name} had no input, and its best path is {best}");
+        };
+        let mut story = format!("input for {name}, with due and acknowledged ms:");
+        for lane in history.lanes.iter().take(8) {
+            let states = &history.states[lane.start as usize..lane.end as usize];
+            story += &format!("\n    {}:", self.world.peer(states[0].path.source).address);
+            for state in states.iter().take(12) {
+                story += &match state.path.version {
+                    NOTHING => " nothing".into(),
+                    version => format!(" v{version}"),
+                };
+                story += &match state.acked_us {
+                    u64::MAX => format!(" ({})", state.due_us / 1000),
+                    acked_us => format!(" ({}, {})", state.due_us / 1000, acked_us / 1000),
+                };
+            }
+            story += if states.len() > 12 { " ..." } else { "" };
+            if let Some(rank) = states
+                .last()
+                .and_then(|last| self.world.rank(last.path.version))
+            {
+                story += &format!("; at last {rank}");
+            }
+        }
+        story
+    }
+}
+
+impl Replay<'_> {
+    fn run(&mut self, peer: &Peer, stretches: &[Stretch]) {
+        let (view, ledger) = (View::of(peer), self.case.ledger);
+        let mut violation = None;
+        for (n, stretch) in stretches.iter().enumerate() {
+            if n == 0 || stretch.trace.began {
+                let fresh = stretch.trace.began;
+                self.slots.clear();
+                self.slots
+                    .extend((0..).zip(&ledger.before).map(|(cut, best)| Slot {
+                        held: if fresh { NOTHING } else { best.seen_by(view) },
+                        cut,
+                    }));
+            }
+            stretch.notes().for_each(|(at_us, note)| {
+                self.verdict.advertisements += note.size() as u64;
+                // One violation for each peer says enough, and what follows may be its echo.
+                if violation.is_none() {
+                    violation = self.check(peer, view, note, at_us).err();
+                }
+                if violation.is_some() {
+                    note.withdrawn()
+                        .iter()
+                        .for_each(|&p| self.slots[p as usize].held = NOTHING);
+                    let told = note.path.version;
+                    note.announced()
+                        .iter()
+                        .for_each(|&p| self.slots[p as usize].held = told);
+                }
+            });
+        }
+        self.verdict.violations.extend(violation);
+        self.compare(peer, view);
+    }
+
+    fn check(&mut self, peer: &Peer, view: View, note: &Note, at_us: u64) -> Result<(), Violation> {
+        let (world, told) = (self.case.world, note.path.version);
+        if let Some(flaw) = &note.flaw {
+            return Err(Violation::new("P3", format!("{} got {flaw}", peer.address)));
+        }
+        for &prefix in note.withdrawn() {
+            let slot = self.slots[prefix as usize];
+            // A peer that fell behind may be told to drop what it never got.
+            if slot.held != NOTHING && !self.cuts.may_be_hidden(prefix, slot.cut, view) {
+                self.advance(prefix, NOTHING, at_us)
+                    .map_err(|wrong| self.blame(peer, prefix, NOTHING, at_us, wrong))?;
+            }
+            self.slots[prefix as usize].held = NOTHING;
+        }
+        if let Some(&prefix) = note.announced().first()
+            && (note.path.seen_by(view) != told || note.external != view.is_external())
+        {
+            let (name, route) = (world.prefixes[prefix as usize], world.describe(told));
+            let detail = format!(
+                "{} got {name} {route}, not meant for it like this",
+                peer.address
+            );
+            return Err(Violation::new("P3", detail));
+        }
+        for &prefix in note.announced() {
+            self.advance(prefix, told, at_us)
+                .map_err(|wrong| self.blame(peer, prefix, told, at_us, wrong))?;
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn advance(&mut self, prefix: PrefixId, told: Version, at_us: u64) -> Result<(), Wrong> {
+        let slot = &mut self.slots[prefix as usize];
+        if slot.held == told && !self.cuts.may_repeat(prefix, slot.cut, told) {
+            return Err(Wrong::Duplicate);
+        }
+        *slot = Slot {
+            held: told,
+            cut: self.cuts.explain(prefix, slot.cut, told, at_us)?,
+        };
+        Ok(())
+    }
+
+    #[cold]
+    fn blame(
+        &self,
+        peer: &Peer,
+        prefix: PrefixId,
+        told: Version,
+        at_us: u64,
+        wrong: Wrong,
+    ) -> Violation {
+        let (promise, what) = match wrong {
+            Wrong::Backwards => ("P4", "a step backwards"),
+            Wrong::NeverBest => ("P4", "a route that cannot be the best"),
+            Wrong::Early if told != NOTHING => ("P4", "a route that could not be the best yet"),
+            Wrong::Gap | Wrong::Early => ("P2", "a gap while a path was saved (I8)"),
+            Wrong::Duplicate => ("P1", "a duplicate"),
+        };
+        let Case { world, ledger, .. } = self.case;
+        let [held, told] = [self.slots[prefix as usize].held, told].map(|v| world.describe(v));
+        let at_ms = at_us.saturating_sub(ledger.start_us) / 1000;
+        let (address, story) = (peer.address, self.case.story(prefix));
+        let detail = format!("{what}: {address} held {held} and got {told} at {at_ms} ms; {story}");
+        Violation::new(promise, detail)
+    }
+
+    fn compare(&mut self, peer: &Peer, view: View) {
+        let Case { world, ledger, .. } = self.case;
+        let pairs = (0..).zip(self.slots.iter().zip(&ledger.after));
+        let mut wrong = pairs.filter(|(_, (slot, best))| slot.held != best.seen_by(view));
+        if let Some((prefix, (slot, best))) = wrong.next() {
+            let [held, right] = [slot.held, best.seen_by(view)].map(|v| world.describe(v));
+            let (address, count, story) =
+                (peer.address, wrong.count() + 1, self.case.story(prefix));
+            let detail = format!(
+                "{address} has {count} prefixes wrong; it holds {held}, not {right}; {story}"
+            );
+            self.verdict.unconverged.push(Violation::new("P3", detail));
+        }
+    }
+}

@@ -1,0 +1,300 @@
+//! Checks that some legal run of a reflector explains what a client was told (P2, P4 and I8).
+//!
+//! A *cut* says how far the reflector has come in each lane of a prefix. It can only move forward.
+//! For each client and prefix we keep the earliest cut that explains all that the client was told:
+//! to announce a route, the reflector must have reached it in its lane and be past everything that
+//! beats it in the others; to withdraw, it must be at a withdrawal in every lane. If there is no
+//! such cut, or it holds a change that was not yet due, the reflector is at fault. Taking the earliest
+//! cut never blames a legal run, however it merged or interleaved.
+//!
+//! Cuts are numbered and remember their last move, so a client that is told what the one before it
+//! was told costs one comparison for each advertisement.
+
+use foldhash::fast::FixedState;
+use hashbrown::HashTable;
+use rayon::prelude::*;
+use smallvec::SmallVec;
+use std::hash::BuildHasher;
+
+use super::ledger::{History, Ledger, State};
+use crate::reference::View;
+use crate::world::{NOTHING, PrefixId, Version, World};
+
+/// A cut's number. That of a prefix's first cut is the prefix's own.
+pub(super) type CutId = u32;
+/// For each lane, a place in the history's states.
+type Places = SmallVec<[u32; 8]>;
+
+const UNUSED: Version = NOTHING - 1;
+
+/// How an advertisement cannot be explained.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Wrong {
+    /// Its source had replaced it before something that the client already knew.
+    Backwards,
+    /// It is not the best path at any point from here on.
+    NeverBest,
+    Gap,
+    Early,
+    Duplicate,
+}
+
+#[derive(Clone, Copy)]
+struct Cut {
+    last_told: Version,
+    last_move: CutId,
+    /// When the latest change in the cut was due.
+    earliest_us: u64,
+}
+
+/// Where a cut that is not a first cut lies, and which route it explains.
+struct Position {
+    prefix: PrefixId,
+    told: Version,
+    places: Places,
+}
+
+/// The cuts that one thread has come across.
+pub(super) struct Cuts<'a> {
+    world: &'a World,
+    ledger: &'a Ledger,
+    cuts: Vec<Cut>,
+    positions: Vec<Position>,
+    known: HashTable<(u32, u64)>,
+}
+
+impl<'a> Cuts<'a> {
+    pub(super) fn new(world: &'a World, ledger: &'a Ledger) -> Self {
+        let first = Cut {
+            last_told: UNUSED,
+            last_move: 0,
+            earliest_us: 0,
+        };
+        let cuts = vec![first; ledger.before.len()];
+        Self {
+            world,
+            ledger,
+            cuts,
+            positions: Vec::new(),
+            known: HashTable::new(),
+        }
+    }
+
+    /// Moves on from a cut so as to explain that a client was `told` a route, or nothing.
+    #[inline]
+    pub(super) fn explain(
+        &mut self,
+        prefix: PrefixId,
+        from: CutId,
+        told: Version,
+        at_us: u64,
+    ) -> Result<CutId, Wrong> {
+        if self.cuts[from as usize].last_told != told {
+            let last_move = self.search(prefix, from, told)?;
+            let cut = &mut self.cuts[from as usize];
+            (cut.last_told, cut.last_move) = (told, last_move);
+        }
+        let to = self.cuts[from as usize].last_move;
+        if self.cuts[to as usize].earliest_us > at_us {
+            Err(Wrong::Early)
+        } else {
+            Ok(to)
+        }
+    }
+
+    fn places(&self, history: &History, cut: CutId) -> Places {
+        match (cut as usize).checked_sub(self.ledger.before.len()) {
+            Some(index) => self.positions[index].places.clone(),
+            None => history.lanes.iter().map(|lane| lane.start).collect(),
+        }
+    }
+
+    #[inline(never)]
+    fn search(&mut self, prefix: PrefixId, from: CutId, told: Version) -> Result<CutId, Wrong> {
+        let Some(history) = &self.ledger.histories[prefix as usize] else {
+            return match told {
+                _ if told == self.ledger.before[prefix as usize].version => Ok(from),
+                NOTHING => Err(Wrong::Gap),
+                _ => Err(Wrong::NeverBest),
+            };
+        };
+        let mut places = self.places(history, from);
+        match told {
+            NOTHING => reach_withdrawal(history, &mut places)?,
+            _ => reach_route(self.world, history, &mut places, told)?,
+        }
+        let hash = FixedState::default().hash_one((prefix, told, &places));
+        let same = |&(index, _): &(u32, u64)| {
+            let known = &self.positions[index as usize];
+            (known.prefix, known.told, &known.places) == (prefix, told, &places)
+        };
+        let first_cuts = self.ledger.before.len() as CutId;
+        if let Some((index, _)) = self.known.find(hash, same) {
+            return Ok(first_cuts + index);
+        }
+        let index = self.positions.len() as u32;
+        self.known
+            .insert_unique(hash, (index, hash), |&(_, hash)| hash);
+        let earliest_us = self.ledger.start_us + latest_due_us(history, &places);
+        self.cuts.push(Cut {
+            last_told: UNUSED,
+            last_move: 0,
+            earliest_us,
+        });
+        self.positions.push(Position {
+            prefix,
+            told,
+            places,
+        });
+        Ok(first_cuts + index)
+    }
+
+    /// Whether a path that `view` hides may be best, which a peer sees as a withdrawal.
+    pub(super) fn may_be_hidden(&self, prefix: PrefixId, cut: CutId, view: View) -> bool {
+        let Some(history) = &self.ledger.histories[prefix as usize] else {
+            return false;
+        };
+        let hidden = |state: &State| state.path.seen_by(view) != state.path.version;
+        let places = self.places(history, cut);
+        let mut ahead = (0..places.len()).flat_map(|lane| history.rest(lane, places[lane]));
+        ahead.any(|(_, state)| {
+            hidden(state)
+                && reach_route(self.world, history, &mut places.clone(), state.path.version).is_ok()
+        })
+    }
+
+    /// Whether the decision may have left `held` and come back, with the step between merged away.
+    pub(super) fn may_repeat(&self, prefix: PrefixId, cut: CutId, held: Version) -> bool {
+        let (Some(history), Some(rank)) = (
+            &self.ledger.histories[prefix as usize],
+            self.world.rank(held),
+        ) else {
+            return false;
+        };
+        let places = self.places(history, cut);
+        let others = (0..places.len()).filter(|&lane| {
+            history
+                .rest(lane, places[lane])
+                .all(|(_, s)| s.path.version != held)
+        });
+        let threatens = |(_, state): (u32, &State)| {
+            self.world
+                .rank(state.path.version)
+                .is_some_and(|other| !rank.always_beats(other))
+        };
+        others
+            .clone()
+            .any(|lane| places[lane] + 1 < history.lanes[lane].end)
+            && others
+                .flat_map(|lane| history.rest(lane, places[lane]))
+                .any(threatens)
+    }
+}
+
+fn latest_due_us(history: &History, places: &Places) -> u64 {
+    places
+        .iter()
+        .map(|&place| history.states[place as usize].due_us)
+        .max()
+        .unwrap_or(0)
+}
+
+fn reach_route(
+    world: &World,
+    history: &History,
+    places: &mut Places,
+    told: Version,
+) -> Result<(), Wrong> {
+    let (source, rank) = (
+        world.source(told),
+        world.rank(told).ok_or(Wrong::NeverBest)?,
+    );
+    let own = |lane: &std::ops::Range<u32>| {
+        Some(history.states[lane.start as usize].path.source) == source
+    };
+    let own = history.lanes.iter().position(own).ok_or(Wrong::NeverBest)?;
+    for lane in 0..places.len() {
+        let allows = |(_, state): &(u32, &State)| match world.rank(state.path.version) {
+            _ if lane == own => state.path.version == told,
+            Some(other) => !other.always_beats(rank),
+            None => true,
+        };
+        let Some((place, _)) = history.rest(lane, places[lane]).find(allows) else {
+            let passed = history
+                .rest(lane, history.lanes[lane].start)
+                .any(|state| allows(&state));
+            return Err(if passed {
+                Wrong::Backwards
+            } else {
+                Wrong::NeverBest
+            });
+        };
+        places[lane] = place;
+    }
+    Ok(())
+}
+
+fn reach_withdrawal(history: &History, places: &mut Places) -> Result<(), Wrong> {
+    loop {
+        // I8: what was acknowledged before one of the cut's changes was sent is in the cut too.
+        let (sent_us, old) = (latest_due_us(history, places), places.clone());
+        for (lane, place) in places.iter_mut().enumerate() {
+            let saved = history
+                .rest(lane, *place)
+                .take_while(|(_, s)| s.due_us <= sent_us);
+            let saved = saved.filter(|(_, state)| state.acked_us < sent_us).last();
+            let mut rest = history.rest(lane, saved.map_or(*place, |(place, _)| place));
+            *place = rest
+                .find(|(_, state)| state.path.version == NOTHING)
+                .ok_or(Wrong::Gap)?
+                .0;
+        }
+        if *places == old {
+            return Ok(());
+        }
+    }
+}
+
+/// Two routes of which each was advertised, to some client, by a reflector that had already passed
+/// the other. No one order of decisions explains both clients.
+pub(super) fn crossing(all: &[Cuts]) -> Option<(PrefixId, Version, Version)> {
+    let ledger = all.first()?.ledger;
+    let history = |prefix: PrefixId| ledger.histories[prefix as usize].as_deref();
+    let races = |history: &History| history.lanes.iter().filter(|lane| lane.len() > 1).count() > 1;
+    let positions = all.par_iter().flat_map_iter(|cuts| &cuts.positions);
+    let positions = positions.filter(|p| p.told != NOTHING && history(p.prefix).is_some_and(races));
+    let mut positions: Vec<_> = positions.map(|p| ((p.prefix, p.told), &p.places)).collect();
+    positions.par_sort_unstable_by_key(|&(key, _)| key);
+
+    positions
+        .par_chunk_by(|(a, _), (b, _)| a.0 == b.0)
+        .find_map_any(|of_prefix| {
+            let prefix = of_prefix[0].0.0;
+            let states = &history(prefix)?.states;
+            // For each route: its lane, and the furthest that any client knew each lane to be.
+            let mut routes = Vec::new();
+            for of_route in of_prefix.chunk_by(|(a, _), (b, _)| a == b) {
+                let ((_, told), first) = of_route[0];
+                let lane = first
+                    .iter()
+                    .position(|&p| states[p as usize].path.version == told)?;
+                let furthest = |lane| {
+                    of_route
+                        .iter()
+                        .map(|(_, places)| places[lane])
+                        .fold(0, u32::max)
+                };
+                routes.push((
+                    told,
+                    lane,
+                    (0..first.len()).map(furthest).collect::<Places>(),
+                ));
+            }
+            let mut pairs = (0..routes.len()).flat_map(|a| (0..a).map(move |b| (a, b)));
+            pairs.find_map(|(a, b)| {
+                let ((a, a_lane, a_far), (b, b_lane, b_far)) = (&routes[a], &routes[b]);
+                let crossed = a_far[*b_lane] > b_far[*b_lane] && b_far[*a_lane] > a_far[*a_lane];
+                crossed.then_some((prefix, *a, *b))
+            })
+        })
+}

@@ -1,0 +1,222 @@
+//! Propagation time: from when a change was due at its source until a client holds that result or
+//! a later one.
+//!
+//! There is one sample for each timed change of best path and each client that only listens and is
+//! not slow on purpose. The results are those of the reference, taking changes in the order of their
+//! due times. An advertisement is matched with the earliest result that it can be, which is never
+//! in the reflector's favour.
+
+use std::ops::Range;
+
+use hdrhistogram::Histogram;
+use rayon::prelude::*;
+
+use super::{Case, Stretch};
+use crate::reference::View;
+use crate::report::Propagation;
+use crate::world::{NOTHING, PrefixId, Version};
+
+/// The sample of a change that never arrives: an hour, which ranks last.
+const NEVER_US: u64 = 3_600_000_000;
+const TIMELINE_STEP_US: u64 = 100_000;
+const PERCENTILES: [f64; 12] = [
+    1., 10., 25., 50., 75., 90., 95., 98., 99., 99.9, 99.99, 100.,
+];
+
+/// A result as a client sees it.
+struct Outcome {
+    due_us: u64,
+    version: Version,
+    timed: bool,
+}
+
+/// One client's progress through one prefix's outcomes.
+#[derive(Clone)]
+struct Progress {
+    awaited: Range<u32>,
+    held: Version,
+    since_us: u64,
+}
+
+/// The outcomes of the prefixes that have a timed one.
+#[derive(Default)]
+struct Course {
+    outcomes: Vec<Outcome>,
+    /// Where each prefix is in `start`.
+    places: Vec<u32>,
+    start: Vec<Progress>,
+}
+
+struct Samples {
+    histogram: Histogram<u64>,
+    worst_client_p99_us: u64,
+    timeline_max_us: Vec<u64>,
+}
+
+impl Case<'_> {
+    pub(crate) fn propagation(&self) -> Option<Propagation> {
+        let course = Course::new(self);
+        let steps = course
+            .outcomes
+            .iter()
+            .map(|o| o.due_us / TIMELINE_STEP_US + 1)
+            .max()?;
+        let clients = self.peers.par_iter();
+        let clients = clients.filter(|(peer, _)| View::of(peer) == View::LISTENER && !peer.slow);
+        let time = |(_, stretches): &(_, Vec<Stretch>)| {
+            course.time(
+                stretches,
+                self.ledger.start_us,
+                Samples::new(steps as usize)?,
+            )
+        };
+        let all = clients.filter_map(time).reduce_with(Samples::merge)?;
+        let ms = |us| us as f64 / 1000.0;
+        let at = |percentile| ms(all.histogram.value_at_percentile(percentile));
+        Some(Propagation {
+            samples: all.histogram.len(),
+            p50_ms: at(50.0),
+            p99_ms: at(99.0),
+            worst_client_p99_ms: ms(all.worst_client_p99_us),
+            max_ms: at(100.0),
+            distribution: PERCENTILES
+                .map(|percentile| (percentile, at(percentile)))
+                .into(),
+            timeline_max_ms: all.timeline_max_us.into_iter().map(ms).collect(),
+        })
+    }
+}
+
+impl Course {
+    fn new(case: &Case) -> Self {
+        let mut course = Self {
+            places: vec![u32::MAX; case.ledger.before.len()],
+            ..Self::default()
+        };
+        for (prefix, decisions) in case.ledger.decisions() {
+            if !decisions.iter().any(|decision| decision.timed) {
+                continue;
+            }
+            let held = case.ledger.before[prefix as usize].seen_by(View::LISTENER);
+            let (first, mut last) = (course.outcomes.len() as u32, held);
+            for decision in decisions {
+                let version = decision.best.seen_by(View::LISTENER);
+                if version != std::mem::replace(&mut last, version) {
+                    let (due_us, timed) = (decision.due_us, decision.timed);
+                    course.outcomes.push(Outcome {
+                        due_us,
+                        version,
+                        timed,
+                    });
+                }
+            }
+            course.places[prefix as usize] = course.start.len() as u32;
+            let awaited = first..course.outcomes.len() as u32;
+            course.start.push(Progress {
+                awaited,
+                held,
+                since_us: 0,
+            });
+        }
+        course
+    }
+
+    /// Times one client, unless its session began in this phase.
+    fn time(&self, stretches: &[Stretch], start_us: u64, mut samples: Samples) -> Option<Samples> {
+        if stretches.iter().any(|stretch| stretch.trace.began) {
+            return None;
+        }
+        let mut all = self.start.clone();
+        stretches
+            .iter()
+            .flat_map(|stretch| stretch.notes())
+            .for_each(|(at_us, note)| {
+                let mut tell = |prefix: PrefixId, told| {
+                    if let Some(progress) = all.get_mut(self.places[prefix as usize] as usize) {
+                        self.arrive(progress, told, at_us.saturating_sub(start_us), &mut samples);
+                    }
+                };
+                note.withdrawn()
+                    .iter()
+                    .for_each(|&prefix| tell(prefix, NOTHING));
+                note.announced()
+                    .iter()
+                    .for_each(|&prefix| tell(prefix, note.path.version));
+            });
+        for progress in &mut all {
+            self.settle(progress, progress.awaited.len(), u64::MAX, &mut samples);
+        }
+        samples.worst_client_p99_us = samples.histogram.value_at_percentile(99.0);
+        Some(samples)
+    }
+
+    fn awaited(&self, progress: &Progress) -> &[Outcome] {
+        &self.outcomes[progress.awaited.start as usize..progress.awaited.end as usize]
+    }
+
+    #[inline]
+    fn arrive(&self, progress: &mut Progress, told: Version, at_us: u64, samples: &mut Samples) {
+        let mut reached = 0;
+        let due = self
+            .awaited(progress)
+            .iter()
+            .take_while(|outcome| outcome.due_us <= at_us);
+        for (count, outcome) in (1..).zip(due) {
+            // A race between sources can bring a result that the reference never had. Then only
+            // what the client held until now counts.
+            if outcome.version == told || outcome.version == progress.held {
+                reached = count;
+            }
+            if outcome.version == told {
+                break;
+            }
+        }
+        self.settle(progress, reached, at_us, samples);
+        (progress.held, progress.since_us) = (told, at_us);
+    }
+
+    /// Takes the samples of the next `count` outcomes, which the client had by `at_us` at the latest.
+    #[inline]
+    fn settle(&self, progress: &mut Progress, count: usize, mut at_us: u64, samples: &mut Samples) {
+        for outcome in self.awaited(progress)[..count].iter().rev() {
+            // A change that is undone before it is passed on leaves the client with a later result.
+            if outcome.version == progress.held {
+                at_us = at_us.min(outcome.due_us.max(progress.since_us));
+            }
+            if outcome.timed {
+                samples.add(
+                    outcome.due_us,
+                    at_us.saturating_sub(outcome.due_us).min(NEVER_US),
+                );
+            }
+        }
+        progress.awaited.start += count as u32;
+    }
+}
+
+impl Samples {
+    fn new(steps: usize) -> Option<Self> {
+        let histogram = Histogram::new_with_max(NEVER_US, 3).ok()?;
+        Some(Self {
+            histogram,
+            worst_client_p99_us: 0,
+            timeline_max_us: vec![0; steps],
+        })
+    }
+
+    #[inline]
+    fn add(&mut self, due_us: u64, took_us: u64) {
+        self.histogram.saturating_record(took_us);
+        let slowest = &mut self.timeline_max_us[(due_us / TIMELINE_STEP_US) as usize];
+        *slowest = took_us.max(*slowest);
+    }
+
+    fn merge(mut self, other: Self) -> Self {
+        self.histogram += other.histogram;
+        self.worst_client_p99_us = self.worst_client_p99_us.max(other.worst_client_p99_us);
+        for (slowest, other) in self.timeline_max_us.iter_mut().zip(other.timeline_max_us) {
+            *slowest = other.max(*slowest);
+        }
+        self
+    }
+}

@@ -1,0 +1,122 @@
+//! Recordings, decoded.
+//!
+//! Each distinct UPDATE is parsed once and compared, attribute by attribute, with what the
+//! reference makes of the route that it claims to be. What remains is a [`Note`] of plain numbers,
+//! which is cheap to apply to any number of clients.
+
+use anyhow::{Context, Result, ensure};
+use rayon::prelude::*;
+
+use crate::bgp::{Prefix, Update};
+use crate::peers::{Messages, Recording, Trace};
+use crate::world::{PRIMARY, Path, PrefixId, Prefixes, World};
+
+pub(crate) struct Tape {
+    notes: Vec<Note>,
+    pub(crate) traces: Vec<Trace>,
+}
+
+/// What one UPDATE says.
+pub(super) struct Note {
+    /// First the withdrawn ones, then the announced.
+    prefixes: Prefixes,
+    withdrawals: u32,
+    pub(super) path: Path,
+    /// Whether the attributes are those for an eBGP peer.
+    pub(super) external: bool,
+    /// Why no peer may ever get this message.
+    pub(super) flaw: Option<Box<str>>,
+}
+
+impl Note {
+    pub(super) fn withdrawn(&self) -> &[PrefixId] {
+        &self.prefixes[..self.withdrawals as usize]
+    }
+
+    pub(super) fn announced(&self) -> &[PrefixId] {
+        &self.prefixes[self.withdrawals as usize..]
+    }
+
+    /// How many prefixes it speaks of. An End-of-RIB has none.
+    pub(super) fn size(&self) -> usize {
+        self.prefixes.len()
+    }
+
+    fn new(world: &World, messages: &Messages, number: u32) -> Self {
+        let (prefixes, path) = (Prefixes::new(), Path::nothing(PRIMARY));
+        let mut note = Self {
+            prefixes,
+            withdrawals: 0,
+            path,
+            external: false,
+            flaw: None,
+        };
+        if let Err(flaw) = note.read(world, messages.get(number).unwrap_or_default()) {
+            note.flaw = Some(format!("{flaw:#}").into());
+        }
+        note
+    }
+
+    fn read(&mut self, world: &World, message: &[u8]) -> Result<()> {
+        let Update {
+            withdrawn,
+            announced,
+            attributes,
+        } = Update::decode(message)
+            .with_context(|| format!("a malformed UPDATE {message:02x?}"))?;
+        let id = |prefix: &Prefix| {
+            world
+                .id_of(prefix)
+                .with_context(|| format!("unknown {prefix}"))
+        };
+        self.prefixes = withdrawn
+            .iter()
+            .chain(&announced)
+            .map(id)
+            .collect::<Result<_>>()?;
+        self.withdrawals = withdrawn.len() as u32;
+        let Some(prefix) = announced.first() else {
+            return Ok(());
+        };
+        let claimed = world.claimed_by(&attributes);
+        self.path = claimed.with_context(|| format!("{prefix} with no tag: {attributes:?}"))?;
+        self.external = attributes.local_pref.is_none();
+        let expected = world
+            .exported(self.path.version, self.external)
+            .unwrap_or_default();
+        ensure!(
+            attributes == expected,
+            "{prefix} with {attributes:?}, not {expected:?}"
+        );
+        Ok(())
+    }
+}
+
+impl Tape {
+    pub(crate) fn new(world: &World, Recording { messages, traces }: Recording) -> Self {
+        let numbers = (0..messages.len() as u32).into_par_iter();
+        Self {
+            notes: numbers
+                .map(|number| Note::new(world, &messages, number))
+                .collect(),
+            traces,
+        }
+    }
+}
+
+/// A trace, with the tape that holds its messages.
+#[derive(Clone, Copy)]
+pub(super) struct Stretch<'a> {
+    pub(super) tape: &'a Tape,
+    pub(super) trace: &'a Trace,
+}
+
+impl<'a> Stretch<'a> {
+    /// Every UPDATE in order, with the time of its arrival.
+    pub(super) fn notes(self) -> impl DoubleEndedIterator<Item = (u64, &'a Note)> {
+        self.trace.runs.iter().flat_map(move |run| {
+            let notes = &self.tape.notes[run.first as usize..run.end as usize];
+            notes.iter().map(|note| (run.at_us, note))
+        })
+    }
+}

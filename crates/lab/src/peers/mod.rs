@@ -1,0 +1,159 @@
+//! Simulated peers, in processes of their own on kernel TCP.
+//!
+//! The peers are kept stupid so that they are cheap: they play ready-made scripts and record what
+//! comes back. The lab drives each hosting process with orders over a pipe, and collects the
+//! recordings when the network has gone quiet.
+
+mod host;
+mod recording;
+mod script;
+mod session;
+mod sys;
+
+use std::io::{Read, Write};
+use std::net::SocketAddr;
+use std::os::unix::process::CommandExt;
+use std::process::{Child, Command, Stdio};
+use std::sync::Arc;
+use std::thread;
+
+use anyhow::{Context, Result, anyhow};
+use rig::Namespace;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+pub(crate) use host::serve;
+pub(crate) use recording::{Ack, Messages, Recording, Trace};
+pub(crate) use script::{Cue, Script};
+pub(crate) use session::Identity;
+pub(crate) use sys::now_us;
+
+/// A peer's place in the list of all peers.
+pub(crate) type PeerId = u16;
+
+/// What the lab asks of a hosting process.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Order {
+    Listen(SocketAddr),
+    Open(Vec<Identity>),
+    Close(Vec<PeerId>),
+    /// Scripts, each with the peers that will play it after `Start`.
+    Load(Vec<(Vec<PeerId>, Arc<Script>)>),
+    Start {
+        at_us: u64,
+    },
+    LimitReading {
+        peers: Vec<PeerId>,
+        bytes_per_s: Option<usize>,
+    },
+    Report,
+    HandOver,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Reply {
+    status: Status,
+    recording: Recording,
+}
+
+/// Counts of sessions, and what they received since the last hand-over.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct Status {
+    pub(crate) down: usize,
+    pub(crate) lost: usize,
+    /// Of scripts, not yet acknowledged.
+    pub(crate) bytes_left: usize,
+    /// Stopped in mid-message with all else acknowledged.
+    pub(crate) held: usize,
+    pub(crate) update_bytes: u64,
+    pub(crate) last_update_us: u64,
+    /// Processor time of the hosting processes since they started.
+    pub(crate) cpu_us: u64,
+}
+
+/// A set of hosting processes.
+pub(crate) struct Hosts(Vec<Child>);
+
+impl Hosts {
+    /// Starts `count` copies of this program in a namespace, each to run [`serve`].
+    pub(crate) fn start(count: usize, namespace: &Namespace) -> Result<Self> {
+        let mut hosts = Self(Vec::new());
+        for _ in 0..count {
+            // By this path, a rebuild in mid-run cannot swap the program.
+            let mut command = Command::new("/proc/self/exe");
+            command.arg0("stratus-lab").arg("host-peers");
+            command.stdin(Stdio::piped()).stdout(Stdio::piped());
+            hosts.0.push(namespace.spawn(command)?);
+        }
+        Ok(hosts)
+    }
+
+    pub(crate) fn count(&self) -> usize {
+        self.0.len()
+    }
+
+    /// Gives each host the order made for its index, and sums up their status.
+    pub(crate) fn order(&mut self, order: impl Fn(usize) -> Order + Sync) -> Result<Status> {
+        let mut sum = Status::default();
+        for Reply { status, .. } in self.ask(order)? {
+            sum.down += status.down;
+            sum.lost += status.lost;
+            sum.bytes_left += status.bytes_left;
+            sum.cpu_us += status.cpu_us;
+            sum.held += status.held;
+            sum.update_bytes += status.update_bytes;
+            sum.last_update_us = sum.last_update_us.max(status.last_update_us);
+        }
+        Ok(sum)
+    }
+
+    pub(crate) fn collect(&mut self) -> Result<Vec<Recording>> {
+        Ok(self
+            .ask(|_| Order::HandOver)?
+            .into_iter()
+            .map(|reply| reply.recording)
+            .collect())
+    }
+
+    fn ask(&mut self, order: impl Fn(usize) -> Order + Sync) -> Result<Vec<Reply>> {
+        let ask = |index, child: &mut Child| -> Result<Reply> {
+            write_frame(child.stdin.as_mut().context("no pipe")?, &order(index))?;
+            read_frame(child.stdout.as_mut().context("no pipe")?)
+        };
+        thread::scope(|scope| {
+            let hosts = self.0.iter_mut().enumerate();
+            let calls: Vec<_> = hosts
+                .map(|(i, child)| scope.spawn(move || ask(i, child)))
+                .collect();
+            let replies = calls
+                .into_iter()
+                .map(|call| call.join().map_err(|_| anyhow!("a panic"))?);
+            replies
+                .collect::<Result<_>>()
+                .context("a process for simulated peers has ended")
+        })
+    }
+}
+
+impl Drop for Hosts {
+    fn drop(&mut self) {
+        // A host ends by itself when its input closes.
+        self.0.iter_mut().for_each(|child| drop(child.stdin.take()));
+        self.0.iter_mut().for_each(|child| drop(child.wait()));
+    }
+}
+
+fn write_frame(pipe: &mut impl Write, value: &impl Serialize) -> Result<()> {
+    let bytes = postcard::to_stdvec(value)?;
+    pipe.write_all(&(bytes.len() as u64).to_le_bytes())?;
+    pipe.write_all(&bytes)?;
+    Ok(pipe.flush()?)
+}
+
+fn read_frame<T: DeserializeOwned>(pipe: &mut impl Read) -> Result<T> {
+    let mut length = [0; 8];
+    pipe.read_exact(&mut length)?;
+    let mut bytes = vec![0; u64::from_le_bytes(length) as usize];
+    pipe.read_exact(&mut bytes)?;
+    Ok(postcard::from_bytes(&bytes)?)
+}

@@ -1,0 +1,160 @@
+//! A scenario's faults: names their victims, injects them, and remembers when.
+
+use std::ops::Range;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use rand::prelude::*;
+use rig::{Fault, FaultKind, NodeRef, Rig};
+
+use crate::peers::now_us;
+
+const SETTLE_LIMIT: Duration = Duration::from_secs(60);
+
+/// A fault, and what puts it right a while later.
+const CHAOS: [(&str, Option<&str>); 12] = [
+    ("kill", Some("restart")),
+    ("kill", Some("wipe-restart")),
+    ("kill", Some("stale-restart")),
+    ("crash", Some("restart")),
+    ("crash", Some("corrupt-restart")),
+    ("pause", Some("resume")),
+    ("pause", Some("resume")),
+    ("restart", None),
+    ("term-restart", None),
+    ("drain", Some("undrain")),
+    ("partition", Some("heal")),
+    ("cut-peer-link", Some("heal")),
+];
+
+pub(super) struct Faults {
+    rng: StdRng,
+    last_victims: Vec<usize>,
+    /// For each node, a label that it shares with the nodes on its side of all partitions.
+    sides: Vec<usize>,
+    /// When something failed without warning, in this phase.
+    pub(super) failures_us: Vec<u64>,
+    /// The spans of this phase in which no side had a majority.
+    pub(super) no_majority_us: Vec<Range<u64>>,
+}
+
+pub(super) fn settle(rig: &Rig) -> Result<()> {
+    rig.wait_settled(SETTLE_LIMIT)
+}
+
+impl Faults {
+    pub(super) fn new(nodes: usize, seed: u64) -> Self {
+        Self {
+            rng: StdRng::seed_from_u64(seed),
+            last_victims: Vec::new(),
+            sides: vec![0; nodes],
+            failures_us: Vec::new(),
+            no_majority_us: Vec::new(),
+        }
+    }
+
+    pub(super) fn begin_phase(&mut self) {
+        self.failures_us.clear();
+        self.no_majority_us.retain(|span| span.end == u64::MAX);
+    }
+
+    /// Names a fault's victims by number, so that injecting it takes no time.
+    pub(super) fn aim(&self, rig: &Rig, what: &str) -> Result<Fault> {
+        let mut words = what.split_whitespace();
+        let kind = words.next().context("a fault is empty")?.parse()?;
+        let mut nodes = Vec::new();
+        for word in words {
+            match word.strip_prefix("not-") {
+                Some(other) => nodes.push((rig.resolve(other.parse()?)? + 1) % rig.nodes()),
+                None if word == "same" => nodes.extend(&self.last_victims),
+                None => nodes.push(rig.resolve(word.parse()?)?),
+            }
+        }
+        Ok(Fault {
+            kind,
+            nodes: nodes.into_iter().map(NodeRef::Number).collect(),
+        })
+    }
+
+    pub(super) fn inject(&mut self, rig: &Rig, fault: &Fault) -> Result<()> {
+        use FaultKind::{Drain, Heal, Loss, Partition, Resume, TermRestart, Undrain};
+        let applied = rig
+            .inject(fault)
+            .with_context(|| format!("injecting `{fault}`"))?;
+        let at_us = now_us() - applied.at.elapsed().as_micros() as u64;
+        eprintln!("    fault: {fault}");
+        if !matches!(
+            fault.kind,
+            Drain | Undrain | TermRestart | Resume | Heal | Loss(_)
+        ) {
+            self.failures_us.push(at_us);
+        }
+        let had_majority = self.has_majority();
+        if fault.kind == Partition {
+            let unused = self.sides.iter().max().map_or(0, |label| label + 1);
+            applied
+                .nodes
+                .iter()
+                .for_each(|&node| self.sides[node] += unused);
+        } else if fault.kind == Heal {
+            self.sides.fill(0);
+        }
+        match (
+            had_majority,
+            self.has_majority(),
+            self.no_majority_us.last_mut(),
+        ) {
+            (true, false, _) => self.no_majority_us.push(at_us..u64::MAX),
+            (false, true, Some(span)) => span.end = at_us,
+            _ => {}
+        }
+        if !applied.nodes.is_empty() {
+            self.last_victims = applied.nodes;
+        }
+        Ok(())
+    }
+
+    fn has_majority(&self) -> bool {
+        let size = |side| self.sides.iter().filter(|&other| other == side).count();
+        self.sides
+            .iter()
+            .any(|side| 2 * size(side) > self.sides.len())
+    }
+
+    fn hit(&mut self, rig: &Rig, kind: &str, node: usize) -> Result<()> {
+        self.inject(rig, &format!("{kind} {node}").parse()?)
+    }
+
+    pub(super) fn roll(&mut self, rig: &Rig) -> Result<()> {
+        (0..rig.nodes()).try_for_each(|node| {
+            self.hit(rig, "term-restart", node)?;
+            settle(rig)
+        })
+    }
+
+    pub(super) fn chaos(&mut self, rig: &Rig, span: Duration) -> Result<()> {
+        let start = Instant::now();
+        while start.elapsed() < span {
+            let (kind, remedy) = CHAOS[self.rng.random_range(0..CHAOS.len())];
+            let (node, at_leader) = (
+                self.rng.random_range(0..rig.nodes()),
+                self.rng.random_bool(0.3),
+            );
+            let node = if at_leader {
+                rig.resolve(NodeRef::Leader)?
+            } else {
+                node
+            };
+            self.hit(rig, kind, node)?;
+            // From 100 ms to beyond the hold time, and mostly short.
+            sleep(Duration::from_secs_f64(
+                0.1 * 120_f64.powf(self.rng.random()),
+            ));
+            remedy.map_or(Ok(()), |remedy| self.hit(rig, remedy, node))?;
+            settle(rig)?;
+            sleep(Duration::from_millis(self.rng.random_range(200..2000)));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,155 @@
+//! Runs a scenario of simulated peers, phase by phase.
+//!
+//! ```text
+//! scenario ─► input ─► stage (peers ⇄ reflector, faults) ─► recordings ─► judge ─► report
+//! ```
+
+mod faults;
+mod ideal;
+mod input;
+mod phase;
+mod scenario;
+mod stage;
+mod verdict;
+
+use std::path::Path;
+use std::time::{Duration, Instant};
+use std::{env, fs, process, thread};
+
+use anyhow::{Result, ensure};
+
+use crate::report::{Report, Violation};
+use crate::world::{self, Workload, World};
+use crate::{RunArgs, Target};
+use faults::Faults;
+use scenario::{Action, Scenario};
+use stage::Stage;
+
+const CONNECT_LIMIT: Duration = Duration::from_secs(30);
+
+/// A run in progress.
+struct Run {
+    target: Target,
+    stage: Stage,
+    world: World,
+    workload: Workload,
+    faults: Faults,
+    /// Whether the late clients are connected.
+    joined: bool,
+    scripts_written: u32,
+    report: Report,
+}
+
+/// Runs the scenario in `text`.
+pub(crate) fn run(args: &RunArgs, text: &str) -> Result<Report> {
+    let mut scenario: Scenario = toml::from_str(text)?;
+    scenario.nodes = args.nodes.unwrap_or(scenario.nodes);
+    scenario.peers.clients = args.clients.unwrap_or(scenario.peers.clients);
+    for step in scenario.phases.iter().flat_map(|phase| &phase.steps) {
+        if let Action::Replay { file, .. } = &step.action
+            && let Err(reason) = input::corpus_file(file)
+        {
+            return Ok(Report {
+                skipped: Some(reason.to_string()),
+                ..Report::default()
+            });
+        }
+    }
+
+    let mut run = Run::start(args, &scenario)?;
+    if let Err(error) = run.play(&scenario) {
+        run.report
+            .violations
+            .push(Violation::new("run", format!("{error:#}")));
+    }
+    let exits = run.stage.rig.unexpected_exits();
+    run.report
+        .violations
+        .extend(exits.into_iter().map(|exit| Violation::new("crash", exit)));
+    if !run.report.violations.is_empty() {
+        keep_logs(run.stage.rig.dir())?;
+    }
+    Ok(run.report)
+}
+
+impl Run {
+    fn start(args: &RunArgs, scenario: &Scenario) -> Result<Self> {
+        let mut peers = world::cast(&scenario.peers)?;
+        if args.target == Target::Frr {
+            // It runs without an IGP.
+            peers.iter_mut().for_each(|peer| peer.igp_cost = 0);
+        }
+        let stage = Stage::start(scenario, args.target, &peers)?;
+        if scenario.gather_border_routers {
+            stage.gather_border_routers(&mut peers)?;
+        }
+        let (mut world, nodes) = (World::new(peers), stage.rig.nodes());
+        Ok(Self {
+            target: args.target,
+            stage,
+            workload: Workload::new(&mut world, &scenario.table, args.seed),
+            world,
+            faults: Faults::new(nodes, args.seed),
+            joined: false,
+            scripts_written: 0,
+            report: Report {
+                nodes,
+                ..Report::default()
+            },
+        })
+    }
+
+    fn play(&mut self, scenario: &Scenario) -> Result<()> {
+        self.stage
+            .connect(self.world.peers.iter().filter(|peer| !peer.late))?;
+        let start = Instant::now();
+        while let down @ 1.. = self.stage.status()?.down {
+            ensure!(
+                start.elapsed() < CONNECT_LIMIT,
+                "{down} sessions did not come up"
+            );
+            thread::sleep(Duration::from_millis(20));
+        }
+        for phase in scenario
+            .phases
+            .iter()
+            .flat_map(|phase| vec![phase; phase.repeat])
+        {
+            // The next phase would start from a table that the peers do not hold.
+            if !self.run_phase(phase)? {
+                return Ok(());
+            }
+        }
+        let memory: Vec<_> = self
+            .report
+            .phases
+            .iter()
+            .map(|p| p.peak_node_rss_mib)
+            .collect();
+        if let (Some(limit), Some(end)) = (scenario.memory_growth_limit, memory.last()) {
+            let half_way = memory[memory.len() / 2];
+            ensure!(
+                *end <= limit * half_way,
+                "memory grew from {half_way:.0} to {end:.0} MiB"
+            );
+        }
+        Ok(())
+    }
+}
+
+/// Saves the logs and the configuration from the rig's folder, which is about to be removed.
+fn keep_logs(folder: &Path) -> Result<()> {
+    let kept = env::temp_dir().join(format!("stratus-lab-failed-{}", process::id()));
+    fs::create_dir_all(&kept)?;
+    for entry in fs::read_dir(folder)? {
+        let entry = entry?;
+        if entry.file_type()?.is_file() {
+            fs::copy(entry.path(), kept.join(entry.file_name()))?;
+        }
+    }
+    eprintln!(
+        "the nodes' logs and configuration are kept in {}",
+        kept.display()
+    );
+    Ok(())
+}

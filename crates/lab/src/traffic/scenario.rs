@@ -1,0 +1,147 @@
+//! Scenario files: the peers, the table, and a list of phases.
+//!
+//! A phase is a list of steps at given times. It ends when every peer holds the right table, and is
+//! judged before the next begins.
+
+use std::path::PathBuf;
+
+use serde::Deserialize;
+
+use crate::world::{CastShape, Spread, TableShape};
+
+#[derive(Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Scenario {
+    pub(super) nodes: usize,
+    /// Whether the router spreads packets over one door for each node, or uses just one.
+    #[serde(default)]
+    pub(super) many_doors: bool,
+    #[serde(default = "default_hold_time")]
+    pub(super) hold_time: u16,
+    /// Whether the border routers get addresses that all have one owner.
+    #[serde(default)]
+    pub(super) gather_border_routers: bool,
+    /// How many times its value after half of the phases the peak memory may be at the end.
+    pub(super) memory_growth_limit: Option<f64>,
+    pub(super) peers: CastShape,
+    #[serde(default)]
+    pub(super) table: TableShape,
+    #[serde(rename = "phase")]
+    pub(super) phases: Vec<Phase>,
+}
+
+#[derive(Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Phase {
+    pub(super) name: String,
+    pub(super) steps: Vec<Step>,
+    /// Whether sessions may end, as in a partition. Their peers reconnect and announce again.
+    #[serde(default)]
+    pub(super) may_drop: bool,
+    #[serde(default = "once")]
+    pub(super) repeat: usize,
+}
+
+#[derive(Debug, Deserialize)]
+pub(super) struct Step {
+    /// Seconds into the phase. A step that takes time delays the later ones, but never the input.
+    #[serde(default)]
+    pub(super) at: f64,
+    #[serde(flatten)]
+    pub(super) action: Action,
+}
+
+#[derive(Debug, Deserialize)]
+#[serde(tag = "do", rename_all = "kebab-case", deny_unknown_fields)]
+pub(super) enum Action {
+    /// Every source announces all that it carries, at once or evenly over some time.
+    Load {
+        #[serde(default)]
+        seconds: f64,
+    },
+    /// `rate` prefix updates a second, whose propagation is measured.
+    Churn {
+        rate: u64,
+        seconds: f64,
+        spread: Spread,
+    },
+    /// The primary upstream withdraws this many prefixes for which it is best.
+    FlapDown {
+        prefixes: usize,
+    },
+    FlapUp,
+    /// Every best path is withdrawn.
+    Peel,
+    /// Prefixes with one path get another source, and lose the first a moment later.
+    HandOver {
+        seconds: f64,
+    },
+    /// An MRT file from the folder that `STRATUS_CORPUS` names.
+    Replay {
+        file: PathBuf,
+        #[serde(default)]
+        seconds: f64,
+    },
+    /// The clients that are not early connect.
+    Join,
+    Leave,
+    /// Half of the slow clients stop reading, and half trickle.
+    SlowDown,
+    SpeedUp,
+    /// A fault as in `stratus-lab fault`. A node may also be `same`, for those of the last fault,
+    /// or `not-NODE`.
+    Fault {
+        what: String,
+        /// The primary upstream stops in mid-message, and the fault follows on the ACK.
+        #[serde(default)]
+        mid_message: bool,
+    },
+    /// Waits until the cluster has restored all copies.
+    Settle,
+    /// Drains and restarts every node in turn.
+    Roll,
+    /// Random faults of one node at a time, each put right before the next.
+    Chaos {
+        seconds: f64,
+    },
+    /// Only makes the phase last.
+    Wait,
+}
+
+fn default_hold_time() -> u16 {
+    9
+}
+
+fn once() -> usize {
+    1
+}
+
+pub(super) fn micros(seconds: f64) -> u64 {
+    (seconds * 1e6) as u64
+}
+
+impl Phase {
+    pub(super) fn has(&self, test: impl Fn(&Action) -> bool) -> bool {
+        self.steps.iter().any(|step| test(&step.action))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_scenario_file_parses() {
+        let folder = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios");
+        for file in std::fs::read_dir(folder)
+            .unwrap()
+            .map(|entry| entry.unwrap().path())
+        {
+            let text = std::fs::read_to_string(&file).unwrap();
+            if !text.lines().any(|line| line.starts_with("kind")) {
+                let parsed = toml::from_str::<Scenario>(&text);
+                assert!(parsed.is_ok(), "{}: {parsed:?}", file.display());
+            }
+        }
+    }
+}

@@ -1,0 +1,222 @@
+//! The processes of a run: the reflector on its rig, and the hosts of the simulated peers.
+
+use std::net::SocketAddr;
+use std::thread::available_parallelism;
+
+use anyhow::{Result, ensure};
+use rig::{NodeRef, Plan, Rig, Role, SERVICE_V4};
+
+use super::input::Scripts;
+use super::scenario::Scenario;
+use crate::Target;
+use crate::peers::{Hosts, Identity, Order, PeerId, Status};
+use crate::reference::{self, ASN, ROUTER_ID};
+use crate::world::{Feed, Peer};
+
+const BGP_PORT: u16 = 179;
+/// Each process of the `limit` server listens on a port of its own, from this one up.
+const FIRST_LIMIT_PORT: u16 = 1179;
+
+pub(super) struct Stage {
+    pub(super) hosts: Hosts,
+    /// The `limit` server: the same simple speakers, playing the reflector's end.
+    pub(super) limit: Option<Hosts>,
+    pub(super) rig: Rig,
+    /// For each peer, the index of its host.
+    seats: Vec<usize>,
+    hold_time_s: u16,
+}
+
+/// What has been spent since the start.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Spent {
+    pub(super) cpu_s: f64,
+    pub(super) lab_cpu_s: f64,
+    pub(super) bytes_to_peers: u64,
+    pub(super) bytes_between_nodes: u64,
+    pub(super) peak_rss_mib: f64,
+}
+
+/// Sources get hosts of their own, so that reading for many clients does not make a change late.
+fn seats(peers: &[Peer], cores: usize) -> Vec<usize> {
+    let sources = peers
+        .iter()
+        .filter(|peer| peer.feed != Feed::Silent)
+        .count();
+    let for_sources = sources.div_ceil(16).min(cores.div_ceil(8));
+    let for_listeners = (peers.len() - sources).div_ceil(40).min(cores.div_ceil(2));
+    let seat = |id| {
+        if id < sources {
+            id % for_sources
+        } else {
+            for_sources + id % for_listeners
+        }
+    };
+    (0..peers.len()).map(seat).collect()
+}
+
+impl Stage {
+    pub(super) fn start(scenario: &Scenario, target: Target, peers: &[Peer]) -> Result<Self> {
+        let speaker = reference::speaker(peers, scenario.hold_time);
+        let rig = Rig::start(Plan {
+            target: match target {
+                Target::Stratus => rig::Target::Stratus(speaker),
+                Target::Bird => rig::Target::Bird(speaker),
+                Target::Frr => rig::Target::Frr(speaker),
+                Target::Limit => rig::Target::Vacant,
+            },
+            nodes: scenario.nodes,
+            doors: if scenario.many_doors {
+                scenario.nodes
+            } else {
+                0
+            },
+        })?;
+        let seats = seats(peers, available_parallelism()?.get());
+        let count = seats.iter().max().map_or(0, |last| last + 1);
+        let hosts = Hosts::start(count, rig.peers())?;
+        let mut stage = Self {
+            hosts,
+            limit: None,
+            rig,
+            seats,
+            hold_time_s: scenario.hold_time,
+        };
+        if target == Target::Limit {
+            let mut limit = Hosts::start(count, stage.rig.namespace_of(0))?;
+            let own_end = |peer| Identity {
+                asn: ASN,
+                router_id: ROUTER_ID,
+                ..stage.identity(peer)
+            };
+            limit.order(|host| {
+                Order::Open(stage.seated(host, peers.iter()).map(own_end).collect())
+            })?;
+            limit.order(|host| Order::Listen(limit_address(host)))?;
+            stage.limit = Some(limit);
+        }
+        Ok(stage)
+    }
+
+    fn identity(&self, peer: &Peer) -> Identity {
+        let &Peer {
+            id,
+            address,
+            asn,
+            router_id,
+            slow,
+            ..
+        } = peer;
+        let hold_time_s = self.hold_time_s;
+        Identity {
+            peer: id,
+            address,
+            asn,
+            router_id,
+            hold_time_s,
+            dial: None,
+            small_buffer: slow,
+        }
+    }
+
+    fn seated<'a>(
+        &self,
+        host: usize,
+        peers: impl Iterator<Item = &'a Peer>,
+    ) -> impl Iterator<Item = &'a Peer> {
+        peers.filter(move |peer| self.seats[usize::from(peer.id)] == host)
+    }
+
+    /// Has these peers connect, and reconnect whenever they need to.
+    pub(super) fn connect<'a>(
+        &mut self,
+        peers: impl Iterator<Item = &'a Peer> + Clone,
+    ) -> Result<()> {
+        let identities = |host| {
+            let dial = match self.limit {
+                Some(_) => limit_address(host),
+                None => (SERVICE_V4, BGP_PORT).into(),
+            };
+            let caller = |peer| Identity {
+                dial: Some(dial),
+                ..self.identity(peer)
+            };
+            self.seated(host, peers.clone()).map(caller).collect()
+        };
+        let all: Vec<Vec<_>> = (0..self.hosts.count()).map(identities).collect();
+        self.hosts
+            .order(|host| Order::Open(all[host].clone()))
+            .map(drop)
+    }
+
+    /// Hands scripts to the peers, and to the `limit` server if there is one.
+    pub(super) fn load(&mut self, for_peers: &Scripts, for_limit: &Scripts) -> Result<()> {
+        let share = |scripts: &Scripts, host| {
+            let here = |peer: &PeerId| self.seats[usize::from(*peer)] == host;
+            let needed = scripts.iter().filter(|(peers, _)| peers.iter().any(here));
+            Order::Load(needed.cloned().collect())
+        };
+        self.hosts.order(|host| share(for_peers, host))?;
+        if let Some(limit) = &mut self.limit {
+            limit.collect()?;
+            limit.order(|host| share(for_limit, host))?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn start_scripts(&mut self, at_us: u64) -> Result<()> {
+        let mut all = self.limit.iter_mut().chain([&mut self.hosts]);
+        all.try_for_each(|hosts| hosts.order(|_| Order::Start { at_us }).map(drop))
+    }
+
+    pub(super) fn status(&mut self) -> Result<Status> {
+        self.hosts.order(|_| Order::Report)
+    }
+
+    pub(super) fn spent(&mut self) -> Result<Spent> {
+        let counters = self.rig.counters()?;
+        let limit = self
+            .limit
+            .as_mut()
+            .map(|limit| limit.order(|_| Order::Report))
+            .transpose()?;
+        Ok(Spent {
+            cpu_s: limit.map_or(counters.cpu_s, |status| status.cpu_us as f64 / 1e6),
+            lab_cpu_s: self.status()?.cpu_us as f64 / 1e6,
+            bytes_to_peers: counters.bytes_to_peers,
+            bytes_between_nodes: counters.bytes_between_nodes,
+            peak_rss_mib: counters.peak_rss_mib.into_iter().fold(0.0, f64::max),
+        })
+    }
+
+    /// Swaps addresses among the clients until all border routers have the first one's owner.
+    pub(super) fn gather_border_routers(&self, peers: &mut [Peer]) -> Result<()> {
+        let mut clients: Vec<_> = peers
+            .iter_mut()
+            .filter(|p| p.role == Role::Client)
+            .collect();
+        let wanted = clients
+            .iter()
+            .filter(|peer| peer.feed == Feed::Full)
+            .count();
+        let (mut found, mut node) = (0, None);
+        for candidate in 0..clients.len() {
+            let address = clients[candidate].address;
+            let owner = self.rig.resolve(NodeRef::OwnerOf(address.into()))?;
+            if found < wanted && owner == *node.get_or_insert(owner) {
+                clients[candidate].address =
+                    std::mem::replace(&mut clients[found].address, address);
+                found += 1;
+            }
+        }
+        ensure!(
+            found == wanted,
+            "only {found} clients share that owner; add more clients"
+        );
+        Ok(())
+    }
+}
+
+fn limit_address(host: usize) -> SocketAddr {
+    (SERVICE_V4, FIRST_LIMIT_PORT + host as u16).into()
+}

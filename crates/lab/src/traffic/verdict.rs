@@ -1,0 +1,169 @@
+//! Turns a finished phase into violations and figures.
+
+use super::phase::{Act, CONVERGENCE_LIMIT_US};
+use super::scenario::Action;
+use super::{Run, ideal};
+use crate::judge::{Case, Ledger, Verdict};
+use crate::peers::Trace;
+use crate::report::{PhaseReport, Violation};
+
+/// P5's time limit for a node to notice that it has no majority.
+const MINORITY_LIMIT_US: u64 = 2_000_000;
+/// A thousand clients usually suffer from one bug.
+const EXAMPLES: usize = 2;
+
+fn seconds(us: u64) -> f64 {
+    us as f64 / 1e6
+}
+
+fn traces<'a>(act: &'a Act) -> impl Iterator<Item = &'a Trace> {
+    act.tapes.iter().flat_map(|tape| &tape.traces)
+}
+
+impl Run {
+    /// Adds the phase to the report, and returns whether the run can go on.
+    pub(super) fn record(&mut self, act: &Act, ledger: &Ledger, verdict: Verdict) -> bool {
+        let case = Case::new(&self.world, ledger, &act.tapes);
+        let lost = self.lost_sessions(act);
+        self.report.sessions_lost += lost.len();
+        let lost = if act.phase.may_drop { Vec::new() } else { lost };
+        let can_go_on = lost.is_empty() && verdict.unconverged.is_empty();
+        let untimely = self.untimely_updates(act, &case);
+        for mut kind in [lost, verdict.violations, verdict.unconverged, untimely] {
+            if let more @ 1.. = kind.len().saturating_sub(EXAMPLES) {
+                kind.truncate(EXAMPLES + 1);
+                kind[EXAMPLES].detail = format!("and {more} more peers");
+            }
+            for Violation { promise, detail } in kind {
+                let detail = format!("in `{}`, {detail}", act.phase.name);
+                self.report.violations.push(Violation { promise, detail });
+            }
+        }
+
+        let figures = self.figures(act, &case, ledger);
+        eprintln!(
+            "    {} after {:.2} s",
+            if can_go_on { "converged" } else { "gave up" },
+            figures.converged_s
+        );
+        let silence_us = traces(act)
+            .map(|trace| trace.longest_silence_us)
+            .max()
+            .unwrap_or(0);
+        let report = &mut self.report;
+        report.advertisements_checked += verdict.advertisements;
+        report.longest_silence_s = report.longest_silence_s.max(seconds(silence_us));
+        report.longest_takeover_s = report
+            .longest_takeover_s
+            .max(figures.takeover_s.unwrap_or(0.0));
+        report.peak_node_rss_mib = figures.peak_node_rss_mib;
+        report.phases.push(figures);
+        can_go_on
+    }
+
+    fn lost_sessions(&self, act: &Act) -> Vec<Violation> {
+        let lost = |trace: &Trace| {
+            let (at_us, reason) = trace.ended.as_ref()?;
+            let address = self.world.peer(trace.peer).address;
+            let at_s = seconds(at_us.saturating_sub(act.start_us));
+            Some(Violation::new(
+                "P1",
+                format!("{address} lost its session at {at_s:.2} s: {reason}"),
+            ))
+        };
+        traces(act).filter_map(lost).collect()
+    }
+
+    /// UPDATEs that are wrong for when they came, whatever they say.
+    fn untimely_updates(&self, act: &Act, case: &Case) -> Vec<Violation> {
+        let after = |from_us: u64, limit_us: u64, to_us| from_us + limit_us..to_us;
+        let late = after(act.input_quiet_us, CONVERGENCE_LIMIT_US, u64::MAX);
+        let mut bans = vec![("P3", late, "more than 30 s after the input went quiet")];
+        if act.input.changes.is_empty() && !traces(act).any(|trace| trace.began) {
+            bans.push(("P1", 0..u64::MAX, "though the input was quiet"));
+        }
+        for span in &self.faults.no_majority_us {
+            let cut_off = after(span.start, MINORITY_LIMIT_US, span.end);
+            bans.push(("P5", cut_off, "while no node had a majority"));
+        }
+        let broken = bans.into_iter().filter_map(|(promise, span_us, when)| {
+            let address = self.world.peer(case.updated_within(&span_us)?).address;
+            Some(Violation::new(
+                promise,
+                format!("{address} got an UPDATE {when}"),
+            ))
+        });
+        let mut violations: Vec<_> = broken.collect();
+        for span in &self.faults.no_majority_us {
+            violations.extend(self.news_from_after_the_cut(act, case, span));
+        }
+        violations
+    }
+
+    /// Versions rise with time, so the first one due after the cut parts the old from the new.
+    fn news_from_after_the_cut(
+        &self,
+        act: &Act,
+        case: &Case,
+        span_us: &std::ops::Range<u64>,
+    ) -> Option<Violation> {
+        let is_old = |due_us| act.start_us + due_us <= span_us.start;
+        let old = act.input.before.iter().flatten().map(|path| path.version);
+        let sent = act
+            .input
+            .changes
+            .iter()
+            .filter(|change| is_old(change.due_us));
+        let sent = sent
+            .map(|change| change.sent)
+            .filter(|&version| version != crate::world::NOTHING);
+        let (peer, version) = case.newest_route_before(span_us.end)?;
+        (Some(version) > old.chain(sent).max()).then(|| {
+            let (address, route) = (self.world.peer(peer).address, self.world.describe(version));
+            Violation::new(
+                "P5",
+                format!("{address} got {route}, sent when there was no majority"),
+            )
+        })
+    }
+
+    fn figures(&self, act: &Act, case: &Case, ledger: &Ledger) -> PhaseReport {
+        let [before, after] = act.spent;
+        let busy_us = act.start_us..act.start_us + act.input.last_due_us();
+        let pauses = (!act.phase.may_drop && !busy_us.is_empty()).then(|| case.pauses());
+        let failures = self
+            .faults
+            .failures_us
+            .iter()
+            .filter(|at_us| busy_us.contains(at_us));
+        let takeovers = failures.filter_map(|&at_us| Some(pauses.as_ref()?.takeover_us(at_us)));
+        let churns = act
+            .phase
+            .has(|action| matches!(action, Action::Churn { .. }));
+        let only_joins =
+            act.input.changes.is_empty() && act.phase.has(|a| matches!(a, Action::Join));
+        PhaseReport {
+            name: act.phase.name.clone(),
+            converged_s: seconds(
+                case.last_update_us()
+                    .unwrap_or(0)
+                    .saturating_sub(act.start_us),
+            ),
+            cpu_s: after.cpu_s - before.cpu_s,
+            lab_cpu_s: after.lab_cpu_s - before.lab_cpu_s,
+            bytes_to_peers: after.bytes_to_peers - before.bytes_to_peers,
+            bytes_between_nodes: after.bytes_between_nodes - before.bytes_between_nodes,
+            peak_node_rss_mib: after.peak_rss_mib,
+            takeover_s: takeovers.max().map(seconds),
+            longest_pause_s: pauses
+                .filter(|_| churns)
+                .map(|all| seconds(all.longest_us(&busy_us))),
+            packing: only_joins.then(|| {
+                case.most_update_bytes() as f64 / ideal::table_bytes(&self.world, ledger) as f64
+            }),
+            propagation: (churns && !act.phase.may_drop)
+                .then(|| case.propagation())
+                .flatten(),
+        }
+    }
+}

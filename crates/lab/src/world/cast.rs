@@ -1,0 +1,149 @@
+//! The peers of a run: who they are, what they send and what they take.
+
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+
+use anyhow::{Result, ensure};
+use rig::Role;
+use serde::Deserialize;
+
+use crate::peers::PeerId;
+use crate::reference::ASN;
+
+/// The upstream that is best for most prefixes.
+pub(crate) const PRIMARY: PeerId = 0;
+/// The eBGP peers are in this AS and the following ones, two to each, so that MEDs get compared.
+pub(super) const FIRST_NEIGHBOUR_AS: u32 = 3000;
+
+/// The `[peers]` table of a scenario.
+#[derive(Clone, Debug, Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub(crate) struct CastShape {
+    /// All iBGP clients, with the border and edge routers.
+    pub(crate) clients: usize,
+    /// Clients that send a full table.
+    pub(crate) border_routers: usize,
+    /// Clients that send a small part of the table.
+    pub(crate) edge_routers: usize,
+    /// Clients that send nothing and are there from the start. The others wait for `join`.
+    pub(crate) early: usize,
+    /// The share of clients that `slow-down` hits.
+    pub(crate) slow_share: f64,
+    pub(crate) non_clients: usize,
+    pub(crate) ebgp: usize,
+    /// eBGP peers that send a full table. The others send a small part.
+    pub(crate) upstreams: usize,
+    /// eBGP peers that take a full table. The others take only customers' routes.
+    pub(crate) take_full: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Feed {
+    Full,
+    Partial,
+    Silent,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Peer {
+    pub(crate) id: PeerId,
+    pub(crate) address: Ipv4Addr,
+    pub(crate) asn: u32,
+    pub(crate) router_id: u32,
+    pub(crate) role: Role,
+    pub(crate) feed: Feed,
+    /// The cost of reaching this peer's next hops.
+    pub(crate) igp_cost: u32,
+    pub(crate) customers_only: bool,
+    pub(crate) late: bool,
+    pub(crate) slow: bool,
+}
+
+impl Peer {
+    fn new(id: usize, role: Role, feed: Feed) -> Self {
+        let (host, external) = (id as u32, role == Role::Ebgp);
+        Self {
+            id: id as PeerId,
+            address: Ipv4Addr::new(198, 18, 1, 1),
+            asn: if external {
+                FIRST_NEIGHBOUR_AS + host / 2
+            } else {
+                ASN
+            },
+            // Scrambled, so that router ids and addresses give different orders.
+            router_id: 0x0a01_0000 + (host + 1) * 40_503 % 65_521,
+            role,
+            feed,
+            igp_cost: [10, 10, 20][id % 3],
+            customers_only: false,
+            late: false,
+            slow: false,
+        }
+    }
+
+    /// The next hop of all routes that this peer sends in one family.
+    pub(crate) fn next_hop(&self, ipv6: bool) -> IpAddr {
+        if ipv6 {
+            Ipv6Addr::new(0x2001, 0xdb8, 2, 0, 0, 0, 1, self.id).into()
+        } else {
+            nth_address(Ipv4Addr::new(198, 18, 2, 0), self.id.into()).into()
+        }
+    }
+}
+
+fn nth_address(network: Ipv4Addr, n: usize) -> Ipv4Addr {
+    Ipv4Addr::from_bits(network.to_bits() + (n / 250 * 256 + n % 250 + 1) as u32)
+}
+
+/// eBGP peers count up from 198.18.1.1, upstreams first; iBGP peers from 198.19.0.1, border
+/// routers first.
+pub(crate) fn cast(shape: &CastShape) -> Result<Vec<Peer>> {
+    ensure!(
+        (1..=shape.ebgp).contains(&shape.upstreams),
+        "`upstreams` must be from 1 to `ebgp`"
+    );
+    ensure!(
+        shape.ebgp <= 250 && shape.clients + shape.non_clients <= 60_000,
+        "too many peers"
+    );
+    let listeners = shape
+        .clients
+        .saturating_sub(shape.border_routers + shape.edge_routers);
+    ensure!(
+        listeners > 0,
+        "`clients` must exceed the border and edge routers"
+    );
+    let kinds = [
+        (shape.upstreams, Role::Ebgp, Feed::Full),
+        (shape.ebgp - shape.upstreams, Role::Ebgp, Feed::Partial),
+        (shape.border_routers, Role::Client, Feed::Full),
+        (shape.edge_routers, Role::Client, Feed::Partial),
+        (shape.non_clients, Role::NonClient, Feed::Partial),
+        (listeners, Role::Client, Feed::Silent),
+    ];
+    let kinds = kinds
+        .into_iter()
+        .flat_map(|(n, role, feed)| std::iter::repeat_n((role, feed), n));
+    let mut peers: Vec<_> = kinds
+        .enumerate()
+        .map(|(id, (role, feed))| Peer::new(id, role, feed))
+        .collect();
+
+    let (external, internal) = peers.split_at_mut(shape.ebgp);
+    for (n, peer) in external.iter_mut().enumerate() {
+        peer.address = nth_address(Ipv4Addr::new(198, 18, 1, 0), n);
+        peer.customers_only = n + shape.take_full < shape.ebgp;
+    }
+    for (n, peer) in internal.iter_mut().enumerate() {
+        peer.address = nth_address(Ipv4Addr::new(198, 19, 0, 0), n);
+    }
+    let slow = (shape.clients as f64 * shape.slow_share).ceil() as usize;
+    for (n, peer) in internal
+        .iter_mut()
+        .filter(|peer| peer.feed == Feed::Silent)
+        .enumerate()
+    {
+        peer.late = n >= shape.early;
+        peer.slow = n + slow >= listeners;
+    }
+    Ok(peers)
+}
