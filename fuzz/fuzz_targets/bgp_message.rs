@@ -1,0 +1,88 @@
+//! Any message in any dialect. Whatever is accepted must also survive being sent on.
+//!
+//! The first byte picks the dialect and the second the type. The header is made here, so that the
+//! fuzzer spends its time on the body.
+
+#![no_main]
+
+use bgp::{Attributes, Decoder, Dialect, ExpectedAs, Families, Family, Message, Nlri};
+use libfuzzer_sys::fuzz_target;
+
+fuzz_target!(|input: &[u8]| {
+    let [choices, kind, body @ ..] = input else {
+        return;
+    };
+    let dialect = dialect(*choices);
+    let _ = bgp::message_len(body, dialect.max_message);
+    let len = (bgp::HEADER_LEN + body.len()) as u16;
+    let message = [&[0xff; 16][..], &len.to_be_bytes(), &[kind % 6], body].concat();
+    match Decoder::default().decode(&message, &dialect) {
+        Ok(Message::Update(update)) => {
+            update
+                .faults
+                .iter()
+                .for_each(|fault| drop(fault.to_string()));
+            update
+                .announced()
+                .for_each(|(attrs, nlri)| send_on(attrs, nlri, &dialect));
+        }
+        Ok(Message::Open(open)) => {
+            let ours = bgp::Open {
+                asn: 1,
+                ..open.clone()
+            };
+            let _ = (
+                open.encode(),
+                bgp::negotiate(&ours, &open, ExpectedAs::External(None)),
+            );
+        }
+        Ok(Message::Notification(notification)) | Err(notification) => {
+            assert!(
+                notification.encode().len() <= bgp::MAX_MESSAGE,
+                "{notification}"
+            );
+        }
+        Ok(Message::Keepalive | Message::RouteRefresh(_)) => {}
+    }
+});
+
+fn dialect(choices: u8) -> Dialect {
+    let chosen = |bit: u8| choices >> bit & 1 == 1;
+    let add_path = if chosen(0) {
+        Families::ALL
+    } else {
+        Families::NONE
+    };
+    Dialect {
+        families: if chosen(1) {
+            Families::ALL
+        } else {
+            Families::only(Family::Ipv4)
+        },
+        four_byte_as: chosen(2),
+        max_message: bgp::MAX_EXTENDED_MESSAGE,
+        add_path_in: add_path,
+        add_path_out: add_path,
+        extended_next_hop: chosen(3),
+        enhanced_refresh: chosen(4),
+        external: chosen(5),
+    }
+}
+
+fn send_on(attrs: &[u8], nlri: &[Nlri], dialect: &Dialect) {
+    assert_eq!(Attributes::parse(attrs).unwrap().to_bytes(), attrs);
+    for four_byte_as in [true, false] {
+        let dialect = Dialect {
+            four_byte_as,
+            ..*dialect
+        };
+        let (mut sent, mut decoder) = (Vec::new(), Decoder::default());
+        if bgp::write_announcements(&mut sent, attrs, &nlri[..1], &dialect).is_err() {
+            continue;
+        }
+        let Ok(Message::Update(heard)) = decoder.decode(&sent, &dialect) else {
+            panic!("we sent what we would not accept");
+        };
+        assert_eq!(heard.announced().collect::<Vec<_>>(), [(attrs, &nlri[..1])]);
+    }
+}

@@ -1,0 +1,47 @@
+# How paths are stored and chosen
+
+Each of 16 nodes owns about 250,000 of Kestrel's paths, and with eighty feeds 5.5M. One thread does
+that work and the sessions' too, so the longest call matters as much as the total.
+
+## The layout
+
+A path is 20 bytes in its prefix's array: source, path id, the id of its attribute set, and copies of
+LOCAL_PREF, AS path length and origin. Those three settle most contests without leaving the array.
+A set is imported once for each run of routes, and kept as the finished decision, so a winner is
+copied into the batch as it is. For what was last proposed, a prefix keeps only that decision's hash.
+
+Numbers are from `examples/input_bench.rs`: single runs on one core of a busy machine, seven prefixes
+to a set, an import policy that matches a community. Bytes are those asked of the allocator.
+
+| | a set's prefixes are neighbours | they are scattered |
+| --- | --- | --- |
+| Adj-RIB-In takes 1.1M prefixes | 129-182 ms, 48 bytes a path | 175 ms, 48 bytes a path |
+| `write_shard`, on average | 0.3 ms | 0.5 ms |
+| shards take and decide 275,000 paths | 79 ms, 84 bytes a path | 255 ms, 156 bytes a path |
+| the same with 80 feeds, 5.5M paths | 4.2 s, 51 bytes a path | not run |
+
+The aim was 150 ms and 100 bytes a path. Scattered sets miss it, because a node then sees only two
+prefixes of each set, and pays for its import and its bytes all the same.
+
+## Two things that 80 feeds showed
+
+At first every change queued its prefix, and deciding took 6.2 s. But a path that another beats in the
+first three steps cannot affect the result, and the array is being read anyway. Leaving those out
+brought it to 1.2 s. The shortcut must stop before MED: a path that loses later can still have removed
+another. It also assumes that a decision is one path, and must widen for ADD-PATH.
+
+We guessed that one shard was a small enough slice for sweeping out an ended session. It took up to
+10.5 ms. The sweep now stops after a number of paths, and its longest call was 1.9 ms. Calls of 5 to
+7 ms remain while many sets are being made or freed. We suspect the allocator, and have not shown it.
+
+## Withdrawals
+
+A prefix with no path waits for a round that began after its last change. The withdrawal of a path
+that the shard never saw counts as a change. Its announcement may have merged with it on the way, and
+the path that replaced it may have come too late for the running round.
+
+## Checks
+
+Random histories of routes, ended sessions, rounds and changes of owner run against a model that
+works out each best path afresh, and each decision is checked as it is made. Seven bugs put in by hand,
+among them a withdrawal on a stale round and a shortcut that reached MED, were all caught.
