@@ -1,6 +1,6 @@
 # All that a Debian machine with Rust needs. Missing packages are installed, or named.
 
-.PHONY: build demo test
+.PHONY: build deb demo test
 
 build:
 	cargo build --release --locked -p stratus -p stratus-lab
@@ -9,7 +9,10 @@ build:
 demo:
 	@scripts/need.sh demo
 	@$(MAKE) --no-print-directory build
-	target/release/stratus-lab run scenarios/takeover.toml
+	STRATUS_LAB_PAGE=$${STRATUS_LAB_PAGE:-0} target/release/stratus-lab run scenarios/takeover.toml
+
+deb: build
+	packaging/debian/build.sh
 
 test:
 	@scripts/need.sh test

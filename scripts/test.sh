@@ -57,7 +57,10 @@ check rustfmt cargo fmt --all --check
 check "file lengths" no_long_files
 check clippy cargo clippy --locked --workspace --all-targets -- -D warnings
 check tests cargo test --locked --workspace --no-fail-fast
-check build make --no-print-directory build && run_scenarios
+if check build make --no-print-directory build; then
+    check tutorial scripts/tutorial.sh
+    run_scenarios
+fi
 
 # The tests count one by one. Their step counts only if it failed with no test to blame.
 rm -f "$logs/tests.passed"

@@ -19,6 +19,7 @@ mod janitor;
 mod namespace;
 mod network;
 mod node;
+mod page;
 mod port;
 mod rig;
 mod speaker;

@@ -58,6 +58,7 @@ impl Rig {
         let folder = tempfile::Builder::new().prefix("stratus-rig-").tempdir()?;
         let program = Program::prepare(&plan, folder.path())?;
         let network = Network::build(program.nodes, &program.services, program.steering)?;
+        crate::page::serve_if_asked(&network.nodes)?;
         let janitor = Janitor::start(&network.peers, folder.path())?;
         let dir = folder.keep();
         let logs = env::var_os("STRATUS_LAB_LOGS").map_or(dir.clone(), PathBuf::from);

@@ -1,0 +1,58 @@
+# Prometheus alerting rules, for a scrape job named `stratus`.
+groups:
+  - name: stratus
+    rules:
+      - alert: StratusNoMajority
+        expr: stratus_has_majority == 0
+        for: 5s
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} is not in touch with a majority, and is silent towards peers"
+          runbook: docs/runbook.md#no-majority
+      - alert: StratusNodeUnreachable
+        expr: up{job="stratus"} == 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} does not answer scrapes"
+          runbook: docs/runbook.md#a-node-is-out
+      - alert: StratusNodeOutOfService
+        expr: max by (job) (stratus_nodes_configured - stratus_nodes_in_service) > 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "Nodes out of service: {{ $value }}"
+          runbook: docs/runbook.md#a-node-is-out
+      - alert: StratusSessionsShortOfCopies
+        expr: sum by (job) (stratus_sessions_short_of_copies) > 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "Sessions that lack a standby: {{ $value }}"
+          runbook: docs/runbook.md#sessions-short-of-copies
+      - alert: StratusSlowPeer
+        expr: max by (job, peer) (stratus_peer_lag_seconds) > 30
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.peer }} is more than 30 s behind"
+          runbook: docs/runbook.md#a-slow-peer
+      - alert: StratusSessionsEnding
+        expr: sum by (job) (increase(stratus_sessions_ended_total[10m])) > 5
+        labels: { severity: warning }
+        annotations:
+          summary: "More than five sessions have ended in ten minutes"
+          runbook: docs/runbook.md#sessions-ending
+      - alert: StratusSlowLog
+        expr: histogram_quantile(0.99, sum by (job, le) (rate(stratus_commit_duration_seconds_bucket[5m]))) > 0.2
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "Decisions take more than 200 ms through the cluster log"
+          runbook: docs/runbook.md#a-slow-log
+      - alert: StratusUnsendableRoutes
+        expr: sum by (job) (increase(stratus_unsendable_routes_total[10m])) > 0
+        labels: { severity: info }
+        annotations:
+          summary: "Some routes fit no UPDATE, and are withheld"
+          runbook: docs/runbook.md#unsendable-routes

@@ -1,0 +1,133 @@
+#!/bin/bash
+# Follows docs/tutorial.md as a new user would: its `sh` blocks and its `<!-- test: -->` checks, in
+# order, in one shell. Then it tries the rest of the operator's tools on the cluster that is left.
+set -eu
+repository=$(cd "$(dirname "$0")/.." && pwd)
+
+if [ "${1:-}" != --inside ]; then
+    folder=$(mktemp -d)
+    trap 'rm -rf "$folder"' EXIT
+    cd "$folder"
+    PATH=$repository/target/release:$PATH timeout -s KILL 240 \
+        unshare --user --map-root-user --net --pid --fork --kill-child \
+        "$repository/scripts/tutorial.sh" --inside || { tail -n 30 ./*.log; exit 1; }
+    exit
+fi
+
+# Repeats a command until what it prints matches a pattern.
+await() {
+    local pattern=$1 deadline=$((SECONDS + 30)) output
+    shift
+    until output=$("$@" 2>&1); grep -Eq -- "$pattern" <<<"$output"; do
+        [ $SECONDS -lt $deadline ] || { echo "no '$pattern' from $*:"$'\n'"$output"; exit 1; }
+        sleep 0.1
+    done
+}
+
+# The command must fail, and say this.
+refused() {
+    local pattern=$1 output
+    shift
+    if output=$("$@" 2>&1) || ! grep -Eq -- "$pattern" <<<"$output"; then
+        echo "no refusal with '$pattern' from $*:"$'\n'"$output"
+        exit 1
+    fi
+}
+
+# BIRD's own log is the evidence: each came up once, and has not left that state.
+sessions_never_fell() {
+    local log
+    for log in bird1.log bird2.log; do
+        [ "$(grep 'stratus: State changed' $log | sed -n '/to up/,$p' | wc -l)" = 1 ] ||
+            { echo "the session in $log did not stay up"; exit 1; }
+    done
+}
+
+start() {
+    stratus run --config stratus.toml --node "$1" --data-dir "$1" 2>>"$1.log" &
+    echo $! >"$1.pid"
+}
+
+follow_the_tutorial() {
+    awk '/^```/ { inside = $0 == "```sh"; next }
+         inside || sub(/^<!-- test: /, "") && sub(/ -->$/, "")' "$repository/docs/tutorial.md" >steps.sh
+    # shellcheck source=/dev/null
+    source steps.sh
+}
+
+look_at_routes_and_metrics() {
+    await '^203.0.113.0/24 .* 200 ' stratus show route 203.0.113.9
+    await '^203.0.113.0/24 .* 100 ' stratus show route --from 198.19.0.2
+    await '^No route' stratus show route --to 198.19.0.2
+    await '"local_pref":200' stratus show route 203.0.0.0/8 --match within --json
+    stratus dump mrt best.mrt
+    await '198.19.0.2\|65000\|203.0.113.0/24\|\|.*\|200\|.*65000:2' bgpdump -m best.mrt
+    curl -sf 127.0.0.1:7180/metrics >metrics
+    promtool check metrics <metrics
+    promtool check rules "$repository/packaging/monitoring/alerts.yml"
+    local metric
+    for metric in $(grep -rho 'stratus_[a-z_]*' "$repository/packaging/monitoring" | sort -u); do
+        await "$metric\\b" cat metrics
+    done
+    await '"/v1/explain"' curl -sf 127.0.0.1:7180/v1/openapi.json
+}
+
+bad_changes_are_refused() {
+    sed 's/hold_time/holdtime/' stratus.toml >wrong.toml
+    refused 'wrong.toml:[0-9]+: unknown key' stratus config apply wrong.toml
+    sed 's/local_pref = 200/local_pref = 50/' stratus.toml >risky.toml
+    refused 'now at version' stratus config apply risky.toml --if-version 1
+    refused 'nothing awaits' stratus config confirm
+}
+
+a_rollback_outlives_the_node_that_promised_it() {
+    start n1
+    await '3 of 3 nodes up, .*, settled' stratus show cluster
+    stratus --api 127.0.0.11:7180 config apply risky.toml --confirm-within 4s
+    kill -KILL "$(cat n1.pid)"
+    await '^best +198.19.0.1' stratus explain 203.0.113.0/24
+    await 'not confirmed in time' stratus config history
+    await '^best +198.19.0.2' stratus explain 203.0.113.0/24
+}
+
+an_api_off_loopback_needs_a_token() {
+    sed -i 's/127.0.0.11:7180/0.0.0.0:7181/' stratus.toml
+    start n1
+    await '3 of 3 nodes up, .*, settled' stratus --api 127.0.0.11:7181 --credentials certs show cluster
+    await 'needs the token' curl -s --cacert certs/ca.pem https://127.0.0.11:7181/metrics
+    mkdir reader && cp certs/ca.pem certs/reader.token reader
+    refused 'may only read' stratus --api 127.0.0.11:7181 --credentials reader node drain n0
+}
+
+idle_connections_shut_nobody_out() {
+    (
+        for _ in $(seq 400); do exec {idle}<>/dev/tcp/127.0.0.1/7180 && printf 'GET /' >&$idle; done
+        timeout 2 stratus show summary
+    )
+}
+
+only_the_named_peer_is_reset() {
+    stratus peer disable 198.19.0.2
+    await '^best +198.19.0.1' stratus explain 203.0.113.0/24
+    await 'Received: ' birdc -s bird2.ctl show protocols stratus
+    stratus config rollback
+    birdc -s bird2.ctl restart stratus
+    await '2 sessions' stratus show summary
+    stratus peer clear 198.19.0.2
+    await 'Administrative reset' grep Received bird2.log
+    await '198.19.0.1 .* established' stratus show summary
+}
+
+a_minority_says_so() {
+    kill -KILL "$(cat n0.pid)" "$(cat n1.pid)"
+    await 'not in touch with a majority' stratus --api 127.0.0.13:7180 show route
+    await '^stratus_has_majority 0' curl -s 127.0.0.13:7180/metrics
+}
+
+for step in follow_the_tutorial sessions_never_fell look_at_routes_and_metrics \
+    bad_changes_are_refused a_rollback_outlives_the_node_that_promised_it \
+    an_api_off_loopback_needs_a_token idle_connections_shut_nobody_out sessions_never_fell \
+    only_the_named_peer_is_reset a_minority_says_so; do
+    echo "== $step"
+    $step
+done
