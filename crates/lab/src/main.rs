@@ -4,8 +4,13 @@
 //! is what peers sent and received.
 
 mod bgp;
+mod capture;
+mod hostile;
+mod interop;
 mod judge;
+mod measure;
 mod open;
+mod patience;
 mod peers;
 mod reference;
 mod report;
@@ -70,18 +75,34 @@ enum Target {
     Limit,
 }
 
+impl Target {
+    /// This target, configured as `speaker`. The servers of `limit` are the scenario's to start.
+    fn playing(self, speaker: rig::Speaker) -> rig::Target {
+        match self {
+            Self::Stratus => rig::Target::Stratus(speaker),
+            Self::Bird => rig::Target::Bird(speaker),
+            Self::Frr => rig::Target::Frr(speaker),
+            Self::Limit => rig::Target::Vacant,
+        }
+    }
+}
+
 /// The one key that all scenario files share.
 #[derive(Deserialize)]
 struct Heading {
     kind: Option<String>,
 }
 
-fn main() -> Result<ExitCode> {
-    match Cli::parse().command {
+fn main() -> ExitCode {
+    let outcome = match Cli::parse().command {
         Command::Run(args) => run(&args),
         Command::Open(command) => command.run(),
         Command::HostPeers => peers::serve().map(|()| ExitCode::SUCCESS),
-    }
+    };
+    outcome.unwrap_or_else(|error| {
+        eprintln!("Error: {error:#}");
+        ExitCode::FAILURE
+    })
 }
 
 fn run(args: &RunArgs) -> Result<ExitCode> {
@@ -113,6 +134,8 @@ fn run(args: &RunArgs) -> Result<ExitCode> {
 
 fn run_kind(args: &RunArgs, text: &str) -> Result<Report> {
     match toml::from_str::<Heading>(text)?.kind.as_deref() {
+        Some("hostile") => hostile::run(args, text),
+        Some("interop") => interop::run(args, text),
         Some(kind) => bail!("unknown kind of scenario `{kind}`"),
         None => traffic::run(args, text),
     }

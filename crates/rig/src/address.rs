@@ -26,6 +26,11 @@ pub fn mesh_address(node: usize) -> SocketAddr {
     (Ipv4Addr::new(192, 0, 2, 10 + node as u8), 7179).into()
 }
 
+/// The MAC address of a node's interface towards the peers.
+pub fn segment_mac(node: usize) -> [u8; 6] {
+    [2, 0, 0, 0, 1, node as u8]
+}
+
 /// The first `count` doors in the family of `service`.
 pub(crate) fn doors(service: IpAddr, count: usize) -> impl Iterator<Item = IpAddr> {
     (0..count as u8).map(move |door| match service {

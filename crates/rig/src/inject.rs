@@ -55,6 +55,14 @@ impl Rig {
         Ok(Applied { at, nodes })
     }
 
+    /// The nodes that cuts keep from hearing a majority, themselves included.
+    pub fn minority(&self) -> Vec<usize> {
+        let cuts = &lock(&self.impairments).cuts;
+        let heard_by = |to| (0..self.nodes()).filter(move |&from| !cuts.contains(&(from, to)));
+        let lacks_majority = |&node: &usize| 2 * heard_by(node).count() <= self.nodes();
+        (0..self.nodes()).filter(lacks_majority).collect()
+    }
+
     fn each(&self, nodes: &[usize], act: impl Fn(&mut Node) -> Result<()>) -> Result<Instant> {
         nodes.iter().try_for_each(|&n| act(&mut self.node(n)))?;
         Ok(Instant::now())

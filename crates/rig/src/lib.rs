@@ -26,7 +26,9 @@ mod speaker;
 mod sys;
 mod target;
 
-pub use address::{API_ADDRESS, PEERS_INTERFACE, SERVICE_V4, SERVICE_V6, mesh_address};
+pub use address::{
+    API_ADDRESS, PEERS_INTERFACE, SERVICE_V4, SERVICE_V6, mesh_address, segment_mac,
+};
 pub use counters::Counters;
 pub use fault::{Fault, FaultKind, NodeRef};
 pub use inject::Applied;

@@ -181,8 +181,11 @@ fn router_script(services: &[IpAddr], steering: Steering) -> String {
 }
 
 fn node_script(node: usize, services: &[IpAddr], steering: Steering) -> String {
+    let mac = address::segment_mac(node).map(|byte| format!("{byte:02x}"));
     let mut script = format!(
-        "link set lo up\nlink set peer0 up\nlink set mesh0 up\naddress add {}/24 dev mesh0\n",
+        "link set lo up\nlink set peer0 address {} up\n\
+         link set mesh0 up\naddress add {}/24 dev mesh0\n",
+        mac.join(":"),
         mesh_address(node).ip()
     );
     if steering == Steering::Kernel {

@@ -181,6 +181,7 @@ fn cuts_hit_only_their_links(rig: &Rig) -> Result<()> {
     ] {
         inject(rig, fault)?;
         assert_eq!(links()?, expected, "{fault}");
+        assert_eq!(rig.minority() == [0], fault == "partition 0");
     }
     assert!(rig.counters()?.bytes_between_nodes > 0);
     Ok(())

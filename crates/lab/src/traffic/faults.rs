@@ -8,6 +8,7 @@ use anyhow::{Context, Result};
 use rand::prelude::*;
 use rig::{Fault, FaultKind, NodeRef, Rig};
 
+use crate::capture::Capture;
 use crate::peers::now_us;
 
 const SETTLE_LIMIT: Duration = Duration::from_secs(60);
@@ -37,6 +38,8 @@ pub(super) struct Faults {
     pub(super) failures_us: Vec<u64>,
     /// The spans of this phase in which no side had a majority.
     pub(super) no_majority_us: Vec<Range<u64>>,
+    /// Watches what nodes that are cut off still send.
+    pub(super) capture: Option<Capture>,
 }
 
 pub(super) fn settle(rig: &Rig) -> Result<()> {
@@ -44,13 +47,14 @@ pub(super) fn settle(rig: &Rig) -> Result<()> {
 }
 
 impl Faults {
-    pub(super) fn new(nodes: usize, seed: u64) -> Self {
+    pub(super) fn new(nodes: usize, seed: u64, capture: Option<Capture>) -> Self {
         Self {
             rng: StdRng::seed_from_u64(seed),
             last_victims: Vec::new(),
             sides: vec![0; nodes],
             failures_us: Vec::new(),
             no_majority_us: Vec::new(),
+            capture,
         }
     }
 
@@ -79,10 +83,16 @@ impl Faults {
 
     pub(super) fn inject(&mut self, rig: &Rig, fault: &Fault) -> Result<()> {
         use FaultKind::{Drain, Heal, Loss, Partition, Resume, TermRestart, Undrain};
+        if let (Heal, Some(capture)) = (fault.kind, &self.capture) {
+            capture.watch_minority(&[]);
+        }
         let applied = rig
             .inject(fault)
             .with_context(|| format!("injecting `{fault}`"))?;
         let at_us = now_us() - applied.at.elapsed().as_micros() as u64;
+        if let Some(capture) = &self.capture {
+            capture.watch_minority(&rig.minority());
+        }
         eprintln!("    fault: {fault}");
         if !matches!(
             fault.kind,

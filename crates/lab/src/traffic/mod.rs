@@ -12,12 +12,12 @@ mod scenario;
 mod stage;
 mod verdict;
 
-use std::path::Path;
+use std::thread;
 use std::time::{Duration, Instant};
-use std::{env, fs, process, thread};
 
 use anyhow::{Result, ensure};
 
+use crate::capture::Capture;
 use crate::report::{Report, Violation};
 use crate::world::{self, Workload, World};
 use crate::{RunArgs, Target};
@@ -62,13 +62,10 @@ pub(crate) fn run(args: &RunArgs, text: &str) -> Result<Report> {
             .violations
             .push(Violation::new("run", format!("{error:#}")));
     }
-    let exits = run.stage.rig.unexpected_exits();
-    run.report
-        .violations
-        .extend(exits.into_iter().map(|exit| Violation::new("crash", exit)));
-    if !run.report.violations.is_empty() {
-        keep_logs(run.stage.rig.dir())?;
+    if let Some(capture) = run.faults.capture.take() {
+        run.report.violations.extend(capture.finish()?);
     }
+    run.report.note_end_of(&run.stage.rig)?;
     Ok(run.report)
 }
 
@@ -84,12 +81,16 @@ impl Run {
             stage.gather_border_routers(&mut peers)?;
         }
         let (mut world, nodes) = (World::new(peers), stage.rig.nodes());
+        let capture = scenario
+            .capture
+            .then(|| Capture::start(stage.rig.peers()))
+            .transpose()?;
         Ok(Self {
             target: args.target,
             stage,
             workload: Workload::new(&mut world, &scenario.table, args.seed),
             world,
-            faults: Faults::new(nodes, args.seed),
+            faults: Faults::new(nodes, args.seed, capture),
             joined: false,
             scripts_written: 0,
             report: Report {
@@ -115,8 +116,12 @@ impl Run {
             .iter()
             .flat_map(|phase| vec![phase; phase.repeat])
         {
+            let converged = self.run_phase(phase)?;
+            if let Some(capture) = &self.faults.capture {
+                capture.excuse_closes(|_| phase.may_drop);
+            }
             // The next phase would start from a table that the peers do not hold.
-            if !self.run_phase(phase)? {
+            if !converged {
                 return Ok(());
             }
         }
@@ -135,21 +140,4 @@ impl Run {
         }
         Ok(())
     }
-}
-
-/// Saves the logs and the configuration from the rig's folder, which is about to be removed.
-fn keep_logs(folder: &Path) -> Result<()> {
-    let kept = env::temp_dir().join(format!("stratus-lab-failed-{}", process::id()));
-    fs::create_dir_all(&kept)?;
-    for entry in fs::read_dir(folder)? {
-        let entry = entry?;
-        if entry.file_type()?.is_file() {
-            fs::copy(entry.path(), kept.join(entry.file_name()))?;
-        }
-    }
-    eprintln!(
-        "the nodes' logs and configuration are kept in {}",
-        kept.display()
-    );
-    Ok(())
 }

@@ -21,6 +21,9 @@ pub(super) struct Scenario {
     /// Whether the border routers get addresses that all have one owner.
     #[serde(default)]
     pub(super) gather_border_routers: bool,
+    /// Whether to check every segment too. That is too slow for large scenarios.
+    #[serde(default)]
+    pub(super) capture: bool,
     /// How many times its value after half of the phases the peak memory may be at the end.
     pub(super) memory_growth_limit: Option<f64>,
     pub(super) peers: CastShape,

@@ -59,12 +59,7 @@ impl Stage {
     pub(super) fn start(scenario: &Scenario, target: Target, peers: &[Peer]) -> Result<Self> {
         let speaker = reference::speaker(peers, scenario.hold_time);
         let rig = Rig::start(Plan {
-            target: match target {
-                Target::Stratus => rig::Target::Stratus(speaker),
-                Target::Bird => rig::Target::Bird(speaker),
-                Target::Frr => rig::Target::Frr(speaker),
-                Target::Limit => rig::Target::Vacant,
-            },
+            target: target.playing(speaker),
             nodes: scenario.nodes,
             doors: if scenario.many_doors {
                 scenario.nodes

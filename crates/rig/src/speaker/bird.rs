@@ -27,8 +27,8 @@ impl Speaker {
                     IpAddr::V6(_) => IpAddr::from(SERVICE_V6),
                 };
                 text += &format!(
-                    "protocol bgp from group{index} {{ local {local} as {}; neighbor {} as {}; }}\n",
-                    self.asn, peer.address, peer.asn
+                    "protocol bgp '{0}' from group{index} {{ neighbor {0} as {1}; local {local} as {2}; }}\n",
+                    peer.address, peer.asn, self.asn
                 );
             }
         }

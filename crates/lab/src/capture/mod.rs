@@ -1,0 +1,328 @@
+//! P1 and P5 at the level of TCP segments, as the peers' interface sees them.
+//!
+//! A peer's kernel keeps the first copy of each byte and drops the rest, so a node that resends a
+//! different byte can go unnoticed above the socket. The capture sees every copy, and by its
+//! MAC address which node sent it. It costs a copy of all traffic, and is meant for small scenarios.
+
+mod stream;
+
+use std::collections::{BTreeSet, HashMap};
+use std::fs::File;
+use std::io::{ErrorKind, Read};
+use std::net::{IpAddr, SocketAddr};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, anyhow, ensure};
+use etherparse::{LinkSlice, NetSlice, SlicedPacket, TcpSlice, TransportSlice};
+use nix::sys::socket::{self, AddressFamily, SockFlag, SockProtocol, SockType, sockopt};
+use nix::sys::time::TimeVal;
+use rig::Namespace;
+
+use crate::bgp::KEEPALIVE;
+use crate::report::Violation;
+use stream::Stream;
+
+const BUFFER_BYTES: usize = 256 << 20;
+/// How long P5 lets a node speak after it is cut off.
+const GRACE: Duration = Duration::from_secs(2);
+
+/// A running capture. Frames that it is too slow for go unchecked, and never cause a false alarm.
+pub(crate) struct Capture {
+    observer: Arc<Mutex<Observer>>,
+    stop: Arc<AtomicBool>,
+    reader: JoinHandle<std::io::Result<()>>,
+}
+
+/// Where a connection stood in the reflector's latest segment.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Position {
+    pub(crate) reflector_next: u32,
+    pub(crate) peer_next: u32,
+}
+
+impl Capture {
+    pub(crate) fn start(peers: &Namespace) -> Result<Self> {
+        let (kind, flags) = (SockType::Raw, SockFlag::SOCK_CLOEXEC);
+        let tap = || socket::socket(AddressFamily::Packet, kind, flags, SockProtocol::EthAll);
+        let tap = peers.run(tap)??;
+        // Only the real root may exceed the machine's limit.
+        socket::setsockopt(&tap, sockopt::RcvBufForce, &BUFFER_BYTES)
+            .or_else(|_| socket::setsockopt(&tap, sockopt::RcvBuf, &BUFFER_BYTES))?;
+        socket::setsockopt(&tap, sockopt::ReceiveTimeout, &TimeVal::new(0, 20_000))?;
+        let (observer, stop) = (Arc::default(), Arc::default());
+        let shared = (Arc::clone(&observer), Arc::clone(&stop));
+        let reader = thread::spawn(move || read(tap.into(), &shared.0, &shared.1));
+        Ok(Self {
+            observer,
+            stop,
+            reader,
+        })
+    }
+
+    /// The position of the connection whose far end is `peer`.
+    pub(crate) fn position(&self, peer: SocketAddr) -> Option<Position> {
+        let observer = lock(&self.observer);
+        let found = observer.connections.iter().find(|(key, _)| key.0 == peer);
+        found.map(|(_, connection)| connection.position)
+    }
+
+    /// Names the nodes that are now cut off from the majority. Call it after each fault, and with
+    /// no nodes before a heal.
+    pub(crate) fn watch_minority(&self, nodes: &[usize]) {
+        let muted = &mut lock(&self.observer).muted;
+        muted.retain(|node, _| nodes.contains(node));
+        for &node in nodes {
+            muted.entry(node).or_insert(Instant::now() + GRACE);
+        }
+    }
+
+    /// Takes it as right that the reflector has so far closed any connections of these peers.
+    pub(crate) fn excuse_closes(&self, excused: impl Fn(IpAddr) -> bool) {
+        let observer = &mut *lock(&self.observer);
+        let current = observer.connections.iter_mut().map(|(key, c)| (key.0, c));
+        for (peer, connection) in current.chain(observer.earlier.iter_mut().map(|(p, c)| (*p, c))) {
+            if connection.close.is_some() && excused(peer.ip()) {
+                connection.close = Some(Close::Expected);
+            }
+        }
+    }
+
+    /// Ends the capture, and returns what it found.
+    pub(crate) fn finish(self) -> Result<Vec<Violation>> {
+        self.stop.store(true, Relaxed);
+        let outcome = self.reader.join();
+        outcome.map_err(|_| anyhow!("the capture panicked"))??;
+        let observer = lock(&self.observer);
+        let streams = || observer.connections.values().map(|c| &c.stream);
+        ensure!(streams().next().is_some(), "the capture saw no session");
+        eprintln!(
+            "captured {} bytes to peers, and compared {} that were sent again",
+            streams().map(|stream| stream.seen).sum::<u64>(),
+            streams().map(|stream| stream.compared).sum::<u64>()
+        );
+        Ok(observer.violations())
+    }
+}
+
+fn lock(observer: &Mutex<Observer>) -> MutexGuard<'_, Observer> {
+    observer.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+fn read(mut tap: File, observer: &Mutex<Observer>, stop: &AtomicBool) -> std::io::Result<()> {
+    let mut packet = vec![0; 1 << 17];
+    while !stop.load(Relaxed) {
+        match tap.read(&mut packet) {
+            Ok(length) => lock(observer).observe(&packet[..length]),
+            Err(e) if matches!(e.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted) => {}
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(())
+}
+
+/// Follows each connection from the reflector's first byte, by the peer's end and then its own.
+#[derive(Default)]
+struct Observer {
+    connections: HashMap<(SocketAddr, SocketAddr), Connection>,
+    /// Those whose ports have been used again.
+    earlier: Vec<(SocketAddr, Connection)>,
+    /// From when on each node of a minority may send nothing but KEEPALIVEs.
+    muted: HashMap<usize, Instant>,
+    outspoken: BTreeSet<usize>,
+}
+
+struct Connection {
+    stream: Stream,
+    position: Position,
+    fork: Option<u64>,
+    close: Option<Close>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Close {
+    /// By the peer, or excused.
+    Expected,
+    /// By the reflector, with this flag.
+    Unprovoked(&'static str),
+}
+
+impl Observer {
+    fn observe(&mut self, packet: &[u8]) {
+        let Ok(packet) = SlicedPacket::from_ethernet(packet) else {
+            return;
+        };
+        let (from, to): (IpAddr, IpAddr) = match &packet.net {
+            Some(NetSlice::Ipv4(ip)) => {
+                let header = ip.header();
+                (
+                    header.source_addr().into(),
+                    header.destination_addr().into(),
+                )
+            }
+            Some(NetSlice::Ipv6(ip)) => {
+                let header = ip.header();
+                (
+                    header.source_addr().into(),
+                    header.destination_addr().into(),
+                )
+            }
+            _ => return,
+        };
+        let Some(TransportSlice::Tcp(tcp)) = &packet.transport else {
+            return;
+        };
+        let from = SocketAddr::new(from, tcp.source_port());
+        let to = SocketAddr::new(to, tcp.destination_port());
+        if from.ip() == rig::SERVICE_V4 || from.ip() == rig::SERVICE_V6 {
+            self.observe_reflector((to, from), tcp);
+            if let Some(LinkSlice::Ethernet2(frame)) = &packet.link {
+                self.observe_sender(frame.source(), tcp.payload());
+            }
+        } else if let Some(connection) = self.connections.get_mut(&(from, to))
+            && (tcp.fin() || tcp.rst())
+        {
+            connection.close.get_or_insert(Close::Expected);
+        }
+    }
+
+    fn observe_sender(&mut self, mac: [u8; 6], payload: &[u8]) {
+        for (&node, &since) in &self.muted {
+            if rig::segment_mac(node) == mac
+                && Instant::now() >= since
+                && payload
+                    .chunks(KEEPALIVE.len())
+                    .any(|part| part != KEEPALIVE)
+            {
+                self.outspoken.insert(node);
+            }
+        }
+    }
+
+    fn observe_reflector(&mut self, key: (SocketAddr, SocketAddr), tcp: &TcpSlice) {
+        let (sequence, payload) = (tcp.sequence_number(), tcp.payload());
+        if tcp.syn() {
+            let first = sequence.wrapping_add(1);
+            let known = self.connections.get(&key);
+            if known.is_some_and(|known| known.stream.first != first) {
+                let old = self.connections.remove(&key);
+                self.earlier.extend(old.map(|old| (key.0, old)));
+            }
+            return;
+        }
+        if payload.is_empty() && !self.connections.contains_key(&key) {
+            return;
+        }
+        let connection = self.connections.entry(key).or_insert_with(|| Connection {
+            stream: Stream::new(sequence),
+            position: Position::default(),
+            fork: None,
+            close: None,
+        });
+        connection.position = Position {
+            reflector_next: sequence.wrapping_add(payload.len() as u32),
+            peer_next: tcp.acknowledgment_number(),
+        };
+        let fork = connection.stream.add(sequence, payload);
+        connection.fork = connection.fork.or(fork);
+        if tcp.fin() || tcp.rst() {
+            let flag = if tcp.rst() { "RST" } else { "FIN" };
+            connection.close.get_or_insert(Close::Unprovoked(flag));
+        }
+    }
+
+    fn violations(&self) -> Vec<Violation> {
+        let current = self.connections.iter().map(|(key, c)| (&key.0, c));
+        let mut details = Vec::new();
+        for (peer, connection) in current.chain(self.earlier.iter().map(|(peer, c)| (peer, c))) {
+            if let Some(offset) = connection.fork {
+                details.push(format!(
+                    "{peer} was sent two different bytes at offset {offset}"
+                ));
+            }
+            if let Some(Close::Unprovoked(flag)) = connection.close {
+                details.push(format!("{peer} was sent a {flag}"));
+            }
+        }
+        details.sort();
+        let broken_streams = details.into_iter().map(|d| Violation::new("P1", d));
+        let outspoken = self.outspoken.iter().map(|node| {
+            let detail = format!("node {node} sent data over {GRACE:?} after it was cut off");
+            Violation::new("P5", detail)
+        });
+        broken_streams.chain(outspoken).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use etherparse::{PacketBuilder, PacketBuilderStep, TcpHeader};
+
+    use super::*;
+
+    type Step = PacketBuilderStep<TcpHeader>;
+
+    fn segment(
+        from_reflector: bool,
+        sequence: u32,
+        flag: fn(Step) -> Step,
+        data: &[u8],
+    ) -> Vec<u8> {
+        let mut ends = [(rig::SERVICE_V4.octets(), 179), ([198, 19, 0, 1], 4000)];
+        ends.rotate_left(usize::from(!from_reflector));
+        let [from, to] = ends;
+        let mut packet = Vec::new();
+        let step = PacketBuilder::ethernet2(rig::segment_mac(1), [2; 6])
+            .ipv4(from.0, to.0, 64)
+            .tcp(from.1, to.1, sequence, 1000);
+        flag(step).write(&mut packet, data).unwrap();
+        packet
+    }
+
+    fn data(sequence: u32, data: &[u8]) -> Vec<u8> {
+        segment(true, sequence, |step| step, data)
+    }
+
+    fn verdict(packets: &[Vec<u8>]) -> Vec<String> {
+        let mut observer = Observer::default();
+        packets.iter().for_each(|packet| observer.observe(packet));
+        let violations = observer.violations();
+        violations.into_iter().map(|v| v.detail).collect()
+    }
+
+    #[test]
+    fn a_byte_that_is_resent_differently_is_found() {
+        assert!(verdict(&[data(7, b"abc"), data(8, b"bcd")]).is_empty());
+        assert_eq!(
+            verdict(&[data(7, b"abc"), data(8, b"bXd")]),
+            ["198.19.0.1:4000 was sent two different bytes at offset 2"]
+        );
+    }
+
+    #[test]
+    fn a_minority_may_send_only_keepalives() {
+        for (node, payload, violations) in [(1, &b"x"[..], 1), (1, &KEEPALIVE, 0), (2, b"x", 0)] {
+            let mut observer = Observer::default();
+            observer.muted.insert(node, Instant::now());
+            observer.observe(&data(7, payload));
+            assert_eq!(observer.violations().len(), violations);
+        }
+    }
+
+    #[test]
+    fn a_new_connection_on_old_ports_starts_a_new_stream() {
+        let syn = segment(true, 7, Step::syn, b"");
+        assert!(verdict(&[data(7, b"abc"), syn, data(8, b"xyz")]).is_empty());
+    }
+
+    #[test]
+    fn the_reflector_may_close_only_after_the_peer() {
+        let fin = |from_reflector| segment(from_reflector, 10, Step::fin, b"");
+        assert!(verdict(&[data(7, b"abc"), fin(false), fin(true)]).is_empty());
+        assert_eq!(verdict(&[data(7, b"abc"), fin(true), fin(false)]).len(), 1);
+        let reset = segment(true, 10, Step::rst, b"");
+        assert_eq!(verdict(&[data(7, b"abc"), reset]).len(), 1);
+    }
+}

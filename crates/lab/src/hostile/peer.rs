@@ -1,0 +1,167 @@
+//! A peer that sends whatever bytes it is given, and keeps the table that it hears.
+
+use std::collections::HashMap;
+use std::io::{ErrorKind, Read, Write};
+use std::net::{Ipv4Addr, Shutdown, SocketAddr, TcpStream};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail, ensure};
+use rig::Rig;
+use socket2::{Domain, Socket, Type};
+
+use crate::bgp::{self, Attributes, Kind, Prefix, Update};
+use crate::patience::eventually;
+
+const HOLD_TIME: Duration = Duration::from_secs(9);
+
+pub(super) struct Peer(Arc<Shared>);
+
+struct Shared {
+    local: SocketAddr,
+    stream: TcpStream,
+    /// Keeps KEEPALIVEs out of the middle of other messages.
+    writing: Mutex<()>,
+    heard: Mutex<Heard>,
+}
+
+#[derive(Default)]
+pub(super) struct Heard {
+    pub(super) table: HashMap<Prefix, Attributes>,
+    /// The code and subcode.
+    pub(super) notification: Option<[u8; 2]>,
+    /// Why the session ended, if it has.
+    pub(super) ended: Option<String>,
+    pub(super) longest_silence: Duration,
+    established: bool,
+}
+
+impl Peer {
+    /// Returns once the session is established.
+    pub(super) fn connect(rig: &Rig, address: Ipv4Addr, asn: u32) -> Result<Self> {
+        let socket = rig
+            .peers()
+            .run(|| Socket::new(Domain::IPV4, Type::STREAM, None))??;
+        socket.bind(&SocketAddr::from((address, 0)).into())?;
+        socket.connect_timeout(&SocketAddr::from((rig::SERVICE_V4, 179)).into(), HOLD_TIME)?;
+        let stream = TcpStream::from(socket);
+        stream.set_nodelay(true)?;
+        stream.set_read_timeout(Some(HOLD_TIME / 18))?;
+        stream.set_write_timeout(Some(HOLD_TIME))?;
+        let peer = Self(Arc::new(Shared {
+            local: stream.local_addr()?,
+            stream,
+            writing: Mutex::default(),
+            heard: Mutex::default(),
+        }));
+        peer.send(&bgp::open(
+            asn,
+            HOLD_TIME.as_secs() as u16,
+            address.to_bits(),
+        ))?;
+        let shared = Arc::clone(&peer.0);
+        thread::spawn(move || {
+            let reason = shared.listen().err().map(|error| format!("{error:#}"));
+            lock(&shared.heard).ended = reason;
+        });
+        eventually(|| {
+            let heard = peer.heard();
+            ensure!(
+                heard.established || heard.ended.is_some(),
+                "{address} got no session"
+            );
+            Ok(())
+        })?;
+        peer.check_alive()?;
+        Ok(peer)
+    }
+
+    pub(super) fn local(&self) -> SocketAddr {
+        self.0.local
+    }
+
+    pub(super) fn send(&self, bytes: &[u8]) -> Result<()> {
+        self.0.send(bytes)
+    }
+
+    pub(super) fn heard(&self) -> MutexGuard<'_, Heard> {
+        lock(&self.0.heard)
+    }
+
+    pub(super) fn check_alive(&self) -> Result<()> {
+        match &self.heard().ended {
+            Some(reason) => bail!("the session of {} ended: {reason}", self.0.local.ip()),
+            None => Ok(()),
+        }
+    }
+}
+
+impl Drop for Peer {
+    fn drop(&mut self) {
+        let _ = self.0.stream.shutdown(Shutdown::Both);
+    }
+}
+
+impl Shared {
+    fn send(&self, bytes: &[u8]) -> Result<()> {
+        let _turn = lock(&self.writing);
+        Ok((&self.stream).write_all(bytes)?)
+    }
+
+    /// Runs the session until it ends, which is always an error.
+    fn listen(&self) -> Result<()> {
+        let (mut pending, mut buffer) = (Vec::new(), vec![0; 1 << 16]);
+        let (mut heard_at, mut spoke_at) = (Instant::now(), Instant::now());
+        loop {
+            match (&self.stream).read(&mut buffer) {
+                Ok(0) => bail!("the connection was closed"),
+                Ok(count) => pending.extend(&buffer[..count]),
+                Err(e) if matches!(e.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted) => {}
+                Err(error) => return Err(error.into()),
+            }
+            while let Some((kind, message)) = bgp::frame(&pending)? {
+                if kind == Kind::Open {
+                    self.send(&bgp::KEEPALIVE)?;
+                }
+                lock(&self.heard).take_in(kind, message, heard_at.elapsed())?;
+                heard_at = Instant::now();
+                pending.drain(..message.len());
+            }
+            ensure!(heard_at.elapsed() < HOLD_TIME, "the hold timer expired");
+            if spoke_at.elapsed() > HOLD_TIME / 4 && lock(&self.heard).established {
+                self.send(&bgp::KEEPALIVE)?;
+                spoke_at = Instant::now();
+            }
+        }
+    }
+}
+
+impl Heard {
+    fn take_in(&mut self, kind: Kind, message: &[u8], silence: Duration) -> Result<()> {
+        self.longest_silence = self.longest_silence.max(silence);
+        match kind {
+            Kind::Open if !self.established => {}
+            Kind::Keepalive => self.established = true,
+            Kind::Update => {
+                let update = Update::decode(message)?;
+                for prefix in &update.withdrawn {
+                    self.table.remove(prefix);
+                }
+                for prefix in update.announced {
+                    self.table.insert(prefix, update.attributes.clone());
+                }
+            }
+            Kind::Notification => {
+                self.notification = message[bgp::HEADER..].first_chunk().copied();
+                bail!("NOTIFICATION {:?}", self.notification.unwrap_or_default());
+            }
+            Kind::Open | Kind::RouteRefresh => bail!("an unexpected {kind:?}"),
+        }
+        Ok(())
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}

@@ -1,0 +1,21 @@
+//! Waiting for something that must come true soon.
+
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+
+/// What P3 allows.
+pub(crate) const PATIENCE: Duration = Duration::from_secs(30);
+
+/// Tries until it works, and after [`PATIENCE`] gives up with the last error.
+pub(crate) fn eventually<T>(mut attempt: impl FnMut() -> Result<T>) -> Result<T> {
+    let start = Instant::now();
+    loop {
+        let waited = start.elapsed();
+        match attempt() {
+            Err(_) if waited < PATIENCE => thread::sleep(Duration::from_millis(2) + waited / 20),
+            outcome => return outcome,
+        }
+    }
+}
