@@ -246,3 +246,65 @@ fn enlarge_buffers(socket: &Socket) -> io::Result<()> {
     }
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use std::process::Command;
+
+    use super::*;
+
+    const INSIDE: &str = "STRATUS_TEST_NAMESPACE";
+
+    fn ip(arguments: &str) {
+        let status = Command::new("ip").args(arguments.split(' ')).status();
+        assert!(status.unwrap().success());
+    }
+
+    /// An IPv4 frame whose payload is `parts` copies of `mark`.
+    fn frame(to: [u8; 6], address: [u8; 4], mark: u8, parts: usize) -> Frame {
+        let head: [&[u8]; 6] = [&[0; 10], &to, &[2; 6], &[8, 0, 0x45], &[0; 15], &address];
+        Frame {
+            head: head.concat().into(),
+            payload: (0..parts).map(|_| vec![mark].into()).collect(),
+        }
+    }
+
+    #[test]
+    fn frames_for_us_cross_a_veth_and_others_do_not() {
+        if std::env::var_os(INSIDE).is_none() {
+            let mut inside = Command::new("unshare");
+            inside.arg("-Urn").arg(std::env::current_exe().unwrap());
+            inside.arg("cross_a_veth").env(INSIDE, "1");
+            return assert!(inside.status().unwrap().success());
+        }
+        ip("link add va up type veth peer name vb");
+        ip("link set vb up");
+        let (own, service) = ([192, 0, 2, 1], [192, 0, 2, 2]);
+        let [mut a, mut b] = ["va", "vb"].map(|name| PacketSocket::open(name, own.into()).unwrap());
+        let await_carrier = |a: &PacketSocket, wanted| {
+            let deadline = Instant::now() + Duration::from_secs(10);
+            while a.has_carrier().unwrap() != wanted {
+                assert!(Instant::now() < deadline);
+                std::thread::sleep(Duration::from_millis(1));
+            }
+        };
+        await_carrier(&a, true);
+
+        let unwanted = [frame([4; 6], service, 1, 40), frame(b.mac(), own, 2, 40)];
+        let mut wanted = vec![frame([0xff; 6], service, 3, MAX_PARTS + 1)];
+        wanted.extend((4..200).map(|mark| frame(b.mac(), service, mark, 40)));
+        let mut frames = unwanted.into_iter().chain(wanted.clone());
+        a.send(|_| frames.next());
+        let mut heard = Vec::new();
+        b.receive(|frame| heard.push(frame[10..].to_vec()));
+        heard.retain(|frame| frame[12..14] == [8, 0]);
+        assert!(
+            heard
+                .into_iter()
+                .eq(wanted.iter().map(|f| f.to_vec()[10..].to_vec()))
+        );
+
+        ip("link set vb down");
+        await_carrier(&a, false);
+    }
+}
