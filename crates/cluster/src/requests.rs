@@ -31,7 +31,10 @@ pub(crate) struct Requests {
     orders: VecDeque<PendingOrder>,
     /// The term of the leader that has what was sent.
     term: u64,
+    /// Put off for as long as proposals keep getting through.
     resend_at: Moment,
+    /// The same for the rest, which a steady flow of proposals says nothing about.
+    remind_at: Moment,
 }
 
 struct PendingOrder {
@@ -159,6 +162,10 @@ impl Requests {
 
     pub(crate) fn send_again(&mut self) {
         self.proposals_sent = 0;
+        self.remind();
+    }
+
+    fn remind(&mut self) {
         self.synced.values_mut().for_each(|sent| *sent = false);
         if let Some(first) = self
             .orders
@@ -174,6 +181,10 @@ impl Requests {
         if term != self.term || now >= self.resend_at {
             (self.term, self.resend_at) = (term, now + RESEND_AFTER);
             self.send_again();
+        }
+        if now >= self.remind_at {
+            self.remind_at = now + RESEND_AFTER;
+            self.remind();
         }
         if let Some((proposal, batch)) = self.proposals.get(self.proposals_sent) {
             if self.proposals_sent == 0 {
