@@ -171,6 +171,12 @@ impl Connection {
         }
     }
 
+    /// Whether a segment that comes in mid-handshake belongs to another connection between the same
+    /// ports. Only the caller can know whether to reset that one: it may be a successor's.
+    pub fn disowns(&self, seg: &Segment) -> bool {
+        matches!(&self.phase, Phase::Opening(handshake) if handshake.disowns(seg))
+    }
+
     fn reset(&mut self) {
         self.phase = Phase::Reset;
         self.report_reset = true;

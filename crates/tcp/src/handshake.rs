@@ -35,8 +35,6 @@ pub(crate) struct Handshake {
     retry_at: Instant,
     /// The peer repeated its SYN, so our answer was lost.
     answer_again: bool,
-    /// The RST for a segment of some older connection.
-    stray_reset: Option<Box<Transmit>>,
 }
 
 impl Handshake {
@@ -49,8 +47,11 @@ impl Handshake {
             tries: 0,
             retry_at: now,
             answer_again: false,
-            stray_reset: None,
         }
+    }
+
+    pub(crate) fn disowns(&self, seg: &Segment) -> bool {
+        seg.flags & (Flags::ACK | Flags::RST) == Flags::ACK && seg.ack != self.next_seq()
     }
 
     pub(crate) fn handle_segment(&mut self, seg: &Segment) -> Progress {
@@ -70,9 +71,7 @@ impl Handshake {
             self.offer = Some(self.negotiate(seg));
             self.answer_again = true;
         } else if !acks_our_syn {
-            if seg.flags.contains(Flags::ACK) {
-                self.stray_reset = seg.reset_reply().map(Box::new);
-            }
+            return Progress::Waiting;
         } else if let Some((offer, _)) = &self.offer {
             // Anything in the window of our SYN-ACK will do, in case the bare ACK was lost.
             if seg.seq.wrapping_sub(offer.remote_isn) <= 1 << 16 {
@@ -111,9 +110,6 @@ impl Handshake {
         window: u16,
         now: Instant,
     ) -> Option<Transmit> {
-        if let Some(reset) = self.stray_reset.take() {
-            return Some(*reset);
-        }
         let answer_again = std::mem::take(&mut self.answer_again);
         if now >= self.retry_at {
             self.retry_at = now + (FIRST_RETRY * (1 << self.tries)).min(LONGEST_RETRY);

@@ -80,9 +80,8 @@ impl Session {
         now: Instant,
     ) -> Session {
         tcp.commit_open();
-        let open = origin.open.encode();
         let mut session = Session::new(Replica::new(id, origin, 0, 0), tcp, config, now);
-        session.say(open, now);
+        session.introduce(now);
         session.reconfigure(config, now);
         session.take_tcp_events();
         session
@@ -99,6 +98,7 @@ impl Session {
             now,
         );
         let mut session = Session::new(replica, tcp, config, now);
+        session.introduce(now);
         session.reconfigure(config, now);
         // Whatever the predecessor's last KEEPALIVE was, it is older than the outage.
         session.timers.keepalive_now();
@@ -129,6 +129,13 @@ impl Session {
                 cursor: replica.cursor,
             },
             replica,
+        }
+    }
+
+    /// Sends our OPEN, unless an earlier owner got as far as committing it.
+    fn introduce(&mut self, now: Instant) {
+        if self.written == 0 {
+            self.say(self.replica.origin.open.encode(), now);
         }
     }
 

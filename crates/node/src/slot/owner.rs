@@ -115,7 +115,8 @@ impl Owner {
         let Some(peer) = peer.filter(|_| door::is_genuine(packet, peer)) else {
             return false;
         };
-        if let Some(tcp) = self.handshakes.find(segment.dst, segment.src) {
+        let handshake = self.handshakes.find(segment.dst, segment.src);
+        if let Some(tcp) = handshake.filter(|tcp| !tcp.disowns(segment)) {
             tcp.handle_segment(segment, now);
         } else if segment.is_syn() && segment.dst.port() == BGP_PORT {
             if self.sessions_of(segment.src.ip()).count() < CONNECTIONS_PER_PEER {
