@@ -1,0 +1,167 @@
+//! The checkers, one to a file. They see what peers write and read, what nodes put on the segment,
+//! and what the cluster log commits.
+//!
+//! | file | checks |
+//! | --- | --- |
+//! | `stream` | I2, P1: a sequence number always carries the same byte |
+//! | `acks` | I1, P2: no ACK is taken back |
+//! | `sessions` | P1: no session is lost, unless the fault allows it |
+//! | `quiet` | P1: with quiet input, no UPDATE |
+//! | `gap` | I8, P2: a prefix that always had a saved path is never withdrawn |
+//! | `log` | I3: all nodes read the same log |
+//! | `order` | I4, I5, I7, P4: clients follow the log, and no version goes back |
+//! | `minority` | P5: a node that is cut off falls silent |
+//! | `tables` | I6, P3: every peer ends with what the reference chooses |
+//! | `bounds` | I9: when the routes are gone, so is their state |
+
+mod acks;
+pub(crate) mod bounds;
+mod gap;
+mod log;
+mod minority;
+mod order;
+mod quiet;
+mod sessions;
+mod stream;
+pub(crate) mod tables;
+
+use std::fmt;
+
+use bgp::Prefix;
+use tracing::debug;
+
+use crate::{
+    ledger::{Ledger, Version},
+    network::frame::Packet,
+    plan::Plan,
+    time::Time,
+};
+
+/// A broken promise.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Violation {
+    /// The promise or invariant, such as `P1` or `I8`.
+    pub promise: &'static str,
+    /// What was seen.
+    pub what: String,
+}
+
+impl Violation {
+    pub(crate) fn new(promise: &'static str, what: String) -> Self {
+        Self { promise, what }
+    }
+}
+
+impl fmt::Display for Violation {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}: {}", self.promise, self.what)
+    }
+}
+
+pub(crate) type Verdict = Result<(), Violation>;
+
+/// Returns a violation of `$promise` unless `$holds`.
+macro_rules! require {
+    ($holds:expr, $promise:literal, $($what:tt)+) => {
+        if !$holds {
+            return Err($crate::check::Violation::new($promise, format!($($what)+)));
+        }
+    };
+}
+pub(crate) use require;
+
+/// A segment as a node sends it on a peer's open connection.
+pub(crate) struct Sent<'a> {
+    pub(crate) node: usize,
+    pub(crate) peer: usize,
+    pub(crate) packet: &'a Packet,
+    /// Its offset in the cluster's stream. A probe may start just before the beginning.
+    pub(crate) start: isize,
+    /// How much of the peer's stream it acknowledges.
+    pub(crate) acked: usize,
+    pub(crate) now: Time,
+}
+
+pub(crate) struct Checks {
+    pub(crate) ledger: Ledger,
+    stream: stream::Streams,
+    acks: acks::Acks,
+    pub(crate) sessions: sessions::Sessions,
+    pub(crate) quiet: quiet::Quiet,
+    pub(crate) gap: gap::Gaps,
+    log: log::Log,
+    order: order::Order,
+    pub(crate) minority: minority::Minority,
+}
+
+impl Checks {
+    pub(crate) fn new(plan: &Plan) -> Self {
+        Self {
+            ledger: Ledger::default(),
+            stream: Default::default(),
+            acks: Default::default(),
+            sessions: Default::default(),
+            quiet: Default::default(),
+            gap: Default::default(),
+            log: log::Log::new(&plan.prefixes),
+            order: order::Order::new(plan.peers.clone()),
+            minority: Default::default(),
+        }
+    }
+
+    /// Returns whether the segment acknowledges something for the first time.
+    pub(crate) fn segment_sent(&mut self, sent: &Sent) -> Result<bool, Violation> {
+        self.stream.sent(sent)?;
+        self.minority.sent(sent)?;
+        let fresh = self.acks.sent(sent)?;
+        if fresh {
+            self.gap.acked(sent.peer, sent.acked, sent.now);
+        }
+        Ok(fresh)
+    }
+
+    pub(crate) fn event_emitted(&mut self, node: usize, event: &cluster::Event) -> Verdict {
+        for (prefix, version) in self.log.event(node, event)? {
+            self.order.decided(prefix, version, &self.ledger)?;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn announcement_read(
+        &mut self,
+        peer: usize,
+        prefix: Prefix,
+        version: Version,
+        end: usize,
+    ) -> Verdict {
+        debug!("p{peer} reads {version:?} for {prefix}");
+        self.minority
+            .read(peer, end, self.ledger[version].written)?;
+        self.order.read(peer, prefix, Some(version), &self.ledger)
+    }
+
+    pub(crate) fn withdrawal_read(
+        &mut self,
+        peer: usize,
+        prefix: Prefix,
+        held: Option<Version>,
+    ) -> Verdict {
+        debug!("p{peer} reads a withdrawal of {prefix}");
+        let Some(held) = held else {
+            return Ok(());
+        };
+        if self.order.sees_everything(peer) && !self.sessions.may_be_lost {
+            self.gap
+                .withdrawal_read(peer, prefix, self.ledger[held].written)?;
+        }
+        self.order.read(peer, prefix, None, &self.ledger)
+    }
+
+    pub(crate) fn session_ended(&mut self, peer: usize) {
+        self.stream.forget(peer);
+        self.acks.forget(peer);
+        self.gap.forget(peer);
+        self.order.forget(peer);
+        self.minority.forget(peer);
+    }
+}

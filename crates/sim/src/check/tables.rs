@@ -1,0 +1,100 @@
+//! P3: every peer holds exactly what one plain route reflector would have sent it.
+//!
+//! The reference below keeps nothing: it works from what the peers announce now.
+
+use bgp::{Attributes, Prefix};
+
+use super::{Verdict, require};
+use crate::{
+    ledger::Ledger,
+    peer::Peer,
+    plan::{ASN, Profile, Role, SERVICE},
+};
+
+struct Path<'a> {
+    source: usize,
+    from: &'a Profile,
+    attributes: &'a Attributes,
+}
+
+/// Whether a best path from `source` goes to `peer` (RFC 4456, section 6).
+pub(super) fn is_sent(peers: &[Profile], source: usize, peer: usize) -> bool {
+    source != peer
+        && [source, peer]
+            .iter()
+            .any(|&p| peers[p].role != Role::NonClient)
+}
+
+/// RFC 4271, section 9.1.2.2.
+fn best(mut paths: Vec<Path>) -> Option<Path> {
+    fn keep_least<K: Ord>(paths: &mut Vec<Path>, key: impl Fn(&Path) -> K) {
+        let least = paths.iter().map(&key).min();
+        paths.retain(|path| Some(key(path)) == least);
+    }
+    let preference = |path: &Path| path.attributes.local_pref.unwrap_or(100);
+    keep_least(&mut paths, |path| std::cmp::Reverse(preference(path)));
+    keep_least(&mut paths, |path| path.attributes.as_path.asns().count());
+    keep_least(&mut paths, |path| path.attributes.origin as u8);
+    let med = |path: &Path| {
+        (
+            path.attributes.as_path.asns().next(),
+            path.attributes.med.unwrap_or(0),
+        )
+    };
+    let meds: Vec<_> = paths.iter().map(med).collect();
+    paths.retain(|path| {
+        let (neighbour, own) = med(path);
+        !meds
+            .iter()
+            .any(|&(other, med)| other == neighbour && med < own)
+    });
+    keep_least(&mut paths, |path| path.from.role != Role::External);
+    keep_least(&mut paths, |path| path.from.igp_cost);
+    keep_least(&mut paths, |path| path.from.address);
+    paths.pop()
+}
+
+fn as_sent(path: &Path, to: Role) -> Attributes {
+    let mut attributes = path.attributes.clone();
+    match (path.from.role, to) {
+        (_, Role::External) => {
+            attributes.as_path.prepend(ASN);
+            (attributes.local_pref, attributes.med) = (None, None);
+        }
+        (Role::External, _) => attributes.local_pref = Some(100),
+        _ => {
+            attributes.originator_id = Some(path.from.address);
+            attributes.cluster_list = vec![SERVICE];
+        }
+    }
+    attributes
+}
+
+pub(crate) fn compare(peers: &[Peer], prefixes: &[Prefix], ledger: &Ledger) -> Verdict {
+    let profiles: Vec<Profile> = peers.iter().map(|peer| peer.profile).collect();
+    for prefix in prefixes {
+        let paths = peers.iter().enumerate().filter_map(|(source, peer)| {
+            let attributes = &ledger[*peer.routes.get(prefix)?].attributes;
+            let from = &peer.profile;
+            Some(Path {
+                source,
+                from,
+                attributes,
+            })
+        });
+        let best = best(paths.collect());
+        for (number, peer) in peers.iter().enumerate() {
+            let sent = best
+                .as_ref()
+                .filter(|path| is_sent(&profiles, path.source, number));
+            let expected = sent.map(|path| as_sent(path, peer.profile.role));
+            let held = peer.table.get(prefix).map(|held| &**held);
+            require!(
+                held == expected.as_ref(),
+                "P3",
+                "for {prefix}, p{number} holds {held:?} and not {expected:?}"
+            );
+        }
+    }
+    Ok(())
+}

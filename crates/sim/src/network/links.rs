@@ -1,0 +1,204 @@
+//! Connections between nodes, as the program's links behave.
+//!
+//! Each direction is a queue. A cut holds it up; if the cut heals soon, the queue moves again after
+//! a backoff, and otherwise each end gives the connection up in its own time. The news that a
+//! connection has begun or ended travels in the same queue as its messages.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use cluster::Lane;
+
+use crate::time::{Dice, Time, micros, millis, seconds};
+
+const LANES: [Lane; 4] = [Lane::Heartbeat, Lane::Log, Lane::Journal, Lane::Feed];
+const SILENCE: Duration = seconds(2);
+
+/// How often [`Links::tend`] is to be called.
+pub(crate) const TEND_INTERVAL: Duration = millis(50);
+
+#[derive(Debug)]
+pub(crate) enum News {
+    Up,
+    Message(Bytes),
+    Down,
+}
+
+/// One direction of one lane between two nodes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Way {
+    pub(crate) from: usize,
+    pub(crate) to: usize,
+    pub(crate) lane: Lane,
+}
+
+impl Way {
+    fn back(self) -> Way {
+        let (from, to) = (self.to, self.from);
+        Way { from, to, ..self }
+    }
+}
+
+#[derive(Default)]
+struct Pipe {
+    queue: VecDeque<(Time, News)>,
+    /// The sender has heard of this connection, and not yet of its end.
+    open: bool,
+    /// The connection is over, whether or not the ends know.
+    broken: bool,
+    /// Since when a cut has kept the queue from moving.
+    held_since: Option<Time>,
+}
+
+pub(crate) struct Links {
+    pipes: BTreeMap<Way, Pipe>,
+    cuts: BTreeSet<(usize, usize)>,
+    latency: Duration,
+    /// When to call [`Links::arrive`], for the caller to take.
+    pub(crate) due: Vec<(Time, Way)>,
+}
+
+impl Links {
+    pub(crate) fn new(nodes: usize, latency: Duration) -> Self {
+        let pairs = (0..nodes).flat_map(|from| (0..nodes).map(move |to| (from, to)));
+        let pairs = pairs.filter(|(from, to)| from != to);
+        let ways = pairs.flat_map(|(from, to)| LANES.map(|lane| Way { from, to, lane }));
+        let unconnected = || Pipe {
+            broken: true,
+            ..Pipe::default()
+        };
+        Self {
+            pipes: ways.map(|way| (way, unconnected())).collect(),
+            cuts: BTreeSet::new(),
+            latency,
+            due: Vec::new(),
+        }
+    }
+
+    fn pipe(&mut self, way: Way) -> &mut Pipe {
+        self.pipes.get_mut(&way).expect("two different nodes")
+    }
+
+    fn push(&mut self, way: Way, news: News, now: Time, dice: &mut Dice) {
+        // Now and then one connection lags far behind the others.
+        let slowest = match dice.within(0..400) {
+            0 => millis(40),
+            _ => self.latency * 4,
+        };
+        let at = now + dice.duration(self.latency..slowest);
+        let pipe = self.pipe(way);
+        let at = pipe.queue.back().map_or(at, |&(last, _)| at.max(last));
+        pipe.queue.push_back((at, news));
+        self.due.push((at, way));
+    }
+
+    pub(crate) fn send(&mut self, way: Way, message: Bytes, now: Time, dice: &mut Dice) {
+        if (self.pipes.get(&way)).is_some_and(|pipe| pipe.open && !pipe.broken) {
+            self.push(way, News::Message(message), now, dice);
+        }
+    }
+
+    /// The next thing that has reached the far end of `way`.
+    pub(crate) fn arrive(&mut self, way: Way, now: Time) -> Option<News> {
+        let cut = self.cuts.contains(&(way.from, way.to));
+        let pipe = self.pipe(way);
+        let (at, news) = pipe.queue.front()?;
+        // An end that gives up does so by its own timer, which no cut can hold up.
+        if *at > now || !matches!(news, News::Down) && (cut || pipe.held_since.is_some()) {
+            if cut {
+                pipe.held_since.get_or_insert(now);
+            }
+            return None;
+        }
+        let (_, news) = pipe.queue.pop_front()?;
+        match news {
+            News::Up => self.pipe(way.back()).open = true,
+            News::Down => self.pipe(way.back()).open = false,
+            News::Message(_) => {}
+        }
+        Some(news)
+    }
+
+    pub(crate) fn cut(&mut self, from: usize, to: usize) {
+        self.cuts.insert((from, to));
+    }
+
+    pub(crate) fn heal(&mut self) {
+        self.cuts.clear();
+    }
+
+    /// Ends a connection. Some of what is on its way still arrives, and then the far end is told.
+    fn break_off(&mut self, way: Way, told_at: Time, dice: &mut Dice) {
+        let cut = self.cuts.contains(&(way.from, way.to));
+        let pipe = self.pipe(way);
+        if std::mem::replace(&mut pipe.broken, true) {
+            return;
+        }
+        let stuck = pipe.held_since.take().is_some() || cut;
+        let arriving = dice.within(0..pipe.queue.len() + 1);
+        pipe.queue.truncate(if stuck { 0 } else { arriving });
+        let at = (pipe.queue.back()).map_or(told_at, |&(last, _)| told_at.max(last));
+        pipe.queue.push_back((at, News::Down));
+        self.due.push((at, way));
+    }
+
+    /// Resets some of a node's connections.
+    pub(crate) fn reset(&mut self, node: usize, now: Time, dice: &mut Dice) {
+        let ways = self.pipes.keys().filter(|way| way.from == node);
+        let chosen: Vec<Way> = ways.filter(|_| dice.percent(40)).copied().collect();
+        for way in chosen.into_iter().flat_map(|way| [way, way.back()]) {
+            self.break_off(way, now + dice.duration(micros(50)..millis(20)), dice);
+        }
+    }
+
+    /// A node's process has ended. If it ended silently, the others find out by timing out.
+    pub(crate) fn disconnect(&mut self, node: usize, silent: bool, now: Time, dice: &mut Dice) {
+        let ways = self.pipes.keys().filter(|way| way.from == node);
+        for way in ways.copied().collect::<Vec<_>>() {
+            let delay = match silent || self.cuts.contains(&(way.from, way.to)) {
+                true => SILENCE..SILENCE + seconds(1),
+                false => self.latency..millis(5),
+            };
+            self.break_off(way, now + dice.duration(delay), dice);
+            self.pipe(way).open = false;
+            let inward = self.pipe(way.back());
+            inward.queue.clear();
+            (inward.broken, inward.held_since) = (true, None);
+        }
+    }
+
+    /// Times connections out, lets held ones move again, and makes new ones between running nodes.
+    pub(crate) fn tend(&mut self, running: &[bool], now: Time, dice: &mut Dice) {
+        let troubled = self.pipes.iter().filter(|(way, pipe)| {
+            pipe.broken || pipe.held_since.is_some() || self.cuts.contains(&(way.from, way.to))
+        });
+        for way in troubled.map(|(&way, _)| way).collect::<Vec<_>>() {
+            let both = [way, way.back()];
+            let cut = both.iter().any(|w| self.cuts.contains(&(w.from, w.to)));
+            let pipe = self.pipe(way);
+            if pipe.broken {
+                let possible = !cut && running[way.from] && running[way.to];
+                if possible && way.from < way.to && dice.percent(60) {
+                    self.connect(way, now, dice);
+                }
+            } else if *pipe.held_since.get_or_insert(now) + SILENCE < now {
+                for way in both {
+                    self.break_off(way, now + dice.duration(millis(1)..seconds(1)), dice);
+                }
+            } else if !cut && dice.percent(25) {
+                pipe.held_since = None;
+                self.due.push((now, way));
+            }
+        }
+    }
+
+    fn connect(&mut self, way: Way, now: Time, dice: &mut Dice) {
+        for way in [way, way.back()] {
+            *self.pipe(way) = Pipe::default();
+            self.push(way, News::Up, now, dice);
+        }
+    }
+}

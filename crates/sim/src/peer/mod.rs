@@ -1,0 +1,398 @@
+//! A simulated BGP router. It keeps one session with the cluster, makes another whenever that ends,
+//! and tells the checkers all that it writes and reads.
+
+pub(crate) mod tcp;
+
+use std::{collections::BTreeMap, net::SocketAddrV4, rc::Rc, time::Duration};
+
+use bgp::{
+    Attributes, Capabilities, Cease, Decoder, Dialect, Families, Family, KEEPALIVE, Message, Nlri,
+    Notification, Open, Prefix, RefreshKind, Update,
+};
+use tracing::{debug, info};
+
+use crate::{
+    check::{Checks, Verdict, Violation},
+    ledger::{Announcement, Version},
+    network::frame::Packet,
+    plan::{HOLD_TIME, Profile, Role, SERVICE},
+    time::{Dice, Time, millis, seconds},
+};
+use tcp::{State, Tcp};
+
+const BGP_PORT: u16 = 179;
+const HOLD: Duration = seconds(HOLD_TIME as u64);
+const OPENING_TIMEOUT: Duration = seconds(4);
+
+/// What a peer needs from the world in order to act.
+pub(crate) struct Surroundings<'a> {
+    pub(crate) now: Time,
+    pub(crate) dice: &'a mut Dice,
+    pub(crate) checks: &'a mut Checks,
+    pub(crate) out: Vec<Packet>,
+}
+
+/// How a peer ends its session of its own accord.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Farewell {
+    Notification,
+    Reset,
+    Silence,
+}
+
+struct Session {
+    tcp: Tcp,
+    phase: Phase,
+    /// Read from the connection, and not yet a whole message.
+    partial: Vec<u8>,
+    /// How much of the stream came before `partial`.
+    parsed: usize,
+    heard: Time,
+    keepalive_at: Time,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    Handshake,
+    OpenSent,
+    OpenConfirm,
+    Established,
+}
+
+pub(crate) struct Peer {
+    number: usize,
+    pub(crate) profile: Profile,
+    session: Option<Session>,
+    connect_at: Time,
+    last_port: u16,
+    /// It reads nothing until then.
+    pub(crate) stalled_until: Time,
+    /// What it announces whenever it has a session.
+    pub(crate) routes: BTreeMap<Prefix, Version>,
+    /// What the cluster has told it.
+    pub(crate) table: BTreeMap<Prefix, Rc<Attributes>>,
+}
+
+impl Peer {
+    pub(crate) fn new(number: usize, profile: Profile) -> Self {
+        Self {
+            number,
+            profile,
+            session: None,
+            connect_at: Time::ZERO,
+            last_port: 30_000,
+            stalled_until: Time::ZERO,
+            routes: BTreeMap::new(),
+            table: BTreeMap::new(),
+        }
+    }
+
+    pub(crate) fn tcp(&self) -> Option<&Tcp> {
+        self.session.as_ref().map(|session| &session.tcp)
+    }
+
+    /// When it last read a message, if it has an established session.
+    pub(crate) fn heard(&self) -> Option<Time> {
+        let session = self.session.as_ref()?;
+        (session.phase == Phase::Established).then_some(session.heard)
+    }
+
+    fn dialect(&self) -> Dialect {
+        Dialect {
+            families: Families::ALL,
+            four_byte_as: true,
+            external: self.profile.role == Role::External,
+            ..Dialect::default()
+        }
+    }
+
+    /// Writes to an established session, and returns the offset at which that ends.
+    fn write(&mut self, bytes: &[u8]) -> Option<usize> {
+        self.heard()?;
+        Some(self.session.as_mut()?.tcp.write(bytes))
+    }
+
+    /// Announces prefixes of the next hop's family.
+    pub(crate) fn announce(
+        &mut self,
+        attributes: Attributes,
+        prefixes: &[Prefix],
+        at: &mut Surroundings,
+    ) {
+        let version = at.checks.ledger.add(Announcement {
+            source: self.number,
+            written: at.now,
+            attributes,
+        });
+        self.routes.extend(prefixes.iter().map(|&p| (p, version)));
+        let attributes = at.checks.ledger[version].attributes.to_bytes();
+        let nlri: Vec<Nlri> = prefixes.iter().map(|&prefix| prefix.into()).collect();
+        let mut bytes = Vec::new();
+        bgp::write_announcements(&mut bytes, &attributes, &nlri, &self.dialect())
+            .expect("sendable");
+        if let Some(end) = self.write(&bytes) {
+            debug!(
+                "p{} announces {version:?} for {prefixes:?}, up to {end}",
+                self.number
+            );
+            at.checks.gap.announced(self.number, prefixes, end);
+        }
+    }
+
+    pub(crate) fn withdraw(&mut self, prefixes: &[Prefix], at: &mut Surroundings) {
+        for family in Family::ALL {
+            let of_family = prefixes.iter().filter(|prefix| prefix.family() == family);
+            let held = of_family.filter(|prefix| self.routes.remove(prefix).is_some());
+            let nlri: Vec<Nlri> = held.map(|&prefix| prefix.into()).collect();
+            let mut bytes = Vec::new();
+            bgp::write_withdrawals(&mut bytes, &nlri, &self.dialect());
+            self.write(&bytes);
+        }
+        debug!("p{} withdraws {prefixes:?}", self.number);
+        at.checks.gap.withdrawn(self.number, prefixes);
+    }
+
+    /// Announces these routes afresh, under new versions.
+    pub(crate) fn repeat(&mut self, routes: &BTreeMap<Prefix, Version>, at: &mut Surroundings) {
+        let mut by_version = BTreeMap::<Version, Vec<Prefix>>::new();
+        for (&prefix, &version) in routes {
+            by_version.entry(version).or_default().push(prefix);
+        }
+        for (version, prefixes) in by_version {
+            self.announce(at.checks.ledger[version].attributes.clone(), &prefixes, at);
+        }
+    }
+
+    pub(crate) fn ask_for_refresh(&mut self, family: Family) {
+        debug!("p{} asks for {family} again", self.number);
+        self.write(&RefreshKind::Request.encode(family));
+    }
+
+    pub(crate) fn leave(&mut self, farewell: Farewell, at: &mut Surroundings) {
+        let Some(Session { tcp, .. }) = &mut self.session else {
+            return;
+        };
+        info!("p{} leaves by {farewell:?}", self.number);
+        match farewell {
+            Farewell::Notification => {
+                tcp.write(&Notification::cease(Cease::Reset).encode());
+                tcp.transmit(at.now, &mut at.out);
+                let mut fin = tcp.header();
+                fin.fin = true;
+                at.out.push(fin);
+            }
+            Farewell::Reset => {
+                let mut reset = tcp.header();
+                reset.rst = true;
+                at.out.push(reset);
+            }
+            Farewell::Silence => {}
+        }
+        self.forget(at);
+    }
+
+    fn forget(&mut self, at: &mut Surroundings) {
+        self.session = None;
+        self.table.clear();
+        self.connect_at = at.now + at.dice.duration(millis(1)..millis(600));
+        at.checks.session_ended(self.number);
+    }
+
+    /// Ends a session that the peer would rather have kept.
+    fn lose(&mut self, reason: &str, at: &mut Surroundings) -> Verdict {
+        info!("p{} loses its connection: {reason}", self.number);
+        if self.heard().is_some() {
+            at.checks.sessions.lost(self.number, reason)?;
+        }
+        self.leave(Farewell::Reset, at);
+        Ok(())
+    }
+
+    fn begin(&mut self, tcp: Tcp, now: Time) {
+        self.session = Some(Session {
+            tcp,
+            phase: Phase::Handshake,
+            partial: Vec::new(),
+            parsed: 0,
+            heard: now,
+            keepalive_at: now,
+        });
+    }
+
+    pub(crate) fn handle_packet(&mut self, packet: &Packet, at: &mut Surroundings) {
+        let calls = packet.syn && packet.ack.is_none() && packet.to.port() == BGP_PORT;
+        let established = self.heard().is_some();
+        match &mut self.session {
+            Some(session) if session.tcp.owns(packet) => session.tcp.handle(packet, at.now),
+            _ if calls && self.profile.listens && !established => {
+                self.forget(at);
+                self.begin(
+                    Tcp::accept(packet, at.dice.any() as u32, &self.profile),
+                    at.now,
+                );
+            }
+            _ => at.out.extend(tcp::refuse(packet)),
+        }
+    }
+
+    pub(crate) fn handle_unreachable(&mut self, seq: u32, now: Time) {
+        if let Some(session) = &mut self.session {
+            session.tcp.handle_unreachable(seq, now);
+        }
+    }
+
+    /// Does whatever is due, and says when to call again.
+    pub(crate) fn step(&mut self, at: &mut Surroundings) -> Result<Time, Violation> {
+        if self.session.is_none() && !self.profile.listens && at.now >= self.connect_at {
+            self.last_port += 1;
+            let local = SocketAddrV4::new(self.profile.address, self.last_port);
+            let remote = SocketAddrV4::new(SERVICE, BGP_PORT);
+            self.begin(
+                Tcp::connect(local, remote, at.dice.any() as u32, &self.profile),
+                at.now,
+            );
+        }
+        let stalled = at.now < self.stalled_until;
+        let reading = if stalled { Ok(()) } else { self.read(at)? };
+        if let Err(reason) = reading.and_then(|()| self.keep_alive(at.now)) {
+            self.lose(&reason, at)?;
+        }
+        let Some(session) = &mut self.session else {
+            return Ok(if self.profile.listens {
+                at.now + HOLD
+            } else {
+                self.connect_at
+            });
+        };
+        session.tcp.transmit(at.now, &mut at.out);
+        let times = [session.tcp.resend_at, stalled.then_some(self.stalled_until)];
+        Ok(times
+            .into_iter()
+            .flatten()
+            .fold(at.now + millis(500), Time::min))
+    }
+
+    /// Runs the timers. The error is why the session is over.
+    fn keep_alive(&mut self, now: Time) -> Result<(), String> {
+        let Some(session) = &mut self.session else {
+            return Ok(());
+        };
+        match (session.tcp.state, session.phase) {
+            (State::Reset, _) => return Err("RST".into()),
+            (State::Finished, _) => return Err("FIN".into()),
+            (State::Open, Phase::Handshake) => {
+                let open = Open {
+                    asn: self.profile.asn,
+                    hold_time: HOLD_TIME,
+                    router_id: self.profile.address,
+                    capabilities: Capabilities {
+                        enhanced_refresh: false,
+                        extended_message: false,
+                        ..Capabilities::usual(Families::ALL)
+                    },
+                };
+                session.tcp.write(&open.encode());
+                session.phase = Phase::OpenSent;
+            }
+            (_, Phase::Established) if now >= session.keepalive_at => {
+                session.tcp.write(KEEPALIVE);
+                session.keepalive_at = now + HOLD / 3 - millis(500);
+            }
+            _ => {}
+        }
+        let patience = match session.phase {
+            Phase::Established => HOLD,
+            _ => OPENING_TIMEOUT,
+        };
+        match now > session.heard.max(self.stalled_until) + patience {
+            true => Err("its hold timer expired".into()),
+            false => Ok(()),
+        }
+    }
+
+    /// Acts on the messages that have come. The inner error is why the session is over.
+    fn read(&mut self, at: &mut Surroundings) -> Result<Result<(), String>, Violation> {
+        let (dialect, number, mut decoder) = (self.dialect(), self.number, Decoder::default());
+        let Some(session) = &mut self.session else {
+            return Ok(Ok(()));
+        };
+        let mut bytes = std::mem::take(&mut session.partial);
+        bytes.extend_from_slice(session.tcp.read());
+        let mut rest = bytes.as_slice();
+        let garbled = |error| Violation::new("P1", format!("p{number} read garbage: {error}"));
+        while let Some(session) = &mut self.session {
+            let len = bgp::message_len(rest, dialect.max_message).map_err(garbled)?;
+            let Some(message) = len.and_then(|len| rest.split_off(..len)) else {
+                session.partial = rest.to_vec();
+                break;
+            };
+            (session.heard, session.parsed) = (at.now, session.parsed + message.len());
+            match (
+                decoder.decode(message, &dialect).map_err(garbled)?,
+                session.phase,
+            ) {
+                (Message::Notification(notification), _) => {
+                    return Ok(Err(notification.to_string()));
+                }
+                (Message::Open(_), Phase::Handshake | Phase::OpenSent) => {
+                    let _ = self.keep_alive(at.now);
+                    self.confirm();
+                }
+                (Message::Keepalive, Phase::OpenConfirm) => {
+                    session.phase = Phase::Established;
+                    self.send_table(at);
+                }
+                (Message::Keepalive, Phase::Established) => {}
+                (Message::Update(update), Phase::Established) => {
+                    let end = session.parsed;
+                    self.take_update(update, end, at)?;
+                }
+                _ => return Err(garbled(Notification::fsm_error(0))),
+            }
+        }
+        Ok(Ok(()))
+    }
+
+    fn confirm(&mut self) {
+        if let Some(session) = &mut self.session {
+            session.tcp.write(KEEPALIVE);
+            session.phase = Phase::OpenConfirm;
+        }
+    }
+
+    fn send_table(&mut self, at: &mut Surroundings) {
+        info!("p{} is established", self.number);
+        self.repeat(&self.routes.clone(), at);
+        for family in Family::ALL {
+            self.write(&bgp::end_of_rib(family));
+        }
+    }
+
+    fn take_update(&mut self, update: &Update, end: usize, at: &mut Surroundings) -> Verdict {
+        let number = self.number;
+        let bad = |what: String| Violation::new("P1", format!("p{number} read {what}"));
+        if let Some(fault) = update.faults.first() {
+            return Err(bad(format!("a faulty UPDATE: {fault}")));
+        }
+        at.checks.quiet.update(number, at.now)?;
+        for Nlri { prefix, .. } in &update.withdrawn {
+            let held = self
+                .table
+                .remove(prefix)
+                .and_then(|held| Version::of(&held));
+            at.checks.withdrawal_read(number, *prefix, held)?;
+        }
+        for (attributes, nlri) in update.announced() {
+            let attributes =
+                Attributes::parse(attributes).map_err(|_| bad("bad attributes".into()))?;
+            let version = Version::of(&attributes).filter(|&v| at.checks.ledger.contains(v));
+            let version = version.ok_or_else(|| bad("a route that nobody announced".into()))?;
+            let attributes = Rc::new(attributes);
+            for Nlri { prefix, .. } in nlri {
+                self.table.insert(*prefix, attributes.clone());
+                at.checks.announcement_read(number, *prefix, version, end)?;
+            }
+        }
+        Ok(())
+    }
+}

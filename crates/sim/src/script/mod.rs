@@ -1,0 +1,238 @@
+//! The story of a run.
+//!
+//! The nodes start in any order and the peers load their tables. Then come a few rounds: a fault,
+//! under churn or with quiet input, then its repair, after which everything must converge. At the
+//! end the sources withdraw one by one, so that every path that was losing has to show itself.
+
+mod faults;
+mod levers;
+
+use std::{collections::BTreeMap, time::Duration};
+
+use cluster::{Holder, Status};
+use tracing::{debug, info};
+
+use crate::{
+    check::{Verdict, Violation, bounds, require, tables},
+    peer::Peer,
+    plan::Plan,
+    time::{Time, millis, seconds},
+    world::World,
+};
+
+/// P3's limit, which also serves for the cluster to restore its copies.
+const PATIENCE: Duration = seconds(30);
+const LOOK_INTERVAL: Duration = millis(50);
+/// Longer than an UPDATE that is already decided can take to reach a peer, resends included.
+const AT_REST: Duration = millis(1200);
+
+pub(crate) struct Script {
+    pub(crate) world: World,
+    /// The last revision of the configuration that was submitted, and the last that was confirmed.
+    submitted: u32,
+    confirmed: u32,
+}
+
+impl Script {
+    pub(crate) fn new(seed: u64) -> Self {
+        Self {
+            world: World::new(seed),
+            submitted: 0,
+            confirmed: 0,
+        }
+    }
+
+    pub(crate) fn play(&mut self) -> Verdict {
+        let Plan {
+            nodes,
+            peers,
+            prefixes,
+            ..
+        } = &self.world.plan;
+        info!("{nodes} nodes and {} prefixes", prefixes.len());
+        (0..)
+            .zip(peers)
+            .for_each(|(n, peer)| info!("p{n} is {peer:?}"));
+        self.world.fill_tables()?;
+        self.start_all()?;
+        self.converge()?;
+        for _ in 0..self.world.dice.within(1..4) {
+            self.round()?;
+        }
+        for source in self.world.sources() {
+            self.world.withdraw_all(source)?;
+            self.converge()?;
+        }
+        self.wait_until(bounds::nothing_left)
+    }
+
+    /// Logs what each node makes of the cluster, and where each peer's session is placed.
+    pub(crate) fn describe(&self) {
+        let World {
+            machines,
+            peers,
+            now,
+            ..
+        } = &self.world;
+        let name = |id| {
+            self.world
+                .node_of(id)
+                .map_or("?", |node| &machines[node].name)
+        };
+        for machine in machines {
+            let Some(Status {
+                map: Some(map),
+                leader,
+                ready,
+                settled,
+                ..
+            }) = machine.status(*now)
+            else {
+                info!("{} is in no cluster", machine.name);
+                continue;
+            };
+            let states = map.nodes.keys().map(|&id| (name(id), map.state(id)));
+            let states: BTreeMap<_, _> = states.collect();
+            let (leader, version) = (leader.map(name), map.version);
+            info!(
+                ?leader,
+                ready,
+                settled,
+                ?version,
+                "{} sees {states:?}",
+                machine.name
+            );
+            for (number, slot) in map.slots.iter().enumerate() {
+                let slot_of = |peer: &Peer| cluster::slot_of(peer.profile.address.into());
+                let peer = peers
+                    .iter()
+                    .position(|peer| usize::from(slot_of(peer).0) == number);
+                if peer.is_some() || !slot.joiners.is_empty() {
+                    let names =
+                        |all: &[Holder]| all.iter().map(|h| name(h.node)).collect::<Vec<_>>();
+                    let (standbys, joiners) = (names(&slot.standbys), names(&slot.joiners));
+                    debug!(
+                        ?peer,
+                        ?standbys,
+                        ?joiners,
+                        "  slot {number} is on {}",
+                        name(slot.owner)
+                    );
+                }
+            }
+        }
+    }
+
+    fn round(&mut self) -> Verdict {
+        if self.world.dice.percent(20) {
+            self.come_to_rest()?;
+            info!("input is quiet");
+            self.world.checks.quiet.expected = true;
+        } else {
+            self.world.workload.pace = Some(millis(self.world.dice.pick(&[15, 50, 200])));
+            self.wait(millis(10)..millis(500))?;
+        }
+        self.fault()?;
+        self.wait(millis(10)..seconds(1))?;
+        self.world.workload.stop();
+        info!("all is repaired, and input stops");
+        self.converge()?;
+        self.world.checks.quiet.expected = false;
+        Ok(())
+    }
+
+    fn wait(&mut self, range: std::ops::Range<Duration>) -> Verdict {
+        let duration = self.world.dice.duration(range);
+        self.world.run_for(duration)
+    }
+
+    /// Runs until `holds` does. If patience runs out first, its last complaint is the violation.
+    fn wait_until(&mut self, holds: impl Fn(&World) -> Verdict) -> Verdict {
+        let deadline = self.world.now + PATIENCE;
+        while let Err(complaint) = holds(&self.world) {
+            if self.world.now > deadline {
+                let what = format!("after {PATIENCE:?}, {}", complaint.what);
+                return Err(Violation { what, ..complaint });
+            }
+            self.world.run_for(LOOK_INTERVAL)?;
+        }
+        Ok(())
+    }
+
+    fn come_to_rest(&mut self) -> Verdict {
+        self.wait_until(|world| {
+            let since = world.checks.quiet.last_update;
+            require!(world.now > since + AT_REST, "P3", "UPDATEs still flow");
+            Ok(())
+        })
+    }
+
+    /// Waits until the cluster is whole and every peer's table is right.
+    fn converge(&mut self) -> Verdict {
+        self.wait_until(is_settled)?;
+        // A peer may not know yet that its session is gone, so it must be heard from afresh.
+        let since = match self.world.checks.sessions.may_be_lost {
+            true => self.world.now + AT_REST,
+            false => Time::ZERO,
+        };
+        self.wait_until(|world| {
+            for (number, peer) in world.peers.iter().enumerate() {
+                let alive = peer.heard().is_some_and(|heard| heard >= since);
+                require!(alive, "P3", "p{number} has no session");
+                require!(peer.stalled_until < world.now, "P3", "p{number} is stalled");
+                let acked = peer.tcp().is_some_and(|tcp| tcp.all_acked());
+                require!(acked, "P3", "p{number} still waits for an ACK");
+            }
+            is_settled(world)?;
+            tables::compare(&world.peers, &world.plan.prefixes, &world.checks.ledger)
+        })?;
+        if self.world.checks.sessions.may_be_lost {
+            self.come_to_rest()?;
+            self.world.checks.sessions.may_be_lost = false;
+        }
+        info!("converged");
+        self.check_configuration()
+    }
+
+    fn check_configuration(&self) -> Verdict {
+        let maps = self
+            .world
+            .machines
+            .iter()
+            .filter_map(|m| m.status(self.world.now)?.map);
+        for map in maps {
+            let (revision, confirmed) = (Plan::revision(&map.settings.text), self.confirmed);
+            require!(
+                revision >= Some(confirmed),
+                "configuration",
+                "{revision:?} is in force, although {confirmed} was confirmed"
+            );
+        }
+        Ok(())
+    }
+}
+
+/// Every process that runs is ready, and sees all copies restored.
+fn is_settled(world: &World) -> Verdict {
+    for (node, machine) in world.machines.iter().enumerate() {
+        let Some(status) = machine.status(world.now) else {
+            continue;
+        };
+        require!(status.ready, "recovery", "n{node} is not ready");
+        require!(
+            status.settled,
+            "recovery",
+            "n{node} does not see the cluster settled"
+        );
+        let map = status.map.as_deref();
+        for (other, machine) in world.machines.iter().enumerate() {
+            let serves = map.is_some_and(|map| map.tenure(machine.id).is_some());
+            require!(
+                serves == machine.process.is_some(),
+                "recovery",
+                "n{node} is wrong about whether n{other} serves"
+            );
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,437 @@
+//! The world: machines, networks and peers on one agenda. It carries each thing's output to where
+//! it goes, past the checkers, and knows nothing of why anything happens.
+
+use std::{collections::BTreeMap, net::Ipv4Addr, time::Duration};
+
+use bytes::Bytes;
+use cluster::{Lane, NodeId, Output, Refusal, Ticket};
+use tracing::trace;
+
+use crate::{
+    check::{Checks, Sent, Verdict, Violation, require},
+    machine::{Effect, Input, Machine, Thread},
+    network::{
+        frame::{self, BROADCAST, Contents, Packet},
+        links::{Links, TEND_INTERVAL, Way},
+        router::{self, Router},
+    },
+    peer::{Peer, Surroundings},
+    plan::Plan,
+    time::{Agenda, Dice, Time, micros, millis},
+    trace,
+    workload::Workload,
+};
+
+const SEGMENT_DELAY: Duration = micros(20);
+const MSS: usize = 1460;
+/// Far more than any run needs, unless something spins.
+const MAX_EVENTS: u64 = 30_000_000;
+
+enum Event {
+    Turn(usize, Thread),
+    Link(Way),
+    TendLinks,
+    Saved {
+        node: usize,
+        process: u64,
+        ticket: u64,
+        bytes: Bytes,
+    },
+    FrameToNode(usize, Bytes),
+    PacketToRouter(usize, Packet),
+    PacketToPeer(usize, Packet),
+    UnreachableToPeer(usize, u32),
+    PeerTimer(usize),
+    Churn,
+}
+
+/// Something that a node has just done, at which a fault can be aimed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Moment {
+    /// It sent a SYN, or the first bytes of a stream.
+    Handshake,
+    /// It ACKed new bytes.
+    Ack,
+    /// It sent an UPDATE.
+    Update,
+    /// It sent to a peer whose window is shut.
+    ShutWindow,
+    /// It sent to another worker or member on this lane.
+    Message(Lane),
+    /// It learnt of a new map.
+    Map,
+    /// It began to save the configuration.
+    Save,
+}
+
+pub(crate) struct World {
+    pub(crate) now: Time,
+    pub(crate) dice: Dice,
+    pub(crate) plan: Plan,
+    pub(crate) machines: Vec<Machine>,
+    pub(crate) links: Links,
+    pub(crate) router: Router,
+    pub(crate) peers: Vec<Peer>,
+    pub(crate) checks: Checks,
+    pub(crate) workload: Workload,
+    /// How submitted changes ended.
+    pub(crate) outcomes: BTreeMap<(usize, Ticket), Result<(), Refusal>>,
+    /// What the last event made which node do.
+    pub(crate) moments: Vec<(Moment, usize)>,
+    /// This node's threads are to stop between making their next output and sending it.
+    pub(crate) stopping: Option<usize>,
+    pub(crate) events: u64,
+    agenda: Agenda<Event>,
+    peer_timers: Vec<Time>,
+}
+
+impl World {
+    pub(crate) fn new(seed: u64) -> Self {
+        let mut dice = Dice::new(seed);
+        let plan = Plan::draw(&mut dice);
+        let mut agenda = Agenda::new();
+        agenda.add(Time::ZERO, Event::TendLinks);
+        agenda.add(Time::ZERO, Event::Churn);
+        (0..plan.peers.len()).for_each(|peer| agenda.add(Time::ZERO, Event::PeerTimer(peer)));
+        Self {
+            now: Time::ZERO,
+            machines: (0..plan.nodes)
+                .map(|n| Machine::new(n, &mut dice))
+                .collect(),
+            links: Links::new(plan.nodes, plan.latency),
+            router: Router::new(plan.doors.clone()),
+            peers: (0..)
+                .zip(&plan.peers)
+                .map(|(n, &p)| Peer::new(n, p))
+                .collect(),
+            checks: Checks::new(&plan),
+            workload: Workload::default(),
+            outcomes: BTreeMap::new(),
+            moments: Vec::new(),
+            stopping: None,
+            events: 0,
+            agenda,
+            peer_timers: vec![Time::ZERO; plan.peers.len()],
+            dice,
+            plan,
+        }
+    }
+
+    pub(crate) fn run_for(&mut self, duration: Duration) -> Verdict {
+        let until = self.now + duration;
+        while self.advance(until)? {}
+        Ok(())
+    }
+
+    /// Lets one thing happen, and says whether there was one before `limit`.
+    pub(crate) fn advance(&mut self, limit: Time) -> Result<bool, Violation> {
+        for (at, way) in self.links.due.drain(..) {
+            self.agenda.add(at, Event::Link(way));
+        }
+        self.moments.clear();
+        let next = self.agenda.take(limit);
+        self.now = next.as_ref().map_or(limit, |(at, _)| *at).max(self.now);
+        trace::set_time(self.now);
+        let Some((_, event)) = next else {
+            return Ok(false);
+        };
+        self.events += 1;
+        require!(
+            self.events < MAX_EVENTS,
+            "I9",
+            "the run has become a storm of events"
+        );
+        self.handle(event).map(|()| true)
+    }
+
+    fn handle(&mut self, event: Event) -> Verdict {
+        match event {
+            Event::Turn(node, thread) => self.turn(node, thread)?,
+            Event::Link(way) => {
+                while let Some(news) = self.links.arrive(way, self.now) {
+                    let input = Input::Link(self.machines[way.from].id, way.lane, news);
+                    self.post(way.to, Thread::of(way.lane), input);
+                }
+            }
+            Event::TendLinks => {
+                let running: Vec<bool> = self.machines.iter().map(Machine::is_running).collect();
+                self.links.tend(&running, self.now, &mut self.dice);
+                self.agenda.add(self.now + TEND_INTERVAL, Event::TendLinks);
+            }
+            Event::Saved {
+                node,
+                process,
+                ticket,
+                bytes,
+            } => self.finish_save(node, process, ticket, bytes),
+            Event::FrameToNode(node, frame) if self.machines[node].carrier => {
+                self.post(node, Thread::Worker, Input::Frame(frame));
+            }
+            Event::FrameToNode(..) => {}
+            Event::PacketToRouter(peer, packet) => {
+                self.switch(None, self.router.forward(peer, &packet))
+            }
+            Event::PacketToPeer(peer, packet) => {
+                self.act(peer, |peer, at| peer.handle_packet(&packet, at))?
+            }
+            Event::UnreachableToPeer(peer, seq) => {
+                self.act(peer, |peer, at| peer.handle_unreachable(seq, at.now))?
+            }
+            Event::PeerTimer(peer) if self.peer_timers[peer] == self.now => {
+                self.act(peer, |_, _| {})?
+            }
+            Event::PeerTimer(_) => {}
+            Event::Churn => {
+                let pause = self.churn()?;
+                self.agenda.add(self.now + pause, Event::Churn);
+            }
+        }
+        Ok(())
+    }
+
+    /// Has a peer do something, and then whatever else is due.
+    pub(crate) fn act(
+        &mut self,
+        peer: usize,
+        action: impl FnOnce(&mut Peer, &mut Surroundings),
+    ) -> Verdict {
+        let mut at = Surroundings {
+            now: self.now,
+            dice: &mut self.dice,
+            checks: &mut self.checks,
+            out: Vec::new(),
+        };
+        action(&mut self.peers[peer], &mut at);
+        let next = self.peers[peer].step(&mut at)?.max(self.now + micros(1));
+        for packet in at.out {
+            trace!("p{peer} sends {packet}");
+            if let Some(arrival) = self.router.arrival(peer, self.now, &mut self.dice) {
+                self.agenda
+                    .add(arrival, Event::PacketToRouter(peer, packet));
+            }
+        }
+        if next < self.peer_timers[peer] || self.peer_timers[peer] <= self.now {
+            self.peer_timers[peer] = next;
+            self.agenda.add(next, Event::PeerTimer(peer));
+        }
+        Ok(())
+    }
+
+    pub(crate) fn post(&mut self, node: usize, thread: Thread, input: Input) {
+        self.machines[node].post(thread, input);
+        self.wake(node, thread, Duration::ZERO);
+    }
+
+    /// Gives a thread a turn as soon after `delay` as it gets a processor.
+    pub(crate) fn wake(&mut self, node: usize, thread: Thread, delay: Duration) {
+        let machine = &mut self.machines[node];
+        let slowest = machine.slowest_turn;
+        let Some(schedule) = machine.schedule(thread).filter(|s| !s.stopped) else {
+            return;
+        };
+        let wanted = self.now + delay;
+        if schedule.due.is_none_or(|(before, _)| wanted < before) {
+            let at = wanted + self.dice.duration(slowest / 40..slowest);
+            schedule.due = Some((wanted, at));
+            self.agenda.add(at, Event::Turn(node, thread));
+        }
+    }
+
+    fn turn(&mut self, node: usize, thread: Thread) -> Verdict {
+        let (machine, now) = (&mut self.machines[node], self.now);
+        let schedule = machine.schedule(thread);
+        let Some(schedule) = schedule.filter(|s| s.due.is_some_and(|(_, at)| at == now)) else {
+            return Ok(());
+        };
+        schedule.due = None;
+        if schedule.stopped {
+            return Ok(());
+        }
+        let mut effects = std::mem::take(&mut schedule.unsent);
+        let old = effects.len();
+        let delay = trace::as_node(node, || {
+            machine.turn(thread, now, &mut self.dice, &mut effects)
+        });
+        for effect in &effects[old..] {
+            self.observe(node, effect)?;
+        }
+        if self.stopping == Some(node)
+            && !effects.is_empty()
+            && let Some(schedule) = self.machines[node].schedule(thread)
+        {
+            (schedule.stopped, schedule.unsent) = (true, effects);
+            return Ok(());
+        }
+        for effect in effects {
+            self.carry_out(node, effect);
+        }
+        self.wake(node, thread, delay);
+        Ok(())
+    }
+
+    /// Shows the checkers a node's output at the time that the node decided on it.
+    fn observe(&mut self, node: usize, effect: &Effect) -> Verdict {
+        let moment = match effect {
+            Effect::Frame(frame) => return self.observe_frame(node, frame),
+            Effect::Member(Output::Event(event)) => {
+                self.checks.event_emitted(node, event)?;
+                matches!(event, cluster::Event::Map(_)).then_some(Moment::Map)
+            }
+            Effect::Member(Output::Save { .. }) => Some(Moment::Save),
+            Effect::Member(Output::Send { lane, .. }) | Effect::Message(_, lane, _) => {
+                Some(Moment::Message(*lane))
+            }
+            _ => None,
+        };
+        self.moments.extend(moment.map(|moment| (moment, node)));
+        Ok(())
+    }
+
+    fn observe_frame(&mut self, node: usize, frame: &Bytes) -> Verdict {
+        let Some(Contents::Tcp(packet)) = frame::parse(frame) else {
+            return Ok(());
+        };
+        let Some(peer) = self.peer_at(*packet.to.ip()) else {
+            return Ok(());
+        };
+        trace!("n{node} sends {packet}");
+        if packet.syn {
+            self.moments.push((Moment::Handshake, node));
+        }
+        let Some(tcp) = self.peers[peer].tcp() else {
+            return Ok(());
+        };
+        let Some((start, acked)) = tcp.place(&packet) else {
+            return Ok(());
+        };
+        let (packet, now, length) = (&packet, self.now, packet.payload.len());
+        let fresh = self.checks.segment_sent(&Sent {
+            node,
+            peer,
+            packet,
+            start,
+            acked,
+            now,
+        })?;
+        let moments = [
+            (Moment::Handshake, start == 0 && length > 0),
+            (Moment::Ack, fresh),
+            (Moment::Update, length > bgp::KEEPALIVE.len()),
+            (Moment::ShutWindow, tcp.window_is_shut()),
+        ];
+        let happened = moments.into_iter().filter(|&(_, happened)| happened);
+        self.moments
+            .extend(happened.map(|(moment, _)| (moment, node)));
+        if fresh {
+            self.finish_handover(peer)
+        } else {
+            Ok(())
+        }
+    }
+
+    fn carry_out(&mut self, node: usize, effect: Effect) {
+        match effect {
+            Effect::Member(Output::Send { to, lane, bytes }) | Effect::Message(to, lane, bytes) => {
+                if let Some(to) = self.node_of(to) {
+                    let way = Way {
+                        from: node,
+                        to,
+                        lane,
+                    };
+                    self.links.send(way, bytes, self.now, &mut self.dice);
+                }
+            }
+            Effect::Member(Output::Event(event)) => {
+                self.post(node, Thread::Worker, Input::Event(event))
+            }
+            Effect::Member(Output::Save { ticket, bytes }) => self.begin_save(node, ticket, bytes),
+            Effect::Member(Output::Done { ticket, result }) => {
+                _ = self.outcomes.insert((node, ticket), result)
+            }
+            Effect::Request(request) => self.post(node, Thread::Control, Input::Request(request)),
+            Effect::Frame(frame) if self.machines[node].carrier => self.switch(Some(node), frame),
+            Effect::Frame(_) => {}
+        }
+    }
+
+    fn begin_save(&mut self, node: usize, ticket: u64, bytes: Bytes) {
+        let Machine { disk, process, .. } = &mut self.machines[node];
+        disk.busy_until =
+            disk.busy_until.max(self.now) + self.dice.duration(micros(300)..millis(100));
+        let process = process.as_ref().map_or(0, |process| process.seed);
+        self.agenda.add(
+            disk.busy_until,
+            Event::Saved {
+                node,
+                process,
+                ticket,
+                bytes,
+            },
+        );
+    }
+
+    fn finish_save(&mut self, node: usize, saver: u64, ticket: u64, bytes: Bytes) {
+        let Machine { disk, process, .. } = &mut self.machines[node];
+        if process
+            .as_ref()
+            .is_some_and(|process| process.seed == saver)
+        {
+            let ok = !disk.full;
+            if ok {
+                disk.older.extend(disk.file.replace(bytes));
+            }
+            self.post(node, Thread::Control, Input::Saved(ticket, ok));
+        }
+    }
+
+    /// The segment: takes a frame from a node, or from the router, to those that it is for.
+    fn switch(&mut self, from: Option<usize>, frame: Bytes) {
+        let to = frame::destination(&frame);
+        let is_for = |mac| to == Some(mac) || to == Some(BROADCAST);
+        for (node, machine) in self.machines.iter().enumerate() {
+            if from != Some(node) && is_for(machine.mac) {
+                self.agenda.add(
+                    self.now + SEGMENT_DELAY,
+                    Event::FrameToNode(node, frame.clone()),
+                );
+            }
+        }
+        if from.is_none() || !is_for(router::MAC) {
+            return;
+        }
+        match frame::parse(&frame) {
+            Some(Contents::Arp(arp)) => {
+                if let Some(reply) = self.router.handle_arp(arp) {
+                    self.switch(None, reply);
+                }
+            }
+            Some(Contents::Tcp(packet)) => {
+                for part in packet.cut(MSS) {
+                    self.route(*part.to.ip(), |peer| Event::PacketToPeer(peer, part));
+                }
+            }
+            Some(Contents::Unreachable(to, seq)) => {
+                self.route(to, |peer| Event::UnreachableToPeer(peer, seq))
+            }
+            None => {}
+        }
+    }
+
+    fn route(&mut self, to: Ipv4Addr, event: impl FnOnce(usize) -> Event) {
+        if let Some(peer) = self.peer_at(to)
+            && let Some(arrival) = self.router.arrival(peer, self.now, &mut self.dice)
+        {
+            self.agenda.add(arrival, event(peer));
+        }
+    }
+
+    fn peer_at(&self, address: Ipv4Addr) -> Option<usize> {
+        self.peers
+            .iter()
+            .position(|peer| peer.profile.address == address)
+    }
+
+    pub(crate) fn node_of(&self, id: NodeId) -> Option<usize> {
+        self.machines.iter().position(|machine| machine.id == id)
+    }
+}

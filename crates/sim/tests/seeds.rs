@@ -1,0 +1,29 @@
+//! The seeds that every change must pass.
+
+use stratus_sim::{processors, run, run_all};
+
+fn assert_all_pass(seeds: &[u64]) {
+    let runs = run_all(seeds, processors(), |_| {});
+    let failed = runs.iter().filter(|run| run.violation.is_some());
+    let failed: Vec<String> = failed.map(ToString::to_string).collect();
+    assert!(failed.is_empty(), "{}", failed.join("\n"));
+}
+
+#[test]
+fn a_thousand_seeds_keep_every_promise() {
+    assert_all_pass(&(0..1000).collect::<Vec<_>>());
+}
+
+#[test]
+fn seeds_that_once_failed_keep_every_promise() {
+    let lines = include_str!("failed-seeds.txt").lines();
+    let seeds = lines.flat_map(|line| line.split('#').next().unwrap().split_whitespace());
+    assert_all_pass(&seeds.map(|seed| seed.parse().unwrap()).collect::<Vec<_>>());
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    for seed in 0..4 {
+        assert_eq!(run(seed), run(seed));
+    }
+}
