@@ -7,6 +7,7 @@ PATH=$PATH:/usr/sbin:/sbin:/usr/lib/frr
 needs="cc:build-essential ip:iproute2 nft:nftables"
 if [ "$1" = test ]; then
     needs="$needs bgpdump:bgpdump curl:curl promtool:prometheus socat:socat sysctl:procps"
+    needs="$needs chromium:chromium"
     needs="$needs bird:bird2 bgpd:frr gobgpd:gobgpd"
 fi
 

@@ -43,8 +43,10 @@ sessions_never_fell() {
     done
 }
 
+# Like the systemd unit, it leaves the node no capability but one.
 start() {
-    stratus run --config stratus.toml --node "$1" --data-dir "$1" 2>>"$1.log" &
+    setpriv --bounding-set -all,+net_raw \
+        stratus run --config stratus.toml --node "$1" --data-dir "$1" 2>>"$1.log" &
     echo $! >"$1.pid"
 }
 
@@ -72,6 +74,14 @@ look_at_routes_and_metrics() {
     await '"/v1/explain"' curl -sf 127.0.0.1:7180/v1/openapi.json
 }
 
+the_page_works_in_a_browser() {
+    timeout 60 chromium --headless --no-sandbox --user-data-dir=browser --virtual-time-budget=3000 \
+        --dump-dom 'http://127.0.0.1:7180/#203.0.113.9' >page.html 2>chromium.txt
+    await '>n1<.*"badge down"' cat page.html
+    await '198.19.0.1</td>.*>established<' cat page.html
+    await 'lower LOCAL_PREF</td><td[^>]*>198.19.0.1' cat page.html
+}
+
 bad_changes_are_refused() {
     sed 's/hold_time/holdtime/' stratus.toml >wrong.toml
     refused 'wrong.toml:[0-9]+: unknown key' stratus config apply wrong.toml
@@ -90,6 +100,17 @@ a_rollback_outlives_the_node_that_promised_it() {
     await '^best +198.19.0.2' stratus explain 203.0.113.0/24
 }
 
+a_refused_path_is_explained() {
+    stratus events --follow >followed &
+    local follower=$!
+    sed 's/local_pref = 200, action = "accept"/action = "reject"/' stratus.toml >strict.toml
+    stratus config apply strict.toml
+    await 'refused on import.* 198.19.0.2' stratus explain 203.0.113.0/24
+    stratus config rollback
+    await "version $(stratus config history | awk 'NR == 2 { print $1 }') is in force" cat followed
+    kill $follower
+}
+
 an_api_off_loopback_needs_a_token() {
     sed -i 's/127.0.0.11:7180/0.0.0.0:7181/' stratus.toml
     start n1
@@ -97,6 +118,26 @@ an_api_off_loopback_needs_a_token() {
     await 'needs the token' curl -s --cacert certs/ca.pem https://127.0.0.11:7181/metrics
     mkdir reader && cp certs/ca.pem certs/reader.token reader
     refused 'may only read' stratus --api 127.0.0.11:7181 --credentials reader node drain n0
+}
+
+grow_to_sixteen_and_back() {
+    local n
+    for n in $(seq 20 32); do
+        ip link add "port$n" up master router type veth peer name "eth$n"
+        ip link set "eth$n" up
+        stratus node add "m$n" "127.0.0.$n:7179" --interface "eth$n" --node-api "127.0.0.$n:7180"
+        stratus config show >stratus.toml
+        stratus init --config stratus.toml
+        start "m$n"
+        await "m$n +up" stratus show cluster
+    done
+    await '16 of 16 nodes up, .*, settled' stratus show cluster
+    for n in $(seq 20 32); do
+        stratus node remove "m$n"
+        kill "$(cat "m$n.pid")"
+    done
+    await '3 of 3 nodes up, .*, settled' stratus show cluster
+    await '2 sessions, 1 prefixes, 2 paths' stratus show summary
 }
 
 idle_connections_shut_nobody_out() {
@@ -125,9 +166,10 @@ a_minority_says_so() {
 }
 
 for step in follow_the_tutorial sessions_never_fell look_at_routes_and_metrics \
-    bad_changes_are_refused a_rollback_outlives_the_node_that_promised_it \
-    an_api_off_loopback_needs_a_token idle_connections_shut_nobody_out sessions_never_fell \
-    only_the_named_peer_is_reset a_minority_says_so; do
+    the_page_works_in_a_browser bad_changes_are_refused \
+    a_rollback_outlives_the_node_that_promised_it a_refused_path_is_explained \
+    an_api_off_loopback_needs_a_token grow_to_sixteen_and_back idle_connections_shut_nobody_out \
+    sessions_never_fell only_the_named_peer_is_reset a_minority_says_so; do
     echo "== $step"
     $step
 done

@@ -67,6 +67,8 @@ function sample(summary) {
   const rate = (pick) => (sum(rises(before, now, pick)) * 1000) / (now.time - before.time || 1);
   now.received = rate((counters) => counters.received_bytes);
   now.sent = rate((counters) => counters.sent_bytes);
+  // A node that does not answer has not lost its sessions; we only cannot count them.
+  if (now.silent_nodes.length) Object.assign(now, { sessions: before.sessions, paths: before.paths });
   now.commit = commitP99(before, now);
   now.lag = Math.max(0, ...now.nodes.map((node) => node.stats?.longest_lag_s ?? 0));
   if (samples.push(now) > POINTS) samples.shift();
