@@ -26,6 +26,8 @@ mod log;
 mod map;
 mod member;
 mod message;
+#[cfg(test)]
+mod model;
 mod neighbours;
 mod plan;
 mod requests;

@@ -141,6 +141,7 @@ impl Judge {
                 ack.vouched
                     && ack.table_complete
                     && ack.taken >= recent
+                    && view.log.is_past_snapshots(follower.incarnation, ack.taken)
                     && !view.is_far_behind(ack.taken)
             })
     }

@@ -50,6 +50,8 @@ pub(crate) struct Log {
     raft: Raft<Store>,
     /// The last append response. The answer to a mere commit notice repeats it, and is not sent.
     last_response: Option<Position>,
+    /// The index of the last snapshot that was sent to anybody.
+    last_snapshot: Index,
 }
 
 impl Log {
@@ -70,6 +72,7 @@ impl Log {
         Log {
             raft,
             last_response: None,
+            last_snapshot: Index(0),
         }
     }
 
@@ -118,6 +121,13 @@ impl Log {
                 .get(follower.0)
                 .map_or(0, |progress| progress.matched),
         )
+    }
+
+    /// Whether no snapshot, sent or still to be sent, can skip anything for a follower that has
+    /// applied the log up to `applied`.
+    pub(crate) fn is_past_snapshots(&self, follower: Incarnation, applied: Index) -> bool {
+        let forgotten = Index(self.raft.raft_log.first_index() - 1);
+        self.matched(follower) >= forgotten && applied >= self.last_snapshot
     }
 
     pub(crate) fn receive(&mut self, from: Incarnation, packet: Packet, payloads: Bytes) {
@@ -277,6 +287,7 @@ impl Log {
             match message.msg_type {
                 _ if is_superseded(&message, messages.as_slice()) => {}
                 MessageType::MsgSnapshot => {
+                    self.last_snapshot = self.applied();
                     self.step(to, bare(MessageType::MsgSnapStatus));
                     outgoing.extend(self.is_leader().then_some(Outgoing::Snapshot(to)));
                 }

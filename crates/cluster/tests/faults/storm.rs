@@ -2,8 +2,6 @@
 //!
 //! `STORM_SEEDS=17..18 cargo test -p stratus-cluster storm` replays a seed, or runs more of them.
 
-use std::ops::Range;
-
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use stratus_cluster::{Change, Settings, Ticket};
@@ -11,12 +9,17 @@ use stratus_cluster::{Change, Settings, Ticket};
 use crate::worker::Health;
 use crate::world::{World, id, ms};
 
-fn seeds() -> Range<u64> {
+/// Each of these has found a bug.
+const ONCE_FAILED: [u64; 15] = [
+    168, 243, 258, 297, 438, 447, 471, 488, 548, 591, 683, 1147, 1271, 1508, 1527,
+];
+
+fn seeds() -> Vec<u64> {
     let Ok(range) = std::env::var("STORM_SEEDS") else {
-        return 0..60;
+        return (0..60).chain(ONCE_FAILED).collect();
     };
     let (first, end) = range.split_once("..").expect("STORM_SEEDS is FIRST..END");
-    first.parse().unwrap()..end.parse().unwrap()
+    (first.parse().unwrap()..end.parse().unwrap()).collect()
 }
 
 struct Storm {
@@ -173,6 +176,7 @@ fn blow(seed: u64) -> World {
 #[test]
 fn the_cluster_recovers_from_any_storm() {
     let failed: Vec<u64> = seeds()
+        .into_iter()
         .filter(|&seed| std::panic::catch_unwind(|| blow(seed)).is_err())
         .collect();
     assert!(
