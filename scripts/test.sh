@@ -5,6 +5,9 @@ cd "$(dirname "$0")/.." || exit 1
 
 # Each is the name of a scenario, and any options for it.
 scenarios=(
+    interop partition hostile pause restart takeover slow-client flap
+    smoke "smoke --nodes 1" "smoke --nodes 16"
+    agree "agree --target bird" agree-dump "agree-dump --target bird"
 )
 max_lines=800
 scenario_timeout_s=300
@@ -21,6 +24,7 @@ check() {
     local log=$logs/${name// /}
     shift
     if "$@" >"$log.log" 2>&1; then
+        grep -m 1 ': SKIPPED, ' "$log.log" && return
         touch "$log.passed"
         echo "ok      $name ($((SECONDS - start)) s)"
     else
@@ -41,8 +45,7 @@ run_scenarios() {
         while [ "$(jobs -rp | wc -l)" -ge $((at_once > 0 ? at_once : 1)) ]; do wait -n; done
         read -r name options <<<"$scenario"
         # shellcheck disable=SC2086
-        STRATUS_LAB_LOGS=$logs/${scenario// /} check "$scenario" \
-            timeout --foreground $scenario_timeout_s \
+        check "$scenario" timeout --foreground $scenario_timeout_s \
             target/release/stratus-lab run "scenarios/$name.toml" $options &
     done
     wait
@@ -59,6 +62,7 @@ check clippy cargo clippy --locked --workspace --all-targets -- -D warnings
 check tests cargo test --locked --workspace --no-fail-fast
 if check build make --no-print-directory build; then
     check tutorial scripts/tutorial.sh
+    check "open lab" scripts/try-open-lab.sh
     run_scenarios
 fi
 

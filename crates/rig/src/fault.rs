@@ -51,13 +51,15 @@ pub enum FaultKind {
     CutOneWay,
     /// Silently cuts the nodes from the peers' segment.
     CutPeerLink,
+    /// Cuts the nodes from the peers' segment so that they lose their carrier.
+    DownPeerLink,
     /// Loses this percentage of the frames to and from peers.
     Loss(u8),
     /// Ends all cuts and loss. Dead and paused nodes stay so.
     Heal,
 }
 
-const KINDS: [(&str, FaultKind); 16] = [
+const KINDS: [(&str, FaultKind); 17] = [
     ("kill", FaultKind::Kill),
     ("crash", FaultKind::Crash),
     ("pause", FaultKind::Pause),
@@ -73,6 +75,7 @@ const KINDS: [(&str, FaultKind); 16] = [
     ("cut", FaultKind::Cut),
     ("cut-one-way", FaultKind::CutOneWay),
     ("cut-peer-link", FaultKind::CutPeerLink),
+    ("down-peer-link", FaultKind::DownPeerLink),
     ("heal", FaultKind::Heal),
 ];
 

@@ -12,7 +12,7 @@ use anyhow::{Result, ensure};
 use nix::sys::signal::Signal;
 
 use crate::address::node_name;
-use crate::network::Impairments;
+use crate::network::{Impairments, segment_port};
 use crate::node::{Disk, Node, State};
 use crate::rig::lock;
 use crate::{Fault, FaultKind, Rig};
@@ -49,6 +49,7 @@ impl Rig {
             FaultKind::Cut => self.cut(pairs(&nodes).flat_map(|(a, b)| [(a, b), (b, a)])),
             FaultKind::CutOneWay => self.cut(pairs(&nodes)),
             FaultKind::CutPeerLink => self.set_peer_links_cut(&nodes, true),
+            FaultKind::DownPeerLink => self.set_carriers(&nodes, "down"),
             FaultKind::Loss(percent) => self.impair(|wires| wires.loss_percent = percent),
             FaultKind::Heal => self.heal(),
         }?;
@@ -146,10 +147,21 @@ impl Rig {
         })
     }
 
+    fn set_carriers(&self, nodes: &[usize], state: &str) -> Result<Instant> {
+        let line = |&node| format!("link set {} {state}\n", segment_port(node));
+        self.network
+            .switch
+            .ip(&String::from_iter(nodes.iter().map(line)))?;
+        Ok(Instant::now())
+    }
+
     /// Returns the moment before the first frame could pass again.
     fn heal(&self) -> Result<Instant> {
-        let at = Instant::now();
-        self.set_peer_links_cut(&Vec::from_iter(0..self.nodes()), false)?;
+        let (at, all) = (Instant::now(), Vec::from_iter(0..self.nodes()));
+        self.set_carriers(&all, "up")?;
+        self.network
+            .wait_for_ports(|port| !port.contains("NO-CARRIER"))?;
+        self.set_peer_links_cut(&all, false)?;
         self.impair(|wires| *wires = Impairments::default())?;
         Ok(at)
     }

@@ -108,7 +108,7 @@ impl Network {
         for (index, node) in network.nodes.iter().enumerate() {
             node.ip(&node_script(index, services, steering))?;
         }
-        network.wait_until_forwarding()?;
+        network.wait_for_ports(|port| port.contains("state forwarding"))?;
         Ok(network)
     }
 
@@ -133,13 +133,13 @@ impl Network {
     }
 
     /// The kernel tells a bridge of a new carrier in the background.
-    fn wait_until_forwarding(&self) -> Result<()> {
+    pub(crate) fn wait_for_ports(&self, is_ready: fn(&str) -> bool) -> Result<()> {
         let deadline = Instant::now() + Duration::from_secs(30);
         loop {
             let mut show = tool("bridge", "iproute2")?;
             show.arg("link");
             let ports = self.switch.output(show, "")?;
-            if ports.lines().all(|port| port.contains("state forwarding")) {
+            if ports.lines().all(is_ready) {
                 return Ok(());
             }
             ensure!(Instant::now() < deadline, "links stay down:\n{ports}");

@@ -73,6 +73,8 @@ impl Port {
         ensure!((&self.netlink).read(&mut reply)? >= 20, "short reply");
         match i32::from_ne_bytes([reply[16], reply[17], reply[18], reply[19]]) {
             0 => Ok(()),
+            // Without a carrier nothing passes, and the bridge enables the port when it returns.
+            error if error == -libc::ENETDOWN => Ok(()),
             error => Err(io::Error::from_raw_os_error(-error)).context("cannot set a port's state"),
         }
     }

@@ -67,6 +67,12 @@ impl Program {
         fs::write(&self.config, text + &cluster_sections(plan, &self.services))?;
         let init = self.stratus("init")?.output()?;
         let complaint = String::from_utf8_lossy(&init.stderr);
+        let complaint = match &self.target {
+            Target::StratusFile(original) => {
+                complaint.replace(&*self.config.to_string_lossy(), &original.to_string_lossy())
+            }
+            _ => complaint.into_owned(),
+        };
         ensure!(init.status.success(), "stratus init failed:\n{complaint}");
         Ok(())
     }

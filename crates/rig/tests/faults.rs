@@ -223,7 +223,7 @@ fn any_peer_address_reaches_a_daemon(rig: &Rig) -> Result<()> {
     for source in ["198.19.3.1", "198.19.3.2", "198.18.1.7", "2001:db8:1:ff::7"] {
         assert!(round_trip(source, PATIENCE)?, "{source}");
     }
-    for fault in ["loss:100", "cut-peer-link 0"] {
+    for fault in ["loss:100", "cut-peer-link 0", "down-peer-link 0"] {
         inject(rig, fault)?;
         assert!(!round_trip("198.19.3.2", SILENCE)?, "{fault}");
         inject(rig, "heal")?;

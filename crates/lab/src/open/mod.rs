@@ -37,7 +37,7 @@ pub(crate) enum Command {
     Fault {
         /// kill (silent, like a power cut), crash, pause, resume, restart, wipe-restart,
         /// stale-restart, corrupt-restart, term-restart, drain, undrain, partition, cut,
-        /// cut-one-way, cut-peer-link, loss:PERCENT or heal
+        /// cut-one-way, cut-peer-link, down-peer-link, loss:PERCENT or heal
         kind: String,
         /// A number from 0, `leader`, or `owner-of:ADDRESS`
         nodes: Vec<String>,
