@@ -16,7 +16,7 @@ use crate::state::{Command, Order, Proposal, State, Synced};
 
 /// What is dropped beyond these is sent again by its proposer.
 const MOST_BYTES: usize = 64 << 20;
-const MOST_PROPOSALS: usize = 4096;
+const MOST_REQUESTS: usize = 4096;
 
 #[derive(Default)]
 pub(super) struct Inbox {
@@ -28,7 +28,7 @@ pub(super) struct Inbox {
 
 impl Inbox {
     pub(super) fn add_proposal(&mut self, proposal: Proposal, batch: Bytes) {
-        let has_room = self.proposal_bytes < MOST_BYTES && self.proposals.len() < MOST_PROPOSALS;
+        let has_room = self.proposal_bytes < MOST_BYTES && self.proposals.len() < MOST_REQUESTS;
         if has_room
             && !self
                 .proposals
@@ -40,12 +40,10 @@ impl Inbox {
         }
     }
 
-    pub(super) fn add_synced(&mut self, all: Vec<Synced>, state: &State) {
-        self.synced.retain(|synced| synced.applies_to(&state.map));
-        self.synced.extend(
-            all.into_iter()
-                .filter(|synced| synced.applies_to(&state.map)),
-        );
+    /// They are not judged yet: a new leader may know less of the map than their sender.
+    pub(super) fn add_synced(&mut self, all: Vec<Synced>) {
+        let room = MOST_REQUESTS.saturating_sub(self.synced.len());
+        self.synced.extend(all.into_iter().take(room));
     }
 
     pub(super) fn add_order(&mut self, from: NodeId, order: Order) {

@@ -118,16 +118,10 @@ impl Leader {
         self.followers.handle_ack(node, from, ack, log, now);
     }
 
-    pub(crate) fn handle_request(
-        &mut self,
-        from: NodeId,
-        request: Message,
-        payload: Bytes,
-        state: &State,
-    ) {
+    pub(crate) fn handle_request(&mut self, from: NodeId, request: Message, payload: Bytes) {
         match request {
             Message::Proposal(proposal) => return self.inbox.add_proposal(proposal, payload),
-            Message::Synced(all) => self.inbox.add_synced(all, state),
+            Message::Synced(all) => self.inbox.add_synced(all),
             Message::Order(order) => self.inbox.add_order(from, order),
             _ => return,
         }

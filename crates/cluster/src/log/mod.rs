@@ -169,7 +169,7 @@ impl Log {
         at: Position,
         state: &State,
     ) -> bool {
-        if !(1..packet::ABSURD).contains(&term) || at.index >= packet::ABSURD {
+        if !(1..packet::ABSURD).contains(&term) || at.term == 0 || at.index >= packet::ABSURD {
             return false;
         }
         let mut message = Message {

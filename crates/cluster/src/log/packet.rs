@@ -81,9 +81,18 @@ impl Packet {
         Some((packet, payloads.collect()))
     }
 
+    /// Raft takes term 0 to mean a message from itself, or an entry that does not exist, and panics
+    /// on what follows from that.
+    fn is_sane(&self) -> bool {
+        let is_term = |term: u64| (1..ABSURD).contains(&term);
+        is_term(self.term)
+            && self.index.max(self.rejected.unwrap_or(0)) < ABSURD
+            && (self.kind != Kind::Append || is_term(self.log_term))
+            && self.entries.iter().all(|entry| is_term(entry.term))
+    }
+
     pub(super) fn unpack(self, mut payloads: Bytes) -> Option<Message> {
-        // Raft takes term 0 to mean a message from itself.
-        if !(1..ABSURD).contains(&self.term) || self.index >= ABSURD {
+        if !self.is_sane() {
             return None;
         }
         let &(_, msg_type) = KINDS.iter().find(|(ours, _)| *ours == self.kind)?;

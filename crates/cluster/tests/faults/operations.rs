@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use rand::Rng;
 use stratus_cluster::{Change, Index, Map, NodeId, NodeState, Refusal, SHARDS, SLOTS};
 
 use crate::world::{World, id, ms, settings};
@@ -289,4 +290,37 @@ fn the_horizon_trails_the_oldest_cursor_by_half_a_minute() {
     );
     world.run(ms(12_000));
     assert!(world.worker(1).horizon > cursor);
+}
+
+#[test]
+fn seats_change_although_the_leader_crashes_meanwhile() {
+    for seed in 0..60 {
+        let mut world = World::running(6, seed);
+        for seats in [2..6, 0..6] {
+            world.file = settings(seats.clone(), "changed");
+            world.configure(5, world.file.clone()).unwrap();
+            let dead: Vec<usize> = seats
+                .clone()
+                .filter(|&node| world.machines[node].process.is_none())
+                .collect();
+            dead.into_iter().for_each(|node| world.start(node));
+            let pause = ms(world.rng.random_range(0..600));
+            world.run(pause);
+            let victim = world
+                .alive()
+                .find(|&node| world.status(node).leader == Some(id(node)));
+            world.start(victim.unwrap_or(4));
+            world.run(ms(10));
+            world.wait("the new seats", ms(20_000), |world| {
+                let map = world.worker(5).map.as_ref();
+                map.is_some_and(|map| map.nodes.len() == seats.len())
+            });
+            (0..seats.start).for_each(|node| world.kill(node));
+            world.settle();
+        }
+        assert_eq!(
+            (world.checker.generations.len(), world.checker.rebirths),
+            (1, 0)
+        );
+    }
 }

@@ -1,7 +1,8 @@
 //! One incarnation's life in its generation: it feeds the log, applies it, and tells the worker.
 
+mod apply;
+
 use std::cell::OnceCell;
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -14,12 +15,11 @@ use crate::formation;
 use crate::ids::{Incarnation, Index, NodeId};
 use crate::leader::{LEASE, Leader};
 use crate::local::Local;
-use crate::log::{GENESIS, Log, Outgoing, Position};
-use crate::map::Map;
+use crate::log::{GENESIS, Log, Outgoing};
 use crate::message::{Ack, Answer, Beat, Grant, Message};
 use crate::plan;
 use crate::requests::Requests;
-use crate::state::{Command, Outcome, State, Synced};
+use crate::state::{State, Synced};
 
 /// A worker that has not reported for this long is stuck.
 const VOUCH_LASTS: Duration = Duration::from_secs(1);
@@ -190,8 +190,8 @@ impl Life {
                 self.log.campaign(term);
             }
             request => {
-                if let Some((leader, state)) = self.leader.as_mut().zip(self.state.as_ref()) {
-                    leader.handle_request(node, request, payload, state);
+                if let Some(leader) = &mut self.leader {
+                    leader.handle_request(node, request, payload);
                 }
             }
         }
@@ -376,12 +376,12 @@ impl Life {
     }
 
     fn send_requests(&mut self, local: &mut Local) {
-        let Some(((_, to), state)) = self.election.leader(local).zip(self.state.as_ref()) else {
+        let Some((_, to)) = self.election.leader(local) else {
             return;
         };
         while let Some((message, payload)) = self.requests.poll(self.log.term(), local.now()) {
             match &mut self.leader {
-                Some(leader) => leader.handle_request(local.node, message, payload, state),
+                Some(leader) => leader.handle_request(local.node, message, payload),
                 None => local.send(to, message, &[payload]),
             }
         }
@@ -409,124 +409,5 @@ impl Life {
                 }
             }
         }
-    }
-
-    fn restore(
-        &mut self,
-        from: Incarnation,
-        term: u64,
-        at: Position,
-        state: State,
-        local: &mut Local,
-    ) {
-        if !self.log.restore(from, term, at, &state) {
-            return;
-        }
-        // The worker's table stays as it is if no decision was skipped.
-        let (index, horizon) = (state.last_decision, state.horizon);
-        let has_gap = index > self.state().map_or(Index(0), |old| old.last_decision);
-        if has_gap && state.map.tenure(local.node).is_some() {
-            self.over = Some("it fell behind the log while in service");
-            return;
-        }
-        self.requests.settle(&state, local.now());
-        self.state = Some(state);
-        match self.note_map(local) {
-            Some(map) if has_gap => {
-                self.snapshot = index;
-                local.emit(Event::Snapshot { index, map });
-            }
-            Some(map) => local.emit(Event::Map(map)),
-            None => return,
-        }
-        if horizon > Index(0) {
-            local.emit(Event::Horizon(horizon));
-        }
-    }
-
-    fn apply(&mut self, local: &mut Local) {
-        let before = self.applied();
-        while self.over.is_none()
-            && let Some((index, command, batch)) = self.log.next_committed()
-        {
-            match command {
-                Some(command) => self.apply_command(index, command, batch, local),
-                None => self.stir(),
-            }
-        }
-        let Some(state) = &self.state else { return };
-        if self.applied() != before {
-            self.requests.settle(state, local.now());
-        }
-        // The first state counts only once a quorum has committed something on top of it.
-        if self.kept != Some(state.stamp) && self.log.applied().0 > GENESIS.index {
-            self.kept = Some(state.stamp);
-            local.disk.keep(state.record());
-        }
-    }
-
-    fn apply_command(&mut self, index: Index, command: Command, batch: Bytes, local: &mut Local) {
-        let Some(state) = &mut self.state else { return };
-        let (map, horizon) = (Arc::clone(&state.map), state.horizon);
-        let changes_roster = command.changes_roster();
-        match state.apply(index, command) {
-            Outcome::Decided(proposal) => {
-                return local.emit(Event::Decisions {
-                    index,
-                    proposer: proposal.node,
-                    seen: proposal.seen,
-                    batch,
-                });
-            }
-            Outcome::Obeyed {
-                incarnation,
-                ticket,
-                result,
-            } if incarnation == local.incarnation => {
-                self.requests.obeyed(
-                    ticket,
-                    result,
-                    state.stamp,
-                    map.settings.nodes().collect(),
-                    local,
-                );
-            }
-            Outcome::Dissolved => self.over = Some("no node has a whole decision table"),
-            Outcome::Obeyed { .. } | Outcome::Nothing => {}
-        }
-        if changes_roster {
-            self.log.adopt_roster(state);
-        }
-        if state.horizon != horizon {
-            local.emit(Event::Horizon(state.horizon));
-        }
-        if state.map.version != map.version {
-            self.publish_map(local);
-        }
-        self.stir();
-    }
-
-    fn publish_map(&mut self, local: &mut Local) {
-        if let Some(map) = self.note_map(local) {
-            local.emit(Event::Map(map));
-        }
-    }
-
-    /// Takes note of a new map, and returns it unless it belongs to another incarnation.
-    fn note_map(&mut self, local: &Local) -> Option<Arc<Map>> {
-        let state = self.state.as_ref()?;
-        if !state.sits(local.node, local.incarnation) {
-            self.over = Some("its seat was removed or taken");
-            return None;
-        }
-        let tenure = state.map.tenure(local.node);
-        if tenure.is_some()
-            && tenure != self.ready_in
-            && plan::has_its_copies(&state.map, local.node)
-        {
-            self.ready_in = tenure;
-        }
-        self.settled = OnceCell::new();
-        Some(state.map.clone())
     }
 }
