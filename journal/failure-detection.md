@@ -1,0 +1,50 @@
+# Finding a dead node, and not finding a busy one
+
+When a node dies in a burst, the time to notice it is the p99. The aim was to have the entry that
+takes it out applied everywhere 280 ms after a silent death, also the leader's, without deposing
+nodes that only wait for a processor.
+
+## Raft's own timers are not used
+
+The `raft` crate counts ticks and draws its timeouts from a random generator of its own. We never
+tick it. The leader sends its own heartbeat every 25 ms, which also carries the commit index and the
+lease, and the answer carries the worker's health.
+
+The first plan was a named successor that campaigns with the crate's pre-vote. It was dropped on
+paper: a leader that dies between two sends leaves logs of different lengths, the successor's may be
+too short to win, and then the next in line has to time out as well. So the successor canvasses
+instead. Answers say where each log ends, and it nominates a node that will win. The new leader
+counts its predecessor's silence from before the election, and takes it out first thing.
+
+On virtual time, 16 nodes under load, 20 seeds each, until every node has applied the entry:
+
+| fault | median | worst |
+| --- | --- | --- |
+| a follower dies silently | 243 ms | 253 ms |
+| the leader dies silently | 241 ms | 255 ms |
+| the same, and its successor's log is short | 249 ms | 262 ms |
+| the leader crashes, and its links close | 9 ms | 16 ms |
+| an owner and its standby die together | 345 ms | 354 ms |
+| the leader and its successor die together | 540 ms | 560 ms |
+
+The last is two timeouts in a row, because followers do not watch each other closely. With 16 real,
+idle processes on a busy machine, the verdict was logged 226 to 249 ms after the start of the command
+that killed a node (three runs, two of them the leader), and 22 ms after one that crashed the leader.
+
+## Busy is not dead
+
+A member measures silence on a clock that stops while it runs later than it asked to. It also tells
+the others how late it has lately been, and is allowed four times that, between 240 and 800 ms. In
+the tests, waits of up to 200 ms for a processor on all nodes depose nobody, nor does a 20 s pause of
+the whole cluster. The price is that a real death on a starved machine takes longer to notice.
+
+Everything but silence and a closed link is weak evidence: a stuck worker, lag, a complaint from
+another node. It takes out one node at a time, waits 2 s longer if it points at three nodes, and 10 s
+if it points at most of them or at a last copy. The design said that a node may lag one second behind
+the log. We allow two, since the leader already holds proposals back for it.
+
+## What it costs
+
+Of 16 idle nodes, the followers took 1.1 to 1.4% of a core each, all threads counted, and the leader
+2.9%, in one run of ten seconds. The aim was 2%. The leader sends or receives 1,200 heartbeats a
+second, and we kept that rate so that the silence allowed is about ten heartbeats.

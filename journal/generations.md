@@ -1,0 +1,49 @@
+# Generations, and the configuration on disk
+
+The log is in memory, so a restarted process has forgotten its votes. It returns under a new
+incarnation, and when too many have done so the cluster has to begin again. Two beginnings must
+never both speak to peers.
+
+## Founding needs no agreement
+
+The first sketch had fresh nodes pledge themselves to a founder, with timeouts to withdraw a pledge.
+None of that is needed. A founder writes a first state in which certain incarnations vote, absent
+seats count as voters that never answer, and an incarnation joins only the first generation that
+addresses it. Of two rivals at most one gets a majority of the seats. The other's members see that
+its quorum is impossible and start afresh, which is safe because it looks exactly like a restart.
+
+Unless all seats are fresh, founders must have been so for two seconds. That outlasts any lease that
+their predecessors helped to grant, and is also the wait for latecomers that lets a cluster start
+balanced. While seats are added or removed, the voters and the configured seats differ, so a lease
+needs half of the seats as well as a quorum. For the same reason a change may at most double the
+cluster.
+
+An unreachable voter is no evidence of a restart. But if eight of sixteen lose power and seven
+return, fifteen nodes would wait for the last for ever. So a majority that has had no leader for
+30 s, and has seen a restart, starts afresh all the same.
+
+## Which configuration
+
+A change is confirmed once a majority has synced it, and one disk may be old or empty. So founders
+must include two of any majority: nine of sixteen, four of five, and all of three. We chose that over
+availability. A three-node cluster that has lost its majority's memory waits for its third node.
+Only when no disk shows that the cluster has ever run does a majority do. Each generation therefore
+saves a record at its birth, even if the configuration still comes from the file.
+
+Version numbers cannot order the disks. A version 5 that reached one disk and a later, confirmed
+version 5 would tie. Records are ordered by an era, one more than any that the founders knew, and
+then by the edits within it. One gap is known: two generations in a row that die with their first
+record on only a minority of disks can leave an era above that of a third, founded without those disks.
+
+## The model checks
+
+Both run the real code that applies entries, under a leader that may commit anything at any time.
+
+| model | bounds | states |
+| --- | --- | --- |
+| takeover | three nodes, one slot, four changes of the map, two records | 1,327,770 |
+| generations | three seats, three restarts, two generations | 260,497 |
+
+Each of eight rules, broken on purpose, gives a counter-example of at most nine steps. The first
+takeover model, in which reading a map and dying were steps of their own, had not finished after
+150 s. Neither model covers leases, which are about time; the tests on virtual time check those.
