@@ -37,6 +37,8 @@ pub enum Lane {
     Feed,
     /// Questions from the HTTP API.
     Admin,
+    /// Peers' packets on their way to the owner, under `routed` steering. They may be dropped.
+    Packets,
 }
 
 /// News for the worker, in log order.

@@ -57,6 +57,8 @@ pub struct Map {
     pub shards: Vec<Shard>,
     /// The holder of each door.
     pub doors: Vec<NodeId>,
+    /// How many tenures have ended in this generation.
+    pub departures: u32,
     /// The configuration in force.
     pub settings: Arc<Settings>,
     /// 1 for the configuration file. Rises with each change, also across generations.

@@ -14,7 +14,9 @@ use crate::error::Mistake;
 use crate::file::{self, At, File};
 use crate::longest::Longest;
 use crate::secret::HIDDEN;
-use crate::{Config, Group, Igp, NextHop, Node, Peer, Policy, Role, Router, Steering, Verdict};
+use crate::{
+    Config, Group, Igp, Mode, NextHop, Node, Peer, Policy, Role, Router, Steering, Verdict,
+};
 
 const DEFAULT_API: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 7180);
 const DEFAULT_HOLD_TIME_S: u16 = 90;
@@ -132,16 +134,33 @@ fn router(written: &file::Router) -> Checked<Router> {
     })
 }
 
+fn gateways(listed: Option<&At<Vec<IpAddr>>>, router: &Router) -> Checked<Vec<IpAddr>> {
+    let Some(listed) = listed else {
+        return Ok(Vec::new());
+    };
+    require(
+        !listed.iter().any(|a| router.addresses.contains(a)),
+        listed,
+        "a service address cannot be a gateway",
+        "give the router's address on the nodes' segment",
+    )?;
+    one_of_each_family(listed)
+}
+
 fn steering(written: &file::Steering, router: &Router) -> Checked<Steering> {
-    let mut gateways = Vec::new();
-    if let Some(listed) = &written.gateways {
-        gateways = one_of_each_family(listed)?;
-        require(
-            !gateways.iter().any(|a| router.addresses.contains(a)),
-            listed,
-            "a service address cannot be a gateway",
-            "give the router's address on the nodes' segment",
-        )?;
+    let gateways = gateways(written.gateways.as_ref(), router)?;
+    if written.mode == Mode::Routed {
+        if let Some(door) = written.doors.first() {
+            let remedy = "remove `doors`: every node draws traffic by its own route";
+            return Err(door.mistake("`routed` steering has no doors", remedy));
+        }
+        if let Some(range) = written.on_link.first() {
+            let remedy = "remove `on_link`: every peer is reached through a gateway";
+            return Err(range.mistake("`routed` steering has no shared segment", remedy));
+        }
+    } else if let Some(asn) = &written.asn {
+        let remedy = "remove `asn`, or set mode = \"routed\"";
+        return Err(asn.mistake("`link` steering announces nothing", remedy));
     }
     let mut doors = Vec::new();
     for door in &written.doors {
@@ -160,7 +179,7 @@ fn steering(written: &file::Steering, router: &Router) -> Checked<Steering> {
     let on_link = written.on_link.iter().map(|text| range(text, text));
     Ok(Steering {
         mode: written.mode,
-        gateways,
+        asn: written.asn.as_ref().map_or(Ok(router.asn), as_number)?,
         on_link: on_link.collect::<Checked<_>>()?,
         doors,
         wake_peers: written.wake_peers.unwrap_or(true),
@@ -191,12 +210,12 @@ fn nodes(file: &File, router: &Router) -> Checked<Vec<Node>> {
             "no node may own a service address",
             "give the node's own address; Stratus answers for the service address by itself",
         )?;
-        nodes.push(node(written, &file.steering)?);
+        nodes.push(node(written, &file.steering, router)?);
     }
     Ok(nodes)
 }
 
-fn node(written: &file::Node, steering: &file::Steering) -> Checked<Node> {
+fn node(written: &file::Node, steering: &file::Steering, router: &Router) -> Checked<Node> {
     let (name, address) = (&written.name, &written.address);
     let plain = name.bytes().all(|b| b.is_ascii_alphanumeric() || b == b'-');
     let lettered = name.starts_with(|c: char| c.is_ascii_alphabetic()) && !name.ends_with('-');
@@ -217,12 +236,29 @@ fn node(written: &file::Node, steering: &file::Steering) -> Checked<Node> {
         let remedy = "set `interface` in [steering], or for this node";
         name.mistake("this node has no interface towards peers", remedy)
     })?;
+    let gateways = gateways(
+        written.gateways.as_ref().or(steering.gateways.as_ref()),
+        router,
+    )?;
+    let can_announce = |service: &IpAddr| {
+        gateways.iter().any(|gateway| match gateway {
+            IpAddr::V4(_) => service.is_ipv4(),
+            IpAddr::V6(gateway) => service.is_ipv6() && !gateway.is_unicast_link_local(),
+        })
+    };
+    require(
+        steering.mode != Mode::Routed || router.addresses.iter().all(can_announce),
+        name,
+        "this node has no router to announce one of the service addresses to",
+        "give it `gateways`: its rack's router, in each family that is served, and not link-local",
+    )?;
     Ok(Node {
         name: name.to_string(),
         address: **address,
         api: written.api.unwrap_or(DEFAULT_API),
         zone: written.zone.clone(),
         interface: interface.clone(),
+        gateways,
     })
 }
 

@@ -22,6 +22,9 @@ pub struct NewNode {
     pub zone: Option<String>,
     /// Its interface towards peers, if not that of `[steering]`.
     pub interface: Option<String>,
+    /// Its next hops towards peers, if not those of `[steering]`.
+    #[serde(default)]
+    pub gateways: Vec<IpAddr>,
 }
 
 impl Config {
@@ -37,7 +40,12 @@ impl Config {
         let given = keys
             .into_iter()
             .filter_map(|(key, text)| Some((key, value(text?))));
-        self.edit_nodes(|nodes| nodes.push(Table::from_iter(given)))
+        let mut table = Table::from_iter(given);
+        if !node.gateways.is_empty() {
+            let list = Array::from_iter(node.gateways.iter().map(IpAddr::to_string));
+            table.insert("gateways", value(list));
+        }
+        self.edit_nodes(|nodes| nodes.push(table))
     }
 
     /// This configuration without the node of this name.

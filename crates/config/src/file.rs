@@ -121,8 +121,10 @@ pub(crate) struct Steering {
     pub(crate) mode: Mode,
     /// The interface towards peers, unless a node names its own.
     pub(crate) interface: Option<String>,
-    /// The next hop towards peers, at most one of each family.
+    /// The next hop towards peers, at most one of each family, unless a node names its own.
     pub(crate) gateways: Option<At<Vec<IpAddr>>>,
+    /// In `routed` mode, the AS from which nodes announce the service addresses. Default: the router's.
+    pub(crate) asn: Option<At<u32>>,
     /// Prefixes of peers that sit on the segment itself.
     #[serde(default)]
     pub(crate) on_link: Texts,
@@ -147,6 +149,8 @@ pub(crate) struct Node {
     pub(crate) zone: Option<String>,
     /// Its interface towards peers, if not that of `steering`.
     pub(crate) interface: Option<String>,
+    /// Its next hops towards peers, if not those of `steering`. In `routed` mode, its rack's router.
+    pub(crate) gateways: Option<At<Vec<IpAddr>>>,
 }
 
 /// The cost of reaching each next hop.

@@ -106,7 +106,10 @@ impl Config {
 
     /// Every address that some node must answer for: the service addresses, then the other doors.
     pub fn doors(&self) -> Vec<IpAddr> {
-        [&self.router.addresses[..], &self.steering.doors].concat()
+        match self.steering.mode {
+            Mode::Link => [&self.router.addresses[..], &self.steering.doors].concat(),
+            Mode::Routed => Vec::new(),
+        }
     }
 
     /// Changes whenever the same sessions and routes could lead to another decision.

@@ -30,7 +30,8 @@ pub struct Router {
 impl Router {
     /// The service address of the same family as `other`.
     pub fn address_for(&self, other: IpAddr) -> Option<IpAddr> {
-        of_family(&self.addresses, other)
+        let same = |address: &IpAddr| address.is_ipv4() == other.is_ipv4();
+        self.addresses.iter().copied().find(same)
     }
 }
 
@@ -39,29 +40,14 @@ impl Router {
 pub struct Steering {
     /// How the router finds a live node.
     pub mode: Mode,
-    /// The next hop towards peers, at most one of each family.
-    pub gateways: Vec<IpAddr>,
+    /// The AS from which nodes announce the service addresses, in `routed` mode.
+    pub asn: u32,
     /// Peers that sit on the segment itself.
     pub on_link: Vec<IpNet>,
     /// Doors besides the service addresses.
     pub doors: Vec<IpAddr>,
     /// Whether to nudge peers with ICMP after a takeover.
     pub wake_peers: bool,
-}
-
-impl Steering {
-    /// The neighbour that takes our packets for `peer`: the peer itself, or a gateway.
-    pub fn next_hop(&self, peer: IpAddr) -> Option<IpAddr> {
-        if self.on_link.iter().any(|range| range.contains(&peer)) {
-            return Some(peer);
-        }
-        of_family(&self.gateways, peer)
-    }
-}
-
-fn of_family(addresses: &[IpAddr], other: IpAddr) -> Option<IpAddr> {
-    let same = |address: &IpAddr| address.is_ipv4() == other.is_ipv4();
-    addresses.iter().copied().find(same)
 }
 
 /// How the router finds a live node.
@@ -71,6 +57,8 @@ pub enum Mode {
     /// The nodes share a segment with the router, and doors move by ARP and neighbour discovery.
     #[default]
     Link,
+    /// Each node announces the service addresses to its gateways over BGP, from any rack or subnet.
+    Routed,
 }
 
 /// One member of the cluster.
@@ -86,6 +74,8 @@ pub struct Node {
     pub zone: Option<String>,
     /// Its interface towards peers: its own, or else that of `[steering]`.
     pub interface: String,
+    /// Its next hop towards peers in each family: its own, or else those of `[steering]`.
+    pub gateways: Vec<IpAddr>,
 }
 
 /// The cost of reaching each next hop.

@@ -216,8 +216,10 @@ fn edits_keep_the_rest_of_the_text() {
         api: None,
         zone: Some("b".into()),
         interface: None,
+        gateways: vec!["192.0.2.1".parse().unwrap()],
     };
     let grown = base().with_node(&node).unwrap();
+    assert_eq!(grown.node("n1").unwrap().gateways, node.gateways);
     assert_eq!(grown.node("n1").unwrap().zone.as_deref(), Some("b"));
     assert!(grown.with_node(&node).is_err());
     assert_eq!(grown.without_node("n1").unwrap().text(), BASE);

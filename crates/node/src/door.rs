@@ -1,11 +1,18 @@
 //! The peer-facing link. Any node takes in a packet for the service address; only the peer's owner
 //! answers it, and everyone else hands it on.
+//!
+//! The two kinds of steering part ways in [`Door::hand_on`] alone. On a shared link the frame gets
+//! the owner's MAC. Across a routed fabric it travels whole, as a message on the nodes' own links:
+//! those are authenticated, so nobody else can pass off a packet as coming from near by, and they
+//! carry a frame of any size without a thought for the fabric's MTU.
 
 use std::collections::VecDeque;
+use std::net::IpAddr;
 use std::time::Instant;
 
+use bytes::Bytes;
 use cluster::NodeId;
-use config::Peer;
+use config::{Mode, Peer};
 use wire::{Frame, Inbound, Layout, Mac, Packet, Port};
 
 use crate::view::View;
@@ -18,9 +25,12 @@ pub(crate) struct Door {
     mac: Mac,
     port: Port,
     wake_peers: bool,
+    gateways: Vec<IpAddr>,
     node_macs: Vec<Mac>,
     /// Emptied after every step, which bounds what is put in.
     outgoing: VecDeque<Frame>,
+    /// Likewise.
+    carried: VecDeque<(NodeId, Bytes)>,
 }
 
 impl Door {
@@ -28,15 +38,22 @@ impl Door {
         Door {
             mtu,
             mac,
-            port: Port::new(layout(mac, view)),
+            port: Port::new(layout(mac, &[], view)),
             wake_peers: false,
+            gateways: Vec::new(),
             node_macs: Vec::new(),
+            carried: VecDeque::new(),
             outgoing: VecDeque::new(),
         }
     }
 
     pub(crate) fn follow(&mut self, view: &View, now: Instant) {
-        self.port.set_layout(layout(self.mac, view));
+        // A node that was removed from the configuration keeps its gateways while it drains.
+        let mut nodes = view.config.nodes.iter();
+        if let Some(node) = nodes.find(|node| NodeId::of(&node.name) == view.me) {
+            self.gateways.clone_from(&node.gateways);
+        }
+        self.port.set_layout(layout(self.mac, &self.gateways, view));
         self.wake_peers = view.config.steering.wake_peers;
         self.node_macs = view.map.nodes.values().map(|node| Mac(node.mac)).collect();
         let doors = view.config.doors().into_iter().zip(&view.map.doors);
@@ -53,28 +70,49 @@ impl Door {
         now: Instant,
     ) -> Option<Inbound<'a>> {
         let inbound = self.port.receive(frame, now);
-        let peer = match &inbound {
-            Inbound::Tcp(packet) => packet.segment.src.ip(),
-            Inbound::TooBig { peer, .. } => *peer,
-            Inbound::Other => return None,
-        };
-        let owner = view.slot(cluster::slot_of(peer)).owner;
+        let owner = owner(&inbound, view)?;
         if owner != view.me {
             self.hand_on(frame, owner, view);
         }
         (owner == view.me).then_some(inbound)
     }
 
+    /// Like [`Door::receive`], for a frame that came in another node's message. It goes no further.
+    pub(crate) fn receive_carried<'a>(
+        &mut self,
+        frame: &'a [u8],
+        view: &View,
+        now: Instant,
+    ) -> Option<Inbound<'a>> {
+        let inbound = self.port.receive_carried(frame, now);
+        (owner(&inbound, view)? == view.me).then_some(inbound)
+    }
+
+    /// Two nodes whose maps differ must not play ping-pong, so a frame is handed on only once.
     fn hand_on(&mut self, frame: &[u8], owner: NodeId, view: &View) {
-        // Two nodes whose maps differ must not play ping-pong, so a frame is handed on only once.
-        let handed_on = wire::source_mac(frame).is_some_and(|mac| self.node_macs.contains(&mac));
-        if let Some(node) = view.map.nodes.get(&owner)
-            && node.tenure.is_some()
-            && !handed_on
-        {
-            self.outgoing
-                .push_back(self.port.hand_on(frame, Mac(node.mac)));
+        let Some(node) = view
+            .map
+            .nodes
+            .get(&owner)
+            .filter(|node| node.tenure.is_some())
+        else {
+            return;
+        };
+        match view.config.steering.mode {
+            Mode::Routed => self
+                .carried
+                .push_back((owner, Bytes::copy_from_slice(frame))),
+            Mode::Link => {
+                if wire::source_mac(frame).is_none_or(|mac| !self.node_macs.contains(&mac)) {
+                    self.outgoing
+                        .push_back(self.port.hand_on(frame, Mac(node.mac)));
+                }
+            }
         }
+    }
+
+    pub(crate) fn poll_carried(&mut self) -> Option<(NodeId, Bytes)> {
+        self.carried.pop_front()
     }
 
     pub(crate) fn send(&mut self, transmit: tcp::Transmit, peer: Option<&Peer>, now: Instant) {
@@ -106,6 +144,15 @@ impl Door {
     }
 }
 
+fn owner(inbound: &Inbound<'_>, view: &View) -> Option<NodeId> {
+    let peer = match inbound {
+        Inbound::Tcp(packet) => packet.segment.src.ip(),
+        Inbound::TooBig { peer, .. } => *peer,
+        Inbound::Other => return None,
+    };
+    Some(view.slot(cluster::slot_of(peer)).owner)
+}
+
 /// Whether a packet is whole, signed as the peer must sign it, and from near enough.
 pub(crate) fn is_genuine(packet: &Packet<'_>, peer: Option<&Peer>) -> bool {
     let hops = peer.and_then(|peer| peer.group.ttl_security);
@@ -116,11 +163,11 @@ fn password(peer: Option<&Peer>) -> Option<&[u8]> {
     Some(peer?.group.password.as_ref()?.as_bytes())
 }
 
-fn layout(mac: Mac, view: &View) -> Layout {
+fn layout(mac: Mac, gateways: &[IpAddr], view: &View) -> Layout {
     Layout {
         mac,
         addresses: view.config.router.addresses.clone(),
-        gateways: view.config.steering.gateways.clone(),
+        gateways: gateways.to_vec(),
         on_link: view.config.steering.on_link.clone(),
     }
 }

@@ -11,8 +11,10 @@
 //! 5. `decisions` applies the log to this node's decision table.
 //! 6. `session` pulls what its peer lacks, has it committed in the journal, and sends it.
 //!
-//! Workers talk to each other through a `mesh` of reliable channels.
+//! Workers talk to each other through a `mesh` of reliable channels. Under `routed` steering, the
+//! `announcer` draws the packets to the node in the first place.
 
+mod announcer;
 mod decider;
 mod decisions;
 mod door;
@@ -27,5 +29,6 @@ mod slot;
 mod view;
 mod worker;
 
+pub use announcer::{UplinkNews, UplinkOrder};
 pub use view::settings;
 pub use worker::{Setup, Worker};

@@ -1,6 +1,7 @@
 //! The worker's edge: what a runtime or a simulator feeds in and takes out.
 
 use std::collections::VecDeque;
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -8,6 +9,7 @@ use bytes::Bytes;
 use cluster::{Event, Lane, Map, NodeId, Progress, Request};
 use config::Config;
 
+use crate::announcer::{Announcer, UplinkNews, UplinkOrder};
 use crate::decisions::{Decisions, Entry};
 use crate::feed::Feeder;
 use crate::inspect::Diary;
@@ -40,6 +42,7 @@ pub struct Worker {
     pub(crate) me: NodeId,
     pub(crate) ends: Ends,
     pub(crate) pipeline: Option<Pipeline>,
+    announcer: Announcer,
     lease: Option<Instant>,
     peer_link_up: bool,
     next_progress: Instant,
@@ -69,6 +72,7 @@ impl Worker {
                 diary: Diary::default(),
             },
             pipeline: None,
+            announcer: Announcer::default(),
             lease: None,
             peer_link_up: true,
             next_progress: now,
@@ -113,19 +117,24 @@ impl Worker {
             }
             Event::Horizon(index) => self.ends.decisions.push(Entry::Horizon(index)),
             Event::Lease { until } => {
-                if let (false, Some(pipeline)) = (self.is_leased(now), &mut self.pipeline) {
-                    pipeline
-                        .slots
-                        .sessions_mut()
-                        .for_each(|session| session.end_outage(now));
+                if !self.is_leased(now) {
+                    self.end_outage(now);
                 }
                 self.lease = Some(until);
             }
         }
     }
 
+    fn end_outage(&mut self, now: Instant) {
+        if let Some(pipeline) = &mut self.pipeline {
+            let sessions = pipeline.slots.sessions_mut();
+            sessions.for_each(|session| session.end_outage(now));
+        }
+    }
+
     fn leave(&mut self) {
         self.pipeline = None;
+        self.announcer.leave();
         self.ends.links.reset();
         self.ends.feeder.mesh.reset();
     }
@@ -139,6 +148,7 @@ impl Worker {
                 Arc::new(parsed.expect("only a checked configuration enters the log"))
             }
         };
+        self.announcer.follow(&self.setup.name, &map, &config, now);
         let view = View {
             me: self.me,
             map,
@@ -161,6 +171,21 @@ impl Worker {
         }
     }
 
+    fn handle_carried(&mut self, frame: &[u8], now: Instant) {
+        if let Some(Pipeline {
+            door, slots, view, ..
+        }) = &mut self.pipeline
+            && let Some(inbound) = door.receive_carried(frame, view, now)
+        {
+            slots.handle_packet(inbound, view, door.mtu, now);
+        }
+    }
+
+    /// Takes in news of the connection to `router`, which [`Worker::poll_uplink`] ordered.
+    pub fn handle_uplink(&mut self, router: IpAddr, news: UplinkNews<'_>, now: Instant) {
+        self.announcer.handle(router, news, now);
+    }
+
     /// The peer-facing link has gained or lost its carrier.
     pub fn handle_peer_link(&mut self, up: bool) {
         self.peer_link_up = up;
@@ -176,8 +201,9 @@ impl Worker {
     }
 
     /// Takes in a message from another worker.
-    pub fn handle_message(&mut self, from: NodeId, lane: Lane, bytes: Bytes, _now: Instant) {
+    pub fn handle_message(&mut self, from: NodeId, lane: Lane, bytes: Bytes, now: Instant) {
         match (lane, bytes.first(), &self.pipeline) {
+            (Lane::Packets, ..) => self.handle_carried(&bytes, now),
             (Lane::Journal, ..) => self.ends.links.mesh.handle_frame(from, bytes),
             (Lane::Feed, Some(&FRAME_TAG), _) => self.ends.feeder.mesh.handle_frame(from, bytes),
             (Lane::Feed, _, Some(pipeline)) => {
@@ -192,6 +218,10 @@ impl Worker {
     /// Does a bounded amount of work. Returns when to call again at the latest.
     pub fn step(&mut self, now: Instant) -> Instant {
         let leased = self.is_leased(now);
+        self.announcer.step(leased, now);
+        if self.announcer.poll_nudge(now) {
+            self.end_outage(now);
+        }
         let pipeline = self.pipeline.as_mut();
         let deadline = pipeline.map(|pipeline| pipeline.step(&mut self.ends, leased, now));
         if self.next_progress <= now {
@@ -226,7 +256,7 @@ impl Worker {
             snapshot: decisions.snapshot,
             oldest_cursor: pipeline.and_then(|pipeline| pipeline.oldest_cursor),
             waiting_for,
-            peer_link_up: self.peer_link_up,
+            peer_link_up: self.peer_link_up && self.announcer.hears_routers(now),
         }
     }
 
@@ -244,9 +274,21 @@ impl Worker {
         } = &mut self.ends;
         let on = |lane| move |(to, bytes)| (to, lane, bytes);
         let journal = links.mesh.poll_frame().map(on(Lane::Journal));
+        let mut carried = || self.pipeline.as_mut()?.door.poll_carried();
         journal
+            .or_else(|| carried().map(on(Lane::Packets)))
             .or_else(|| feeder.mesh.poll_frame().map(on(Lane::Feed)))
             .or_else(|| decisions.poll_message().map(on(Lane::Feed)))
+    }
+
+    /// The next thing to do with the connection to a router. Only `routed` steering has any.
+    pub fn poll_uplink(&mut self) -> Option<(IpAddr, UplinkOrder)> {
+        self.announcer.poll_order()
+    }
+
+    /// Until when a drained node should keep running, to hand on what the fabric still sends it.
+    pub fn draws_packets_until(&self, now: Instant) -> Option<Instant> {
+        self.announcer.draws_until(now)
     }
 
     /// The next request for this node's member of the cluster.

@@ -14,6 +14,7 @@ mod reactor;
 mod run;
 mod sys;
 mod threads;
+mod uplinks;
 
 use std::{fmt, process::ExitCode};
 

@@ -3,7 +3,7 @@
 //! | thread | does |
 //! | --- | --- |
 //! | control | [`cluster::Member`], and the heartbeat and log lanes |
-//! | worker | [`node::Worker`], the packet socket, and the journal and feed lanes |
+//! | worker | [`node::Worker`], the packet socket, the uplinks, and the other lanes between workers |
 //! | admin | the admin lane |
 //! | switchboard | makes connections for those three |
 //! | disk | saves the configuration |
@@ -19,7 +19,7 @@ use tokio::{
     runtime::Runtime,
     signal::unix::{SignalKind, signal},
     sync::{mpsc, watch},
-    time::{sleep, timeout},
+    time::{sleep, sleep_until, timeout},
 };
 use tracing::{info, warn};
 
@@ -108,7 +108,9 @@ fn start_switchboard(
 ) -> std::io::Result<()> {
     let board = Switchboard::new(&node.name, node.address, tls, move |link| match link.lane {
         Lane::Heartbeat | Lane::Log => threads.control.send(control::Letter::Link(link)),
-        Lane::Journal | Lane::Feed => threads.worker.send(worker::Letter::Link(link)),
+        Lane::Journal | Lane::Feed | Lane::Packets => {
+            threads.worker.send(worker::Letter::Link(link))
+        }
         Lane::Admin => threads.admin.send(admin::Letter::Link(link)),
     });
     spawn("switchboard", move || {
@@ -181,6 +183,10 @@ async fn drain(handle: &Handle) -> anyhow::Result<()> {
     handle.submit(Change::Leave).await??;
     while !handle.status().await?.drained {
         sleep(DRAIN_POLL).await;
+    }
+    let drawing = handle.on_worker(|worker, now| worker.draws_packets_until(now));
+    if let Some(until) = drawing.await? {
+        sleep_until(until.into()).await;
     }
     Ok(())
 }

@@ -102,11 +102,22 @@ impl Port {
 
     /// Sorts a frame, which starts with its `virtio_net_hdr`.
     pub fn receive<'a>(&mut self, frame: &'a [u8], now: Instant) -> Inbound<'a> {
-        self.sort(frame, now).unwrap_or(Inbound::Other)
+        let sorted = Arrival::parse(frame).and_then(|arrival| self.sort(&arrival, now));
+        sorted.unwrap_or(Inbound::Other)
     }
 
-    fn sort<'a>(&mut self, frame: &'a [u8], now: Instant) -> Option<Inbound<'a>> {
-        let arrival = Arrival::parse(frame)?;
+    /// Sorts a frame that arrived on another node's link, and was carried here whole.
+    pub fn receive_carried<'a>(&mut self, frame: &'a [u8], now: Instant) -> Inbound<'a> {
+        let hop = Hop {
+            from: Mac::default(),
+            to: self.mac,
+        };
+        let sorted =
+            Arrival::parse(frame).and_then(|arrival| self.sort(&Arrival { hop, ..arrival }, now));
+        sorted.unwrap_or(Inbound::Other)
+    }
+
+    fn sort<'a>(&mut self, arrival: &Arrival<'a>, now: Instant) -> Option<Inbound<'a>> {
         let Hop { from, to } = arrival.hop;
         if from == self.mac || (to != self.mac && !to.is_multicast()) {
             return None;
@@ -115,7 +126,7 @@ impl Port {
             self.handle_discovery(arp::parse(arrival.body)?, now);
             return None;
         }
-        let datagram = Datagram::parse(&arrival)?;
+        let datagram = Datagram::parse(arrival)?;
         let ip::Header { dst, protocol, .. } = datagram.header;
         let for_us = to == self.mac && self.addresses.contains(&dst);
         if protocol == ip::TCP && for_us {

@@ -90,6 +90,7 @@ impl State {
                 shards
             ],
             doors: Vec::new(),
+            departures: 0,
             settings: record.settings.clone(),
             settings_version: record.version,
         };

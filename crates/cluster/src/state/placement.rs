@@ -14,8 +14,10 @@ use crate::plan::{Balance, Layout};
 
 /// Ends a node's tenure. `doomed` are about to follow, and inherit only what nobody else can.
 pub(super) fn take_out(map: &mut Map, node: NodeId, doomed: &[NodeId], index: Index) {
-    if let Some(seat) = map.nodes.get_mut(&node) {
-        seat.tenure = None;
+    if let Some(seat) = map.nodes.get_mut(&node)
+        && seat.tenure.take().is_some()
+    {
+        map.departures = map.departures.saturating_add(1);
     }
     let mut owned: BTreeMap<NodeId, usize> = BTreeMap::new();
     for slot in &mut map.slots {

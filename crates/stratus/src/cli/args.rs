@@ -221,6 +221,9 @@ pub(super) enum Node {
         /// Its interface towards peers, if not that of [steering]
         #[arg(long)]
         interface: Option<String>,
+        /// Its next hop towards peers, once for each family, if not that of [steering]
+        #[arg(long = "gateway", value_name = "ADDRESS")]
+        gateways: Vec<IpAddr>,
         /// Where its own API listens, if not on 127.0.0.1:7180
         #[arg(long, value_name = "ADDRESS:PORT")]
         node_api: Option<SocketAddr>,

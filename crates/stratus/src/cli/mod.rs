@@ -201,6 +201,7 @@ async fn node(api: &Connection, what: Node) -> anyhow::Result<()> {
             address,
             zone,
             interface,
+            gateways,
             node_api,
         } => {
             let node = NewNode {
@@ -209,6 +210,7 @@ async fn node(api: &Connection, what: Node) -> anyhow::Result<()> {
                 api: node_api,
                 zone,
                 interface,
+                gateways,
             };
             api.post("/v1/nodes").body(node)?.show(text::outcome).await
         }

@@ -10,12 +10,15 @@ use std::{
 };
 
 use bytes::{BufMut, Bytes, BytesMut};
+use cluster::Lane;
 
 use super::Established;
 
 const MAX_MESSAGE_BYTES: usize = 64 << 20;
 /// A node that has left this much unread loses the connection.
 const MAX_QUEUED_BYTES: usize = 2 * MAX_MESSAGE_BYTES;
+/// Packets beyond this are dropped, as a switch would drop them, and their senders slow down.
+const MAX_QUEUED_PACKET_BYTES: usize = 8 << 20;
 const LARGE_MESSAGE_BYTES: usize = 8 << 10;
 pub(super) const BYTES_PER_TURN: usize = 256 << 10;
 
@@ -62,6 +65,9 @@ impl Connection {
     }
 
     pub(super) fn push(&mut self, message: Bytes) -> io::Result<()> {
+        if self.link.lane == Lane::Packets && self.queued_bytes > MAX_QUEUED_PACKET_BYTES {
+            return Ok(());
+        }
         self.queued_bytes += 4 + message.len();
         if message.len() > MAX_MESSAGE_BYTES || self.queued_bytes > MAX_QUEUED_BYTES {
             return Err(io::Error::other("too much is waiting to be sent"));

@@ -29,12 +29,13 @@ use super::{
     tls::Tls,
 };
 
-pub(super) const LANES: [Lane; 5] = [
+pub(super) const LANES: [Lane; 6] = [
     Lane::Heartbeat,
     Lane::Log,
     Lane::Journal,
     Lane::Feed,
     Lane::Admin,
+    Lane::Packets,
 ];
 
 const CALL_INTERVAL: Duration = Duration::from_millis(100);
@@ -292,7 +293,7 @@ impl Callee {
         let result = attempt.await;
         let complaint = result.as_ref().err().map(|error| format!("{error:#}"));
         let complaint = complaint.unwrap_or_default();
-        // One lane speaks for all five.
+        // One lane speaks for them all.
         let speaks = lane.is_none_or(|lane| lane == Lane::Heartbeat);
         if speaks && result.is_err() && complaint != self.complaint {
             warn!(

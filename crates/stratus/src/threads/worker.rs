@@ -16,9 +16,11 @@ use crate::{
     packets::PacketSocket,
     reactor::{Mailbox, Reactor},
     spawn,
+    uplinks::Uplinks,
 };
 
 const PACKETS: Token = Token(usize::MAX - 1);
+const UPLINKS: Token = Token(usize::MAX - 2);
 const CARRIER_INTERVAL: Duration = Duration::from_millis(50);
 
 type Call = Box<dyn FnOnce(&mut Worker, Instant) + Send>;
@@ -34,6 +36,7 @@ struct Driver {
     reactor: Reactor<Letter>,
     links: Links,
     packets: PacketSocket,
+    uplinks: Uplinks,
     control: Mailbox<control::Letter>,
     carrier: Option<bool>,
     carrier_due: Instant,
@@ -58,6 +61,7 @@ pub(crate) fn start(
             reactor,
             links: Links::new(),
             packets,
+            uplinks: Uplinks::new(UPLINKS),
             control,
             carrier: None,
             carrier_due: Instant::now(),
@@ -109,6 +113,7 @@ impl Driver {
         for event in self.reactor.events() {
             match event.token() {
                 PACKETS => self.packets.mark_readable(),
+                UPLINKS => self.uplinks.mark_ready(),
                 _ => self.links.note(event),
             }
         }
@@ -125,6 +130,7 @@ impl Driver {
             News::Up => worker.handle_link_up(from, lane),
             News::Down => {}
         });
+        self.uplinks.receive(worker, now);
         self.packets
             .receive(|frame| worker.handle_packet(frame, now));
     }
@@ -138,6 +144,7 @@ impl Driver {
             self.links.send(to, lane, bytes);
         }
         self.links.flush();
+        self.uplinks.obey(&mut self.worker, self.reactor.registry());
         self.packets.send(|now| self.worker.poll_packet(now));
     }
 }

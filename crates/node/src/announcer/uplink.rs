@@ -1,0 +1,254 @@
+//! One ordinary BGP session with the rack's router, which carries one route and takes none.
+//!
+//! It runs on the kernel's TCP from the node's own address, because it is the one session that
+//! must *not* outlive the node. Only we connect, so there are no collisions.
+
+use std::collections::VecDeque;
+use std::net::{IpAddr, Ipv4Addr};
+use std::time::{Duration, Instant};
+
+use bgp::{
+    AsPath, Attributes, Capabilities, Cease, Decoder, Dialect, ExpectedAs, Family, Message, Nlri,
+    Notification, Open, Prefix,
+};
+use tracing::{debug, info, warn};
+
+/// The least that RFC 4271 allows.
+pub(super) const HOLD_TIME: Duration = Duration::from_secs(3);
+/// More often than the usual third, since some routers shorten their hold timer at random.
+const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(500);
+const RETRY: Duration = Duration::from_millis(250);
+const LOCAL_PREF: u32 = 100;
+
+/// What a worker wants done with its connection to a router.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum UplinkOrder {
+    /// Connect to the router's BGP port.
+    Connect,
+    /// Write these bytes.
+    Send(Vec<u8>),
+    /// Close the connection, and report nothing more of it.
+    Close,
+}
+
+/// What happened on the connection to a router.
+#[derive(Clone, Copy, Debug)]
+pub enum UplinkNews<'a> {
+    /// It is open, from this address of ours.
+    Connected(IpAddr),
+    /// These bytes arrived.
+    Received(&'a [u8]),
+    /// It could not be opened, or has ended, for this reason.
+    Closed(&'a str),
+}
+
+type Orders = VecDeque<(IpAddr, UplinkOrder)>;
+
+/// What is configured. A change of any of it takes a new session.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Terms {
+    pub(super) router: IpAddr,
+    pub(super) service: IpAddr,
+    pub(super) asn: u32,
+    pub(super) id: Ipv4Addr,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    Idle,
+    Connect,
+    OpenSent,
+    OpenConfirm,
+    /// With the MED at which the router holds our route, if it does.
+    Established(Option<u32>),
+}
+
+pub(super) struct Uplink {
+    pub(super) terms: Terms,
+    phase: Phase,
+    /// When to connect if idle, and otherwise when to give up.
+    timer: Instant,
+    keepalive_at: Instant,
+    /// The last message of an established session, or else the uplink's start.
+    heard: Instant,
+    next_hop: IpAddr,
+    dialect: Dialect,
+    /// Less than one message.
+    input: Vec<u8>,
+    /// So that the same failure is not logged at every retry.
+    last_failure: String,
+}
+
+impl Uplink {
+    pub(super) fn new(terms: Terms, now: Instant) -> Uplink {
+        Uplink {
+            terms,
+            phase: Phase::Idle,
+            timer: now,
+            keepalive_at: now,
+            heard: now,
+            next_hop: terms.service,
+            dialect: Dialect::default(),
+            input: Vec::new(),
+            last_failure: String::new(),
+        }
+    }
+
+    pub(super) fn is_announcing(&self) -> bool {
+        matches!(self.phase, Phase::Established(Some(_)))
+    }
+
+    pub(super) fn is_heard(&self, now: Instant) -> bool {
+        now < self.heard + HOLD_TIME
+    }
+
+    pub(super) fn handle(&mut self, news: UplinkNews<'_>, out: &mut Orders, now: Instant) {
+        match (news, self.phase) {
+            (_, Phase::Idle) => {}
+            (UplinkNews::Connected(local), _) => {
+                (self.phase, self.next_hop) = (Phase::OpenSent, local);
+                self.timer = now + HOLD_TIME;
+                self.send(self.open().encode(), out);
+            }
+            (UplinkNews::Received(bytes), _) => {
+                self.input.extend_from_slice(bytes);
+                if let Err(notification) = self.read(out, now) {
+                    self.fail(&notification, out, now);
+                }
+            }
+            (UplinkNews::Closed(reason), _) => self.close(reason, out, now),
+        }
+    }
+
+    fn open(&self) -> Open {
+        Open {
+            asn: self.terms.asn,
+            hold_time: HOLD_TIME.as_secs() as u16,
+            router_id: self.terms.id,
+            // No graceful restart: our route must go when we do.
+            capabilities: Capabilities {
+                families: [Family::of(self.terms.service)].into_iter().collect(),
+                four_byte_as: true,
+                ..Capabilities::default()
+            },
+        }
+    }
+
+    fn read(&mut self, out: &mut Orders, now: Instant) -> Result<(), Notification> {
+        let mut decoder = Decoder::default();
+        while let Some(len) = bgp::message_len(&self.input, bgp::MAX_MESSAGE)?
+            && len <= self.input.len()
+        {
+            let bytes: Vec<u8> = self.input.drain(..len).collect();
+            self.timer = now + HOLD_TIME;
+            match (decoder.decode(&bytes, &self.dialect)?, self.phase) {
+                (Message::Notification(why), _) => self.close(&format!("it says: {why}"), out, now),
+                (Message::Open(theirs), Phase::OpenSent) => self.agree(&theirs, out, now)?,
+                (Message::Keepalive, Phase::OpenConfirm) => {
+                    info!(router = %self.terms.router, "the uplink is established");
+                    (self.phase, self.heard) = (Phase::Established(None), now);
+                    self.last_failure.clear();
+                }
+                // The subcodes are those of RFC 6608.
+                (Message::Open(_), Phase::Established(_)) => Err(Notification::fsm_error(3))?,
+                (_, Phase::Established(_)) => self.heard = now,
+                (_, Phase::OpenConfirm) => Err(Notification::fsm_error(2))?,
+                _ => Err(Notification::fsm_error(1))?,
+            }
+        }
+        Ok(())
+    }
+
+    fn agree(&mut self, theirs: &Open, out: &mut Orders, now: Instant) -> Result<(), Notification> {
+        let expected = match theirs.asn == self.terms.asn {
+            true => ExpectedAs::Internal,
+            false => ExpectedAs::External(None),
+        };
+        let agreement = bgp::negotiate(&self.open(), theirs, expected)?;
+        // Without a hold timer the router would keep a dead node's route for ever.
+        if agreement.hold_time == 0 {
+            return Err(Notification::unacceptable_hold_time());
+        }
+        (self.phase, self.dialect) = (Phase::OpenConfirm, agreement.dialect);
+        self.send_keepalive(out, now);
+        Ok(())
+    }
+
+    /// Runs the timers, and brings the router's view in line with `med`. `None` means no route.
+    pub(super) fn step(&mut self, med: Option<u32>, out: &mut Orders, now: Instant) {
+        match (self.phase, now >= self.timer) {
+            (Phase::Idle, true) => {
+                (self.phase, self.timer) = (Phase::Connect, now + HOLD_TIME);
+                out.push_back((self.terms.router, UplinkOrder::Connect));
+            }
+            (Phase::Connect, true) => self.close("it does not answer", out, now),
+            (_, true) => self.fail(&Notification::hold_timer_expired(), out, now),
+            (Phase::Established(held), _) if held != med => {
+                debug!(router = %self.terms.router, ?med, "updating the service address's route");
+                self.phase = Phase::Established(med);
+                self.send(self.update(med), out);
+            }
+            (Phase::OpenConfirm | Phase::Established(_), _) if now >= self.keepalive_at => {
+                self.send_keepalive(out, now);
+            }
+            _ => {}
+        }
+    }
+
+    fn update(&self, med: Option<u32>) -> Vec<u8> {
+        let route = [Nlri::from(Prefix::from(self.terms.service))];
+        let (mut message, mut canonical) = (Vec::new(), Vec::new());
+        if med.is_none() {
+            bgp::write_withdrawals(&mut message, &route, &self.dialect);
+            return message;
+        }
+        let mut attributes = Attributes::new(self.next_hop);
+        attributes.med = med;
+        if self.dialect.external {
+            attributes.as_path = AsPath::sequence([self.terms.asn]);
+        } else {
+            attributes.local_pref = Some(LOCAL_PREF);
+        }
+        attributes.write(&mut canonical);
+        bgp::write_announcements(&mut message, &canonical, &route, &self.dialect)
+            .expect("the route is small, and of the connection's own family");
+        message
+    }
+
+    fn send_keepalive(&mut self, out: &mut Orders, now: Instant) {
+        self.keepalive_at = now + KEEPALIVE_INTERVAL;
+        self.send(bgp::KEEPALIVE.to_vec(), out);
+    }
+
+    fn send(&self, bytes: Vec<u8>, out: &mut Orders) {
+        out.push_back((self.terms.router, UplinkOrder::Send(bytes)));
+    }
+
+    fn fail(&mut self, notification: &Notification, out: &mut Orders, now: Instant) {
+        self.send(notification.encode(), out);
+        self.close(&notification.to_string(), out, now);
+    }
+
+    fn close(&mut self, reason: &str, out: &mut Orders, now: Instant) {
+        if self.last_failure != reason {
+            warn!(router = %self.terms.router, "the uplink is down: {reason}");
+        }
+        out.push_back((self.terms.router, UplinkOrder::Close));
+        *self = Uplink {
+            heard: self.heard,
+            last_failure: reason.to_owned(),
+            ..Uplink::new(self.terms, now + RETRY)
+        };
+    }
+
+    /// Ends the session, which is no longer configured.
+    pub(super) fn retire(self, out: &mut Orders) {
+        if !matches!(self.phase, Phase::Idle | Phase::Connect) {
+            self.send(
+                Notification::cease(Cease::ConfigurationChange).encode(),
+                out,
+            );
+        }
+        out.push_back((self.terms.router, UplinkOrder::Close));
+    }
+}
