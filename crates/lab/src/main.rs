@@ -58,6 +58,9 @@ struct RunArgs {
     /// Use this many iBGP clients instead of the scenario's
     #[arg(long)]
     clients: Option<usize>,
+    /// Use this steering instead of the scenario's
+    #[arg(long, value_enum)]
+    steering: Option<Steering>,
     /// Also write the report to this file
     #[arg(long, value_name = "FILE")]
     json: Option<PathBuf>,
@@ -73,6 +76,16 @@ enum Target {
     Frr,
     /// A plain server that writes ready-made bytes: the most that this machine can deliver
     Limit,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, ValueEnum, Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum Steering {
+    /// The nodes share a segment with the router
+    #[default]
+    Link,
+    /// The nodes are in three racks, and announce to a BIRD in each
+    Routed,
 }
 
 impl Target {
@@ -134,6 +147,9 @@ fn run(args: &RunArgs) -> Result<ExitCode> {
 
 fn run_kind(args: &RunArgs, text: &str) -> Result<Report> {
     match toml::from_str::<Heading>(text)?.kind.as_deref() {
+        Some(kind) if args.steering == Some(Steering::Routed) => {
+            bail!("scenarios of kind `{kind}` need their peers next to the nodes")
+        }
         Some("hostile") => hostile::run(args, text),
         Some("interop") => interop::run(args, text),
         Some(kind) => bail!("unknown kind of scenario `{kind}`"),

@@ -33,10 +33,15 @@ pub fn segment_mac(node: usize) -> [u8; 6] {
 
 /// The first `count` doors in the family of `service`.
 pub(crate) fn doors(service: IpAddr, count: usize) -> impl Iterator<Item = IpAddr> {
-    (0..count as u8).map(move |door| match service {
-        IpAddr::V4(_) => Ipv4Addr::new(198, 18, 0, 101 + door).into(),
-        IpAddr::V6(_) => segment_v6(0x101 + u16::from(door)).into(),
-    })
+    (0..count).map(move |number| door(service, number))
+}
+
+/// A next hop on the segment: a door, or else a rack's router.
+pub(crate) fn door(service: IpAddr, number: usize) -> IpAddr {
+    match service {
+        IpAddr::V4(_) => Ipv4Addr::new(198, 18, 0, 101 + number as u8).into(),
+        IpAddr::V6(_) => segment_v6(0x101 + number as u16).into(),
+    }
 }
 
 pub(crate) fn gateway(service: IpAddr) -> IpAddr {

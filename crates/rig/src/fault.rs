@@ -23,6 +23,8 @@ pub enum NodeRef {
 pub enum FaultKind {
     /// A power cut: the process dies, and its host sends nothing until it is restarted.
     Kill,
+    /// A power cut of the nodes' whole racks. A rack's router comes back with its first node.
+    KillRack,
     /// SIGKILL. The host closes the process's connections.
     Crash,
     /// SIGSTOP.
@@ -61,6 +63,7 @@ pub enum FaultKind {
 
 const KINDS: [(&str, FaultKind); 17] = [
     ("kill", FaultKind::Kill),
+    ("kill-rack", FaultKind::KillRack),
     ("crash", FaultKind::Crash),
     ("pause", FaultKind::Pause),
     ("resume", FaultKind::Resume),

@@ -8,7 +8,7 @@
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use nix::sys::signal::Signal;
 
 use crate::address::node_name;
@@ -24,7 +24,7 @@ const DRAIN_TIMEOUT: Duration = Duration::from_secs(60);
 pub struct Applied {
     /// When it took effect. For a cut or loss, the moment from which it surely holds.
     pub at: Instant,
-    /// The nodes that it named.
+    /// The nodes that it hit.
     pub nodes: Vec<usize>,
 }
 
@@ -32,9 +32,10 @@ impl Rig {
     /// Makes a fault happen. Restarts return once the process runs, not once it is ready.
     pub fn inject(&self, fault: &Fault) -> Result<Applied> {
         let nodes = fault.nodes.iter().map(|&node| self.resolve(node));
-        let nodes: Vec<_> = nodes.collect::<Result<_>>()?;
+        let mut nodes: Vec<_> = nodes.collect::<Result<_>>()?;
         let at = match fault.kind {
             FaultKind::Kill => self.power_off(&nodes),
+            FaultKind::KillRack => self.power_off_racks(&mut nodes),
             FaultKind::Crash => self.crash(&nodes),
             FaultKind::Pause => self.each(&nodes, |n| n.signal(Signal::SIGSTOP, State::Paused)),
             FaultKind::Resume => self.each(&nodes, |n| n.signal(Signal::SIGCONT, State::Running)),
@@ -78,6 +79,18 @@ impl Rig {
             node.set_cables()
         })?;
         nodes.iter().for_each(|&node| self.node(node).bury());
+        Ok(at)
+    }
+
+    /// Widens `nodes` to all that die.
+    fn power_off_racks(&self, nodes: &mut Vec<usize>) -> Result<Instant> {
+        let racks = self
+            .racks
+            .as_ref()
+            .context("only `routed` steering has racks")?;
+        *nodes = racks.neighbours(nodes);
+        let at = self.power_off(nodes)?;
+        nodes.iter().try_for_each(|&node| racks.power_off(node))?;
         Ok(at)
     }
 

@@ -21,6 +21,7 @@ mod network;
 mod node;
 mod page;
 mod port;
+mod racks;
 mod rig;
 mod speaker;
 mod sys;

@@ -27,7 +27,7 @@ pub(crate) fn mesh_port(node: usize) -> String {
     format!("mesh{node}")
 }
 
-const HOST_SETTINGS: &[(&str, &str)] = &[
+pub(crate) const HOST_SETTINGS: &[(&str, &str)] = &[
     ("core/somaxconn", "65535"),
     ("ipv4/tcp_max_syn_backlog", "65535"),
     ("ipv4/tcp_rmem", "4096 262144 16777216"),
@@ -75,6 +75,8 @@ pub(crate) enum Steering {
     Kernel,
     /// The cluster itself, directly or through this many doors.
     Link { doors: usize },
+    /// The cluster itself, by routes that it announces in this many racks.
+    Routed { racks: usize },
 }
 
 #[derive(Debug)]
@@ -98,7 +100,7 @@ impl Network {
         network.peers.tune(ROUTER_SETTINGS)?;
         for node in &network.nodes {
             node.tune(HOST_SETTINGS)?;
-            if steering != Steering::Kernel {
+            if matches!(steering, Steering::Link { .. }) {
                 node.tune(&[NO_IPV6])?;
             }
         }
@@ -170,6 +172,7 @@ fn router_script(services: &[IpAddr], steering: Steering) -> String {
     }
     for &service in services {
         let via = match steering {
+            Steering::Routed { .. } => continue,
             Steering::Link { doors } if doors > 0 => address::doors(service, doors)
                 .map(|door| format!(" nexthop via {door} dev {PEERS_INTERFACE}"))
                 .collect(),

@@ -11,9 +11,10 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use crate::address::{MAX_NODES, node_name};
 use crate::api::{self, ClusterView, PeerView};
 use crate::janitor::Janitor;
-use crate::network::{Impairments, Network, mesh_port, segment_port};
+use crate::network::{Impairments, Network, Steering, mesh_port, segment_port};
 use crate::node::{Disk, Node, State};
 use crate::port::Port;
+use crate::racks::Racks;
 use crate::target::Program;
 use crate::{Namespace, NodeRef, Target};
 
@@ -31,6 +32,8 @@ pub struct Plan {
     pub nodes: usize,
     /// Over how many doors the router spreads its packets, or 0 for the service address alone.
     pub doors: usize,
+    /// Over how many racks the nodes are spread for `routed` steering, or 0 for `link`.
+    pub racks: usize,
 }
 
 /// A running target in its own network. Dropping it removes everything.
@@ -38,6 +41,7 @@ pub struct Plan {
 pub struct Rig {
     // Dropped in this order: the processes are gone before their folder is.
     nodes: Vec<Mutex<Node>>,
+    pub(crate) racks: Option<Racks>,
     _janitor: Janitor,
     pub(crate) network: Network,
     pub(crate) impairments: Mutex<Impairments>,
@@ -55,6 +59,10 @@ impl Rig {
             (1..=MAX_NODES).contains(&plan.nodes) && plan.doors <= MAX_NODES,
             "the lab takes 1 to {MAX_NODES} nodes, and at most as many doors"
         );
+        ensure!(
+            plan.racks <= plan.nodes && (plan.racks == 0 || plan.doors == 0),
+            "racks need a node each, and no doors"
+        );
         let folder = tempfile::Builder::new().prefix("stratus-rig-").tempdir()?;
         let program = Program::prepare(&plan, folder.path())?;
         let network = Network::build(program.nodes, &program.services, program.steering)?;
@@ -63,6 +71,16 @@ impl Rig {
         let dir = folder.keep();
         let logs = env::var_os("STRATUS_LAB_LOGS").map_or(dir.clone(), PathBuf::from);
         fs::create_dir_all(&logs)?;
+        let racks = match program.steering {
+            Steering::Routed { racks } => Some(Racks::build(
+                racks,
+                &network,
+                &program.services,
+                &dir,
+                &logs,
+            )?),
+            _ => None,
+        };
         let nodes = (0..program.nodes).map(|node| {
             let name = node_name(node);
             Ok(Mutex::new(Node::new(
@@ -74,6 +92,7 @@ impl Rig {
         });
         let rig = Self {
             nodes: nodes.collect::<Result<_>>()?,
+            racks,
             _janitor: janitor,
             network,
             impairments: Mutex::default(),
@@ -146,14 +165,19 @@ impl Rig {
         if !self.program.is_cluster() {
             return self.check_listening();
         }
+        let mut serving = Vec::new();
         for node in self.running() {
             let described = |error| anyhow!("node {node}: {error}\n{}", self.log_tail(node, 10));
-            self.check_settled_at(node).map_err(described)?;
+            if self.check_settled_at(node).map_err(described)? {
+                serving.push(node);
+            }
         }
-        Ok(())
+        let mut racks = self.racks.iter();
+        racks.try_for_each(|racks| racks.check_routes(self.peers(), &serving))
     }
 
-    fn check_settled_at(&self, node: usize) -> Result<()> {
+    /// Returns whether the node is up, rather than drained.
+    fn check_settled_at(&self, node: usize) -> Result<bool> {
         let body = api::request(self.namespace_of(node), "GET", "/v1/cluster")?;
         let view: ClusterView = serde_json::from_str(&body)?;
         ensure!(view.settled && view.leader.is_some(), "{body}");
@@ -168,7 +192,11 @@ impl Rig {
                 _ => bail!("{body}"),
             }
         }
-        Ok(())
+        let name = node_name(node);
+        Ok(view
+            .nodes
+            .iter()
+            .any(|seen| seen.name == name && seen.state == "up"))
     }
 
     fn check_listening(&self) -> Result<()> {
@@ -250,6 +278,9 @@ impl Rig {
         if node.has_process() {
             return Ok(());
         }
+        self.racks
+            .iter()
+            .try_for_each(|racks| racks.power_on(number))?;
         let command = self.program.command(number, &node.disk.path)?;
         node.start(self.namespace_of(number), command)
     }

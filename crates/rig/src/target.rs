@@ -11,6 +11,7 @@ use toml_edit::DocumentMut;
 
 use crate::address::{self, PEER_RANGES, SERVICE_V4, SERVICE_V6, mesh_address, node_name};
 use crate::network::Steering;
+use crate::racks::{self, NODES_AS};
 use crate::{Plan, Speaker, tool};
 
 /// The program under test.
@@ -62,7 +63,10 @@ impl Program {
     fn prepare_cluster(&mut self, plan: &Plan, text: String) -> Result<()> {
         self.nodes = plan.nodes;
         self.services = service_addresses(&text)?;
-        self.steering = Steering::Link { doors: plan.doors };
+        self.steering = match plan.racks {
+            0 => Steering::Link { doors: plan.doors },
+            racks => Steering::Routed { racks },
+        };
         self.config.set_file_name("stratus.toml");
         fs::write(&self.config, text + &cluster_sections(plan, &self.services))?;
         let init = self.stratus("init")?.output()?;
@@ -166,18 +170,29 @@ fn service_addresses(config: &str) -> Result<Vec<IpAddr>> {
 }
 
 fn cluster_sections(plan: &Plan, services: &[IpAddr]) -> String {
-    let gateways = services.iter().map(|&service| address::gateway(service));
-    let gateways: Vec<_> = gateways.map(|gateway| gateway.to_string()).collect();
-    let doors = services.iter().flat_map(|&s| address::doors(s, plan.doors));
-    let doors: Vec<_> = doors.map(|door| door.to_string()).collect();
-    let mut text = format!(
-        "\n[cluster]\ncertificates = \"certs\"\n\n\
-         [steering]\nmode = \"link\"\ninterface = \"peer0\"\n\
-         gateways = {gateways:?}\ndoors = {doors:?}\n"
+    let mut text = String::from(
+        "\n[cluster]\ncertificates = \"certs\"\n\n[steering]\ninterface = \"peer0\"\n",
     );
+    if plan.racks == 0 {
+        let gateways = list(services.iter().map(|&service| address::gateway(service)));
+        let doors = list(services.iter().flat_map(|&s| address::doors(s, plan.doors)));
+        text += &format!("mode = \"link\"\ngateways = {gateways}\ndoors = {doors}\n");
+    } else {
+        text += &format!("mode = \"routed\"\nasn = {NODES_AS}\n");
+    }
     for node in 0..plan.nodes {
         let (name, address) = (node_name(node), mesh_address(node));
         text += &format!("\n[[node]]\nname = \"{name}\"\naddress = \"{address}\"\n");
+        if plan.racks > 0 {
+            let rack = racks::rack_of(node, plan.racks);
+            let gateways = list(services.iter().map(|&s| racks::gateway(rack, s)));
+            text += &format!("zone = \"rack{rack}\"\ngateways = {gateways}\n");
+        }
     }
     text
+}
+
+fn list(addresses: impl Iterator<Item = IpAddr>) -> String {
+    let texts: Vec<_> = addresses.map(|address| address.to_string()).collect();
+    format!("{texts:?}")
 }

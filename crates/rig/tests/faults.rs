@@ -75,6 +75,7 @@ fn start(target: Target) -> Result<Rig> {
         target,
         nodes,
         doors,
+        racks: 0,
     })
 }
 

@@ -65,6 +65,7 @@ pub(crate) fn run(args: &RunArgs, text: &str) -> Result<Report> {
         target: args.target.playing(reflector()),
         nodes: args.nodes.unwrap_or(scenario.nodes),
         doors: 0,
+        racks: 0,
     })?;
     let capture = Capture::start(rig.peers())?;
     let witness = Peer::connect(&rig, honest(0), REFLECTOR_AS)?;

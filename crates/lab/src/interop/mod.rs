@@ -49,6 +49,7 @@ pub(crate) fn run(args: &RunArgs, text: &str) -> Result<Report> {
         target: args.target.playing(router::reflector(&routers)),
         nodes: args.nodes.unwrap_or(scenario.nodes),
         doors: scenario.doors,
+        racks: 0,
     })?;
     let capture = Capture::start(rig.peers())?;
     let daemons = routers.into_iter().map(|r| Ok((r, r.start(&rig)?)));

@@ -42,6 +42,7 @@ pub(super) fn keep(instance: &Instance, args: UpArgs) -> Result<()> {
         target: Target::StratusFile(args.config),
         nodes: args.nodes,
         doors: args.doors,
+        racks: args.racks,
     })?;
     symlink(rig.dir(), instance.files())?;
     // Until now a Ctrl-C meant for `up` ended this process too.

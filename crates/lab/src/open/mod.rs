@@ -37,7 +37,7 @@ pub(crate) enum Command {
     Fault {
         /// kill (silent, like a power cut), crash, pause, resume, restart, wipe-restart,
         /// stale-restart, corrupt-restart, term-restart, drain, undrain, partition, cut,
-        /// cut-one-way, cut-peer-link, down-peer-link, loss:PERCENT or heal
+        /// cut-one-way, cut-peer-link, down-peer-link, kill-rack, loss:PERCENT or heal
         kind: String,
         /// A number from 0, `leader`, or `owner-of:ADDRESS`
         nodes: Vec<String>,
@@ -59,6 +59,9 @@ pub(crate) struct UpArgs {
     /// Spread the peers' packets over this many doors
     #[arg(long, default_value_t = 0)]
     doors: usize,
+    /// Use `routed` steering, with the nodes in this many racks
+    #[arg(long, default_value_t = 0, conflicts_with = "doors")]
+    racks: usize,
 }
 
 impl Command {

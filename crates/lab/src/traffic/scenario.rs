@@ -7,12 +7,15 @@ use std::path::PathBuf;
 
 use serde::Deserialize;
 
+use crate::Steering;
 use crate::world::{CastShape, Spread, TableShape};
 
 #[derive(Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(super) struct Scenario {
     pub(super) nodes: usize,
+    #[serde(default)]
+    pub(super) steering: Steering,
     /// Whether the router spreads packets over one door for each node, or uses just one.
     #[serde(default)]
     pub(super) many_doors: bool,

@@ -8,11 +8,13 @@ use rig::{NodeRef, Plan, Rig, Role, SERVICE_V4};
 
 use super::input::Scripts;
 use super::scenario::Scenario;
-use crate::Target;
 use crate::peers::{Hosts, Identity, Order, PeerId, Status};
 use crate::reference::{self, ASN, ROUTER_ID};
 use crate::world::{Feed, Peer};
+use crate::{Steering, Target};
 
+/// The fewest of which any one may be lost.
+const RACKS: usize = 3;
 const BGP_PORT: u16 = 179;
 /// Each process of the `limit` server listens on a port of its own, from this one up.
 const FIRST_LIMIT_PORT: u16 = 1179;
@@ -58,10 +60,15 @@ fn seats(peers: &[Peer], cores: usize) -> Vec<usize> {
 impl Stage {
     pub(super) fn start(scenario: &Scenario, target: Target, peers: &[Peer]) -> Result<Self> {
         let speaker = reference::speaker(peers, scenario.hold_time);
+        let racks = match scenario.steering {
+            Steering::Link => 0,
+            Steering::Routed => scenario.nodes.min(RACKS),
+        };
         let rig = Rig::start(Plan {
             target: target.playing(speaker),
             nodes: scenario.nodes,
-            doors: if scenario.many_doors {
+            racks,
+            doors: if scenario.many_doors && racks == 0 {
                 scenario.nodes
             } else {
                 0
