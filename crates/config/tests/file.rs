@@ -77,6 +77,22 @@ fn defaults_and_longest_matches() {
 }
 
 #[test]
+fn routed_steering_needs_a_router_for_every_address_and_no_doors() {
+    let with = |keys: &str| changed("[steering]", &format!("[steering]\n{keys}"));
+    let config = with("mode = 'routed'\ngateways = ['192.0.2.1']").unwrap();
+    assert_eq!(config.nodes[0].gateways, [ip("192.0.2.1")]);
+    assert_eq!((config.steering.asn, config.doors()), (65000, Vec::new()));
+    for (keys, says) in [
+        ("mode = 'routed'\ngateways = ['2001:db8::9']", "no router"),
+        ("mode = 'routed'\ndoors = ['198.18.0.101']", "has no doors"),
+        ("mode = 'routed'\non_link = ['10.0.0.0/8']", "no shared"),
+        ("asn = 65100", "announces nothing"),
+    ] {
+        assert!(with(keys).unwrap_err().to_string().contains(says), "{keys}");
+    }
+}
+
+#[test]
 fn a_refusal_gives_the_line_and_the_remedy() {
     for (from, to, line, says) in [
         (

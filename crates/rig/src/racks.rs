@@ -129,6 +129,10 @@ impl Racks {
         Ok(racks)
     }
 
+    pub(crate) fn routers(&self) -> impl Iterator<Item = &Namespace> {
+        self.racks.iter().map(|rack| &rack.namespace)
+    }
+
     fn rack_of(&self, node: usize) -> usize {
         rack_of(node, self.racks.len())
     }

@@ -120,6 +120,11 @@ impl Rig {
         &self.network.nodes[node]
     }
 
+    /// The namespaces of the racks' routers, if the steering is `routed`.
+    pub fn rack_routers(&self) -> impl Iterator<Item = &Namespace> {
+        self.racks.iter().flat_map(Racks::routers)
+    }
+
     /// How many nodes there are.
     pub fn nodes(&self) -> usize {
         self.nodes.len()

@@ -29,6 +29,7 @@ use std::{
 };
 
 pub use check::Violation;
+pub use plan::FIRST_ROUTED_SEED;
 pub use trace::print_trace;
 
 #[global_allocator]

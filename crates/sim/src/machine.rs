@@ -6,15 +6,17 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use cluster::{Change, Event, Lane, Member, NodeId, Output, Request, Settings, Status, Ticket};
-use node::Worker;
+use node::{UplinkNews, UplinkOrder, Worker};
 
 use crate::{
-    network::{frame::Mac, links::News},
+    network::{fabric::Answer, frame::Mac, links::News, router},
     time::{Dice, Time, micros, millis},
 };
 
 /// The packet socket of a stopped worker holds this many frames.
 const QUEUED_FRAMES: usize = 2000;
+/// Routers here tell nodes apart by their connections, so one address serves for all.
+const UPLINK_ADDRESS: [u8; 4] = [198, 18, 0, 10];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Thread {
@@ -40,6 +42,7 @@ pub(crate) enum Input {
     Event(Event),
     Frame(Bytes),
     Carrier(bool),
+    Uplink(Answer),
 }
 
 impl Input {
@@ -58,6 +61,7 @@ pub(crate) enum Effect {
     Message(NodeId, Lane, Bytes),
     Request(Request),
     Frame(Bytes),
+    Uplink(UplinkOrder),
 }
 
 /// A thread's input, and whether it gets to run.
@@ -212,7 +216,9 @@ fn control_turn(
             }
             Input::Request(request) => member.handle_request(request, now),
             Input::Saved(ticket, ok) => member.handle_saved(ticket, ok, now),
-            Input::Event(_) | Input::Frame(_) | Input::Carrier(_) => unreachable!("the worker's"),
+            Input::Event(_) | Input::Frame(_) | Input::Carrier(_) | Input::Uplink(_) => {
+                unreachable!("the worker's")
+            }
         }
     }
     let deadline = member.step(now);
@@ -234,6 +240,13 @@ fn worker_turn(
             Input::Event(event) => worker.handle_event(event, now),
             Input::Frame(frame) => worker.handle_packet(&frame, now),
             Input::Carrier(up) => worker.handle_peer_link(up),
+            Input::Uplink(answer) => {
+                let news = match &answer {
+                    Answer::Accepted => UplinkNews::Connected(UPLINK_ADDRESS.into()),
+                    Answer::Bytes(bytes) => UplinkNews::Received(bytes),
+                };
+                worker.handle_uplink(router::ADDRESS.into(), news, now);
+            }
             Input::Request(_) | Input::Saved(..) => unreachable!("the member's"),
         }
     }
@@ -242,6 +255,9 @@ fn worker_turn(
     while let Some((to, lane, bytes)) = worker.poll_message() {
         effects.push(Effect::Message(to, lane, bytes));
     }
+    effects.extend(
+        std::iter::from_fn(|| worker.poll_uplink()).map(|(_, order)| Effect::Uplink(order)),
+    );
     while let Some(frame) = worker.poll_packet(now) {
         effects.push(Effect::Frame(frame.to_vec().into()));
     }

@@ -14,6 +14,9 @@ use crate::{
     time::{Dice, micros},
 };
 
+/// Seeds from this one up run under `routed` steering, and those below it under `link`.
+pub const FIRST_ROUTED_SEED: u64 = 1_000_000_000;
+
 pub(crate) const ASN: u32 = 65_000;
 pub(crate) const SERVICE: Ipv4Addr = Ipv4Addr::new(198, 18, 0, 1);
 pub(crate) const HOLD_TIME: u16 = 9;
@@ -81,6 +84,7 @@ impl Profile {
 pub(crate) struct Plan {
     pub(crate) nodes: usize,
     zones: Option<usize>,
+    pub(crate) routed: bool,
     /// The router's next hops.
     pub(crate) doors: Vec<Ipv4Addr>,
     wake_peers: bool,
@@ -90,7 +94,8 @@ pub(crate) struct Plan {
 }
 
 impl Plan {
-    pub(crate) fn draw(dice: &mut Dice) -> Self {
+    pub(crate) fn draw(seed: u64, dice: &mut Dice) -> Self {
+        let routed = seed >= FIRST_ROUTED_SEED;
         let nodes = match dice.within(0..200) {
             0 => 16,
             1..5 => 1,
@@ -99,7 +104,7 @@ impl Plan {
             30..110 => 5,
             _ => 3,
         };
-        let doors = match dice.percent(50) {
+        let doors = match routed || dice.percent(50) {
             true => vec![SERVICE],
             false => (101..104).map(|n| Ipv4Addr::new(198, 18, 0, n)).collect(),
         };
@@ -113,6 +118,7 @@ impl Plan {
         Self {
             nodes,
             zones: dice.percent(30).then_some(3),
+            routed,
             doors,
             wake_peers: dice.percent(80),
             latency: micros(dice.pick(&[30, 100, 1000])),
@@ -126,12 +132,13 @@ impl Plan {
     pub(crate) fn configuration(&self, revision: u32) -> String {
         let doors = self.doors.iter().filter(|&&door| door != SERVICE);
         let doors: Vec<_> = doors.map(ToString::to_string).collect();
+        let mode = if self.routed { "routed" } else { "link" };
         let mut text = format!(
             "# {revision}\n\
              router = {{ asn = {ASN}, router_id = '{SERVICE}', addresses = ['{SERVICE}'] }}\n\
              policy.all.default = 'accept'\n\
              igp.default_cost = {}\n\
-             [steering]\nmode = 'link'\ninterface = 'peer0'\n\
+             [steering]\nmode = '{mode}'\ninterface = 'peer0'\n\
              gateways = ['{}']\ndoors = {doors:?}\nwake_peers = {}\n",
             revision / 2,
             router::ADDRESS,

@@ -11,6 +11,7 @@ use crate::{
     check::{Checks, Sent, Verdict, Violation, require},
     machine::{Effect, Input, Machine, Thread},
     network::{
+        fabric::Fabric,
         frame::{self, BROADCAST, Contents, Packet},
         links::{Links, TEND_INTERVAL, Way},
         router::{self, Router},
@@ -71,6 +72,7 @@ pub(crate) struct World {
     pub(crate) machines: Vec<Machine>,
     pub(crate) links: Links,
     pub(crate) router: Router,
+    pub(crate) fabric: Fabric,
     pub(crate) peers: Vec<Peer>,
     pub(crate) checks: Checks,
     pub(crate) workload: Workload,
@@ -88,7 +90,7 @@ pub(crate) struct World {
 impl World {
     pub(crate) fn new(seed: u64) -> Self {
         let mut dice = Dice::new(seed);
-        let plan = Plan::draw(&mut dice);
+        let plan = Plan::draw(seed, &mut dice);
         let mut agenda = Agenda::new();
         agenda.add(Time::ZERO, Event::TendLinks);
         agenda.add(Time::ZERO, Event::Churn);
@@ -98,7 +100,8 @@ impl World {
             machines: (0..plan.nodes)
                 .map(|n| Machine::new(n, &mut dice))
                 .collect(),
-            links: Links::new(plan.nodes, plan.latency),
+            links: Links::new(plan.nodes, plan.latency, plan.routed),
+            fabric: Fabric::default(),
             router: Router::new(plan.doors.clone()),
             peers: (0..)
                 .zip(&plan.peers)
@@ -168,6 +171,11 @@ impl World {
                 self.post(node, Thread::Worker, Input::Frame(frame));
             }
             Event::FrameToNode(..) => {}
+            Event::PacketToRouter(peer, packet) if self.plan.routed => {
+                if let Some(node) = self.fabric.next_hop(peer, self.now) {
+                    self.switch(None, packet.to_frame(router::MAC, self.machines[node].mac));
+                }
+            }
             Event::PacketToRouter(peer, packet) => {
                 self.switch(None, self.router.forward(peer, &packet))
             }
@@ -350,7 +358,12 @@ impl World {
             }
             Effect::Request(request) => self.post(node, Thread::Control, Input::Request(request)),
             Effect::Frame(frame) if self.machines[node].carrier => self.switch(Some(node), frame),
-            Effect::Frame(_) => {}
+            Effect::Uplink(order) if self.machines[node].carrier => {
+                if let Some(answer) = self.fabric.handle(node, order, self.now) {
+                    self.post(node, Thread::Worker, Input::Uplink(answer));
+                }
+            }
+            Effect::Frame(_) | Effect::Uplink(_) => {}
         }
     }
 
@@ -389,7 +402,9 @@ impl World {
         let to = frame::destination(&frame);
         let is_for = |mac| to == Some(mac) || to == Some(BROADCAST);
         for (node, machine) in self.machines.iter().enumerate() {
-            if from != Some(node) && is_for(machine.mac) {
+            // In racks, nodes hear only their router.
+            let hears = from != Some(node) && (from.is_none() || !self.plan.routed);
+            if hears && is_for(machine.mac) {
                 self.agenda.add(
                     self.now + SEGMENT_DELAY,
                     Event::FrameToNode(node, frame.clone()),

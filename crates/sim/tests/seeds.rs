@@ -1,6 +1,6 @@
 //! The seeds that every change must pass.
 
-use stratus_sim::{processors, run, run_all};
+use stratus_sim::{FIRST_ROUTED_SEED, processors, run, run_all};
 
 fn assert_all_pass(seeds: &[u64]) {
     let runs = run_all(seeds, processors(), |_| {});
@@ -12,6 +12,11 @@ fn assert_all_pass(seeds: &[u64]) {
 #[test]
 fn a_thousand_seeds_keep_every_promise() {
     assert_all_pass(&(0..1000).collect::<Vec<_>>());
+}
+
+#[test]
+fn routed_seeds_keep_every_promise() {
+    assert_all_pass(&(FIRST_ROUTED_SEED..).take(200).collect::<Vec<_>>());
 }
 
 #[test]

@@ -173,6 +173,22 @@ fn a_frame_that_is_handed_on_arrives_unchanged() {
 }
 
 #[test]
+fn a_carried_frame_keeps_its_ttl_signature_and_unfinished_checksum() {
+    let now = Instant::now();
+    for (peer, service) in gateways().into_iter().zip(service()) {
+        for (len, key) in [(65_000, None), (900, Some(&b"key"[..]))] {
+            let sent = transmit(peer, service, len);
+            let frame = send(&mut informed_router(now), sent.clone(), key, now).remove(0);
+            let Inbound::Tcp(packet) = node(OTHER_NODE).receive_carried(&frame, now) else {
+                panic!("the frame was refused");
+            };
+            assert_eq!(packet.segment, sent.as_segment(&sent.payload.concat()));
+            assert!(packet.ttl == 1 && packet.verify(key));
+        }
+    }
+}
+
+#[test]
 fn a_signed_transmit_is_cut_into_segments_that_verify_only_with_the_key() {
     let now = Instant::now();
     let sent = transmit(gateways()[1], service()[1], 2_500);

@@ -19,7 +19,7 @@ use anyhow::{Result, anyhow, ensure};
 use etherparse::{LinkSlice, NetSlice, SlicedPacket, TcpSlice, TransportSlice};
 use nix::sys::socket::{self, AddressFamily, SockFlag, SockProtocol, SockType, sockopt};
 use nix::sys::time::TimeVal;
-use rig::Namespace;
+use rig::{Namespace, Rig};
 
 use crate::bgp::KEEPALIVE;
 use crate::report::Violation;
@@ -33,7 +33,7 @@ const GRACE: Duration = Duration::from_secs(2);
 pub(crate) struct Capture {
     observer: Arc<Mutex<Observer>>,
     stop: Arc<AtomicBool>,
-    reader: JoinHandle<std::io::Result<()>>,
+    readers: Vec<JoinHandle<std::io::Result<()>>>,
 }
 
 /// Where a connection stood in the reflector's latest segment.
@@ -44,22 +44,32 @@ pub(crate) struct Position {
 }
 
 impl Capture {
-    pub(crate) fn start(peers: &Namespace) -> Result<Self> {
+    pub(crate) fn start(rig: &Rig) -> Result<Self> {
+        let mut capture = Self {
+            observer: Arc::default(),
+            stop: Arc::default(),
+            readers: Vec::new(),
+        };
+        capture.tap(rig.peers(), Observer::observe)?;
+        // A router between the nodes and the peers hides their MACs, so listen there as well.
+        for router in rig.rack_routers() {
+            capture.tap(router, Observer::observe_sender)?;
+        }
+        Ok(capture)
+    }
+
+    fn tap(&mut self, place: &Namespace, observe: Observe) -> Result<()> {
         let (kind, flags) = (SockType::Raw, SockFlag::SOCK_CLOEXEC);
         let tap = || socket::socket(AddressFamily::Packet, kind, flags, SockProtocol::EthAll);
-        let tap = peers.run(tap)??;
+        let tap = place.run(tap)??;
         // Only the real root may exceed the machine's limit.
         socket::setsockopt(&tap, sockopt::RcvBufForce, &BUFFER_BYTES)
             .or_else(|_| socket::setsockopt(&tap, sockopt::RcvBuf, &BUFFER_BYTES))?;
         socket::setsockopt(&tap, sockopt::ReceiveTimeout, &TimeVal::new(0, 20_000))?;
-        let (observer, stop) = (Arc::default(), Arc::default());
-        let shared = (Arc::clone(&observer), Arc::clone(&stop));
-        let reader = thread::spawn(move || read(tap.into(), &shared.0, &shared.1));
-        Ok(Self {
-            observer,
-            stop,
-            reader,
-        })
+        let (observer, stop) = (Arc::clone(&self.observer), Arc::clone(&self.stop));
+        let reader = thread::spawn(move || read(tap.into(), &observer, observe, &stop));
+        self.readers.push(reader);
+        Ok(())
     }
 
     /// The position of the connection whose far end is `peer`.
@@ -93,8 +103,11 @@ impl Capture {
     /// Ends the capture, and returns what it found.
     pub(crate) fn finish(self) -> Result<Vec<Violation>> {
         self.stop.store(true, Relaxed);
-        let outcome = self.reader.join();
-        outcome.map_err(|_| anyhow!("the capture panicked"))??;
+        for reader in self.readers {
+            reader
+                .join()
+                .map_err(|_| anyhow!("the capture panicked"))??;
+        }
         let observer = lock(&self.observer);
         let streams = || observer.connections.values().map(|c| &c.stream);
         ensure!(streams().next().is_some(), "the capture saw no session");
@@ -111,11 +124,16 @@ fn lock(observer: &Mutex<Observer>) -> MutexGuard<'_, Observer> {
     observer.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
-fn read(mut tap: File, observer: &Mutex<Observer>, stop: &AtomicBool) -> std::io::Result<()> {
+fn read(
+    mut tap: File,
+    observer: &Mutex<Observer>,
+    observe: Observe,
+    stop: &AtomicBool,
+) -> std::io::Result<()> {
     let mut packet = vec![0; 1 << 17];
     while !stop.load(Relaxed) {
         match tap.read(&mut packet) {
-            Ok(length) => lock(observer).observe(&packet[..length]),
+            Ok(length) => observe(&mut lock(observer), &packet[..length]),
             Err(e) if matches!(e.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted) => {}
             Err(error) => return Err(error),
         }
@@ -149,38 +167,43 @@ enum Close {
     Unprovoked(&'static str),
 }
 
+type Observe = fn(&mut Observer, &[u8]);
+
+/// A TCP segment, with the MAC that sent it and its two ends.
+fn segment(frame: &[u8]) -> Option<([u8; 6], SocketAddr, SocketAddr, TcpSlice<'_>)> {
+    let packet = SlicedPacket::from_ethernet(frame).ok()?;
+    let (from, to): (IpAddr, IpAddr) = match packet.net? {
+        NetSlice::Ipv4(ip) => (
+            ip.header().source().into(),
+            ip.header().destination().into(),
+        ),
+        NetSlice::Ipv6(ip) => (
+            ip.header().source().into(),
+            ip.header().destination().into(),
+        ),
+        _ => return None,
+    };
+    let (LinkSlice::Ethernet2(frame), TransportSlice::Tcp(tcp)) = (packet.link?, packet.transport?)
+    else {
+        return None;
+    };
+    let from = SocketAddr::new(from, tcp.source_port());
+    let to = SocketAddr::new(to, tcp.destination_port());
+    Some((frame.source(), from, to, tcp))
+}
+
+fn is_reflector(end: SocketAddr) -> bool {
+    end.ip() == rig::SERVICE_V4 || end.ip() == rig::SERVICE_V6
+}
+
 impl Observer {
-    fn observe(&mut self, packet: &[u8]) {
-        let Ok(packet) = SlicedPacket::from_ethernet(packet) else {
+    fn observe(&mut self, frame: &[u8]) {
+        let Some((_, from, to, tcp)) = segment(frame) else {
             return;
         };
-        let (from, to): (IpAddr, IpAddr) = match &packet.net {
-            Some(NetSlice::Ipv4(ip)) => {
-                let header = ip.header();
-                (
-                    header.source_addr().into(),
-                    header.destination_addr().into(),
-                )
-            }
-            Some(NetSlice::Ipv6(ip)) => {
-                let header = ip.header();
-                (
-                    header.source_addr().into(),
-                    header.destination_addr().into(),
-                )
-            }
-            _ => return,
-        };
-        let Some(TransportSlice::Tcp(tcp)) = &packet.transport else {
-            return;
-        };
-        let from = SocketAddr::new(from, tcp.source_port());
-        let to = SocketAddr::new(to, tcp.destination_port());
-        if from.ip() == rig::SERVICE_V4 || from.ip() == rig::SERVICE_V6 {
-            self.observe_reflector((to, from), tcp);
-            if let Some(LinkSlice::Ethernet2(frame)) = &packet.link {
-                self.observe_sender(frame.source(), tcp.payload());
-            }
+        if is_reflector(from) {
+            self.observe_reflector((to, from), &tcp);
+            self.observe_sender(frame);
         } else if let Some(connection) = self.connections.get_mut(&(from, to))
             && (tcp.fin() || tcp.rst())
         {
@@ -188,13 +211,13 @@ impl Observer {
         }
     }
 
-    fn observe_sender(&mut self, mac: [u8; 6], payload: &[u8]) {
+    fn observe_sender(&mut self, frame: &[u8]) {
         for (&node, &since) in &self.muted {
-            if rig::segment_mac(node) == mac
+            if let Some((mac, from, _, tcp)) = segment(frame)
+                && is_reflector(from)
+                && rig::segment_mac(node) == mac
                 && Instant::now() >= since
-                && payload
-                    .chunks(KEEPALIVE.len())
-                    .any(|part| part != KEEPALIVE)
+                && (tcp.payload().chunks(KEEPALIVE.len())).any(|part| part != KEEPALIVE)
             {
                 self.outspoken.insert(node);
             }

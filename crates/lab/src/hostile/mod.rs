@@ -67,7 +67,7 @@ pub(crate) fn run(args: &RunArgs, text: &str) -> Result<Report> {
         doors: 0,
         racks: 0,
     })?;
-    let capture = Capture::start(rig.peers())?;
+    let capture = Capture::start(&rig)?;
     let witness = Peer::connect(&rig, honest(0), REFLECTOR_AS)?;
     let mut run = Run {
         rig: &rig,

@@ -51,7 +51,7 @@ pub(crate) fn run(args: &RunArgs, text: &str) -> Result<Report> {
         doors: scenario.doors,
         racks: 0,
     })?;
-    let capture = Capture::start(rig.peers())?;
+    let capture = Capture::start(&rig)?;
     let daemons = routers.into_iter().map(|r| Ok((r, r.start(&rig)?)));
     let mut run = Run {
         rig: &rig,

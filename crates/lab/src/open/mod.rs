@@ -60,7 +60,7 @@ pub(crate) struct UpArgs {
     #[arg(long, default_value_t = 0)]
     doors: usize,
     /// Use `routed` steering, with the nodes in this many racks
-    #[arg(long, default_value_t = 0, conflicts_with = "doors")]
+    #[arg(long, default_value_t = 0)]
     racks: usize,
 }
 
@@ -85,6 +85,7 @@ fn up(instance: &Instance, args: &UpArgs) -> Result<()> {
     // The keeper must not inherit our output: a caller that reads it to the end would wait for ever.
     let mut keeper = process::Command::new(std::env::current_exe()?)
         .args(["keep", "--nodes", &args.nodes.to_string()])
+        .args(["--racks", &args.racks.to_string()])
         .args(["--doors", &args.doors.to_string(), "--config"])
         .arg(&args.config)
         .stdin(Stdio::null())

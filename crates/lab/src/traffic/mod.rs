@@ -84,7 +84,7 @@ impl Run {
         let (mut world, nodes) = (World::new(peers), stage.rig.nodes());
         let capture = scenario
             .capture
-            .then(|| Capture::start(stage.rig.peers()))
+            .then(|| Capture::start(&stage.rig))
             .transpose()?;
         Ok(Self {
             target: args.target,

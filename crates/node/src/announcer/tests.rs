@@ -1,1 +1,199 @@
+use std::sync::Arc;
 
+use bgp::{AsPath, Attributes, Capabilities, Decoder, Dialect, Families, Message, Open};
+use cluster::Index;
+
+use super::*;
+
+const CONFIG: &str = "
+router = { asn = 65000, router_id = '198.18.0.1', addresses = ['198.18.0.1'] }
+steering = { mode = 'routed', asn = 65100, interface = 'eth0', gateways = ['192.0.2.1'] }
+node = [{ name = 'a', address = '192.0.2.10:7179' }, { name = 'b', address = '192.0.2.11:7179' }]";
+const ROUTER: IpAddr = IpAddr::V4(Ipv4Addr::new(192, 0, 2, 1));
+const OWN: IpAddr = IpAddr::V4(Ipv4Addr::new(192, 0, 2, 10));
+
+/// Node `a`, and what its router has been told.
+struct Rack {
+    announcer: Announcer,
+    config: Config,
+    map: Map,
+    now: Instant,
+    leased: bool,
+    connected: bool,
+    route: Option<Attributes>,
+    notifications: Vec<(u8, u8)>,
+}
+
+impl Rack {
+    fn new() -> Rack {
+        let config = Config::parse(CONFIG).unwrap();
+        let node = |name: &str| cluster::Node {
+            name: name.into(),
+            mac: [2; 6],
+            tenure: Some(Index(1)),
+            draining: false,
+            incarnation: None,
+            joining: false,
+        };
+        let map = Map {
+            generation: 1,
+            version: Index(1),
+            nodes: ["a", "b"].map(|name| (NodeId::of(name), node(name))).into(),
+            slots: Vec::new(),
+            shards: Vec::new(),
+            doors: Vec::new(),
+            departures: 0,
+            settings: Arc::new(crate::settings(&config)),
+            settings_version: 1,
+        };
+        let mut rack = Rack {
+            announcer: Announcer::default(),
+            config,
+            map,
+            now: Instant::now(),
+            leased: true,
+            connected: false,
+            route: None,
+            notifications: Vec::new(),
+        };
+        rack.pass(0);
+        rack
+    }
+
+    /// Accepts the node's connection, and opens a session one byte at a time.
+    fn open(&mut self, asn: u32, hold_time: u16) -> &mut Rack {
+        assert!(self.connected);
+        let open = Open {
+            asn,
+            hold_time,
+            router_id: Ipv4Addr::new(192, 0, 2, 1),
+            capabilities: Capabilities::usual(Families::from_iter(bgp::Family::ALL)),
+        };
+        self.hear(UplinkNews::Connected(OWN));
+        for byte in [&open.encode(), bgp::KEEPALIVE].concat() {
+            self.hear(UplinkNews::Received(&[byte]));
+        }
+        self.pass(0)
+    }
+
+    fn hear(&mut self, news: UplinkNews<'_>) {
+        self.announcer.handle(ROUTER, news, self.now);
+    }
+
+    fn node(&mut self, name: &str) -> &mut cluster::Node {
+        self.map.nodes.get_mut(&NodeId::of(name)).unwrap()
+    }
+
+    fn pass(&mut self, ms: u64) -> &mut Rack {
+        self.now += Duration::from_millis(ms);
+        self.announcer
+            .follow("a", &self.map, &self.config, self.now);
+        self.announcer.step(self.leased, self.now);
+        while let Some((_, order)) = self.announcer.poll_order() {
+            match order {
+                UplinkOrder::Connect => self.connected = true,
+                UplinkOrder::Send(message) => self.read(&message),
+                UplinkOrder::Close => (self.connected, self.route) = (false, None),
+            }
+        }
+        self
+    }
+
+    fn read(&mut self, message: &[u8]) {
+        let dialect = Dialect {
+            families: Families::from_iter(bgp::Family::ALL),
+            four_byte_as: true,
+            ..Dialect::default()
+        };
+        match Decoder::default().decode(message, &dialect).unwrap() {
+            Message::Update(update) => {
+                self.route = update.announced().next().map(|(set, routes)| {
+                    assert_eq!(routes[0].prefix.to_string(), "198.18.0.1/32");
+                    Attributes::parse(set).unwrap()
+                });
+            }
+            Message::Notification(why) => self.notifications.push((why.code, why.subcode)),
+            _ => {}
+        }
+    }
+}
+
+#[test]
+fn the_route_suits_an_external_and_an_internal_router() {
+    let route = Rack::new().open(65200, 90).route.take().unwrap();
+    assert_eq!((route.next_hop, route.local_pref), (OWN, None));
+    assert_eq!(route.as_path, AsPath::sequence([65100]));
+    let route = Rack::new().open(65100, 90).route.take().unwrap();
+    assert_eq!(route.local_pref, Some(100));
+    assert_eq!(route.as_path, AsPath::default());
+}
+
+#[test]
+fn only_a_node_in_service_with_a_lease_announces() {
+    let mut rack = Rack::new();
+    rack.open(65200, 3).leased = false;
+    assert!(rack.pass(10).route.is_none());
+    rack.leased = true;
+    assert!(rack.pass(10).route.is_some());
+    rack.node("a").tenure = None;
+    assert!(rack.pass(10).route.is_none() && rack.connected);
+}
+
+#[test]
+fn a_draining_node_withdraws_and_lingers_unless_it_is_the_last() {
+    let mut rack = Rack::new();
+    rack.open(65200, 3).node("a").draining = true;
+    assert!(rack.pass(10).route.is_none());
+    let until = rack.now + CONVERGENCE;
+    assert_eq!(rack.pass(100).announcer.draws_until(until), Some(until));
+    rack.node("b").draining = true;
+    assert!(rack.pass(10).route.is_some());
+    assert_eq!(rack.announcer.draws_until(rack.now), None);
+}
+
+#[test]
+fn a_departure_is_outbid_and_peers_are_nudged_until_its_route_must_be_gone() {
+    let mut rack = Rack::new();
+    let before = rack.open(65200, 3).route.take().unwrap().med.unwrap();
+    assert!(!rack.announcer.poll_nudge(rack.now));
+    rack.map.departures += 1;
+    assert!(rack.pass(10).route.take().unwrap().med.unwrap() < before);
+    let at = |step| rack.now + Duration::from_millis(25) * step;
+    let nudges: Vec<_> = (0..400)
+        .map(at)
+        .filter(|&at| rack.announcer.poll_nudge(at))
+        .collect();
+    assert_eq!((nudges[0], nudges.len()), (rack.now, 21));
+    assert!(nudges[20] > rack.now + HOLD_TIME);
+}
+
+#[test]
+fn a_silent_router_is_given_up_reported_and_called_again() {
+    let mut rack = Rack::new();
+    assert!(rack.open(65200, 90).pass(2999).connected);
+    assert!(rack.announcer.hears_routers(rack.now));
+    assert!(!rack.pass(1).connected);
+    assert_eq!(rack.notifications, [(4, 0)]);
+    rack.pass(250);
+    assert!(!rack.announcer.hears_routers(rack.now));
+    assert!(rack.open(65200, 90).route.is_some());
+    assert!(rack.announcer.hears_routers(rack.now));
+}
+
+#[test]
+fn nonsense_and_a_missing_hold_timer_are_refused() {
+    assert_eq!(Rack::new().open(65200, 0).notifications, [(2, 6)]);
+    let mut rack = Rack::new();
+    rack.open(65200, 3).hear(UplinkNews::Received(&[0; 19]));
+    assert!(!rack.pass(0).connected);
+    assert_eq!(rack.notifications, [(1, 1)]);
+}
+
+#[test]
+fn a_change_to_link_steering_ends_the_session() {
+    let mut rack = Rack::new();
+    let link = CONFIG.replace("mode = 'routed', asn = 65100,", "");
+    rack.open(65200, 3).config = Config::parse(&link).unwrap();
+    assert!(!rack.pass(0).pass(1000).connected);
+    assert_eq!(rack.notifications, [(6, 6)]);
+}

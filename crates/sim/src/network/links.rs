@@ -62,10 +62,11 @@ pub(crate) struct Links {
 }
 
 impl Links {
-    pub(crate) fn new(nodes: usize, latency: Duration) -> Self {
+    pub(crate) fn new(nodes: usize, latency: Duration, routed: bool) -> Self {
+        let lanes = || LANES.into_iter().chain(routed.then_some(Lane::Packets));
         let pairs = (0..nodes).flat_map(|from| (0..nodes).map(move |to| (from, to)));
         let pairs = pairs.filter(|(from, to)| from != to);
-        let ways = pairs.flat_map(|(from, to)| LANES.map(|lane| Way { from, to, lane }));
+        let ways = pairs.flat_map(|(from, to)| lanes().map(move |lane| Way { from, to, lane }));
         let unconnected = || Pipe {
             broken: true,
             ..Pipe::default()

@@ -63,6 +63,9 @@ impl Script {
             if silent { "dies silently" } else { "crashes" }
         );
         world.machines[node].process = None;
+        if !silent {
+            world.fabric.disconnect(node);
+        }
         world
             .links
             .disconnect(node, silent, world.now, &mut world.dice);

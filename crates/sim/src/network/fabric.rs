@@ -1,0 +1,105 @@
+//! The racks' routers, under `routed` steering. Each keeps a node's route until it is withdrawn or
+//! a hold timer runs out, and uses those with the lowest MED. MEDs do not leave their rack.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use bgp::{Attributes, Capabilities, Decoder, Dialect, Family, Message, Open};
+use node::UplinkOrder;
+
+use super::router;
+use crate::time::{Time, seconds};
+
+const RACKS: usize = 3;
+const ASN: u32 = 65_200;
+const HOLD_TIME: Duration = seconds(3);
+
+/// What a router has for a node.
+pub(crate) enum Answer {
+    Accepted,
+    Bytes(Vec<u8>),
+}
+
+struct Session {
+    expires: Time,
+    /// The MED of the node's route, if it has one.
+    med: Option<u32>,
+}
+
+#[derive(Default)]
+pub(crate) struct Fabric {
+    sessions: BTreeMap<usize, Session>,
+}
+
+impl Fabric {
+    pub(crate) fn handle(&mut self, node: usize, order: UplinkOrder, now: Time) -> Option<Answer> {
+        self.sessions.retain(|_, session| now < session.expires);
+        let expires = now + HOLD_TIME;
+        match order {
+            UplinkOrder::Connect => {
+                self.sessions.insert(node, Session { expires, med: None });
+                Some(Answer::Accepted)
+            }
+            UplinkOrder::Send(message) => {
+                let session = self.sessions.get_mut(&node)?;
+                session.expires = expires;
+                session.read(&message).map(Answer::Bytes)
+            }
+            UplinkOrder::Close => {
+                self.disconnect(node);
+                None
+            }
+        }
+    }
+
+    pub(crate) fn disconnect(&mut self, node: usize) {
+        self.sessions.remove(&node);
+    }
+
+    /// The node that gets this peer's packets, dead or alive.
+    pub(crate) fn next_hop(&self, peer: usize, now: Time) -> Option<usize> {
+        let best_in = |rack| {
+            let routes = self.sessions.iter().filter_map(move |(&node, session)| {
+                let counts = node % RACKS == rack && now < session.expires;
+                Some((node, session.med.filter(|_| counts)?))
+            });
+            let lowest = routes.clone().map(|(_, med)| med).min()?;
+            let best = routes.filter(|&(_, med)| med == lowest);
+            pick(best.map(|(node, _)| node).collect(), peer / 2)
+        };
+        pick((0..RACKS).filter_map(best_in).collect(), peer)
+    }
+}
+
+fn pick(choices: Vec<usize>, hash: usize) -> Option<usize> {
+    Some(choices[hash.checked_rem(choices.len())?])
+}
+
+impl Session {
+    /// Having no timer to send by, the router answers each KEEPALIVE with one of its own.
+    fn read(&mut self, message: &[u8]) -> Option<Vec<u8>> {
+        let families = [Family::Ipv4].into_iter().collect();
+        let dialect = Dialect {
+            families,
+            four_byte_as: true,
+            external: true,
+            ..Dialect::default()
+        };
+        let open = Open {
+            asn: ASN,
+            hold_time: 90,
+            router_id: router::ADDRESS,
+            capabilities: Capabilities::usual(families),
+        };
+        let mut decoder = Decoder::default();
+        match decoder.decode(message, &dialect).expect("a valid message") {
+            Message::Open(_) => Some(open.encode()),
+            Message::Keepalive => Some(bgp::KEEPALIVE.to_vec()),
+            Message::Update(update) => {
+                let route = update.announced().next();
+                self.med = route.and_then(|(set, _)| Attributes::parse(set).ok()?.med);
+                None
+            }
+            Message::Notification(_) | Message::RouteRefresh(_) => None,
+        }
+    }
+}
