@@ -61,7 +61,7 @@ pub enum FaultKind {
     Heal,
 }
 
-const KINDS: [(&str, FaultKind); 17] = [
+const KINDS: [(&str, FaultKind); 18] = [
     ("kill", FaultKind::Kill),
     ("kill-rack", FaultKind::KillRack),
     ("crash", FaultKind::Crash),

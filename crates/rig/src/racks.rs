@@ -125,7 +125,7 @@ impl Racks {
             let own = |&service| add_address(racks.address_of(node, service), "peer0");
             namespace.ip(&services.iter().map(own).collect::<String>())?;
         }
-        network.wait_until_forwarding()?;
+        network.wait_for_ports(|port| port.contains("state forwarding"))?;
         Ok(racks)
     }
 
