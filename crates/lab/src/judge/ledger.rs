@@ -8,6 +8,7 @@ use std::ops::Range;
 use rayon::prelude::*;
 use smallvec::SmallVec;
 
+use crate::reference::View;
 use crate::world::{Change, Path, PrefixId, Table, World};
 
 pub(crate) struct Ledger {
@@ -27,6 +28,8 @@ pub(super) struct History {
     pub(super) states: Vec<State>,
     /// The changes of best path, if every change took effect at its due time.
     pub(super) decisions: SmallVec<[Decision; 1]>,
+    /// Whether one of the paths may not be advertised at all, which is rare.
+    pub(super) hides_from_listeners: bool,
 }
 
 /// What one source says about one prefix, from some time on. Times count from the phase's start.
@@ -138,6 +141,8 @@ impl History {
             history.states.extend(lane);
             history.lanes.push(start..history.states.len() as u32);
         }
+        let hidden = |state: &State| state.path.seen_by(View::LISTENER) != state.path.version;
+        history.hides_from_listeners = history.states.iter().any(hidden);
         history
     }
 

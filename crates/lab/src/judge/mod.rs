@@ -214,23 +214,30 @@ impl Replay<'_> {
             }
             stretch.notes().for_each(|(at_us, note)| {
                 self.verdict.advertisements += note.size() as u64;
-                // One violation for each peer says enough, and what follows may be its echo.
-                if violation.is_none() {
+                let echo = self.case.world.allow_frr_habits
+                    && note.path.version != NOTHING
+                    && note.path.source == peer.id;
+                // One violation for each peer says enough, and what follows may only repeat it.
+                if violation.is_none() && !echo {
                     violation = self.check(peer, view, note, at_us).err();
                 }
-                if violation.is_some() {
-                    note.withdrawn()
-                        .iter()
-                        .for_each(|&p| self.slots[p as usize].held = NOTHING);
-                    let told = note.path.version;
-                    note.announced()
-                        .iter()
-                        .for_each(|&p| self.slots[p as usize].held = told);
+                if violation.is_some() || echo {
+                    self.hold(note.withdrawn(), NOTHING);
+                    self.hold(
+                        note.announced(),
+                        if echo { NOTHING } else { note.path.version },
+                    );
                 }
             });
         }
         self.verdict.violations.extend(violation);
         self.compare(peer, view);
+    }
+
+    fn hold(&mut self, prefixes: &[PrefixId], version: Version) {
+        for &prefix in prefixes {
+            self.slots[prefix as usize].held = version;
+        }
     }
 
     fn check(&mut self, peer: &Peer, view: View, note: &Note, at_us: u64) -> Result<(), Violation> {

@@ -10,11 +10,12 @@
 //! Cuts are numbered and remember their last move, so a client that is told what the one before it
 //! was told costs one comparison for each advertisement.
 
+use std::hash::BuildHasher;
+
 use foldhash::fast::FixedState;
 use hashbrown::HashTable;
 use rayon::prelude::*;
 use smallvec::SmallVec;
-use std::hash::BuildHasher;
 
 use super::ledger::{History, Ledger, State};
 use crate::reference::View;
@@ -25,7 +26,11 @@ pub(super) type CutId = u32;
 /// For each lane, a place in the history's states.
 type Places = SmallVec<[u32; 8]>;
 
-const UNUSED: Version = NOTHING - 1;
+const UNMOVED: Cut = Cut {
+    last_told: NOTHING - 1,
+    last_move: 0,
+    earliest_us: 0,
+};
 
 /// How an advertisement cannot be explained.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -43,7 +48,7 @@ pub(super) enum Wrong {
 struct Cut {
     last_told: Version,
     last_move: CutId,
-    /// When the latest change in the cut was due.
+    /// When the latest change that this move needs was due.
     earliest_us: u64,
 }
 
@@ -65,12 +70,7 @@ pub(super) struct Cuts<'a> {
 
 impl<'a> Cuts<'a> {
     pub(super) fn new(world: &'a World, ledger: &'a Ledger) -> Self {
-        let first = Cut {
-            last_told: UNUSED,
-            last_move: 0,
-            earliest_us: 0,
-        };
-        let cuts = vec![first; ledger.before.len()];
+        let cuts = vec![UNMOVED; ledger.before.len()];
         Self {
             world,
             ledger,
@@ -90,15 +90,17 @@ impl<'a> Cuts<'a> {
         at_us: u64,
     ) -> Result<CutId, Wrong> {
         if self.cuts[from as usize].last_told != told {
-            let last_move = self.search(prefix, from, told)?;
-            let cut = &mut self.cuts[from as usize];
-            (cut.last_told, cut.last_move) = (told, last_move);
+            self.cuts[from as usize] = self.search(prefix, from, told)?;
         }
-        let to = self.cuts[from as usize].last_move;
-        if self.cuts[to as usize].earliest_us > at_us {
+        let Cut {
+            last_move,
+            earliest_us,
+            ..
+        } = self.cuts[from as usize];
+        if earliest_us > at_us {
             Err(Wrong::Early)
         } else {
-            Ok(to)
+            Ok(last_move)
         }
     }
 
@@ -110,10 +112,15 @@ impl<'a> Cuts<'a> {
     }
 
     #[inline(never)]
-    fn search(&mut self, prefix: PrefixId, from: CutId, told: Version) -> Result<CutId, Wrong> {
+    fn search(&mut self, prefix: PrefixId, from: CutId, told: Version) -> Result<Cut, Wrong> {
+        let moved = |last_move, earliest_us| Cut {
+            last_told: told,
+            last_move,
+            earliest_us,
+        };
         let Some(history) = &self.ledger.histories[prefix as usize] else {
             return match told {
-                _ if told == self.ledger.before[prefix as usize].version => Ok(from),
+                _ if told == self.ledger.before[prefix as usize].version => Ok(moved(from, 0)),
                 NOTHING => Err(Wrong::Gap),
                 _ => Err(Wrong::NeverBest),
             };
@@ -123,6 +130,7 @@ impl<'a> Cuts<'a> {
             NOTHING => reach_withdrawal(history, &mut places)?,
             _ => reach_route(self.world, history, &mut places, told)?,
         }
+        let earliest_us = self.ledger.start_us + latest_due_us(history, &places);
         let hash = FixedState::default().hash_one((prefix, told, &places));
         let same = |&(index, _): &(u32, u64)| {
             let known = &self.positions[index as usize];
@@ -130,23 +138,18 @@ impl<'a> Cuts<'a> {
         };
         let first_cuts = self.ledger.before.len() as CutId;
         if let Some((index, _)) = self.known.find(hash, same) {
-            return Ok(first_cuts + index);
+            return Ok(moved(first_cuts + index, earliest_us));
         }
         let index = self.positions.len() as u32;
         self.known
             .insert_unique(hash, (index, hash), |&(_, hash)| hash);
-        let earliest_us = self.ledger.start_us + latest_due_us(history, &places);
-        self.cuts.push(Cut {
-            last_told: UNUSED,
-            last_move: 0,
-            earliest_us,
-        });
+        self.cuts.push(UNMOVED);
         self.positions.push(Position {
             prefix,
             told,
             places,
         });
-        Ok(first_cuts + index)
+        Ok(moved(first_cuts + index, earliest_us))
     }
 
     /// Whether a path that `view` hides may be best, which a peer sees as a withdrawal.
@@ -154,6 +157,9 @@ impl<'a> Cuts<'a> {
         let Some(history) = &self.ledger.histories[prefix as usize] else {
             return false;
         };
+        if view == View::LISTENER && !history.hides_from_listeners {
+            return false;
+        }
         let hidden = |state: &State| state.path.seen_by(view) != state.path.version;
         let places = self.places(history, cut);
         let mut ahead = (0..places.len()).flat_map(|lane| history.rest(lane, places[lane]));

@@ -61,7 +61,7 @@ impl Note {
         let Update {
             withdrawn,
             announced,
-            attributes,
+            mut attributes,
         } = Update::decode(message)
             .with_context(|| format!("a malformed UPDATE {message:02x?}"))?;
         let id = |prefix: &Prefix| {
@@ -84,6 +84,9 @@ impl Note {
         let expected = world
             .exported(self.path.version, self.external)
             .unwrap_or_default();
+        if world.allow_frr_habits && expected.med.is_none() {
+            attributes.med.take_if(|med| *med == 0);
+        }
         ensure!(
             attributes == expected,
             "{prefix} with {attributes:?}, not {expected:?}"

@@ -31,6 +31,8 @@ const CHAOS: [(&str, Option<&str>); 12] = [
 
 pub(super) struct Faults {
     rng: StdRng,
+    /// When this phase began.
+    start_us: u64,
     last_victims: Vec<usize>,
     /// For each node, a label that it shares with the nodes on its side of all partitions.
     sides: Vec<usize>,
@@ -50,6 +52,7 @@ impl Faults {
     pub(super) fn new(nodes: usize, seed: u64, capture: Option<Capture>) -> Self {
         Self {
             rng: StdRng::seed_from_u64(seed),
+            start_us: 0,
             last_victims: Vec::new(),
             sides: vec![0; nodes],
             failures_us: Vec::new(),
@@ -58,7 +61,8 @@ impl Faults {
         }
     }
 
-    pub(super) fn begin_phase(&mut self) {
+    pub(super) fn begin_phase(&mut self, start_us: u64) {
+        self.start_us = start_us;
         self.failures_us.clear();
         self.no_majority_us.retain(|span| span.end == u64::MAX);
     }
@@ -93,7 +97,10 @@ impl Faults {
         if let Some(capture) = &self.capture {
             capture.watch_minority(&rig.minority());
         }
-        eprintln!("    fault: {fault}");
+        eprintln!(
+            "    {:5.1} s: {fault}",
+            at_us.saturating_sub(self.start_us) as f64 / 1e6
+        );
         if !matches!(
             fault.kind,
             Drain | Undrain | TermRestart | Resume | Heal | Loss(_)

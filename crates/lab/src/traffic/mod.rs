@@ -82,6 +82,7 @@ impl Run {
             stage.gather_border_routers(&mut peers)?;
         }
         let (mut world, nodes) = (World::new(peers), stage.rig.nodes());
+        world.allow_frr_habits = args.target == Target::Frr;
         let capture = scenario
             .capture
             .then(|| Capture::start(&stage.rig))
@@ -126,6 +127,11 @@ impl Run {
                 return Ok(());
             }
         }
+        let lost = self.stage.status()?.lost;
+        ensure!(
+            lost == 0,
+            "{lost} sessions ended while the last phase was being judged"
+        );
         let memory: Vec<_> = self
             .report
             .phases

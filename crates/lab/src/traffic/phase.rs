@@ -77,11 +77,11 @@ impl Run {
             for_limit = ideal::scripts(&self.world, &ledger, present.map(|p| (p, p.late && joins)));
         }
         self.stage.load(&shared(scripts), &for_limit)?;
-        self.faults.begin_phase();
         let spent = [self.stage.spent()?; 2];
         // Time for the order to reach every host.
         let start_us = now_us() + 20_000;
         self.stage.start_scripts(start_us)?;
+        self.faults.begin_phase(start_us);
         let (tapes, lost_sources) = (Vec::new(), Vec::new());
         let (input_quiet_us, shown_us) = (start_us, start_us);
         Ok(Act {

@@ -29,7 +29,12 @@ impl Run {
         let lost = if act.phase.may_drop { Vec::new() } else { lost };
         let can_go_on = lost.is_empty() && verdict.unconverged.is_empty();
         let untimely = self.untimely_updates(act, &case);
-        for mut kind in [lost, verdict.violations, verdict.unconverged, untimely] {
+        // A lost session takes its routes with it, which makes every table look wrong.
+        let kinds = match lost.is_empty() {
+            true => vec![verdict.violations, verdict.unconverged, untimely],
+            false => vec![lost],
+        };
+        for mut kind in kinds {
             if let more @ 1.. = kind.len().saturating_sub(EXAMPLES) {
                 kind.truncate(EXAMPLES + 1);
                 kind[EXAMPLES].detail = format!("and {more} more peers");

@@ -127,6 +127,9 @@ pub(crate) struct World {
     ranks: Vec<Rank>,
     /// After all changes made so far.
     pub(crate) table: Table,
+    /// FRR sends a peer its own path back, to be dropped as a loop, and adds a MED of 0 to what it
+    /// reflects. Both are harmless, but Stratus promises to do neither.
+    pub(crate) allow_frr_habits: bool,
 }
 
 impl World {
@@ -139,6 +142,7 @@ impl World {
             routes: vec![],
             ranks: vec![],
             table: vec![],
+            allow_frr_habits: false,
         }
     }
 

@@ -15,7 +15,8 @@ const MAX_COALESCE_MS: usize = 3000;
 
 impl Speaker {
     pub(crate) fn for_frr(&self) -> String {
-        let mut text = String::new();
+        // Otherwise it asks its peers for a route refresh five seconds after reading the policies.
+        let mut text = String::from("bgp route-map delay-timer 0\n");
         for group in &self.groups {
             for (direction, policy) in group.policies() {
                 for (family, keyword) in FAMILIES {
