@@ -23,7 +23,7 @@ pub use attributes::{
 pub use dialect::{Dialect, MAX_EXTENDED_MESSAGE, MAX_MESSAGE};
 pub use family::{Families, Family};
 pub use message::{Decoder, HEADER_LEN, KEEPALIVE, Message, message_len};
-pub use notification::{Cease, Notification};
+pub use notification::{Cease, Notification, OpenError};
 pub use open::{
     Agreement, Capabilities, ExpectedAs, GracefulRestart, Open, Relation, negotiate,
     we_win_collision,

@@ -60,15 +60,24 @@ pub(crate) enum HeaderError {
     BadType = 3,
 }
 
-#[derive(Clone, Copy)]
-pub(crate) enum OpenError {
+/// Reasons to refuse an OPEN (RFC 4271 section 6.2).
+#[derive(Clone, Copy, Debug)]
+pub enum OpenError {
+    /// It cannot be read.
     Malformed = 0,
+    /// It is not BGP-4.
     Version = 1,
+    /// Its AS is not the one expected.
     PeerAs = 2,
+    /// Its router id is zero, or ours.
     Identifier = 3,
+    /// It has a parameter other than capabilities.
     Parameter = 4,
+    /// Its hold time is 1 or 2 seconds.
     HoldTime = 6,
+    /// It lacks a capability that we need (RFC 5492).
     Capability = 7,
+    /// Its role does not fit ours (RFC 9234).
     RoleMismatch = 11,
 }
 
@@ -91,7 +100,8 @@ impl HeaderError {
 }
 
 impl OpenError {
-    pub(crate) fn with(self, data: &[u8]) -> Notification {
+    /// The NOTIFICATION for it.
+    pub fn with(self, data: &[u8]) -> Notification {
         Notification::new(OPEN_ERROR, self as u8, data)
     }
 }
@@ -137,11 +147,25 @@ impl Notification {
         Notification::new(CEASE, reason as u8, &[])
     }
 
+    /// Whether it refuses an OPEN for this reason.
+    pub fn is(&self, error: OpenError) -> bool {
+        (self.code, self.subcode) == (OPEN_ERROR, error as u8)
+    }
+
     /// The operator ends the session, with up to 255 bytes of explanation (RFC 9003).
     pub fn shutdown(text: &str) -> Notification {
+        Notification::explained(Cease::Shutdown, text)
+    }
+
+    /// The same, for a session that may come back at once.
+    pub fn reset(text: &str) -> Notification {
+        Notification::explained(Cease::Reset, text)
+    }
+
+    fn explained(reason: Cease, text: &str) -> Notification {
         let text = &text[..text.floor_char_boundary(u8::MAX.into())];
         let data = [&[text.len() as u8], text.as_bytes()].concat();
-        Notification::new(CEASE, Cease::Shutdown as u8, &data)
+        Notification::new(CEASE, reason as u8, &data)
     }
 
     pub(crate) fn bad_refresh(message: &[u8]) -> Notification {

@@ -20,6 +20,7 @@ use crate::{
 
 const DEFAULT_API: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 7180);
 const DEFAULT_HOLD_TIME_S: u16 = 90;
+const DEFAULT_SEND_HOLD_TIME_S: u32 = 8 * 60;
 /// RFC 6793 keeps this number as a stand-in for AS numbers that do not fit two bytes.
 const AS_TRANS: u32 = 23456;
 
@@ -130,7 +131,7 @@ fn router(written: &file::Router) -> Checked<Router> {
         router_id: *written.router_id,
         cluster_id: written.cluster_id.unwrap_or(*written.router_id),
         addresses: one_of_each_family(&written.addresses)?,
-        disabled_peers: written.disabled_peers.iter().copied().collect(),
+        disabled_peers: disabled_peers(written)?,
     })
 }
 
@@ -145,6 +146,19 @@ fn gateways(listed: Option<&At<Vec<IpAddr>>>, router: &Router) -> Checked<Vec<Ip
         "give the router's address on the nodes' segment",
     )?;
     one_of_each_family(listed)
+}
+
+fn disabled_peers(written: &file::Router) -> Checked<BTreeMap<IpAddr, String>> {
+    let listed = written.disabled_peers.iter();
+    let mut peers: BTreeMap<_, _> = listed.map(|&peer| (peer, String::new())).collect();
+    for (peer, text) in &written.shutdown_messages {
+        let problem = "a shutdown message has at most 255 bytes";
+        require(text.len() <= 255, peer, problem, "shorten it")?;
+        let message = peer.parse().ok().and_then(|peer| peers.get_mut(&peer));
+        let remedy = "add it to `disabled_peers`, or remove its message";
+        *message.ok_or_else(|| peer.mistake("this is not a disabled peer", remedy))? = text.clone();
+    }
+    Ok(peers)
 }
 
 fn steering(written: &file::Steering, router: &Router) -> Checked<Steering> {
@@ -303,12 +317,39 @@ fn check_limits(group: &file::Group) -> Checked<()> {
     Ok(())
 }
 
+/// RFC 9687 sections 4.4 and 6.
+fn send_hold_time(group: &file::Group) -> Checked<u32> {
+    let hold_time = u32::from(*group.hold_time.as_deref().unwrap_or(&DEFAULT_HOLD_TIME_S));
+    let Some(seconds) = &group.send_hold_time else {
+        return Ok(DEFAULT_SEND_HOLD_TIME_S.max(2 * hold_time));
+    };
+    let problem = "the send hold time must be longer than the hold time";
+    let remedy = format!("use more than {hold_time}, or leave it out");
+    require(**seconds > hold_time, seconds, problem, &remedy)?;
+    Ok(**seconds)
+}
+
+fn check_local_role(group: &file::Group) -> Checked<()> {
+    if let Some(role) = &group.local_role {
+        let remedy = "remove it, or give the group the role \"ebgp\"";
+        let problem = "only eBGP has providers, customers and peers";
+        require(group.role == Role::Ebgp, role, problem, remedy)?;
+    }
+    if let Some(strict) = &group.require_role {
+        let fits = !**strict || group.local_role.is_some();
+        let problem = "there is no role of ours to compare the peer's with";
+        require(fits, strict, problem, "set `local_role` too")?;
+    }
+    Ok(())
+}
+
 fn group(
     name: &str,
     written: &file::Group,
     policies: &BTreeMap<&str, Arc<Policy>>,
 ) -> Checked<Group> {
     check_limits(written)?;
+    check_local_role(written)?;
     // RFC 8212: eBGP exchanges nothing until a policy says so.
     let (unfiltered, next_hop) = match written.role {
         Role::Ebgp => (Verdict::Reject, NextHop::Own),
@@ -331,6 +372,10 @@ fn group(
         max_prefixes: written.max_prefixes.as_deref().copied(),
         password: written.password.as_deref().cloned(),
         ttl_security: written.ttl_security.as_deref().copied(),
+        send_hold_time: send_hold_time(written)?,
+        graceful_restart: written.graceful_restart,
+        local_role: written.local_role.as_deref().copied(),
+        require_role: written.require_role.as_deref() == Some(&true),
     })
 }
 

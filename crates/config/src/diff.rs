@@ -58,7 +58,7 @@ impl Config {
     /// What going from `old` to `new` changes.
     pub fn diff(old: &Config, new: &Config) -> Diff {
         let listed = old.peers().chain(new.peers()).map(|(range, _)| range);
-        let disabled = new.router.disabled_peers.iter().map(|peer| (*peer).into());
+        let disabled = new.router.disabled_peers.keys().map(|peer| (*peer).into());
         let ranges: BTreeSet<IpNet> = listed.chain(disabled).collect();
         let resets = ranges.into_iter().filter_map(|peers| {
             let reason = reset_reason(old, new, peers)?;
@@ -71,7 +71,7 @@ impl Config {
     }
 
     /// Each thing that cannot change under a session: its name, and a hash of its value.
-    fn session_terms(&self, range: IpNet) -> Option<[(&'static str, u64); 7]> {
+    fn session_terms(&self, range: IpNet) -> Option<[(&'static str, u64); 8]> {
         let peer = if is_one_address(range) {
             self.peer(range.addr())?
         } else {
@@ -88,6 +88,7 @@ impl Config {
             ("its expected AS", fingerprint(&peer.asn)),
             ("its list of families", fingerprint(&group.families)),
             ("its password", fingerprint(&password)),
+            ("our role", fingerprint(&group.local_role)),
         ])
     }
 }

@@ -1,10 +1,11 @@
 //! The small changes that commands make, with the operator's comments and layout kept.
 
+use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
-use toml_edit::{Array, DocumentMut, Item, Table, value};
+use toml_edit::{Array, DocumentMut, InlineTable, Item, Table, value};
 
 use crate::{Config, Error};
 
@@ -54,24 +55,38 @@ impl Config {
         self.edit_nodes(|nodes| nodes.retain(other))
     }
 
-    /// This configuration with `peer` kept down, or let up again.
-    pub fn with_peer_disabled(&self, peer: IpAddr, disabled: bool) -> Result<Config, Error> {
-        if disabled && self.peers.get(peer).is_none() {
+    /// This configuration with `peer` kept down, and told `message`, which may be empty.
+    pub fn with_peer_disabled(&self, peer: IpAddr, message: &str) -> Result<Config, Error> {
+        if self.peers.get(peer).is_none() {
             let problem = format!("{peer} is not a configured peer");
             return Err(Error::new(problem, "see `stratus show summary`"));
         }
+        self.edit_disabled_peers(|peers| peers.insert(peer, message.to_owned()))
+    }
+
+    /// This configuration with `peer` let up again.
+    pub fn with_peer_enabled(&self, peer: IpAddr) -> Result<Config, Error> {
+        self.edit_disabled_peers(|peers| peers.remove(&peer))
+    }
+
+    fn edit_disabled_peers<T>(
+        &self,
+        change: impl FnOnce(&mut BTreeMap<IpAddr, String>) -> T,
+    ) -> Result<Config, Error> {
         let mut peers = self.router.disabled_peers.clone();
-        if disabled {
-            peers.insert(peer);
-        } else {
-            peers.remove(&peer);
-        }
+        change(&mut peers);
         self.edit(|document| {
             let router = document.get_mut("router")?.as_table_like_mut()?;
             router.remove("disabled_peers");
+            router.remove("shutdown_messages");
             if !peers.is_empty() {
-                let list = Array::from_iter(peers.iter().map(IpAddr::to_string));
+                let list = Array::from_iter(peers.keys().map(IpAddr::to_string));
                 router.insert("disabled_peers", value(list));
+            }
+            peers.retain(|_, text| !text.is_empty());
+            if !peers.is_empty() {
+                let texts = peers.iter().map(|(peer, text)| (peer.to_string(), text));
+                router.insert("shutdown_messages", value(InlineTable::from_iter(texts)));
             }
             Some(())
         })

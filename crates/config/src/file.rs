@@ -103,6 +103,9 @@ pub(crate) struct Router {
     /// Peers that are kept down. `stratus peer disable` and `enable` edit this list.
     #[serde(default)]
     pub(crate) disabled_peers: Vec<IpAddr>,
+    /// What disabled peers are told when their sessions end (RFC 9003), by address.
+    #[serde(default)]
+    pub(crate) shutdown_messages: BTreeMap<At<String>, String>,
 }
 
 /// What the nodes need in order to trust each other.
@@ -190,6 +193,19 @@ pub(crate) struct Group {
     pub(crate) password: Option<At<Secret>>,
     /// How many hops away a peer may be (RFC 5082).
     pub(crate) ttl_security: Option<At<u8>>,
+    /// A peer that reads nothing for so many seconds loses its session (RFC 9687). Default: 480,
+    /// or twice the hold time if that is more.
+    pub(crate) send_hold_time: Option<At<u32>>,
+    /// Keep the routes of a peer that restarts (RFC 4724).
+    #[serde(default)]
+    pub(crate) graceful_restart: bool,
+    /// What we are to these eBGP peers. It stops route leaks (RFC 9234).
+    #[schemars(with = "Option<String>", extend("enum" = [
+        "provider", "customer", "peer", "route-server", "route-server-client",
+    ]))]
+    pub(crate) local_role: Option<At<bgp::Relation>>,
+    /// Refuse a peer that names no role of its own. Default: false.
+    pub(crate) require_role: Option<At<bool>>,
 }
 
 /// A peer, or a range from which any address may connect.

@@ -83,7 +83,7 @@ impl Config {
     /// What is configured for this address, by longest match. A disabled peer has nothing.
     pub fn peer(&self, address: IpAddr) -> Option<&Peer> {
         let peer = self.peers.get(address)?;
-        (!self.router.disabled_peers.contains(&address)).then_some(peer)
+        (!self.router.disabled_peers.contains_key(&address)).then_some(peer)
     }
 
     /// Every `[[peer]]` entry, in order of address.
@@ -96,7 +96,7 @@ impl Config {
         self.peers()
             .filter(|(range, peer)| is_one_address(*range) && !peer.group.passive)
             .map(|(range, peer)| (range.addr(), peer))
-            .filter(|(address, _)| !self.router.disabled_peers.contains(address))
+            .filter(|(address, _)| !self.router.disabled_peers.contains_key(address))
     }
 
     /// The node of this name.
@@ -117,9 +117,9 @@ impl Config {
     /// A change makes the cluster decide every prefix again, so a peer counts only if its import
     /// policy differs from that of the range around it: adding a plain client costs nothing.
     pub fn import_fingerprint(&self) -> u64 {
-        let accept_all = Policy::always(Verdict::Accept).fingerprint();
-        let import = |peer: &Peer| peer.group.import.fingerprint();
-        let imports: Vec<(IpNet, u64)> = self
+        let accept_all = (Policy::always(Verdict::Accept).fingerprint(), None);
+        let import = |peer: &Peer| (peer.group.import.fingerprint(), peer.group.local_role);
+        let imports: Vec<(IpNet, _)> = self
             .peers()
             .map(|(range, peer)| (range, import(peer)))
             .filter(|(range, own)| *own != self.peers.around(*range).map_or(accept_all, import))

@@ -1,6 +1,6 @@
 //! The parts of a checked configuration, with names resolved and defaults filled in.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 
@@ -23,8 +23,8 @@ pub struct Router {
     pub cluster_id: Ipv4Addr,
     /// The service addresses: at least one, and at most one of each family.
     pub addresses: Vec<IpAddr>,
-    /// Peers that are kept down for now.
-    pub disabled_peers: BTreeSet<IpAddr>,
+    /// Peers that are kept down for now, each with what it is told, if anything (RFC 9003).
+    pub disabled_peers: BTreeMap<IpAddr, String>,
 }
 
 impl Router {
@@ -128,6 +128,14 @@ pub struct Group {
     pub password: Option<Secret>,
     /// How many hops away a peer may be (RFC 5082).
     pub ttl_security: Option<u8>,
+    /// For how many seconds a peer may read nothing (RFC 9687).
+    pub send_hold_time: u32,
+    /// Whether the routes of a peer that restarts are kept (RFC 4724).
+    pub graceful_restart: bool,
+    /// What we are to its peers, which are external (RFC 9234).
+    pub local_role: Option<bgp::Relation>,
+    /// Whether they must name a role too.
+    pub require_role: bool,
 }
 
 /// What a peer is to us.

@@ -102,6 +102,15 @@ fn a_refusal_gives_the_line_and_the_remedy() {
             "write one of `role`, `hold_time`",
         ),
         ("hold_time = 9", "hold_time = 2", 14, "use 3 or more"),
+        ("hold_time = 9", "send_hold_time = 90", 14, "more than 90"),
+        ("hold_time = 9", "local_role = 'peer'", 14, "only eBGP"),
+        ("hold_time = 9", "require_role = true", 14, "`local_role`"),
+        (
+            "password = \"hunter2\"",
+            "local_role = 'invalid'",
+            17,
+            "`peer`",
+        ),
         ("role = \"client\"\n", "", 12, "missing key `role`"),
         ("\"client\"", "\"rr\"", 13, "`non-client`"),
         (
@@ -241,13 +250,12 @@ fn edits_keep_the_rest_of_the_text() {
     assert_eq!(grown.without_node("n1").unwrap().text(), BASE);
 
     let peer = ip("198.19.7.7");
-    let disabled = base().with_peer_disabled(peer, true).unwrap();
+    let disabled = base().with_peer_disabled(peer, "back at \"6\"").unwrap();
+    assert_eq!(disabled.router.disabled_peers[&peer], "back at \"6\"");
+    assert!(base().with_peer_disabled(peer, &"x".repeat(256)).is_err());
     assert!(disabled.peer(peer).is_none() && disabled.active_peers().next().is_none());
     assert_eq!(disabled.session_fingerprint(peer), None);
-    assert_eq!(
-        disabled.with_peer_disabled(peer, false).unwrap().text(),
-        BASE
-    );
+    assert_eq!(disabled.with_peer_enabled(peer).unwrap().text(), BASE);
 }
 
 #[test]

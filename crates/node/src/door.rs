@@ -13,7 +13,7 @@ use std::time::Instant;
 use bytes::Bytes;
 use cluster::NodeId;
 use config::{Mode, Peer};
-use wire::{Frame, Inbound, Layout, Mac, Packet, Port};
+use wire::{Frame, Inbound, Layout, Mac, Port};
 
 use crate::view::View;
 
@@ -153,13 +153,7 @@ fn owner(inbound: &Inbound<'_>, view: &View) -> Option<NodeId> {
     Some(view.slot(cluster::slot_of(peer)).owner)
 }
 
-/// Whether a packet is whole, signed as the peer must sign it, and from near enough.
-pub(crate) fn is_genuine(packet: &Packet<'_>, peer: Option<&Peer>) -> bool {
-    let hops = peer.and_then(|peer| peer.group.ttl_security);
-    hops.is_none_or(|hops| TTL - packet.ttl < hops) && packet.verify(password(peer))
-}
-
-fn password(peer: Option<&Peer>) -> Option<&[u8]> {
+pub(crate) fn password(peer: Option<&Peer>) -> Option<&[u8]> {
     Some(peer?.group.password.as_ref()?.as_bytes())
 }
 

@@ -9,7 +9,7 @@ use std::{
     net::{IpAddr, Ipv4Addr},
 };
 
-use bgp::{AttrView, Attributes, Prefix};
+use bgp::{AttrView, Attributes, Prefix, Relation};
 use config::{Config, Policy, Role, Verdict};
 use serde::{Deserialize, Serialize};
 
@@ -51,6 +51,7 @@ pub(crate) struct Import<'a> {
     pub(crate) config: &'a Config,
     pub(crate) source: &'a Source,
     pub(crate) policy: &'a Policy,
+    pub(crate) local_role: Option<Relation>,
 }
 
 /// Where an [`Imported`] is built.
@@ -72,6 +73,7 @@ impl Import<'_> {
             config,
             source,
             policy,
+            local_role,
         } = *self;
         let external = source.role == Role::Ebgp;
         let mut attrs = Attributes::parse(attrs).ok()?;
@@ -81,6 +83,7 @@ impl Import<'_> {
             attrs.cluster_list.clear();
         }
         if self.has_looped(&attrs)
+            || local_role.is_some_and(|role| !role.admit(&mut attrs, source.asn))
             || policy.run(prefix, source.address, &mut attrs, config.router.asn) == Verdict::Reject
         {
             return None;

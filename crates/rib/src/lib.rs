@@ -24,7 +24,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-pub use adj_in::AdjIn;
+pub use adj_in::{AdjIn, Era, Floors};
 pub use batch::BatchWriter;
 pub use best::Step;
 pub use decision::{Decision, DecisionWriter, Path};

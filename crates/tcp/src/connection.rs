@@ -314,6 +314,11 @@ impl Connection {
         self.sender.close();
     }
 
+    /// Gives the connection up without a word. It sends nothing more.
+    pub fn abandon(&mut self) {
+        self.phase = Phase::Reset;
+    }
+
     /// A RST. Should it miss the peer's position, the peer's next segment shows it, and
     /// [`Segment::reset_reply`] then hits.
     pub fn abort(&self) -> Transmit {

@@ -64,6 +64,11 @@ impl<'a> Packet<'a> {
         })
     }
 
+    /// Whether it carries a signature, right or wrong.
+    pub fn is_signed(&self) -> bool {
+        self.signature.is_some()
+    }
+
     /// Whether the checksum holds, and the segment is signed with the key if there is one and
     /// unsigned if there is none.
     pub fn verify(&self, md5_key: Option<&[u8]>) -> bool {

@@ -9,6 +9,7 @@
 //! [`AttrView`] reads those bytes in place. [`Attributes`] is the parsed form, for policy to edit.
 
 pub(crate) mod as_path;
+mod leaks;
 mod view;
 pub(crate) mod wire;
 

@@ -63,6 +63,7 @@ pub struct GracefulRestart {
 
 /// What a speaker is to its external peer (RFC 9234 section 4.1).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
 pub enum Relation {
     /// It sells transit.
     Provider = 0,
@@ -75,7 +76,21 @@ pub enum Relation {
     /// It is a lateral peer.
     Peer = 4,
     /// It named a role that is not assigned, or two different ones.
+    #[serde(skip_deserializing)]
     Invalid = 255,
+}
+
+impl std::fmt::Display for Relation {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.pad(match self {
+            Relation::Provider => "provider",
+            Relation::RouteServer => "route-server",
+            Relation::RouteServerClient => "route-server-client",
+            Relation::Customer => "customer",
+            Relation::Peer => "peer",
+            Relation::Invalid => "invalid",
+        })
+    }
 }
 
 impl Relation {

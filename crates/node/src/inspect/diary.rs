@@ -58,9 +58,13 @@ impl Diary {
                     moves: 0,
                 });
             }
+            Phase::Restarting(_) => {
+                self.counters.sessions_ended += 1;
+                self.note(peer, "connection lost; its routes stay".to_owned(), now);
+            }
             Phase::Closing(reason) => {
-                let was_up = session.replica.phase.established().is_some();
-                self.counters.sessions_ended += u64::from(was_up);
+                let was_up = session.replica.phase.routing().is_some();
+                self.counters.sessions_ended += u64::from(was_up && !session.disconnected);
                 let outcome = if was_up { "ended" } else { "not established" };
                 self.note(peer, format!("session {outcome}: {reason}"), now);
                 if self.last_errors.len() >= LAST_ERRORS {

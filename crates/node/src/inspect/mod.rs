@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::time::{Duration, Instant};
 
-use bgp::{Cease, Notification, Prefix};
+use bgp::{Notification, Prefix};
 use bytes::Bytes;
 use rib::{RouteWriter, ShardId, Table};
 
@@ -36,6 +36,10 @@ impl Worker {
         self.sessions().filter(|session| is_established(session))
     }
 
+    fn routing(&self) -> impl Iterator<Item = &Session> {
+        self.sessions().filter(|session| session.source().is_some())
+    }
+
     fn whole_table(&self) -> Option<&Table> {
         let decisions = &self.ends.decisions;
         (self.pipeline.is_some() && decisions.is_complete()).then_some(&decisions.table)
@@ -59,7 +63,9 @@ impl Worker {
             stats.paths = pipeline.decider.shards.path_count() as u64;
             stats.update_groups = export.groups as u64;
             stats.counters.unsendable_routes = export.unsendable_routes;
-            stats.counters.refused_packets = pipeline.slots.refused_packets;
+            stats.counters.refused_packets = pipeline.slots.refusals.all;
+            stats.counters.bad_signatures = pipeline.slots.refusals.bad_signatures;
+            stats.counters.low_ttls = pipeline.slots.refusals.low_ttls;
         }
         stats
     }
@@ -119,7 +125,7 @@ impl Worker {
 
     /// What `peer` has announced in one shard, before policy, for [`rib::read_routes`].
     pub fn received(&self, peer: IpAddr, shard: ShardId) -> Option<Bytes> {
-        let session = self.established().find(|s| s.address() == peer)?;
+        let session = self.routing().find(|s| s.address() == peer)?;
         let mut routes = RouteWriter::default();
         session.replica.routes.write_shard(shard, &mut routes);
         Some(routes.take())
@@ -131,7 +137,7 @@ impl Worker {
             let attrs = session.replica.routes.get(prefix.into())?;
             Some(RawRoute::new(prefix, session.address(), attrs))
         };
-        self.established().filter_map(offer).collect()
+        self.routing().filter_map(offer).collect()
     }
 
     /// Every accepted path to `prefix`, the best first, if this node decides its shard.
@@ -151,15 +157,15 @@ impl Worker {
         self.ends.diary.events_after(after, now)
     }
 
-    /// Ends every connection with `peer` with a Cease. Returns whether there was any.
-    pub fn clear(&mut self, peer: IpAddr, now: Instant) -> bool {
+    /// Ends every connection with `peer` with a Cease and a `message`. Returns whether there was any.
+    pub fn clear(&mut self, peer: IpAddr, message: &str, now: Instant) -> bool {
         let sessions = self
             .pipeline
             .iter_mut()
             .flat_map(|p| p.slots.sessions_mut());
         let mut any = false;
         for session in sessions.filter(|session| session.address() == peer) {
-            session.fail(Notification::cease(Cease::Reset), now);
+            session.fail(Notification::reset(message), now);
             any = true;
         }
         any
@@ -183,6 +189,7 @@ fn session_info(session: &Session, diary: &Diary, now: Instant) -> SessionInfo {
         Phase::OpenSent => "open-sent",
         Phase::OpenConfirm(_) => "open-confirm",
         Phase::Established(_) => "established",
+        Phase::Restarting(_) => "restarting",
         Phase::Closing(_) => "closing",
     };
     let families = agreed.into_iter().flat_map(|a| a.dialect.families.iter());

@@ -49,6 +49,10 @@ pub struct Counters {
     pub unsendable_routes: u64,
     /// Packets from strangers, and damaged or wrongly signed ones.
     pub refused_packets: u64,
+    /// Those of them whose TCP-MD5 signature was missing, wrong or unexpected.
+    pub bad_signatures: u64,
+    /// Those of them that came from further away than `ttl_security` allows.
+    pub low_ttls: u64,
     /// For each batch of decisions, the time from proposing it to having it back from the log.
     pub commit_time: Histogram,
 }
@@ -90,7 +94,7 @@ impl PeerInfo {
 /// A connection with a peer.
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct SessionInfo {
-    /// "open-sent", "open-confirm", "established" or "closing".
+    /// "open-sent", "open-confirm", "established", "restarting" or "closing".
     pub state: String,
     /// The peer's AS, once its OPEN has come.
     pub asn: Option<u32>,

@@ -11,12 +11,14 @@
 mod followers;
 mod links;
 mod record;
+mod staleness;
 
 use std::collections::VecDeque;
 
 pub(crate) use followers::Followers;
 pub(crate) use links::{Links, Order};
 pub(crate) use record::{Batch, Life, Origin, Phase, Record};
+pub(crate) use staleness::{Marker, Staleness};
 
 #[derive(Default)]
 pub(crate) struct Journal {

@@ -8,6 +8,8 @@ use bytes::Bytes;
 use rib::{Cursor, SessionId, Slice};
 use serde::{Deserialize, Serialize};
 
+use super::Staleness;
+
 /// Records that are held by a copy all together or not at all.
 pub(crate) type Batch<P = Slice> = Vec<(SessionId, Record<P>)>;
 
@@ -37,6 +39,10 @@ pub(crate) enum Record<P = Slice> {
     Closed,
     /// The session has been established, or has moved.
     Life(Life),
+    /// Other routes are stale or dead than before.
+    Staleness(Box<Staleness>),
+    /// The session named is gone, and this one has its routes.
+    Inherited(SessionId),
 }
 
 /// A session's past, which only operators care about.
@@ -65,6 +71,8 @@ pub(crate) enum Phase {
     OpenSent,
     OpenConfirm(Agreement),
     Established(Agreement),
+    /// The connection is gone, and the routes stay while the peer restarts (RFC 4724).
+    Restarting(Agreement),
     /// The session has ended for the reason given, and our FIN follows the output.
     Closing(String),
 }
@@ -72,7 +80,7 @@ pub(crate) enum Phase {
 impl Phase {
     pub(crate) fn agreement(&self) -> Option<&Agreement> {
         match self {
-            Phase::OpenConfirm(agreement) | Phase::Established(agreement) => Some(agreement),
+            Phase::OpenConfirm(agreement) | Phase::Established(agreement) | Phase::Restarting(agreement) => Some(agreement),
             Phase::OpenSent | Phase::Closing(_) => None,
         }
     }
@@ -80,6 +88,16 @@ impl Phase {
     pub(crate) fn established(&self) -> Option<&Agreement> {
         self.agreement()
             .filter(|_| matches!(self, Phase::Established(_)))
+    }
+
+    /// The agreement, while the peer's routes count.
+    pub(crate) fn routing(&self) -> Option<&Agreement> {
+        self.agreement()
+            .filter(|_| !matches!(self, Phase::OpenConfirm(_)))
+    }
+
+    pub(crate) fn is_restarting(&self) -> bool {
+        matches!(self, Phase::Restarting(_))
     }
 
     pub(crate) fn is_closing(&self) -> bool {
@@ -107,6 +125,8 @@ pub(super) fn translate<P, Q>(batch: &Batch<P>, mut piece: impl FnMut(&P) -> Q) 
         Record::Phase(phase) => Record::Phase(phase.clone()),
         Record::Closed => Record::Closed,
         Record::Life(life) => Record::Life(*life),
+ Record::Staleness(staleness) => Record::Staleness(staleness.clone()),
+ Record::Inherited(elder) => Record::Inherited(*elder),
     };
     batch
         .iter()

@@ -174,7 +174,7 @@ fn origin(tcp: tcp::Opened, dialed: bool, view: &View) -> Option<Origin> {
         asn: router.asn,
         hold_time: group.hold_time,
         router_id: router.router_id,
-        capabilities: bgp::Capabilities::usual(group.families),
+        capabilities: super::opening::capabilities(group),
     };
     Some(Origin {
         tcp,

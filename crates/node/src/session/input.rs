@@ -2,15 +2,12 @@
 
 use std::time::Instant;
 
-use bgp::{
-    Agreement, Cease, Decoder, ExpectedAs, Message, Notification, Open, RefreshKind, Update,
-};
-use config::Role;
+use bgp::{Agreement, Cease, Decoder, Family, Message, Notification, Open, RefreshKind, Update};
 
 use super::replica::take_update;
-use super::{Session, WINDOW_BYTES};
+use super::{Session, WINDOW_BYTES, opening};
 use crate::feed::Feeder;
-use crate::journal::{Phase, Record};
+use crate::journal::{Marker, Phase, Record};
 
 /// Parsing pauses this far ahead of what the shards have confirmed. It bounds a successor's replay.
 const UNFED_BYTES: u64 = 4 << 20;
@@ -52,7 +49,7 @@ impl Session {
             reading.work += 1;
             self.timers.heard(now);
             match (message, &self.phase) {
-                (Message::Update(update), Phase::Established(_)) => {
+                (Message::Update(update), Phase::Established(_) | Phase::Restarting(_)) => {
                     reading.work += self.handle_update(update, feeder.as_deref_mut(), now);
                 }
                 (Message::Open(open), Phase::OpenSent) => reading.offer = self.consider(&open, now),
@@ -61,8 +58,12 @@ impl Session {
         }
         self.tcp
             .set_receive_limit(self.replica.parsed + WINDOW_BYTES);
-        if self.replica.peer_fin && self.may_parse() && !self.has_message() {
-            self.close("the peer closed the connection".to_owned());
+        if (self.replica.peer_fin || self.disconnected) && self.may_parse() && !self.has_message() {
+            if self.disconnected {
+                self.mark_lost();
+            } else if !self.begin_restart() {
+                self.close("the peer closed the connection".to_owned());
+            }
         }
         reading
     }
@@ -82,7 +83,7 @@ impl Session {
 
     /// Whether `read` has anything to look at.
     pub(crate) fn has_input(&self) -> bool {
-        self.replica.parsed < self.replica.input.end() || self.replica.peer_fin
+        self.replica.parsed < self.replica.input.end() || self.replica.peer_fin || self.disconnected
     }
 
     fn next_message<'d>(&mut self, decoder: &'d mut Decoder, now: Instant) -> Option<Message<'d>> {
@@ -97,13 +98,12 @@ impl Session {
     }
 
     fn consider(&mut self, theirs: &Open, now: Instant) -> Option<Agreement> {
-        let peer = self.peer.as_ref()?;
-        let expected = match peer.group.role {
-            Role::Ebgp => ExpectedAs::External(peer.asn),
-            Role::Client | Role::NonClient => ExpectedAs::Internal,
+        let agreed = opening::negotiate(&self.replica.origin.open, theirs, self.peer.as_ref()?);
+        let refuse = |(refusal, remedy): (Notification, String)| {
+            self.say(refusal.encode(), now);
+            self.close(format!("sent {refusal}: {remedy}"));
         };
-        let agreed = bgp::negotiate(&self.replica.origin.open, theirs, expected);
-        agreed.map_err(|refusal| self.fail(refusal, now)).ok()
+        agreed.map_err(refuse).ok()
     }
 
     /// Accepts the peer's OPEN.
@@ -126,18 +126,10 @@ impl Session {
             (Message::Keepalive, Phase::OpenConfirm(agreed)) => {
                 self.advance_to(Phase::Established(agreed.clone()));
             }
-            (Message::Keepalive, Phase::Established(_)) => {}
-            (Message::RouteRefresh(refresh), Phase::Established(agreed)) => {
-                let family = refresh
-                    .family
-                    .filter(|&f| agreed.dialect.families.contains(f));
-                let replayed = self.replica.parsed <= self.replica.refreshed;
-                if let (Some(family), RefreshKind::Request, false) =
-                    (family, refresh.kind, replayed)
-                {
-                    self.cursor.request_refresh(family);
-                    self.write(Vec::new(), now);
-                    self.propose(Record::Refreshed(self.replica.parsed));
+            (Message::Keepalive, Phase::Established(_) | Phase::Restarting(_)) => {}
+            (Message::RouteRefresh(refresh), Phase::Established(_) | Phase::Restarting(_)) => {
+                if let Some(family) = refresh.family {
+                    self.handle_refresh(family, refresh.kind, now);
                 }
             }
             // The subcodes are those of RFC 6608.
@@ -147,13 +139,32 @@ impl Session {
         }
     }
 
+    fn handle_refresh(&mut self, family: Family, kind: RefreshKind, now: Instant) {
+        let offset = self.replica.parsed;
+        match kind {
+            RefreshKind::Request if offset <= self.replica.refreshed || self.disconnected => {}
+            RefreshKind::Request => {
+                self.cursor.request_refresh(family);
+                self.write(Vec::new(), now);
+                self.propose(Record::Refreshed(offset));
+            }
+            RefreshKind::Begin => self.change_staleness(|s| s.begin_refresh(family, offset)),
+            RefreshKind::End => self.change_staleness(|s| s.end(family, Marker::EndOfRefresh, offset)),
+        }
+    }
+
     fn handle_update(
         &mut self,
         update: &Update,
         feeder: Option<&mut Feeder>,
         now: Instant,
     ) -> usize {
+        let offset = self.replica.parsed;
+        if let Some(family) = update.end_of_rib {
+            self.change_staleness(|s| s.end(family, Marker::EndOfRib, offset));
+        }
         let routes = &mut self.replica.routes;
+        routes.set_era(self.staleness.era_at(offset));
         let Some(feeder) = feeder else {
             self.touched.extend(&update.withdrawn);
             update
@@ -181,7 +192,7 @@ impl Session {
 
     /// Feeds the present state of what the replay touched. Returns the work done.
     pub(crate) fn refeed(&mut self, feeder: &mut Feeder, budget: usize) -> usize {
-        if self.replica.phase.established().is_none() {
+        if self.replica.phase.routing().is_none() {
             self.touched.clear();
         }
         let rest = self.touched.len().saturating_sub(budget);
@@ -212,18 +223,20 @@ impl Session {
         self.replica.phase.is_closing() || (parsed && !self.changing_phase())
     }
 
-    /// How much parsed input is in no checkpoint yet.
+    /// How much parsed input is in no checkpoint yet. A sweep counts as a byte.
     pub(crate) fn unconfirmed_bytes(&self) -> u64 {
-        self.replica.parsed.saturating_sub(self.checkpoint)
+        self.replica.parsed.saturating_sub(self.checkpoint) + u64::from(self.sweep.walked != self.sweep.checkpoint)
     }
 
     pub(crate) fn begin_checkpoint(&mut self) {
         self.checkpoint = self.replica.parsed;
+ self.sweep.checkpoint = self.sweep.walked;
     }
 
     /// The shards have taken in all that was in the feed when the checkpoint began.
     pub(crate) fn end_checkpoint(&mut self) {
         self.note_fed(self.checkpoint);
+ self.confirm_sweep();
     }
 
     fn note_fed(&mut self, offset: u64) {

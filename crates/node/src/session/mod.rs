@@ -7,8 +7,11 @@
 
 mod handshake;
 mod input;
+mod opening;
 mod output;
 mod replica;
+mod restart;
+mod sweep;
 mod timers;
 
 use std::mem::discriminant;
@@ -22,10 +25,11 @@ use rib::{Cursor, SessionId, Source, Treatment};
 use tcp::{Connection, Event};
 
 use crate::door::Door;
-use crate::journal::{Batch, Life, Origin, Phase, Record};
+use crate::journal::{Batch, Life, Origin, Phase, Record, Staleness};
 pub(crate) use handshake::{BGP_PORT, Handshakes};
 pub(crate) use output::Appetite;
 pub(crate) use replica::Replica;
+use sweep::Sweep;
 use timers::Timers;
 
 /// How far the peer may send ahead of our parser. Overload closes this window (I9).
@@ -45,7 +49,11 @@ pub(crate) struct Session {
     proposed: Vec<Record>,
     /// `Closed` has been proposed.
     ending: bool,
+    /// The connection has been given up, and the session goes on without it.
+    pub(crate) disconnected: bool,
     our_fin_acked: bool,
+    staleness: Staleness,
+    sweep: Sweep,
     timers: Timers,
 
     /// Someone waits until the input up to here has been parsed: a replay, or a round.
@@ -89,7 +97,7 @@ impl Session {
 
     /// A session taken over from another owner, or from this node's last tenure.
     pub(crate) fn resume(mut replica: Replica, config: &Config, mtu: u16, now: Instant) -> Session {
-        replica.parsed = replica.parsed.min(replica.fed);
+        replica.wind_back();
         let settings = tcp_settings(config.peer(replica.peer()), mtu);
         let tcp = Connection::resume(
             replica.origin.tcp.clone(),
@@ -98,6 +106,7 @@ impl Session {
             now,
         );
         let mut session = Session::new(replica, tcp, config, now);
+ if session.disconnected { session.tcp.abandon(); }
         session.introduce(now);
         session.reconfigure(config, now);
         // Whatever the predecessor's last KEEPALIVE was, it is older than the outage.
@@ -118,7 +127,10 @@ impl Session {
             treatment: None,
             proposed: Vec::new(),
             ending: false,
-            our_fin_acked: false,
+            disconnected: replica.phase.is_restarting(),
+ our_fin_acked: false,
+ staleness: replica.staleness,
+ sweep: Sweep::after(replica.staleness.swept),
             timers: Timers::new(now),
             owed: replica.input.end(),
             touched: Vec::new(),
@@ -146,7 +158,10 @@ impl Session {
     /// Follows a new configuration, or ends the session if it cannot.
     pub(crate) fn reconfigure(&mut self, config: &Config, now: Instant) {
         match config.session_fingerprint(self.address()) {
-            None => self.fail(Notification::cease(Cease::Deconfigured), now),
+            None => match config.router.disabled_peers.get(&self.address()) {
+                Some(message) => self.fail(Notification::shutdown(message), now),
+                None => self.fail(Notification::cease(Cease::Deconfigured), now),
+            },
             Some(terms) if terms != self.replica.origin.terms => {
                 self.fail(Notification::cease(Cease::ConfigurationChange), now);
             }
@@ -159,9 +174,9 @@ impl Session {
 
     /// How the shards know this session, while its routes count.
     pub(crate) fn source(&self) -> Option<Source> {
-        let agreed = self.replica.phase.established()?;
+        let agreed = self.replica.phase.routing()?;
         Some(Source {
-            session: self.replica.id,
+            session: self.replica.source(),
             address: self.address(),
             router_id: agreed.peer_router_id,
             asn: agreed.peer_asn,
@@ -179,6 +194,7 @@ impl Session {
                 }
                 Event::PeerFin => self.propose(Record::PeerFin),
                 Event::Finished => self.our_fin_acked = true,
+                Event::Reset if self.begin_restart() => {}
                 Event::Reset => self.drop_connection("the peer reset the connection"),
                 Event::Opened(_) => {}
             }
@@ -226,8 +242,12 @@ impl Session {
         let peer = self.address();
         match phase {
             Phase::Established(_) => tracing::info!(%peer, "session established"),
+            Phase::Restarting(_) => {
+                tracing::warn!(%peer, "connection lost; its routes stay while it restarts");
+                self.tcp.abandon();
+            }
             Phase::Closing(reason) => {
-                match self.replica.phase.established() {
+                match self.replica.phase.routing() {
                     Some(_) => tracing::warn!(%peer, "session ended: {reason}"),
                     None => tracing::info!(%peer, "session not established: {reason}"),
                 }
@@ -249,7 +269,9 @@ impl Session {
 
     /// Ends the session with a NOTIFICATION.
     pub(crate) fn fail(&mut self, notification: Notification, now: Instant) {
-        if !self.phase.is_closing() {
+        if self.disconnected {
+            self.close(notification.to_string());
+        } else if !self.phase.is_closing() {
             self.say(notification.encode(), now);
             self.close(format!("sent {notification}"));
         }
@@ -259,6 +281,7 @@ impl Session {
         if !self.phase.is_closing() {
             self.propose_phase(Phase::Closing(reason));
         }
+ if self.disconnected { self.propose(Record::Closed); }
     }
 
     fn drop_connection(&mut self, reason: &str) {
@@ -268,7 +291,7 @@ impl Session {
 
     /// The end of a session whose `Closed` has committed.
     pub(crate) fn finish(self, door: &mut Door, now: Instant) -> Replica {
-        if !(self.our_fin_acked && self.replica.peer_fin) {
+        if !(self.disconnected || (self.our_fin_acked && self.replica.peer_fin)) {
             door.send(self.tcp.abort(), self.peer.as_ref(), now);
         }
         self.replica

@@ -11,9 +11,9 @@ use std::net::IpAddr;
 
 use bgp::{Decoder, Message, Nlri, Notification, Update};
 use bytes::{Buf, Bytes, BytesMut};
-use rib::{AdjIn, Cursor, SessionId, ShardId, Slice};
+use rib::{AdjIn, Cursor, SHARDS, SessionId, ShardId, Slice};
 
-use crate::journal::{Life, Origin, Phase, Record};
+use crate::journal::{Life, Origin, Phase, Record, Staleness};
 
 pub(crate) struct Replica {
     pub(crate) id: SessionId,
@@ -22,6 +22,9 @@ pub(crate) struct Replica {
     pub(crate) routes: AdjIn,
     pub(crate) cursor: Cursor,
     pub(crate) life: Life,
+    pub(crate) staleness: Staleness,
+    /// So many shards may still hold routes that have been swept.
+    unpurged: u16,
 
     pub(super) input: Input,
     pub(super) parsed: u64,
@@ -83,6 +86,8 @@ impl Replica {
             routes: AdjIn::default(),
             cursor: Cursor::default(),
             life: Life::default(),
+ staleness: Staleness::default(),
+ unpurged: 0,
             input: Input {
                 start: fed,
                 bytes: BytesMut::new(),
@@ -104,7 +109,7 @@ impl Replica {
     /// Applies a record. The beginning and the end of a session are its slot's business.
     pub(crate) fn apply(&mut self, record: Record) {
         match record {
-            Record::Opened { .. } | Record::Closed => {}
+            Record::Opened { .. } | Record::Closed | Record::Inherited(_) => {}
             Record::Input(bytes) => self.input.bytes.extend_from_slice(&bytes),
             Record::PeerFin => self.peer_fin = true,
             Record::Output { pieces, cursor } => {
@@ -120,7 +125,41 @@ impl Replica {
             Record::Refreshed(offset) => self.refreshed = offset,
             Record::Phase(phase) => self.phase = *phase,
             Record::Life(life) => self.life = life,
+            Record::Staleness(staleness) => {
+                if staleness.swept != self.staleness.swept {
+                    self.unpurged = SHARDS as u16;
+                }
+                self.routes.set_floors(staleness.floors);
+                self.staleness = *staleness;
+            }
         }
+    }
+
+    /// The name under which the shards know its routes.
+    pub(crate) fn source(&self) -> SessionId {
+        self.staleness.source.unwrap_or(self.id)
+    }
+
+    /// Takes the routes of the peer's last session. A standby has seldom any of its input left.
+    pub(crate) fn inherit(&mut self, mut elder: Replica) {
+        elder.follow(&mut Decoder::default(), usize::MAX);
+        self.routes = elder.routes;
+    }
+
+    /// Frees some routes that have been swept. Returns the work done.
+    pub(crate) fn purge(&mut self, budget: usize) -> usize {
+        let mut work = 0;
+        // Input that is still to be parsed could bring them back.
+        while self.unpurged > 0 && work < budget && self.unparsed_bytes() == 0 {
+            self.unpurged -= 1;
+            work += 1 + (self.routes).purge(ShardId(self.unpurged), self.staleness.swept);
+        }
+        work
+    }
+
+    /// Forgets having parsed what is not known to be fed. The next owner decides what that means.
+    pub(crate) fn wind_back(&mut self) {
+        self.parsed = self.parsed.min(self.fed);
     }
 
     fn forget_output_before(&mut self, offset: u64) {
@@ -151,6 +190,7 @@ impl Replica {
             },
             Record::Refreshed(self.refreshed),
             Record::Life(self.life),
+ Record::Staleness(Box::new(self.staleness)),
             Record::Phase(Box::new(self.phase.clone())),
         ];
         records
@@ -179,7 +219,7 @@ impl Replica {
         let mut work = 0;
         while self.parsed < self.fed && work < budget {
             let (Some(agreed), Ok(Some(bytes))) = (
-                self.phase.established(),
+                self.phase.routing(),
                 self.input.message_at(self.parsed, &self.phase),
             ) else {
                 // No routes come before a session is established, and none count after it.
@@ -187,6 +227,7 @@ impl Replica {
                 break;
             };
             self.parsed += bytes.len() as u64;
+            self.routes.set_era(self.staleness.era_at(self.parsed));
             work += match decoder.decode(bytes, &agreed.dialect) {
                 Ok(Message::Update(update)) => take_update(&mut self.routes, update, |_, _, _| {}),
                 _ => 1,

@@ -10,9 +10,6 @@ use crate::journal::{Phase, Record};
 /// How long a peer may take over its OPEN.
 const OPEN_TIME: Duration = Duration::from_secs(30);
 
-/// How long a peer may acknowledge nothing of what we have for it (RFC 9687).
-const SEND_HOLD_TIME: Duration = Duration::from_secs(8 * 60);
-
 /// How long a peer may take to close its end after we have closed ours.
 const LINGER: Duration = Duration::from_secs(3);
 
@@ -86,7 +83,9 @@ impl Session {
 
     pub(crate) fn tick(&mut self, now: Instant) {
         self.note_progress(now);
+        self.tick_stale(now);
         let hold_time = match &self.phase {
+            Phase::Restarting(_) => return,
             Phase::Closing(_) => return self.linger(now),
             Phase::OpenSent => OPEN_TIME,
             Phase::OpenConfirm(agreed) | Phase::Established(agreed) => {
@@ -97,7 +96,9 @@ impl Session {
         if self.has_message() || self.received > self.replica.input.end() {
             self.timers.heard = now;
         }
-        if now >= self.timers.drained + SEND_HOLD_TIME {
+        // RFC 9687: for so long a peer may acknowledge nothing of what we have for it.
+        let stuck_s = now.saturating_duration_since(self.timers.drained).as_secs();
+        if (self.peer.as_ref()).is_some_and(|peer| stuck_s >= peer.group.send_hold_time.into()) {
             self.fail(Notification::send_hold_timer_expired(), now);
         } else if hold_time.is_zero() {
             // RFC 4271 section 4.4: no KEEPALIVEs either.

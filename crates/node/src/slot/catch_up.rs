@@ -5,7 +5,7 @@
 //! than the input that the joiner has, so parsing that input over them ends in the right state.
 
 use cluster::{Holder, Request};
-use rib::{RouteWriter, SHARDS, SessionId, ShardId};
+use rib::{SHARDS, SessionId, ShardId};
 
 use super::feeding::Stage;
 use super::owner::Owner;
@@ -65,7 +65,7 @@ impl Owner {
             .followers
             .admit(joiner, &base.collect(), &self.journal, links);
         let with_routes = replicas().filter(|replica| !replica.routes.is_empty());
-        let sessions = with_routes.map(|replica| replica.id).collect();
+        let sessions = with_routes.map(|replica| replica.source()).collect();
         self.catch_ups.push(CatchUp {
             joiner,
             sessions,
@@ -82,19 +82,18 @@ impl Owner {
             let session = self
                 .sessions
                 .iter()
-                .find(|session| session.replica.id == id);
+                .find(|session| session.replica.source() == id);
             let Some(session) = session.filter(|_| usize::from(catch_up.shard) < SHARDS) else {
                 catch_up.sessions.pop();
                 catch_up.shard = 0;
                 continue;
             };
             let shard = ShardId(catch_up.shard);
-            let mut writer = RouteWriter::default();
-            session.replica.routes.write_shard(shard, &mut writer);
+            let replica = &session.replica;
             let order = Order::Routes {
                 session: id,
                 shard,
-                routes: writer.take(),
+                routes: replica.routes.copy_shard(shard, replica.staleness.swept),
             };
             catch_up.last_frame = self.followers.send(to, order, links);
             catch_up.shard += 1;

@@ -15,8 +15,14 @@ pub(super) fn settle(sessions: &mut [Session], newcomer: usize, agreed: Agreemen
     let lost = Notification::cease(Cease::Collision);
     let mut rivals = sessions
         .iter_mut()
-        .filter(|session| session.address() == address);
+        .filter(|session| session.address() == address && !session.disconnected);
     if let Some(rival) = rivals.find(|session| session.phase.agreement().is_some()) {
+        // RFC 4724 section 4.2. Two calls that crossed look the same, unless the peer says so.
+        let restarted = agreed.graceful_restart.is_some_and(|r| r.restarting);
+        let crossed = dialed || (rival.replica.origin.dialed && !restarted);
+        if !crossed && rival.begin_restart() {
+            return sessions[newcomer].confirm(agreed, now);
+        }
         if let Phase::Established(_) = rival.phase {
             // Perhaps the peer has restarted. If so, its next try should find the way clear.
             rival.probe();

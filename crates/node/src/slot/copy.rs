@@ -109,7 +109,7 @@ impl Copy {
                 shard,
                 routes,
             } if following => {
-                if let Some(replica) = self.replica(session) {
+                if let Some(replica) = self.replicas.iter_mut().find(|r| r.source() == session) {
                     let replaced = replica.routes.replace_shard(shard, &routes);
                     replaced.expect("workers speak one version");
                 }
@@ -139,6 +139,12 @@ impl Copy {
                 Record::Closed => {
                     let closed = self.replicas.extract_if(.., |replica| replica.id == id);
                     closed.for_each(|replica| scrap.add(replica.routes));
+                }
+                Record::Inherited(elder) => {
+                    let elder = self.replicas.extract_if(.., |r| r.id == elder).next();
+                    let pair = elder.zip(self.replica(id));
+                    let (elder, heir) = pair.expect("an heir and its elder are both there");
+                    heir.inherit(elder);
                 }
                 record => {
                     let replica = self

@@ -46,7 +46,9 @@ impl Owner {
     pub(super) fn feed(&mut self, turn: &mut Turn<'_>) {
         if self.stage == Stage::Replaying {
             self.read(turn);
-            if !self.sessions.iter().all(Session::has_paid) {
+            // An heir that waits has fed nothing yet, and its elder needs a checkpoint.
+ let done = |at: usize| self.sessions[at].has_paid() || self.awaits_elder(at);
+ if !(0..self.sessions.len()).all(done) {
                 return;
             }
             self.stage = Stage::Refeeding;
@@ -65,6 +67,7 @@ impl Owner {
             self.answer_reads(turn);
             if turn.feeder.has_room() {
                 self.read(turn);
+ self.sweep(turn);
             }
         }
     }
@@ -72,16 +75,29 @@ impl Owner {
     fn read(&mut self, turn: &mut Turn<'_>) {
         let slot = self.id();
         for at in 0..self.sessions.len() {
-            let session = &mut self.sessions[at];
-            if !session.has_input() {
+            if !self.sessions[at].has_input() || self.awaits_elder(at) {
                 continue;
             }
+            let session = &mut self.sessions[at];
+            let was_established = session.phase.routing().is_some();
             let feeder = (self.stage == Stage::Serving).then_some(&mut *turn.feeder);
             let reading = session.read(turn.decoder, feeder, turn.share, turn.now);
-            turn.feeder.send_routes(slot, session.replica.id);
+            turn.feeder.send_routes(slot, session.replica.source());
             turn.count(reading.work);
+            if !was_established && session.phase.routing().is_some() { self.succeed(at); }
             if let Some(agreed) = reading.offer {
                 collision::settle(&mut self.sessions, at, agreed, turn.now);
+            }
+        }
+    }
+
+    fn sweep(&mut self, turn: &mut Turn<'_>) {
+        let slot = self.id();
+        for session in &mut self.sessions {
+            let work = session.sweep(turn.feeder, turn.share);
+            if work > 0 {
+                turn.feeder.send_routes(slot, session.replica.source());
+                turn.count(work);
             }
         }
     }
@@ -90,7 +106,7 @@ impl Owner {
         let slot = self.id();
         for session in &mut self.sessions {
             let work = session.refeed(turn.feeder, turn.share);
-            turn.feeder.send_routes(slot, session.replica.id);
+            turn.feeder.send_routes(slot, session.replica.source());
             turn.count(work);
         }
         if self.sessions.iter().all(Session::has_refed) {
@@ -116,7 +132,7 @@ impl Owner {
                     let mut writer = RouteWriter::default();
                     session.replica.routes.write_shard(shard, &mut writer);
                     if !writer.is_empty() {
-                        let (session, routes) = (session.replica.id, writer.take());
+                        let (session, routes) = (session.replica.source(), writer.take());
                         turn.read_budget = turn.read_budget.saturating_sub(routes.len());
                         turn.feeder.send(
                             owner,

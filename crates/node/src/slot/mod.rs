@@ -17,6 +17,7 @@ mod feeding;
 mod owner;
 mod promises;
 mod scrap;
+mod succession;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Instant;
@@ -31,6 +32,7 @@ use wire::Inbound;
 use crate::door::Door;
 use crate::feed::Feeder;
 use crate::journal::Links;
+use crate::refusals::Refusals;
 use crate::session::{Replica, Session};
 use crate::view::{self, View};
 use crate::worker::Ends;
@@ -62,7 +64,7 @@ pub(crate) struct Slots {
     rng: StdRng,
     busy_sessions: usize,
     unparsed_bytes: u64,
-    pub(crate) refused_packets: u64,
+    pub(crate) refusals: Refusals,
 }
 
 impl Slots {
@@ -76,7 +78,7 @@ impl Slots {
             rng: StdRng::seed_from_u64(seed),
             busy_sessions: 0,
             unparsed_bytes: 0,
-            refused_packets: 0,
+            refusals: Refusals::default(),
         }
     }
 
@@ -153,9 +155,11 @@ impl Slots {
     ) {
         match inbound {
             Inbound::Tcp(packet) => {
-                if let Some(owner) = self.owned.get_mut(&slot_of(packet.segment.src.ip())) {
-                    let accepted = owner.handle_packet(&packet, view, mtu, &mut self.rng, now);
-                    self.refused_packets += u64::from(!accepted);
+                let peer = packet.segment.src.ip();
+                if let Some(owner) = self.owned.get_mut(&slot_of(peer))
+                    && let Err(why) = owner.handle_packet(&packet, view, mtu, &mut self.rng, now)
+                {
+                    self.refusals.count(why, peer, now);
                 }
             }
             Inbound::TooBig {
@@ -259,7 +263,7 @@ impl Slots {
         for (remote, peer) in view.config.active_peers() {
             let mut addresses = view.config.router.addresses.iter();
             if let Some(owner) = self.owned.get_mut(&slot_of(remote))
-                && owner.sessions_of(remote).next().is_none()
+                && owner.sessions_of(remote).all(|session| session.disconnected)
                 && let Some(&local) = addresses.find(|local| local.is_ipv4() == remote.is_ipv4())
             {
                 owner
@@ -292,8 +296,9 @@ impl Slots {
                 budget = budget.saturating_sub(replica.follow(&mut self.decoder, budget));
                 self.unparsed_bytes += replica.unparsed_bytes();
             }
+            budget = budget.saturating_sub(replica.purge(budget));
         }
-        self.scrap.step() | (self.unparsed_bytes > 0)
+        self.scrap.step() | (budget == 0 || self.unparsed_bytes > 0)
     }
 
     /// Builds the packets that are due. Returns when more will be.

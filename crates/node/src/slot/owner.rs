@@ -14,9 +14,10 @@ use super::Scrap;
 use super::catch_up::CatchUp;
 use super::copy::{Copy, Duty};
 use super::feeding::Stage;
-use crate::door::{self, Door};
+use crate::door::Door;
 use crate::inspect::Diary;
 use crate::journal::{Followers, Journal, Links, Record};
+use crate::refusals::{self, Refusal};
 use crate::session::{BGP_PORT, Handshakes, Session};
 use crate::view::View;
 
@@ -65,7 +66,8 @@ impl Owner {
     }
 
     /// Keeps what the journal holds, and forgets the rest.
-    pub(super) fn step_down(self) -> Copy {
+    pub(super) fn step_down(mut self) -> Copy {
+ self.sessions.iter_mut().for_each(|s| s.replica.wind_back());
         Copy {
             born: self.born,
             journal: self.journal,
@@ -83,7 +85,7 @@ impl Owner {
         local: SocketAddr,
         remote: SocketAddr,
     ) -> Option<&mut Session> {
-        let mut sessions = self.sessions.iter_mut();
+        let mut sessions = self.sessions.iter_mut().filter(|s| !s.disconnected);
         sessions.find(|session| (session.tcp.local(), session.tcp.remote()) == (local, remote))
     }
 
@@ -93,7 +95,7 @@ impl Owner {
             .filter(move |session| session.address() == peer)
     }
 
-    /// Returns false if the packet was refused as forged, damaged or from a stranger.
+    /// Fails if the packet is forged, damaged or from a stranger.
     pub(super) fn handle_packet(
         &mut self,
         packet: &Packet<'_>,
@@ -101,20 +103,17 @@ impl Owner {
         mtu: u16,
         rng: &mut StdRng,
         now: Instant,
-    ) -> bool {
+    ) -> Result<(), Refusal> {
         let segment = &packet.segment;
         if let Some(session) = self.session(segment.dst, segment.src) {
-            let genuine = door::is_genuine(packet, session.peer.as_ref());
-            if genuine {
-                session.tcp.handle_segment(segment, now);
-                session.take_tcp_events();
-            }
-            return genuine;
+            refusals::check(packet, session.peer.as_ref())?;
+            session.tcp.handle_segment(segment, now);
+            session.take_tcp_events();
+            return Ok(());
         }
         let peer = view.config.peer(segment.src.ip());
-        let Some(peer) = peer.filter(|_| door::is_genuine(packet, peer)) else {
-            return false;
-        };
+        let peer = peer.ok_or(Refusal::Stranger)?;
+        refusals::check(packet, Some(peer))?;
         let handshake = self.handshakes.find(segment.dst, segment.src);
         if let Some(tcp) = handshake.filter(|tcp| !tcp.disowns(segment)) {
             tcp.handle_segment(segment, now);
@@ -127,7 +126,7 @@ impl Owner {
         {
             self.resets.push_back((self.journal.last() + 1, reset));
         }
-        true
+        Ok(())
     }
 
     /// Sends all that has been proposed to the followers, as one batch.
@@ -175,11 +174,18 @@ impl Owner {
                     scrap.add(self.sessions.remove(at).finish(door, now).routes);
                     continue;
                 }
+                if let Record::Inherited(elder) = record {
+                    self.inherit(at, elder);
+                    continue;
+                }
                 let session = &mut self.sessions[at];
-                let counted = session.replica.phase.established().is_some();
+                if matches!(&record, Record::Phase(phase) if phase.is_restarting()) {
+                    door.send(session.tcp.abort(), session.peer.as_ref(), now);
+                }
+                let counted = session.replica.phase.routing().is_some();
                 diary.note_record(session, &record, now);
                 session.apply(record);
-                self.sources_changed |= counted != session.replica.phase.established().is_some();
+                self.sources_changed |= counted != session.replica.phase.routing().is_some();
             }
         }
         while let Some((_, reset)) = self.resets.pop_front_if(|(batch, _)| *batch <= committed) {

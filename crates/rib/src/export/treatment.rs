@@ -21,6 +21,7 @@ const NON_TRANSITIVE: u64 = 0x40 << 56;
 pub struct Treatment {
     fingerprint: u64,
     role: Role,
+    local_role: Option<bgp::Relation>,
     policy: Arc<Policy>,
     asn: u32,
     /// Our own addresses, if they are to be the next hops.
@@ -44,10 +45,12 @@ impl Treatment {
         };
         let (role, asn) = (group.role, config.router.asn);
         let all = (role, group.export.fingerprint(), asn, &next_hops, dialect);
-        let bytes = postcard::to_stdvec(&all).expect("plain values always serialise");
+        let bytes =
+            postcard::to_stdvec(&(all, group.local_role)).expect("plain values always serialise");
         Rc::new(Treatment {
             fingerprint: xxh3_64(&bytes),
             role,
+            local_role: group.local_role,
             policy: Arc::clone(&group.export),
             asn,
             next_hops,
@@ -128,6 +131,9 @@ impl Treatment {
         // RFC 4271 section 5.1.4: only a MED that our own policy sets leaves the AS.
         attrs.med = attrs.med.filter(|_| !external);
         if self.policy.run(prefix, path.source, &mut attrs, self.asn) == Verdict::Reject {
+            return None;
+        }
+        if (self.local_role).is_some_and(|role| !role.release(&mut attrs, self.asn)) {
             return None;
         }
         // A next hop that the policy set wins over the group's rule.

@@ -144,6 +144,7 @@ impl Shards {
             config,
             source,
             policy: &peer.group.import,
+            local_role: peer.group.local_role,
         });
         let mut classes = Classes::default();
         read_routes(routes, |attrs, nlri| {

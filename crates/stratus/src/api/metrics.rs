@@ -107,6 +107,8 @@ fn work(text: &mut Text, stats: &Stats) {
         ("sent_bytes_total", count.sent_bytes, "BGP bytes for peers"),
         ("unsendable_routes_total", count.unsendable_routes, "Routes that fit no UPDATE"),
         ("refused_packets_total", count.refused_packets, "Foreign, damaged or forged packets"),
+        ("bad_signatures_total", count.bad_signatures, "Packets that TCP-MD5 refused"),
+        ("low_ttls_total", count.low_ttls, "Packets that GTSM refused"),
     ]);
     let help = "From proposing a batch of decisions to having it back from the cluster log";
     text.histogram("commit_duration_seconds", help, &count.commit_time);

@@ -188,6 +188,15 @@ pub(crate) struct EventQuery {
     pub(crate) follow: bool,
 }
 
+/// What a peer is told when its session is ended.
+#[derive(Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Farewell {
+    /// Up to 255 bytes, for the peer's log (RFC 9003).
+    #[serde(default)]
+    pub(crate) message: String,
+}
+
 /// A version of the configuration.
 #[derive(Clone, Serialize, Deserialize, JsonSchema)]
 pub(crate) struct Revision {

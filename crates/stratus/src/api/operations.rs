@@ -59,9 +59,9 @@ fn operations() -> Vec<Operation> {
         op("get /v1/peers/{address}", "Any address, with or without a session", peers::one)
             .gives::<Peer>(),
         op("post /v1/peers/{address}/clear", "End a session; it may come back", peers::clear)
-            .gives::<Peer>(),
+            .query::<Farewell>().gives::<Peer>(),
         op("post /v1/peers/{address}/disable", "Keep a peer down", settings::disable)
-            .gives::<Outcome>(),
+            .query::<Farewell>().gives::<Outcome>(),
         op("post /v1/peers/{address}/enable", "Let a peer up again", settings::enable)
             .gives::<Outcome>(),
         op("get /v1/routes", "Routes, one to a line, shard by shard", routes::list)

@@ -9,7 +9,7 @@ use cluster::{Map, NodeId};
 use config::Config;
 use node::inspect::PeerInfo;
 
-use super::model::{Peer, PeerQuery, Peers};
+use super::model::{Farewell, Peer, PeerQuery, Peers};
 use super::questions::Question;
 use super::{Api, Failure, Reply, name_of};
 
@@ -24,7 +24,7 @@ pub(super) async fn list(State(api): State<Api>, Query(query): Query<PeerQuery>)
     let mut known = BTreeMap::new();
     let entries = config.peers().map(|(range, _)| range);
     let single = entries.filter(|range| range.prefix_len() == range.max_prefix_len());
-    let disabled = config.router.disabled_peers.iter().copied();
+    let disabled = config.router.disabled_peers.keys().copied();
     for address in single.map(|range| range.addr()).chain(disabled) {
         let heard = answered.contains(&owner(&map, address)?);
         known.insert(address, heard.then(|| PeerInfo::idle(address)));
@@ -66,9 +66,14 @@ pub(super) async fn one(State(api): State<Api>, Path(address): Path<IpAddr>) -> 
     describe(&map, &api.running(&map)?.config, address, info).map(Json)
 }
 
-pub(super) async fn clear(State(api): State<Api>, Path(address): Path<IpAddr>) -> Reply<Peer> {
+pub(super) async fn clear(
+    State(api): State<Api>,
+    Path(address): Path<IpAddr>,
+    Query(farewell): Query<Farewell>,
+) -> Reply<Peer> {
     let map = api.view().await?.map;
-    let cleared = api.ask::<bool>(&map, owner(&map, address)?, Question::Clear(address));
+    let question = Question::Clear(address, farewell.message);
+    let cleared = api.ask::<bool>(&map, owner(&map, address)?, question);
     if !cleared.await? {
         return Err(Failure::not_found(format!("{address} has no session")));
     }
@@ -93,7 +98,7 @@ fn describe(
 ) -> Result<Peer, Failure> {
     let (slot, configured) = (slot(map, address)?, config.peer(address));
     let state = match info.as_ref().map(|info| &info.session) {
-        _ if config.router.disabled_peers.contains(&address) => "disabled",
+        _ if config.router.disabled_peers.contains_key(&address) => "disabled",
         Some(Some(session)) => &session.state,
         _ if configured.is_none() => "unconfigured",
         Some(None) => "idle",

@@ -21,7 +21,7 @@ use crate::handle::Handle;
 const PATIENCE: Duration = Duration::from_secs(1);
 
 /// New kinds go at the end, so that nodes of different releases still understand each other.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(super) enum Question {
     Stats,
     Peers,
@@ -30,7 +30,7 @@ pub(super) enum Question {
     Offers(Prefix),
     Explain(Prefix),
     Events { after: u64 },
-    Clear(IpAddr),
+    Clear(IpAddr, String),
 }
 
 /// Answers [`Handle::ask`]. The answer is empty if the question could not be answered.
@@ -52,7 +52,9 @@ pub(crate) async fn answer(handle: &Handle, question: Bytes) -> Bytes {
         Question::Offers(prefix) => call(handle, move |worker, _| worker.offers(prefix)).await,
         Question::Explain(prefix) => call(handle, move |worker, _| worker.explain(prefix)).await,
         Question::Events { after } => call(handle, move |w, now| w.events(after, now)).await,
-        Question::Clear(peer) => call(handle, move |worker, now| worker.clear(peer, now)).await,
+        Question::Clear(peer, text) => {
+            call(handle, move |worker, now| worker.clear(peer, &text, now)).await
+        }
     }
 }
 

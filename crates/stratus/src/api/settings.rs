@@ -15,7 +15,7 @@ use config::{Config, NewNode};
 use tracing::warn;
 
 use super::history::History;
-use super::model::{ConfigQuery, ConfigText, Outcome, Proposal, Revision, Source};
+use super::model::{ConfigQuery, ConfigText, Farewell, Outcome, Proposal, Revision, Source};
 use super::{Api, Failure, Reply, WATCH_INTERVAL, lock, unix_time};
 
 const LONGEST_COMMENT: usize = 200;
@@ -233,12 +233,16 @@ pub(super) async fn remove_node(
     api.edit(format!("removed node {name}"), remove).await
 }
 
-pub(super) async fn disable(State(api): State<Api>, Path(peer): Path<IpAddr>) -> Reply<Outcome> {
-    let disable = |old: &Config| Ok(old.with_peer_disabled(peer, true)?);
+pub(super) async fn disable(
+    State(api): State<Api>,
+    Path(peer): Path<IpAddr>,
+    Query(farewell): Query<Farewell>,
+) -> Reply<Outcome> {
+    let disable = |old: &Config| Ok(old.with_peer_disabled(peer, &farewell.message)?);
     api.edit(format!("disabled peer {peer}"), disable).await
 }
 
 pub(super) async fn enable(State(api): State<Api>, Path(peer): Path<IpAddr>) -> Reply<Outcome> {
-    let enable = |old: &Config| Ok(old.with_peer_disabled(peer, false)?);
+    let enable = |old: &Config| Ok(old.with_peer_enabled(peer)?);
     api.edit(format!("enabled peer {peer}"), enable).await
 }

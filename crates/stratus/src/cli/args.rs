@@ -183,11 +183,17 @@ pub(super) enum Peer {
     Clear {
         /// The peer's address
         address: IpAddr,
+        /// Tell the peer why, in up to 255 bytes
+        #[arg(long, short, default_value = "", hide_default_value = true)]
+        message: String,
     },
     /// End its session and refuse new ones. This is a change of configuration
     Disable {
         /// The peer's address
         address: IpAddr,
+        /// Tell the peer why, in up to 255 bytes
+        #[arg(long, short, default_value = "", hide_default_value = true)]
+        message: String,
     },
     /// Undo `disable`
     Enable {

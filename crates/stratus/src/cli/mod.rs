@@ -172,11 +172,15 @@ async fn propose(
 async fn peer(api: &Connection, what: Peer) -> anyhow::Result<()> {
     let call = |address, verb| api.post(format!("/v1/peers/{address}/{verb}"));
     match what {
-        Peer::Clear { address } => {
+        Peer::Clear { address, message } => {
             let text = |_: &model::Peer| format!("Ended the session with {address}.\n");
-            call(address, "clear").show(text).await
+            let clear = call(address, "clear").query(model::Farewell { message })?;
+            clear.show(text).await
         }
-        Peer::Disable { address } => call(address, "disable").show(text::outcome).await,
+        Peer::Disable { address, message } => {
+            let disable = call(address, "disable").query(model::Farewell { message })?;
+            disable.show(text::outcome).await
+        }
         Peer::Enable { address } => call(address, "enable").show(text::outcome).await,
     }
 }

@@ -32,7 +32,7 @@ proptest! {
             let routes = routes.take();
             let mut sets = BTreeSet::new();
             read_routes(&routes, |attrs, _| assert!(sets.insert(attrs.unwrap().to_vec()))).unwrap();
-            copy.replace_shard(shard, &routes).unwrap();
+            copy.replace_shard(shard, &adj_in.copy_shard(shard, [0; 2])).unwrap();
         }
         for held in [&adj_in, &copy] {
             prop_assert_eq!(held.len(), map.len());
@@ -71,10 +71,36 @@ proptest! {
             let at = at % bytes.len();
             bytes[at] = value;
         }
-        let _ = AdjIn::default().replace_shard(shard_of(route.prefix), &bytes);
+        let copy = [&[0; 8][..], &(bytes.len() as u32).to_be_bytes(), &bytes].concat();
+        let _ = AdjIn::default().replace_shard(shard_of(route.prefix), &copy);
         let (mut owner, from) = (Owner::new(), source(Role::Ebgp, 1));
         owner.shards.add_source(from.clone());
         let _ = owner.shards.apply(from.session, &bytes, |_| true);
         owner.settle();
+    }
+}
+
+#[test]
+fn a_dead_route_is_hidden_but_can_be_listed_and_copied_until_it_is_purged() {
+    let [old, again] = ["16.0.0.0/24", "16.0.1.0/24"].map(|text| Nlri::from(prefix(text)));
+    let (attrs, shard) = (through(&[1]).to_bytes(), shard_of(old.prefix));
+    let (mut routes, mut copy) = (AdjIn::default(), AdjIn::default());
+    routes.announce(&attrs, &[old, again], |_, _| {});
+    routes.set_era(7);
+    routes.announce(&attrs, &[again], |_, _| {});
+    copy.replace_shard(shard, &routes.copy_shard(shard, [0; 2]))
+        .unwrap();
+    for mut held in [routes, copy] {
+        held.set_floors([0, 7]);
+        assert!(held.get(old).is_some());
+        held.set_floors([7, 0]);
+        assert_eq!((held.get(old), held.get(again)), (None, Some(&attrs[..])));
+        let (mut written, mut dead) = (RouteWriter::default(), Vec::new());
+        held.write_shard(shard, &mut written);
+        read_routes(&written.take(), |_, nlri| assert_eq!(nlri, [again])).unwrap();
+        held.find_below(shard, [7, 0], |nlri| dead.push(nlri));
+        assert_eq!(dead, [old]);
+        held.purge(shard, [7, 0]);
+        assert_eq!((held.len(), held.set_count()), (1, 1));
     }
 }

@@ -3,24 +3,31 @@
 //! The session's owner and its standbys each keep one. It is what a shard's new owner reads again,
 //! so it is partitioned by shard, and handing over one shard does not visit the others.
 
+mod eras;
+
 use std::collections::BTreeMap;
 
 use bgp::Nlri;
 use xxhash_rust::xxh3::xxh3_64;
 
+pub use self::eras::{Era, Floors};
 use crate::{
-    Malformed, PrefixMap, RouteWriter, SHARDS, ShardId,
+    PrefixMap, RouteWriter, SHARDS, ShardId,
     pool::{Pool, PoolId},
-    read_routes, shard_of,
+    shard_of,
 };
 
-/// One session's routes. Most clients announce nothing, and theirs is one null pointer.
+/// One session's routes. Most clients announce nothing, and theirs allocates nothing.
 #[derive(Default)]
-pub struct AdjIn(Option<Box<Routes>>);
+pub struct AdjIn {
+    routes: Option<Box<Routes>>,
+    era: Era,
+    floors: Floors,
+}
 
 struct Routes {
     parts: Vec<Part>,
-    sets: Pool<()>,
+    sets: Pool<Era>,
     len: usize,
 }
 
@@ -81,8 +88,8 @@ impl AdjIn {
         nlri: &[Nlri],
         mut changed: impl FnMut(ShardId, Nlri),
     ) {
-        let routes = self.0.get_or_insert_with(Routes::new);
-        let set = routes.sets.intern(xxh3_64(attrs), attrs, ());
+        let routes = self.routes.get_or_insert_with(Routes::new);
+        let set = routes.sets.intern(xxh3_64(attrs), attrs, self.era);
         for &nlri in nlri {
             let shard = shard_of(nlri.prefix);
             match routes.parts[shard.place()].insert(nlri, set) {
@@ -98,7 +105,7 @@ impl AdjIn {
 
     /// Removes a route, and says whether it was there.
     pub fn withdraw(&mut self, nlri: Nlri) -> bool {
-        let Some(routes) = &mut self.0 else {
+        let Some(routes) = &mut self.routes else {
             return false;
         };
         let Some(set) = routes.parts[shard_of(nlri.prefix).place()].remove(nlri) else {
@@ -109,16 +116,17 @@ impl AdjIn {
         true
     }
 
-    /// A route's attribute set.
+    /// A route's attribute set, unless it is dead.
     pub fn get(&self, nlri: Nlri) -> Option<&[u8]> {
-        let routes = self.0.as_ref()?;
+        let routes = self.routes.as_ref()?;
         let set = routes.parts[shard_of(nlri.prefix).place()].get(nlri)?;
-        Some(routes.sets.bytes(*set))
+        let dead = eras::is_below(*routes.sets.extra(*set), nlri, self.floors);
+        (!dead).then(|| routes.sets.bytes(*set))
     }
 
-    /// How many routes it holds.
+    /// How many routes it holds, dead ones included.
     pub fn len(&self) -> usize {
-        self.0.as_ref().map_or(0, |routes| routes.len)
+        self.routes.as_ref().map_or(0, |routes| routes.len)
     }
 
     /// Whether it holds none.
@@ -128,37 +136,26 @@ impl AdjIn {
 
     /// How many distinct attribute sets it holds.
     pub fn set_count(&self) -> usize {
-        self.0.as_ref().map_or(0, |routes| routes.sets.len())
+        self.routes.as_ref().map_or(0, |routes| routes.sets.len())
     }
 
-    /// Writes the routes of one shard, in one run for each attribute set.
+    /// Writes the live routes of one shard, in one run for each attribute set.
     pub fn write_shard(&self, shard: ShardId, out: &mut RouteWriter) {
-        let Some(routes) = &self.0 else {
+        let Some(routes) = &self.routes else {
             return;
         };
         let mut listed: Vec<_> = routes.parts[shard.place()].iter().collect();
         listed.sort_unstable_by_key(|&(set, _)| set);
         for (set, nlri) in listed {
-            out.announce(routes.sets.bytes(set), nlri);
-        }
-    }
-
-    /// Makes a shard's routes those that [`AdjIn::write_shard`] wrote on another node.
-    pub fn replace_shard(&mut self, shard: ShardId, routes: &[u8]) -> Result<(), Malformed> {
-        self.clear_shard(shard);
-        let mut as_written = true;
-        read_routes(routes, |attrs, nlri| match attrs {
-            Some(attrs) if nlri.iter().all(|nlri| shard_of(nlri.prefix) == shard) => {
-                self.announce(attrs, nlri, |_, _| {})
+            if !eras::is_below(*routes.sets.extra(set), nlri, self.floors) {
+                out.announce(routes.sets.bytes(set), nlri);
             }
-            _ => as_written = false,
-        })?;
-        as_written.then_some(()).ok_or(Malformed)
+        }
     }
 
     /// Removes the routes of one shard. Freeing a full feed at once would stall the thread.
     pub fn clear_shard(&mut self, shard: ShardId) {
-        let Some(routes) = &mut self.0 else {
+        let Some(routes) = &mut self.routes else {
             return;
         };
         for (set, _) in std::mem::take(&mut routes.parts[shard.place()]).iter() {

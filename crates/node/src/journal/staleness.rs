@@ -1,0 +1,190 @@
+//! Which of a peer's routes are stale, and until when: graceful restart (RFC 4724 section 4.2) and
+//! enhanced route refresh (RFC 7313 section 4).
+//!
+//! Both say: what is not announced again between here and an end marker is gone. No route is ever
+//! marked, as that could not be parsed twice. Instead the beginning's *position* in the peer's
+//! input starts an era, and the end raises the floor to it. A route's era then depends only on where
+//! it was announced, however often and on whichever node that is parsed. Positions count on across
+//! the connections of a peer that restarts.
+//!
+//! Only the owner changes this value, and it goes through the journal whole.
+
+use bgp::{Families, Family, GracefulRestart};
+use rib::{Era, Floors, SessionId};
+use serde::{Deserialize, Serialize};
+
+/// How long a connected peer may take over sending its routes again.
+const RESEND_TIME_S: u16 = 360;
+
+/// What ends the wait for a family's routes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Marker {
+    EndOfRib,
+    EndOfRefresh,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Staleness {
+    /// The earlier session whose routes these were, and under whose name the shards still know them.
+    pub(crate) source: Option<SessionId>,
+    /// The position at which this connection's input starts.
+    base: Era,
+    /// Markers up to this position have been acted on, so a replay passes over them.
+    handled: Era,
+    awaited: [Option<Marker>; 2],
+    /// Routes of earlier eras are stale.
+    begun: Floors,
+    /// Routes of earlier eras are dead.
+    pub(crate) floors: Floors,
+    /// The shards have confirmed the withdrawal of routes of earlier eras, so they may be purged.
+    pub(crate) swept: Floors,
+    /// The connection is lost, and all its input has been parsed.
+    pub(crate) lost: bool,
+    /// Counted down in the journal, so that no takeover prolongs the wait.
+    left_s: u16,
+}
+
+impl Staleness {
+    /// The era of the message that ends at `offset`. No other beginning can ever become a floor.
+    pub(crate) fn era_at(&self, offset: u64) -> Era {
+        let beginnings = self.begun.into_iter().chain(self.floors);
+        let passed = beginnings.filter(|&era| era <= self.base + offset);
+        passed.max().unwrap_or(0)
+    }
+
+    pub(crate) fn is_waiting(&self) -> bool {
+        self.lost || self.awaited != [None; 2]
+    }
+
+    /// A Beginning of Route Refresh ends at `offset`. It is ignored during a restart.
+    pub(crate) fn begin_refresh(&mut self, family: Family, offset: u64) {
+        let (at, position) = (family as usize, self.base + offset);
+        if position > self.handled && self.awaited[at] != Some(Marker::EndOfRib) {
+            (self.handled, self.begun[at]) = (position, position);
+            self.awaited[at] = Some(Marker::EndOfRefresh);
+            self.left_s = RESEND_TIME_S;
+        }
+    }
+
+    /// A marker ends at `offset`. One that nobody waits for is ignored.
+    pub(crate) fn end(&mut self, family: Family, marker: Marker, offset: u64) {
+        let position = self.base + offset;
+        if position > self.handled && self.awaited[family as usize] == Some(marker) {
+            self.handled = position;
+            self.give_up(family);
+        }
+    }
+
+    fn give_up(&mut self, family: Family) {
+        self.floors[family as usize] = self.begun[family as usize];
+        self.awaited[family as usize] = None;
+    }
+
+    fn keep_only(&mut self, kept: Families) {
+        for family in Family::ALL.into_iter().filter(|&f| !kept.contains(f)) {
+            self.give_up(family);
+        }
+    }
+
+    /// The connection was lost after `length` bytes. What is still stale from the last restart goes.
+    pub(crate) fn lose(&mut self, length: u64, promised: GracefulRestart) {
+        for family in Family::ALL {
+            if self.awaited[family as usize] == Some(Marker::EndOfRib) {
+                self.give_up(family);
+            }
+        }
+        self.begun = [self.base + length + 1; 2];
+        self.awaited = [Some(Marker::EndOfRib); 2];
+        self.keep_only(promised.families);
+        (self.lost, self.left_s) = (true, promised.restart_time);
+    }
+
+    /// The state for the peer's next connection, on which it says that it kept `forwarding`.
+    pub(crate) fn resumed(mut self, source: SessionId, forwarding: Families) -> Staleness {
+        self.keep_only(forwarding);
+        Staleness {
+            source: Some(source),
+            base: self.begun[0],
+            lost: false,
+            left_s: RESEND_TIME_S,
+            ..self
+        }
+    }
+
+    /// A second of waiting has passed. Returns whether it was the last, and stale routes are dead.
+    pub(crate) fn count_second(&mut self) -> bool {
+        self.left_s = self.left_s.saturating_sub(1);
+        if self.left_s == 0 {
+            self.keep_only(Families::NONE);
+        }
+        self.left_s == 0
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use Family::{Ipv4, Ipv6};
+
+    fn restarted(mut state: Staleness, promised: Families, forwarding: Families) -> Staleness {
+        let promised = GracefulRestart {
+            families: promised,
+            restart_time: 5,
+            ..GracefulRestart::default()
+        };
+        state.lose(1000, promised);
+        state.resumed(SessionId(1), forwarding)
+    }
+
+    fn dead(state: &Staleness, era: Era) -> [bool; 2] {
+        state.floors.map(|floor| era < floor)
+    }
+
+    #[test]
+    fn only_families_that_were_promised_and_kept_wait_for_end_of_rib() {
+        let (all, ipv4) = (Families::ALL, Families::only(Ipv4));
+        for (promised, forwarding) in [(ipv4, all), (all, ipv4)] {
+            let mut state = restarted(Staleness::default(), promised, forwarding);
+            state.begin_refresh(Ipv4, 50);
+            state.end(Ipv4, Marker::EndOfRefresh, 100);
+            assert_eq!(dead(&state, 0), [false, true]);
+            state.end(Ipv4, Marker::EndOfRib, 200);
+            assert_eq!(dead(&state, 0), [true, true]);
+            assert_eq!(dead(&state, state.era_at(20)), [false, false]);
+        }
+    }
+
+    #[test]
+    fn a_second_restart_drops_what_the_first_left_stale() {
+        let first = restarted(Staleness::default(), Families::ALL, Families::ALL);
+        let second = restarted(first, Families::ALL, Families::ALL);
+        assert_eq!(dead(&second, 0), [true, true]);
+        assert_eq!(dead(&second, first.era_at(1000)), [false, false]);
+    }
+
+    #[test]
+    fn markers_may_be_parsed_again() {
+        let parse = |state: &mut Staleness| {
+            state.begin_refresh(Ipv6, 100);
+            state.end(Ipv6, Marker::EndOfRefresh, 200);
+            state.begin_refresh(Ipv6, 300);
+        };
+        let mut state = Staleness::default();
+        parse(&mut state);
+        let once = state;
+        parse(&mut state);
+        assert_eq!(state, once);
+        assert_eq!([99, 150, 350].map(|at| state.era_at(at)), [0, 100, 300]);
+        assert_eq!(state.floors, [0, 100]);
+    }
+
+    #[test]
+    fn a_marker_that_never_comes_is_not_waited_for_for_ever() {
+        let mut state = Staleness::default();
+        state.begin_refresh(Ipv4, 100);
+        assert!((1..RESEND_TIME_S).all(|_| !state.count_second()));
+        assert_eq!(dead(&state, 0), [false, false]);
+        assert!(state.count_second() && !state.is_waiting());
+        assert_eq!(dead(&state, 0), [true, false]);
+    }
+}

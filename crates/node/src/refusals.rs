@@ -1,0 +1,83 @@
+//! Packets that never reach TCP: from strangers, from too far away, wrongly signed, or damaged.
+//!
+//! None is answered, so a peer with the wrong password sees only silence. The log is where its
+//! operator finds out why; a flood of forgeries gets one line a second.
+
+use std::net::IpAddr;
+use std::time::{Duration, Instant};
+
+use config::Peer;
+use wire::Packet;
+
+const LOG_SPACING: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy)]
+pub(crate) enum Refusal {
+    Stranger,
+    Damaged,
+    TooFar { ttl: u8 },
+    Unsigned,
+    WronglySigned,
+    NeedlesslySigned,
+}
+
+/// Whether a packet is whole, signed as the peer must sign it (RFC 2385), and from near enough
+/// (RFC 5082).
+pub(crate) fn check(packet: &Packet<'_>, peer: Option<&Peer>) -> Result<(), Refusal> {
+    let hops = peer.and_then(|peer| peer.group.ttl_security);
+    if hops.is_some_and(|hops| u8::MAX - packet.ttl >= hops) {
+        return Err(Refusal::TooFar { ttl: packet.ttl });
+    }
+    let password = crate::door::password(peer);
+    if packet.verify(password) {
+        return Ok(());
+    }
+    Err(match (password, packet.is_signed()) {
+        (Some(_), true) => Refusal::WronglySigned,
+        (Some(_), false) => Refusal::Unsigned,
+        (None, true) => Refusal::NeedlesslySigned,
+        (None, false) => Refusal::Damaged,
+    })
+}
+
+#[derive(Default)]
+pub(crate) struct Refusals {
+    pub(crate) all: u64,
+    pub(crate) bad_signatures: u64,
+    pub(crate) low_ttls: u64,
+    next_line: Option<Instant>,
+}
+
+impl Refusals {
+    pub(crate) fn count(&mut self, refusal: Refusal, peer: IpAddr, now: Instant) {
+        self.all += 1;
+        let (counter, remedy) = match refusal {
+            Refusal::Stranger | Refusal::Damaged => return,
+            Refusal::TooFar { .. } => (
+                &mut self.low_ttls,
+                "its TTL is too low; have the peer send with 255, or raise `ttl_security`",
+            ),
+            Refusal::Unsigned => (
+                &mut self.bad_signatures,
+                "it is not signed; give the peer its group's `password`",
+            ),
+            Refusal::WronglySigned => (
+                &mut self.bad_signatures,
+                "its signature is wrong; give the peer and its group the same `password`",
+            ),
+            Refusal::NeedlesslySigned => (
+                &mut self.bad_signatures,
+                "it is signed; give the peer's group the same `password`",
+            ),
+        };
+        *counter += 1;
+        if self.next_line.is_none_or(|at| at <= now) {
+            self.next_line = Some(now + LOG_SPACING);
+            let ttl = match refusal {
+                Refusal::TooFar { ttl } => Some(ttl),
+                _ => None,
+            };
+            tracing::warn!(%peer, ttl, "dropped a segment: {remedy}");
+        }
+    }
+}

@@ -1,0 +1,67 @@
+//! What we offer in an OPEN, and what we tell the operator when the peer's does not fit.
+
+use bgp::{Agreement, Capabilities, ExpectedAs, Notification, Open, OpenError};
+use config::{Group, Peer, Role};
+
+pub(super) fn capabilities(group: &Group) -> Capabilities {
+    Capabilities {
+        role: group.local_role,
+ enhanced_refresh: true,
+ // With no families and no time, we help others and ask for nothing ourselves.
+ graceful_restart: group.graceful_restart.then(Default::default),
+        ..Capabilities::usual(group.families)
+    }
+}
+
+/// A refusal comes with what to change.
+pub(super) fn negotiate(
+    ours: &Open,
+    theirs: &Open,
+    peer: &Peer,
+) -> Result<Agreement, (Notification, String)> {
+    let expected = match peer.group.role {
+        Role::Ebgp => ExpectedAs::External(peer.asn),
+        Role::Client | Role::NonClient => ExpectedAs::Internal,
+    };
+    let agreed = bgp::negotiate(ours, theirs, expected).and_then(|agreed| {
+        match peer.group.require_role && theirs.capabilities.role.is_none() {
+            true => Err(OpenError::RoleMismatch.with(&[])),
+            false => Ok(agreed),
+        }
+    });
+    agreed.map_err(|refusal| {
+        let remedy = remedy(&refusal, ours, theirs, peer);
+        (refusal, remedy)
+    })
+}
+
+fn remedy(refusal: &Notification, ours: &Open, theirs: &Open, peer: &Peer) -> String {
+    let group = format!("[group.{}]", peer.group.name);
+    let asn = theirs.asn;
+    if refusal.is(OpenError::PeerAs) {
+        match (peer.group.role, peer.asn) {
+            _ if asn == 0 => "its AS is 0; give it a real one".to_owned(),
+            (Role::Ebgp, Some(expected)) if asn != ours.asn => {
+                format!("its AS is {asn}, not {expected}; change `asn` in its [[peer]]")
+            }
+            (role, _) => format!(
+                "its AS is {asn} and ours is {}, but {group} has role \"{role}\"; \
+                 move it to another group, or change its AS",
+                ours.asn
+            ),
+        }
+    } else if refusal.is(OpenError::Identifier) {
+        format!("its router id is {}; give it its own", theirs.router_id)
+    } else if refusal.is(OpenError::HoldTime) {
+        "set its hold time to 3 seconds or more, or to 0".to_owned()
+    } else if refusal.is(OpenError::RoleMismatch) {
+        match ours.capabilities.role.zip(theirs.capabilities.role) {
+            Some((ours, theirs)) => format!(
+                "its role is {theirs} and ours is {ours}; change its role, or `local_role` in {group}"
+            ),
+            None => format!("it names no role; give it one, or remove `require_role` from {group}"),
+        }
+    } else {
+        format!("it offers none of the `families` of {group}; enable one of them on it")
+    }
+}
