@@ -80,7 +80,9 @@ pub(crate) enum Phase {
 impl Phase {
     pub(crate) fn agreement(&self) -> Option<&Agreement> {
         match self {
-            Phase::OpenConfirm(agreement) | Phase::Established(agreement) | Phase::Restarting(agreement) => Some(agreement),
+            Phase::OpenConfirm(agreement)
+            | Phase::Established(agreement)
+            | Phase::Restarting(agreement) => Some(agreement),
             Phase::OpenSent | Phase::Closing(_) => None,
         }
     }
@@ -125,8 +127,8 @@ pub(super) fn translate<P, Q>(batch: &Batch<P>, mut piece: impl FnMut(&P) -> Q) 
         Record::Phase(phase) => Record::Phase(phase.clone()),
         Record::Closed => Record::Closed,
         Record::Life(life) => Record::Life(*life),
- Record::Staleness(staleness) => Record::Staleness(staleness.clone()),
- Record::Inherited(elder) => Record::Inherited(*elder),
+        Record::Staleness(staleness) => Record::Staleness(staleness.clone()),
+        Record::Inherited(elder) => Record::Inherited(*elder),
     };
     batch
         .iter()

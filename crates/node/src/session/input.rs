@@ -149,7 +149,9 @@ impl Session {
                 self.propose(Record::Refreshed(offset));
             }
             RefreshKind::Begin => self.change_staleness(|s| s.begin_refresh(family, offset)),
-            RefreshKind::End => self.change_staleness(|s| s.end(family, Marker::EndOfRefresh, offset)),
+            RefreshKind::End => {
+                self.change_staleness(|s| s.end(family, Marker::EndOfRefresh, offset))
+            }
         }
     }
 
@@ -225,18 +227,19 @@ impl Session {
 
     /// How much parsed input is in no checkpoint yet. A sweep counts as a byte.
     pub(crate) fn unconfirmed_bytes(&self) -> u64 {
-        self.replica.parsed.saturating_sub(self.checkpoint) + u64::from(self.sweep.walked != self.sweep.checkpoint)
+        self.replica.parsed.saturating_sub(self.checkpoint)
+            + u64::from(self.sweep.walked != self.sweep.checkpoint)
     }
 
     pub(crate) fn begin_checkpoint(&mut self) {
         self.checkpoint = self.replica.parsed;
- self.sweep.checkpoint = self.sweep.walked;
+        self.sweep.checkpoint = self.sweep.walked;
     }
 
     /// The shards have taken in all that was in the feed when the checkpoint began.
     pub(crate) fn end_checkpoint(&mut self) {
         self.note_fed(self.checkpoint);
- self.confirm_sweep();
+        self.confirm_sweep();
     }
 
     fn note_fed(&mut self, offset: u64) {

@@ -106,7 +106,9 @@ impl Session {
             now,
         );
         let mut session = Session::new(replica, tcp, config, now);
- if session.disconnected { session.tcp.abandon(); }
+        if session.disconnected {
+            session.tcp.abandon();
+        }
         session.introduce(now);
         session.reconfigure(config, now);
         // Whatever the predecessor's last KEEPALIVE was, it is older than the outage.
@@ -128,9 +130,9 @@ impl Session {
             proposed: Vec::new(),
             ending: false,
             disconnected: replica.phase.is_restarting(),
- our_fin_acked: false,
- staleness: replica.staleness,
- sweep: Sweep::after(replica.staleness.swept),
+            our_fin_acked: false,
+            staleness: replica.staleness,
+            sweep: Sweep::after(replica.staleness.swept),
             timers: Timers::new(now),
             owed: replica.input.end(),
             touched: Vec::new(),
@@ -281,7 +283,9 @@ impl Session {
         if !self.phase.is_closing() {
             self.propose_phase(Phase::Closing(reason));
         }
- if self.disconnected { self.propose(Record::Closed); }
+        if self.disconnected {
+            self.propose(Record::Closed);
+        }
     }
 
     fn drop_connection(&mut self, reason: &str) {

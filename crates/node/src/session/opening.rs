@@ -6,9 +6,9 @@ use config::{Group, Peer, Role};
 pub(super) fn capabilities(group: &Group) -> Capabilities {
     Capabilities {
         role: group.local_role,
- enhanced_refresh: true,
- // With no families and no time, we help others and ask for nothing ourselves.
- graceful_restart: group.graceful_restart.then(Default::default),
+        enhanced_refresh: true,
+        // With no families and no time, we help others and ask for nothing ourselves.
+        graceful_restart: group.graceful_restart.then(Default::default),
         ..Capabilities::usual(group.families)
     }
 }

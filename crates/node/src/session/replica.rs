@@ -86,8 +86,8 @@ impl Replica {
             routes: AdjIn::default(),
             cursor: Cursor::default(),
             life: Life::default(),
- staleness: Staleness::default(),
- unpurged: 0,
+            staleness: Staleness::default(),
+            unpurged: 0,
             input: Input {
                 start: fed,
                 bytes: BytesMut::new(),
@@ -190,7 +190,7 @@ impl Replica {
             },
             Record::Refreshed(self.refreshed),
             Record::Life(self.life),
- Record::Staleness(Box::new(self.staleness)),
+            Record::Staleness(Box::new(self.staleness)),
             Record::Phase(Box::new(self.phase.clone())),
         ];
         records

@@ -18,7 +18,10 @@ fn promise(agreed: &Agreement) -> Option<GracefulRestart> {
 impl Session {
     /// Gives up the connection without a NOTIFICATION and keeps the routes, if that was agreed.
     pub(crate) fn begin_restart(&mut self) -> bool {
-        let agreed = self.phase.established().filter(|agreed| promise(agreed).is_some());
+        let agreed = self
+            .phase
+            .established()
+            .filter(|agreed| promise(agreed).is_some());
         let Some(agreed) = agreed.cloned() else {
             return false;
         };

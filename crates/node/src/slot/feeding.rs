@@ -47,8 +47,8 @@ impl Owner {
         if self.stage == Stage::Replaying {
             self.read(turn);
             // An heir that waits has fed nothing yet, and its elder needs a checkpoint.
- let done = |at: usize| self.sessions[at].has_paid() || self.awaits_elder(at);
- if !(0..self.sessions.len()).all(done) {
+            let done = |at: usize| self.sessions[at].has_paid() || self.awaits_elder(at);
+            if !(0..self.sessions.len()).all(done) {
                 return;
             }
             self.stage = Stage::Refeeding;
@@ -67,7 +67,7 @@ impl Owner {
             self.answer_reads(turn);
             if turn.feeder.has_room() {
                 self.read(turn);
- self.sweep(turn);
+                self.sweep(turn);
             }
         }
     }
@@ -84,7 +84,9 @@ impl Owner {
             let reading = session.read(turn.decoder, feeder, turn.share, turn.now);
             turn.feeder.send_routes(slot, session.replica.source());
             turn.count(reading.work);
-            if !was_established && session.phase.routing().is_some() { self.succeed(at); }
+            if !was_established && session.phase.routing().is_some() {
+                self.succeed(at);
+            }
             if let Some(agreed) = reading.offer {
                 collision::settle(&mut self.sessions, at, agreed, turn.now);
             }

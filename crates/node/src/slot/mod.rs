@@ -263,7 +263,9 @@ impl Slots {
         for (remote, peer) in view.config.active_peers() {
             let mut addresses = view.config.router.addresses.iter();
             if let Some(owner) = self.owned.get_mut(&slot_of(remote))
-                && owner.sessions_of(remote).all(|session| session.disconnected)
+                && owner
+                    .sessions_of(remote)
+                    .all(|session| session.disconnected)
                 && let Some(&local) = addresses.find(|local| local.is_ipv4() == remote.is_ipv4())
             {
                 owner

@@ -67,7 +67,7 @@ impl Owner {
 
     /// Keeps what the journal holds, and forgets the rest.
     pub(super) fn step_down(mut self) -> Copy {
- self.sessions.iter_mut().for_each(|s| s.replica.wind_back());
+        self.sessions.iter_mut().for_each(|s| s.replica.wind_back());
         Copy {
             born: self.born,
             journal: self.journal,
