@@ -87,7 +87,11 @@ impl Duties {
             .iter()
             .any(|&(node, _)| view.state.map.holds_anything(node))
         {
-            self.move_at = view.local.now() + COPY_AFTER;
+            // A sole copy cannot afford to wait.
+            let stays = |copy: &NodeId| tenures.iter().all(|(node, _)| node != copy);
+            let mut slots = view.state.map.slots.iter();
+            let can_wait = slots.all(|slot| slot.copies().filter(stays).count() > 1);
+            self.move_at = view.local.now() + if can_wait { COPY_AFTER } else { Duration::ZERO };
             self.even_out_at = view.local.now() + EVEN_OUT_AFTER;
         }
         (!tenures.is_empty()).then_some(Command::Down(tenures))
