@@ -73,6 +73,9 @@ impl Life {
         let Some(state) = &mut self.state else { return };
         let (map, horizon) = (Arc::clone(&state.map), state.horizon);
         let changes_roster = command.changes_roster();
+        if (self.progress.as_ref()).is_some_and(|(it, _)| it.applied >= state.last_decision) {
+            self.level_until = Index(index.0 - 1);
+        }
         match state.apply(index, command) {
             Outcome::Decided(proposal) => {
                 return local.emit(Event::Decisions {

@@ -38,6 +38,9 @@ pub(crate) struct Life {
     progress: Option<(Progress, Moment)>,
     /// The index of the last snapshot event, or 0.
     snapshot: Index,
+    /// The worker had taken in all decisions up to this entry. Its own reports name only decisions,
+    /// so without this the first one after a quiet spell would make it seem that far behind.
+    level_until: Index,
     lease: Option<Instant>,
     /// The stamp of the last configuration that was handed to the disk.
     kept: Option<Stamp>,
@@ -60,6 +63,7 @@ impl Life {
             requests: Requests::default(),
             progress: None,
             snapshot: Index(0),
+            level_until: Index(0),
             lease: None,
             kept: None,
             ready_in: None,
@@ -278,7 +282,7 @@ impl Life {
             taken: if is_level {
                 self.applied()
             } else {
-                progress.applied
+                progress.applied.max(self.level_until)
             },
             vouched,
             table_complete: self.state.is_some()
