@@ -164,6 +164,13 @@ impl Machine {
         process.is_some_and(|process| !process.threads[Thread::Control as usize].stopped)
     }
 
+    pub(crate) fn is_well(&self) -> bool {
+        let runs = |process: &Process| process.threads.iter().all(|thread| !thread.stopped);
+        self.process.as_ref().is_some_and(runs)
+            && self.carrier
+            && self.slowest_turn == Self::USUAL_TURN
+    }
+
     pub(crate) fn post(&mut self, thread: Thread, input: Input) {
         if let Some(Schedule { inbox, .. }) = self.schedule(thread)
             && (inbox.len() < QUEUED_FRAMES || !matches!(input, Input::Frame(_)))

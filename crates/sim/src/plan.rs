@@ -39,7 +39,7 @@ pub(crate) struct Profile {
     pub(crate) source: bool,
     /// It waits for the cluster to connect.
     pub(crate) listens: bool,
-    pub(crate) igp_cost: u32,
+    igp_cost: u32,
     pub(crate) receive_buffer: usize,
     pub(crate) segment_size: usize,
 }
@@ -81,6 +81,26 @@ impl Profile {
     }
 }
 
+/// What can differ between one configuration and the next.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Revision {
+    pub(crate) removed: Vec<usize>,
+    /// A community that export adds.
+    pub(crate) mark: Option<u32>,
+    pub(crate) costs_reversed: bool,
+    /// A change of this makes every shard decide again, and the same.
+    pub(crate) unused_cost: u32,
+}
+
+impl Revision {
+    pub(crate) fn cost(&self, peer: &Profile) -> u32 {
+        match self.costs_reversed {
+            true => 100 - peer.igp_cost,
+            false => peer.igp_cost,
+        }
+    }
+}
+
 pub(crate) struct Plan {
     pub(crate) nodes: usize,
     zones: Option<usize>,
@@ -91,6 +111,8 @@ pub(crate) struct Plan {
     pub(crate) latency: Duration,
     pub(crate) peers: Vec<Profile>,
     pub(crate) prefixes: Vec<Prefix>,
+    /// The file that every node starts with, and then each change that was submitted.
+    pub(crate) revisions: Vec<Revision>,
 }
 
 impl Plan {
@@ -110,9 +132,9 @@ impl Plan {
         };
         let sources = dice.within(2..6);
         let peers = 0..sources + dice.within(2..5);
-        let prefixes = match dice.within(0..20) {
-            0 => 2000,
-            1..8 => 200,
+        let prefixes = match dice.within(0..50) {
+            0 => 5000,
+            1..20 => 200,
             _ => 24,
         };
         Self {
@@ -124,28 +146,33 @@ impl Plan {
             latency: micros(dice.pick(&[30, 100, 1000])),
             peers: peers.map(|n| Profile::draw(n, sources, dice)).collect(),
             prefixes: (0..prefixes).map(prefix).collect(),
+            revisions: vec![Revision::default()],
         }
     }
 
-    /// The configuration. Revisions differ in nothing that changes a route, but every second one
-    /// makes all shards decide again.
-    pub(crate) fn configuration(&self, revision: u32) -> String {
+    /// The text of one of the revisions.
+    pub(crate) fn configuration(&self, number: usize) -> String {
+        let revision = &self.revisions[number];
         let doors = self.doors.iter().filter(|&&door| door != SERVICE);
         let doors: Vec<_> = doors.map(ToString::to_string).collect();
         let mode = if self.routed { "routed" } else { "link" };
         let mut text = format!(
-            "# {revision}\n\
+            "# {number}\n\
              router = {{ asn = {ASN}, router_id = '{SERVICE}', addresses = ['{SERVICE}'] }}\n\
-             policy.all.default = 'accept'\n\
-             igp.default_cost = {}\n\
+             policy.in.default = 'accept'\n\
              [steering]\nmode = '{mode}'\ninterface = 'peer0'\n\
-             gateways = ['{}']\ndoors = {doors:?}\nwake_peers = {}\n",
-            revision / 2,
+             gateways = ['{}']\ndoors = {doors:?}\nwake_peers = {}\n\
+             [policy.out]\ndefault = 'accept'\n",
             router::ADDRESS,
             self.wake_peers,
         );
         let mut line = |line: String| _ = writeln!(text, "{line}");
-        for n in 0..self.nodes {
+        if let Some(mark) = revision.mark {
+            line(format!(
+                "term = [{{ name = 'mark', then.add_community = ['0:{mark}'] }}]"
+            ));
+        }
+        for n in (0..self.nodes).filter(|n| !revision.removed.contains(n)) {
             line(format!(
                 "[[node]]\nname = 'n{n}'\naddress = '192.0.2.{}:7179'",
                 n + 1
@@ -154,38 +181,36 @@ impl Plan {
                 line(format!("zone = 'z{}'", n % zones));
             }
         }
-        for peer in &self.peers {
-            let (role, passive) = (peer.role, !peer.listens);
-            let group = format!("{role:?}-{passive}").to_lowercase();
+        for (n, peer) in self.peers.iter().enumerate() {
+            let role = match peer.role {
+                Role::Client => "'client'",
+                Role::NonClient => "'non-client'",
+                Role::External => "'ebgp'\nimport = 'in'\nnext_hop = 'keep'",
+            };
             line(format!(
-                "[[peer]]\naddress = '{}'\ngroup = '{group}'",
+                "[[peer]]\naddress = '{}'\ngroup = 'p{n}'",
                 peer.address
             ));
+            line(format!("[group.p{n}]\nrole = {role}\nexport = 'out'"));
+            line(format!(
+                "passive = {}\nhold_time = {HOLD_TIME}",
+                !peer.listens
+            ));
         }
-        for (role, keys) in [
-            ("client", "role = 'client'"),
-            ("nonclient", "role = 'non-client'"),
-            (
-                "external",
-                "role = 'ebgp'\nimport = 'all'\nexport = 'all'\nnext_hop = 'keep'",
-            ),
-        ] {
-            for passive in [true, false] {
-                line(format!(
-                    "[group.{role}-{passive}]\n{keys}\npassive = {passive}"
-                ));
-                line(format!("hold_time = {HOLD_TIME}"));
+        line(format!(
+            "[igp]\ndefault_cost = {}\n[igp.costs]",
+            revision.unused_cost
+        ));
+        for peer in &self.peers {
+            for next_hop in bgp::Family::ALL.map(|family| peer.next_hop(family)) {
+                line(format!("'{next_hop}' = {}", revision.cost(peer)));
             }
-        }
-        line("[igp.costs]".into());
-        for (peer, family) in (self.peers.iter()).flat_map(|p| bgp::Family::ALL.map(|f| (p, f))) {
-            line(format!("'{}' = {}", peer.next_hop(family), peer.igp_cost));
         }
         text
     }
 
     /// The inverse of [`Plan::configuration`].
-    pub(crate) fn revision(text: &str) -> Option<u32> {
+    pub(crate) fn revision(text: &str) -> Option<usize> {
         text.lines().next()?.strip_prefix("# ")?.parse().ok()
     }
 }

@@ -131,7 +131,9 @@ impl World {
     pub(crate) fn stall(&mut self, peer: usize) -> Verdict {
         let duration = self.dice.duration(millis(100)..seconds(13));
         info!("p{peer} stops reading for {duration:?}");
-        self.act(peer, |peer, at| peer.stalled_until = at.now + duration)
+        self.act(peer, |peer, at| {
+            peer.stalled_until = peer.stalled_until.max(at.now + duration)
+        })
     }
 
     /// Called when some of this peer's bytes have just been ACKed.

@@ -158,7 +158,10 @@ impl World {
             }
             Event::TendLinks => {
                 let running: Vec<bool> = self.machines.iter().map(Machine::is_running).collect();
-                self.links.tend(&running, self.now, &mut self.dice);
+                let linked = self.links.tend(&running, self.now, &mut self.dice);
+                if !linked || !self.machines.iter().all(Machine::is_well) {
+                    self.checks.health.last_trouble = self.now;
+                }
                 self.agenda.add(self.now + TEND_INTERVAL, Event::TendLinks);
             }
             Event::Saved {
@@ -282,7 +285,7 @@ impl World {
         let moment = match effect {
             Effect::Frame(frame) => return self.observe_frame(node, frame),
             Effect::Member(Output::Event(event)) => {
-                self.checks.event_emitted(node, event)?;
+                self.checks.event_emitted(node, event, self.now)?;
                 matches!(event, cluster::Event::Map(_)).then_some(Moment::Map)
             }
             Effect::Member(Output::Save { .. }) => Some(Moment::Save),

@@ -15,7 +15,7 @@ cp -r "$root/Cargo.toml" "$root/Cargo.lock" "$root/crates" "$scratch"
 
 simulate() {
     (cd "$scratch" && RUSTFLAGS=-Awarnings cargo build -q --release -p stratus-sim --target-dir target) || exit 2
-    "$scratch/target/release/stratus-sim" --count "$seeds" >"$scratch/$1.log" 2>/dev/null && passed=yes || passed=no
+    "$scratch/target/release/stratus-sim" --count "$seeds" --threads "${THREADS:-$(nproc)}" >"$scratch/$1.log" 2>/dev/null && passed=yes || passed=no
     printf '%-28s %s\n' "$1" "$(tail -n 1 "$scratch/$1.log")"
 }
 

@@ -12,11 +12,13 @@
 //! | `order` | I4, I5, I7, P4: clients follow the log, and no version goes back |
 //! | `minority` | P5: a node that is cut off falls silent |
 //! | `tables` | I6, P3: every peer ends with what the reference chooses |
+//! | `health` | no healthy node is taken out of service |
 //! | `bounds` | I9: when the routes are gone, so is their state |
 
 mod acks;
 pub(crate) mod bounds;
 mod gap;
+mod health;
 mod log;
 mod minority;
 mod order;
@@ -89,6 +91,7 @@ pub(crate) struct Checks {
     pub(crate) sessions: sessions::Sessions,
     pub(crate) quiet: quiet::Quiet,
     pub(crate) gap: gap::Gaps,
+    pub(crate) health: health::Health,
     log: log::Log,
     order: order::Order,
     pub(crate) minority: minority::Minority,
@@ -103,6 +106,7 @@ impl Checks {
             sessions: Default::default(),
             quiet: Default::default(),
             gap: Default::default(),
+            health: Default::default(),
             log: log::Log::new(&plan.prefixes),
             order: order::Order::new(plan.peers.clone()),
             minority: Default::default(),
@@ -120,7 +124,15 @@ impl Checks {
         Ok(fresh)
     }
 
-    pub(crate) fn event_emitted(&mut self, node: usize, event: &cluster::Event) -> Verdict {
+    pub(crate) fn event_emitted(
+        &mut self,
+        node: usize,
+        event: &cluster::Event,
+        now: Time,
+    ) -> Verdict {
+        if let cluster::Event::Map(map) = event {
+            self.health.map(map, now)?;
+        }
         for (prefix, version) in self.log.event(node, event)? {
             self.order.decided(prefix, version, &self.ledger)?;
         }

@@ -8,7 +8,7 @@ use super::{Verdict, require};
 use crate::{
     ledger::Ledger,
     peer::Peer,
-    plan::{ASN, Profile, Role, SERVICE},
+    plan::{ASN, Profile, Revision, Role, SERVICE},
 };
 
 struct Path<'a> {
@@ -26,7 +26,7 @@ pub(super) fn is_sent(peers: &[Profile], source: usize, peer: usize) -> bool {
 }
 
 /// RFC 4271, section 9.1.2.2.
-fn best(mut paths: Vec<Path>) -> Option<Path> {
+fn best<'a>(mut paths: Vec<Path<'a>>, revision: &Revision) -> Option<Path<'a>> {
     fn keep_least<K: Ord>(paths: &mut Vec<Path>, key: impl Fn(&Path) -> K) {
         let least = paths.iter().map(&key).min();
         paths.retain(|path| Some(key(path)) == least);
@@ -49,13 +49,14 @@ fn best(mut paths: Vec<Path>) -> Option<Path> {
             .any(|&(other, med)| other == neighbour && med < own)
     });
     keep_least(&mut paths, |path| path.from.role != Role::External);
-    keep_least(&mut paths, |path| path.from.igp_cost);
+    keep_least(&mut paths, |path| revision.cost(path.from));
     keep_least(&mut paths, |path| path.from.address);
     paths.pop()
 }
 
-fn as_sent(path: &Path, to: Role) -> Attributes {
+fn as_sent(path: &Path, to: Role, revision: &Revision) -> Attributes {
     let mut attributes = path.attributes.clone();
+    attributes.communities.extend(revision.mark);
     match (path.from.role, to) {
         (_, Role::External) => {
             attributes.as_path.prepend(ASN);
@@ -70,7 +71,12 @@ fn as_sent(path: &Path, to: Role) -> Attributes {
     attributes
 }
 
-pub(crate) fn compare(peers: &[Peer], prefixes: &[Prefix], ledger: &Ledger) -> Verdict {
+pub(crate) fn compare(
+    peers: &[Peer],
+    prefixes: &[Prefix],
+    revision: &Revision,
+    ledger: &Ledger,
+) -> Verdict {
     let profiles: Vec<Profile> = peers.iter().map(|peer| peer.profile).collect();
     for prefix in prefixes {
         let paths = peers.iter().enumerate().filter_map(|(source, peer)| {
@@ -82,12 +88,12 @@ pub(crate) fn compare(peers: &[Peer], prefixes: &[Prefix], ledger: &Ledger) -> V
                 attributes,
             })
         });
-        let best = best(paths.collect());
+        let best = best(paths.collect(), revision);
         for (number, peer) in peers.iter().enumerate() {
             let sent = best
                 .as_ref()
                 .filter(|path| is_sent(&profiles, path.source, number));
-            let expected = sent.map(|path| as_sent(path, peer.profile.role));
+            let expected = sent.map(|path| as_sent(path, peer.profile.role, revision));
             let held = peer.table.get(prefix).map(|held| &**held);
             require!(
                 held == expected.as_ref(),

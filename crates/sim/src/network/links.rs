@@ -172,11 +172,13 @@ impl Links {
     }
 
     /// Times connections out, lets held ones move again, and makes new ones between running nodes.
-    pub(crate) fn tend(&mut self, running: &[bool], now: Time, dice: &mut Dice) {
+    /// Returns whether there was nothing to do.
+    pub(crate) fn tend(&mut self, running: &[bool], now: Time, dice: &mut Dice) -> bool {
         let troubled = self.pipes.iter().filter(|(way, pipe)| {
             pipe.broken || pipe.held_since.is_some() || self.cuts.contains(&(way.from, way.to))
         });
-        for way in troubled.map(|(&way, _)| way).collect::<Vec<_>>() {
+        let troubled: Vec<Way> = troubled.map(|(&way, _)| way).collect();
+        for &way in &troubled {
             let both = [way, way.back()];
             let cut = both.iter().any(|w| self.cuts.contains(&(w.from, w.to)));
             let pipe = self.pipe(way);
@@ -194,6 +196,7 @@ impl Links {
                 self.due.push((now, way));
             }
         }
+        troubled.is_empty()
     }
 
     fn connect(&mut self, way: Way, now: Time, dice: &mut Dice) {

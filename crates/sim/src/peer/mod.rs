@@ -65,7 +65,7 @@ pub(crate) struct Peer {
     session: Option<Session>,
     connect_at: Time,
     last_port: u16,
-    /// It reads nothing until then.
+    /// Until then it reads nothing from an established session.
     pub(crate) stalled_until: Time,
     /// What it announces whenever it has a session.
     pub(crate) routes: BTreeMap<Prefix, Version>,
@@ -252,7 +252,7 @@ impl Peer {
                 at.now,
             );
         }
-        let stalled = at.now < self.stalled_until;
+        let stalled = at.now < self.stalled_until && self.heard().is_some();
         let reading = if stalled { Ok(()) } else { self.read(at)? };
         if let Err(reason) = reading.and_then(|()| self.keep_alive(at.now)) {
             self.lose(&reason, at)?;
@@ -300,11 +300,11 @@ impl Peer {
             }
             _ => {}
         }
-        let patience = match session.phase {
-            Phase::Established => HOLD,
-            _ => OPENING_TIMEOUT,
+        let deadline = match session.phase {
+            Phase::Established => session.heard.max(self.stalled_until) + HOLD,
+            _ => session.heard + OPENING_TIMEOUT,
         };
-        match now > session.heard.max(self.stalled_until) + patience {
+        match now > deadline {
             true => Err("its hold timer expired".into()),
             false => Ok(()),
         }

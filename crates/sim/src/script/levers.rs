@@ -1,13 +1,14 @@
 //! The single things that can be done to a node, and how a moment and a victim are chosen.
 
-use cluster::{Change, Lane, Refusal};
+use cluster::Lane;
 use config::Config;
 use tracing::info;
 
 use super::Script;
 use crate::{
-    check::{Verdict, Violation, require},
-    machine::{Input, Thread},
+    check::{Verdict, Violation},
+    machine::{Input, Machine, Thread},
+    plan::Plan,
     time::{micros, millis, seconds},
     world::Moment,
 };
@@ -26,7 +27,7 @@ const MOMENTS: [Moment; 10] = [
 ];
 
 impl Script {
-    fn settings(&self, revision: u32) -> cluster::Settings {
+    pub(super) fn settings(&self, revision: usize) -> cluster::Settings {
         let text = self.world.plan.configuration(revision);
         node::settings(&Config::parse(&text).expect("a valid configuration"))
     }
@@ -57,12 +58,13 @@ impl Script {
     /// Ends a process, silently as a power cut does, or with its connections closed.
     pub(super) fn kill(&mut self, node: usize) {
         let world = &mut self.world;
-        let silent = world.dice.percent(60);
+        let silent = self.dice.percent(60);
         info!(
             "* n{node} {}",
             if silent { "dies silently" } else { "crashes" }
         );
         world.machines[node].process = None;
+        world.checks.health.last_trouble = world.now;
         if !silent {
             world.fabric.disconnect(node);
         }
@@ -73,14 +75,20 @@ impl Script {
 
     /// Now and then, leaves a stopped node's disk empty, old or corrupt.
     pub(super) fn damage_disk(&mut self, node: usize) {
-        let (disk, dice) = (&mut self.world.machines[node].disk, &mut self.world.dice);
+        // If a disk says that its node is the whole cluster, only a running node can correct it.
+        let Plan {
+            nodes, revisions, ..
+        } = &self.world.plan;
+        let was_alone = revisions.iter().any(|it| it.removed.len() + 1 == *nodes);
+        let may_be_old = !was_alone || self.world.machines.iter().any(Machine::is_running);
+        let (disk, dice) = (&mut self.world.machines[node].disk, &mut self.dice);
         let mut bytes = disk.file.as_deref().unwrap_or_default().to_vec();
         let how = match dice.within(0..8) {
             0 => {
                 disk.file = None;
                 "empty"
             }
-            1 | 2 if !disk.older.is_empty() => {
+            1 | 2 if may_be_old && !disk.older.is_empty() => {
                 disk.file = Some(disk.older[dice.within(0..disk.older.len())].clone());
                 "old"
             }
@@ -115,53 +123,35 @@ impl Script {
             if up { "up" } else { "down" }
         );
         self.world.machines[node].carrier = up;
+        self.world.checks.health.last_trouble = self.world.now;
         self.wait(millis(1)..millis(50))?;
         self.world.post(node, Thread::Worker, Input::Carrier(up));
         Ok(())
     }
 
-    /// Submits a change, and waits for its outcome.
-    pub(super) fn submit(
-        &mut self,
-        node: usize,
-        change: Change,
-    ) -> Result<Result<(), Refusal>, Violation> {
-        let ticket = self.world.machines[node].submit(change, self.world.now);
-        let key = (node, ticket.expect("a running node"));
-        self.world.wake(node, Thread::Control, micros(0));
-        self.wait_until(|world| {
-            require!(
-                world.outcomes.contains_key(&key),
-                "recovery",
-                "n{node} has not answered a change"
-            );
-            Ok(())
-        })?;
-        Ok(self.world.outcomes[&key].clone())
+    pub(super) fn reset_some_links(&mut self, node: usize) {
+        info!("* some connections of n{node} are reset");
+        let world = &mut self.world;
+        world.checks.health.last_trouble = world.now;
+        world.links.reset(node, world.now, &mut world.dice);
     }
 
-    /// The change to the next revision of the configuration, as this node would submit it.
-    pub(super) fn next_revision(&mut self, node: usize) -> Change {
-        self.submitted += 1;
-        info!("* revision {} goes to n{node}", self.submitted);
-        let status = self.world.machines[node].status(self.world.now);
-        let map = status.and_then(|status| status.map);
-        Change::Configure {
-            settings: self.settings(self.submitted),
-            replaces_version: map.map_or(0, |map| map.settings_version),
-        }
+    pub(super) fn heal(&mut self) {
+        info!("* the network heals");
+        self.world.links.heal();
+        self.world.checks.minority.cut_off.clear();
     }
 
     pub(super) fn shuffled_nodes(&mut self) -> Vec<usize> {
         let mut nodes: Vec<usize> = (0..self.world.machines.len()).collect();
-        self.world.dice.shuffle(&mut nodes);
+        self.dice.shuffle(&mut nodes);
         nodes
     }
 
     /// Runs until a node does `wanted`, for at most a second, and returns that node.
     pub(super) fn await_moment(&mut self, wanted: Moment) -> Result<Option<usize>, Violation> {
         let limit = self.world.now + seconds(1);
-        let mut to_skip = self.world.dice.pick(&[0, 0, 1, 3]);
+        let mut to_skip = self.dice.pick(&[0, 0, 1, 3]);
         while self.world.advance(limit)? {
             if let Some(&(_, node)) = self.world.moments.iter().find(|(m, _)| *m == wanted) {
                 if to_skip == 0 {
@@ -176,23 +166,23 @@ impl Script {
 
     /// Brings a bad moment about, waits for it, and returns a running node to strike.
     pub(super) fn aim(&mut self) -> Result<usize, Violation> {
-        let moment = self.world.dice.pick(&MOMENTS);
+        let moment = self.dice.pick(&MOMENTS);
         let world = &mut self.world;
         if world.workload.pace.is_some() {
             let sources = world.sources();
             let (source, peer) = (
-                world.dice.pick(&sources),
-                world.dice.within(0..world.peers.len()),
+                self.dice.pick(&sources),
+                self.dice.within(0..world.peers.len()),
             );
             match moment {
                 Moment::Handshake => world.leave(peer)?,
                 Moment::ShutWindow => world.stall(peer).and_then(|()| world.flap(source))?,
-                _ if world.dice.percent(30) => world.flap(source)?,
+                _ if self.dice.percent(30) => world.flap(source)?,
                 _ => {}
             }
         }
         let actor = self.await_moment(moment)?;
-        if self.world.dice.percent(30) {
+        if self.dice.percent(30) {
             self.wait(micros(10)..millis(20))?;
         }
         Ok(self.victim(actor))
@@ -205,10 +195,10 @@ impl Script {
         running.retain(|&node| world.machines[node].process.is_some());
         let status = world.machines[running[0]].status(world.now);
         let (leader, map) = status.map_or((None, None), |status| (status.leader, status.map));
-        let peer = world.dice.within(0..world.peers.len());
+        let peer = self.dice.within(0..world.peers.len());
         let slot = cluster::slot_of(world.peers[peer].profile.address.into());
         let slot = map.as_ref().and_then(|map| map.slot(slot));
-        let chosen = match world.dice.within(0..10) {
+        let chosen = match self.dice.within(0..10) {
             0 | 1 => leader.and_then(|id| world.node_of(id)),
             2 => slot.and_then(|slot| world.node_of(slot.owner)),
             3 => slot.and_then(|slot| world.node_of(slot.standbys.first()?.node)),

@@ -6,6 +6,8 @@
 
 mod faults;
 mod levers;
+mod operations;
+mod upheavals;
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -16,7 +18,7 @@ use crate::{
     check::{Verdict, Violation, bounds, require, tables},
     peer::Peer,
     plan::Plan,
-    time::{Time, millis, seconds},
+    time::{Dice, Time, millis, seconds},
     world::World,
 };
 
@@ -28,16 +30,17 @@ const AT_REST: Duration = millis(1200);
 
 pub(crate) struct Script {
     pub(crate) world: World,
-    /// The last revision of the configuration that was submitted, and the last that was confirmed.
-    submitted: u32,
-    confirmed: u32,
+    /// Apart from the world's, so that a seed tells much the same story after the nodes' code changes.
+    dice: Dice,
+    /// The last revision of the configuration that was confirmed.
+    confirmed: usize,
 }
 
 impl Script {
     pub(crate) fn new(seed: u64) -> Self {
         Self {
             world: World::new(seed),
-            submitted: 0,
+            dice: Dice::new(!seed),
             confirmed: 0,
         }
     }
@@ -56,7 +59,7 @@ impl Script {
         self.world.fill_tables()?;
         self.start_all()?;
         self.converge()?;
-        for _ in 0..self.world.dice.within(1..4) {
+        for _ in 0..self.dice.within(1..4) {
             self.round()?;
         }
         for source in self.world.sources() {
@@ -124,15 +127,18 @@ impl Script {
     }
 
     fn round(&mut self) -> Verdict {
-        if self.world.dice.percent(20) {
+        if self.dice.percent(20) {
             self.come_to_rest()?;
             info!("input is quiet");
             self.world.checks.quiet.expected = true;
         } else {
-            self.world.workload.pace = Some(millis(self.world.dice.pick(&[15, 50, 200])));
+            self.world.workload.pace = Some(millis(self.dice.pick(&[15, 50, 200])));
             self.wait(millis(10)..millis(500))?;
         }
-        self.fault()?;
+        match self.world.workload.pace.is_some() && self.dice.percent(12) {
+            true => self.fault_with_a_client_behind()?,
+            false => self.fault()?,
+        }
         self.wait(millis(10)..seconds(1))?;
         self.world.workload.stop();
         info!("all is repaired, and input stops");
@@ -141,8 +147,35 @@ impl Script {
         Ok(())
     }
 
+    /// A client stops reading until it has fallen behind the table, and wakes only after the fault.
+    /// Sometimes that is long enough for the cluster to forget tombstones that nobody needs.
+    fn fault_with_a_client_behind(&mut self) -> Verdict {
+        let (client, sources) = (self.world.peers.len() - 1, self.world.sources());
+        info!("p{client} stops reading");
+        self.world.peers[client].stalled_until = self.world.now + seconds(400);
+        for _ in 0..1 + 1000 / self.world.plan.prefixes.len() {
+            for &source in &sources {
+                self.world.flap(source)?;
+            }
+            self.world.run_for(millis(10))?;
+        }
+        for &source in &sources[1..] {
+            self.world.withdraw_all(source)?;
+        }
+        let pace = self.world.workload.pace.take();
+        if self.dice.percent(25) {
+            self.world.run_for(seconds(40))?;
+        }
+        self.world.workload.pace = pace.filter(|_| self.dice.percent(50));
+        self.fault()?;
+        self.wait_until(is_settled)?;
+        info!("p{client} reads again");
+        self.world
+            .act(client, |peer, at| peer.stalled_until = at.now)
+    }
+
     fn wait(&mut self, range: std::ops::Range<Duration>) -> Verdict {
-        let duration = self.world.dice.duration(range);
+        let duration = self.dice.duration(range);
         self.world.run_for(duration)
     }
 
@@ -184,32 +217,37 @@ impl Script {
                 require!(acked, "P3", "p{number} still waits for an ACK");
             }
             is_settled(world)?;
-            tables::compare(&world.peers, &world.plan.prefixes, &world.checks.ledger)
+            let revision = &world.plan.revisions[revision_in_force(world)];
+            tables::compare(
+                &world.peers,
+                &world.plan.prefixes,
+                revision,
+                &world.checks.ledger,
+            )
         })?;
         if self.world.checks.sessions.may_be_lost {
             self.come_to_rest()?;
             self.world.checks.sessions.may_be_lost = false;
         }
         info!("converged");
-        self.check_configuration()
-    }
-
-    fn check_configuration(&self) -> Verdict {
-        let maps = self
-            .world
-            .machines
-            .iter()
-            .filter_map(|m| m.status(self.world.now)?.map);
-        for map in maps {
-            let (revision, confirmed) = (Plan::revision(&map.settings.text), self.confirmed);
-            require!(
-                revision >= Some(confirmed),
-                "configuration",
-                "{revision:?} is in force, although {confirmed} was confirmed"
-            );
-        }
+        let (revision, confirmed) = (revision_in_force(&self.world), self.confirmed);
+        require!(
+            revision >= confirmed,
+            "configuration",
+            "{revision} is in force, although {confirmed} was confirmed"
+        );
         Ok(())
     }
+}
+
+/// The oldest revision of the configuration that any node works by.
+fn revision_in_force(world: &World) -> usize {
+    let maps = world
+        .machines
+        .iter()
+        .filter_map(|m| m.status(world.now)?.map);
+    let revisions = maps.filter_map(|map| Plan::revision(&map.settings.text));
+    revisions.min().unwrap_or(0)
 }
 
 /// Every process that runs is ready, and sees all copies restored.

@@ -1,0 +1,43 @@
+//! A cluster in which nothing is wrong takes no node out of service.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use cluster::{Index, Map, NodeId};
+
+use super::{Verdict, require};
+use crate::time::{Time, millis};
+
+/// How long after a repair the leader may still act on what it saw before.
+const AFTERMATH: Duration = millis(1500);
+
+#[derive(Default)]
+pub(crate) struct Health {
+    /// When a machine or a link was last seen to be out of order.
+    pub(crate) last_trouble: Time,
+    newest: Option<(u64, Index)>,
+    serving: BTreeSet<NodeId>,
+}
+
+impl Health {
+    pub(super) fn map(&mut self, map: &Map, now: Time) -> Verdict {
+        let same_life = self
+            .newest
+            .filter(|&(generation, _)| generation == map.generation);
+        if same_life.is_some_and(|(_, version)| version >= map.version) {
+            return Ok(());
+        }
+        self.newest = Some((map.generation, map.version));
+        let served = std::mem::replace(&mut self.serving, map.in_service().collect());
+        for node in served.iter().filter_map(|id| map.nodes.get(id)) {
+            let excused = same_life.is_none() || now < self.last_trouble + AFTERMATH;
+            require!(
+                node.tenure.is_some() || excused,
+                "health",
+                "{} was taken out of service, with nothing wrong since {:?}",
+                node.name,
+                self.last_trouble
+            );
+        }
+        Ok(())
+    }
+}
