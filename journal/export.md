@@ -68,8 +68,4 @@ A model drives two nodes and nine peers at random, with tiny limits so that ever
 the peers decode and check each message. 3,000 seeds passed. Of twelve faults put into the code on
 purpose, the tests first missed four, all needing a rare coincidence; each now has a test of its own.
 
-## What ADD-PATH will need
-
-Decisions are already sets of paths with ids, but export sends only the best. With an exact history it
-is a comparison of two sets. Without one, the exporter must know which ids a peer might hold, so ids
-should be small numbers that a prefix reuses, with the highest ever used kept in the decision.
+How export handles decisions with several paths is in [its own entry](several-paths.md).

@@ -28,7 +28,7 @@ prefixes of each set, and pays for its import and its bytes all the same.
 At first every change queued its prefix, and deciding took 6.2 s. But a path that another beats in the
 first three steps cannot affect the result, and the array is being read anyway. Leaving those out
 brought it to 1.2 s. The shortcut must stop before MED: a path that loses later can still have removed
-another. It also assumes that a decision is one path, and must widen for ADD-PATH.
+another. Where peers take N paths, it applies to a path that N others beat.
 
 We guessed that one shard was a small enough slice for sweeping out an ended session. It took up to
 10.5 ms. The sweep now stops after a number of paths, and its longest call was 1.9 ms. Calls of 5 to

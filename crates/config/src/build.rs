@@ -13,10 +13,9 @@ use ipnet::IpNet;
 use crate::error::Mistake;
 use crate::file::{self, At, File};
 use crate::longest::Longest;
+use crate::place::{self, PlaceId};
 use crate::secret::HIDDEN;
-use crate::{
-    Config, Group, Igp, Mode, NextHop, Node, Peer, Policy, Role, Router, Steering, Verdict,
-};
+use crate::{Config, Group, Mode, NextHop, Node, Peer, Policy, Role, Router, Steering, Verdict};
 
 const DEFAULT_API: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 7180);
 const DEFAULT_HOLD_TIME_S: u16 = 90;
@@ -29,16 +28,18 @@ pub(crate) type Checked<T> = Result<T, Mistake>;
 pub(crate) fn config(file: &File, text: &str) -> Checked<Config> {
     let router = router(&file.router)?;
     let policies = crate::policy::compile(file)?;
+    let places = place::ids(&file.igp)?;
     let mut groups = BTreeMap::new();
     for (name, written) in &file.group {
-        groups.insert(name.as_str(), Arc::new(group(name, written, &policies)?));
+        let group = group(name, written, &policies, &places)?;
+        groups.insert(name.as_str(), Arc::new(group));
     }
     let passwords = file.group.values().flat_map(|group| &group.password);
     let certificates = file.cluster.certificates.as_deref().unwrap_or("certs");
     Ok(Config {
         steering: steering(&file.steering, &router)?,
         nodes: nodes(file, &router)?,
-        igp: igp(&file.igp)?,
+        places: place::places(&file.igp, &groups)?,
         certificates: certificates.into(),
         peers: peers(&file.peer, &groups, &router)?,
         router,
@@ -276,18 +277,6 @@ fn node(written: &file::Node, steering: &file::Steering, router: &Router) -> Che
     })
 }
 
-fn igp(written: &file::Igp) -> Checked<Igp> {
-    let mut costs = Longest::default();
-    for (next_hop, cost) in &written.costs {
-        let new = costs.insert(range(next_hop, next_hop)?, *cost);
-        require(new, next_hop, "this has two costs", "keep one of them")?;
-    }
-    Ok(Igp {
-        default_cost: written.default_cost,
-        costs,
-    })
-}
-
 fn check_limits(group: &file::Group) -> Checked<()> {
     if let Some(seconds) = &group.hold_time {
         let problem = "RFC 4271 forbids a hold time of 1 or 2 seconds";
@@ -347,6 +336,7 @@ fn group(
     name: &str,
     written: &file::Group,
     policies: &BTreeMap<&str, Arc<Policy>>,
+    places: &BTreeMap<&str, PlaceId>,
 ) -> Checked<Group> {
     check_limits(written)?;
     check_local_role(written)?;
@@ -376,6 +366,11 @@ fn group(
         graceful_restart: written.graceful_restart,
         local_role: written.local_role.as_deref().copied(),
         require_role: written.require_role.as_deref() == Some(&true),
+        add_path: place::add_path(&written.add_path)?,
+        place: match &written.place {
+            Some(name) => resolve("igp.place", name, places)?,
+            None => PlaceId::OWN,
+        },
     })
 }
 

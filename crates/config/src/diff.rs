@@ -71,7 +71,7 @@ impl Config {
     }
 
     /// Each thing that cannot change under a session: its name, and a hash of its value.
-    fn session_terms(&self, range: IpNet) -> Option<[(&'static str, u64); 8]> {
+    fn session_terms(&self, range: IpNet) -> Option<[(&'static str, u64); 9]> {
         let peer = if is_one_address(range) {
             self.peer(range.addr())?
         } else {
@@ -80,6 +80,7 @@ impl Config {
         let (router, group) = (&self.router, &peer.group);
         let address = router.address_for(range.addr());
         let password = group.password.as_ref().map(Secret::as_bytes);
+        let add_path = (group.add_path.receive, group.add_path.send.is_some());
         Some([
             ("our AS", fingerprint(&router.asn)),
             ("our router id", fingerprint(&router.router_id)),
@@ -89,6 +90,7 @@ impl Config {
             ("its list of families", fingerprint(&group.families)),
             ("its password", fingerprint(&password)),
             ("our role", fingerprint(&group.local_role)),
+            ("its ADD-PATH capability", fingerprint(&add_path)),
         ])
     }
 }

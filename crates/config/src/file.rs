@@ -166,6 +166,35 @@ pub(crate) struct Igp {
     /// Costs by address or prefix; the longest match counts.
     #[serde(default)]
     pub(crate) costs: BTreeMap<At<String>, u32>,
+    /// The costs from other places in the network, for optimal route reflection (RFC 9107).
+    #[serde(default)]
+    pub(crate) place: BTreeMap<At<String>, Place>,
+}
+
+/// The cost of reaching each next hop from one place. Nothing is inherited from `igp`.
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Place {
+    /// The cost of a next hop that is not listed.
+    #[serde(default)]
+    pub(crate) default_cost: u32,
+    /// Costs by address or prefix; the longest match counts.
+    #[serde(default)]
+    pub(crate) costs: BTreeMap<At<String>, u32>,
+}
+
+/// Several paths to one prefix (RFC 7911), with peers that offer it too.
+#[derive(Default, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct AddPath {
+    /// Let peers send several.
+    #[serde(default)]
+    pub(crate) receive: bool,
+    /// How many of the best paths they are sent: 1 to 64, or "all", which also stops at 64.
+    #[schemars(with = "Option<serde_json::Value>", extend("anyOf" = [
+        {"type": "integer", "minimum": 1, "maximum": crate::MOST_PATHS}, {"const": "all"}
+    ]))]
+    pub(crate) send: Option<At<toml::Value>>,
 }
 
 /// Settings that peers share.
@@ -206,6 +235,10 @@ pub(crate) struct Group {
     pub(crate) local_role: Option<At<bgp::Relation>>,
     /// Refuse a peer that names no role of its own. Default: false.
     pub(crate) require_role: Option<At<bool>>,
+    #[serde(default)]
+    pub(crate) add_path: AddPath,
+    /// The entry of `igp.place` whose best paths its peers are sent. Default: those by `igp` itself.
+    pub(crate) place: Option<At<String>>,
 }
 
 /// A peer, or a range from which any address may connect.

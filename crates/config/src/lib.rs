@@ -15,6 +15,7 @@ mod error;
 mod file;
 mod longest;
 mod model;
+mod place;
 mod policy;
 mod secret;
 
@@ -30,6 +31,7 @@ pub use edit::NewNode;
 pub use error::Error;
 use longest::Longest;
 pub use model::{Group, Igp, Mode, NextHop, Node, Peer, Role, Router, Steering};
+pub use place::{AddPath, MOST_PATHS, Place, PlaceId};
 pub use policy::{Policy, Verdict};
 pub use secret::Secret;
 
@@ -42,8 +44,8 @@ pub struct Config {
     pub steering: Steering,
     /// The nodes, in the order of the file.
     pub nodes: Vec<Node>,
-    /// The cost of each next hop.
-    pub igp: Igp,
+    /// Where paths are weighed from: the reflector's own place, then the named ones.
+    pub places: Vec<Place>,
     /// The folder of certificates. [`Config::load`] resolves it against the file's folder.
     pub certificates: PathBuf,
     peers: Longest<Peer>,
@@ -99,6 +101,11 @@ impl Config {
             .filter(|(address, _)| !self.router.disabled_peers.contains_key(address))
     }
 
+    /// The cost of each next hop from the reflector's own place.
+    pub fn igp(&self) -> &Igp {
+        &self.places[0].igp
+    }
+
     /// The node of this name.
     pub fn node(&self, name: &str) -> Option<&Node> {
         self.nodes.iter().find(|node| node.name == name)
@@ -124,10 +131,14 @@ impl Config {
             .map(|(range, peer)| (range, import(peer)))
             .filter(|(range, own)| *own != self.peers.around(*range).map_or(accept_all, import))
             .collect();
-        let costs: Vec<_> = self.igp.costs.iter().collect();
+        let place = |Place { id, igp, depth }: &Place| {
+            let costs: Vec<_> = igp.costs.iter().collect();
+            fingerprint(&(id, depth, igp.default_cost, costs))
+        };
+        let places: Vec<u64> = self.places.iter().map(place).collect();
         let router = &self.router;
         let identity = (router.asn, router.router_id, router.cluster_id);
-        fingerprint(&(identity, self.igp.default_cost, costs, imports))
+        fingerprint(&(identity, places, imports))
     }
 }
 

@@ -10,7 +10,7 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::longest::Longest;
-use crate::{Policy, Secret};
+use crate::{AddPath, PlaceId, Policy, Secret};
 
 /// The one router that peers see.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -136,6 +136,10 @@ pub struct Group {
     pub local_role: Option<bgp::Relation>,
     /// Whether they must name a role too.
     pub require_role: bool,
+    /// Whether several paths to a prefix may cross its sessions.
+    pub add_path: AddPath,
+    /// The place whose best paths its peers are sent.
+    pub place: PlaceId,
 }
 
 /// What a peer is to us.

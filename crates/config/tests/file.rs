@@ -72,7 +72,7 @@ fn defaults_and_longest_matches() {
     assert_eq!(outside.export.constant(), Some(Verdict::Reject));
     let active: Vec<_> = config.active_peers().map(|peer| peer.0).collect();
     assert_eq!(active, [ip("198.19.7.7")]);
-    let costs = ["198.19.0.1", "198.19.0.2", "::1"].map(|hop| config.igp.cost(ip(hop)));
+    let costs = ["198.19.0.1", "198.19.0.2", "::1"].map(|hop| config.igp().cost(ip(hop)));
     assert_eq!(costs, [10, 20, 0]);
 }
 
@@ -111,6 +111,19 @@ fn a_refusal_gives_the_line_and_the_remedy() {
             17,
             "`peer`",
         ),
+        (
+            "hold_time = 9",
+            "add_path.send = 65",
+            14,
+            "1 to 64, or \"all\"",
+        ),
+        (
+            "hold_time = 9",
+            "add_path.send = 'a'",
+            14,
+            "1 to 64, or \"all\"",
+        ),
+        ("hold_time = 9", "place = 'x'", 14, "add a [igp.place.x]"),
         ("role = \"client\"\n", "", 12, "missing key `role`"),
         ("\"client\"", "\"rr\"", 13, "`non-client`"),
         (
@@ -185,6 +198,8 @@ fn only_what_the_ends_agreed_on_resets_a_session() {
         ("\"client\"", "\"non-client\"", true, false),
         ("hold_time = 9", "families = [\"ipv4\"]", true, false),
         ("= \"198.19.0.0/16", "= \"198.19.1.0/24", true, false),
+        ("hold_time = 9", "add_path.receive = true", true, false),
+        ("hold_time = 9", "add_path.send = 2", true, false),
         ("hunter2", "hunter3", false, true),
         ("64500", "64501", false, true),
     ] {
@@ -194,6 +209,34 @@ fn only_what_the_ends_agreed_on_resets_a_session() {
         assert_eq!(resets, [client, external], "{to}");
         let listed = Config::diff(&old, &new).resets.len();
         assert_eq!(listed, usize::from(client) + usize::from(external), "{to}");
+    }
+}
+
+#[test]
+fn places_and_numbers_of_paths_change_under_a_session() {
+    let with = |send, place, cost| {
+        let places = format!("[igp.place]\na.costs = {{ '::/0' = {cost} }}\nb = {{}}");
+        let keys = format!("add_path.send = {send}\nplace = '{place}'\n{places}");
+        changed("hold_time = 9", &keys).unwrap()
+    };
+    let old = with("1", "a", 7);
+    let a = &old.places[1];
+    assert_eq!(old.peer(ip("198.19.0.9")).unwrap().group.place, a.id);
+    assert_eq!(
+        [ip("::1"), ip("198.19.0.1")].map(|hop| a.igp.cost(hop)),
+        [7, 0]
+    );
+    for (new, decides_again, depths) in [
+        (with("1", "b", 7), false, [1, 1, 1]),
+        (with("1", "a", 8), true, [1, 1, 1]),
+        (with("'all'", "a", 7), true, [1, 64, 1]),
+    ] {
+        assert_eq!(Config::diff(&old, &new).resets, []);
+        assert_eq!(
+            old.import_fingerprint() != new.import_fingerprint(),
+            decides_again
+        );
+        assert!(new.places.iter().map(|place| place.depth).eq(depths));
     }
 }
 

@@ -10,6 +10,7 @@ mod interop;
 mod judge;
 mod measure;
 mod open;
+mod paths;
 mod patience;
 mod peers;
 mod reference;
@@ -152,6 +153,7 @@ fn run_kind(args: &RunArgs, text: &str) -> Result<Report> {
         }
         Some("hostile") => hostile::run(args, text),
         Some("interop") => interop::run(args, text),
+        Some("paths") => paths::run(args, text),
         Some(kind) => bail!("unknown kind of scenario `{kind}`"),
         None => traffic::run(args, text),
     }

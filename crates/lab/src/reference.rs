@@ -64,34 +64,46 @@ pub(crate) fn speaker(peers: &[Peer], hold_time: u16) -> Speaker {
         export: Some(export),
         ..group(name, Role::Ebgp)
     };
+    let costs = |place| {
+        let sources = peers.iter().filter(|peer| peer.feed != Feed::Silent);
+        let cost = |peer: &Peer| [false, true].map(|v6| (peer.next_hop(v6), peer.cost_from(place)));
+        sources.flat_map(cost).collect()
+    };
+    let mut groups = vec![
+        group("clients", Role::Client),
+        group("mesh", Role::NonClient),
+        external("filtered", customers),
+        external("full", Policy::accept_all()),
+    ];
     let member = |peer: &Peer| {
-        let group = match peer.role {
-            Role::Client => "clients",
-            Role::NonClient => "mesh",
-            Role::Ebgp if peer.customers_only => "filtered",
-            Role::Ebgp => "full",
+        let usual = &groups[match peer.role {
+            Role::Client => 0,
+            Role::NonClient => 1,
+            Role::Ebgp if peer.customers_only => 2,
+            Role::Ebgp => 3,
+        }];
+        let name = match peer.place {
+            0 => usual.name.clone(),
+            place => format!("{}-{place}", usual.name),
         };
+        if groups.iter().all(|group| group.name != name) {
+            groups.push(Group {
+                name: name.clone(),
+                igp_costs: Some(costs(peer.place)),
+                ..usual.clone()
+            });
+        }
         rig::Peer {
             address: peer.address.into(),
             asn: peer.asn,
-            group: group.into(),
+            group: name,
         }
     };
-    let costs = |peer: &Peer| [false, true].map(|ipv6| (peer.next_hop(ipv6), peer.igp_cost));
     Speaker {
         asn: ASN,
-        groups: vec![
-            group("clients", Role::Client),
-            group("mesh", Role::NonClient),
-            external("filtered", customers),
-            external("full", Policy::accept_all()),
-        ],
         peers: peers.iter().map(member).collect(),
-        igp_costs: peers
-            .iter()
-            .filter(|peer| peer.feed != Feed::Silent)
-            .flat_map(costs)
-            .collect(),
+        groups,
+        igp_costs: costs(0),
     }
 }
 

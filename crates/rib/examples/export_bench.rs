@@ -117,12 +117,11 @@ impl Bench {
                 n => ([198, 18, 1, n], Role::Ebgp),
             };
             let path = Path {
-                id: 0,
                 source: source.into(),
                 role,
                 attrs: &attrs.to_bytes(),
             };
-            batch.announce(prefix, writer.write([path]));
+            batch.announce(prefix, writer.single(path));
         }
         let (index, batch) = (Index(self.table.applied().0 + 1), batch.take());
         calls

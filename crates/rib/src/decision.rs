@@ -1,27 +1,39 @@
 //! What a shard's owner chose for a prefix.
 //!
-//! A decision is a set of paths, the best first. It is written once, by the node that proposes it,
-//! and then stored by all nodes as it is. So whatever can be done once is done there: the
-//! attributes are already reflected, and the hash that every table needs comes with them.
+//! A decision is written once, by the node that proposes it, and then stored by all nodes as it
+//! is. So whatever can be done once is done there: the attributes are already reflected, and the
+//! hash that every table needs comes with them.
 //!
-//! The bytes are that hash, then for each path its id, its source's role and address, and its
-//! attributes with their length.
+//! Most decisions are *single*: one path, the same for everyone. The others are *ranked*. They hold
+//! each path once, and lists that rank some of them, the best first, each under its path id. The
+//! first list is for the reflector's own place, and for every place that no other list names.
+//!
+//! ```text
+//! single: | hash | 0          | path |
+//! ranked: | hash | highest id | length | path ... | list ... |
+//! path:   | role | address | length | attributes |
+//! list:   | count | place ... | count | (path id, offset of the path) ... |
+//! ```
 
 use std::net::IpAddr;
 
 use bgp::Reader;
-use config::Role;
+use config::{PlaceId, Role};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Malformed;
 
 const HASH_LEN: usize = 8;
+const HEADER_LEN: usize = HASH_LEN + 1;
+const SINGLE: u8 = 0;
+
+/// The bits of a decision's hash by which big passes are ordered. A ranked one takes them from its
+/// best path, so prefixes with one best path still share UPDATEs, whatever their other paths are.
+pub(crate) const RANK_BITS: u64 = !0 << 48;
 
 /// One path of a decision.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Path<'a> {
-    /// Tells it from the prefix's other paths.
-    pub id: u32,
     /// The peer that announced it.
     pub source: IpAddr,
     /// That peer's role.
@@ -32,7 +44,6 @@ pub struct Path<'a> {
 
 impl<'a> Path<'a> {
     fn write(&self, out: &mut Vec<u8>) {
-        out.extend_from_slice(&self.id.to_be_bytes());
         out.push(match self.role {
             Role::Client => 0,
             Role::NonClient => 1,
@@ -47,8 +58,8 @@ impl<'a> Path<'a> {
     }
 
     #[inline]
-    fn read(reader: &mut Reader<'a>) -> Option<Path<'a>> {
-        let id = reader.u32()?;
+    fn read(bytes: &'a [u8]) -> Option<Path<'a>> {
+        let mut reader = Reader::new(bytes);
         let role = match reader.u8()? {
             0 => Role::Client,
             1 => Role::NonClient,
@@ -63,13 +74,17 @@ impl<'a> Path<'a> {
         let len = reader.u32()?;
         let attrs = reader.bytes(len as usize)?;
         Some(Path {
-            id,
             source,
             role,
             attrs,
         })
     }
 }
+
+/// A path id, and the offset of its path.
+type Listed = [u8; 5];
+/// Some places, and their ranking.
+type List<'a> = (&'a [[u8; 4]], &'a [Listed]);
 
 /// The paths chosen for a prefix. Equal decisions have equal bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -79,7 +94,7 @@ impl<'a> Decision<'a> {
     /// Looks at what [`Decision::bytes`] gave. A path that is damaged reads as absent.
     #[inline]
     pub fn from_bytes(bytes: &'a [u8]) -> Result<Decision<'a>, Malformed> {
-        (bytes.len() >= HASH_LEN)
+        (bytes.len() >= HEADER_LEN)
             .then_some(Decision(bytes))
             .ok_or(Malformed)
     }
@@ -96,32 +111,180 @@ impl<'a> Decision<'a> {
         self.0.first_chunk().copied().map_or(0, u64::from_be_bytes)
     }
 
-    /// Its paths, the best first.
+    /// Whether it is one path with id 1, for every place.
     #[inline]
-    pub fn paths(self) -> impl Iterator<Item = Path<'a>> {
-        let mut reader = Reader::new(&self.0[HASH_LEN..]);
-        std::iter::from_fn(move || Path::read(&mut reader))
+    pub fn is_single(self) -> bool {
+        self.0[HASH_LEN] == SINGLE
     }
 
-    /// The best path.
+    /// No path of a ranked one has a higher id. A single one gives zero.
+    #[inline]
+    pub(crate) fn highest_id(self) -> u8 {
+        self.0[HASH_LEN]
+    }
+
+    /// The best path from the reflector's own place.
     #[inline]
     pub fn best(self) -> Option<Path<'a>> {
-        self.paths().next()
+        let skipped = if self.is_single() { 0 } else { 4 };
+        Path::read(self.0.get(HEADER_LEN + skipped..)?)
     }
+
+    /// The paths chosen for a place, the best first, each with its path id.
+    #[inline]
+    pub fn ranking(self, place: PlaceId) -> impl Iterator<Item = (u8, Path<'a>)> {
+        let (paths, list) = match self.is_single() {
+            true => (&self.0[HEADER_LEN..], &[[1, 0, 0, 0, 0]][..]),
+            false => self.list(place).unwrap_or_default(),
+        };
+        list.iter().filter_map(move |&[id, offset @ ..]| {
+            let path = paths.get(u32::from_be_bytes(offset) as usize..)?;
+            Some((id, Path::read(path)?))
+        })
+    }
+
+    pub(crate) fn best_from(self, place: PlaceId) -> Option<Path<'a>> {
+        self.ranking(place).next().map(|(_, path)| path)
+    }
+
+    /// The places that have lists of their own.
+    pub(crate) fn places(self) -> impl Iterator<Item = PlaceId> {
+        let lists = self.parts().into_iter().flat_map(|(_, lists)| lists);
+        let places = lists.flat_map(|(places, _)| places);
+        places.map(|&place| PlaceId(u32::from_be_bytes(place)))
+    }
+
+    /// The paths of a ranked decision, and its list for a place.
+    fn list(self, place: PlaceId) -> Option<(&'a [u8], &'a [Listed])> {
+        let (paths, mut lists) = self.parts()?;
+        let (_, first) = lists.next()?;
+        let named = lists.find(|(places, _)| places.contains(&place.0.to_be_bytes()));
+        Some((paths, named.map_or(first, |(_, list)| list)))
+    }
+
+    fn parts(self) -> Option<(&'a [u8], impl Iterator<Item = List<'a>>)> {
+        let mut reader = Reader::new(&self.0[HEADER_LEN..]);
+        let len = reader.u32().filter(|_| !self.is_single())?;
+        let paths = reader.bytes(len as usize)?;
+        let list = move || Some((read_arrays(&mut reader)?, read_arrays(&mut reader)?));
+        Some((paths, std::iter::from_fn(list)))
+    }
+}
+
+#[inline]
+fn read_arrays<'a, const N: usize>(reader: &mut Reader<'a>) -> Option<&'a [[u8; N]]> {
+    let count = reader.u8()?;
+    Some(reader.bytes(usize::from(count) * N)?.as_chunks().0)
+}
+
+/// A path in a ranking that is to be written.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Pick {
+    /// Its path id, from one.
+    pub id: u8,
+    /// What the caller knows the path by.
+    pub path: usize,
+}
+
+/// What was chosen for one place.
+#[derive(Clone, Debug)]
+pub struct Ranking {
+    /// The place.
+    pub place: PlaceId,
+    /// The best first.
+    pub picks: Vec<Pick>,
 }
 
 /// Makes decisions, one after another in the same buffer.
 #[derive(Default)]
-pub struct DecisionWriter(Vec<u8>);
+pub struct DecisionWriter {
+    out: Vec<u8>,
+    /// The paths that have been written, and their offsets.
+    written: Vec<(usize, u32)>,
+}
 
 impl DecisionWriter {
-    /// The decision for `paths`, of which the first is the best.
-    pub fn write<'p>(&mut self, paths: impl IntoIterator<Item = Path<'p>>) -> Decision<'_> {
-        self.0.clear();
-        self.0.resize(HASH_LEN, 0);
-        paths.into_iter().for_each(|path| path.write(&mut self.0));
-        let (hash, paths) = self.0.split_at_mut(HASH_LEN);
-        hash.copy_from_slice(&xxh3_64(paths).to_be_bytes());
-        Decision(&self.0)
+    /// The decision for one path.
+    pub fn single(&mut self, path: Path<'_>) -> Decision<'_> {
+        self.out.clear();
+        self.out.resize(HEADER_LEN, SINGLE);
+        path.write(&mut self.out);
+        self.seal(xxh3_64(&self.out[HEADER_LEN..]))
+    }
+
+    /// The decision that gives each place its ranking. The first is the reflector's own, which is
+    /// also what a place gets that has none. There are at most 256, of at most 255 paths each.
+    pub fn ranked<'p>(
+        &mut self,
+        rankings: &[Ranking],
+        path: impl Fn(usize) -> Path<'p>,
+    ) -> Decision<'_> {
+        let own = &rankings[0];
+        // A place is left out if its ranking is shorter only because fewer paths were asked for.
+        let others = || (rankings.iter()).filter(|other| !own.picks.starts_with(&other.picks));
+        if let ([Pick { id: 1, path: only }], None) = (&own.picks[..], others().next()) {
+            return self.single(path(*only));
+        }
+        let picks = || [own].into_iter().chain(others()).flat_map(|r| &r.picks);
+        self.out.clear();
+        self.out.resize(HASH_LEN, 0);
+        self.out.extend(picks().map(|pick| pick.id).max());
+        let best_hash = self.write_paths(picks(), path);
+        self.write_list(std::iter::empty(), &own.picks);
+        for (earlier, Ranking { picks, .. }) in others().enumerate() {
+            if others().take(earlier).all(|other| other.picks != *picks) {
+                let alike = others().filter(|other| other.picks == *picks);
+                self.write_list(alike.map(|other| other.place), picks);
+            }
+        }
+        let hash = xxh3_64(&self.out[HASH_LEN..]);
+        self.seal(best_hash & RANK_BITS | hash & !RANK_BITS)
+    }
+
+    /// The decision that was written last, moved to where one with `hash` lies in big passes.
+    pub fn moved_to(&mut self, hash: u64) -> Decision<'_> {
+        self.seal(hash & RANK_BITS | Decision(&self.out).hash() & !RANK_BITS)
+    }
+
+    /// Writes each path once, and returns the hash that the first would have alone.
+    fn write_paths<'a, 'p>(
+        &mut self,
+        picks: impl Iterator<Item = &'a Pick>,
+        path: impl Fn(usize) -> Path<'p>,
+    ) -> u64 {
+        self.out.extend([0; 4]);
+        self.written.clear();
+        let (start, mut first_hash) = (self.out.len(), None);
+        for pick in picks {
+            if self.written.iter().all(|&(known, _)| known != pick.path) {
+                (self.written).push((pick.path, (self.out.len() - start) as u32));
+                path(pick.path).write(&mut self.out);
+                first_hash.get_or_insert_with(|| xxh3_64(&self.out[start..]));
+            }
+        }
+        let len = (self.out.len() - start) as u32;
+        self.out[start - 4..start].copy_from_slice(&len.to_be_bytes());
+        first_hash.unwrap_or(0)
+    }
+
+    fn write_list(&mut self, places: impl Iterator<Item = PlaceId>, picks: &[Pick]) {
+        let count_at = self.out.len();
+        self.out.push(0);
+        for PlaceId(place) in places {
+            self.out[count_at] += 1;
+            self.out.extend(place.to_be_bytes());
+        }
+        self.out.push(picks.len() as u8);
+        for pick in picks {
+            let found = self.written.iter().find(|&&(known, _)| known == pick.path);
+            let (_, offset) = found.expect("every path has been written");
+            self.out.push(pick.id);
+            self.out.extend(offset.to_be_bytes());
+        }
+    }
+
+    fn seal(&mut self, hash: u64) -> Decision<'_> {
+        self.out[..HASH_LEN].copy_from_slice(&hash.to_be_bytes());
+        Decision(&self.out)
     }
 }

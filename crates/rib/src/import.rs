@@ -101,13 +101,12 @@ impl Import<'_> {
         u16::try_from(buffers.attrs.len()).ok()?;
         let view = AttrView::new(&buffers.attrs).ok()?;
         let path = Path {
-            id: 0,
             source: source.address,
             role: source.role,
             attrs: &buffers.attrs,
         };
         Some(Imported {
-            decision: buffers.decision.write([path]),
+            decision: buffers.decision.single(path),
             merit: Merit {
                 local_pref: Reverse(local_pref),
                 as_path_len: view.as_path_len() as u16,
@@ -117,7 +116,7 @@ impl Import<'_> {
                 neighbour_as: view.neighbour_as().unwrap_or(source.asn),
                 med: attrs.med.unwrap_or(0),
                 external,
-                igp_cost: config.igp.cost(attrs.next_hop),
+                igp_cost: config.igp().cost(attrs.next_hop),
                 originator,
                 cluster_list_len,
             },

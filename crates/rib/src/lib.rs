@@ -27,7 +27,7 @@ use serde::{Deserialize, Serialize};
 pub use adj_in::{AdjIn, Era, Floors};
 pub use batch::BatchWriter;
 pub use best::Step;
-pub use decision::{Decision, DecisionWriter, Path};
+pub use decision::{Decision, DecisionWriter, Path, Pick, Ranking};
 pub use export::{Chunk, Cursor, ExportStats, Exporter, Pulled, Slice, Treatment, WeakChunk};
 pub use import::{SessionId, Source};
 pub use key::{PrefixMap, SHARDS, ShardId, shard_of};

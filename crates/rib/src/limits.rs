@@ -30,6 +30,8 @@ pub(crate) const IDLE_TRIMS: usize = sized(16, 4);
 pub(crate) const WEIGHED_PATHS: usize = sized(32_768, 512);
 /// The paths that one slice of a review looks at: a whole shard of a full table with four feeds.
 pub(crate) const REVIEWED_PATHS: usize = sized(24_576, 3);
+/// The next hops whose costs from every place are kept at hand.
+pub(crate) const KNOWN_NEXT_HOPS: usize = sized(16_384, 1);
 /// The paths of released shards that one slice frees.
 pub(crate) const DROPPED_PATHS: usize = sized(8192, 4);
 /// A batch is closed at this size, which only huge attribute sets reach.

@@ -16,7 +16,7 @@ use crate::node::{Disk, Node, State};
 use crate::port::Port;
 use crate::racks::Racks;
 use crate::target::Program;
-use crate::{Namespace, NodeRef, Target};
+use crate::{Namespace, NodeRef, Speaker, Target};
 
 const START_TIMEOUT: Duration = Duration::from_secs(60);
 /// Long enough for an election, during which no node can answer.
@@ -236,6 +236,13 @@ impl Rig {
         let last = self.nodes() - 1;
         ensure!(number <= last, "no node {number}: they are 0 to {last}");
         Ok(number)
+    }
+
+    /// Changes the configuration of a running cluster, as an operator would.
+    pub fn configure(&self, speaker: &Speaker) -> Result<()> {
+        let node = self.running().first().copied();
+        let host = self.namespace_of(node.context("no node is running")?);
+        host.output(self.program.apply(speaker)?, "").map(drop)
     }
 
     /// Puts a request to the running nodes in turn, until one gives a usable answer.

@@ -37,6 +37,8 @@ pub(crate) struct Program {
     pub(crate) steering: Steering,
     target: Target,
     config: PathBuf,
+    /// What the rig adds to a cluster's configuration.
+    cluster_sections: String,
 }
 
 impl Program {
@@ -47,6 +49,7 @@ impl Program {
             steering: Steering::Kernel,
             target: plan.target.clone(),
             config: dir.join("target.conf"),
+            cluster_sections: String::new(),
         };
         match &plan.target {
             Target::Stratus(speaker) => program.prepare_cluster(plan, speaker.for_stratus())?,
@@ -68,7 +71,8 @@ impl Program {
             racks => Steering::Routed { racks },
         };
         self.config.set_file_name("stratus.toml");
-        fs::write(&self.config, text + &cluster_sections(plan, &self.services))?;
+        self.cluster_sections = cluster_sections(plan, &self.services);
+        fs::write(&self.config, text + &self.cluster_sections)?;
         let init = self.stratus("init")?.output()?;
         let complaint = String::from_utf8_lossy(&init.stderr);
         let complaint = match &self.target {
@@ -108,20 +112,33 @@ impl Program {
         Ok(command)
     }
 
+    /// The command that makes a running cluster behave as `speaker`.
+    pub(crate) fn apply(&self, speaker: &Speaker) -> Result<Command> {
+        let file = self.config.with_file_name("changed.toml");
+        fs::write(&file, speaker.for_stratus() + &self.cluster_sections)?;
+        let mut command = stratus()?;
+        command.args(["config", "apply"]).arg(file);
+        Ok(command)
+    }
+
     fn stratus(&self, verb: &str) -> Result<Command> {
-        let program = match env::var_os("STRATUS_BIN") {
-            Some(program) => PathBuf::from(program),
-            None => env::current_exe()?.with_file_name("stratus"),
-        };
-        ensure!(
-            program.is_file(),
-            "{} is missing; run `cargo build --release`, or set STRATUS_BIN",
-            program.display()
-        );
-        let mut command = Command::new(program);
+        let mut command = stratus()?;
         command.args([verb, "--config"]).arg(&self.config);
         Ok(command)
     }
+}
+
+fn stratus() -> Result<Command> {
+    let program = match env::var_os("STRATUS_BIN") {
+        Some(program) => PathBuf::from(program),
+        None => env::current_exe()?.with_file_name("stratus"),
+    };
+    ensure!(
+        program.is_file(),
+        "{} is missing; run `cargo build --release`, or set STRATUS_BIN",
+        program.display()
+    );
+    Ok(Command::new(program))
 }
 
 /// FRR's `bgpd` in the foreground and without zebra, keeping its files in `dir`.

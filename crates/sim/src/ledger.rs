@@ -27,6 +27,7 @@ impl Version {
 
 pub(crate) struct Announcement {
     pub(crate) source: usize,
+    pub(crate) path_id: u32,
     pub(crate) written: Time,
     pub(crate) attributes: Attributes,
 }

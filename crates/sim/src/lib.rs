@@ -29,7 +29,7 @@ use std::{
 };
 
 pub use check::Violation;
-pub use plan::FIRST_ROUTED_SEED;
+pub use plan::{FIRST_ROUTED_SEED, SEEDS_WITH_PLACES};
 pub use trace::print_trace;
 
 #[global_allocator]

@@ -4,6 +4,7 @@
 use std::{
     fmt::Write,
     net::{IpAddr, Ipv4Addr, Ipv6Addr},
+    ops::Range,
     time::Duration,
 };
 
@@ -20,6 +21,11 @@ pub const FIRST_ROUTED_SEED: u64 = 1_000_000_000;
 pub(crate) const ASN: u32 = 65_000;
 pub(crate) const SERVICE: Ipv4Addr = Ipv4Addr::new(198, 18, 0, 1);
 pub(crate) const HOLD_TIME: u16 = 9;
+
+/// With these seeds, peers have places (RFC 9107) and several paths to a prefix (RFC 7911).
+pub const SEEDS_WITH_PLACES: Range<u64> = 500_000_000..600_000_000;
+/// The reflector's own place is number 0.
+pub(crate) const PLACES: usize = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Role {
@@ -39,7 +45,11 @@ pub(crate) struct Profile {
     pub(crate) source: bool,
     /// It waits for the cluster to connect.
     pub(crate) listens: bool,
-    igp_cost: u32,
+    /// The cost of its next hops from each place.
+    pub(crate) igp_costs: [u32; PLACES],
+    pub(crate) place: usize,
+    /// If it speaks ADD-PATH, which it does both ways, how many paths it is sent.
+    pub(crate) add_path: Option<usize>,
     pub(crate) receive_buffer: usize,
     pub(crate) segment_size: usize,
 }
@@ -65,10 +75,37 @@ impl Profile {
             },
             source,
             listens: dice.percent(20),
-            igp_cost: dice.pick(&[10, 10, 20]),
+            igp_costs: [dice.pick(&[10, 10, 20]); PLACES],
+            place: 0,
+            add_path: None,
             receive_buffer: dice.pick(&[2_000, 8_000, 60_000, 60_000]),
             segment_size: dice.pick(&[100, 536, 1460, 1460]),
         }
+    }
+
+    fn group_keys(&self) -> String {
+        let role = match self.role {
+            Role::Client => "role = 'client'",
+            Role::NonClient => "role = 'non-client'",
+            Role::External => "role = 'ebgp'\nimport = 'in'\nnext_hop = 'keep'",
+        };
+        let mut keys = format!(
+            "{role}\nexport = 'out'\npassive = {}\nhold_time = {HOLD_TIME}",
+            !self.listens
+        );
+        if self.place > 0 {
+            keys += &format!("\nplace = '{}'", self.place);
+        }
+        if let Some(send) = self.add_path {
+            keys += &format!("\nadd_path = {{ receive = true, send = {send} }}");
+        }
+        keys
+    }
+
+    /// The families in which its routes have path ids.
+    pub(crate) fn add_path_families(&self) -> bgp::Families {
+        self.add_path
+            .map_or(bgp::Families::NONE, |_| bgp::Families::ALL)
     }
 
     pub(crate) fn next_hop(&self, family: bgp::Family) -> IpAddr {
@@ -93,10 +130,10 @@ pub(crate) struct Revision {
 }
 
 impl Revision {
-    pub(crate) fn cost(&self, peer: &Profile) -> u32 {
+    pub(crate) fn cost(&self, peer: &Profile, place: usize) -> u32 {
         match self.costs_reversed {
-            true => 100 - peer.igp_cost,
-            false => peer.igp_cost,
+            true => 100 - peer.igp_costs[place],
+            false => peer.igp_costs[place],
         }
     }
 }
@@ -137,7 +174,7 @@ impl Plan {
             1..20 => 200,
             _ => 24,
         };
-        Self {
+        let mut plan = Self {
             nodes,
             zones: dice.percent(30).then_some(3),
             routed,
@@ -147,6 +184,21 @@ impl Plan {
             peers: peers.map(|n| Profile::draw(n, sources, dice)).collect(),
             prefixes: (0..prefixes).map(prefix).collect(),
             revisions: vec![Revision::default()],
+        };
+        if SEEDS_WITH_PLACES.contains(&seed) {
+            plan.scatter(dice);
+        }
+        plan
+    }
+
+    /// Spreads the peers over places, and lets most of them speak ADD-PATH.
+    fn scatter(&mut self, dice: &mut Dice) {
+        let add_path = dice.percent(75);
+        for peer in &mut self.peers {
+            peer.igp_costs = peer.igp_costs.map(|_| dice.pick(&[10, 20, 30]));
+            peer.place = dice.within(0..PLACES);
+            let paths = dice.pick(&[None, Some(1), Some(2), Some(3), Some(64)]);
+            peer.add_path = paths.filter(|_| add_path);
         }
     }
 
@@ -181,29 +233,23 @@ impl Plan {
                 line(format!("zone = 'z{}'", n % zones));
             }
         }
-        for (n, peer) in self.peers.iter().enumerate() {
-            let role = match peer.role {
-                Role::Client => "'client'",
-                Role::NonClient => "'non-client'",
-                Role::External => "'ebgp'\nimport = 'in'\nnext_hop = 'keep'",
-            };
-            line(format!(
-                "[[peer]]\naddress = '{}'\ngroup = 'p{n}'",
-                peer.address
-            ));
-            line(format!("[group.p{n}]\nrole = {role}\nexport = 'out'"));
-            line(format!(
-                "passive = {}\nhold_time = {HOLD_TIME}",
-                !peer.listens
-            ));
+        for (number, peer) in self.peers.iter().enumerate() {
+            line(format!("[[peer]]\naddress = '{}'", peer.address));
+            line(format!("group = 'p{number}'\n[group.p{number}]"));
+            line(peer.group_keys());
         }
-        line(format!(
-            "[igp]\ndefault_cost = {}\n[igp.costs]",
-            revision.unused_cost
-        ));
-        for peer in &self.peers {
-            for next_hop in bgp::Family::ALL.map(|family| peer.next_hop(family)) {
-                line(format!("'{next_hop}' = {}", revision.cost(peer)));
+        for place in (0..PLACES).filter(|&n| n == 0 || self.peers.iter().any(|p| p.place == n)) {
+            line(match place {
+                0 => format!(
+                    "[igp]\ndefault_cost = {}\n[igp.costs]",
+                    revision.unused_cost
+                ),
+                _ => format!("[igp.place.{place}.costs]"),
+            });
+            for peer in &self.peers {
+                for next_hop in bgp::Family::ALL.map(|family| peer.next_hop(family)) {
+                    line(format!("'{next_hop}' = {}", revision.cost(peer, place)));
+                }
             }
         }
         text

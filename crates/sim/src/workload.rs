@@ -16,6 +16,8 @@ use crate::{
 
 /// Most changes touch these first prefixes, so that they run into each other.
 const HOT_PREFIXES: usize = 8;
+/// The ids of a source that speaks ADD-PATH. The first is the only one of any other.
+const PATH_IDS: [u32; 3] = [0, 7, u32::MAX];
 const IDLE: Duration = millis(50);
 
 #[derive(Default)]
@@ -62,7 +64,10 @@ impl World {
                 self.workload.handover = Some((source, prefixes[0]));
                 self.announce(source, &prefixes[..1])?;
             }
-            100..220 => self.act(source, |peer, at| peer.withdraw(&prefixes, at))?,
+            100..220 => {
+                let path_id = self.draw_path_id(source);
+                self.act(source, |peer, at| peer.withdraw(&prefixes, &[path_id], at))?;
+            }
             _ => self.announce(source, &prefixes)?,
         }
         Ok(self.dice.duration(pace / 8..pace).max(micros(1)))
@@ -79,7 +84,13 @@ impl World {
             .collect()
     }
 
+    fn draw_path_id(&mut self, source: usize) -> u32 {
+        let add_path = self.peers[source].profile.add_path;
+        add_path.map_or(0, |_| self.dice.pick(&PATH_IDS))
+    }
+
     fn announce(&mut self, source: usize, prefixes: &[Prefix]) -> Verdict {
+        let path_id = self.draw_path_id(source);
         self.act(source, |peer, at| {
             for family in Family::ALL {
                 let mut prefixes = prefixes.to_vec();
@@ -87,6 +98,7 @@ impl World {
                 if !prefixes.is_empty() {
                     peer.announce(
                         draw_attributes(&peer.profile, family, at.dice),
+                        path_id,
                         &prefixes,
                         at,
                     );
@@ -110,7 +122,8 @@ impl World {
 
     pub(crate) fn withdraw_all(&mut self, source: usize) -> Verdict {
         self.act(source, |peer, at| {
-            peer.withdraw(&peer.routes.keys().copied().collect::<Vec<_>>(), at);
+            let prefixes: Vec<Prefix> = peer.routes.keys().map(|nlri| nlri.prefix).collect();
+            peer.withdraw(&prefixes, &PATH_IDS, at);
         })
     }
 
@@ -141,7 +154,7 @@ impl World {
         let saved = |&mut (to, prefix): &mut _| to == acked && self.checks.gap.is_saved(to, prefix);
         if let Some((to, prefix)) = self.workload.handover.take_if(saved) {
             for from in self.sources().into_iter().filter(|&from| from != to) {
-                self.act(from, |peer, at| peer.withdraw(&[prefix], at))?;
+                self.act(from, |peer, at| peer.withdraw(&[prefix], &PATH_IDS, at))?;
             }
         }
         Ok(())

@@ -5,7 +5,7 @@ use std::net::{IpAddr, Ipv6Addr};
 use anyhow::{Result, bail, ensure};
 
 use super::attributes::{AS_PATH, EXTENDED_LENGTH, NEXT_HOP, ORIGIN, put};
-use super::{Attributes, OPTIONAL, Prefix, number, take};
+use super::{Attributes, Nlri, OPTIONAL, Prefix, number, take};
 
 pub(crate) const HEADER: usize = 19;
 const LONGEST: usize = 4096;
@@ -97,6 +97,23 @@ pub(crate) fn open(asn: u32, hold_time_s: u16, router_id: u32) -> Vec<u8> {
     out
 }
 
+/// One that also offers to send and receive several paths in both (RFC 7911 section 4).
+pub(crate) fn open_with_add_path(asn: u32, hold_time_s: u16, router_id: u32) -> Vec<u8> {
+    let parameter = [
+        &[2, 10, 69, 8][..],
+        &IPV4_UNICAST,
+        &[3],
+        &IPV6_UNICAST,
+        &[3],
+    ]
+    .concat();
+    let mut body = open(asn, hold_time_s, router_id).split_off(HEADER);
+    body[9] += parameter.len() as u8;
+    let mut out = Vec::new();
+    write(&mut out, Kind::Open, &[&body, &parameter]);
+    out
+}
+
 /// The hold time, in seconds, that an OPEN offers.
 pub(crate) fn hold_time_in(mut open: &[u8]) -> Result<u16> {
     take(&mut open, HEADER + 3)?;
@@ -116,10 +133,11 @@ fn write_update(out: &mut Vec<u8>, withdrawn: &[u8], attributes: &[u8], announce
 }
 
 /// Hands `emit` the encoded prefixes in as few lots of at most `room` bytes as will do.
-fn pack(prefixes: impl Iterator<Item = Prefix>, room: usize, mut emit: impl FnMut(&[u8])) {
+fn pack(prefixes: impl Iterator<Item = impl Into<Nlri>>, room: usize, mut emit: impl FnMut(&[u8])) {
     let mut lot = Vec::new();
-    for prefix in prefixes {
+    for Nlri { prefix, path_id } in prefixes.map(Into::into) {
         let before = lot.len();
+        lot.extend(path_id.into_iter().flat_map(u32::to_be_bytes));
         prefix.encode(&mut lot);
         if lot.len() > room {
             emit(&lot[..before]);
@@ -135,7 +153,7 @@ fn pack(prefixes: impl Iterator<Item = Prefix>, room: usize, mut emit: impl FnMu
 pub(crate) fn announce(
     out: &mut Vec<u8>,
     attributes: &Attributes,
-    prefixes: impl Iterator<Item = Prefix>,
+    prefixes: impl Iterator<Item = impl Into<Nlri>>,
 ) {
     let mut common = Vec::with_capacity(128);
     attributes.encode(&mut common);
@@ -153,12 +171,13 @@ pub(crate) fn announce(
 }
 
 /// Withdraws prefixes of either family, perfectly packed.
-pub(crate) fn withdraw(out: &mut Vec<u8>, prefixes: impl Iterator<Item = Prefix> + Clone) {
+pub(crate) fn withdraw(out: &mut Vec<u8>, prefixes: impl Iterator<Item = impl Into<Nlri>> + Clone) {
     let room = LONGEST - HEADER - 4;
-    let ipv4 = prefixes.clone().filter(|prefix| !prefix.ipv6);
+    let prefixes = prefixes.map(Into::<Nlri>::into);
+    let ipv4 = prefixes.clone().filter(|nlri| !nlri.prefix.ipv6);
     pack(ipv4, room, |lot| write_update(out, lot, &[], &[]));
     pack(
-        prefixes.filter(|prefix| prefix.ipv6),
+        prefixes.filter(|nlri| nlri.prefix.ipv6),
         room - 4 - IPV6_UNICAST.len(),
         |lot| {
             let mut unreach = Vec::new();
@@ -179,14 +198,21 @@ pub(crate) struct Update {
     pub(crate) withdrawn: Vec<Prefix>,
     pub(crate) announced: Vec<Prefix>,
     pub(crate) attributes: Attributes,
+    /// On a session with ADD-PATH, the ids of the withdrawn prefixes and of the announced.
+    pub(crate) path_ids: Option<[Vec<u32>; 2]>,
 }
 
 impl Update {
-    pub(crate) fn decode(mut message: &[u8]) -> Result<Self> {
+    pub(crate) fn decode(message: &[u8]) -> Result<Self> {
+        Self::decode_as(message, false)
+    }
+
+    pub(crate) fn decode_as(mut message: &[u8], add_path: bool) -> Result<Self> {
         let (bytes, mut update) = (&mut message, Self::default());
+        update.path_ids = add_path.then(Default::default);
         take(bytes, HEADER)?;
         let length = number(bytes, 2)? as usize;
-        Prefix::decode_all(take(bytes, length)?, false, &mut update.withdrawn)?;
+        update.add_withdrawn(take(bytes, length)?, false)?;
         let length = number(bytes, 2)? as usize;
         let mut attributes = take(bytes, length)?;
         let mut seen = [false; 256];
@@ -214,12 +240,22 @@ impl Update {
             bytes.is_empty() || has(NEXT_HOP) && !has(MP_REACH),
             "no one next hop"
         );
-        Prefix::decode_all(bytes, false, &mut update.announced)?;
+        update.add_announced(bytes, false)?;
         ensure!(
             update.announced.is_empty() || has(ORIGIN) && has(AS_PATH),
             "no origin or path"
         );
         Ok(update)
+    }
+
+    fn add_withdrawn(&mut self, bytes: &[u8], ipv6: bool) -> Result<()> {
+        let ids = self.path_ids.as_mut().map(|[withdrawn, _]| withdrawn);
+        Prefix::decode_all(bytes, ipv6, &mut self.withdrawn, ids)
+    }
+
+    fn add_announced(&mut self, bytes: &[u8], ipv6: bool) -> Result<()> {
+        let ids = self.path_ids.as_mut().map(|[_, announced]| announced);
+        Prefix::decode_all(bytes, ipv6, &mut self.announced, ids)
     }
 
     fn reach(&mut self, mut value: &[u8]) -> Result<()> {
@@ -233,7 +269,7 @@ impl Update {
         let global: [u8; 16] = take(&mut take(bytes, length)?, 16)?.try_into()?;
         self.attributes.next_hop = Ipv6Addr::from(global).into();
         take(bytes, 1)?;
-        Prefix::decode_all(bytes, true, &mut self.announced)
+        self.add_announced(bytes, true)
     }
 
     fn unreach(&mut self, mut value: &[u8]) -> Result<()> {
@@ -242,7 +278,7 @@ impl Update {
             family == IPV4_UNICAST || family == IPV6_UNICAST,
             "an unknown family"
         );
-        Prefix::decode_all(value, family == IPV6_UNICAST, &mut self.withdrawn)
+        self.add_withdrawn(value, family == IPV6_UNICAST)
     }
 }
 

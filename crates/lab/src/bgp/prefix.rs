@@ -38,8 +38,17 @@ impl Prefix {
         out.extend(&self.octets[..usize::from(self.length.div_ceil(8))]);
     }
 
-    pub(super) fn decode_all(mut bytes: &[u8], ipv6: bool, out: &mut Vec<Self>) -> Result<()> {
+    /// With `ids`, each prefix follows its path id, which is added there.
+    pub(super) fn decode_all(
+        mut bytes: &[u8],
+        ipv6: bool,
+        out: &mut Vec<Self>,
+        mut ids: Option<&mut Vec<u32>>,
+    ) -> Result<()> {
         while !bytes.is_empty() {
+            if let Some(ids) = &mut ids {
+                ids.push(number(&mut bytes, 4)?);
+            }
             let length = number(&mut bytes, 1)? as u8;
             ensure!(
                 length <= if ipv6 { 128 } else { 32 },
@@ -51,6 +60,20 @@ impl Prefix {
             out.push(Self::new(u128::from_be_bytes(octets), length, ipv6));
         }
         Ok(())
+    }
+}
+
+/// A prefix, and its path id on a session that has them (RFC 7911 section 3).
+#[derive(Clone, Copy)]
+pub(crate) struct Nlri {
+    pub(crate) prefix: Prefix,
+    pub(crate) path_id: Option<u32>,
+}
+
+impl From<Prefix> for Nlri {
+    fn from(prefix: Prefix) -> Self {
+        let path_id = None;
+        Self { prefix, path_id }
     }
 }
 

@@ -8,7 +8,7 @@
 mod attacks;
 mod cases;
 mod malformed;
-mod peer;
+pub(crate) mod peer;
 
 use std::net::Ipv4Addr;
 use std::thread;

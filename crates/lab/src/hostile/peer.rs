@@ -16,7 +16,32 @@ use crate::patience::eventually;
 
 const HOLD_TIME: Duration = Duration::from_secs(9);
 
-pub(super) struct Peer(Arc<Shared>);
+pub(crate) struct Peer(Arc<Shared>);
+
+/// How a session is opened.
+#[derive(Clone, Copy)]
+pub(crate) struct Call {
+    pub(crate) from: Ipv4Addr,
+    pub(crate) to: Ipv4Addr,
+    pub(crate) asn: u32,
+    /// Both ends send path ids.
+    pub(crate) add_path: bool,
+    /// UPDATEs are kept as they came, instead of as a table.
+    pub(crate) keeps_updates: bool,
+}
+
+impl Call {
+    /// A plain call to the reflector.
+    pub(crate) fn new(from: Ipv4Addr, asn: u32) -> Self {
+        Self {
+            from,
+            to: rig::SERVICE_V4,
+            asn,
+            add_path: false,
+            keeps_updates: false,
+        }
+    }
+}
 
 struct Shared {
     local: SocketAddr,
@@ -27,24 +52,32 @@ struct Shared {
 }
 
 #[derive(Default)]
-pub(super) struct Heard {
-    pub(super) table: HashMap<Prefix, Attributes>,
+pub(crate) struct Heard {
+    pub(crate) table: HashMap<Prefix, Attributes>,
+    pub(crate) updates: Option<Vec<Update>>,
     /// The code and subcode.
-    pub(super) notification: Option<[u8; 2]>,
+    pub(crate) notification: Option<[u8; 2]>,
     /// Why the session ended, if it has.
-    pub(super) ended: Option<String>,
-    pub(super) longest_silence: Duration,
+    pub(crate) ended: Option<String>,
+    pub(crate) longest_silence: Duration,
     established: bool,
+    add_path: bool,
 }
 
 impl Peer {
     /// Returns once the session is established.
-    pub(super) fn connect(rig: &Rig, address: Ipv4Addr, asn: u32) -> Result<Self> {
+    pub(crate) fn connect(rig: &Rig, address: Ipv4Addr, asn: u32) -> Result<Self> {
+        Self::call(rig, Call::new(address, asn))
+    }
+
+    /// Likewise.
+    pub(crate) fn call(rig: &Rig, call: Call) -> Result<Self> {
+        let address = call.from;
         let socket = rig
             .peers()
             .run(|| Socket::new(Domain::IPV4, Type::STREAM, None))??;
         socket.bind(&SocketAddr::from((address, 0)).into())?;
-        socket.connect_timeout(&SocketAddr::from((rig::SERVICE_V4, 179)).into(), HOLD_TIME)?;
+        socket.connect_timeout(&SocketAddr::from((call.to, 179)).into(), HOLD_TIME)?;
         let stream = TcpStream::from(socket);
         stream.set_nodelay(true)?;
         stream.set_read_timeout(Some(HOLD_TIME / 18))?;
@@ -53,10 +86,18 @@ impl Peer {
             local: stream.local_addr()?,
             stream,
             writing: Mutex::default(),
-            heard: Mutex::default(),
+            heard: Mutex::new(Heard {
+                updates: call.keeps_updates.then(Vec::new),
+                add_path: call.add_path,
+                ..Heard::default()
+            }),
         }));
-        peer.send(&bgp::open(
-            asn,
+        let open = match call.add_path {
+            true => bgp::open_with_add_path,
+            false => bgp::open,
+        };
+        peer.send(&open(
+            call.asn,
             HOLD_TIME.as_secs() as u16,
             address.to_bits(),
         ))?;
@@ -77,19 +118,19 @@ impl Peer {
         Ok(peer)
     }
 
-    pub(super) fn local(&self) -> SocketAddr {
+    pub(crate) fn local(&self) -> SocketAddr {
         self.0.local
     }
 
-    pub(super) fn send(&self, bytes: &[u8]) -> Result<()> {
+    pub(crate) fn send(&self, bytes: &[u8]) -> Result<()> {
         self.0.send(bytes)
     }
 
-    pub(super) fn heard(&self) -> MutexGuard<'_, Heard> {
+    pub(crate) fn heard(&self) -> MutexGuard<'_, Heard> {
         lock(&self.0.heard)
     }
 
-    pub(super) fn check_alive(&self) -> Result<()> {
+    pub(crate) fn check_alive(&self) -> Result<()> {
         match &self.heard().ended {
             Some(reason) => bail!("the session of {} ended: {reason}", self.0.local.ip()),
             None => Ok(()),
@@ -144,7 +185,11 @@ impl Heard {
             Kind::Open if !self.established => {}
             Kind::Keepalive => self.established = true,
             Kind::Update => {
-                let update = Update::decode(message)?;
+                let update = Update::decode_as(message, self.add_path)?;
+                if let Some(updates) = &mut self.updates {
+                    updates.push(update);
+                    return Ok(());
+                }
                 for prefix in &update.withdrawn {
                     self.table.remove(prefix);
                 }

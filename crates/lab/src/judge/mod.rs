@@ -17,6 +17,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use rayon::prelude::*;
 
 pub(crate) use ledger::Ledger;
+pub(crate) use propagation::Samples;
 pub(crate) use tape::Tape;
 
 use crate::peers::PeerId;
@@ -44,6 +45,15 @@ pub(crate) struct Verdict {
     /// One for each peer that does not hold the right table yet.
     pub(crate) unconverged: Vec<Violation>,
     pub(crate) advertisements: u64,
+}
+
+impl Verdict {
+    pub(crate) fn merge(mut self, other: Self) -> Self {
+        self.violations.extend(other.violations);
+        self.unconverged.extend(other.unconverged);
+        self.advertisements += other.advertisements;
+        self
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -78,6 +88,12 @@ impl<'a> Case<'a> {
         }
     }
 
+    /// Leaves only the peers of one place.
+    pub(crate) fn at(mut self, place: usize) -> Self {
+        self.peers.retain(|(peer, _)| peer.place == place);
+        self
+    }
+
     /// Checks every peer, prefix and attribute.
     pub(crate) fn judge(&self) -> Verdict {
         let next = AtomicUsize::new(0);
@@ -98,12 +114,7 @@ impl<'a> Case<'a> {
             (replay.cuts, replay.verdict)
         });
         let (cuts, parts): (Vec<_>, Vec<_>) = replays.unzip();
-        let mut verdict = Verdict::default();
-        for part in parts {
-            verdict.violations.extend(part.violations);
-            verdict.unconverged.extend(part.unconverged);
-            verdict.advertisements += part.advertisements;
-        }
+        let mut verdict = parts.into_iter().fold(Verdict::default(), Verdict::merge);
         if let Some((prefix, a, b)) = order::crossing(&cuts) {
             let [a, b] = [a, b].map(|version| self.world.describe(version));
             let story = self.story(prefix);

@@ -47,14 +47,14 @@ struct Course {
     start: Vec<Progress>,
 }
 
-struct Samples {
+pub(crate) struct Samples {
     histogram: Histogram<u64>,
     worst_client_p99_us: u64,
     timeline_max_us: Vec<u64>,
 }
 
 impl Case<'_> {
-    pub(crate) fn propagation(&self) -> Option<Propagation> {
+    pub(crate) fn samples(&self) -> Option<Samples> {
         let course = Course::new(self);
         let steps = course
             .outcomes
@@ -70,20 +70,25 @@ impl Case<'_> {
                 Samples::new(steps as usize)?,
             )
         };
-        let all = clients.filter_map(time).reduce_with(Samples::merge)?;
+        clients.filter_map(time).reduce_with(Samples::merge)
+    }
+}
+
+impl Samples {
+    pub(crate) fn summary(self) -> Propagation {
         let ms = |us| us as f64 / 1000.0;
-        let at = |percentile| ms(all.histogram.value_at_percentile(percentile));
-        Some(Propagation {
-            samples: all.histogram.len(),
+        let at = |percentile| ms(self.histogram.value_at_percentile(percentile));
+        Propagation {
+            samples: self.histogram.len(),
             p50_ms: at(50.0),
             p99_ms: at(99.0),
-            worst_client_p99_ms: ms(all.worst_client_p99_us),
+            worst_client_p99_ms: ms(self.worst_client_p99_us),
             max_ms: at(100.0),
             distribution: PERCENTILES
                 .map(|percentile| (percentile, at(percentile)))
                 .into(),
-            timeline_max_ms: all.timeline_max_us.into_iter().map(ms).collect(),
-        })
+            timeline_max_ms: self.timeline_max_us.into_iter().map(ms).collect(),
+        }
     }
 }
 
@@ -211,7 +216,9 @@ impl Samples {
         *slowest = took_us.max(*slowest);
     }
 
-    fn merge(mut self, other: Self) -> Self {
+    pub(crate) fn merge(mut self, other: Self) -> Self {
+        let steps = self.timeline_max_us.len().max(other.timeline_max_us.len());
+        self.timeline_max_us.resize(steps, 0);
         self.histogram += other.histogram;
         self.worst_client_p99_us = self.worst_client_p99_us.max(other.worst_client_p99_us);
         for (slowest, other) in self.timeline_max_us.iter_mut().zip(other.timeline_max_us) {

@@ -62,6 +62,7 @@ impl Note {
             withdrawn,
             announced,
             mut attributes,
+            ..
         } = Update::decode(message)
             .with_context(|| format!("a malformed UPDATE {message:02x?}"))?;
         let id = |prefix: &Prefix| {

@@ -131,7 +131,7 @@ impl Story {
     }
 
     fn timing(self) -> Propagation {
-        self.with_case(|case| case.propagation().unwrap())
+        self.with_case(|case| case.samples().map(Samples::summary).unwrap())
     }
 }
 

@@ -8,6 +8,7 @@ mod faults;
 mod ideal;
 mod input;
 mod phase;
+mod places;
 mod scenario;
 mod stage;
 mod verdict;
@@ -72,6 +73,11 @@ pub(crate) fn run(args: &RunArgs, text: &str) -> Result<Report> {
 
 impl Run {
     fn start(args: &RunArgs, scenario: &Scenario) -> Result<Self> {
+        let has_places = scenario.peers.places > 0;
+        ensure!(
+            !has_places || args.target == Target::Stratus,
+            "only Stratus has places"
+        );
         let mut peers = world::cast(&scenario.peers)?;
         if args.target == Target::Frr {
             // It runs without an IGP.

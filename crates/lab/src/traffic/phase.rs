@@ -15,7 +15,7 @@ use super::scenario::{Action, Phase, micros};
 use super::stage::Spent;
 use super::{Run, faults, ideal};
 use crate::Target;
-use crate::judge::{Case, Ledger, Tape, Verdict};
+use crate::judge::{Ledger, Tape, Verdict};
 use crate::peers::{Order, PeerId, Script, Status, now_us};
 use crate::report::Violation;
 use crate::world::{Feed, Peer};
@@ -202,7 +202,7 @@ impl Run {
                     before, changes, ..
                 } = &act.input;
                 let ledger = Ledger::new(&self.world, before, changes, act.start_us);
-                let mut verdict = Case::new(&self.world, &ledger, &act.tapes).judge();
+                let mut verdict = self.judge(act, &ledger);
                 let done = verdict.unconverged.is_empty() && act.lost_sources.is_empty();
                 if hopeless || done {
                     verdict.unconverged.extend(unfinished(&status));

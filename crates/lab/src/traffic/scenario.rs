@@ -127,6 +127,10 @@ pub(super) fn micros(seconds: f64) -> u64 {
 }
 
 impl Phase {
+    pub(super) fn churns(&self) -> bool {
+        self.has(|action| matches!(action, Action::Churn { .. }))
+    }
+
     pub(super) fn has(&self, test: impl Fn(&Action) -> bool) -> bool {
         self.steps.iter().any(|step| test(&step.action))
     }

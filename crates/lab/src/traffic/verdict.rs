@@ -23,6 +23,8 @@ fn traces<'a>(act: &'a Act) -> impl Iterator<Item = &'a Trace> {
 impl Run {
     /// Adds the phase to the report, and returns whether the run can go on.
     pub(super) fn record(&mut self, act: &Act, ledger: &Ledger, verdict: Verdict) -> bool {
+        let is_timed = act.phase.churns() && !act.phase.may_drop;
+        let propagation = is_timed.then(|| self.propagation(act, ledger)).flatten();
         let case = Case::new(&self.world, ledger, &act.tapes);
         let lost = self.lost_sessions(act);
         self.report.sessions_lost += lost.len();
@@ -45,7 +47,10 @@ impl Run {
             }
         }
 
-        let figures = self.figures(act, &case, ledger);
+        let figures = PhaseReport {
+            propagation,
+            ..self.figures(act, &case, ledger)
+        };
         eprintln!(
             "    {} after {:.2} s",
             if can_go_on { "converged" } else { "gave up" },
@@ -142,9 +147,6 @@ impl Run {
             .iter()
             .filter(|at_us| busy_us.contains(at_us));
         let takeovers = failures.filter_map(|&at_us| Some(pauses.as_ref()?.takeover_us(at_us)));
-        let churns = act
-            .phase
-            .has(|action| matches!(action, Action::Churn { .. }));
         let only_joins =
             act.input.changes.is_empty() && act.phase.has(|a| matches!(a, Action::Join));
         PhaseReport {
@@ -161,14 +163,12 @@ impl Run {
             peak_node_rss_mib: after.peak_rss_mib,
             takeover_s: takeovers.max().map(seconds),
             longest_pause_s: pauses
-                .filter(|_| churns)
+                .filter(|_| act.phase.churns())
                 .map(|all| seconds(all.longest_us(&busy_us))),
             packing: only_joins.then(|| {
                 case.most_update_bytes() as f64 / ideal::table_bytes(&self.world, ledger) as f64
             }),
-            propagation: (churns && !act.phase.may_drop)
-                .then(|| case.propagation())
-                .flatten(),
+            propagation: None,
         }
     }
 }

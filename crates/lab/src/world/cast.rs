@@ -5,6 +5,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use anyhow::{Result, ensure};
 use rig::Role;
 use serde::Deserialize;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::peers::PeerId;
 use crate::reference::ASN;
@@ -28,6 +29,8 @@ pub(crate) struct CastShape {
     pub(crate) early: usize,
     /// The share of clients that `slow-down` hits.
     pub(crate) slow_share: f64,
+    /// Over how many places, each with IGP costs of its own, the clients that send nothing are spread.
+    pub(crate) places: usize,
     pub(crate) non_clients: usize,
     pub(crate) ebgp: usize,
     /// eBGP peers that send a full table. The others send a small part.
@@ -53,6 +56,8 @@ pub(crate) struct Peer {
     pub(crate) feed: Feed,
     /// The cost of reaching this peer's next hops.
     pub(crate) igp_cost: u32,
+    /// Where it wants paths weighed from. The reflector's own place is 0.
+    pub(crate) place: usize,
     pub(crate) customers_only: bool,
     pub(crate) late: bool,
     pub(crate) slow: bool,
@@ -74,9 +79,18 @@ impl Peer {
             role,
             feed,
             igp_cost: [10, 10, 20][id % 3],
+            place: 0,
             customers_only: false,
             late: false,
             slow: false,
+        }
+    }
+
+    /// The cost of reaching this peer's next hops from a place.
+    pub(crate) fn cost_from(&self, place: usize) -> u32 {
+        match place {
+            0 => self.igp_cost,
+            _ => 1 + (xxh3_64_with_seed(&self.id.to_le_bytes(), place as u64) % 20) as u32,
         }
     }
 
@@ -142,6 +156,7 @@ pub(crate) fn cast(shape: &CastShape) -> Result<Vec<Peer>> {
         .filter(|peer| peer.feed == Feed::Silent)
         .enumerate()
     {
+        peer.place = n.checked_rem(shape.places).map_or(0, |place| place + 1);
         peer.late = n >= shape.early;
         peer.slow = n + slow >= listeners;
     }

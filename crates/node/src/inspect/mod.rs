@@ -105,16 +105,14 @@ impl Worker {
         }
     }
 
-    /// The best paths of one shard, unless this node is still copying its table.
-    pub fn best(&self, shard: ShardId) -> Option<Vec<(RawRoute, config::Role)>> {
-        let routes = self
-            .whole_table()?
-            .shard(shard)
-            .filter_map(|(prefix, decision)| {
-                let path = decision.best()?;
-                Some((RawRoute::new(prefix, path.source, path.attrs), path.role))
-            });
-        Some(routes.collect())
+    /// One shard's decisions, for [`rib::Decision`], unless this node is still copying its table.
+    pub fn decisions(&self, shard: ShardId) -> Option<Vec<(Prefix, Vec<u8>)>> {
+        let decisions = self.whole_table()?.shard(shard);
+        Some(
+            decisions
+                .map(|(p, made)| (p, made.bytes().to_vec()))
+                .collect(),
+        )
     }
 
     /// The longest prefix that covers `prefix` and has a best path.

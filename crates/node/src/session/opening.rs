@@ -1,14 +1,23 @@
 //! What we offer in an OPEN, and what we tell the operator when the peer's does not fit.
 
-use bgp::{Agreement, Capabilities, ExpectedAs, Notification, Open, OpenError};
+use bgp::{Agreement, Capabilities, ExpectedAs, Families, Notification, Open, OpenError};
 use config::{Group, Peer, Role};
 
 pub(super) fn capabilities(group: &Group) -> Capabilities {
+    let offered = |wanted| {
+        if wanted {
+            group.families
+        } else {
+            Families::NONE
+        }
+    };
     Capabilities {
         role: group.local_role,
         enhanced_refresh: true,
         // With no families and no time, we help others and ask for nothing ourselves.
         graceful_restart: group.graceful_restart.then(Default::default),
+        add_path_receive: offered(group.add_path.receive),
+        add_path_send: offered(group.add_path.send.is_some()),
         ..Capabilities::usual(group.families)
     }
 }

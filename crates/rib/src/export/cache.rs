@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use super::{
     Cursor,
     cursor::Pass,
-    encode::Parcel,
+    parcel::Parcel,
     plan::{Plan, Position, Span},
 };
 use crate::{

@@ -10,7 +10,7 @@ use bgp::{Families, Family, RefreshKind, end_of_rib};
 use serde::{Deserialize, Serialize};
 
 use super::{Treatment, plan::Position};
-use crate::Index;
+use crate::{Index, Table};
 
 /// How much is known about what the peer has of the entries that changed after `from`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -20,7 +20,8 @@ pub(super) enum Knowledge {
     Exact,
     /// Any earlier decision, or nothing.
     Blurred,
-    /// That, under any earlier treatment.
+    /// That, under any earlier treatment. Nor is it known that the peer has a best path which has
+    /// stayed the same since `from`: a newly copied table may have taken it for new, and left it out.
     Mixed,
 }
 
@@ -73,6 +74,8 @@ struct Underway {
     treatment: u64,
     again: Families,
     next: Position,
+    /// What the next pass will know at best, if anything has been left out.
+    knowledge: Knowledge,
 }
 
 /// A session's place in the decision table. The default one holds nothing.
@@ -178,27 +181,34 @@ impl Cursor {
     }
 
     /// Moves inside a pass. An entry that changed at `left_out` has been passed over.
-    pub(super) fn step(&mut self, pass: &Pass, next: Position, left_out: Index) {
+    pub(super) fn step(&mut self, pass: &Pass, next: Position, left_out: Index, table: &Table) {
         self.seen = self.seen.max(left_out);
+        let unsure =
+            pass.changes_treatment() || left_out > pass.to && table.is_unsure_after(pass.to);
+        let knowledge = if unsure {
+            Knowledge::Mixed
+        } else {
+            Knowledge::Blurred
+        };
+        let knowledge = (self.underway).map_or(knowledge, |so_far| knowledge.max(so_far.knowledge));
         self.underway = Some(Underway {
             to: pass.to,
             treatment: pass.treatment,
             again: pass.again,
             next,
+            knowledge,
         });
     }
 
     /// Leaves a pass at its end, and returns the markers that go after it. They tell the peer to
     /// drop the routes that it was not sent, so they wait until nothing has been left out.
     pub(super) fn finish(&mut self, pass: &Pass, treatment: &Treatment) -> Vec<u8> {
-        self.underway = None;
+        let underway = self.underway.take();
         self.from = pass.to;
         self.treatment = Some(pass.treatment);
         if self.seen > pass.to {
-            self.knowledge = match pass.changes_treatment() {
-                true => Knowledge::Mixed,
-                false => self.knowledge.max(Knowledge::Blurred),
-            };
+            let knowledge = underway.map_or(Knowledge::Mixed, |underway| underway.knowledge);
+            self.knowledge = self.knowledge.max(knowledge);
             return Vec::new();
         }
         self.knowledge = Knowledge::Exact;

@@ -1,91 +1,52 @@
 //! Turning some entries of a pass into one chunk for a whole update group.
 //!
 //! Each entry is compared with what the group holds, and becomes an announcement, a withdrawal or
-//! nothing. A peer must not get its own path back, so the messages are laid out by source:
-//!
-//! ```text
-//! | for all | all but A | all but B | ... | only A | only B | ... |
-//! ```
-//!
-//! Most peers take everything before "only A" as one slice. A source skips its own section, and
-//! takes its private one, which withdraws what its paths replaced.
+//! nothing. With ADD-PATH the same is done for each of its path ids. If what the group holds is not
+//! known, that means every id that a decision of the entry's shard has ever had.
 
-use std::{borrow::Cow, net::IpAddr, ops::Range};
+use std::{borrow::Cow, net::IpAddr};
 
-use bgp::{Nlri, Prefix, write_announcements, write_withdrawals};
+use bgp::{Family, Nlri, Prefix, write_announcements, write_withdrawals};
 use foldhash::fast::FixedState;
 use hashbrown::HashMap;
 
 use super::{
-    Chunk, Slice, Treatment,
+    Chunk, Treatment,
     cursor::{Knowledge, Pass},
+    parcel::{Layer, Parcel, Source},
     plan::{Position, Share},
 };
 use crate::{
-    Index, Table,
-    table::{DecisionId, Entry},
+    Index, Path, Table, shard_of,
+    table::{DecisionId, Entry, Since},
 };
-
-/// A chunk of a pass, and how to cut it for each peer.
-pub(super) struct Parcel {
-    chunk: Chunk,
-    /// Where the private sections begin.
-    shared_len: u32,
-    /// In order of address.
-    sources: Vec<Source>,
-    /// Where in the pass the next one begins.
-    pub(super) end: Position,
-    /// The newest index of an entry that was left to the next pass, or zero.
-    pub(super) left_out: Index,
-    /// Routes that were withdrawn because no UPDATE can carry them.
-    pub(super) unsendable: usize,
-}
-
-struct Source {
-    address: IpAddr,
-    own: Range<u32>,
-    private: Range<u32>,
-}
-
-impl Parcel {
-    /// Appends what `peer` is to be sent.
-    pub(super) fn cut_for(&self, peer: IpAddr, out: &mut Vec<Slice>) {
-        let ranges = match self.sources.binary_search_by_key(&peer, |s| s.address) {
-            Ok(found) => {
-                let Source { own, private, .. } = &self.sources[found];
-                [0..own.start, own.end..self.shared_len, private.clone()]
-            }
-            Err(_) => [0..self.shared_len, 0..0, 0..0],
-        };
-        for Range { start, end } in ranges.into_iter().filter(|range| !range.is_empty()) {
-            let chunk = self.chunk.clone();
-            out.push(Slice { chunk, start, end });
-        }
-    }
-
-    /// About how much memory it takes in the cache.
-    pub(super) fn bytes(&self) -> usize {
-        self.chunk.bytes().len() + size_of_val(&self.sources[..]) + 4 * size_of::<Parcel>()
-    }
-}
 
 /// Numbers the sources in a chunk from one. Zero stands for those that cannot be in the group.
 type SourceNumber = u32;
 /// Numbers the routes in a chunk from one. Zero stands for a withdrawal.
 type RouteNumber = u32;
 
-/// A decision as a group is sent it.
+/// A path as a group is sent it.
 struct Route<'a> {
     source: SourceNumber,
     attrs: Cow<'a, [u8]>,
 }
 
-/// What a group has of a prefix.
-#[derive(Clone, Copy, PartialEq)]
-enum Held {
+/// What a group has of a prefix, or of one of its path ids.
+#[derive(Clone, Copy)]
+enum Held<T> {
     Nothing,
-    Route(RouteNumber),
+    Known(T),
     Unknown,
+}
+
+/// What, besides a path, decides the route that is made of it.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+struct Manner {
+    class: u64,
+    family: Family,
+    /// The treatment is the one before the pass's.
+    outdated: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -98,18 +59,18 @@ enum Audience {
 struct Line {
     /// From the top: whether it is private, the source, the route and the family.
     order: u64,
-    prefix: u32,
+    nlri: u32,
 }
 
 impl Line {
-    fn new(audience: Audience, route: RouteNumber, prefix: Prefix, place: usize) -> Line {
+    fn new(audience: Audience, route: RouteNumber, family: Family, place: usize) -> Line {
         let section = match audience {
             Audience::AllBut(source) => source,
             Audience::Only(source) => 1 << 31 | source,
         };
         Line {
-            order: u64::from(section) << 32 | u64::from(route) << 1 | prefix.family() as u64,
-            prefix: place as u32,
+            order: u64::from(section) << 32 | u64::from(route) << 1 | family as u64,
+            nlri: place as u32,
         }
     }
 
@@ -135,10 +96,15 @@ pub(super) struct Encoder<'a> {
     routes: Vec<Route<'a>>,
     /// Each decision is rendered once for each class of prefix, family and treatment.
     rendered: HashMap<(u64, u64), Option<RouteNumber>, FixedState>,
-    sources: Vec<Source>,
+    /// And each path once, for the decisions that have several and may have some in common.
+    rendered_paths: HashMap<(Path<'a>, Manner), Option<RouteNumber>, FixedState>,
+    sources: Vec<IpAddr>,
     source_numbers: HashMap<IpAddr, SourceNumber, FixedState>,
-    prefixes: Vec<Prefix>,
-    lines: Vec<Line>,
+    /// What a prefix held and is to hold under each path id.
+    by_id: Vec<(Held<RouteNumber>, Option<RouteNumber>)>,
+    nlri: Vec<Nlri>,
+    /// For each layer.
+    lines: [Vec<Line>; 2],
 }
 
 impl<'a> Encoder<'a> {
@@ -155,10 +121,12 @@ impl<'a> Encoder<'a> {
             before,
             routes: Vec::new(),
             rendered: HashMap::default(),
+            rendered_paths: HashMap::default(),
             sources: Vec::new(),
             source_numbers: HashMap::default(),
-            prefixes: Vec::new(),
-            lines: Vec::new(),
+            by_id: Vec::new(),
+            nlri: Vec::new(),
+            lines: Default::default(),
         }
     }
 
@@ -166,8 +134,8 @@ impl<'a> Encoder<'a> {
         let count = share.items.len();
         self.routes.reserve(count);
         self.rendered.reserve(count);
-        self.prefixes.reserve(count);
-        self.lines.reserve(count);
+        self.nlri.reserve(count);
+        self.lines[0].reserve(count);
         // A loop that does nothing else waits for many cache misses at once.
         let entries: Vec<Entry> = (share.items.iter())
             .map(|item| *self.table.entry(item.entry))
@@ -186,10 +154,14 @@ impl<'a> Encoder<'a> {
         );
         let mut left_out = share.left_out;
         for (entry, item) in entries.iter().zip(&share.items) {
-            if entry.index > self.pass.to {
-                left_out = left_out.max(entry.index);
+            let since = self.table.since(item.entry);
+            // See `Knowledge::Mixed`.
+            let since = since.filter(|_| self.pass.knowledge != Knowledge::Mixed);
+            let changed = self.treatment.changed(entry, since);
+            if changed > self.pass.to {
+                left_out = left_out.max(changed);
             } else {
-                self.compare(entry, share.recalled.then_some(item.old));
+                self.compare(entry, since, share.recalled.then_some(item.old));
             }
         }
         self.write(share.end, left_out)
@@ -197,52 +169,117 @@ impl<'a> Encoder<'a> {
 
     /// Notes what brings the group from what it holds of an entry to what it should.
     #[inline]
-    fn compare(&mut self, entry: &Entry, recalled: Option<Option<DecisionId>>) {
+    fn compare(
+        &mut self,
+        entry: &Entry,
+        since: Option<&Since>,
+        recalled: Option<Option<DecisionId>>,
+    ) {
         let prefix = entry.prefix();
         if !self.treatment.dialect().families.contains(prefix.family()) {
             return;
         }
         let again = self.pass.again.contains(prefix.family());
-        if entry.index <= self.pass.from && !again && !self.pass.changes_treatment() {
+        let is_old = self.treatment.changed(entry, since) <= self.pass.from;
+        if is_old && !again && !self.pass.changes_treatment() {
             return;
         }
-        let held = self.held(entry, prefix, recalled);
-        let new = self.render(self.treatment, entry.decision, prefix);
+        let held = self.held(entry, since, prefix, recalled);
+        if self
+            .treatment
+            .dialect()
+            .add_path_out
+            .contains(prefix.family())
+        {
+            return self.compare_by_id(prefix, held, entry.decision);
+        }
+        let held = match held {
+            Held::Known((before, old)) => {
+                (self.render(before, old, prefix)).map_or(Held::Nothing, Held::Known)
+            }
+            Held::Nothing => Held::Nothing,
+            Held::Unknown => Held::Unknown,
+        };
+        let new = (entry.decision).and_then(|new| self.render(self.treatment, new, prefix));
+        self.replace(prefix.into(), held, new);
+    }
+
+    fn compare_by_id(
+        &mut self,
+        prefix: Prefix,
+        held: Held<(&Treatment, DecisionId)>,
+        new: Option<DecisionId>,
+    ) {
+        let mut by_id = std::mem::take(&mut self.by_id);
+        let highest_id = self.table.slab(shard_of(prefix)).highest_id.max(1);
+        let otherwise = match held {
+            Held::Unknown => Held::Unknown,
+            _ => Held::Nothing,
+        };
+        by_id.resize(highest_id.into(), (otherwise, None));
+        let place = |id: u32| (id as usize).wrapping_sub(1);
+        if let Held::Known((before, old)) = held {
+            for (id, path) in before.select(self.table.decision(old), prefix.family()) {
+                let route = self.render_path(before, path, prefix);
+                if let Some((route, (held, _))) = route.zip(by_id.get_mut(place(id))) {
+                    *held = Held::Known(route);
+                }
+            }
+        }
+        if let Some(new) = new.map(|new| self.table.decision(new)) {
+            for (id, path) in self.treatment.select(new, prefix.family()) {
+                if let Some((_, new)) = by_id.get_mut(place(id)) {
+                    *new = self.render_path(self.treatment, path, prefix);
+                }
+            }
+        }
+        for (path_id, (held, new)) in (1..).zip(by_id.drain(..)) {
+            self.replace(Nlri { prefix, path_id }, held, new);
+        }
+        self.by_id = by_id;
+    }
+
+    /// Notes what puts one route in the place of another.
+    #[inline]
+    fn replace(&mut self, nlri: Nlri, held: Held<RouteNumber>, new: Option<RouteNumber>) {
         let Some(new) = new else {
             return match held {
                 Held::Nothing => (),
-                Held::Route(old) => self.note(Audience::AllBut(self.route(old).source), 0, prefix),
-                Held::Unknown => self.note(Audience::AllBut(0), 0, prefix),
+                Held::Known(old) => self.note(Audience::AllBut(self.route(old).source), 0, nlri),
+                Held::Unknown => self.note(Audience::AllBut(0), 0, nlri),
             };
         };
         let source = self.route(new).source;
         let source_holds = match held {
             Held::Nothing => false,
-            Held::Route(old) => self.route(old).source != source,
+            Held::Known(old) => self.route(old).source != source,
             Held::Unknown => true,
         };
         if source_holds && source != 0 {
-            self.note(Audience::Only(source), 0, prefix);
+            self.note(Audience::Only(source), 0, nlri);
         }
+        let again = self.pass.again.contains(nlri.prefix.family());
         match held {
-            Held::Route(old) if !again && self.route(old).attrs == self.route(new).attrs => {
+            Held::Known(old) if !again && self.route(old).attrs == self.route(new).attrs => {
                 // Only the old source, which was not sent its own path, sees a difference.
                 let old_source = self.route(old).source;
                 if old_source != source && old_source != 0 {
-                    self.note(Audience::Only(old_source), new, prefix);
+                    self.note(Audience::Only(old_source), new, nlri);
                 }
             }
-            _ => self.note(Audience::AllBut(source), new, prefix),
+            _ => self.note(Audience::AllBut(source), new, nlri),
         }
     }
 
+    /// The decision that the group holds of an entry, and under which treatment.
     #[inline]
     fn held(
-        &mut self,
+        &self,
         entry: &Entry,
+        since: Option<&Since>,
         prefix: Prefix,
         recalled: Option<Option<DecisionId>>,
-    ) -> Held {
+    ) -> Held<(&'a Treatment, DecisionId)> {
         if self.pass.is_first() {
             return Held::Nothing;
         }
@@ -250,49 +287,81 @@ impl<'a> Encoder<'a> {
             return Held::Unknown;
         };
         let old = match (self.pass.knowledge, recalled) {
-            _ if entry.index <= self.pass.from => entry.decision,
+            _ if before.changed(entry, since) <= self.pass.from => entry.decision,
             (Knowledge::Exact, Some(old)) => old,
             (Knowledge::Exact | Knowledge::Blurred, _) if !before.may_send(prefix) => None,
             _ => return Held::Unknown,
         };
-        (self.render(before, old, prefix)).map_or(Held::Nothing, Held::Route)
+        old.map_or(Held::Nothing, |old| Held::Known((before, old)))
     }
 
-    /// The route that a treatment makes of a decision, if any.
+    #[inline]
+    fn manner(&self, treatment: &Treatment, prefix: Prefix) -> Option<Manner> {
+        treatment.may_send(prefix).then(|| Manner {
+            class: treatment.class(prefix),
+            family: prefix.family(),
+            outdated: treatment.fingerprint() != self.pass.treatment,
+        })
+    }
+
+    /// The one route that a treatment makes of a decision, if any.
     #[inline]
     fn render(
         &mut self,
         treatment: &Treatment,
-        decision: Option<DecisionId>,
+        id: DecisionId,
         prefix: Prefix,
     ) -> Option<RouteNumber> {
-        let decision = decision.filter(|_| treatment.may_send(prefix))?;
-        let outdated = treatment.fingerprint() != self.pass.treatment;
-        let what = (decision.place() as u64) << 2 | u64::from(outdated) << 1;
-        let key = (what | prefix.family() as u64, treatment.class(prefix));
+        let manner = self.manner(treatment, prefix)?;
+        let what = (id.place() as u64) << 2 | u64::from(manner.outdated) << 1;
+        let key = (what | manner.family as u64, manner.class);
         if let Some(&known) = self.rendered.get(&key) {
             return known;
         }
-        let route = self.table.decision(decision).best().and_then(|path| {
-            let attrs = treatment.attributes(prefix, &path)?;
-            let source = match treatment.may_include_source(&path) {
-                true => self.source_number(path.source),
-                false => 0,
-            };
-            self.routes.push(Route { source, attrs });
-            Some(self.routes.len() as RouteNumber)
-        });
+        let decision = self.table.decision(id);
+        let route = match decision.is_single() {
+            true => (decision.best()).and_then(|path| self.add_route(treatment, path, prefix)),
+            false => (treatment.select(decision, prefix.family()).next())
+                .and_then(|(_, path)| self.render_path(treatment, path, prefix)),
+        };
         self.rendered.insert(key, route);
         route
     }
 
+    fn render_path(
+        &mut self,
+        treatment: &Treatment,
+        path: Path<'a>,
+        prefix: Prefix,
+    ) -> Option<RouteNumber> {
+        let key = (path, self.manner(treatment, prefix)?);
+        if let Some(&known) = self.rendered_paths.get(&key) {
+            return known;
+        }
+        let route = self.add_route(treatment, path, prefix);
+        self.rendered_paths.insert(key, route);
+        route
+    }
+
+    #[inline]
+    fn add_route(
+        &mut self,
+        treatment: &Treatment,
+        path: Path<'a>,
+        prefix: Prefix,
+    ) -> Option<RouteNumber> {
+        let attrs = treatment.attributes(prefix, &path)?;
+        let source = match treatment.may_include_source(&path) {
+            true => self.source_number(path.source),
+            false => 0,
+        };
+        self.routes.push(Route { source, attrs });
+        Some(self.routes.len() as RouteNumber)
+    }
+
     fn source_number(&mut self, address: IpAddr) -> SourceNumber {
         *self.source_numbers.entry(address).or_insert_with(|| {
-            self.sources.push(Source {
-                address,
-                own: 0..0,
-                private: 0..0,
-            });
+            self.sources.push(address);
             self.sources.len() as SourceNumber
         })
     }
@@ -303,45 +372,65 @@ impl<'a> Encoder<'a> {
     }
 
     #[inline]
-    fn note(&mut self, audience: Audience, route: RouteNumber, prefix: Prefix) {
-        (self.lines).push(Line::new(audience, route, prefix, self.prefixes.len()));
-        self.prefixes.push(prefix);
+    fn note(&mut self, audience: Audience, route: RouteNumber, nlri: Nlri) {
+        let line = Line::new(audience, route, nlri.prefix.family(), self.nlri.len());
+        self.lines[usize::from(route == 0 && nlri.path_id != 0)].push(line);
+        self.nlri.push(nlri);
     }
 
     fn write(mut self, end: Position, left_out: Index) -> Parcel {
-        let mut lines = std::mem::take(&mut self.lines);
+        let (mut out, mut unsendable) = (Vec::with_capacity(32 * self.nlri.len()), 0);
+        let layers = std::mem::take(&mut self.lines)
+            .map(|lines| self.write_layer(lines, &mut out, &mut unsendable));
+        Parcel {
+            chunk: Chunk::new(out.into_boxed_slice().into()),
+            layers,
+            end,
+            left_out,
+            unsendable,
+        }
+    }
+
+    fn write_layer(
+        &self,
+        mut lines: Vec<Line>,
+        out: &mut Vec<u8>,
+        unsendable: &mut usize,
+    ) -> Layer {
+        if lines.is_empty() {
+            return Layer::default();
+        }
         lines.sort_unstable_by_key(|line| line.order);
-        let mut out = Vec::with_capacity(32 * lines.len());
-        let (mut shared_len, mut unsendable) = (0, 0);
+        let mut shared = out.len() as u32..out.len() as u32;
+        let source = |&address| Source {
+            address,
+            own: shared.clone(),
+            private: 0..0,
+        };
+        let mut sources: Vec<Source> = self.sources.iter().map(source).collect();
         let mut nlri = Vec::new();
         for section in lines.chunk_by(|a, b| a.audience() == b.audience()) {
             let start = out.len() as u32;
             for run in section.chunk_by(|a, b| a.order == b.order) {
                 nlri.clear();
-                nlri.extend((run.iter()).map(|l| Nlri::from(self.prefixes[l.prefix as usize])));
-                unsendable += self.write_run(&mut out, run[0].route(), &nlri);
+                nlri.extend(run.iter().map(|line| self.nlri[line.nlri as usize]));
+                *unsendable += self.write_run(out, run[0].route(), &nlri);
             }
             let written = start..out.len() as u32;
             match section[0].audience() {
                 Audience::AllBut(source) => {
-                    shared_len = written.end;
+                    shared.end = written.end;
                     if let Some(source) = source.checked_sub(1) {
-                        self.sources[source as usize].own = written;
+                        sources[source as usize].own = written;
                     }
                 }
-                Audience::Only(source) => self.sources[source as usize - 1].private = written,
+                Audience::Only(source) => sources[source as usize - 1].private = written,
             }
         }
-        (self.sources).retain(|source| !source.own.is_empty() || !source.private.is_empty());
-        self.sources.sort_unstable_by_key(|source| source.address);
-        Parcel {
-            chunk: Chunk::new(out.into_boxed_slice().into()),
-            shared_len,
-            sources: self.sources,
-            end,
-            left_out,
-            unsendable,
-        }
+        sources.retain(|source| !source.own.is_empty() || !source.private.is_empty());
+        sources.sort_unstable_by_key(|source| source.address);
+        let sources = sources.into();
+        Layer { shared, sources }
     }
 
     /// Writes the prefixes of one route, and returns how many could not be announced.

@@ -9,12 +9,13 @@
 //! sit at its head; those a little behind follow it; any other pass is made to end on it.
 //!
 //! `cursor` says which pass comes next, `plan` which entries are in it, `treatment` what a group
-//! sees of each, and `encode` makes the chunks that `cache` keeps.
+//! sees of each, and `encode` makes the parcels of chunks that `cache` keeps.
 
 mod cache;
 mod chunk;
 mod cursor;
 mod encode;
+mod parcel;
 mod plan;
 #[cfg(test)]
 mod tests;
@@ -120,7 +121,7 @@ impl Exporter {
         }
         if let Some(parcel) = parcel {
             parcel.cut_for(peer, out);
-            moved.step(&pass, parcel.end, parcel.left_out);
+            moved.step(&pass, parcel.end, parcel.left_out, table);
         }
         if parcel.is_none_or(|parcel| parcel.end == Position::END) {
             push_markers(moved.finish(&pass, treatment), out);

@@ -196,7 +196,10 @@ impl Plan {
     /// Deals a shard's entries into the buckets, and returns the effort.
     fn deal_shard(&mut self, table: &Table, shard: ShardId) -> usize {
         let mut deal = |item: Item, entry: &Entry| {
-            if entry.index > self.span.to {
+            // If it is new only to some, it has not moved, and the encoder knows to whom.
+            let is_old_to_some =
+                || (table.since(item.entry)).is_some_and(|s| s.earliest() <= self.span.to);
+            if entry.index > self.span.to && !is_old_to_some() {
                 self.left_out = self.left_out.max(entry.index);
             } else {
                 self.buckets[usize::from(entry.rank >> (u16::BITS - BUCKETS.ilog2()))].push(item);

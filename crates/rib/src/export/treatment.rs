@@ -7,12 +7,15 @@ use std::{borrow::Cow, net::IpAddr, rc::Rc, sync::Arc};
 
 use bgp::{
     AttrView, Attributes, Dialect, Families, Family, NO_ADVERTISE, NO_EXPORT, NO_EXPORT_SUBCONFED,
-    Prefix,
+    Nlri, Prefix,
 };
-use config::{Config, Group, NextHop, Policy, Role, Verdict};
+use config::{Config, Group, NextHop, PlaceId, Policy, Role, Verdict};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::Path;
+use crate::{
+    Decision, Index, Path,
+    table::{Entry, Since},
+};
 
 /// Set in an extended community that must not leave the AS (RFC 4360 section 2).
 const NON_TRANSITIVE: u64 = 0x40 << 56;
@@ -27,6 +30,9 @@ pub struct Treatment {
     /// Our own addresses, if they are to be the next hops.
     next_hops: Vec<IpAddr>,
     dialect: Dialect,
+    place: PlaceId,
+    /// How many of its place's paths it takes, in the families that have path ids.
+    depth: usize,
     /// The policy's verdict, if it is the same for all routes and changes none.
     constant: Option<Verdict>,
 }
@@ -44,9 +50,11 @@ impl Treatment {
             ..*dialect
         };
         let (role, asn) = (group.role, config.router.asn);
+        let send = (group.add_path.send).filter(|_| !dialect.add_path_out.is_empty());
+        let (place, depth) = (group.place, send.unwrap_or(1));
         let all = (role, group.export.fingerprint(), asn, &next_hops, dialect);
-        let bytes =
-            postcard::to_stdvec(&(all, group.local_role)).expect("plain values always serialise");
+        let bytes = postcard::to_stdvec(&(all, group.local_role, place, depth))
+            .expect("plain values always serialise");
         Rc::new(Treatment {
             fingerprint: xxh3_64(&bytes),
             role,
@@ -55,6 +63,8 @@ impl Treatment {
             asn,
             next_hops,
             dialect,
+            place,
+            depth: depth.into(),
             constant: group.export.constant(),
         })
     }
@@ -64,17 +74,44 @@ impl Treatment {
         self.fingerprint
     }
 
-    /// The attributes with which `peer` gets a best path, if it does: for showing to an operator.
-    pub fn preview(&self, peer: IpAddr, prefix: Prefix, path: &Path<'_>) -> Option<Vec<u8>> {
-        let wanted = path.source != peer && self.dialect.families.contains(prefix.family());
-        let attrs = self.attributes(prefix, path).filter(|_| wanted)?;
-        let fits =
-            bgp::write_announcements(&mut Vec::new(), &attrs, &[prefix.into()], &self.dialect);
-        fits.ok().map(|()| attrs.into_owned())
+    /// The sources and attributes of what `peer` gets of a decision: for showing to an operator.
+    pub fn preview(
+        &self,
+        peer: IpAddr,
+        prefix: Prefix,
+        of: Decision<'_>,
+    ) -> Vec<(IpAddr, Vec<u8>)> {
+        let sent = |(path_id, path): (u32, Path<'_>)| {
+            let wanted = path.source != peer && self.dialect.families.contains(prefix.family());
+            let attrs = self.attributes(prefix, &path).filter(|_| wanted)?;
+            let nlri = [Nlri { prefix, path_id }];
+            bgp::write_announcements(&mut Vec::new(), &attrs, &nlri, &self.dialect).ok()?;
+            Some((path.source, attrs.into_owned()))
+        };
+        self.select(of, prefix.family()).filter_map(sent).collect()
     }
 
     pub(super) fn dialect(&self) -> &Dialect {
         &self.dialect
+    }
+
+    /// The paths that it takes of a decision, the best first, each with the id that goes on the wire.
+    #[inline]
+    pub(super) fn select<'a>(
+        &self,
+        decision: Decision<'a>,
+        family: Family,
+    ) -> impl Iterator<Item = (u32, Path<'a>)> + use<'a> {
+        let numbered = self.dialect.add_path_out.contains(family);
+        let taken = (decision.ranking(self.place)).take(if numbered { self.depth } else { 1 });
+        taken.map(move |(id, path)| (if numbered { id.into() } else { 0 }, path))
+    }
+
+    /// When what it takes of an entry may last have changed.
+    #[inline]
+    pub(super) fn changed(&self, entry: &Entry, since: Option<&Since>) -> Index {
+        let takes_one = |_: &_| !self.dialect.add_path_out.contains(entry.prefix().family());
+        (since.filter(takes_one)).map_or(entry.index, |since| since.at(self.place))
     }
 
     pub(super) fn sends_nothing(&self) -> bool {

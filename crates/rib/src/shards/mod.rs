@@ -5,6 +5,8 @@
 //! state is derived from the sessions' Adj-RIBs-In, and a new owner builds it again from them.
 
 mod agenda;
+mod path_ids;
+mod ranker;
 mod shard;
 mod store;
 #[cfg(test)]
@@ -19,6 +21,7 @@ use serde::{Deserialize, Serialize};
 
 use self::{
     agenda::Agenda,
+    ranker::Ranker,
     shard::{Review, Shard},
     store::{Candidate, Set, Store},
 };
@@ -34,6 +37,7 @@ pub struct Shards {
     config: Arc<Config>,
     shards: Vec<Option<Shard>>,
     store: Store,
+    ranker: Option<Ranker>,
     agenda: Agenda,
     /// Shards that have been activated, or hold paths of a source that has ended.
     to_review: VecDeque<ShardId>,
@@ -63,6 +67,7 @@ impl Shards {
     /// Holds no shard.
     pub fn new(config: Arc<Config>) -> Shards {
         Shards {
+            ranker: Ranker::new(&config),
             config,
             shards: ShardId::all().map(|_| None).collect(),
             store: Store::default(),
@@ -77,6 +82,7 @@ impl Shards {
 
     /// Imports later routes by `config`. To have it apply to earlier ones, acquire their shards again.
     pub fn set_config(&mut self, config: Arc<Config>) {
+        self.ranker = Ranker::new(&config);
         self.config = config;
     }
 
@@ -97,7 +103,7 @@ impl Shards {
     /// proposed, and everything that differs from it will be decided.
     pub fn activate(&mut self, shard: ShardId, table: &Table) {
         if let Some(held) = &mut self.shards[shard.place()]
-            && held.activate(table.shard(shard))
+            && held.activate(table.shard(shard), self.ranker.as_ref())
         {
             // Clients may have been waiting since the last owner died.
             self.to_review.retain(|&other| other != shard);
@@ -185,6 +191,7 @@ impl Shards {
         let Shards {
             shards,
             store,
+            ranker,
             agenda,
             batch,
             ..
@@ -207,7 +214,8 @@ impl Shards {
         {
             room -= 1;
             if let Some(held) = &mut shards[shard_of(prefix).place()] {
-                weighed += held.decide(prefix, store, agenda, batch);
+                weighed += held.decide(prefix, store, ranker.as_mut(), agenda, batch);
+                weighed += ranker.as_mut().map_or(0, Ranker::take_effort);
             }
         }
         (!batch.is_empty()).then(|| batch.take())
@@ -218,7 +226,7 @@ impl Shards {
         if let Some(shard) = shard.or_else(|| self.to_review.pop_front())
             && let Some(held) = &mut self.shards[shard.place()]
         {
-            let mut review = begun.unwrap_or_else(|| held.begin_review());
+            let mut review = begun.unwrap_or_else(|| held.begin_review(self.ranker.is_some()));
             held.review(&mut review, &mut self.store, &mut self.agenda);
             self.review = (!review.is_done()).then_some((shard, review));
         }
@@ -266,15 +274,15 @@ impl Shards {
         let mut fates = Vec::new();
         best::eliminate(&mut running, |loser, step| fates.push((*loser, Some(step))));
         fates.extend(running.into_iter().map(|winner| (winner, None)));
-        let explained = fates.into_iter().rev().filter_map(|(contender, lost_at)| {
+        let explained = fates.into_iter().rev().map(|(contender, lost_at)| {
             let path = &paths[contender.place];
-            Some(Explained {
+            Explained {
                 source: self.store.source(path.source).clone(),
                 path_id: path.path_id,
-                attrs: self.store.decision(path).best()?.attrs.to_vec(),
+                attrs: self.store.path(path).attrs.to_vec(),
                 igp_cost: contender.ties.igp_cost,
                 lost_at,
-            })
+            }
         });
         explained.collect()
     }

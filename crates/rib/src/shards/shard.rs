@@ -6,6 +6,8 @@ use bgp::{Nlri, Prefix};
 
 use super::{
     agenda::{Agenda, Round},
+    path_ids::PathIds,
+    ranker::{Last, Ranker},
     store::{Candidate, SourceId, Store},
 };
 use crate::{BatchWriter, Decision, PrefixMap, best::Merit, limits::REVIEWED_PATHS};
@@ -15,6 +17,10 @@ pub(super) struct Shard {
     entries: PrefixMap<Entry>,
     /// The round that each prefix without a path waits for.
     emptied: PrefixMap<Round>,
+    /// The ids in what was last proposed. Empty unless some peers are sent several paths.
+    path_ids: PrefixMap<PathIds>,
+    /// The most paths to a prefix that are chosen for one place. It is set on activation.
+    depth: usize,
     phase: Phase,
 }
 
@@ -35,6 +41,9 @@ pub(super) struct Review {
     differing: Vec<(Fingerprint, Prefix)>,
     /// All are compared with what was last proposed, not only those that lose a path.
     thorough: bool,
+    /// Decisions are rankings, which take too long to make twice. Whatever may differ goes on the
+    /// agenda, and is compared in its turn.
+    ranked: bool,
 }
 
 impl Review {
@@ -47,6 +56,7 @@ impl Review {
 struct Entry {
     paths: Vec<Candidate>,
     proposed: Option<Fingerprint>,
+    is_ranked: bool,
     /// It is on the agenda's list of changed prefixes, and stays at least until its turn.
     queued: bool,
 }
@@ -70,11 +80,27 @@ impl Entry {
             .position(|path| (path.source, path.path_id) == (source, path_id))
     }
 
-    /// Whether a path of this merit loses before MED is compared. Only then is it sure that its
-    /// coming or going changes nothing.
+    /// Whether a path of this merit loses to `depth` others before MED is compared. Only then is it
+    /// sure that its coming or going changes nothing.
     #[inline]
-    fn outranks(&self, merit: Merit) -> bool {
-        self.paths.iter().any(|path| path.merit < merit)
+    fn outranks(&self, merit: Merit, depth: usize) -> bool {
+        let mut better = self.paths.iter().filter(|path| path.merit < merit);
+        better.nth(depth - 1).is_some()
+    }
+
+    /// Notes a decision as the last, and says whether it differs from the one before.
+    #[inline]
+    fn propose(&mut self, decision: Decision<'_>) -> bool {
+        self.is_ranked = !decision.is_single();
+        let fingerprint = Fingerprint::of(decision);
+        self.proposed.replace(fingerprint) != Some(fingerprint)
+    }
+
+    fn last(&self) -> Option<Last> {
+        self.proposed.map(|Fingerprint(hash)| Last {
+            hash: hash.get(),
+            is_ranked: self.is_ranked,
+        })
     }
 
     #[inline]
@@ -118,7 +144,7 @@ impl Shard {
             }
             entry.paths.push(path);
         }
-        if self.phase != Phase::Filling && !entry.outranks(merit) {
+        if self.phase != Phase::Filling && !entry.outranks(merit, self.depth) {
             entry.queue(prefix, agenda);
         }
     }
@@ -146,7 +172,7 @@ impl Shard {
             // and whatever replaced it may have come after the running round was answered.
             wait_for_round(nlri.prefix, &mut self.emptied, agenda);
         } else if self.phase != Phase::Filling
-            && removed.is_some_and(|path| !entry.outranks(path.merit))
+            && removed.is_some_and(|path| !entry.outranks(path.merit, self.depth))
         {
             entry.queue(nlri.prefix, agenda);
         }
@@ -156,20 +182,23 @@ impl Shard {
     pub(super) fn activate<'a>(
         &mut self,
         decided: impl Iterator<Item = (Prefix, Decision<'a>)>,
+        ranker: Option<&Ranker>,
     ) -> bool {
         if self.phase != Phase::Filling {
             return false;
         }
         for (prefix, decision) in decided {
-            self.entries
-                .get_or_insert_with(prefix, Entry::default)
-                .proposed = Some(Fingerprint::of(decision));
+            (self.entries.get_or_insert_with(prefix, Entry::default)).propose(decision);
+            if let Some(ids) = ranker.and_then(|ranker| ranker.path_ids(decision)) {
+                self.path_ids.insert(prefix, ids);
+            }
         }
+        self.depth = ranker.map_or(1, Ranker::depth);
         self.phase = Phase::Unreviewed;
         true
     }
 
-    pub(super) fn begin_review(&mut self) -> Review {
+    pub(super) fn begin_review(&mut self, ranked: bool) -> Review {
         let thorough = self.phase == Phase::Unreviewed;
         if thorough {
             self.phase = Phase::Steady;
@@ -178,6 +207,7 @@ impl Shard {
             left: self.entries.iter().map(|(prefix, _)| prefix).collect(),
             differing: Vec::new(),
             thorough,
+            ranked,
         }
     }
 
@@ -196,7 +226,7 @@ impl Shard {
             let may_differ = store.drop_ended(&mut entry.paths) || review.thorough;
             if may_differ && self.phase != Phase::Filling {
                 match store.choose(&entry.paths).map(Fingerprint::of) {
-                    best if best == entry.proposed => {}
+                    best if best == entry.proposed && !(review.ranked && best.is_some()) => {}
                     None => wait_for_round(prefix, &mut self.emptied, agenda),
                     Some(_) if entry.queued => {}
                     Some(best) => {
@@ -223,6 +253,7 @@ impl Shard {
         &mut self,
         prefix: Prefix,
         store: &mut Store,
+        ranker: Option<&mut Ranker>,
         agenda: &mut Agenda,
         batch: &mut BatchWriter,
     ) -> usize {
@@ -232,9 +263,14 @@ impl Shard {
         entry.queued = false;
         let weighed = entry.paths.len();
         let lost_a_path = store.drop_ended(&mut entry.paths);
-        if let Some(decision) = store.choose(&entry.paths) {
-            let best = Some(Fingerprint::of(decision));
-            if std::mem::replace(&mut entry.proposed, best) != best {
+        let chosen = match ranker.filter(|_| !entry.paths.is_empty()) {
+            None => store.choose(&entry.paths),
+            Some(ranker) => Some(ranker.choose(store, &entry.paths, entry.last(), || {
+                self.path_ids.get_or_insert_with(prefix, PathIds::default)
+            })),
+        };
+        if let Some(decision) = chosen {
+            if entry.propose(decision) {
                 batch.announce(prefix, decision);
             }
         } else if !entry.is_needed() {
@@ -266,6 +302,7 @@ impl Shard {
             return wait_for_round(prefix, &mut self.emptied, agenda);
         }
         if entry.proposed.take().is_some() {
+            self.path_ids.remove(prefix);
             batch.withdraw(prefix);
         }
         if !entry.is_needed() {

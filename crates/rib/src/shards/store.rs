@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use crate::{
-    Decision, SHARDS, SessionId, ShardId, Source,
+    Decision, Path, SHARDS, SessionId, ShardId, Source,
     best::{self, Contender, Merit, Ties},
     import::Imported,
     pool::{Pool, PoolId},
@@ -165,6 +165,10 @@ impl Store {
     #[inline]
     pub(super) fn decision(&self, path: &Candidate) -> Decision<'_> {
         Decision::from_bytes(self.sets.bytes(path.set)).expect("the pool holds only decisions")
+    }
+
+    pub(super) fn path(&self, path: &Candidate) -> Path<'_> {
+        self.decision(path).best().expect("import wrote it")
     }
 
     pub(super) fn contender(&self, place: usize, path: &Candidate) -> Contender {

@@ -4,13 +4,13 @@
 //! a different moment. That is harmless because entries carry their indexes and the higher one
 //! wins. Tombstones are copied too: the new node may inherit a cursor from before them.
 //!
-//! A shard is sent as the sender's `changed` and `forgotten`, the indexes of its
-//! entries, and a batch that names those entries in the same order.
+//! A shard is sent as the sender's `changed` and `forgotten`, its highest path id, each [`Since`]
+//! that it has, the indexes of its entries, and a batch that names those entries in the same order.
 
-use bgp::Reader;
+use bgp::{Prefix, Reader};
 use bytes::Bytes;
 
-use super::Table;
+use super::{Since, Table};
 use crate::{BatchWriter, Index, Malformed, ShardId};
 
 impl Table {
@@ -30,6 +30,12 @@ impl Table {
         let mut out = Vec::new();
         out.extend(self.changed.0.to_be_bytes());
         out.extend(self.forgotten.0.to_be_bytes());
+        out.push(slab.highest_id);
+        let since = slab.since.iter().map(|(&place, since)| {
+            let entry = &slab.entries[place as usize];
+            (entry.prefix(), entry.index, since)
+        });
+        out = postcard::to_extend(&Vec::from_iter(since), out).expect("plain values serialise");
         out.extend((slab.len() as u32).to_be_bytes());
         self.warm(slab.entries.iter().filter_map(|entry| entry.decision));
         let mut batch = BatchWriter::default();
@@ -49,12 +55,27 @@ impl Table {
         let mut reader = Reader::new(bytes);
         let changed = read_index(&mut reader).ok_or(Malformed)?;
         let forgotten = read_index(&mut reader).ok_or(Malformed)?;
+        let highest_id = reader.u8().ok_or(Malformed)?;
+        let (since, rest): (Vec<(Prefix, Index, Since)>, _) =
+            postcard::take_from_bytes(reader.rest()).map_err(|_| Malformed)?;
+        let mut reader = Reader::new(rest);
         let count = reader.u32().ok_or(Malformed)? as usize;
         let mut indexes = Reader::new(reader.bytes(count * 8).ok_or(Malformed)?);
         self.copying = true;
         self.changed = self.changed.max(changed);
         self.forgotten = self.forgotten.max(forgotten);
+        let slab = &mut self.slabs[shard.place()];
+        slab.highest_id = slab.highest_id.max(highest_id);
         let result = self.take_in(reader.rest(), |s| s == shard, || read_index(&mut indexes));
+        let slab = &mut self.slabs[shard.place()];
+        for (prefix, index, since) in since {
+            if let Some(place) = slab
+                .find(prefix)
+                .filter(|&p| slab.entries[p].index == index)
+            {
+                slab.since.insert(place as u32, since);
+            }
+        }
         self.history.raise_floor(self.changed);
         while self.history.has_spare_block(self.applied) {
             self.history.drop_oldest_block(&mut self.store);
@@ -65,6 +86,7 @@ impl Table {
     /// Says that every shard has been merged in. The history for exact differences starts here.
     pub fn mark_complete(&mut self) {
         if std::mem::take(&mut self.copying) {
+            self.copied = self.changed;
             self.history.raise_floor(self.changed);
         }
     }

@@ -9,6 +9,7 @@
 
 mod copy;
 mod history;
+mod since;
 mod slab;
 mod store;
 
@@ -16,6 +17,7 @@ use bgp::{Prefix, Reader};
 
 pub(crate) use self::{
     history::History,
+    since::Since,
     slab::{Entry, EntryId, Slab},
     store::DecisionId,
 };
@@ -53,6 +55,8 @@ pub struct Table {
     lately_changed: [Index; IDLE_TRIMS],
     /// Shards are still to be merged in.
     copying: bool,
+    /// What `changed` was when the copy became whole. Up to there a [`Since`] may be too late.
+    copied: Index,
 }
 
 impl Default for Table {
@@ -68,6 +72,7 @@ impl Default for Table {
             oldest_cursor: Index(0),
             lately_changed: [Index(0); IDLE_TRIMS],
             copying: false,
+            copied: Index(0),
         }
     }
 }
@@ -129,6 +134,9 @@ impl Table {
         index: Index,
     ) -> Result<(), Malformed> {
         let slab = &mut self.slabs[shard.place()];
+        if let Some((decision, _)) = &decision {
+            slab.highest_id = slab.highest_id.max(decision.highest_id());
+        }
         let place = match slab.find(prefix) {
             Some(place) if slab.entries[place].index > index => return Ok(()),
             Some(place) => place,
@@ -144,6 +152,9 @@ impl Table {
             None => (None, shard.0 << (u16::BITS - SHARDS.ilog2())),
         };
         let old = slab.set(place, id, rank, index);
+        if slab.highest_id > 0 {
+            self.note_since(EntryId::new(shard, place), &old);
+        }
         self.changed = self.changed.max(index);
         // A copied entry is noted only to let go of the old decision: it lies below the floor.
         self.history.push(Undo {
@@ -153,6 +164,22 @@ impl Table {
             old_index: old.index,
         });
         Ok(())
+    }
+
+    /// Notes which places have kept their best path through the change that an entry has just had.
+    fn note_since(&mut self, id: EntryId, old: &Entry) {
+        let slab = &mut self.slabs[id.shard().place()];
+        let (new, place) = (slab.entries[id.place()], id.place() as u32);
+        let since = slab.since.remove(&place);
+        // A table that is being copied may have missed changes between the two.
+        let comparable = old.rank == new.rank && !self.copying;
+        if let Some((before, after)) = old.decision.zip(new.decision).filter(|_| comparable) {
+            let since = since.unwrap_or_else(|| Since::everywhere(old.index));
+            let since = since.after(self.store.get(before), self.store.get(after), new.index);
+            if since.earliest() < new.index {
+                slab.since.insert(place, since);
+            }
+        }
     }
 
     /// Notes that the log has reached `index` with no more decisions.
@@ -265,6 +292,12 @@ impl Table {
         self.store.get(id)
     }
 
+    /// None if the entry is as new to every peer as its index says.
+    #[inline]
+    pub(crate) fn since(&self, id: EntryId) -> Option<&Since> {
+        self.slab(id.shard()).since.get(&(id.place() as u32))
+    }
+
     /// Brings decisions that are about to be read into the cache.
     #[inline]
     pub(crate) fn warm(&self, ids: impl Iterator<Item = DecisionId>) {
@@ -273,6 +306,11 @@ impl Table {
 
     pub(crate) fn history(&self) -> &History {
         &self.history
+    }
+
+    /// Whether it may take an entry for newer than `index` that other nodes know to be older.
+    pub(crate) fn is_unsure_after(&self, index: Index) -> bool {
+        index < self.copied && self.slabs.iter().any(|slab| slab.highest_id > 0)
     }
 
     pub(crate) fn horizon(&self) -> Index {

@@ -7,9 +7,9 @@ use std::hash::BuildHasher;
 
 use bgp::{Family, Prefix};
 use foldhash::fast::FixedState;
-use hashbrown::HashTable;
+use hashbrown::{HashMap, HashTable};
 
-use super::DecisionId;
+use super::{DecisionId, Since};
 use crate::{Index, Malformed, ShardId};
 
 const PLACE_BITS: u32 = 24;
@@ -98,6 +98,10 @@ pub(crate) struct Slab {
     pub(crate) entries: Vec<Entry>,
     /// The highest index of any entry.
     pub(crate) changed: Index,
+    /// The highest path id in any ranked decision that it has ever held, or zero.
+    pub(crate) highest_id: u8,
+    /// By the entry's place, for those that are older to some peers than their index says.
+    pub(super) since: HashMap<u32, Since, FixedState>,
     places: HashTable<u32>,
     vacant: Vec<u32>,
     pub(super) tombstones: usize,

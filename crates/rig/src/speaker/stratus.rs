@@ -1,5 +1,7 @@
 //! A speaker as configuration for Stratus, without the sections that describe the cluster.
 
+use std::net::IpAddr;
+
 use super::{Group, Policy, Role, Speaker, Term};
 use crate::{SERVICE_V4, SERVICE_V6};
 
@@ -10,9 +12,7 @@ impl Speaker {
              addresses = [\"{SERVICE_V4}\", \"{SERVICE_V6}\"]\n\n[igp.costs]\n",
             self.asn
         );
-        for (next_hop, cost) in &self.igp_costs {
-            text += &format!("\"{next_hop}\" = {cost}\n");
-        }
+        text += &cost_keys(&self.igp_costs);
         for group in &self.groups {
             text += &group_sections(group);
             for peer in self.members(group) {
@@ -27,6 +27,11 @@ impl Speaker {
     }
 }
 
+fn cost_keys(costs: &[(IpAddr, u32)]) -> String {
+    let key = |(next_hop, cost): &(IpAddr, u32)| format!("\"{next_hop}\" = {cost}\n");
+    costs.iter().map(key).collect()
+}
+
 fn group_sections(group: &Group) -> String {
     let role = match group.role {
         Role::Client => "client",
@@ -39,15 +44,22 @@ fn group_sections(group: &Group) -> String {
         group.name, group.hold_time, group.passive
     );
     // A missing policy stays missing, so that the defaults of Stratus are under test too.
-    let mut policies = String::new();
+    let mut sections = String::new();
     for (direction, policy) in [("import", &group.import), ("export", &group.export)] {
         if let Some(policy) = policy {
             let name = format!("{}-{direction}", group.name);
             text += &format!("{direction} = \"{name}\"\n");
-            policies += &policy_sections(&name, policy);
+            sections += &policy_sections(&name, policy);
         }
     }
-    text + &policies
+    if let Some(send) = group.add_path {
+        text += &format!("add_path = {{ receive = true, send = {send} }}\n");
+    }
+    if let Some(costs) = &group.igp_costs {
+        text += &format!("place = \"{}\"\n", group.name);
+        sections += &format!("\n[igp.place.{}.costs]\n{}", group.name, cost_keys(costs));
+    }
+    text + &sections
 }
 
 fn policy_sections(name: &str, policy: &Policy) -> String {

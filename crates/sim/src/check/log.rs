@@ -7,14 +7,15 @@ use std::{collections::BTreeMap, sync::Arc};
 use bgp::{Attributes, Prefix};
 use bytes::Bytes;
 use cluster::{Event, Index, Map, NodeId};
+use config::PlaceId;
 use rib::{ShardId, Table};
 use tracing::debug;
 
-use super::{Violation, require};
-use crate::ledger::Version;
+use super::{Violation, order::Chosen, require};
+use crate::{ledger::Version, plan::PLACES};
 
-/// What a prefix's best path has become.
-type Decided = Vec<(Prefix, Option<Version>)>;
+/// What a prefix's paths have become.
+type Decided = Vec<(Prefix, Chosen)>;
 
 #[derive(Default)]
 struct Generation {
@@ -98,12 +99,22 @@ impl Log {
         (table.apply(rib::Index(index.0), batch, unfenced))
             .map_err(|_| bad("a malformed batch"))?;
         debug!("the log decides at {index:?}");
-        let best = |prefix| {
-            let path = table.get(prefix)?.0.best()?;
-            Version::of(&Attributes::parse(path.attrs).ok()?)
+        let places: [_; PLACES] = std::array::from_fn(|place| match place {
+            0 => PlaceId::OWN,
+            _ => PlaceId::named(&place.to_string()),
+        });
+        let ranking = |prefix, place| {
+            let paths = table
+                .get(prefix)
+                .into_iter()
+                .flat_map(|d| d.0.ranking(place));
+            let version = |attrs| Version::of(&Attributes::parse(attrs).ok()?);
+            let versions = paths.filter_map(|(id, path)| Some((id.into(), version(path.attrs)?)));
+            versions.collect()
         };
+        let chosen = |prefix| places.map(|place| ranking(prefix, place));
         let touched = touched.into_inner();
         let prefixes = touched.iter().filter_map(|shard| self.prefixes.get(shard));
-        Ok(prefixes.flatten().map(|&p| (p, best(p))).collect())
+        Ok(prefixes.flatten().map(|&p| (p, chosen(p))).collect())
     }
 }

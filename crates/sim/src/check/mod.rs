@@ -29,7 +29,7 @@ pub(crate) mod tables;
 
 use std::fmt;
 
-use bgp::Prefix;
+use bgp::Nlri;
 use tracing::debug;
 
 use crate::{
@@ -133,8 +133,8 @@ impl Checks {
         if let cluster::Event::Map(map) = event {
             self.health.map(map, now)?;
         }
-        for (prefix, version) in self.log.event(node, event)? {
-            self.order.decided(prefix, version, &self.ledger)?;
+        for (prefix, chosen) in self.log.event(node, event)? {
+            self.order.decided(prefix, chosen, &self.ledger)?;
         }
         Ok(())
     }
@@ -142,31 +142,32 @@ impl Checks {
     pub(crate) fn announcement_read(
         &mut self,
         peer: usize,
-        prefix: Prefix,
+        nlri: Nlri,
         version: Version,
         end: usize,
     ) -> Verdict {
-        debug!("p{peer} reads {version:?} for {prefix}");
+        debug!("p{peer} reads {version:?} for {nlri:?}");
         self.minority
             .read(peer, end, self.ledger[version].written)?;
-        self.order.read(peer, prefix, Some(version), &self.ledger)
+        self.order.read(peer, nlri, Some(version), &self.ledger)
     }
 
     pub(crate) fn withdrawal_read(
         &mut self,
         peer: usize,
-        prefix: Prefix,
+        nlri: Nlri,
         held: Option<Version>,
+        is_last: bool,
     ) -> Verdict {
-        debug!("p{peer} reads a withdrawal of {prefix}");
+        debug!("p{peer} reads a withdrawal of {nlri:?}");
         let Some(held) = held else {
             return Ok(());
         };
-        if self.order.sees_everything(peer) && !self.sessions.may_be_lost {
+        if is_last && self.order.sees_everything(peer) && !self.sessions.may_be_lost {
             self.gap
-                .withdrawal_read(peer, prefix, self.ledger[held].written)?;
+                .withdrawal_read(peer, nlri.prefix, self.ledger[held].written)?;
         }
-        self.order.read(peer, prefix, None, &self.ledger)
+        self.order.read(peer, nlri, None, &self.ledger)
     }
 
     pub(crate) fn session_ended(&mut self, peer: usize) {

@@ -1,23 +1,27 @@
 //! P4: one order of decisions, the log's, explains what every peer reads.
 //!
 //! For each prefix, a peer's announcements and withdrawals must be the log's decisions with some
-//! left out (I4, I5). In the log itself, no source's version may go back (I7).
+//! left out (I4, I5). In the log itself, no source's version may go back (I7), and a path
+//! keeps its id for as long as it is chosen.
 
 use std::collections::BTreeMap;
 
-use bgp::Prefix;
+use bgp::{Nlri, Prefix};
 use tracing::debug;
 
 use super::{Verdict, Violation, require, tables::is_sent};
 use crate::{
     ledger::{Ledger, Version},
-    plan::Profile,
+    plan::{PLACES, Profile},
 };
+
+/// For each place, the paths in a decision with their ids, the best first.
+pub(super) type Chosen = [Vec<(u32, Version)>; PLACES];
 
 pub(super) struct Order {
     peers: Vec<Profile>,
-    decisions: BTreeMap<Prefix, Vec<Option<Version>>>,
-    newest: BTreeMap<(Prefix, usize), Version>,
+    decisions: BTreeMap<Prefix, Vec<Chosen>>,
+    newest: BTreeMap<(Prefix, usize, u32), Version>,
     /// The earliest decision that explains what a peer last read.
     positions: BTreeMap<(usize, Prefix), usize>,
 }
@@ -37,49 +41,62 @@ impl Order {
         !self.peers[peer].source
     }
 
-    pub(super) fn decided(
-        &mut self,
-        prefix: Prefix,
-        best: Option<Version>,
-        ledger: &Ledger,
-    ) -> Verdict {
+    pub(super) fn decided(&mut self, prefix: Prefix, chosen: Chosen, ledger: &Ledger) -> Verdict {
         let decisions = self.decisions.entry(prefix).or_default();
-        if decisions.last().copied().flatten() == best {
+        let nothing = Chosen::default();
+        let before = decisions.last().unwrap_or(&nothing);
+        if *before == chosen {
             return Ok(());
         }
-        debug!("the best path to {prefix} is {best:?}");
-        decisions.push(best);
-        if let Some(version) = best {
-            let source = ledger[version].source;
-            let newest = self.newest.insert((prefix, source), version);
+        debug!("the paths to {prefix} are {chosen:?}");
+        for &(_, version) in chosen.iter().flatten() {
+            let path = (prefix, ledger[version].source, ledger[version].path_id);
+            let newest = self.newest.insert(path, version);
             require!(
-                newest <= best,
+                newest <= Some(version),
                 "I7",
-                "the log takes {prefix} from p{source} back from {newest:?} to {version:?}"
+                "the log takes {prefix} from p{} back from {newest:?} to {version:?}",
+                path.1
             );
         }
+        for peer in self.peers.iter().filter(|peer| peer.add_path > Some(1)) {
+            let [old, new] = [before, &chosen].map(|chosen| taken(chosen, peer));
+            let moved = |was: &(_, _)| new.iter().any(|is| is.1 == was.1 && is.0 != was.0);
+            require!(
+                !old.iter().any(moved),
+                "path ids",
+                "{prefix} goes from {old:?} to {new:?}"
+            );
+        }
+        decisions.push(chosen);
         Ok(())
     }
 
     pub(super) fn read(
         &mut self,
         peer: usize,
-        prefix: Prefix,
+        Nlri { prefix, path_id }: Nlri,
         read: Option<Version>,
         ledger: &Ledger,
     ) -> Verdict {
         let decisions = self.decisions.get(&prefix).map_or(&[][..], Vec::as_slice);
         let position = self.positions.entry((peer, prefix)).or_default();
         let visible = |version: &Version| is_sent(&self.peers, ledger[*version].source, peer);
+        let profile = &self.peers[peer];
+        let sent = |chosen| {
+            let mut paths = taken(chosen, profile).iter();
+            let found = paths.find(|&&(id, _)| profile.add_path.is_none() || id == path_id);
+            found.map(|&(_, version)| version).filter(visible)
+        };
         let mut later = decisions[*position..].iter();
         *position += later
-            .position(|best| best.filter(visible) == read)
+            .position(|chosen| sent(chosen) == read)
             .ok_or_else(|| {
                 let since = &decisions[*position..];
                 Violation::new(
                     "P4",
                     format!(
-                        "p{peer} read {read:?} for {prefix}, but the log goes on with {since:?}"
+                        "p{peer} read {read:?} for {prefix} as {path_id}, but the log goes on with {since:?}"
                     ),
                 )
             })?;
@@ -89,4 +106,9 @@ impl Order {
     pub(super) fn forget(&mut self, peer: usize) {
         self.positions.retain(|&(reader, _), _| reader != peer);
     }
+}
+
+fn taken<'a>(chosen: &'a Chosen, peer: &Profile) -> &'a [(u32, Version)] {
+    let ranking = &chosen[peer.place];
+    &ranking[..ranking.len().min(peer.add_path.unwrap_or(1))]
 }

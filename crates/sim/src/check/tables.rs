@@ -7,12 +7,14 @@ use bgp::{Attributes, Prefix};
 use super::{Verdict, require};
 use crate::{
     ledger::Ledger,
-    peer::Peer,
+    peer::{Peer, paths_to},
     plan::{ASN, Profile, Revision, Role, SERVICE},
 };
 
+#[derive(Clone, Copy)]
 struct Path<'a> {
     source: usize,
+    path_id: u32,
     from: &'a Profile,
     attributes: &'a Attributes,
 }
@@ -26,7 +28,7 @@ pub(super) fn is_sent(peers: &[Profile], source: usize, peer: usize) -> bool {
 }
 
 /// RFC 4271, section 9.1.2.2.
-fn best<'a>(mut paths: Vec<Path<'a>>, revision: &Revision) -> Option<Path<'a>> {
+fn best<'a>(mut paths: Vec<Path<'a>>, place: usize, revision: &Revision) -> Option<Path<'a>> {
     fn keep_least<K: Ord>(paths: &mut Vec<Path>, key: impl Fn(&Path) -> K) {
         let least = paths.iter().map(&key).min();
         paths.retain(|path| Some(key(path)) == least);
@@ -49,9 +51,23 @@ fn best<'a>(mut paths: Vec<Path<'a>>, revision: &Revision) -> Option<Path<'a>> {
             .any(|&(other, med)| other == neighbour && med < own)
     });
     keep_least(&mut paths, |path| path.from.role != Role::External);
-    keep_least(&mut paths, |path| revision.cost(path.from));
-    keep_least(&mut paths, |path| path.from.address);
+    keep_least(&mut paths, |path| revision.cost(path.from, place));
+    keep_least(&mut paths, |path| (path.from.address, path.path_id));
     paths.pop()
+}
+
+/// The best path from a peer's place, then the best of the rest, as far as the peer takes them.
+fn ranking<'a>(
+    mut paths: Vec<Path<'a>>,
+    to: &Profile,
+    revision: &Revision,
+) -> impl Iterator<Item = Path<'a>> {
+    let next = move || {
+        let best = best(paths.clone(), to.place, revision)?;
+        paths.retain(|path| (path.source, path.path_id) != (best.source, best.path_id));
+        Some(best)
+    };
+    std::iter::from_fn(next).take(to.add_path.unwrap_or(1))
 }
 
 fn as_sent(path: &Path, to: Role, revision: &Revision) -> Attributes {
@@ -78,25 +94,27 @@ pub(crate) fn compare(
     ledger: &Ledger,
 ) -> Verdict {
     let profiles: Vec<Profile> = peers.iter().map(|peer| peer.profile).collect();
-    for prefix in prefixes {
-        let paths = peers.iter().enumerate().filter_map(|(source, peer)| {
-            let attributes = &ledger[*peer.routes.get(prefix)?].attributes;
-            let from = &peer.profile;
-            Some(Path {
+    for &prefix in prefixes {
+        let paths = peers.iter().enumerate().flat_map(|(source, peer)| {
+            paths_to(prefix, &peer.routes).map(move |(path_id, &version)| Path {
                 source,
-                from,
-                attributes,
+                path_id,
+                from: &peer.profile,
+                attributes: &ledger[version].attributes,
             })
         });
-        let best = best(paths.collect(), revision);
+        let paths: Vec<Path> = paths.collect();
         for (number, peer) in peers.iter().enumerate() {
-            let sent = best
-                .as_ref()
+            let sent = ranking(paths.clone(), &peer.profile, revision)
                 .filter(|path| is_sent(&profiles, path.source, number));
-            let expected = sent.map(|path| as_sent(path, peer.profile.role, revision));
-            let held = peer.table.get(prefix).map(|held| &**held);
+            let expected: Vec<_> = sent
+                .map(|path| as_sent(&path, peer.profile.role, revision))
+                .collect();
+            let held: Vec<_> = paths_to(prefix, &peer.table)
+                .map(|(_, held)| &**held)
+                .collect();
             require!(
-                held == expected.as_ref(),
+                held.len() == expected.len() && expected.iter().all(|path| held.contains(&path)),
                 "P3",
                 "for {prefix}, p{number} holds {held:?} and not {expected:?}"
             );

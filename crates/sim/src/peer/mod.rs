@@ -68,9 +68,9 @@ pub(crate) struct Peer {
     /// Until then it reads nothing from an established session.
     pub(crate) stalled_until: Time,
     /// What it announces whenever it has a session.
-    pub(crate) routes: BTreeMap<Prefix, Version>,
+    pub(crate) routes: BTreeMap<Nlri, Version>,
     /// What the cluster has told it.
-    pub(crate) table: BTreeMap<Prefix, Rc<Attributes>>,
+    pub(crate) table: BTreeMap<Nlri, Rc<Attributes>>,
 }
 
 impl Peer {
@@ -101,6 +101,8 @@ impl Peer {
         Dialect {
             families: Families::ALL,
             four_byte_as: true,
+            add_path_in: self.profile.add_path_families(),
+            add_path_out: self.profile.add_path_families(),
             external: self.profile.role == Role::External,
             ..Dialect::default()
         }
@@ -116,17 +118,22 @@ impl Peer {
     pub(crate) fn announce(
         &mut self,
         attributes: Attributes,
+        path_id: u32,
         prefixes: &[Prefix],
         at: &mut Surroundings,
     ) {
         let version = at.checks.ledger.add(Announcement {
             source: self.number,
+            path_id,
             written: at.now,
             attributes,
         });
-        self.routes.extend(prefixes.iter().map(|&p| (p, version)));
         let attributes = at.checks.ledger[version].attributes.to_bytes();
-        let nlri: Vec<Nlri> = prefixes.iter().map(|&prefix| prefix.into()).collect();
+        let nlri: Vec<Nlri> = prefixes
+            .iter()
+            .map(|&prefix| Nlri { prefix, path_id })
+            .collect();
+        self.routes.extend(nlri.iter().map(|&one| (one, version)));
         let mut bytes = Vec::new();
         bgp::write_announcements(&mut bytes, &attributes, &nlri, &self.dialect())
             .expect("sendable");
@@ -139,27 +146,32 @@ impl Peer {
         }
     }
 
-    pub(crate) fn withdraw(&mut self, prefixes: &[Prefix], at: &mut Surroundings) {
+    /// Withdraws the paths to these prefixes that have one of these ids.
+    pub(crate) fn withdraw(&mut self, prefixes: &[Prefix], ids: &[u32], at: &mut Surroundings) {
         for family in Family::ALL {
             let of_family = prefixes.iter().filter(|prefix| prefix.family() == family);
-            let held = of_family.filter(|prefix| self.routes.remove(prefix).is_some());
-            let nlri: Vec<Nlri> = held.map(|&prefix| prefix.into()).collect();
+            let all = of_family
+                .flat_map(|&prefix| ids.iter().map(move |&path_id| Nlri { prefix, path_id }));
+            let nlri: Vec<Nlri> = all
+                .filter(|one| self.routes.remove(one).is_some())
+                .collect();
             let mut bytes = Vec::new();
             bgp::write_withdrawals(&mut bytes, &nlri, &self.dialect());
             self.write(&bytes);
         }
-        debug!("p{} withdraws {prefixes:?}", self.number);
+        debug!("p{} withdraws {ids:?} of {prefixes:?}", self.number);
         at.checks.gap.withdrawn(self.number, prefixes);
     }
 
     /// Announces these routes afresh, under new versions.
-    pub(crate) fn repeat(&mut self, routes: &BTreeMap<Prefix, Version>, at: &mut Surroundings) {
+    pub(crate) fn repeat(&mut self, routes: &BTreeMap<Nlri, Version>, at: &mut Surroundings) {
         let mut by_version = BTreeMap::<Version, Vec<Prefix>>::new();
-        for (&prefix, &version) in routes {
-            by_version.entry(version).or_default().push(prefix);
+        for (nlri, &version) in routes {
+            by_version.entry(version).or_default().push(nlri.prefix);
         }
         for (version, prefixes) in by_version {
-            self.announce(at.checks.ledger[version].attributes.clone(), &prefixes, at);
+            let old = &at.checks.ledger[version];
+            self.announce(old.attributes.clone(), old.path_id, &prefixes, at);
         }
     }
 
@@ -288,6 +300,8 @@ impl Peer {
                     capabilities: Capabilities {
                         enhanced_refresh: false,
                         extended_message: false,
+                        add_path_receive: self.profile.add_path_families(),
+                        add_path_send: self.profile.add_path_families(),
                         ..Capabilities::usual(Families::ALL)
                     },
                 };
@@ -375,12 +389,10 @@ impl Peer {
             return Err(bad(format!("a faulty UPDATE: {fault}")));
         }
         at.checks.quiet.update(number, at.now)?;
-        for Nlri { prefix, .. } in &update.withdrawn {
-            let held = self
-                .table
-                .remove(prefix)
-                .and_then(|held| Version::of(&held));
-            at.checks.withdrawal_read(number, *prefix, held)?;
+        for &nlri in &update.withdrawn {
+            let held = self.table.remove(&nlri).and_then(|held| Version::of(&held));
+            let is_last = paths_to(nlri.prefix, &self.table).next().is_none();
+            at.checks.withdrawal_read(number, nlri, held, is_last)?;
         }
         for (attributes, nlri) in update.announced() {
             let attributes =
@@ -388,11 +400,22 @@ impl Peer {
             let version = Version::of(&attributes).filter(|&v| at.checks.ledger.contains(v));
             let version = version.ok_or_else(|| bad("a route that nobody announced".into()))?;
             let attributes = Rc::new(attributes);
-            for Nlri { prefix, .. } in nlri {
-                self.table.insert(*prefix, attributes.clone());
-                at.checks.announcement_read(number, *prefix, version, end)?;
+            for &nlri in nlri {
+                self.table.insert(nlri, attributes.clone());
+                at.checks.announcement_read(number, nlri, version, end)?;
             }
         }
         Ok(())
     }
+}
+
+/// What a table has for one prefix, by path id.
+pub(crate) fn paths_to<T>(
+    prefix: Prefix,
+    table: &BTreeMap<Nlri, T>,
+) -> impl Iterator<Item = (u32, &T)> {
+    let [first, last] = [0, u32::MAX].map(|path_id| Nlri { prefix, path_id });
+    table
+        .range(first..=last)
+        .map(|(nlri, path)| (nlri.path_id, path))
 }

@@ -16,10 +16,9 @@ use axum::response::{IntoResponse, Response};
 use bgp::{Attributes, Dialect, Prefix};
 use bytes::Bytes;
 use cluster::Map;
-use config::Role;
 use futures_util::{Stream, StreamExt, stream};
 use node::inspect::{Fate, PeerInfo, RawRoute, covering};
-use rib::{Path, ShardId, Treatment, shard_of};
+use rib::{Decision, ShardId, Treatment, shard_of};
 use serde::Serialize;
 
 use super::model::{Candidate, ExplainQuery, Explanation, Match, Route, RouteQuery};
@@ -29,6 +28,9 @@ use super::{Api, Failure, Reply, name_of, peers};
 /// After each shard, the worker that gave it is left alone for this long.
 const PAUSE: Duration = Duration::from_millis(3);
 const REFUSED: &str = "refused on import, by policy or as a loop";
+
+/// A prefix, and the bytes of its decision.
+type Decided = (Prefix, Vec<u8>);
 
 #[derive(Clone, Copy)]
 pub(super) enum Listing {
@@ -47,11 +49,16 @@ impl Api {
         let _turn = self.listing.lock().await;
         let map = self.view().await?.map;
         let mut routes = match *listing {
-            Listing::Best => self.best(shard).await?.into_iter().map(|b| b.0).collect(),
+            Listing::Best => self
+                .decisions(shard)
+                .await?
+                .iter()
+                .filter_map(best)
+                .collect(),
             Listing::From(peer) => self.received(&map, peer, shard).await?,
             Listing::To(peer, dialect) => {
-                let best = self.best(shard).await?;
-                exported(&self.running(&map)?.config, peer, &dialect, best)?
+                let decisions = self.decisions(shard).await?;
+                exported(&self.running(&map)?.config, peer, &dialect, &decisions)?
             }
         };
         routes.sort_by_key(|route| route.prefix);
@@ -59,8 +66,10 @@ impl Api {
         Ok(routes)
     }
 
-    async fn best(&self, shard: ShardId) -> Result<Vec<(RawRoute, Role)>, Failure> {
-        let routes = self.handle.on_worker(move |worker, _| worker.best(shard));
+    async fn decisions(&self, shard: ShardId) -> Result<Vec<Decided>, Failure> {
+        let routes = self
+            .handle
+            .on_worker(move |worker, _| worker.decisions(shard));
         let unready = "this node is still copying the table; ask another";
         routes.await?.ok_or_else(|| Failure::unavailable(unready))
     }
@@ -107,21 +116,22 @@ fn exported(
     config: &config::Config,
     peer: IpAddr,
     dialect: &Dialect,
-    best: Vec<(RawRoute, Role)>,
+    decisions: &[Decided],
 ) -> Result<Vec<RawRoute>, Failure> {
     let group = &config.peer(peer).ok_or_else(|| no_session(peer))?.group;
     let treatment = Treatment::new(config, group, dialect);
-    let export = |(route, role): &(RawRoute, Role)| {
-        let path = Path {
-            id: 0,
-            source: route.from,
-            role: *role,
-            attrs: &route.attrs,
-        };
-        let attrs = treatment.preview(peer, route.prefix, &path)?;
-        Some(RawRoute::new(route.prefix, route.from, &attrs))
-    };
-    Ok(best.iter().filter_map(export).collect())
+    let mut routes = Vec::new();
+    for (prefix, bytes) in decisions {
+        let sent = Decision::from_bytes(bytes).map(|made| treatment.preview(peer, *prefix, made));
+        let route = |(from, attrs): &(IpAddr, Vec<u8>)| RawRoute::new(*prefix, *from, attrs);
+        routes.extend(sent.iter().flatten().map(route));
+    }
+    Ok(routes)
+}
+
+fn best((prefix, bytes): &Decided) -> Option<RawRoute> {
+    let path = Decision::from_bytes(bytes).ok()?.best()?;
+    Some(RawRoute::new(*prefix, path.source, path.attrs))
 }
 
 /// An address asks for its longest match, and a prefix for itself.

@@ -1,9 +1,11 @@
 //! What export promises beyond correct tables: sharing, packing, thrift and bounded memory.
 
+mod add_path;
 mod model;
 mod world;
 
 use bgp::Family;
+use config::PlaceId;
 
 use self::world::{Flavour, Log, Node, Peer, Route, Rule};
 use crate::{Index, Pulled, ShardId, Table, limits::IDLE_TRIMS};
@@ -315,6 +317,10 @@ fn damaged_copies_never_panic() {
         assert!(table.merge_shard(shard, &good[..place]).is_err() || table.is_empty());
         bad[place] ^= flip;
         _ = table.merge_shard(shard, &bad);
-        assert!(table.shard(shard).all(|(_, d)| d.paths().count() <= 1));
+        assert!(
+            table
+                .shard(shard)
+                .all(|(_, d)| d.ranking(PlaceId::OWN).count() <= 1)
+        );
     }
 }

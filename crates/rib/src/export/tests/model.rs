@@ -1,13 +1,18 @@
 //! Everything at once, at random: churn, peers of all speeds that move between two nodes, copied
-//! tables, horizons, refreshes and changes of policy. The peers do the checking.
+//! tables, horizons, refreshes and changes of policy, place and number of paths. The peers do the checking.
+
+use std::collections::BTreeMap;
 
 use bgp::Family;
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
-use super::world::{Flavour, Log, Node, Peer, Route, Rule};
+use super::world::{Flavour, Log, Node, Outlook, PLACES, Peer, Route, Rule, State};
 use crate::{Index, Pulled, ShardId, Table, limits::CHUNK_BUDGET_BYTES};
 
 const PEERS: u8 = 9;
+/// With these, some peers take several paths.
+const MORE_PEERS: u8 = 15;
+const MOST_IDS: u8 = 6;
 const RULES: [Rule; 5] = [
     Rule::All,
     Rule::All,
@@ -19,6 +24,8 @@ const RULES: [Rule; 5] = [
 struct Model {
     rng: StdRng,
     prefixes: usize,
+    /// Decisions have several paths, and differ from place to place.
+    ranked: bool,
     log: Log,
     nodes: [Node; 2],
     /// The node that is being copied to, and the shards that it lacks.
@@ -28,24 +35,31 @@ struct Model {
 }
 
 impl Model {
-    fn new(seed: u64) -> Model {
+    fn new(seed: u64, ranked: bool) -> Model {
         let mut rng = StdRng::seed_from_u64(seed);
         let peer = |n| (Peer::new(n, *RULES.choose(&mut rng).unwrap()), 0);
+        let mut log = Log::default();
+        log.keeping_rank = if ranked { 1 + seed as usize % 2 } else { 0 };
         Model {
-            peers: (0..PEERS).map(peer).collect(),
+            peers: (0..if ranked { MORE_PEERS } else { PEERS })
+                .map(peer)
+                .collect(),
+            ranked,
             prefixes: *[10, 60, 200].choose(&mut rng).unwrap(),
             rng,
-            log: Log::default(),
+            log,
             nodes: Default::default(),
             copy: None,
         }
     }
 
     fn step(&mut self) {
-        let (n, peer) = (self.rng.random_range(0..2), self.rng.random_range(0..PEERS));
+        let n = self.rng.random_range(0..2);
+        let peer = self.rng.random_range(0..self.peers.len() as u8);
         let (session, owner) = &mut self.peers[usize::from(peer)];
         let node = &mut self.nodes[n];
         match self.rng.random_range(0..1000) {
+            0..50 if self.ranked => self.rank(),
             0..50 => self.decide(),
             50..170 => node.follow(&self.log, self.rng.random_range(1..4)),
             170..320 => _ = node.exporter.work(&node.table),
@@ -58,6 +72,10 @@ impl Model {
             390..400 => self.raise_horizon(),
             400..402 if self.copy.is_none() => self.begin_copy(n),
             402..440 => self.copy_some(),
+            440..448 if self.ranked => session.set_outlook(Outlook {
+                place: self.rng.random_range(0..PLACES.len()),
+                send: *[1, 2, 3, 64].choose(&mut self.rng).unwrap(),
+            }),
             _ => self.pull(peer),
         }
     }
@@ -96,6 +114,55 @@ impl Model {
         self.log.append(changes);
     }
 
+    fn rank(&mut self) {
+        let count = *[1, 2, 3, 8, self.prefixes].choose(&mut self.rng).unwrap();
+        let change = |_| {
+            let n = self.rng.random_range(0..self.prefixes);
+            (n, self.next_state(n))
+        };
+        // Like a shard, it decides a prefix once in a batch, and only if it differs.
+        let mut changes: BTreeMap<_, _> = (0..count).map(change).collect();
+        changes.retain(|&n, state| self.log.earlier_state(n, 0) != Some(state));
+        self.log.append_ranked(changes);
+    }
+
+    /// Some paths go, come or change places. Ids are whatever is free: export must not rely on more.
+    fn next_state(&mut self, n: usize) -> State {
+        use Flavour::{NoAdvertise, NoExport, Plain, Tagged};
+        let rng = &mut self.rng;
+        let back = usize::from(rng.random_bool(0.1));
+        let mut state = self.log.earlier_state(n, back).cloned().unwrap_or_default();
+        if rng.random_bool(0.15) {
+            return State::default();
+        }
+        let highest_id = rng.random_range(1..=MOST_IDS);
+        for ranking in &mut state {
+            if !ranking.is_empty() && rng.random_bool(0.5) {
+                continue;
+            }
+            ranking.retain(|_| rng.random_bool(0.7));
+            while ranking.is_empty() || rng.random_bool(0.5) {
+                let (id, version) = (rng.random_range(1..=highest_id), rng.random_range(0..3));
+                let route = Route {
+                    version: self.log.last().0 as u32 * 4 + version,
+                    flavour: *[Plain, Plain, Plain, Tagged, NoExport, NoAdvertise]
+                        .choose(rng)
+                        .unwrap(),
+                    ..Route::plain(rng.random_range(0..MORE_PEERS), 0)
+                };
+                ranking.retain(|&(other, _)| other != id);
+                ranking.insert(rng.random_range(0..=ranking.len()), (id, route));
+            }
+        }
+        // A place whose ranking only begins the first gets all of that.
+        for place in 1..PLACES.len() {
+            if rng.random_bool(0.4) || state[0].starts_with(&state[place]) {
+                state[place] = state[rng.random_range(0..place)].clone();
+            }
+        }
+        state
+    }
+
     fn pull(&mut self, number: u8) {
         let (peer, owner) = &mut self.peers[usize::from(number)];
         let node = &mut self.nodes[*owner];
@@ -119,7 +186,8 @@ impl Model {
 
     /// Now and then it passes the slowest peers, as when they pin too many tombstones.
     fn raise_horizon(&mut self) {
-        let considered = *[3, 9, 9, 9].choose(&mut self.rng).unwrap();
+        let all = self.peers.len();
+        let considered = *[3, all, all, all].choose(&mut self.rng).unwrap();
         let cursors = self.peers[..considered].iter().map(|(peer, _)| peer.cursor);
         let needed = cursors.filter_map(|cursor| cursor.oldest_needed());
         let applied = self.nodes.iter().map(|node| node.table.applied());
@@ -185,14 +253,23 @@ impl Model {
     }
 }
 
-/// `STRATUS_SEEDS` asks for more runs than the usual few.
 #[test]
 fn peers_follow_the_log_whatever_happens() {
+    run_models(false);
+}
+
+#[test]
+fn peers_hold_the_paths_of_their_place_and_no_stale_id_whatever_happens() {
+    run_models(true);
+}
+
+/// `STRATUS_SEEDS` asks for more runs than the usual few.
+fn run_models(ranked: bool) {
     let seeds = std::env::var("STRATUS_SEEDS").map_or(30, |text| text.parse().unwrap());
     let (mut sent, mut sent_exactly) = (0, 0);
     for seed in 0..seeds {
         println!("seed {seed}");
-        let mut model = Model::new(seed);
+        let mut model = Model::new(seed, ranked);
         (0..3000).for_each(|_| model.step());
         model.settle();
         for (peer, _) in &model.peers {
@@ -201,5 +278,6 @@ fn peers_follow_the_log_whatever_happens() {
         }
     }
     println!("{sent_exactly} of {sent} prefixes were sent in exact passes");
-    assert!(sent_exactly > sent / 4);
+    // A pass that is not exact names every path id, and so sends several times as much.
+    assert!(sent_exactly > sent / if ranked { 12 } else { 4 });
 }

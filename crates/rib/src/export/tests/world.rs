@@ -7,15 +7,16 @@ use std::{
 };
 
 use bgp::{
-    AsPath, Attributes, Decoder, Dialect, Families, Family, Message, NO_ADVERTISE, NO_EXPORT,
+    AsPath, Attributes, Decoder, Dialect, Families, Family, Message, NO_ADVERTISE, NO_EXPORT, Nlri,
     Prefix, RefreshKind, message_len,
 };
 use bytes::Bytes;
-use config::{Config, Role};
+use config::{Config, PlaceId, Role};
 
 use super::super::cursor::Knowledge;
 use crate::{
-    BatchWriter, Cursor, DecisionWriter, Exporter, Index, Path, Pulled, Slice, Table, Treatment,
+    BatchWriter, Cursor, DecisionWriter, Exporter, Index, Path, Pick, Pulled, Ranking, Slice,
+    Table, Treatment,
 };
 
 const TAG: u32 = 0x0001_0001;
@@ -91,6 +92,19 @@ impl Route {
     }
 }
 
+/// The reflector's own place, and two that have names.
+pub(super) const PLACES: [Option<&str>; 3] = [None, Some("east"), Some("west")];
+
+/// For each place, its routes with their path ids, the best first. All are empty, or none is.
+pub(super) type State = [Vec<(u8, Route)>; PLACES.len()];
+
+/// Which of a decision's paths a peer takes.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Outlook {
+    pub(super) place: usize,
+    pub(super) send: usize,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum Rule {
     All,
@@ -101,6 +115,7 @@ pub(super) enum Rule {
 
 const CONFIG: &str = r#"
     router = { asn = 65000, router_id = "198.18.0.1", addresses = ["198.18.0.1"] }
+    igp.place = { east = {}, west = {} }
     policy.All = { default = "accept" }
     policy.Nothing = { default = "reject" }
     [[policy.Odd.term]]
@@ -121,7 +136,11 @@ const CONFIG: &str = r#"
 pub(super) struct Log {
     batches: Vec<(Index, Bytes)>,
     /// Every state that each prefix has had.
-    states: BTreeMap<Prefix, Vec<(Index, Option<Route>)>>,
+    states: BTreeMap<Prefix, Vec<(Index, State)>>,
+    /// The hash of the first decision of each prefix that keeps its rank in big passes.
+    ranks: BTreeMap<Prefix, u64>,
+    /// Prefixes whose number is a multiple of this keep it.
+    pub(super) keeping_rank: usize,
 }
 
 impl Log {
@@ -130,32 +149,64 @@ impl Log {
     }
 
     pub(super) fn append(&mut self, changes: impl IntoIterator<Item = (usize, Option<Route>)>) {
+        let everywhere =
+            |route: Option<Route>| PLACES.map(|_| Vec::from_iter(route.map(|r| (1, r))));
+        self.append_ranked(changes.into_iter().map(|(n, route)| (n, everywhere(route))));
+    }
+
+    pub(super) fn append_ranked(&mut self, changes: impl IntoIterator<Item = (usize, State)>) {
         let index = Index(self.last().0 + 2);
-        let (mut batch, mut writer) = (BatchWriter::default(), DecisionWriter::default());
-        for (n, route) in changes {
+        let mut batch = BatchWriter::default();
+        for (n, state) in changes {
             let prefix = prefix(n);
-            let states = self.states.entry(prefix).or_insert(vec![(Index(0), None)]);
+            match state[0].is_empty() {
+                true => batch.withdraw(prefix),
+                false => {
+                    let mut writer = DecisionWriter::default();
+                    let mut hash = write(&mut writer, prefix, &state);
+                    if n.checked_rem(self.keeping_rank) == Some(0) {
+                        hash = *self.ranks.entry(prefix).or_insert(hash);
+                    }
+                    batch.announce(prefix, writer.moved_to(hash));
+                }
+            }
+            let states = (self.states.entry(prefix)).or_insert(vec![Default::default()]);
             states.pop_if(|state| state.0 == index);
-            states.push((index, route));
-            let Some(route) = route else {
-                batch.withdraw(prefix);
-                continue;
-            };
-            let path = Path {
-                id: 0,
-                source: address(route.source),
-                role: role(route.source),
-                attrs: &route.attributes(prefix.family()).to_bytes(),
-            };
-            batch.announce(prefix, writer.write([path]));
+            states.push((index, state));
         }
         self.batches.push((index, batch.take()));
     }
 
     /// The state that a prefix had `back` changes ago.
-    pub(super) fn earlier(&self, n: usize, back: usize) -> Option<Route> {
-        self.states.get(&prefix(n))?.iter().nth_back(back)?.1
+    pub(super) fn earlier_state(&self, n: usize, back: usize) -> Option<&State> {
+        Some(&self.states.get(&prefix(n))?.iter().nth_back(back)?.1)
     }
+
+    /// The best route of that state.
+    pub(super) fn earlier(&self, n: usize, back: usize) -> Option<Route> {
+        Some(self.earlier_state(n, back)?[0].first()?.1)
+    }
+}
+
+fn write(writer: &mut DecisionWriter, prefix: Prefix, state: &State) -> u64 {
+    let routes: Vec<Route> = state.iter().flatten().map(|&(_, route)| route).collect();
+    let attrs = |route: &Route| route.attributes(prefix.family()).to_bytes();
+    let attrs: Vec<Vec<u8>> = routes.iter().map(attrs).collect();
+    let pick = |&(id, route): &(u8, Route)| Pick {
+        id,
+        path: routes.iter().position(|&other| other == route).unwrap(),
+    };
+    let ranking = |(name, picks): (Option<&str>, &Vec<_>)| Ranking {
+        place: name.map_or(PlaceId::OWN, PlaceId::named),
+        picks: picks.iter().map(pick).collect(),
+    };
+    let rankings: Vec<Ranking> = PLACES.into_iter().zip(state).map(ranking).collect();
+    let path = |n: usize| Path {
+        source: address(routes[n].source),
+        role: role(routes[n].source),
+        attrs: &attrs[n],
+    };
+    writer.ranked(&rankings, path).hash()
 }
 
 #[derive(Default)]
@@ -174,17 +225,27 @@ impl Node {
     }
 }
 
+/// What a pass may send that the peer already knows.
+#[derive(Clone, Copy, PartialEq)]
+enum Thrift {
+    Exact,
+    /// A peer that takes one path is told of it only if it has changed, if only to change back.
+    OnlyChanged,
+    None,
+}
+
 pub(super) struct Peer {
     number: u8,
     rule: Rule,
+    outlook: Outlook,
     dialect: Dialect,
     treatment: Rc<Treatment>,
     pub(super) cursor: Cursor,
-    pub(super) held: BTreeMap<Prefix, Vec<u8>>,
+    pub(super) held: BTreeMap<Nlri, Vec<u8>>,
     /// The earliest state of each prefix that explains all that the peer was sent of it.
     explained: BTreeMap<Prefix, usize>,
     /// What a refresh has not yet sent again.
-    stale: BTreeSet<Prefix>,
+    stale: BTreeSet<Nlri>,
     pub(super) markers: Vec<String>,
     pub(super) slices: Vec<Slice>,
     /// The prefixes that it was sent, and how many of them in passes that had to be exact.
@@ -199,15 +260,22 @@ impl Peer {
                 7 => Families::only(Family::Ipv6),
                 _ => Families::ALL,
             },
+            add_path_out: match number {
+                ..9 => Families::NONE,
+                9 => Families::only(Family::Ipv4),
+                10.. => Families::ALL,
+            },
             four_byte_as: true,
             enhanced_refresh: true,
             ..Dialect::default()
         };
+        let outlook = Outlook { place: 0, send: 2 };
         Peer {
             number,
             rule,
+            outlook,
             dialect,
-            treatment: treatment(number, rule, &dialect),
+            treatment: treatment(number, rule, outlook, &dialect),
             cursor: Cursor::default(),
             held: BTreeMap::new(),
             explained: BTreeMap::new(),
@@ -221,16 +289,41 @@ impl Peer {
 
     pub(super) fn set_rule(&mut self, rule: Rule) {
         self.rule = rule;
-        self.treatment = treatment(self.number, rule, &self.dialect);
+        self.treatment = treatment(self.number, rule, self.outlook, &self.dialect);
+    }
+
+    pub(super) fn set_outlook(&mut self, outlook: Outlook) {
+        self.outlook = outlook;
+        self.set_rule(self.rule);
     }
 
     pub(super) fn bytes(&self) -> Vec<u8> {
         self.slices.iter().flat_map(Slice::bytes).collect()
     }
 
+    /// All that it should hold of a prefix, by path id.
+    fn expected(&self, prefix: Prefix, state: &State) -> BTreeMap<u32, Vec<u8>> {
+        let ranking = state[self.outlook.place].iter();
+        let taken: Vec<_> = match self.dialect.add_path_out.contains(prefix.family()) {
+            true => ranking.take(self.outlook.send).copied().collect(),
+            false => ranking.take(1).map(|&(_, route)| (0, route)).collect(),
+        };
+        let sent = |(id, route): (u8, Route)| Some((id.into(), self.exported(prefix, route)?));
+        taken.into_iter().filter_map(sent).collect()
+    }
+
+    fn held_of(&self, prefix: Prefix) -> BTreeMap<u32, Vec<u8>> {
+        let path_id = u32::MAX;
+        let all = self
+            .held
+            .range(Nlri::from(prefix)..Nlri { prefix, path_id });
+        all.map(|(nlri, attrs)| (nlri.path_id, attrs.clone()))
+            .collect()
+    }
+
     /// The outbound rules, written a second time.
-    fn expected(&self, prefix: Prefix, route: Option<Route>) -> Option<Vec<u8>> {
-        let (route, ours) = (route?, role(self.number));
+    fn exported(&self, prefix: Prefix, route: Route) -> Option<Vec<u8>> {
+        let ours = role(self.number);
         let withheld = route.source == self.number
             || !self.dialect.families.contains(prefix.family())
             || ours == Role::NonClient && role(route.source) == Role::NonClient
@@ -265,12 +358,12 @@ impl Peer {
         let (table, treatment) = (&node.table, &self.treatment);
         let pulled = (node.exporter).pull(table, treatment, peer, cursor, may_begin, &mut slices);
         assert!(pulled == Pulled::Slices || slices.is_empty() && self.cursor == before);
-        let exact = self.must_be_exact(before, table);
+        let thrift = self.thrift(before, table);
         for slice in &slices {
             let mut rest = &slice.bytes()[..];
             while !rest.is_empty() {
                 let len = message_len(rest, 4096).unwrap().unwrap();
-                self.receive(rest.split_off(..len).unwrap(), log, exact);
+                self.receive(rest.split_off(..len).unwrap(), log, thrift);
             }
         }
         self.slices.extend(slices);
@@ -299,16 +392,29 @@ impl Peer {
         panic!("peer {} never catches up", self.number);
     }
 
-    fn must_be_exact(&self, mut cursor: Cursor, table: &Table) -> bool {
+    fn thrift(&self, mut cursor: Cursor, table: &Table) -> Thrift {
         cursor.adopt(&self.treatment);
         let next = cursor.next_pass(table.changed(), &self.treatment);
         let pass = cursor.underway().map_or(next, |(pass, _)| pass);
         let recalled = !pass.is_full() && table.history().reaches(pass.from);
-        pass.is_first() || pass.knowledge == Knowledge::Exact && recalled
+        if pass.is_first() || pass.knowledge == Knowledge::Exact && recalled {
+            Thrift::Exact
+        } else if pass.is_full()
+            || pass.knowledge == Knowledge::Mixed
+            || table.is_unsure_after(pass.from)
+        {
+            Thrift::None
+        } else {
+            Thrift::OnlyChanged
+        }
     }
 
-    fn receive(&mut self, message: &[u8], log: &Log, exact: bool) {
-        match Decoder::default().decode(message, &self.dialect).unwrap() {
+    fn receive(&mut self, message: &[u8], log: &Log, thrift: Thrift) {
+        let dialect = Dialect {
+            add_path_in: self.dialect.add_path_out,
+            ..self.dialect
+        };
+        match Decoder::default().decode(message, &dialect).unwrap() {
             Message::Update(update) => {
                 assert!(update.faults.is_empty());
                 if let Some(family) = update.end_of_rib {
@@ -316,17 +422,17 @@ impl Peer {
                     self.markers.push(format!("end of {family}"));
                 }
                 for nlri in &update.withdrawn {
-                    self.take(nlri.prefix, None, log, exact);
+                    self.take(*nlri, None, log, thrift);
                 }
                 for (attrs, nlri) in update.announced() {
                     for nlri in nlri {
-                        self.take(nlri.prefix, Some(attrs.to_vec()), log, exact);
+                        self.take(*nlri, Some(attrs.to_vec()), log, thrift);
                     }
                 }
             }
             Message::RouteRefresh(refresh) => {
                 let family = refresh.family.unwrap();
-                let of_family = |prefix: &&Prefix| prefix.family() == family;
+                let of_family = |nlri: &&Nlri| nlri.prefix.family() == family;
                 match refresh.kind {
                     RefreshKind::Begin => self.stale.extend(self.held.keys().filter(of_family)),
                     _ => assert_eq!(self.stale.iter().find(of_family), None),
@@ -337,43 +443,59 @@ impl Peer {
         }
     }
 
-    fn take(&mut self, prefix: Prefix, attrs: Option<Vec<u8>>, log: &Log, exact: bool) {
+    fn take(&mut self, nlri: Nlri, attrs: Option<Vec<u8>>, log: &Log, thrift: Thrift) {
+        let Nlri { prefix, path_id } = nlri;
         let states = &log.states[&prefix];
         let earliest = self.explained.get(&prefix).copied().unwrap_or(0);
-        let mut possible = (earliest..states.len()).filter(|&n| states[n].0 <= self.cursor.seen());
-        let found = possible.find(|&n| self.expected(prefix, states[n].1) == attrs);
-        let found = found.unwrap_or_else(|| panic!("{prefix} went back, or is wrong: {states:?}"));
-        self.explained.insert(prefix, found);
         // Whether a route fits a message is only found out by writing it.
-        let huge = |state: &(_, Option<Route>)| state.1.is_some_and(|r| r.flavour == Flavour::Huge);
-        if exact && (attrs.is_some() || !states.iter().any(huge)) {
-            assert_ne!(self.held.get(&prefix), attrs.as_ref(), "{prefix}: needless");
+        let routes = states.iter().flat_map(|(_, state)| state).flatten();
+        let was_huge = routes.into_iter().any(|(_, r)| r.flavour == Flavour::Huge);
+        // The last path id may go only if no other is to come: make before break.
+        let is_last = attrs.is_none() && self.held_of(prefix).keys().eq([&path_id]) && !was_huge;
+        let mut possible = (earliest..states.len()).filter(|&n| states[n].0 <= self.cursor.seen());
+        let found = possible.find(|&n| {
+            let expected = self.expected(prefix, &states[n].1);
+            expected.get(&path_id) == attrs.as_ref() && (!is_last || expected.is_empty())
+        });
+        let found = found.unwrap_or_else(|| panic!("{nlri:?} went back, or is wrong: {states:?}"));
+        self.explained.insert(prefix, found);
+        if thrift == Thrift::OnlyChanged && path_id == 0 && log.ranks.contains_key(&prefix) {
+            let best = |(_, state): &(_, State)| state[self.outlook.place].first().map(|p| p.1);
+            let changed = states[earliest..]
+                .iter()
+                .any(|s| best(s) != best(&states[earliest]));
+            assert!(
+                changed || self.held.get(&nlri) != attrs.as_ref(),
+                "{prefix}: a repeat"
+            );
+        }
+        if thrift == Thrift::Exact && (attrs.is_some() || !was_huge) {
+            assert_ne!(self.held.get(&nlri), attrs.as_ref(), "{prefix}: needless");
             self.sent_exactly += 1;
         }
         self.sent += 1;
-        self.stale.remove(&prefix);
+        self.stale.remove(&nlri);
         match attrs {
-            Some(attrs) => self.held.insert(prefix, attrs),
-            None => self.held.remove(&prefix),
+            Some(attrs) => self.held.insert(nlri, attrs),
+            None => self.held.remove(&nlri),
         };
     }
 
     fn assert_holds(&self, log: &Log, index: Index) {
         for (&prefix, states) in &log.states {
-            let (_, route) = states[states.partition_point(|state| state.0 <= index) - 1];
-            let (held, peer) = (self.held.get(&prefix), self.number);
-            let expected = self.expected(prefix, route);
-            assert_eq!(
-                held,
-                expected.as_ref(),
-                "{prefix} of peer {peer} at {index}"
-            );
+            let (_, state) = &states[states.partition_point(|state| state.0 <= index) - 1];
+            let (held, peer) = (self.held_of(prefix), self.number);
+            let expected = self.expected(prefix, state);
+            assert_eq!(held, expected, "{prefix} of peer {peer} at {index}");
         }
     }
 }
 
-fn treatment(peer: u8, rule: Rule, dialect: &Dialect) -> Rc<Treatment> {
+fn treatment(peer: u8, rule: Rule, outlook: Outlook, dialect: &Dialect) -> Rc<Treatment> {
     let role = ["client", "non-client", "ebgp"][usize::from(peer % 3)];
-    let config = Config::parse(&format!("{CONFIG}role = '{role}'\nexport = '{rule:?}'")).unwrap();
+    let place = PLACES[outlook.place].map_or(String::new(), |name| format!("place = '{name}'"));
+    let send = outlook.send;
+    let group = format!("role = '{role}'\nexport = '{rule:?}'\nadd_path.send = {send}\n{place}");
+    let config = Config::parse(&format!("{CONFIG}{group}")).unwrap();
     Treatment::new(&config, &config.peer(address(peer)).unwrap().group, dialect)
 }

@@ -3,6 +3,7 @@
 mod adj_in;
 mod best_path;
 mod model;
+mod ranking;
 mod rounds;
 
 use std::{
@@ -94,7 +95,12 @@ struct Owner {
 
 impl Owner {
     fn new() -> Owner {
-        let config = Arc::new(Config::parse(CONFIG).unwrap());
+        Owner::with("")
+    }
+
+    /// With `more` at the end of its configuration.
+    fn with(more: &str) -> Owner {
+        let config = Arc::new(Config::parse(&format!("{CONFIG}{more}")).unwrap());
         let mut owner = Owner {
             shards: Shards::new(config),
             table: Table::default(),

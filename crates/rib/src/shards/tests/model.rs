@@ -2,6 +2,7 @@
 //!
 //! Each decision is checked as it is made: it is the model's choice at that moment, it differs
 //! from the last, its shard is active, and if it is a withdrawal, a round has vouched for it.
+//! Where several paths are chosen, each that stays chosen keeps its id.
 
 use std::{
     cmp::Reverse,
@@ -10,6 +11,7 @@ use std::{
 
 use crate::shard_of;
 use bgp::Origin;
+use config::PlaceId;
 use proptest::{collection::vec, option, prelude::*, sample::select};
 
 use super::*;
@@ -29,6 +31,33 @@ const ROLES: [Role; 5] = [
     Role::Ebgp,
     Role::Ebgp,
 ];
+
+/// A place, how many paths it wants, and whether the far next hop is the nearer one from there.
+type Place = (Option<&'static str>, usize, bool);
+
+fn places() -> impl Strategy<Value = Vec<Place>> {
+    let depth = || select(&[1, 1, 2, 3, 64][..]);
+    let three = (depth(), depth(), depth()).prop_map(|(own, east, west)| {
+        vec![
+            (None, own, false),
+            (Some("east"), east, true),
+            (Some("west"), west, false),
+        ]
+    });
+    prop_oneof![three, depth().prop_map(|own| vec![(None, own, false)])]
+}
+
+fn configured((name, depth, far_is_near): &Place) -> String {
+    let group = format!("role = 'client'\nadd_path.send = {depth}");
+    let cost = if *far_is_near { 1 } else { 9 };
+    match name {
+        None => format!("[group.own]\n{group}\n"),
+        Some(name) => format!(
+            "[group.{name}]\n{group}\nplace = '{name}'\n\
+             [igp.place.{name}]\ndefault_cost = 5\ncosts = {{ '10.9.0.0/16' = {cost} }}\n"
+        ),
+    }
+}
 
 fn some_prefix() -> impl Strategy<Value = Prefix> {
     select(&PREFIXES[..]).prop_map(prefix)
@@ -109,7 +138,10 @@ fn import(from: &Source, to: Prefix, attrs: &Attributes) -> Option<Attributes> {
     (!looped).then_some(attrs)
 }
 
-fn choose(paths: &[Accepted<'_>]) -> Option<(IpAddr, Attributes)> {
+type Chosen = (IpAddr, Attributes);
+
+/// Takes the best path out of `paths`.
+fn take_best(paths: &mut Vec<Accepted<'_>>, far_is_near: bool) -> Option<Chosen> {
     let early = |p: &Accepted<'_>| {
         (
             Reverse(p.attrs.local_pref),
@@ -124,20 +156,22 @@ fn choose(paths: &[Accepted<'_>]) -> Option<(IpAddr, Attributes)> {
         early(q) < early(p)
             || (early(q) == early(p) && neighbour(q) == neighbour(p) && med(q) < med(p))
     };
-    let best = paths
+    let (best, _) = paths
         .iter()
-        .filter(|p| !paths.iter().any(|q| beats(q, p)))
-        .min_by_key(|p| {
+        .enumerate()
+        .filter(|(_, p)| !paths.iter().any(|q| beats(q, p)))
+        .min_by_key(|(_, p)| {
             let (internal, far) = (p.from.role != Role::Ebgp, p.attrs.next_hop == FAR_NEXT_HOP);
             (
                 internal,
-                far,
+                far != far_is_near,
                 originator(p),
                 p.attrs.cluster_list.len(),
                 p.from.address,
                 p.path_id,
             )
         })?;
+    let best = &paths.remove(best);
     let mut attrs = best.attrs.clone();
     if best.from.role != Role::Ebgp {
         attrs.originator_id = Some(originator(best));
@@ -148,6 +182,7 @@ fn choose(paths: &[Accepted<'_>]) -> Option<(IpAddr, Attributes)> {
 
 struct World {
     owner: Owner,
+    places: Vec<Place>,
     peers: Vec<(Source, BTreeMap<Nlri, Attributes>)>,
     /// The shards that are held, and whether each is active.
     held: BTreeMap<ShardId, bool>,
@@ -158,8 +193,8 @@ struct World {
 }
 
 impl World {
-    fn new() -> World {
-        let mut owner = Owner::new();
+    fn new(places: Vec<Place>) -> World {
+        let mut owner = Owner::with(&String::from_iter(places.iter().map(configured)));
         // Router ids repeat, and fall as addresses rise.
         let peer = |(host, role)| Source {
             router_id: [1, 1, 1, 3 - host / 2].into(),
@@ -175,6 +210,7 @@ impl World {
         let held = ShardId::all().map(|shard| (shard, true)).collect();
         World {
             owner,
+            places,
             peers,
             held,
             now: 0,
@@ -198,6 +234,33 @@ impl World {
                 })
             })
             .collect()
+    }
+
+    /// What each place should get.
+    fn wanted(&self, to: Prefix) -> Vec<Vec<Chosen>> {
+        let ranking = |&(_, depth, far_is_near): &Place| {
+            let mut left = self.accepted(to);
+            let best = std::iter::from_fn(|| take_best(&mut left, far_is_near));
+            best.take(depth).collect()
+        };
+        self.places.iter().map(ranking).collect()
+    }
+
+    /// What each place gets, and under which ids.
+    fn decided(&self, to: Prefix) -> Vec<Vec<(u8, Chosen)>> {
+        let ranking = |&(name, depth, _): &Place| {
+            let place = name.map_or(PlaceId::OWN, PlaceId::named);
+            let decision = self.owner.table.get(to).into_iter();
+            let paths = decision.flat_map(|(decision, _)| decision.ranking(place));
+            let parsed = paths.map(|(id, p)| (id, (p.source, Attributes::parse(p.attrs).unwrap())));
+            parsed.take(depth).collect()
+        };
+        self.places.iter().map(ranking).collect()
+    }
+
+    fn is_right(&self, to: Prefix) -> bool {
+        let paths = |ranking: Vec<_>| Vec::from_iter(ranking.into_iter().map(|(_, path)| path));
+        self.decided(to).into_iter().map(paths).eq(self.wanted(to))
     }
 
     fn is_active(&self, to: Prefix) -> bool {
@@ -287,26 +350,31 @@ impl World {
     }
 
     fn decide(&mut self, max_prefixes: usize) {
-        let state =
-            |owner: &Owner, to| (owner.best(to), owner.table.get(to).map(|(_, index)| index));
-        let before = PREFIXES.map(prefix).map(|to| (to, state(&self.owner, to)));
+        let state = |world: &World, to| {
+            let index = world.owner.table.get(to).map(|(_, index)| index);
+            (world.decided(to), index)
+        };
+        let before = PREFIXES.map(prefix).map(|to| (to, state(self, to)));
         let proposed = self.owner.decide(max_prefixes);
         let decided: Vec<_> = before
             .into_iter()
-            .filter(|(to, old)| *old != state(&self.owner, *to))
+            .filter(|(to, old)| *old != state(self, *to))
             .collect();
         assert!(decided.len() <= max_prefixes);
         assert_eq!(proposed, !decided.is_empty());
         for (to, (old, _)) in decided {
-            let new = self.owner.best(to);
+            let new = self.decided(to);
             assert!(
                 self.is_active(to),
                 "{to} was decided by a shard that is not active"
             );
             assert_ne!(new, old, "{to} was decided again for nothing");
-            assert_eq!(new, choose(&self.accepted(to)));
+            assert!(self.is_right(to), "{new:?} is not {:?}", self.wanted(to));
+            for ((old, new), (_, depth, _)) in old.iter().zip(&new).zip(&self.places) {
+                assert_ids_stay(old, new, *depth);
+            }
             assert!(
-                new.is_some() || self.changed_at[&to] < self.vouched_until,
+                !new[0].is_empty() || self.changed_at[&to] < self.vouched_until,
                 "{to} was withdrawn too early"
             );
         }
@@ -328,7 +396,7 @@ impl World {
             assert_eq!(self.owner.shards.explain(to).len(), accepted.len());
             let waits = accepted.is_empty() && self.owner.shards.wants_round();
             assert!(
-                !self.is_active(to) || waits || self.owner.best(to) == choose(&accepted),
+                !self.is_active(to) || waits || self.is_right(to),
                 "{to} is stale"
             );
         }
@@ -359,14 +427,41 @@ impl World {
     }
 }
 
+fn assert_ids_stay(old: &[(u8, Chosen)], new: &[(u8, Chosen)], depth: usize) {
+    let ids: BTreeSet<usize> = new.iter().map(|&(id, _)| id.into()).collect();
+    assert_eq!(ids.range(1..=depth).count(), new.len(), "{new:?}");
+    for (_, path) in old {
+        let same = |all: &[(u8, Chosen)]| -> BTreeSet<u8> {
+            all.iter().filter(|(_, p)| p == path).map(|p| p.0).collect()
+        };
+        let (was, is) = (same(old), same(new));
+        assert!(
+            was.is_subset(&is) || is.is_subset(&was),
+            "{old:?} became {new:?}"
+        );
+    }
+}
+
+fn follow(places: Vec<Place>, actions: Vec<Action>) {
+    let mut world = World::new(places);
+    actions.into_iter().for_each(|action| world.act(action));
+    world.converge();
+    (0..ROLES.len()).for_each(|peer| world.act(Action::Reconnect(peer)));
+    world.converge();
+    assert_eq!(
+        (world.owner.table.len(), world.owner.shards.set_count()),
+        (0, 0)
+    );
+}
+
 proptest! {
     #[test]
     fn every_decision_is_the_models(actions in vec(action(), 0..200)) {
-        let mut world = World::new();
-        actions.into_iter().for_each(|action| world.act(action));
-        world.converge();
-        (0..ROLES.len()).for_each(|peer| world.act(Action::Reconnect(peer)));
-        world.converge();
-        prop_assert_eq!((world.owner.table.len(), world.owner.shards.set_count()), (0, 0));
+        follow(vec![(None, 1, false)], actions);
+    }
+
+    #[test]
+    fn every_ranking_is_the_models(places in places(), actions in vec(action(), 0..200)) {
+        follow(places, actions);
     }
 }

@@ -1,0 +1,243 @@
+//! The `add-path` scenario: several paths to a prefix (RFC 7911), each peer in a place of its own
+//! (RFC 9107), with BIRD and FRR among them.
+//!
+//! Every peer's table is compared with the [`model`] after each phase, while nodes die, a client
+//! stalls, and the costs and the numbers of paths are changed under the running sessions.
+
+mod member;
+mod model;
+mod router;
+
+use std::rc::Rc;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use rand::prelude::*;
+use rig::{Fault, FaultKind, NodeRef, Plan, Rig, Role};
+use serde::Deserialize;
+
+use crate::patience::{PATIENCE, eventually};
+use crate::report::{PhaseReport, Report, Violation};
+use crate::world::{self, CastShape, Feed};
+use crate::{RunArgs, Target, bgp};
+use member::Member;
+use model::{Model, Seat};
+
+/// Longer than the reflector keeps its history for a client that does not read.
+const STALL: Duration = Duration::from_secs(6);
+/// Long enough for a takeover to have had all its effects.
+const CALM: Duration = Duration::from_secs(2);
+/// How many paths the peers take, in turn. Those with none do not speak ADD-PATH.
+const SENDS: [Option<usize>; 6] = [Some(2), None, Some(3), Some(64), Some(1), Some(64)];
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Scenario {
+    #[serde(rename = "kind")]
+    _kind: String,
+    nodes: usize,
+    prefixes: usize,
+}
+
+struct Run<'a> {
+    rig: &'a Rig,
+    model: Model,
+    /// One for each of the model's seats.
+    members: Vec<Member>,
+    rng: StdRng,
+    /// The node that was killed last.
+    killed: usize,
+    report: Report,
+}
+
+pub(crate) fn run(args: &RunArgs, text: &str) -> Result<Report> {
+    ensure!(
+        args.target == Target::Stratus,
+        "it needs `--target stratus`"
+    );
+    let scenario: Scenario = toml::from_str(text)?;
+    let model = Model::new(seats()?, scenario.prefixes);
+    let rig = Rig::start(Plan {
+        target: rig::Target::Stratus(model.speaker()),
+        nodes: args.nodes.unwrap_or(scenario.nodes),
+        doors: 0,
+        racks: 0,
+    })?;
+    let members = model.seats.iter().map(|seat| Member::start(&rig, seat));
+    let mut run = Run {
+        rig: &rig,
+        members: members.collect::<Result<_>>()?,
+        model,
+        rng: StdRng::seed_from_u64(args.seed),
+        killed: 0,
+        report: Report::default(),
+    };
+    let failure = run.phases().err().map(|error| format!("{error:#}"));
+    let mut report = run.report;
+    (report.violations).extend(failure.map(|failure| Violation::new("P3", failure)));
+    report.note_end_of(&rig)?;
+    Ok(report)
+}
+
+/// Two eBGP peers, two real routers, and of lab peers two clients and a non-client that announce.
+fn seats() -> Result<Vec<Seat>> {
+    let peers = world::cast(&CastShape {
+        clients: 10,
+        border_routers: 2,
+        edge_routers: 2,
+        non_clients: 1,
+        ebgp: 2,
+        upstreams: 1,
+        take_full: 2,
+        ..CastShape::default()
+    })?;
+    let mut software = [router::Software::Bird, router::Software::Frr].into_iter();
+    let seat = |(mut peer, send): (world::Peer, _)| {
+        let is_border_router = (peer.role, peer.feed) == (Role::Client, Feed::Full);
+        peer.place = usize::from(peer.id) % 4;
+        peer.router_id = peer.address.to_bits();
+        Seat {
+            peer,
+            send,
+            router: is_border_router.then(|| software.next()).flatten(),
+        }
+    };
+    let sends = SENDS.into_iter().cycle();
+    Ok(peers.into_iter().zip(sends).map(seat).collect())
+}
+
+impl Run<'_> {
+    fn phases(&mut self) -> Result<()> {
+        // Once these paths are saved, no prefix may ever be missing.
+        self.phase("first-paths", |run| run.change(true))?;
+        self.phase("load", |run| (0..20).try_for_each(|_| run.change(true)))?;
+        let sessions = router::connections(self.rig)?;
+        self.phase("kill-in-churn", |run| {
+            run.churn(Duration::from_millis(300))?;
+            run.kill(run.owner_of(0)?)?;
+            run.churn(Duration::from_millis(700))
+        })?;
+        self.restore()?;
+        for node in 0..self.rig.nodes() {
+            self.kill_in_quiet(node)?;
+            self.step()?;
+            self.restore()?;
+        }
+        self.phase("stall", Self::stall)?;
+        self.phase("new-costs", |run| {
+            run.reconfigure(|seat| seat.peer.place += usize::from(seat.peer.place > 0))
+        })?;
+        self.phase("fewer-paths", |run| {
+            run.kill(run.owner_of(3)?)?;
+            run.reconfigure(|seat| seat.send = seat.send.map(|send| 1 + send % 3))?;
+            run.change(true)
+        })?;
+        let now = router::connections(self.rig)?;
+        self.report.sessions_lost = sessions.difference(&now).count();
+        ensure!(sessions == now, "the sessions {sessions:?} became {now:?}");
+        Ok(())
+    }
+
+    fn phase(&mut self, name: &str, work: impl FnOnce(&mut Self) -> Result<()>) -> Result<()> {
+        let (rig, failed) = (self.rig, format!("in `{name}`"));
+        let phase = PhaseReport::measure(name, rig, || {
+            work(self)?;
+            eventually(|| self.check_tables())
+        });
+        self.report.phases.push(phase.context(failed.clone())?);
+        for member in &mut self.members {
+            self.report.advertisements_checked += std::mem::take(&mut member.advertisements);
+            let violation = member
+                .violation
+                .take()
+                .map(|Violation { promise, detail }| {
+                    let detail = format!("{failed}, {detail}");
+                    Violation { promise, detail }
+                });
+            self.report.violations.extend(violation);
+        }
+        Ok(())
+    }
+
+    fn check_tables(&mut self) -> Result<()> {
+        let mut all = self.members.iter_mut().zip(&self.model.seats);
+        all.try_for_each(|(member, seat)| member.check(seat, &self.model))
+    }
+
+    /// Changes one path of every prefix. A real router may take its time, and so can be left out.
+    fn change(&mut self, with_routers: bool) -> Result<()> {
+        let streams = self.model.change(with_routers, &mut self.rng);
+        let mut all = self.members.iter().zip(streams);
+        all.try_for_each(|(member, bytes)| member.session.send(&bytes))
+    }
+
+    fn churn(&mut self, duration: Duration) -> Result<()> {
+        let start = Instant::now();
+        while start.elapsed() < duration {
+            self.change(true)?;
+            sleep(Duration::from_millis(100));
+        }
+        Ok(())
+    }
+
+    /// Shards and sessions move. If any path id did not stay, somebody would have to be told.
+    fn kill_in_quiet(&mut self, node: usize) -> Result<()> {
+        self.phase(&format!("quiet-kill-{node}"), |run| {
+            sleep(CALM / 4);
+            run.check_tables()?;
+            run.members.iter_mut().for_each(Member::expect_silence);
+            run.kill(node)?;
+            sleep(CALM);
+            Ok(())
+        })
+    }
+
+    /// After a single change, each peer must be told the difference and nothing else.
+    fn step(&mut self) -> Result<()> {
+        self.phase("step", |run| {
+            run.members.iter_mut().for_each(Member::expect_difference);
+            run.change(false)
+        })?;
+        self.members.iter_mut().for_each(Member::expect_anything);
+        Ok(())
+    }
+
+    /// The last client falls so far behind that the reflector cannot know which ids it holds.
+    fn stall(&mut self) -> Result<()> {
+        let last = (self.model.seats.iter()).rposition(|seat| seat.send > Some(2));
+        let last = last.context("no client takes several paths")?;
+        let stalled = Rc::clone(&self.members[last].session);
+        let (_not_reading, start) = (stalled.heard(), Instant::now());
+        while start.elapsed() < STALL {
+            stalled.send(&bgp::KEEPALIVE)?;
+            self.churn(STALL / 12)?;
+        }
+        Ok(())
+    }
+
+    fn reconfigure(&mut self, change: impl FnMut(&mut Seat)) -> Result<()> {
+        self.model.seats.iter_mut().for_each(change);
+        eventually(|| self.rig.configure(&self.model.speaker()))
+    }
+
+    fn owner_of(&self, seat: usize) -> Result<usize> {
+        let address = self.model.seats[seat].peer.address;
+        self.rig.resolve(NodeRef::OwnerOf(address.into()))
+    }
+
+    fn kill(&mut self, node: usize) -> Result<()> {
+        self.killed = node;
+        self.inject(FaultKind::Kill)
+    }
+
+    fn inject(&self, kind: FaultKind) -> Result<()> {
+        let nodes = vec![NodeRef::Number(self.killed)];
+        self.rig.inject(&Fault { kind, nodes }).map(drop)
+    }
+
+    fn restore(&self) -> Result<()> {
+        self.inject(FaultKind::Restart)?;
+        self.rig.wait_settled(PATIENCE)
+    }
+}

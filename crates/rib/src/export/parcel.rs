@@ -1,0 +1,73 @@
+//! A chunk of a pass, and the slices of it that each peer takes.
+//!
+//! A peer must not get its own path back, so the messages are laid out by source:
+//!
+//! ```text
+//! | for all | all but A | all but B | ... | only A | only B | ... |
+//! ```
+//!
+//! Most peers take everything before "only A" as one slice. A source skips its own section, and
+//! takes its private one, which withdraws what its paths replaced.
+//!
+//! With ADD-PATH, a prefix may lose one path id and gain another. The peer must hear of the gain
+//! first (I8), so those withdrawals follow in a second layer of the same shape.
+
+use std::{net::IpAddr, ops::Range};
+
+use super::{Chunk, Slice, plan::Position};
+use crate::Index;
+
+/// A chunk of a pass, and how to cut it for each peer.
+pub(super) struct Parcel {
+    pub(super) chunk: Chunk,
+    pub(super) layers: [Layer; 2],
+    /// Where in the pass the next one begins.
+    pub(super) end: Position,
+    /// The newest index of an entry that was left to the next pass, or zero.
+    pub(super) left_out: Index,
+    /// Routes that were withdrawn because no UPDATE can carry them.
+    pub(super) unsendable: usize,
+}
+
+#[derive(Default)]
+pub(super) struct Layer {
+    /// All but the private sections.
+    pub(super) shared: Range<u32>,
+    /// In order of address.
+    pub(super) sources: Box<[Source]>,
+}
+
+pub(super) struct Source {
+    pub(super) address: IpAddr,
+    pub(super) own: Range<u32>,
+    pub(super) private: Range<u32>,
+}
+
+impl Parcel {
+    /// Appends what `peer` is to be sent.
+    pub(super) fn cut_for(&self, peer: IpAddr, out: &mut Vec<Slice>) {
+        for Layer { shared, sources } in &self.layers {
+            let ranges = match sources.binary_search_by_key(&peer, |s| s.address) {
+                Ok(found) => {
+                    let Source { own, private, .. } = &sources[found];
+                    [
+                        shared.start..own.start,
+                        own.end..shared.end,
+                        private.clone(),
+                    ]
+                }
+                Err(_) => [shared.clone(), 0..0, 0..0],
+            };
+            for Range { start, end } in ranges.into_iter().filter(|range| !range.is_empty()) {
+                let chunk = self.chunk.clone();
+                out.push(Slice { chunk, start, end });
+            }
+        }
+    }
+
+    /// About how much memory it takes in the cache.
+    pub(super) fn bytes(&self) -> usize {
+        let sources = self.layers.iter().map(|layer| size_of_val(&*layer.sources));
+        self.chunk.bytes().len() + sources.sum::<usize>() + 4 * size_of::<Parcel>()
+    }
+}

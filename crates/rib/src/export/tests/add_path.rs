@@ -1,0 +1,135 @@
+//! What peers are sent of decisions with several paths.
+
+use super::world::{Outlook, PLACES, State};
+use super::*;
+
+/// A client that takes the two best paths.
+const CLIENT: u8 = 12;
+
+/// The same ranking everywhere, of routes from peer 2 whose versions are their ids.
+fn ranking(ids: &[u8]) -> State {
+    let route = |&id: &u8| (id, Route::plain(2, id.into()));
+    PLACES.map(|_| ids.iter().map(route).collect())
+}
+
+fn rank(log: &mut Log, node: &mut Node, state: State) {
+    log.append_ranked([(1, state)]);
+    node.follow(log, 1);
+}
+
+#[test]
+fn only_the_paths_that_differ_are_sent() {
+    let (mut log, mut node) = (Log::default(), Node::default());
+    rank(&mut log, &mut node, ranking(&[1, 2, 3]));
+    let mut peer = joined(CLIENT, Rule::All, &mut node, &log);
+    for (ids, sent) in [(&[2, 1, 4][..], 0), (&[2], 1), (&[2, 1], 1), (&[], 2)] {
+        rank(&mut log, &mut node, ranking(ids));
+        peer.drain(&mut node, &log);
+        assert_eq!(std::mem::take(&mut peer.sent), sent, "{ids:?}");
+    }
+}
+
+#[test]
+fn a_node_that_never_saw_a_path_id_still_withdraws_it() {
+    let (mut log, mut node) = (Log::default(), Node::default());
+    rank(&mut log, &mut node, ranking(&[5, 6]));
+    let mut peer = joined(CLIENT, Rule::All, &mut node, &log);
+    rank(&mut log, &mut node, ranking(&[]));
+    rank(&mut log, &mut node, ranking(&[1]));
+    peer.drain(&mut copy_of(&node), &log);
+    assert_eq!(peer.held.len(), 1);
+}
+
+#[test]
+fn moving_to_another_place_sends_only_what_differs_there() {
+    let (mut log, mut node) = loaded(20);
+    let mut state = ranking(&[1]);
+    state[1] = vec![(1, Route::plain(5, 9))];
+    rank(&mut log, &mut node, state);
+    let mut peer = joined(0, Rule::All, &mut node, &log);
+    for (place, sent) in [(2, 0), (1, 1)] {
+        peer.set_outlook(Outlook { place, send: 1 });
+        peer.drain(&mut node, &log);
+        assert_eq!(peer.sent, sent);
+    }
+}
+
+#[test]
+fn prefixes_with_one_best_path_share_an_update_whatever_their_others_are() {
+    let (mut log, mut node) = (Log::default(), Node::default());
+    let with_runner_up = |n: usize| {
+        let (best, second) = (Route::plain(2, n as u32 % 20), Route::plain(5, n as u32));
+        (n, PLACES.map(|_| vec![(1, best), (2, second)]))
+    };
+    log.append_ranked((0..PREFIXES).map(with_runner_up));
+    node.follow(&log, 1);
+    let (plain_log, mut plain_node) = loaded(20);
+    let [mut peer, mut plain] = [0, 0].map(|number| Peer::new(number, Rule::All));
+    peer.drain(&mut node, &log);
+    plain.drain(&mut plain_node, &plain_log);
+    assert_eq!(peer.bytes().len(), plain.bytes().len());
+}
+
+#[test]
+fn a_damaged_ranking_never_panics() {
+    let (mut log, mut node) = (Log::default(), Node::default());
+    let mut state = ranking(&[2, 1]);
+    state[1].reverse();
+    rank(&mut log, &mut node, state);
+    let good = node.table.get(world::prefix(1)).unwrap().0.bytes();
+    for (place, flip) in (0..good.len()).flat_map(|place| [(place, 1), (place, 0xff)]) {
+        let mut bad = good.to_vec();
+        bad[place] ^= flip;
+        for bytes in [&bad, &good[..place]] {
+            let decision = crate::Decision::from_bytes(bytes);
+            let paths = decision.map(|d| d.ranking(PlaceId::named("east")).count());
+            assert!(paths.unwrap_or(0) <= 3);
+        }
+    }
+}
+
+/// Changes the best path of every prefix from the reflector's own place, but not from the east.
+fn change_all_but_east(log: &mut Log, node: &mut Node, version: u32) {
+    let state = |n: usize| {
+        let mut state = PLACES.map(|_| vec![(1, Route::plain(2, version))]);
+        state[1] = vec![(1, Route::plain(5, n as u32))];
+        (n, state)
+    };
+    log.append_ranked((0..PREFIXES).map(state));
+    node.follow(log, 1);
+}
+
+fn in_the_east() -> (Log, Node, Peer) {
+    let (mut log, mut node) = (Log::default(), Node::default());
+    log.keeping_rank = 1;
+    change_all_but_east(&mut log, &mut node, 1000);
+    let mut peer = Peer::new(0, Rule::All);
+    peer.set_outlook(Outlook { place: 1, send: 1 });
+    pull_one_chunk(&mut peer, &mut node, &log);
+    (log, node, peer)
+}
+
+#[test]
+fn changes_elsewhere_repeat_nothing_even_without_a_history() {
+    let (mut log, mut node, mut peer) = in_the_east();
+    change_all_but_east(&mut log, &mut node, 1001);
+    peer.drain(&mut node, &log);
+    change_all_but_east(&mut log, &mut node, 1002);
+    peer.drain(&mut copy_of(&node), &log);
+    assert_eq!(peer.sent, PREFIXES);
+}
+
+#[test]
+fn what_a_newly_copied_table_took_for_new_is_not_lost() {
+    let (mut log, mut node, mut peer) = in_the_east();
+    let mut copy = Node {
+        table: Table::skipping_to(log.last()),
+        ..Node::default()
+    };
+    change_all_but_east(&mut log, &mut copy, 1001);
+    fill(&mut copy.table, &node.table);
+    pull_one_chunk(&mut peer, &mut copy, &log);
+    assert!(peer.cursor.underway().is_none() && peer.sent < PREFIXES);
+    node.follow(&log, 1);
+    peer.drain(&mut node, &log);
+}

@@ -1,0 +1,177 @@
+//! Choosing more than one path: the best for each place (RFC 9107), and the next best (RFC 7911).
+//!
+//! A place's best path is the winner of the decision process with that place's IGP costs. Its second
+//! is the winner once the first is taken away, and so on. A configuration that asks for neither has
+//! no ranker, and its decisions are the stored ones, as they are.
+
+use std::{net::IpAddr, sync::Arc};
+
+use bgp::AttrView;
+use config::Config;
+use foldhash::fast::FixedState;
+use hashbrown::HashMap;
+
+use super::{
+    path_ids::PathIds,
+    store::{Candidate, Store},
+};
+use crate::{
+    Decision, DecisionWriter, Pick, Ranking, Step,
+    best::{self, Contender},
+    decision::RANK_BITS,
+    limits::KNOWN_NEXT_HOPS,
+};
+
+/// What is remembered of a prefix's last decision.
+#[derive(Clone, Copy)]
+pub(super) struct Last {
+    pub(super) hash: u64,
+    pub(super) is_ranked: bool,
+}
+
+pub(super) struct Ranker {
+    config: Arc<Config>,
+    /// The greatest depth of any place.
+    depth: usize,
+    /// The costs of the next hops that have come up, from each place in turn.
+    known_costs: HashMap<IpAddr, Box<[u32]>, FixedState>,
+    /// The paths that some place may choose, the greatest merit first, and their costs.
+    field: Vec<Contender>,
+    costs: Vec<u32>,
+    left: Vec<Contender>,
+    running: Vec<Contender>,
+    rankings: Vec<Ranking>,
+    writer: DecisionWriter,
+    /// The work done since it was last asked for, in units of one path in a plain contest.
+    effort: usize,
+}
+
+impl Ranker {
+    /// None if every peer is to get the one best path.
+    pub(super) fn new(config: &Arc<Config>) -> Option<Ranker> {
+        let depth = config.places.iter().map(|place| place.depth).max()?;
+        let rankings = config.places.iter().map(|place| Ranking {
+            place: place.id,
+            picks: Vec::new(),
+        });
+        (depth > 1 || config.places.len() > 1).then(|| Ranker {
+            config: Arc::clone(config),
+            depth: depth.into(),
+            known_costs: HashMap::default(),
+            field: Vec::new(),
+            costs: Vec::new(),
+            left: Vec::new(),
+            running: Vec::new(),
+            rankings: rankings.collect(),
+            writer: DecisionWriter::default(),
+            effort: 0,
+        })
+    }
+
+    /// What must be kept of a decision for the next to go on with its path ids, if anything.
+    pub(super) fn path_ids(&self, decision: Decision<'_>) -> Option<PathIds> {
+        (self.depth > 1).then(|| PathIds::of(decision, &self.config.places))
+    }
+
+    pub(super) fn depth(&self) -> usize {
+        self.depth
+    }
+
+    pub(super) fn take_effort(&mut self) -> usize {
+        std::mem::take(&mut self.effort)
+    }
+
+    /// The decision for a prefix with these paths, at least one, none of whose sources has ended. `ids` finds the
+    /// ids of its `last` decision, which become those of this one.
+    pub(super) fn choose<'i>(
+        &mut self,
+        store: &Store,
+        paths: &[Candidate],
+        last: Option<Last>,
+        ids: impl FnOnce() -> &'i mut PathIds,
+    ) -> Decision<'_> {
+        let ids = (self.depth > 1).then(ids);
+        let path = |place: usize| store.path(&paths[place]);
+        self.gather(store, paths);
+        let decision = if let ([only], None) = (&self.field[..], &ids) {
+            self.writer.single(path(only.place))
+        } else {
+            self.look_up_costs(store, paths);
+            for number in 0..self.rankings.len() {
+                self.rank(number);
+                if let (Some(ids), 2..) = (&ids, self.config.places[number].depth) {
+                    ids.number(&mut self.rankings[number], path);
+                }
+            }
+            self.writer.ranked(&self.rankings, path)
+        };
+        if let Some(ids) = ids {
+            *ids = PathIds::of(decision, &self.config.places);
+        }
+        // While some place may be keeping its best path, the entry must keep its rank. Otherwise the
+        // table could not tell that place's peers that nothing has changed for them.
+        let stays = |last: &Last| {
+            let is_same = (last.hash ^ decision.hash()) & !RANK_BITS == 0;
+            self.config.places.len() > 1 && (is_same || last.is_ranked || !decision.is_single())
+        };
+        let hash = last.filter(stays).map_or(decision.hash(), |last| last.hash);
+        self.writer.moved_to(hash)
+    }
+
+    /// Fills the field, leaving out the paths that cannot be chosen from anywhere.
+    fn gather(&mut self, store: &Store, paths: &[Candidate]) {
+        let field = &mut self.field;
+        field.clear();
+        field.extend((paths.iter().enumerate()).map(|(place, path)| store.contender(place, path)));
+        field.sort_unstable_by_key(|path| path.merit);
+        if let Some(&last) = field.get(self.depth - 1) {
+            field.retain(|path| path.merit <= last.merit);
+        }
+        self.effort += 4 * paths.len();
+        if self.depth == 1 {
+            // The steps before the IGP cost are the same everywhere.
+            self.left.clear();
+            best::eliminate(field, |path, step| {
+                self.left.extend((step >= Step::IgpCost).then_some(*path));
+            });
+            field.append(&mut self.left);
+        }
+    }
+
+    fn look_up_costs(&mut self, store: &Store, paths: &[Candidate]) {
+        if self.known_costs.len() > KNOWN_NEXT_HOPS {
+            self.known_costs.clear();
+        }
+        self.costs.clear();
+        for contender in &self.field {
+            let attrs = AttrView::new(store.path(&paths[contender.place]).attrs);
+            let next_hop = attrs.expect("import has read them").next_hop();
+            let costs = self.known_costs.entry(next_hop).or_insert_with(|| {
+                let places = self.config.places.iter();
+                places.map(|place| place.igp.cost(next_hop)).collect()
+            });
+            self.costs.extend_from_slice(costs);
+        }
+    }
+
+    /// Ranks the field for one place. Every path gets id 1, which is right if one is all it wants.
+    fn rank(&mut self, number: usize) {
+        let places = &self.config.places;
+        let costs = self.costs[number..].iter().step_by(places.len());
+        self.left.clone_from(&self.field);
+        (self.left.iter_mut().zip(costs)).for_each(|(path, &cost)| path.ties.igp_cost = cost);
+        let picks = &mut self.rankings[number].picks;
+        picks.clear();
+        while picks.len() < places[number].depth.into()
+            && let Some(first) = self.left.first()
+        {
+            let leaders = self.left.iter().take_while(|p| p.merit == first.merit);
+            self.running.extend(leaders);
+            self.effort += 2 + self.running.len();
+            best::eliminate(&mut self.running, |_, _| {});
+            let path = self.running.pop().expect("one path is left").place;
+            self.left.retain(|other| other.place != path);
+            picks.push(Pick { id: 1, path });
+        }
+    }
+}

@@ -1,0 +1,92 @@
+//! Path ids, and what a place costs those who do not differ.
+
+use config::PlaceId;
+
+use super::*;
+use crate::table::EntryId;
+
+const TWO_PATHS: &str = "[group.two]\nrole = 'client'\nadd_path.send = 2";
+
+/// The id and the source's last byte of each chosen path, the best first.
+fn ids(owner: &mut Owner, to: Prefix) -> Vec<(u8, u8)> {
+    owner.settle();
+    let ranking = owner.table.get(to).unwrap().0.ranking(PlaceId::OWN);
+    let host = |address| (1..9).find(|&n| source(Role::Client, n).address == address);
+    (ranking.map(|(id, path)| (id, host(path.source).unwrap()))).collect()
+}
+
+#[test]
+fn an_id_stays_with_its_source_and_a_newcomer_takes_a_vacant_one() {
+    let (mut owner, to) = (Owner::with(TWO_PATHS), prefix("20.0.0.0/24"));
+    let [a, b, c] = [1, 2, 3].map(|host| source(Role::Client, host));
+    owner.send(&b, to, Some(&through(&[1, 2])));
+    assert_eq!(ids(&mut owner, to), [(1, 2)]);
+    owner.send(&a, to, Some(&through(&[1])));
+    owner.send(&c, to, Some(&through(&[1, 2, 3])));
+    assert_eq!(ids(&mut owner, to), [(2, 1), (1, 2)]);
+    owner.send(&a, to, Some(&through(&[7])));
+    owner.send(&b, to, Some(&through(&[7, 8])));
+    assert_eq!(ids(&mut owner, to), [(2, 1), (1, 2)]);
+    owner.send(&a, to, None);
+    assert_eq!(ids(&mut owner, to), [(1, 2), (2, 3)]);
+    owner.send(&b, to, None);
+    assert_eq!(ids(&mut owner, to), [(2, 3)]);
+}
+
+#[test]
+fn a_new_owner_goes_on_with_the_same_ids() {
+    let (mut old, to) = (Owner::with(TWO_PATHS), prefix("20.0.0.0/24"));
+    let [a, b] = [1, 2].map(|host| source(Role::Client, host));
+    for from in [&b, &a] {
+        old.send(from, to, Some(&through(&[1])));
+        old.settle();
+    }
+    let mut new = Owner {
+        table: old.table,
+        ..Owner::with(TWO_PATHS)
+    };
+    new.shards.acquire(crate::shard_of(to));
+    for from in [&a, &b] {
+        new.send(from, to, Some(&through(&[1])));
+    }
+    new.shards.activate(crate::shard_of(to), &new.table);
+    assert_eq!(new.settle(), 0);
+    assert_eq!(ids(&mut new, to), [(2, 1), (1, 2)]);
+}
+
+#[test]
+fn places_that_agree_cost_no_byte() {
+    let decide = |more| {
+        let (mut owner, to) = (Owner::with(more), prefix("20.0.0.0/24"));
+        for host in [1, 2] {
+            owner.send(&source(Role::Client, host), to, Some(&through(&[1])));
+        }
+        owner.settle();
+        owner.table.get(to).unwrap().0.bytes().to_vec()
+    };
+    assert_eq!(
+        decide("[igp.place]\na = {}\nb.default_cost = 3"),
+        decide("")
+    );
+}
+
+#[test]
+fn an_entry_stays_old_for_a_place_whose_best_path_stays() {
+    let mut owner = Owner::with("[igp.place.east]\ndefault_cost = 9\ncosts.'10.9.9.9' = 1");
+    let (to, east) = (prefix("20.0.0.0/24"), PlaceId::named("east"));
+    let [near, far] = [1, 2].map(|host| source(Role::Client, host));
+    let far_path = Attributes {
+        next_hop: FAR_NEXT_HOP.into(),
+        ..through(&[1])
+    };
+    owner.send(&far, to, Some(&far_path));
+    owner.settle();
+    let first = owner.table.applied();
+    for path in [Some(&through(&[2])), Some(&through(&[3])), None] {
+        owner.send(&near, to, path);
+        assert_eq!(owner.settle(), 1);
+        let since = owner.table.since(EntryId::new(crate::shard_of(to), 0));
+        let since = [east, PlaceId::OWN].map(|place| since.unwrap().at(place));
+        assert_eq!(since, [first, owner.table.applied()]);
+    }
+}
