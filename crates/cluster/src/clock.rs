@@ -9,9 +9,10 @@ use std::ops::Add;
 use std::time::{Duration, Instant};
 
 /// How often the leader and each follower exchange a heartbeat.
-pub(crate) const BEAT: Duration = Duration::from_millis(25);
-/// The silence that means death on a machine that keeps up.
-const PATIENCE: Duration = Duration::from_millis(240);
+pub(crate) const BEAT: Duration = Duration::from_millis(20);
+/// The silence that means death on a machine that keeps up. A peer's TCP first resends after about
+/// 205 ms, and by then its session should have a new owner: the next try is 200 ms later.
+const PATIENCE: Duration = Duration::from_millis(160);
 /// Short enough that a new leader can still renew the leases before they lapse.
 const MOST_PATIENCE: Duration = Duration::from_millis(800);
 /// A timer may fire this late without anything being wrong.

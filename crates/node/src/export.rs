@@ -14,9 +14,10 @@ use rib::{Cursor, Exporter, Pulled, Slice, Table, Treatment};
 
 use crate::session::Appetite;
 use crate::slot::Slots;
+use crate::storm::Storm;
 
 /// The least time between two passes, for each session that they go to.
-const SPACING_PER_SESSION: Duration = Duration::from_micros(40);
+const SPACING_PER_SESSION: Duration = Duration::from_micros(80);
 
 /// How soon a session that waits for a pass asks again.
 const RETRY: Duration = Duration::from_micros(500);
@@ -29,6 +30,7 @@ pub(crate) struct Exports {
     /// By group name and dialect, under the current configuration.
     treatments: Vec<(String, Dialect, Rc<Treatment>)>,
     next_pass: Option<Instant>,
+    storm: Storm,
     next_trim: Option<Instant>,
 }
 
@@ -66,7 +68,9 @@ impl Exports {
         now: Instant,
     ) -> Option<Instant> {
         let preparing = self.exporter.work(table);
-        let may_begin = self.next_pass.is_none_or(|at| at <= now);
+        let spaced_until = self.next_pass.filter(|&at| at > now);
+        let held_until = spaced_until.max(self.storm.hold(table.changes(), now));
+        let may_begin = held_until.is_none();
         let mut export = Export {
             exports: self,
             table,
@@ -81,11 +85,12 @@ impl Exports {
         }
         if export.began {
             self.next_pass = Some(now + SPACING_PER_SESSION * sessions);
+            self.storm.note_pass(now);
         }
         match appetite {
             _ if preparing => Some(now),
             Appetite::More => Some(now),
-            Appetite::Waiting => self.next_pass.filter(|&at| at > now).or(Some(now + RETRY)),
+            Appetite::Waiting => held_until.or(Some(now + RETRY)),
             Appetite::None => None,
         }
     }

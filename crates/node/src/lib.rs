@@ -27,6 +27,7 @@ mod pipeline;
 mod refusals;
 mod session;
 mod slot;
+mod storm;
 mod view;
 mod worker;
 

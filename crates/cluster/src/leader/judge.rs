@@ -15,7 +15,7 @@ use crate::ids::{Incarnation, Index, NodeId};
 use crate::map::Map;
 
 /// A node this quiet may be about to be found silent.
-const QUIET: Duration = Duration::from_millis(125);
+const QUIET: Duration = Duration::from_millis(90);
 /// More patience when two nodes are quiet at once, and when more are or a last copy is at stake.
 const PATIENCE_FOR_TWO: Duration = Duration::from_millis(100);
 const PATIENCE_FOR_MANY: Duration = Duration::from_millis(750);

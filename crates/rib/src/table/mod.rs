@@ -197,6 +197,11 @@ impl Table {
         self.changed
     }
 
+    /// How many changes it has ever taken in.
+    pub fn changes(&self) -> usize {
+        self.history.total()
+    }
+
     /// Allows tombstones up to `horizon` to be forgotten.
     pub fn set_horizon(&mut self, horizon: Index) {
         self.horizon = self.horizon.max(horizon);
