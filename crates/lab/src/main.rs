@@ -3,8 +3,10 @@
 //! The lab shares no code with the reflector, so that one bug cannot hide itself. Its only evidence
 //! is what peers sent and received.
 
+mod backbone;
 mod bgp;
 mod capture;
+mod daemon;
 mod hostile;
 mod interop;
 mod judge;
@@ -62,6 +64,9 @@ struct RunArgs {
     /// Use this steering instead of the scenario's
     #[arg(long, value_enum)]
     steering: Option<Steering>,
+    /// Sign every session of simulated peers with TCP-MD5
+    #[arg(long, conflicts_with = "target")]
+    signed: bool,
     /// Also write the report to this file
     #[arg(long, value_name = "FILE")]
     json: Option<PathBuf>,
@@ -151,6 +156,7 @@ fn run_kind(args: &RunArgs, text: &str) -> Result<Report> {
         Some(kind) if args.steering == Some(Steering::Routed) => {
             bail!("scenarios of kind `{kind}` need their peers next to the nodes")
         }
+        Some("backbone") => backbone::run(args, text),
         Some("hostile") => hostile::run(args, text),
         Some("interop") => interop::run(args, text),
         Some("paths") => paths::run(args, text),

@@ -245,6 +245,11 @@ impl Rig {
         host.output(self.program.apply(speaker)?, "").map(drop)
     }
 
+    /// The body of the cluster's answer to an HTTP request.
+    pub fn request(&self, method: &str, path: &str) -> Result<String> {
+        self.ask(method, path, |body| Ok(body.to_owned()))
+    }
+
     /// Puts a request to the running nodes in turn, until one gives a usable answer.
     pub(crate) fn ask<T>(
         &self,

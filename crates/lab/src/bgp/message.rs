@@ -60,6 +60,12 @@ fn write(out: &mut Vec<u8>, kind: Kind, parts: &[&[u8]]) {
     parts.iter().for_each(|part| out.extend(*part));
 }
 
+pub(crate) fn message(kind: Kind, body: &[u8]) -> Vec<u8> {
+    let mut out = Vec::new();
+    write(&mut out, kind, &[body]);
+    out
+}
+
 /// An OPEN that offers both families, route refresh and 4-byte AS numbers.
 pub(crate) fn open(asn: u32, hold_time_s: u16, router_id: u32) -> Vec<u8> {
     let capabilities = [

@@ -55,6 +55,8 @@ struct Shared {
 pub(crate) struct Heard {
     pub(crate) table: HashMap<Prefix, Attributes>,
     pub(crate) updates: Option<Vec<Update>>,
+    /// Each prefix, each time that it was announced or withdrawn.
+    pub(crate) changes: Vec<Prefix>,
     /// The code and subcode.
     pub(crate) notification: Option<[u8; 2]>,
     /// Why the session ended, if it has.
@@ -72,6 +74,16 @@ impl Peer {
 
     /// Likewise.
     pub(crate) fn call(rig: &Rig, call: Call) -> Result<Self> {
+        let open = match call.add_path {
+            true => bgp::open_with_add_path,
+            false => bgp::open,
+        };
+        let open = open(call.asn, HOLD_TIME.as_secs() as u16, call.from.to_bits());
+        Self::open(rig, call, &open)
+    }
+
+    /// Likewise, with an OPEN of the caller's making.
+    pub(crate) fn open(rig: &Rig, call: Call, open: &[u8]) -> Result<Self> {
         let address = call.from;
         let socket = rig
             .peers()
@@ -92,15 +104,7 @@ impl Peer {
                 ..Heard::default()
             }),
         }));
-        let open = match call.add_path {
-            true => bgp::open_with_add_path,
-            false => bgp::open,
-        };
-        peer.send(&open(
-            call.asn,
-            HOLD_TIME.as_secs() as u16,
-            address.to_bits(),
-        ))?;
+        peer.send(open)?;
         let shared = Arc::clone(&peer.0);
         thread::spawn(move || {
             let reason = shared.listen().err().map(|error| format!("{error:#}"));
@@ -190,6 +194,8 @@ impl Heard {
                     updates.push(update);
                     return Ok(());
                 }
+                self.changes
+                    .extend(update.withdrawn.iter().chain(&update.announced));
                 for prefix in &update.withdrawn {
                     self.table.remove(prefix);
                 }

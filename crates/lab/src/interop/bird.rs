@@ -1,49 +1,28 @@
-//! BIRD 2 as a peer, driven by rewriting its configuration and by `birdc`.
-
-use std::fs;
-use std::path::PathBuf;
+//! BIRD 2 as a peer.
 
 use anyhow::{Context, Result, ensure};
 use rig::Rig;
 
-use super::router::{Daemon, HOLD_TIME_S, Process, REFLECTOR_AS, Route, Router, Session};
+use super::router::{Daemon, HOLD_TIME_S, REFLECTOR_AS, Route, Router, Session};
+use crate::daemon;
 use crate::patience::eventually;
 
 pub(super) struct Bird<'a> {
-    rig: &'a Rig,
     router: Router,
-    folder: PathBuf,
-    _process: Process,
+    daemon: daemon::Bird<'a>,
 }
 
 impl<'a> Bird<'a> {
     pub(super) fn start(rig: &'a Rig, router: Router) -> Result<Self> {
-        let folder = router.folder(rig);
-        fs::write(folder.join("bird.conf"), configuration(&router, &[]))?;
-        let mut command = rig::tool("bird", "bird2")?;
-        command.args(["-f", "-c", "bird.conf", "-s", "bird.ctl"]);
-        command.current_dir(&folder);
-        let _process = router.spawn(rig, command)?;
-        let bird = Self {
-            rig,
-            router,
-            folder,
-            _process,
-        };
-        eventually(|| bird.ask("show status"))?;
-        Ok(bird)
-    }
-
-    fn ask(&self, request: &str) -> Result<String> {
-        let mut command = rig::tool("birdc", "bird2")?;
-        command
-            .args(["-s", "bird.ctl", request])
-            .current_dir(&self.folder);
-        self.rig.peers().output(command, "")
+        let text = configuration(&router, &[]);
+        let daemon = daemon::Bird::start(rig, router.folder(rig), &text, &[])?;
+        Ok(Self { router, daemon })
     }
 
     fn routes_received(&self, session: &Session) -> Result<u64> {
-        let status = self.ask(&format!("show protocols all {}_session", session.family))?;
+        let status = self
+            .daemon
+            .ask(&format!("show protocols all {}_session", session.family))?;
         let (_, row) = status
             .split_once("Import updates:")
             .context("the session is down")?;
@@ -53,16 +32,16 @@ impl<'a> Bird<'a> {
 
 impl Daemon for Bird<'_> {
     fn originate(&mut self, _: &[String], new: &[String]) -> Result<()> {
-        fs::write(
-            self.folder.join("bird.conf"),
-            configuration(&self.router, new),
-        )?;
-        self.ask("configure").map(drop)
+        self.daemon.configure(&configuration(&self.router, new))
     }
 
     fn routes(&self) -> Result<Vec<Route>> {
         let mut routes: Vec<Route> = Vec::new();
-        for line in self.ask("show route all where source = RTS_BGP")?.lines() {
+        for line in self
+            .daemon
+            .ask("show route all where source = RTS_BGP")?
+            .lines()
+        {
             let first_word = line.split(' ').next().unwrap_or_default();
             if first_word.contains('/') {
                 routes.push(Route {
@@ -92,7 +71,8 @@ impl Daemon for Bird<'_> {
     fn refresh(&self) -> Result<()> {
         for session in self.router.sessions() {
             let (before, held) = (self.routes_received(&session)?, self.routes()?.len() as u64);
-            self.ask(&format!("reload in {}_session", session.family))?;
+            self.daemon
+                .ask(&format!("reload in {}_session", session.family))?;
             eventually(|| {
                 let again = self.routes_received(&session)?.saturating_sub(before);
                 ensure!(again >= held / 2, "a refresh brought only {again} routes");

@@ -1,80 +1,30 @@
-//! FRR as a peer, driven through its own socket: `vtysh` needs files that only root may read.
-
-use std::fs;
-use std::io::{BufRead, BufReader, Read, Write};
-use std::os::unix::net::UnixStream;
-use std::path::PathBuf;
-use std::time::Duration;
+//! FRR as a peer.
 
 use anyhow::{Context, Result, ensure};
 use rig::Rig;
-use serde_json::Value;
 
-use super::router::{Daemon, HOLD_TIME_S, Process, REFLECTOR_AS, Route, Router, Session};
+use super::router::{Daemon, HOLD_TIME_S, REFLECTOR_AS, Route, Router, Session};
 use super::words;
+use crate::daemon;
 use crate::patience::eventually;
 
 pub(super) struct Frr {
     router: Router,
-    socket: PathBuf,
-    _process: Process,
+    daemon: daemon::Frr,
 }
 
 impl Frr {
     pub(super) fn start(rig: &Rig, router: Router) -> Result<Self> {
-        let folder = router.folder(rig);
-        fs::write(folder.join("bgpd.conf"), configuration(&router))?;
-        let mut command = rig::frr_command(&folder.join("bgpd.conf"), &folder)?;
-        for session in router.sessions() {
-            command.arg(format!("--listenon={}", session.local));
-        }
-        let _process = router.spawn(rig, command)?;
-        let frr = Self {
-            router,
-            socket: folder.join("bgpd.vty"),
-            _process,
-        };
+        let own = router.sessions().map(|session| session.local);
+        let daemon = daemon::Frr::start(rig, &router.folder(rig), &configuration(&router), &own)?;
+        let frr = Self { router, daemon };
         eventually(|| frr.updates_received(&router.sessions()[1]))?;
         Ok(frr)
     }
 
-    /// Returns the answer to the last command. Each ends with three zeros and a status.
-    fn ask(&self, commands: &[String]) -> Result<Vec<u8>> {
-        let mut stream = BufReader::new(UnixStream::connect(&self.socket)?);
-        stream
-            .get_ref()
-            .set_read_timeout(Some(Duration::from_secs(10)))?;
-        let mut answer = Vec::new();
-        for command in ["enable"]
-            .into_iter()
-            .chain(commands.iter().map(String::as_str))
-        {
-            stream
-                .get_mut()
-                .write_all(format!("{command}\0").as_bytes())?;
-            answer.clear();
-            stream.read_until(0, &mut answer)?;
-            answer.pop();
-            let mut ending = [0; 3];
-            stream.read_exact(&mut ending)?;
-            ensure!(
-                ending[2] == 0,
-                "{command}: {}",
-                String::from_utf8_lossy(&answer)
-            );
-        }
-        Ok(answer)
-    }
-
-    fn show(&self, subject: &str) -> Result<Value> {
-        Ok(serde_json::from_slice(
-            &self.ask(&[format!("show bgp {subject} json")])?,
-        )?)
-    }
-
     fn updates_received(&self, session: &Session) -> Result<u64> {
         let address = session.reflector.to_string();
-        let status = self.show(&format!("neighbors {address}"))?;
+        let status = self.daemon.show(&format!("neighbors {address}"))?;
         let count = status[&address]["messageStats"]["updatesRecv"].as_u64();
         count.context("no such neighbour")
     }
@@ -93,15 +43,15 @@ impl Daemon for Frr {
                 commands.extend([format!("{verb} {prefix}"), "exit-address-family".into()]);
             }
         }
-        self.ask(&commands).map(drop)
+        self.daemon.ask(&commands).map(drop)
     }
 
     fn routes(&self) -> Result<Vec<Route>> {
         let mut routes = Vec::new();
         for Session { family, .. } in self.router.sessions() {
-            let table = self.show(&format!("{family} unicast"))?;
+            let table = self.daemon.show(&format!("{family} unicast"))?;
             for (prefix, _) in table["routes"].as_object().into_iter().flatten() {
-                let entry = self.show(&format!("{family} unicast {prefix}"))?;
+                let entry = self.daemon.show(&format!("{family} unicast {prefix}"))?;
                 let paths = entry["paths"].as_array().into_iter().flatten();
                 routes.extend(
                     paths
@@ -127,7 +77,8 @@ impl Daemon for Frr {
             let Session {
                 family, reflector, ..
             } = session;
-            self.ask(&[format!("clear bgp {family} unicast {reflector} soft in")])?;
+            self.daemon
+                .ask(&[format!("clear bgp {family} unicast {reflector} soft in")])?;
             eventually(|| {
                 ensure!(
                     self.updates_received(&session)? > before,

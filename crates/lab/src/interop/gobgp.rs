@@ -6,8 +6,9 @@ use anyhow::Result;
 use rig::Rig;
 use serde_json::Value;
 
-use super::router::{Daemon, HOLD_TIME_S, Process, REFLECTOR_AS, Route, Router, Session};
+use super::router::{Daemon, HOLD_TIME_S, REFLECTOR_AS, Route, Router, Session};
 use super::words;
+use crate::daemon::Process;
 use crate::patience::eventually;
 
 pub(super) struct GoBgp<'a> {
@@ -25,7 +26,7 @@ impl<'a> GoBgp<'a> {
             .args(["--pprof-disable", "--config-file"])
             .arg(config);
         command.arg(format!("--api-hosts=127.0.0.1:{}", api_port(&router)));
-        let _process = router.spawn(rig, command)?;
+        let _process = Process::spawn(rig, &router.folder(rig), command)?;
         let gobgp = Self {
             rig,
             router,

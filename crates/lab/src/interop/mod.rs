@@ -75,7 +75,7 @@ impl Run<'_> {
         self.phase("join", Self::change_routes)?;
         let sessions = eventually(|| self.connections_once_all_are_up())?;
         let outcome = self.later_phases();
-        let now = self.connections()?;
+        let now = connections(self.rig)?;
         for lost in sessions.difference(&now) {
             self.report.sessions_lost += 1;
             let detail = format!("the connection {lost} is gone");
@@ -162,22 +162,8 @@ impl Run<'_> {
         Ok(())
     }
 
-    /// The established BGP connections, as the routers' kernel lists them.
-    fn connections(&self) -> Result<BTreeSet<String>> {
-        let mut list = rig::tool("ss", "iproute2")?;
-        list.args([
-            "-Htn",
-            "state",
-            "established",
-            "( sport = :179 or dport = :179 )",
-        ]);
-        let rows = self.rig.peers().output(list, "")?;
-        let ends = |row: &str| Vec::from_iter(row.split_whitespace().skip(2)).join(" to ");
-        Ok(rows.lines().map(ends).collect())
-    }
-
     fn connections_once_all_are_up(&self) -> Result<BTreeSet<String>> {
-        let connections = self.connections()?;
+        let connections = connections(self.rig)?;
         let called = connections.iter().filter(|c| c.contains(":179 to")).count();
         ensure!(
             (called, connections.len()) == (self.daemons.len(), 2 * self.daemons.len()),
@@ -185,6 +171,20 @@ impl Run<'_> {
         );
         Ok(connections)
     }
+}
+
+/// The established BGP connections, as the routers' kernel lists them.
+pub(crate) fn connections(rig: &Rig) -> Result<BTreeSet<String>> {
+    let mut list = rig::tool("ss", "iproute2")?;
+    list.args([
+        "-Htn",
+        "state",
+        "established",
+        "( sport = :179 or dport = :179 )",
+    ]);
+    let rows = rig.peers().output(list, "")?;
+    let ends = |row: &str| Vec::from_iter(row.split_whitespace().skip(2)).join(" to ");
+    Ok(rows.lines().map(ends).collect())
 }
 
 /// A string, a number or a list of them as plain words, and nothing as none.

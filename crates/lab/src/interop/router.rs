@@ -1,10 +1,9 @@
 //! The six routers: who they are, what they announce, and what the others should make of it.
 
 use std::fmt;
-use std::fs::{self, File};
+use std::fs;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::path::PathBuf;
-use std::process::{Child, Command, Stdio};
 
 use anyhow::Result;
 use rig::{Group, Peer, Policy, Rig, Role, SERVICE_V4, SERVICE_V6, Speaker};
@@ -83,15 +82,6 @@ impl Router {
 
     pub(super) fn folder(&self, rig: &Rig) -> PathBuf {
         rig.dir().join(format!("router{}", self.number))
-    }
-
-    pub(super) fn spawn(&self, rig: &Rig, mut command: Command) -> Result<Process> {
-        let log = File::create(self.folder(rig).join("log"))?;
-        command
-            .stdin(Stdio::null())
-            .stdout(log.try_clone()?)
-            .stderr(log);
-        Ok(Process(rig.peers().spawn(command)?))
     }
 
     /// The outside ASes need four bytes.
@@ -220,15 +210,5 @@ pub(super) fn reflector(routers: &[Router]) -> Speaker {
         groups: kinds.map(group).into(),
         peers: routers.iter().flat_map(peers).collect(),
         igp_costs: Vec::new(),
-    }
-}
-
-/// A daemon's process, ended when dropped.
-pub(super) struct Process(Child);
-
-impl Drop for Process {
-    fn drop(&mut self) {
-        let _ = self.0.kill();
-        let _ = self.0.wait();
     }
 }

@@ -34,6 +34,8 @@ pub(crate) struct Identity {
     pub(crate) dial: Option<SocketAddr>,
     /// Keeps the kernel from reading megabytes on behalf of a peer that is meant to be slow.
     pub(crate) small_buffer: bool,
+    /// The TCP-MD5 key of the connections that it opens.
+    pub(crate) password: Option<String>,
 }
 
 pub(super) struct Session {
@@ -87,6 +89,9 @@ impl Session {
         let socket = Socket::new(Domain::IPV4, Type::STREAM.nonblocking(), None)?;
         if self.identity.small_buffer {
             socket.set_recv_buffer_size(64 << 10)?;
+        }
+        if let Some(key) = &self.identity.password {
+            sys::sign(&socket, rig::SERVICE_V4, key)?;
         }
         socket.bind(&SocketAddr::from((self.identity.address, 0)).into())?;
         match socket.connect(&remote.into()) {

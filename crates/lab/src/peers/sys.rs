@@ -3,6 +3,7 @@
 #![allow(unsafe_code)]
 
 use std::io;
+use std::net::Ipv4Addr;
 use std::os::fd::AsRawFd;
 
 /// Microseconds on a clock that all processes of this machine share.
@@ -31,6 +32,26 @@ pub(super) fn unacknowledged(socket: &impl AsRawFd) -> io::Result<usize> {
     // SAFETY: this request writes one `int`, and `count` is one.
     match unsafe { libc::ioctl(socket.as_raw_fd(), libc::TIOCOUTQ, &mut count) } {
         0 => Ok(count as usize),
+        _ => Err(io::Error::last_os_error()),
+    }
+}
+
+/// Has the kernel sign and check all that a TCP socket exchanges with `remote` (RFC 2385).
+pub(crate) fn sign(socket: &impl AsRawFd, remote: Ipv4Addr, key: &str) -> io::Result<()> {
+    // The kernel's `tcp_md5sig`: a socket address in 128 bytes, the key's length at 130, the key at 136.
+    let mut request = [0_u8; 216];
+    request[..2].copy_from_slice(&(libc::AF_INET as u16).to_ne_bytes());
+    request[4..8].copy_from_slice(&remote.octets());
+    request[130..132].copy_from_slice(&(key.len() as u16).to_ne_bytes());
+    request[136..][..key.len()].copy_from_slice(key.as_bytes());
+    let (socket, bytes, length) = (
+        socket.as_raw_fd(),
+        request.as_ptr().cast(),
+        request.len() as u32,
+    );
+    // SAFETY: the kernel reads `length` bytes, and `request` has them.
+    match unsafe { libc::setsockopt(socket, libc::IPPROTO_TCP, libc::TCP_MD5SIG, bytes, length) } {
+        0 => Ok(()),
         _ => Err(io::Error::last_os_error()),
     }
 }

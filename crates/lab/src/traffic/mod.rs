@@ -46,6 +46,7 @@ pub(crate) fn run(args: &RunArgs, text: &str) -> Result<Report> {
     let mut scenario: Scenario = toml::from_str(text)?;
     scenario.nodes = args.nodes.unwrap_or(scenario.nodes);
     scenario.steering = args.steering.unwrap_or(scenario.steering);
+    scenario.signed = args.signed;
     scenario.peers.clients = args.clients.unwrap_or(scenario.peers.clients);
     for step in scenario.phases.iter().flat_map(|phase| &phase.steps) {
         if let Action::Replay { file, .. } = &step.action

@@ -21,6 +21,9 @@ pub(super) struct Scenario {
     pub(super) many_doors: bool,
     #[serde(default = "default_hold_time")]
     pub(super) hold_time: u16,
+    /// Set by `--signed`.
+    #[serde(skip)]
+    pub(super) signed: bool,
     /// Whether the border routers get addresses that all have one owner.
     #[serde(default)]
     pub(super) gather_border_routers: bool,

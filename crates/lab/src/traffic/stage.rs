@@ -27,6 +27,7 @@ pub(super) struct Stage {
     /// For each peer, the index of its host.
     seats: Vec<usize>,
     hold_time_s: u16,
+    password: Option<String>,
 }
 
 /// What has been spent since the start.
@@ -59,7 +60,13 @@ fn seats(peers: &[Peer], cores: usize) -> Vec<usize> {
 
 impl Stage {
     pub(super) fn start(scenario: &Scenario, target: Target, peers: &[Peer]) -> Result<Self> {
-        let speaker = reference::speaker(peers, scenario.hold_time);
+        let mut speaker = reference::speaker(peers, scenario.hold_time);
+        let password = scenario
+            .signed
+            .then(|| "every-session-is-signed".to_owned());
+        for group in &mut speaker.groups {
+            group.password.clone_from(&password);
+        }
         let racks = match scenario.steering {
             Steering::Link => 0,
             Steering::Routed => scenario.nodes.min(RACKS),
@@ -83,6 +90,7 @@ impl Stage {
             rig,
             seats,
             hold_time_s: scenario.hold_time,
+            password,
         };
         if target == Target::Limit {
             let mut limit = Hosts::start(count, stage.rig.namespace_of(0))?;
@@ -118,6 +126,7 @@ impl Stage {
             hold_time_s,
             dial: None,
             small_buffer: slow,
+            password: self.password.clone(),
         }
     }
 

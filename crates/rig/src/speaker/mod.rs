@@ -45,6 +45,8 @@ pub struct Group {
     pub igp_costs: Option<Vec<(IpAddr, u32)>>,
     /// ADD-PATH both ways, with this many paths sent. It is written only for Stratus.
     pub add_path: Option<usize>,
+    /// The TCP-MD5 key. Only Stratus is given it.
+    pub password: Option<String>,
 }
 
 /// What a peer is to the reflector.
@@ -130,6 +132,7 @@ impl Group {
             keep_next_hop: true,
             igp_costs: None,
             add_path: None,
+            password: None,
         }
     }
 
