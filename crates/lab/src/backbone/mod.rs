@@ -20,7 +20,7 @@ use rig::{Fault, FaultKind, NodeRef, Plan, Rig};
 use serde::Deserialize;
 
 use crate::capture::Capture;
-use crate::hostile::Peer;
+use crate::hostile::peer::Peer;
 use crate::interop::connections;
 use crate::patience::{PATIENCE, eventually};
 use crate::report::{PhaseReport, Report, Violation};

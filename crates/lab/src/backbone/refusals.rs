@@ -15,7 +15,7 @@ use super::cast::{DEAF, IMPOSTOR, NAMELESS, PASSWORD, REFLECTOR_AS, SEND_HOLD_TI
 use super::played;
 use crate::bgp;
 use crate::capture::Capture;
-use crate::hostile::{Call, Peer};
+use crate::hostile::peer::{Call, Peer};
 use crate::patience::eventually;
 use crate::peers::sign;
 

@@ -25,7 +25,7 @@ use crate::report::{PhaseReport, Report, Violation};
 use crate::{RunArgs, Target};
 use attacks::{Attack, Attacker};
 use cases::{CASES, Fate, Flaw, Sender};
-pub(crate) use peer::Peer;
+use peer::Peer;
 
 const REFLECTOR_AS: u32 = 65000;
 /// The witness, the source of routes, and a newcomer for each attack.
