@@ -43,6 +43,7 @@ pub struct Worker {
     pub(crate) ends: Ends,
     pub(crate) pipeline: Option<Pipeline>,
     announcer: Announcer,
+    prepared: Option<Arc<Config>>,
     lease: Option<Instant>,
     peer_link_up: bool,
     next_progress: Instant,
@@ -73,6 +74,7 @@ impl Worker {
             },
             pipeline: None,
             announcer: Announcer::default(),
+            prepared: None,
             lease: None,
             peer_link_up: true,
             next_progress: now,
@@ -139,15 +141,30 @@ impl Worker {
         self.ends.feeder.mesh.reset();
     }
 
-    fn handle_map(&mut self, map: Arc<Map>, now: Instant) {
-        self.ends.decisions.push(Entry::Other(map.version));
-        let config = match self.pipeline.as_ref().map(|pipeline| &pipeline.view) {
-            Some(old) if old.map.settings == map.settings => old.config.clone(),
-            _ => {
+    /// Hands over a configuration that the log is about to bring. A long one takes far more than a
+    /// step to parse, so it is best done on another thread beforehand.
+    pub fn prepare(&mut self, config: Arc<Config>) {
+        self.prepared = Some(config);
+    }
+
+    fn config_of(&mut self, map: &Map) -> Arc<Config> {
+        let fits = |config: &Config| config.text() == map.settings.text;
+        if let Some(Pipeline { view, .. }) = &self.pipeline
+            && (view.map.settings == map.settings || fits(&view.config))
+        {
+            return view.config.clone();
+        }
+        self.prepared
+            .take_if(|config| fits(config))
+            .unwrap_or_else(|| {
                 let parsed = Config::parse(&map.settings.text);
                 Arc::new(parsed.expect("only a checked configuration enters the log"))
-            }
-        };
+            })
+    }
+
+    fn handle_map(&mut self, map: Arc<Map>, now: Instant) {
+        self.ends.decisions.push(Entry::Other(map.version));
+        let config = self.config_of(&map);
         self.announcer.follow(&self.setup.name, &map, &config, now);
         let view = View {
             me: self.me,

@@ -20,6 +20,9 @@ use crate::worker::Worker;
 pub(crate) use diary::Diary;
 pub use reports::*;
 
+/// A full table's shard takes too long to copy in one go.
+pub const PARTS: u32 = 4;
+
 impl Worker {
     /// Tells the worker the time since 1970. It only dates sessions; nothing else depends on it.
     pub fn set_wall_clock(&mut self, unix_time: Duration, now: Instant) {
@@ -105,14 +108,13 @@ impl Worker {
         }
     }
 
-    /// One shard's decisions, for [`rib::Decision`], unless this node is still copying its table.
-    pub fn decisions(&self, shard: ShardId) -> Option<Vec<(Prefix, Vec<u8>)>> {
-        let decisions = self.whole_table()?.shard(shard);
-        Some(
-            decisions
-                .map(|(p, made)| (p, made.bytes().to_vec()))
-                .collect(),
-        )
+    /// The decisions in one of a shard's [`PARTS`], for [`rib::Decision`], unless this node is
+    /// still copying its table.
+    pub fn decisions(&self, shard: ShardId, part: u32) -> Option<Vec<(Prefix, Vec<u8>)>> {
+        let all = self.whole_table()?.shard(shard);
+        let in_part = all.filter(|(prefix, _)| prefix.bits().count_ones() % PARTS == part);
+        let copies = in_part.map(|(prefix, made)| (prefix, made.bytes().to_vec()));
+        Some(copies.collect())
     }
 
     /// The longest prefix that covers `prefix` and has a best path.

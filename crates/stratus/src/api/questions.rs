@@ -19,9 +19,10 @@ use crate::handle::Handle;
 
 /// How long an answer about all nodes waits for one that has just died.
 const PATIENCE: Duration = Duration::from_secs(1);
+const PARSING_PATIENCE: Duration = Duration::from_secs(3);
 
 /// New kinds go at the end, so that nodes of different releases still understand each other.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub(super) enum Question {
     Stats,
     Peers,
@@ -29,8 +30,12 @@ pub(super) enum Question {
     Received(IpAddr, u16),
     Offers(Prefix),
     Explain(Prefix),
-    Events { after: u64 },
+    Events {
+        after: u64,
+    },
     Clear(IpAddr, String),
+    /// Answered with the reason, if the node cannot use this configuration.
+    Prepare(String),
 }
 
 /// Answers [`Handle::ask`]. The answer is empty if the question could not be answered.
@@ -54,6 +59,11 @@ pub(crate) async fn answer(handle: &Handle, question: Bytes) -> Bytes {
         Question::Events { after } => call(handle, move |w, now| w.events(after, now)).await,
         Question::Clear(peer, text) => {
             call(handle, move |worker, now| worker.clear(peer, &text, now)).await
+        }
+        Question::Prepare(text) => {
+            let parsed = config::Config::parse(&text).map_err(|error| error.to_string());
+            let parsed = parsed.map(std::sync::Arc::new);
+            call(handle, |worker, _| parsed.map(|c| worker.prepare(c)).err()).await
         }
     }
 }
@@ -80,10 +90,14 @@ impl Api {
         node: NodeId,
         question: Question,
     ) -> Result<T, Failure> {
+        let patience = match question {
+            Question::Prepare(_) => PARSING_PATIENCE,
+            _ => PATIENCE,
+        };
         let exchange = async {
             let question = postcard::to_stdvec(&question).ok()?;
             let answer = self.handle.ask(node, question.into());
-            let answer = tokio::time::timeout(PATIENCE, answer).await.ok()?.ok()?;
+            let answer = tokio::time::timeout(patience, answer).await.ok()?.ok()?;
             postcard::from_bytes(&answer).ok()
         };
         let silent = || format!("{} did not answer; try again", name_of(map, node));

@@ -67,11 +67,15 @@ impl Api {
     }
 
     async fn decisions(&self, shard: ShardId) -> Result<Vec<Decided>, Failure> {
-        let routes = self
-            .handle
-            .on_worker(move |worker, _| worker.decisions(shard));
-        let unready = "this node is still copying the table; ask another";
-        routes.await?.ok_or_else(|| Failure::unavailable(unready))
+        let unready = || Failure::unavailable("this node is still copying the table; ask another");
+        let mut routes = Vec::new();
+        for part in 0..node::inspect::PARTS {
+            let read = self
+                .handle
+                .on_worker(move |worker, _| worker.decisions(shard, part));
+            routes.extend(read.await?.ok_or_else(unready)?);
+        }
+        Ok(routes)
     }
 
     async fn received(

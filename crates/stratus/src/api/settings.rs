@@ -16,7 +16,8 @@ use tracing::warn;
 
 use super::history::History;
 use super::model::{ConfigQuery, ConfigText, Farewell, Outcome, Proposal, Revision, Source};
-use super::{Api, Failure, Reply, WATCH_INTERVAL, lock, unix_time};
+use super::questions::Question;
+use super::{Api, Failure, Reply, WATCH_INTERVAL, lock, name_of, unix_time};
 
 const LONGEST_COMMENT: usize = 200;
 
@@ -81,6 +82,20 @@ impl Api {
         self.running(&self.view().await?.map)
     }
 
+    /// Has every node parse `new` away from its worker. A node of an older release may refuse it,
+    /// which is better now than once it is in the log.
+    async fn prepare_all(&self, new: &Config) -> Result<(), Failure> {
+        let map = self.view().await?.map;
+        let question = |_| Question::Prepare(new.text().to_owned());
+        let poll = self.ask_all::<Option<String>>(&map, question).await;
+        poll.answers.into_iter().try_for_each(|(node, refusal)| {
+            let Some(reason) = refusal else { return Ok(()) };
+            let node = name_of(&map, node);
+            let error = format!("{node} refuses this, and may need an upgrade: {reason}");
+            Err(Failure::conflict(error))
+        })
+    }
+
     /// Returns once a majority has `new` on disk.
     async fn replace(
         &self,
@@ -92,6 +107,7 @@ impl Api {
         if new.nodes.is_empty() {
             return Err(Failure::invalid("the configuration has no [[node]]"));
         }
+        self.prepare_all(new).await?;
         let (now, text) = (unix_time().as_secs(), old.config.text());
         let mut history = old.history.after(old.version, text, now, comment);
         history.confirm_within_s = confirm_within_s;

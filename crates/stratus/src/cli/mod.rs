@@ -188,6 +188,11 @@ async fn peer(api: &Connection, what: Peer) -> anyhow::Result<()> {
 async fn node(api: &Connection, what: Node) -> anyhow::Result<()> {
     match what {
         Node::Drain { name } => {
+            let nodes = api.get("/v1/cluster").fetch::<Cluster>().await?.nodes;
+            let elsewhere = nodes
+                .iter()
+                .any(|node| node.name != name && node.state == "up");
+            anyhow::ensure!(elsewhere, "no other node is up to take the work of {name}");
             let _: Cluster = api.post(format!("/v1/nodes/{name}/drain")).fetch().await?;
             let drained = |state: Option<&str>| matches!(state, Some("drained" | "down"));
             let cluster = await_state(api, &name, drained).await?;
