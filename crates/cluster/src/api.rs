@@ -119,6 +119,8 @@ pub struct Progress {
     pub waiting_for: Vec<NodeId>,
     /// Whether its peer-facing interface is up.
     pub peer_link_up: bool,
+    /// Whether a gateway answers on it. This counts against a node only while another's does.
+    pub hears_gateway: bool,
 }
 
 /// What an operator can ask for.

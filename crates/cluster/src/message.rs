@@ -98,6 +98,7 @@ pub(crate) struct Ack {
     pub(crate) vouched: bool,
     pub(crate) table_complete: bool,
     pub(crate) peer_link_up: bool,
+    pub(crate) hears_gateway: bool,
     pub(crate) oldest_cursor: Option<Index>,
     /// Nodes whose hellos do not arrive.
     pub(crate) unheard: Vec<NodeId>,

@@ -67,6 +67,7 @@ fn run(seed: u64) -> usize {
             applied: Index(u64::MAX),
             table_complete: true,
             peer_link_up: true,
+            hears_gateway: true,
             ..Progress::default()
         };
         member.handle_request(Request::Progress(progress), now);

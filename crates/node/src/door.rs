@@ -134,9 +134,14 @@ impl Door {
             .or_else(|| self.outgoing.pop_front())
     }
 
-    /// Drops what may not be sent. To TCP that is ordinary loss.
-    pub(crate) fn discard(&mut self) {
+    /// Drops what may not be sent, which to TCP is ordinary loss, and goes on testing the link.
+    pub(crate) fn poll_without_lease(&mut self, now: Instant) -> Option<Frame> {
         self.outgoing.clear();
+        self.port.poll_question(now)
+    }
+
+    pub(crate) fn hears_gateway(&self) -> bool {
+        self.port.hears_gateway()
     }
 
     pub(crate) fn deadline(&self) -> Option<Instant> {

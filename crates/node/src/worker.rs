@@ -274,6 +274,7 @@ impl Worker {
             oldest_cursor: pipeline.and_then(|pipeline| pipeline.oldest_cursor),
             waiting_for,
             peer_link_up: self.peer_link_up && self.announcer.hears_routers(now),
+            hears_gateway: pipeline.is_some_and(|pipeline| pipeline.door.hears_gateway()),
         }
     }
 
@@ -313,13 +314,13 @@ impl Worker {
         self.ends.requests.pop_front()
     }
 
-    /// The next frame for the peer-facing link. There is none without a lease, so `now` must be fresh.
+    /// The next frame for the peer-facing link. Without a lease only the gateways are asked for, so
+    /// `now` must be fresh.
     pub fn poll_packet(&mut self, now: Instant) -> Option<wire::Frame> {
         let leased = self.is_leased(now);
         let door = &mut self.pipeline.as_mut()?.door;
         if !leased {
-            door.discard();
-            return None;
+            return door.poll_without_lease(now);
         }
         door.poll_frame(now)
     }

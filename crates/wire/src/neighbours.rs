@@ -1,9 +1,10 @@
 //! Which MAC a packet for a peer goes to.
 //!
 //! A node may inherit sessions at any moment, so it resolves the gateways from the start and keeps
-//! asking. Peers on the link itself are learned from their own broadcasts, and asked for on first
-//! use. An entry never expires: an old answer is likelier to work than none, and is used while we
-//! ask again. Nothing is learned from TCP frames, whose source may be a node that handed them on.
+//! asking, which also tests its link both ways. Peers on the link itself are learned from their own
+//! broadcasts, and asked for on first use. An entry never expires: an old answer is likelier to work
+//! than none, and is used while we ask again. Nothing is learned from TCP frames, whose source may be
+//! a node that handed them on.
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
@@ -14,6 +15,13 @@ use ipnet::IpNet;
 use crate::frame::Mac;
 
 const MAX_ON_LINK: usize = 16_384;
+/// How long a gateway is left alone after an answer, and how soon a question is repeated.
+const GATEWAY_REFRESH: Duration = Duration::from_millis(150);
+const GATEWAY_RETRY: Duration = Duration::from_millis(50);
+/// After this many questions without an answer, the gateway's MAC may have changed.
+const BROADCAST_AFTER: u8 = 3;
+/// After this many it is silent. Questions are counted, not time, so our own pauses prove nothing.
+const SILENT_AFTER: u8 = 8;
 const UNANSWERED_GAP: Duration = Duration::from_millis(100);
 const REFRESH: Duration = Duration::from_secs(2);
 /// Longer, because there may be thousands, and each question is a broadcast.
@@ -51,9 +59,16 @@ impl Entry {
     }
 }
 
+#[derive(Clone, Copy, Debug)]
+struct Gateway {
+    address: IpAddr,
+    entry: Entry,
+    unanswered: u8,
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct Neighbours {
-    gateways: Vec<(IpAddr, Entry)>,
+    gateways: Vec<Gateway>,
     on_link: Vec<IpNet>,
     peers: BTreeMap<IpAddr, Entry>,
 }
@@ -61,15 +76,15 @@ pub(crate) struct Neighbours {
 impl Neighbours {
     /// Keeps what is known of the neighbours that remain.
     pub(crate) fn configure(&mut self, gateways: &[IpAddr], on_link: Vec<IpNet>) {
-        let known = |address| self.gateways.iter().find(|(old, _)| *old == address);
-        self.gateways = gateways
-            .iter()
-            .map(|address| {
-                known(*address)
-                    .copied()
-                    .unwrap_or((*address, Entry::default()))
+        let gateway = |&address| {
+            let known = self.gateways.iter().find(|old| old.address == address);
+            known.copied().unwrap_or(Gateway {
+                address,
+                entry: Entry::default(),
+                unanswered: SILENT_AFTER,
             })
-            .collect();
+        };
+        self.gateways = gateways.iter().map(gateway).collect();
         self.peers
             .retain(|peer, _| on_link.iter().any(|net| net.contains(peer)));
         self.on_link = on_link;
@@ -79,7 +94,8 @@ impl Neighbours {
         self.on_link.iter().any(|net| net.contains(&address))
     }
 
-    pub(crate) fn learn(&mut self, address: IpAddr, mac: Mac, now: Instant) {
+    pub(crate) fn learn(&mut self, heard: Discovery, now: Instant) {
+        let Discovery { mac, address, .. } = heard;
         if mac.is_multicast() || address.is_unspecified() {
             return;
         }
@@ -87,12 +103,12 @@ impl Neighbours {
             mac: Some(mac),
             ask_at: Some(now + refresh),
         };
-        if let Some((_, entry)) = self
-            .gateways
-            .iter_mut()
-            .find(|(gateway, _)| *gateway == address)
-        {
-            *entry = fresh(REFRESH);
+        if let Some(gateway) = self.gateways.iter_mut().find(|it| it.address == address) {
+            gateway.entry.mac = Some(mac);
+            // Its own questions do not show that it hears us.
+            if heard.asks_for.is_none() {
+                (gateway.entry, gateway.unanswered) = (fresh(GATEWAY_REFRESH), 0);
+            }
         }
         // Hearsay never pushes out an entry, so a flood of it cannot cut off a live session.
         let has_room = self.peers.len() < MAX_ON_LINK || self.peers.contains_key(&address);
@@ -107,8 +123,8 @@ impl Neighbours {
             let gateway = self
                 .gateways
                 .iter()
-                .find(|(gateway, _)| gateway.is_ipv4() == peer.is_ipv4());
-            return (gateway.and_then(|(_, entry)| entry.mac), false);
+                .find(|gateway| gateway.address.is_ipv4() == peer.is_ipv4());
+            return (gateway.and_then(|gateway| gateway.entry.mac), false);
         }
         if self.peers.len() >= MAX_ON_LINK && !self.peers.contains_key(&peer) {
             self.make_room();
@@ -128,17 +144,28 @@ impl Neighbours {
         }
     }
 
-    /// A gateway that is due to be asked for.
-    pub(crate) fn poll_question(&mut self, now: Instant) -> Option<IpAddr> {
-        self.gateways
-            .iter_mut()
-            .find_map(|(address, entry)| entry.take_question(now).then_some(*address))
+    /// A gateway that is due to be asked for, and its MAC if nobody else need be disturbed.
+    pub(crate) fn poll_question(&mut self, now: Instant) -> Option<(IpAddr, Option<Mac>)> {
+        let is_due = |gateway: &&mut Gateway| gateway.entry.ask_at.is_none_or(|at| now >= at);
+        let gateway = self.gateways.iter_mut().find(is_due)?;
+        let (gap, mac) = match gateway.unanswered {
+            ..BROADCAST_AFTER => (GATEWAY_RETRY, gateway.entry.mac),
+            BROADCAST_AFTER..SILENT_AFTER => (GATEWAY_RETRY, None),
+            SILENT_AFTER.. => (UNANSWERED_GAP, None),
+        };
+        gateway.entry.ask_at = Some(now + gap);
+        gateway.unanswered = gateway.unanswered.saturating_add(1);
+        Some((gateway.address, mac))
+    }
+
+    pub(crate) fn hears_gateway(&self) -> bool {
+        self.gateways.iter().any(|it| it.unanswered < SILENT_AFTER)
     }
 
     pub(crate) fn deadline(&self) -> Option<Instant> {
         self.gateways
             .iter()
-            .filter_map(|(_, entry)| entry.ask_at)
+            .filter_map(|gateway| gateway.entry.ask_at)
             .min()
     }
 }
@@ -147,18 +174,50 @@ impl Neighbours {
 mod tests {
     use super::*;
 
+    fn answer(address: IpAddr, mac: Mac) -> Discovery {
+        Discovery {
+            mac,
+            address,
+            asks_for: None,
+        }
+    }
+
+    #[test]
+    fn a_gateway_that_only_asks_is_silent_within_half_a_second() {
+        let (start, mac) = (Instant::now(), Mac([2; 6]));
+        let gateway = IpAddr::from([10, 0, 0, 1]);
+        let question = Discovery {
+            asks_for: Some(IpAddr::from([10, 0, 0, 2])),
+            ..answer(gateway, mac)
+        };
+        let mut neighbours = Neighbours::default();
+        neighbours.configure(&[gateway], Vec::new());
+        assert!(!neighbours.hears_gateway());
+        neighbours.learn(answer(gateway, mac), start);
+        let (mut now, mut asked_at) = (start, Vec::new());
+        while neighbours.hears_gateway() {
+            now = neighbours.deadline().unwrap();
+            asked_at.push(neighbours.poll_question(now).unwrap().1);
+            neighbours.learn(question, now);
+        }
+        assert_eq!(now - start, Duration::from_millis(500));
+        assert_eq!((asked_at[0], asked_at[7]), (Some(mac), None));
+        neighbours.learn(answer(gateway, mac), now);
+        assert!(neighbours.hears_gateway());
+    }
+
     #[test]
     fn a_flood_of_strangers_stays_bounded_and_spares_known_peers() {
         let (now, mac) = (Instant::now(), Mac([2; 6]));
         let host = |n: u32| IpAddr::from((0x0a00_0000 + n).to_be_bytes());
         let mut neighbours = Neighbours::default();
         neighbours.configure(&[], vec!["10.0.0.0/8".parse().unwrap()]);
-        neighbours.learn(host(1), mac, now);
+        neighbours.learn(answer(host(1), mac), now);
         for n in 2..50_000 {
             assert_eq!(neighbours.route(host(n), now), (None, true));
         }
         for n in 50_000..100_000 {
-            neighbours.learn(host(n), Mac([4; 6]), now);
+            neighbours.learn(answer(host(n), Mac([4; 6])), now);
         }
         assert_eq!(neighbours.peers.len(), MAX_ON_LINK);
         assert_eq!(neighbours.route(host(1), now), (Some(mac), false));

@@ -60,8 +60,7 @@ pub enum Inbound<'a> {
 /// One node's attachment to the link.
 ///
 /// After any call that changes it, call [`poll_frame`](Self::poll_frame) until it returns `None`.
-/// A node that must fall silent gives up its doors and goes on polling: what it then sends claims
-/// nothing, and keeps the gateways resolved for when it is needed again.
+/// A node that must fall silent calls [`poll_question`](Self::poll_question) instead.
 #[derive(Debug)]
 pub struct Port {
     mac: Mac,
@@ -159,7 +158,7 @@ impl Port {
     }
 
     fn handle_discovery(&mut self, heard: Discovery, now: Instant) {
-        self.neighbours.learn(heard.address, heard.mac, now);
+        self.neighbours.learn(heard, now);
         // An announcement is a question about oneself. Its sender may be the door's new holder.
         let Some(target) = heard.asks_for.filter(|target| *target != heard.address) else {
             return;
@@ -239,10 +238,23 @@ impl Port {
                 IpAddr::V6(door) => ndp::announcement(self.mac, door),
             });
         }
-        if let Some(gateway) = self.neighbours.poll_question(now) {
-            return Some(self.probe(gateway));
-        }
-        self.answers.pop_front()
+        self.poll_question(now).or_else(|| self.answers.pop_front())
+    }
+
+    /// Like [`Self::poll_frame`], for a node that must be silent: only questions for the gateways,
+    /// which claim nothing.
+    pub fn poll_question(&mut self, now: Instant) -> Option<Frame> {
+        let (gateway, mac) = self.neighbours.poll_question(now)?;
+        let probe = self.probe(gateway);
+        Some(match mac {
+            Some(mac) => self.hand_on(&probe.head, mac),
+            None => probe,
+        })
+    }
+
+    /// Whether a gateway has answered lately. If not, either it or this node's link is down.
+    pub fn hears_gateway(&self) -> bool {
+        self.neighbours.hears_gateway()
     }
 
     /// When [`Self::poll_frame`] must next be called, given that it has just returned `None`.

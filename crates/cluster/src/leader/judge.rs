@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use super::View;
+use super::followers::Follower;
 use crate::clock::{BEAT, Moment};
 use crate::ids::{Incarnation, Index, NodeId};
 use crate::map::Map;
@@ -26,6 +27,8 @@ const LAG: Duration = Duration::from_secs(2);
 const CAUGHT_UP: Duration = Duration::from_millis(300);
 /// Time for all complaints about a cut link to come in, so that the right end is chosen.
 const GRACE_FOR_CUT: Duration = Duration::from_millis(300);
+/// Nodes do not notice at the same moment that their gateway has gone, or is back.
+const GRACE_FOR_GATEWAY: Duration = Duration::from_millis(250);
 const GRACE_FOR_SLOW_ANSWER: Duration = Duration::from_secs(1);
 /// Weak evidence against several nodes is more likely to be load.
 const GRACE_FOR_SEVERAL: Duration = Duration::from_secs(2);
@@ -111,6 +114,7 @@ impl Judge {
                 && view.state.roster.voters.get(&node) == Some(&voter)
                 && self.has_caught_up(node, view)
                 && view.followers.ack(node).is_some_and(|ack| ack.peer_link_up)
+                && !is_deaf(node, view)
                 && !serving
                     .iter()
                     .any(|&other| is_unheard(other, node) || is_unheard(node, other));
@@ -198,19 +202,14 @@ impl Judge {
         let overdue = self.applied_before(LAG, view.local.now());
         let mut troubles = BTreeMap::new();
         for node in view.state.map.in_service() {
-            let reason = match view.followers.ack(node) {
-                Some(ack) if !ack.vouched => "its worker is stuck",
-                Some(ack) if !ack.peer_link_up => "its link to the peers is down",
-                Some(ack) if ack.taken < overdue => "it lags behind the log",
+            let (reason, grace) = match view.followers.ack(node) {
+                Some(ack) if !ack.vouched => ("its worker is stuck", BEAT),
+                Some(ack) if !ack.peer_link_up => ("its link to the peers is down", BEAT),
+                Some(ack) if ack.taken < overdue => ("it lags behind the log", BEAT),
+                _ if is_deaf(node, view) => ("its gateway does not answer it", GRACE_FOR_GATEWAY),
                 _ => continue,
             };
-            troubles.insert(
-                node,
-                Trouble {
-                    reason,
-                    grace: BEAT,
-                },
-            );
+            troubles.insert(node, Trouble { reason, grace });
         }
         blame_for_links(view, &mut troubles);
         troubles
@@ -271,6 +270,19 @@ fn silent(view: &View) -> Vec<NodeId> {
         );
     }
     quiet.into_iter().map(|(.., node)| node).collect()
+}
+
+/// Whether a node hears no gateway while another does. If none does, the fault is the router's.
+fn is_deaf(node: NodeId, view: &View) -> bool {
+    let hears = |follower: &Follower| {
+        let ack = follower.ack.as_ref();
+        view.local.now().since(follower.heard) < QUIET
+            && ack.is_some_and(|ack| ack.vouched && ack.hears_gateway)
+    };
+    view.followers
+        .ack(node)
+        .is_some_and(|ack| !ack.hears_gateway)
+        && view.followers.iter().any(|(_, follower)| hears(follower))
 }
 
 fn has_last_copies(map: &Map, nodes: &[NodeId]) -> bool {

@@ -289,6 +289,7 @@ impl Life {
                 && progress.table_complete
                 && progress.snapshot == self.snapshot,
             peer_link_up: progress.peer_link_up,
+            hears_gateway: progress.hears_gateway,
             oldest_cursor: progress.oldest_cursor,
             unheard: nodes
                 .filter(|&node| node != local.node && local.neighbours.present(node, now).is_none())

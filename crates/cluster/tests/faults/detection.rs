@@ -123,11 +123,27 @@ fn a_leader_that_cannot_hear_is_replaced() {
 }
 
 #[test]
+fn a_gateway_that_nobody_hears_is_no_evidence() {
+    let mut world = World::running(5, 2);
+    let mut nodes = world.followers();
+    nodes.push(world.leader());
+    for deaf in [true, false] {
+        for &node in &nodes {
+            world.process(node).worker.health.deaf = deaf;
+            world.run(ms(35));
+        }
+        world.run(ms(15_000));
+    }
+    assert_eq!(world.checker.tenures_ended, 0);
+}
+
+#[test]
 fn half_dead_nodes_leave_service_and_return() {
     type Sickness = fn(&mut crate::worker::Health);
-    let cases: [(Sickness, u64); 3] = [
+    let cases: [(Sickness, u64); 4] = [
         (|health| health.stuck = true, 1200),
         (|health| health.peer_link_down = true, 150),
+        (|health| health.deaf = true, 400),
         (|health| health.lagging = true, 2200),
     ];
     for (sicken, limit) in cases {

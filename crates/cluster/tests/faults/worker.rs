@@ -17,6 +17,7 @@ const SLOT_COPY: Duration = Duration::from_millis(10);
 pub(crate) struct Health {
     pub(crate) stuck: bool,
     pub(crate) peer_link_down: bool,
+    pub(crate) deaf: bool,
     /// It reports, but takes in no decisions.
     pub(crate) lagging: bool,
     pub(crate) copies_no_table: bool,
@@ -118,6 +119,7 @@ impl Worker {
             oldest_cursor: self.health.oldest_cursor,
             waiting_for: self.health.waiting_for.clone(),
             peer_link_up: !self.health.peer_link_down,
+            hears_gateway: !self.health.deaf,
         })];
         for (&(slot, epoch, joiner), due) in &mut self.joiners {
             if due.take_if(|due| now >= *due).is_some() {
