@@ -71,5 +71,8 @@ pub(crate) fn draw_attributes(peer: &Profile, family: Family, dice: &mut Dice) -
         attributes.local_pref = Some(dice.pick(&[90, 100, 100, 100, 110]));
     }
     attributes.communities = (1..dice.pick(&[1, 3, 30])).collect();
+    if peer.extras.varies {
+        crate::backbone::vary(&mut attributes, peer, dice);
+    }
     attributes
 }

@@ -6,6 +6,7 @@
 //! past the checkers in `check`, so a run either keeps every promise or stops at the first that
 //! breaks, and does the same again when given the same seed.
 
+mod backbone;
 mod check;
 mod ledger;
 mod machine;
@@ -28,6 +29,7 @@ use std::{
     time::Duration,
 };
 
+pub use backbone::BACKBONE_SEEDS;
 pub use check::Violation;
 pub use plan::{FIRST_ROUTED_SEED, SEEDS_WITH_PLACES};
 pub use trace::print_trace;

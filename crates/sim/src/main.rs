@@ -16,7 +16,8 @@ struct Options {
     /// packets, or a list such as `info,stratus_node=debug`.
     #[arg(long, default_value = "info")]
     log: Targets,
-    /// The first seed to run. From 1000000000 up, the steering is `routed`.
+    /// The first seed to run. From 600000000 up, peers sign and restart gracefully.
+    /// From 1000000000 up, the steering is `routed`.
     #[arg(long, default_value_t = 0)]
     first: u64,
     /// How many seeds to run.

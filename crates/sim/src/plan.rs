@@ -11,6 +11,7 @@ use std::{
 use bgp::Prefix;
 
 use crate::{
+    backbone::{BACKBONE_SEEDS, Extras},
     network::router,
     time::{Dice, micros},
 };
@@ -52,6 +53,7 @@ pub(crate) struct Profile {
     pub(crate) add_path: Option<usize>,
     pub(crate) receive_buffer: usize,
     pub(crate) segment_size: usize,
+    pub(crate) extras: Extras,
 }
 
 impl Profile {
@@ -80,6 +82,7 @@ impl Profile {
             add_path: None,
             receive_buffer: dice.pick(&[2_000, 8_000, 60_000, 60_000]),
             segment_size: dice.pick(&[100, 536, 1460, 1460]),
+            extras: Extras::default(),
         }
     }
 
@@ -99,7 +102,7 @@ impl Profile {
         if let Some(send) = self.add_path {
             keys += &format!("\nadd_path = {{ receive = true, send = {send} }}");
         }
-        keys
+        keys + &self.extras.group_keys()
     }
 
     /// The families in which its routes have path ids.
@@ -142,6 +145,7 @@ pub(crate) struct Plan {
     pub(crate) nodes: usize,
     zones: Option<usize>,
     pub(crate) routed: bool,
+    pub(crate) backbone: bool,
     /// The router's next hops.
     pub(crate) doors: Vec<Ipv4Addr>,
     wake_peers: bool,
@@ -178,6 +182,7 @@ impl Plan {
             nodes,
             zones: dice.percent(30).then_some(3),
             routed,
+            backbone: BACKBONE_SEEDS.contains(&seed),
             doors,
             wake_peers: dice.percent(80),
             latency: micros(dice.pick(&[30, 100, 1000])),
@@ -185,7 +190,10 @@ impl Plan {
             prefixes: (0..prefixes).map(prefix).collect(),
             revisions: vec![Revision::default()],
         };
-        if SEEDS_WITH_PLACES.contains(&seed) {
+        for peer in plan.peers.iter_mut().filter(|_| plan.backbone) {
+            peer.extras = Extras::draw(peer, dice);
+        }
+        if SEEDS_WITH_PLACES.contains(&seed) || (plan.backbone && dice.percent(25)) {
             plan.scatter(dice);
         }
         plan

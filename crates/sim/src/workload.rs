@@ -51,6 +51,9 @@ impl World {
             self.dice.pick(&sources),
             self.dice.within(0..self.peers.len()),
         );
+        if self.plan.backbone {
+            self.backbone_churn(source, anybody)?;
+        }
         let prefixes = self.draw_prefixes();
         match self.dice.within(0..400) {
             0..2 => self.leave(anybody)?,

@@ -306,6 +306,11 @@ impl World {
             return Ok(());
         };
         trace!("n{node} sends {packet}");
+        require!(
+            (packet.signed, packet.ttl) == (self.peers[peer].profile.extras.signs, u8::MAX),
+            "signatures",
+            "p{peer} would drop {packet:?}"
+        );
         if packet.syn {
             self.moments.push((Moment::Handshake, node));
         }

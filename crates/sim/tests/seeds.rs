@@ -1,6 +1,6 @@
 //! The seeds that every change must pass.
 
-use stratus_sim::{FIRST_ROUTED_SEED, SEEDS_WITH_PLACES, processors, run, run_all};
+use stratus_sim::{BACKBONE_SEEDS, FIRST_ROUTED_SEED, SEEDS_WITH_PLACES, processors, run, run_all};
 
 fn assert_all_pass(seeds: &[u64]) {
     let runs = run_all(seeds, processors(), |_| {});
@@ -22,6 +22,11 @@ fn routed_seeds_keep_every_promise() {
 #[test]
 fn places_and_path_ids_keep_every_promise() {
     assert_all_pass(&SEEDS_WITH_PLACES.take(300).collect::<Vec<_>>());
+}
+
+#[test]
+fn restarts_roles_and_signatures_keep_every_promise() {
+    assert_all_pass(&BACKBONE_SEEDS.take(300).collect::<Vec<_>>());
 }
 
 #[test]

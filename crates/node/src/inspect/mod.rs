@@ -63,6 +63,9 @@ impl Worker {
         if let Some(pipeline) = &self.pipeline {
             let export = pipeline.exports.exporter.stats();
             stats.copied_sessions = pipeline.slots.copied().count() as u64;
+            let owned = self.sessions().map(|session| &session.replica);
+            let replicas = owned.chain(pipeline.slots.copied());
+            stats.received_routes = replicas.map(|replica| replica.routes.len() as u64).sum();
             stats.paths = pipeline.decider.shards.path_count() as u64;
             stats.update_groups = export.groups as u64;
             stats.counters.unsendable_routes = export.unsendable_routes;

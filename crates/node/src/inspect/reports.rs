@@ -18,6 +18,8 @@ pub struct Stats {
     pub sessions: u64,
     /// Sessions that it copies for other owners.
     pub copied_sessions: u64,
+    /// Routes before policy, stale ones too, of the sessions that it owns or copies.
+    pub received_routes: u64,
     /// Paths in its shards.
     pub paths: u64,
     /// Prefixes in its decision table.

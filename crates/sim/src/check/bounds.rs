@@ -14,7 +14,7 @@ pub(crate) fn nothing_left(world: &World) -> Verdict {
             .as_ref()
             .map(|process| process.worker.stats(machine.instant(world.now)));
         let stats = stats.unwrap_or_default();
-        let routes = stats.paths + stats.prefixes;
+        let routes = stats.paths + stats.prefixes + stats.received_routes;
         require!(routes == 0, "I9", "n{node} still holds {stats:?}");
         owned += stats.sessions as usize;
         copied += stats.copied_sessions as usize;

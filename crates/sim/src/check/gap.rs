@@ -61,8 +61,11 @@ impl Gaps {
         }
     }
 
-    pub(super) fn forget(&mut self, peer: usize) {
+    pub(super) fn disconnected(&mut self, peer: usize) {
         self.unsaved.retain(|&(source, _), _| source != peer);
+    }
+
+    pub(super) fn forget(&mut self, peer: usize) {
         for paths in self.prefixes.values_mut() {
             paths.saved_by.remove(&peer);
         }

@@ -170,10 +170,16 @@ impl Checks {
         self.order.read(peer, nlri, None, &self.ledger)
     }
 
+    /// The cluster need no longer have any route of this peer.
+    pub(crate) fn routes_lost(&mut self, peer: usize) {
+        self.gap.forget(peer);
+        self.quiet.expected &= self.quiet.restarted != Some(peer);
+    }
+
     pub(crate) fn session_ended(&mut self, peer: usize) {
         self.stream.forget(peer);
         self.acks.forget(peer);
-        self.gap.forget(peer);
+        self.gap.disconnected(peer);
         self.order.forget(peer);
         self.minority.forget(peer);
     }

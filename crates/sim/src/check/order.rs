@@ -38,7 +38,9 @@ impl Order {
 
     /// Whether every best path goes to this peer.
     pub(super) fn sees_everything(&self, peer: usize) -> bool {
-        !self.peers[peer].source
+        let extended = |peer: &Profile| peer.extras.extended_messages;
+        let (peer, mut sources) = (&self.peers[peer], self.peers.iter().filter(|p| p.source));
+        !peer.source && (extended(peer) || !sources.any(extended))
     }
 
     pub(super) fn decided(&mut self, prefix: Prefix, chosen: Chosen, ledger: &Ledger) -> Verdict {
@@ -81,7 +83,10 @@ impl Order {
     ) -> Verdict {
         let decisions = self.decisions.get(&prefix).map_or(&[][..], Vec::as_slice);
         let position = self.positions.entry((peer, prefix)).or_default();
-        let visible = |version: &Version| is_sent(&self.peers, ledger[*version].source, peer);
+        let visible = |version: &Version| {
+            let path = &ledger[*version];
+            is_sent(&self.peers, path.source, &path.attributes, peer)
+        };
         let profile = &self.peers[peer];
         let sent = |chosen| {
             let mut paths = taken(chosen, profile).iter();

@@ -7,6 +7,8 @@ use crate::time::Time;
 pub(crate) struct Quiet {
     /// All tables were right and at rest when this was set, and there has been no input since.
     pub(crate) expected: bool,
+    /// This peer has restarted since, and so gets its table again.
+    pub(crate) restarted: Option<usize>,
     pub(crate) last_update: Time,
 }
 
@@ -14,7 +16,7 @@ impl Quiet {
     pub(crate) fn update(&mut self, peer: usize, now: Time) -> Verdict {
         self.last_update = now;
         require!(
-            !self.expected,
+            !self.expected || self.restarted == Some(peer),
             "P1",
             "p{peer} got an UPDATE although input is quiet"
         );

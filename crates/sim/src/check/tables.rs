@@ -6,6 +6,7 @@ use bgp::{Attributes, Prefix};
 
 use super::{Verdict, require};
 use crate::{
+    backbone::reference,
     ledger::Ledger,
     peer::{Peer, paths_to},
     plan::{ASN, Profile, Revision, Role, SERVICE},
@@ -20,8 +21,14 @@ struct Path<'a> {
 }
 
 /// Whether a best path from `source` goes to `peer` (RFC 4456, section 6).
-pub(super) fn is_sent(peers: &[Profile], source: usize, peer: usize) -> bool {
+pub(super) fn is_sent(
+    peers: &[Profile],
+    source: usize,
+    attributes: &Attributes,
+    peer: usize,
+) -> bool {
     source != peer
+        && !reference::is_withheld(attributes, &peers[source], &peers[peer])
         && [source, peer]
             .iter()
             .any(|&p| peers[p].role != Role::NonClient)
@@ -70,10 +77,12 @@ fn ranking<'a>(
     std::iter::from_fn(next).take(to.add_path.unwrap_or(1))
 }
 
-fn as_sent(path: &Path, to: Role, revision: &Revision) -> Attributes {
+fn as_sent(path: &Path, to: &Profile, revision: &Revision) -> Attributes {
     let mut attributes = path.attributes.clone();
+    let mark = reference::mark_as_sent(path.attributes, path.from, to);
+    reference::set_mark(&mut attributes, mark);
     attributes.communities.extend(revision.mark);
-    match (path.from.role, to) {
+    match (path.from.role, to.role) {
         (_, Role::External) => {
             attributes.as_path.prepend(ASN);
             (attributes.local_pref, attributes.med) = (None, None);
@@ -103,12 +112,13 @@ pub(crate) fn compare(
                 attributes: &ledger[version].attributes,
             })
         });
+        let paths = paths.filter(|path| !reference::is_leak(path.attributes, path.from));
         let paths: Vec<Path> = paths.collect();
         for (number, peer) in peers.iter().enumerate() {
             let sent = ranking(paths.clone(), &peer.profile, revision)
-                .filter(|path| is_sent(&profiles, path.source, number));
+                .filter(|path| is_sent(&profiles, path.source, path.attributes, number));
             let expected: Vec<_> = sent
-                .map(|path| as_sent(&path, peer.profile.role, revision))
+                .map(|path| as_sent(&path, &peer.profile, revision))
                 .collect();
             let held: Vec<_> = paths_to(prefix, &peer.table)
                 .map(|(_, held)| &**held)

@@ -7,12 +7,19 @@ use std::{
 
 use bytes::Bytes;
 use etherparse::{
-    IpNumber, NetSlice, PacketBuilder, SlicedPacket, TcpHeader, TcpOptionElement, TransportSlice,
+    IpNumber, NetSlice, PacketBuilder, SlicedPacket, TcpHeader, TcpOptionElement,
+    TcpOptionsIterator, TcpSlice, TransportSlice,
 };
+use md5::{Digest, Md5};
 
 pub(crate) type Mac = [u8; 6];
 pub(crate) const BROADCAST: Mac = [0xff; 6];
 
+/// The password of the peers that sign, and the TTL with which peers' packets arrive.
+pub(crate) const KEY: &str = "secret";
+pub(crate) const TTL: u8 = 63;
+
+const SIGNATURE_HEAD: [u8; 4] = [1, 1, 19, 18];
 const VNET_LEN: usize = 10;
 const ARP_HEAD: [u8; 8] = [0x08, 0x06, 0, 1, 0x08, 0, 6, 4];
 
@@ -27,6 +34,9 @@ pub(crate) struct Packet {
     pub(crate) fin: bool,
     pub(crate) rst: bool,
     pub(crate) window: u16,
+    pub(crate) ttl: u8,
+    /// It has the right signature.
+    pub(crate) signed: bool,
     pub(crate) options: Vec<TcpOptionElement>,
     pub(crate) payload: Bytes,
 }
@@ -42,6 +52,8 @@ impl Packet {
             fin: false,
             rst: false,
             window: 0,
+            ttl: TTL,
+            signed: false,
             options: Vec::new(),
             payload: Bytes::new(),
         }
@@ -52,9 +64,23 @@ impl Packet {
         (header.syn, header.fin, header.rst) = (self.syn, self.fin, self.rst);
         (header.ack, header.acknowledgment_number) = (self.ack.is_some(), self.ack.unwrap_or(0));
         header.set_options(&self.options).expect("few options");
+        if self.signed {
+            let own = header.options.as_slice().to_vec();
+            let options = |digest: [u8; 16]| [&SIGNATURE_HEAD[..], &digest, &own].concat();
+            header
+                .set_options_raw(&options([0; 16]))
+                .expect("few options");
+            let digest = signature(
+                *self.from.ip(),
+                *self.to.ip(),
+                &header.to_bytes(),
+                &self.payload,
+            );
+            header.set_options_raw(&options(digest)).expect("as many");
+        }
         let mut frame = vec![0; VNET_LEN];
         PacketBuilder::ethernet2(from, to)
-            .ipv4(self.from.ip().octets(), self.to.ip().octets(), 63)
+            .ipv4(self.from.ip().octets(), self.to.ip().octets(), self.ttl)
             .tcp_header(header)
             .write(&mut frame, &self.payload)
             .expect("a short payload");
@@ -76,6 +102,38 @@ impl Packet {
         parts.push(self);
         parts
     }
+}
+
+/// RFC 2385, section 2.0.
+fn signature(from: Ipv4Addr, to: Ipv4Addr, header: &[u8], payload: &[u8]) -> [u8; 16] {
+    let length = ((header.len() + payload.len()) as u16).to_be_bytes();
+    let pseudo_header = [&from.octets()[..], &to.octets(), &[0, 6], &length].concat();
+    let parts = [
+        &pseudo_header,
+        &header[..16],
+        &[0, 0],
+        &header[18..20],
+        payload,
+        KEY.as_bytes(),
+    ];
+    Md5::digest(parts.concat()).into()
+}
+
+fn is_signed(from: Ipv4Addr, to: Ipv4Addr, tcp: &TcpSlice) -> bool {
+    let given = tcp.options().strip_prefix(&SIGNATURE_HEAD);
+    given.is_some_and(|given| {
+        given.starts_with(&signature(from, to, tcp.header_slice(), tcp.payload()))
+    })
+}
+
+/// The options that follow the signature, if there is one.
+fn options(tcp: &TcpSlice) -> Vec<TcpOptionElement> {
+    let after_signature = tcp
+        .options()
+        .strip_prefix(&SIGNATURE_HEAD)
+        .and_then(|rest| rest.get(16..));
+    let options = TcpOptionsIterator::from_slice(after_signature.unwrap_or(tcp.options()));
+    options.map_while(Result::ok).collect()
 }
 
 impl fmt::Display for Packet {
@@ -159,7 +217,9 @@ pub(crate) fn parse(frame: &Bytes) -> Option<Contents> {
             fin: tcp.fin(),
             rst: tcp.rst(),
             window: tcp.window_size(),
-            options: tcp.options_iterator().map_while(Result::ok).collect(),
+            ttl: ip.header().ttl(),
+            signed: is_signed(from, to, &tcp),
+            options: options(&tcp),
             payload: frame.slice_ref(tcp.payload()),
         })),
         TransportSlice::Icmpv4(icmp) if icmp.type_u8() == 3 => {

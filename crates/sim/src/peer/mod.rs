@@ -1,6 +1,7 @@
 //! A simulated BGP router. It keeps one session with the cluster, makes another whenever that ends,
 //! and tells the checkers all that it writes and reads.
 
+mod restart;
 pub(crate) mod tcp;
 
 use std::{collections::BTreeMap, net::SocketAddrV4, rc::Rc, time::Duration};
@@ -12,12 +13,14 @@ use bgp::{
 use tracing::{debug, info};
 
 use crate::{
+    backbone::reference::is_leak,
     check::{Checks, Verdict, Violation},
     ledger::{Announcement, Version},
     network::frame::Packet,
     plan::{HOLD_TIME, Profile, Role, SERVICE},
     time::{Dice, Time, millis, seconds},
 };
+use restart::Markers;
 use tcp::{State, Tcp};
 
 const BGP_PORT: u16 = 179;
@@ -36,6 +39,7 @@ pub(crate) struct Surroundings<'a> {
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Farewell {
     Notification,
+    Fin,
     Reset,
     Silence,
 }
@@ -49,6 +53,7 @@ struct Session {
     parsed: usize,
     heard: Time,
     keepalive_at: Time,
+    markers: Markers,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -65,6 +70,10 @@ pub(crate) struct Peer {
     session: Option<Session>,
     connect_at: Time,
     last_port: u16,
+    /// It is restarting: until then it neither calls nor answers.
+    pub(crate) away_until: Time,
+    /// It has restarted gracefully, and until then the cluster must keep its routes.
+    kept_until: Option<Time>,
     /// Until then it reads nothing from an established session.
     pub(crate) stalled_until: Time,
     /// What it announces whenever it has a session.
@@ -81,6 +90,8 @@ impl Peer {
             session: None,
             connect_at: Time::ZERO,
             last_port: 30_000,
+            away_until: Time::ZERO,
+            kept_until: None,
             stalled_until: Time::ZERO,
             routes: BTreeMap::new(),
             table: BTreeMap::new(),
@@ -104,7 +115,12 @@ impl Peer {
             add_path_in: self.profile.add_path_families(),
             add_path_out: self.profile.add_path_families(),
             external: self.profile.role == Role::External,
-            ..Dialect::default()
+            extended_next_hop: true,
+            enhanced_refresh: self.profile.extras.enhanced_refresh,
+            max_message: match self.profile.extras.extended_messages {
+                true => bgp::MAX_EXTENDED_MESSAGE,
+                false => bgp::MAX_MESSAGE,
+            },
         }
     }
 
@@ -128,7 +144,17 @@ impl Peer {
             written: at.now,
             attributes,
         });
-        let attributes = at.checks.ledger[version].attributes.to_bytes();
+        self.send_version(version, prefixes, at);
+    }
+
+    fn send_version(&mut self, version: Version, prefixes: &[Prefix], at: &mut Surroundings) {
+        let Announcement {
+            attributes,
+            path_id,
+            ..
+        } = &at.checks.ledger[version];
+        let (leak, path_id) = (is_leak(attributes, &self.profile), *path_id);
+        let attributes = attributes.to_bytes();
         let nlri: Vec<Nlri> = prefixes
             .iter()
             .map(|&prefix| Nlri { prefix, path_id })
@@ -143,6 +169,9 @@ impl Peer {
                 self.number
             );
             at.checks.gap.announced(self.number, prefixes, end);
+        }
+        if leak {
+            at.checks.gap.withdrawn(self.number, prefixes);
         }
     }
 
@@ -186,8 +215,10 @@ impl Peer {
         };
         info!("p{} leaves by {farewell:?}", self.number);
         match farewell {
-            Farewell::Notification => {
-                tcp.write(&Notification::cease(Cease::Reset).encode());
+            Farewell::Notification | Farewell::Fin => {
+                if let Farewell::Notification = farewell {
+                    tcp.write(&Notification::cease(Cease::Reset).encode());
+                }
                 tcp.transmit(at.now, &mut at.out);
                 let mut fin = tcp.header();
                 fin.fin = true;
@@ -208,6 +239,9 @@ impl Peer {
         self.table.clear();
         self.connect_at = at.now + at.dice.duration(millis(1)..millis(600));
         at.checks.session_ended(self.number);
+        if self.kept_until.is_none() {
+            at.checks.routes_lost(self.number);
+        }
     }
 
     /// Ends a session that the peer would rather have kept.
@@ -228,6 +262,7 @@ impl Peer {
             parsed: 0,
             heard: now,
             keepalive_at: now,
+            markers: Markers::default(),
         });
     }
 
@@ -236,7 +271,7 @@ impl Peer {
         let established = self.heard().is_some();
         match &mut self.session {
             Some(session) if session.tcp.owns(packet) => session.tcp.handle(packet, at.now),
-            _ if calls && self.profile.listens && !established => {
+            _ if calls && self.profile.listens && !established && at.now >= self.away_until => {
                 self.forget(at);
                 self.begin(
                     Tcp::accept(packet, at.dice.any() as u32, &self.profile),
@@ -255,7 +290,9 @@ impl Peer {
 
     /// Does whatever is due, and says when to call again.
     pub(crate) fn step(&mut self, at: &mut Surroundings) -> Result<Time, Violation> {
-        if self.session.is_none() && !self.profile.listens && at.now >= self.connect_at {
+        self.run_restart_timers(at);
+        let connect_at = self.connect_at.max(self.away_until);
+        if self.session.is_none() && !self.profile.listens && at.now >= connect_at {
             self.last_port += 1;
             let local = SocketAddrV4::new(self.profile.address, self.last_port);
             let remote = SocketAddrV4::new(SERVICE, BGP_PORT);
@@ -270,11 +307,11 @@ impl Peer {
             self.lose(&reason, at)?;
         }
         let Some(session) = &mut self.session else {
-            return Ok(if self.profile.listens {
-                at.now + HOLD
-            } else {
-                self.connect_at
-            });
+            let next = match self.profile.listens {
+                true => at.now + HOLD,
+                false => self.connect_at.max(self.away_until),
+            };
+            return Ok(self.kept_until.map_or(next, |until| until.min(next)));
         };
         session.tcp.transmit(at.now, &mut at.out);
         let times = [session.tcp.resend_at, stalled.then_some(self.stalled_until)];
@@ -298,11 +335,9 @@ impl Peer {
                     hold_time: HOLD_TIME,
                     router_id: self.profile.address,
                     capabilities: Capabilities {
-                        enhanced_refresh: false,
-                        extended_message: false,
                         add_path_receive: self.profile.add_path_families(),
                         add_path_send: self.profile.add_path_families(),
-                        ..Capabilities::usual(Families::ALL)
+                        ..self.profile.extras.capabilities(self.kept_until.is_some())
                     },
                 };
                 session.tcp.write(&open.encode());
@@ -359,7 +394,16 @@ impl Peer {
                 (Message::Keepalive, Phase::Established) => {}
                 (Message::Update(update), Phase::Established) => {
                     let end = session.parsed;
+                    session.markers.has_read_update = true;
+                    for nlri in update.announced().flat_map(|(_, nlri)| nlri) {
+                        session.markers.stale.remove(nlri);
+                    }
                     self.take_update(update, end, at)?;
+                }
+                (Message::RouteRefresh(marker), Phase::Established)
+                    if marker.kind != RefreshKind::Request =>
+                {
+                    self.take_marker(marker)
                 }
                 _ => return Err(garbled(Notification::fsm_error(0))),
             }
@@ -371,14 +415,22 @@ impl Peer {
         if let Some(session) = &mut self.session {
             session.tcp.write(KEEPALIVE);
             session.phase = Phase::OpenConfirm;
+            // From here on the cluster may be established, and another loss be a second restart.
+            session.markers.resumes = self.kept_until.take().is_some();
         }
     }
 
     fn send_table(&mut self, at: &mut Surroundings) {
         info!("p{} is established", self.number);
-        self.repeat(&self.routes.clone(), at);
-        for family in Family::ALL {
-            self.write(&bgp::end_of_rib(family));
+        // A version stands for a path that has been there ever since.
+        let resumes = self.session.as_ref().is_some_and(|s| s.markers.resumes);
+        match resumes && !at.checks.sessions.may_be_lost {
+            true => self.resend(&Family::ALL, at),
+            false => self.repeat(&self.routes.clone(), at),
+        }
+        let end = self.write(&Family::ALL.map(bgp::end_of_rib).concat());
+        if let Some((session, end)) = self.session.as_mut().zip(end) {
+            session.markers.table_end = end;
         }
     }
 

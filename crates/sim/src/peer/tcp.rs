@@ -35,6 +35,7 @@ pub(crate) struct Tcp {
     local_isn: u32,
     remote_isn: u32,
     segment_size: usize,
+    signs: bool,
 
     written: Vec<u8>,
     acked: usize,
@@ -67,6 +68,7 @@ impl Tcp {
             local_isn: isn,
             remote_isn: 0,
             segment_size: peer.segment_size,
+            signs: peer.extras.signs,
             written: Vec::new(),
             acked: 0,
             next: 0,
@@ -115,6 +117,10 @@ impl Tcp {
     pub(super) fn write(&mut self, bytes: &[u8]) -> usize {
         self.written.extend_from_slice(bytes);
         self.written.len()
+    }
+
+    pub(super) fn has_delivered(&self, offset: usize) -> bool {
+        self.acked >= offset
     }
 
     pub(crate) fn all_acked(&self) -> bool {
@@ -271,6 +277,7 @@ impl Tcp {
         let mut packet = Packet::new(self.local, self.remote, number(self.next, self.local_isn));
         packet.ack = Some(number(self.received.len(), self.remote_isn));
         packet.window = self.room() as u16;
+        packet.signed = self.signs;
         if let Some((&start, _)) = self.ahead.first_key_value() {
             let reach = |end: usize, (&at, bytes): (&usize, &Bytes)| match at <= end {
                 true => end.max(at + bytes.len()),
@@ -297,7 +304,7 @@ fn number(offset: usize, isn: u32) -> u32 {
 /// The answer to a packet for which there is no connection.
 pub(super) fn refuse(packet: &Packet) -> Option<Packet> {
     let mut reset = Packet::new(packet.to, packet.from, packet.ack.unwrap_or(0));
-    reset.rst = true;
+    (reset.rst, reset.signed) = (true, packet.signed);
     reset.ack = packet.ack.is_none().then(|| packet.seq.wrapping_add(1));
     (!packet.rst).then_some(reset)
 }

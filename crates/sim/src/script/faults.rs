@@ -65,7 +65,7 @@ impl Script {
         Ok(())
     }
 
-    fn death(&mut self) -> Verdict {
+    pub(super) fn death(&mut self) -> Verdict {
         let node = self.aim()?;
         self.kill(node);
         self.wait(millis(5)..seconds(3))?;

@@ -62,6 +62,9 @@ impl Script {
         for _ in 0..self.dice.within(1..4) {
             self.round()?;
         }
+        if self.world.plan.backbone && self.dice.percent(20) {
+            self.outstay_restart_time()?;
+        }
         for source in self.world.sources() {
             self.world.withdraw_all(source)?;
             self.converge()?;
@@ -131,6 +134,10 @@ impl Script {
             self.come_to_rest()?;
             info!("input is quiet");
             self.world.checks.quiet.expected = true;
+            self.world.checks.quiet.restarted = None;
+            if self.world.plan.backbone {
+                self.world.repeat_quietly()?;
+            }
         } else {
             self.world.workload.pace = Some(millis(self.dice.pick(&[15, 50, 200])));
             self.wait(millis(10)..millis(500))?;
@@ -172,6 +179,23 @@ impl Script {
         info!("p{client} reads again");
         self.world
             .act(client, |peer, at| peer.stalled_until = at.now)
+    }
+
+    /// A source restarts and stays away. Its routes must go, though a node fails meanwhile.
+    fn outstay_restart_time(&mut self) -> Verdict {
+        let source = self.dice.pick(&self.world.sources());
+        if self.world.peers[source].profile.extras.graceful {
+            self.world
+                .restart(source, &[], seconds(900)..seconds(901))?;
+            self.wait(millis(1)..seconds(30))?;
+            if self.world.plan.nodes >= 3 {
+                self.death()?;
+            }
+            self.wait_until(|world| world.has_expired(source))?;
+            self.world
+                .act(source, |peer, at| peer.away_until = at.now)?;
+        }
+        self.converge()
     }
 
     fn wait(&mut self, range: std::ops::Range<Duration>) -> Verdict {

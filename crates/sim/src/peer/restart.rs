@@ -1,0 +1,133 @@
+//! A peer's graceful restarts (RFC 4724) and enhanced route refreshes (RFC 7313).
+
+use std::{collections::BTreeSet, time::Duration};
+
+use bgp::{Family, Nlri, Prefix, Refresh, RefreshKind};
+use tracing::info;
+
+use super::{Farewell, Peer, Surroundings};
+use crate::{
+    backbone::RESTART_TIME_S,
+    time::{Time, millis, seconds},
+};
+
+/// The checkers count on kept routes only this long, which leaves time to open a session.
+const SURELY_KEPT: Duration = seconds(RESTART_TIME_S as u64 - 5);
+
+/// What a session knows of restarts and refreshes.
+#[derive(Default)]
+pub(super) struct Markers {
+    /// Where our End-of-RIB ends, and whether the cluster has shown that it is established too.
+    pub(super) table_end: usize,
+    pub(super) has_read_update: bool,
+    /// The cluster had to keep our routes until this session.
+    pub(super) resumes: bool,
+    /// When we end the refresh that we have begun.
+    ending: Option<(Time, Family)>,
+    /// What the cluster has not sent again in its refresh.
+    pub(super) stale: BTreeSet<Nlri>,
+}
+
+impl Peer {
+    /// Loses its connection and the `forgotten` prefixes, and stays `away` for a while.
+    pub(crate) fn restart(&mut self, forgotten: &[Prefix], away: Duration, at: &mut Surroundings) {
+        let session = self.session.as_ref();
+        let Some(session) = session.filter(|_| self.profile.extras.graceful) else {
+            return;
+        };
+        // Before its End-of-RIB, this is a consecutive restart, and old routes may go.
+        let markers = &session.markers;
+        if markers.has_read_update && session.tcp.has_delivered(markers.table_end) {
+            self.kept_until = Some(at.now + SURELY_KEPT);
+        }
+        info!(
+            "p{} restarts for {away:?}, kept until {:?}",
+            self.number, self.kept_until
+        );
+        let farewell = at
+            .dice
+            .pick(&[Farewell::Fin, Farewell::Reset, Farewell::Silence]);
+        self.leave(farewell, at);
+        self.forget_routes(forgotten, at);
+        self.away_until = at.now + away;
+    }
+
+    fn forget_routes(&mut self, forgotten: &[Prefix], at: &mut Surroundings) {
+        let gone = BTreeSet::from_iter(forgotten);
+        self.routes.retain(|nlri, _| !gone.contains(&nlri.prefix));
+        at.checks.gap.withdrawn(self.number, forgotten);
+    }
+
+    /// Sends a family again without the `forgotten` prefixes. The end marker follows later.
+    pub(crate) fn refresh(&mut self, family: Family, forgotten: &[Prefix], at: &mut Surroundings) {
+        let able = self.profile.extras.enhanced_refresh && self.heard().is_some();
+        let Some(session) = self
+            .session
+            .as_mut()
+            .filter(|s| able && s.markers.ending.is_none())
+        else {
+            return;
+        };
+        info!("p{} sends {family} again", self.number);
+        let end = at.now + at.dice.duration(millis(1)..seconds(2));
+        session.markers.ending = Some((end, family));
+        self.write(&RefreshKind::Begin.encode(family));
+        let mut forgotten = forgotten.to_vec();
+        forgotten.retain(|prefix| prefix.family() == family);
+        self.forget_routes(&forgotten, at);
+        self.resend(&[family], at);
+    }
+
+    /// Sends its routes again as they are.
+    pub(super) fn resend(&mut self, families: &[Family], at: &mut Surroundings) {
+        let wanted = self
+            .routes
+            .iter()
+            .filter(|(nlri, _)| families.contains(&nlri.prefix.family()));
+        let mut routes: Vec<_> = wanted
+            .map(|(nlri, &version)| (version, nlri.prefix))
+            .collect();
+        routes.sort();
+        for alike in routes.chunk_by(|a, b| a.0 == b.0) {
+            let prefixes: Vec<_> = alike.iter().map(|&(_, prefix)| prefix).collect();
+            self.send_version(alike[0].0, &prefixes, at);
+        }
+    }
+
+    pub(super) fn run_restart_timers(&mut self, at: &mut Surroundings) {
+        if self.kept_until.take_if(|until| *until < at.now).is_some() {
+            at.checks.routes_lost(self.number);
+        }
+        let markers = self.session.as_mut().map(|session| &mut session.markers);
+        if let Some((_, family)) = markers.and_then(|m| m.ending.take_if(|end| end.0 <= at.now)) {
+            self.write(&RefreshKind::End.encode(family));
+        }
+    }
+
+    /// Drops at the end marker what did not come again. The tables then show if that was too much.
+    pub(super) fn take_marker(&mut self, Refresh { family, kind }: Refresh) {
+        let Some(session) = &mut self.session else {
+            return;
+        };
+        let of_family = |nlri: &Nlri| Some(nlri.prefix.family()) == family;
+        let stale = &mut session.markers.stale;
+        match kind {
+            RefreshKind::Begin => stale.extend(self.table.keys().copied().filter(of_family)),
+            _ => (stale.extract_if(.., of_family)).for_each(|nlri| _ = self.table.remove(&nlri)),
+        }
+    }
+
+    /// Somebody sends the very RST that would end its session, but unsigned or from too far.
+    pub(crate) fn suffer_forgery(&mut self, at: &mut Surroundings) {
+        let extras = self.profile.extras;
+        if let Some(tcp) = self.tcp().filter(|_| extras.signs || extras.ttl_security) {
+            let mut reset = tcp.header();
+            reset.rst = true;
+            match extras.signs && (!extras.ttl_security || at.dice.percent(50)) {
+                true => reset.signed = false,
+                false => reset.ttl -= 1,
+            }
+            at.out.push(reset);
+        }
+    }
+}
