@@ -90,6 +90,50 @@ bad_changes_are_refused() {
     refused 'nothing awaits' stratus config confirm
 }
 
+version() {
+    stratus config history | awk 'NR == 2 { print $1 }'
+}
+
+# Each pair is made against one version, on two nodes.
+of_two_changes_at_once_one_is_refused() {
+    local round node before asking
+    for round in 1 2 3 4 5; do
+        before=$(version) asking=()
+        for node in 1 13; do
+            { cat stratus.toml; echo "# round $round, node $node"; } >rival$node.toml
+            stratus --api 127.0.0.$node:7180 config apply rival$node.toml --if-version "$before" \
+                >rival$node.txt 2>&1 &
+            asking+=($!)
+        done
+        wait "${asking[@]}" || true
+        await 'is in force' cat rival1.txt rival13.txt
+        await "now at version $((before + 1))" cat rival1.txt rival13.txt
+    done
+}
+
+updates_received() {
+    birdc -s bird1.ctl show protocols all stratus | awk '/Import (updates|withdraws)/ { printf "%s ", $3 }'
+}
+
+a_change_of_policy_sends_only_what_differs() {
+    local updates withdrawals
+    read -r updates withdrawals <<<"$(updates_received)"
+    sed 's/^import = .*/&\nexport = "out"/; s/"65000:2"/&, "65000:3"/' stratus.toml >export.toml
+    cat >>export.toml <<'END'
+[policy.out]
+default = "accept"
+term = [{ match = { prefix = ["192.0.2.0/24"] }, then = { med = 7 } }]
+END
+    stratus config apply export.toml
+    sleep 1
+    sed -i 's/192.0.2.0/203.0.113.0/' export.toml
+    stratus config apply export.toml
+    await 'BGP.med: 7' birdc -s bird1.ctl show route protocol stratus all
+    await '^203.0.113.0/24 .* 200 +7 ' stratus show route --to 198.19.0.1
+    await "^$((updates + 1)) $withdrawals \$" updates_received
+    stratus config apply stratus.toml
+}
+
 a_rollback_outlives_the_node_that_promised_it() {
     start n1
     await '3 of 3 nodes up, .*, settled' stratus show cluster
@@ -107,7 +151,7 @@ a_refused_path_is_explained() {
     stratus config apply strict.toml
     await 'refused on import.* 198.19.0.2' stratus explain 203.0.113.0/24
     stratus config rollback
-    await "version $(stratus config history | awk 'NR == 2 { print $1 }') is in force" cat followed
+    await "version $(version) is in force" cat followed
     kill $follower
 }
 
@@ -136,6 +180,7 @@ grow_to_sixteen_and_back() {
         stratus node remove "m$n"
         kill "$(cat "m$n.pid")"
     done
+    stratus config show >stratus.toml
     await '3 of 3 nodes up, .*, settled' stratus show cluster
     await '2 sessions, 1 prefixes, 2 paths' stratus show summary
 }
@@ -159,17 +204,49 @@ only_the_named_peer_is_reset() {
     await '198.19.0.1 .* established' stratus show summary
 }
 
+a_peer_over_its_limit_is_cut_off() {
+    sed 's/^hold_time.*/&\nmax_prefixes = 1/' stratus.toml >limit.toml
+    stratus config apply limit.toml
+    sed -i 's|route 203.0.113.0/24 unreachable;|& route 192.0.2.0/24 unreachable;|' bird2.conf
+    birdc -s bird2.ctl configure
+    birdc -s bird2.ctl restart stratus
+    await 'Maximum number of prefixes' grep Received bird2.log
+    await 'Last error +sent .*prefixes' stratus show peer 198.19.0.2
+}
+
+a_password_is_never_shown() {
+    printf '[group.signed]\nrole = "client"\npassword = "hunter2"\n' | cat limit.toml - >secret.toml
+    { stratus config apply secret.toml && stratus config show && stratus config rollback; } >shown
+    await 'password = "<hidden>"' cat shown
+    refused '^$' grep hunter2 shown ./*.log
+}
+
 a_minority_says_so() {
     kill -KILL "$(cat n0.pid)" "$(cat n1.pid)"
     await 'not in touch with a majority' stratus --api 127.0.0.13:7180 show route
     await '^stratus_has_majority 0' curl -s 127.0.0.13:7180/metrics
 }
 
-for step in follow_the_tutorial sessions_never_fell look_at_routes_and_metrics \
-    the_page_works_in_a_browser bad_changes_are_refused \
-    a_rollback_outlives_the_node_that_promised_it a_refused_path_is_explained \
-    an_api_off_loopback_needs_a_token grow_to_sixteen_and_back idle_connections_shut_nobody_out \
-    sessions_never_fell only_the_named_peer_is_reset a_minority_says_so; do
+steps=(
+    follow_the_tutorial
+    sessions_never_fell
+    look_at_routes_and_metrics
+    the_page_works_in_a_browser
+    bad_changes_are_refused
+    of_two_changes_at_once_one_is_refused
+    a_change_of_policy_sends_only_what_differs
+    a_rollback_outlives_the_node_that_promised_it
+    a_refused_path_is_explained
+    an_api_off_loopback_needs_a_token
+    grow_to_sixteen_and_back
+    idle_connections_shut_nobody_out
+    sessions_never_fell
+    only_the_named_peer_is_reset
+    a_peer_over_its_limit_is_cut_off
+    a_password_is_never_shown
+    a_minority_says_so
+)
+for step in "${steps[@]}"; do
     echo "== $step"
     $step
 done
