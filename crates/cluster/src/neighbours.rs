@@ -80,6 +80,12 @@ impl Neighbours {
         Some((known, known.hello?))
     }
 
+    /// Whether its next hello is later than `patience` allows.
+    pub(crate) fn is_overdue(&self, node: NodeId, patience: Duration, now: Moment) -> bool {
+        self.present(node, now)
+            .is_none_or(|(known, _)| now.since(known.heard) >= HELLO_EVERY + patience)
+    }
+
     pub(crate) fn all_present(&self, now: Moment) -> impl Iterator<Item = (&Neighbour, Hello)> {
         self.known
             .keys()

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 
-use crate::{API_ADDRESS, Namespace};
+use crate::{API_ADDRESS, Namespace, Rig};
 
 const TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -31,13 +31,43 @@ pub(crate) struct PeerView {
     pub(crate) owner: Option<String>,
 }
 
-/// Returns the body of a successful answer. HTTP/1.0 ends it by closing, and never in chunks.
+#[derive(Debug, Deserialize)]
+struct ConfigView {
+    text: String,
+}
+
+impl Rig {
+    /// The configuration in force, as the running nodes each have it.
+    pub fn configurations(&self) -> Result<Vec<String>> {
+        let read = |node| {
+            let body = request(self.namespace_of(node), "GET", "/v1/config")?;
+            Ok(serde_json::from_str::<ConfigView>(&body)?.text)
+        };
+        self.running().into_iter().map(read).collect()
+    }
+
+    /// Replaces the configuration, and returns once the cluster has confirmed that.
+    pub fn apply_configuration(&self, text: &str) -> Result<()> {
+        let node = *self.running().first().context("no node is running")?;
+        let proposal = serde_json::json!({ "source": { "text": text } }).to_string();
+        send(self.namespace_of(node), "POST", "/v1/config", &proposal).map(drop)
+    }
+}
+
 pub(crate) fn request(node: &Namespace, method: &str, path: &str) -> Result<String> {
+    send(node, method, path, "")
+}
+
+/// Returns the body of a successful answer. HTTP/1.0 ends it by closing, and never in chunks.
+fn send(node: &Namespace, method: &str, path: &str, json: &str) -> Result<String> {
     let mut stream = node.run(|| TcpStream::connect_timeout(&API_ADDRESS, TIMEOUT))??;
     stream.set_read_timeout(Some(TIMEOUT))?;
-    let head =
-        format!("{method} {path} HTTP/1.0\r\nHost: {API_ADDRESS}\r\nContent-Length: 0\r\n\r\n");
-    stream.write_all(head.as_bytes())?;
+    let head = format!(
+        "{method} {path} HTTP/1.0\r\nHost: {API_ADDRESS}\r\nContent-Type: application/json\r\n\
+             Content-Length: {}\r\n\r\n",
+        json.len()
+    );
+    stream.write_all((head + json).as_bytes())?;
     let mut answer = String::new();
     stream.read_to_string(&mut answer)?;
     let (head, body) = answer.split_once("\r\n\r\n").context("no HTTP answer")?;

@@ -39,6 +39,8 @@ pub enum FaultKind {
     StaleRestart,
     /// A restart with every file on the disk damaged.
     CorruptRestart,
+    /// Nothing can be saved any more, until a restart with an empty or an old disk.
+    FillDisk,
     /// SIGTERM, and a new start once the process has left. Takes as long as the node's drain.
     TermRestart,
     /// Asks the cluster to move everything off the node.
@@ -61,7 +63,7 @@ pub enum FaultKind {
     Heal,
 }
 
-const KINDS: [(&str, FaultKind); 18] = [
+const KINDS: [(&str, FaultKind); 19] = [
     ("kill", FaultKind::Kill),
     ("kill-rack", FaultKind::KillRack),
     ("crash", FaultKind::Crash),
@@ -71,6 +73,7 @@ const KINDS: [(&str, FaultKind); 18] = [
     ("wipe-restart", FaultKind::WipeRestart),
     ("stale-restart", FaultKind::StaleRestart),
     ("corrupt-restart", FaultKind::CorruptRestart),
+    ("fill-disk", FaultKind::FillDisk),
     ("term-restart", FaultKind::TermRestart),
     ("drain", FaultKind::Drain),
     ("undrain", FaultKind::Undrain),

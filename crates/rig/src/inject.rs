@@ -9,7 +9,9 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use nix::sys::ptrace;
 use nix::sys::signal::Signal;
+use nix::sys::wait::{WaitPidFlag, waitpid};
 
 use crate::address::node_name;
 use crate::network::{Impairments, segment_port};
@@ -43,6 +45,7 @@ impl Rig {
             FaultKind::WipeRestart => self.restart(&nodes, Disk::wipe),
             FaultKind::StaleRestart => self.restart(&nodes, Disk::roll_back),
             FaultKind::CorruptRestart => self.restart(&nodes, Disk::corrupt),
+            FaultKind::FillDisk => self.each(&nodes, |node| node.disk.fill()),
             FaultKind::TermRestart => self.restart_gently(&nodes),
             FaultKind::Drain => self.order(&nodes, "drain"),
             FaultKind::Undrain => self.order(&nodes, "undrain"),
@@ -55,6 +58,16 @@ impl Rig {
             FaultKind::Heal => self.heal(),
         }?;
         Ok(Applied { at, nodes })
+    }
+
+    /// Stops one thread of a node for `span`, as a debugger would, while the others run on.
+    pub fn stop_thread(&self, node: usize, name: &str, span: Duration) -> Result<()> {
+        let id = self.node(node).thread(name)?;
+        ptrace::seize(id, ptrace::Options::empty()).context("cannot trace the node")?;
+        ptrace::interrupt(id)?;
+        waitpid(id, Some(WaitPidFlag::__WALL))?;
+        thread::sleep(span);
+        Ok(ptrace::detach(id, None)?)
     }
 
     /// The nodes that cuts keep from hearing a majority, themselves included.

@@ -1,11 +1,12 @@
 //! One node: its process through all its lives, its disk, its log and its two cables.
 
 use std::fs::{self, File};
+use std::os::unix::fs::symlink;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
@@ -98,6 +99,18 @@ impl Node {
         }
     }
 
+    /// The thread of this name, in the running process.
+    pub(crate) fn thread(&self, name: &str) -> Result<Pid> {
+        let process = self.process.as_ref().context("the node is not running")?;
+        for task in fs::read_dir(format!("/proc/{}/task", process.id()))? {
+            let task = task?;
+            if fs::read_to_string(task.path().join("comm")).is_ok_and(|it| it.trim() == name) {
+                return Ok(Pid::from_raw(task.file_name().to_string_lossy().parse()?));
+            }
+        }
+        bail!("the node has no thread called {name}")
+    }
+
     pub(crate) fn has_process(&mut self) -> bool {
         self.notice_exit();
         self.process.is_some()
@@ -180,6 +193,11 @@ impl Disk {
             fs::write(file, content)?;
         }
         Ok(())
+    }
+
+    /// Leads the file through which Stratus saves to a device that is always full.
+    pub(crate) fn fill(&self) -> Result<()> {
+        Ok(symlink("/dev/full", self.path.join("state.new"))?)
     }
 
     /// Flips one bit in the middle of each file: only a checksum is sure to notice.

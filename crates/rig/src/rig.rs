@@ -272,7 +272,7 @@ impl Rig {
     }
 
     /// The running nodes, those with the fewest cut links first: they know best.
-    fn running(&self) -> Vec<usize> {
+    pub(crate) fn running(&self) -> Vec<usize> {
         let running = |&node: &usize| self.node(node).state == State::Running;
         let mut nodes: Vec<_> = (0..self.nodes()).filter(running).collect();
         let cuts = &lock(&self.impairments).cuts;

@@ -9,6 +9,7 @@ use std::time::Duration;
 use super::View;
 use super::horizon::Horizon;
 use super::inbox::Inbox;
+use super::joins::Joins;
 use super::judge::Judge;
 use crate::clock::Moment;
 use crate::ids::{Index, NodeId};
@@ -30,6 +31,7 @@ const BETWEEN_MOVES: Duration = Duration::from_millis(20);
 pub(super) struct Duties {
     pub(super) judge: Judge,
     pub(super) horizon: Horizon,
+    joins: Joins,
     gathering_since: Option<Moment>,
     table_seen_at: Moment,
     /// When each absence, named by its node and the entry that began it, was first seen.
@@ -45,6 +47,7 @@ impl Duties {
         Duties {
             judge: Judge::default(),
             horizon: Horizon::default(),
+            joins: Joins::default(),
             gathering_since: None,
             table_seen_at: now,
             absences: BTreeMap::new(),
@@ -195,6 +198,9 @@ impl Duties {
 
     fn moves(&mut self, view: &View) -> Option<Command> {
         let (map, now) = (&view.state.map, view.local.now());
+        if let Some(drop) = self.joins.overdue(map, now) {
+            return Some(Command::Move(vec![drop]));
+        }
         let balance = if now >= self.even_out_at {
             Balance::Even
         } else {

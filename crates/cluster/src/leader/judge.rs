@@ -14,6 +14,7 @@ use super::followers::Follower;
 use crate::clock::{BEAT, Moment};
 use crate::ids::{Incarnation, Index, NodeId};
 use crate::map::Map;
+use crate::neighbours::HELLO_EVERY;
 
 /// A node this quiet may be about to be found silent.
 const QUIET: Duration = Duration::from_millis(90);
@@ -26,7 +27,7 @@ const LAG: Duration = Duration::from_secs(2);
 /// A node must be at most this far behind to enter service.
 const CAUGHT_UP: Duration = Duration::from_millis(300);
 /// Time for all complaints about a cut link to come in, so that the right end is chosen.
-const GRACE_FOR_CUT: Duration = Duration::from_millis(300);
+const GRACE_FOR_CUT: Duration = HELLO_EVERY.saturating_add(BEAT.saturating_mul(2));
 /// Nodes do not notice at the same moment that their gateway has gone, or is back.
 const GRACE_FOR_GATEWAY: Duration = Duration::from_millis(250);
 const GRACE_FOR_SLOW_ANSWER: Duration = Duration::from_secs(1);
@@ -321,9 +322,11 @@ fn blame_for_links(view: &View, troubles: &mut BTreeMap<NodeId, Trouble>) {
             .iter()
             .any(|&(by, of, is_cut)| is_cut && (by == node || of == node))
         {
+            // A starved node greets late, and only the leader knows how starved it is.
+            let jitter = view.followers.get(node).map(|follower| follower.jitter);
             Trouble {
                 reason: "a link between it and another node is cut",
-                grace: GRACE_FOR_CUT,
+                grace: GRACE_FOR_CUT.max(view.local.clock.patience(jitter.unwrap_or_default())),
             }
         } else {
             Trouble {

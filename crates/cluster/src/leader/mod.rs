@@ -7,6 +7,7 @@ mod duties;
 mod followers;
 mod horizon;
 mod inbox;
+mod joins;
 mod judge;
 
 use std::time::Duration;

@@ -274,6 +274,7 @@ impl Life {
             .state()
             .into_iter()
             .flat_map(|state| state.map.nodes.keys().copied());
+        let patience = local.clock.patience(Duration::ZERO);
         Ack {
             term: self.log.term(),
             echo,
@@ -292,7 +293,9 @@ impl Life {
             hears_gateway: progress.hears_gateway,
             oldest_cursor: progress.oldest_cursor,
             unheard: nodes
-                .filter(|&node| node != local.node && local.neighbours.present(node, now).is_none())
+                .filter(|&node| {
+                    node != local.node && local.neighbours.is_overdue(node, patience, now)
+                })
                 .collect(),
             waiting_for: progress.waiting_for.clone(),
         }

@@ -177,7 +177,7 @@ fn one_end_of_a_cut_link_stays_out_until_the_heal() {
         if !one_way {
             world.cut(b, a);
         }
-        world.wait("one end", ms(1600), |world| {
+        world.wait("one end", ms(700), |world| {
             is_out(world, a) || is_out(world, b)
         });
         world.run(ms(20_000));
@@ -302,4 +302,22 @@ fn last_copies_are_waited_for_ten_seconds() {
         world.settle();
         assert_eq!(world.checker.rebirths > 0, is_reborn);
     }
+}
+
+#[test]
+fn a_copy_that_hangs_is_begun_again() {
+    let mut world = World::running(4, 7);
+    let victim = world.followers()[0];
+    let hang = |world: &mut World, hangs| {
+        for node in (0..4).filter(|&node| node != victim) {
+            world.process(node).worker.health.copies_hang = hangs;
+        }
+    };
+    hang(&mut world, true);
+    world.crash(victim);
+    world.run(ms(5000));
+    hang(&mut world, false);
+    world.run(ms(100_000));
+    assert!(!world.status(world.leader()).settled);
+    world.settle();
 }

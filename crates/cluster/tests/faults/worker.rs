@@ -21,6 +21,8 @@ pub(crate) struct Health {
     /// It reports, but takes in no decisions.
     pub(crate) lagging: bool,
     pub(crate) copies_no_table: bool,
+    /// The copies that it begins as an owner never end.
+    pub(crate) copies_hang: bool,
     pub(crate) disowns_table: bool,
     pub(crate) waiting_for: Vec<NodeId>,
     pub(crate) oldest_cursor: Option<Index>,
@@ -73,6 +75,7 @@ impl Worker {
             (self.tenure, self.proposed, self.decided) = (map.tenure(me), 0, 0);
         }
         let before = std::mem::take(&mut self.joiners);
+        let due = (!self.health.copies_hang).then_some(now + SLOT_COPY);
         for (slot, number) in map
             .slots
             .iter()
@@ -81,10 +84,8 @@ impl Worker {
         {
             for &joiner in &slot.joiners {
                 let key = (SlotId(number), slot.epoch, joiner);
-                self.joiners.insert(
-                    key,
-                    before.get(&key).copied().unwrap_or(Some(now + SLOT_COPY)),
-                );
+                self.joiners
+                    .insert(key, before.get(&key).copied().unwrap_or(due));
             }
         }
         self.map = Some(map);

@@ -1,10 +1,10 @@
 //! A scenario's faults: names their victims, injects them, and remembers when.
 
 use std::ops::Range;
-use std::thread::sleep;
+use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use rand::prelude::*;
 use rig::{Fault, FaultKind, NodeRef, Rig};
 
@@ -14,7 +14,7 @@ use crate::peers::now_us;
 const SETTLE_LIMIT: Duration = Duration::from_secs(60);
 
 /// A fault, and what puts it right a while later.
-const CHAOS: [(&str, Option<&str>); 12] = [
+const CHAOS: [(&str, Option<&str>); 13] = [
     ("kill", Some("restart")),
     ("kill", Some("wipe-restart")),
     ("kill", Some("stale-restart")),
@@ -27,6 +27,7 @@ const CHAOS: [(&str, Option<&str>); 12] = [
     ("drain", Some("undrain")),
     ("partition", Some("heal")),
     ("cut-peer-link", Some("heal")),
+    ("down-peer-link", Some("heal")),
 ];
 
 pub(super) struct Faults {
@@ -34,6 +35,8 @@ pub(super) struct Faults {
     /// When this phase began.
     start_us: u64,
     last_victims: Vec<usize>,
+    /// The last configuration that the cluster confirmed, if it was ever changed.
+    confirmed: Option<String>,
     /// For each node, a label that it shares with the nodes on its side of all partitions.
     sides: Vec<usize>,
     /// When something failed without warning, in this phase.
@@ -44,16 +47,13 @@ pub(super) struct Faults {
     pub(super) capture: Option<Capture>,
 }
 
-pub(super) fn settle(rig: &Rig) -> Result<()> {
-    rig.wait_settled(SETTLE_LIMIT)
-}
-
 impl Faults {
     pub(super) fn new(nodes: usize, seed: u64, capture: Option<Capture>) -> Self {
         Self {
             rng: StdRng::seed_from_u64(seed),
             start_us: 0,
             last_victims: Vec::new(),
+            confirmed: None,
             sides: vec![0; nodes],
             failures_us: Vec::new(),
             no_majority_us: Vec::new(),
@@ -73,10 +73,11 @@ impl Faults {
         let kind = words.next().context("a fault is empty")?.parse()?;
         let mut nodes = Vec::new();
         for word in words {
-            match word.strip_prefix("not-") {
-                Some(other) => nodes.push((rig.resolve(other.parse()?)? + 1) % rig.nodes()),
-                None if word == "same" => nodes.extend(&self.last_victims),
-                None => nodes.push(rig.resolve(word.parse()?)?),
+            if word == "same" {
+                nodes.extend(&self.last_victims);
+            } else {
+                let named = rig.resolve(word.trim_start_matches("not-").parse()?)?;
+                nodes.push((named + word.matches("not-").count()) % rig.nodes());
             }
         }
         Ok(Fault {
@@ -86,7 +87,7 @@ impl Faults {
     }
 
     pub(super) fn inject(&mut self, rig: &Rig, fault: &Fault) -> Result<()> {
-        use FaultKind::{Drain, Heal, Loss, Partition, Resume, TermRestart, Undrain};
+        use FaultKind::{Drain, FillDisk, Heal, Loss, Partition, Resume, TermRestart, Undrain};
         if let (Heal, Some(capture)) = (fault.kind, &self.capture) {
             capture.watch_minority(&[]);
         }
@@ -103,7 +104,7 @@ impl Faults {
         );
         if !matches!(
             fault.kind,
-            Drain | Undrain | TermRestart | Resume | Heal | Loss(_)
+            Drain | Undrain | FillDisk | TermRestart | Resume | Heal | Loss(_)
         ) {
             self.failures_us.push(at_us);
         }
@@ -143,10 +144,62 @@ impl Faults {
         self.inject(rig, &format!("{kind} {node}").parse()?)
     }
 
+    pub(super) fn settle(&self, rig: &Rig) -> Result<()> {
+        rig.wait_settled(SETTLE_LIMIT)?;
+        if let Some(confirmed) = &self.confirmed {
+            ensure!(
+                rig.configurations()?.iter().all(|text| text == confirmed),
+                "a node does not run the last confirmed configuration"
+            );
+        }
+        Ok(())
+    }
+
+    pub(super) fn configure(&mut self, rig: &Rig) -> Result<()> {
+        let old = rig.configurations()?.pop().context("no node is running")?;
+        let new = old + "# changed\n";
+        rig.apply_configuration(&new)?;
+        self.confirmed = Some(new);
+        Ok(())
+    }
+
+    /// Each node on its own runs for a tenth of the time, as under a tight quota.
+    pub(super) fn starve(&mut self, rig: &Rig, nodes: &str, span: Duration) -> Result<()> {
+        let victims = self.aim(rig, &format!("pause {nodes}"))?.nodes;
+        let (start, seed) = (Instant::now(), self.rng.random::<u64>());
+        let throttle = |node, seed| {
+            let mut rng = StdRng::seed_from_u64(seed);
+            while start.elapsed() < span {
+                let turn = Duration::from_millis(rng.random_range(2..30));
+                for (kind, lasts) in [(FaultKind::Pause, turn * 9), (FaultKind::Resume, turn)] {
+                    rig.inject(&Fault {
+                        kind,
+                        nodes: vec![node],
+                    })?;
+                    sleep(lasts);
+                }
+            }
+            Ok(())
+        };
+        thread::scope(|scope| {
+            let begin = |(node, nth)| scope.spawn(move || throttle(node, seed ^ nth));
+            let threads: Vec<_> = victims.into_iter().zip(0..).map(begin).collect();
+            threads
+                .into_iter()
+                .try_for_each(|it| it.join().expect("throttling does not panic"))
+        })
+    }
+
+    pub(super) fn stick_worker(&mut self, rig: &Rig, node: &str, span: Duration) -> Result<()> {
+        let node = rig.resolve(node.parse()?)?;
+        self.failures_us.push(now_us());
+        rig.stop_thread(node, "worker", span)
+    }
+
     pub(super) fn roll(&mut self, rig: &Rig) -> Result<()> {
         (0..rig.nodes()).try_for_each(|node| {
             self.hit(rig, "term-restart", node)?;
-            settle(rig)
+            self.settle(rig)
         })
     }
 
@@ -169,7 +222,7 @@ impl Faults {
                 0.1 * 120_f64.powf(self.rng.random()),
             ));
             remedy.map_or(Ok(()), |remedy| self.hit(rig, remedy, node))?;
-            settle(rig)?;
+            self.settle(rig)?;
             sleep(Duration::from_millis(self.rng.random_range(200..2000)));
         }
         Ok(())

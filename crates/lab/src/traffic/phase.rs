@@ -13,7 +13,7 @@ use rayon::prelude::*;
 use super::input::{self, HOLD_US, Input, Scripts};
 use super::scenario::{Action, Phase, micros};
 use super::stage::Spent;
-use super::{Run, faults, ideal};
+use super::{Run, ideal};
 use crate::Target;
 use crate::judge::{Ledger, Tape, Verdict};
 use crate::peers::{Order, PeerId, Script, Status, now_us};
@@ -159,7 +159,16 @@ impl Run {
                 }
                 self.faults.inject(&self.stage.rig, &fault)
             }
-            Action::Settle => faults::settle(rig),
+            Action::Starve { nodes, seconds } => {
+                self.faults
+                    .starve(rig, nodes, Duration::from_secs_f64(*seconds))
+            }
+            Action::StickWorker { node, seconds } => {
+                self.faults
+                    .stick_worker(rig, node, Duration::from_secs_f64(*seconds))
+            }
+            Action::Configure => self.faults.configure(rig),
+            Action::Settle => self.faults.settle(rig),
             Action::Roll => {
                 self.faults.roll(rig)?;
                 let under_churn = now_us() < act.start_us + act.input.last_due_us();

@@ -98,13 +98,25 @@ pub(super) enum Action {
     SlowDown,
     SpeedUp,
     /// A fault as in `stratus-lab fault`. A node may also be `same`, for those of the last fault,
-    /// or `not-NODE`.
+    /// or `not-NODE`, for the one after it.
     Fault {
         what: String,
         /// The primary upstream stops in mid-message, and the fault follows on the ACK.
         #[serde(default)]
         mid_message: bool,
     },
+    /// Some nodes, named as in a fault, get a processor only now and then.
+    Starve {
+        nodes: String,
+        seconds: f64,
+    },
+    /// A node's worker thread stands still, while its heartbeats go on.
+    StickWorker {
+        node: String,
+        seconds: f64,
+    },
+    /// Adds a comment to the configuration. Every later `settle` fails if a node lacks it.
+    Configure,
     /// Waits until the cluster has restored all copies.
     Settle,
     /// Drains and restarts every node in turn.
