@@ -148,8 +148,10 @@ impl<'a> Case<'a> {
 
     /// Some peer that got an UPDATE within a span of time.
     pub(crate) fn updated_within(&self, span_us: &std::ops::Range<u64>) -> Option<PeerId> {
-        let mut peers = self.arrivals();
-        peers.find_map(|(peer, mut times)| times.any(|at| span_us.contains(&at)).then_some(peer.id))
+        self.arrivals().find_map(|(peer, mut times)| {
+            let last_before_end_us = times.find(|at_us| *at_us < span_us.end)?;
+            span_us.contains(&last_before_end_us).then_some(peer.id)
+        })
     }
 
     /// The newest route that any peer got before some time.

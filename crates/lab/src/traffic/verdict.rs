@@ -147,6 +147,9 @@ impl Run {
             .iter()
             .filter(|at_us| busy_us.contains(at_us));
         let takeovers = failures.filter_map(|&at_us| Some(pauses.as_ref()?.takeover_us(at_us)));
+        let timed = act.input.changes.iter().filter(|change| change.timed);
+        let mut timed_us = timed.map(|change| act.start_us + change.due_us);
+        let churn_us = timed_us.next().zip(timed_us.next_back());
         let only_joins =
             act.input.changes.is_empty() && act.phase.has(|a| matches!(a, Action::Join));
         PhaseReport {
@@ -163,8 +166,8 @@ impl Run {
             peak_node_rss_mib: after.peak_rss_mib,
             takeover_s: takeovers.max().map(seconds),
             longest_pause_s: pauses
-                .filter(|_| act.phase.churns())
-                .map(|all| seconds(all.longest_us(&busy_us))),
+                .zip(churn_us)
+                .map(|(all, (from, to))| seconds(all.longest_us(&(from..to)))),
             packing: only_joins.then(|| {
                 case.most_update_bytes() as f64 / ideal::table_bytes(&self.world, ledger) as f64
             }),
