@@ -160,6 +160,7 @@ an_api_off_loopback_needs_a_token() {
     start n1
     await '3 of 3 nodes up, .*, settled' stratus --api 127.0.0.11:7181 --credentials certs show cluster
     await 'needs the token' curl -s --cacert certs/ca.pem https://127.0.0.11:7181/metrics
+    refused 'need --credentials' stratus --api 127.0.0.11:7181 show cluster
     mkdir reader && cp certs/ca.pem certs/reader.token reader
     refused 'may only read' stratus --api 127.0.0.11:7181 --credentials reader node drain n0
 }
@@ -221,6 +222,13 @@ a_password_is_never_shown() {
     refused '^$' grep hunter2 shown ./*.log
 }
 
+a_removed_node_says_why_it_cannot_join() {
+    printf '[[node]]\nname = "n2"\naddress = "127.0.0.12:7179"\n' >>stratus.toml
+    printf 'api = "127.0.0.12:7180"\ninterface = "eth2"\n' >>stratus.toml
+    start n2
+    await "n2 is not in the cluster's configuration" stratus --api 127.0.0.12:7180 show cluster
+}
+
 a_minority_says_so() {
     kill -KILL "$(cat n0.pid)" "$(cat n1.pid)"
     await 'not in touch with a majority' stratus --api 127.0.0.13:7180 show route
@@ -244,6 +252,7 @@ steps=(
     only_the_named_peer_is_reset
     a_peer_over_its_limit_is_cut_off
     a_password_is_never_shown
+    a_removed_node_says_why_it_cannot_join
     a_minority_says_so
 )
 for step in "${steps[@]}"; do

@@ -35,6 +35,7 @@ use crate::handle::{Handle, NoAnswer};
 use crate::threads::admin::Question;
 
 const WATCH_INTERVAL: Duration = Duration::from_millis(100);
+const COMPLAINT_INTERVAL: Duration = Duration::from_secs(10);
 
 /// What every request can reach.
 #[derive(Clone)]
@@ -71,6 +72,7 @@ pub(crate) async fn serve(
         }
     });
     tokio::spawn(keep_time(api.handle.clone()));
+    tokio::spawn(complain(api.clone()));
     tokio::spawn(events::watch(api.clone()));
     tokio::spawn(settings::roll_back_when_due(api.clone()));
     server.serve(operations::router().with_state(api)).await
@@ -91,10 +93,33 @@ impl Api {
         let status = self.handle.status().await?;
         match status.map.clone() {
             Some(map) if status.has_majority => Ok(View { status, map }),
-            _ => Err(Failure::unavailable(format!(
-                "{} is not in touch with a majority of the nodes; ask another node",
-                self.handle.name
+            _ => Err(Failure::unavailable(why_out_of_touch(
+                &self.handle.name,
+                &status,
             ))),
+        }
+    }
+}
+
+fn why_out_of_touch(me: &str, status: &Status) -> String {
+    if status.settings.seats.iter().all(|seat| seat.name != me) {
+        format!("{me} is not in the cluster's configuration; see `stratus node add`")
+    } else if status.map.is_none() {
+        format!(
+            "{me} is not in touch with a majority of the nodes, and has not joined; most of them \
+             must run, and the configuration in force must name it"
+        )
+    } else {
+        format!("{me} is not in touch with a majority of the nodes; ask another node")
+    }
+}
+
+/// A node that stays outside the cluster says why in its log, not only when it is asked.
+async fn complain(api: Api) {
+    loop {
+        tokio::time::sleep(COMPLAINT_INTERVAL).await;
+        if let Err(reason) = api.view().await {
+            tracing::warn!("{reason}");
         }
     }
 }

@@ -128,7 +128,10 @@ impl Call<'_> {
             if let Some(token) = token {
                 request = request.header(header::AUTHORIZATION, format!("Bearer {token}"));
             }
-            anyhow::Ok(sender.send_request(request.body(self.body.into())?).await?)
+            match sender.send_request(request.body(self.body.into())?).await {
+                Err(error) if error.is_parse() => anyhow::bail!("{api} may need --credentials"),
+                response => Ok(response?),
+            }
         };
         let response = timeout(PATIENCE, exchange).await;
         let response = response.with_context(|| format!("{api} does not answer"))??;
