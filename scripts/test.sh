@@ -64,6 +64,7 @@ check tests cargo test --locked --workspace --no-fail-fast
 if check build make --no-print-directory build; then
     check tutorial scripts/tutorial.sh
     check "open lab" scripts/try-open-lab.sh
+    check "separate machines" scripts/try-separate-machines.sh
     run_scenarios
 fi
 

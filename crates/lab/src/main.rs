@@ -73,6 +73,8 @@ struct RunArgs {
     /// The reflector to test
     #[arg(long, value_enum, default_value_t = Target::Stratus)]
     target: Target,
+    #[command(flatten)]
+    machines: traffic::Machines,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
@@ -129,6 +131,10 @@ fn run(args: &RunArgs) -> Result<ExitCode> {
     let path = args.scenario.display();
     let text =
         std::fs::read_to_string(&args.scenario).with_context(|| format!("reading {path}"))?;
+    if args.machines.is_partner()? {
+        let passed = traffic::take_part(args, &text).with_context(|| format!("running {path}"))?;
+        return Ok(ExitCode::from(u8::from(!passed)));
+    }
     let mut report = run_kind(args, &text).with_context(|| format!("running {path}"))?;
     report.scenario = args
         .scenario
@@ -153,7 +159,9 @@ fn run(args: &RunArgs) -> Result<ExitCode> {
 
 fn run_kind(args: &RunArgs, text: &str) -> Result<Report> {
     match toml::from_str::<Heading>(text)?.kind.as_deref() {
-        Some(kind) if args.steering == Some(Steering::Routed) => {
+        Some(kind)
+            if args.steering == Some(Steering::Routed) || args.machines.nodes().is_some() =>
+        {
             bail!("scenarios of kind `{kind}` need their peers next to the nodes")
         }
         Some("backbone") => backbone::run(args, text),

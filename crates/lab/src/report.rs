@@ -25,7 +25,39 @@ pub(crate) struct Report {
     pub(crate) longest_takeover_s: f64,
     pub(crate) peak_node_rss_mib: f64,
     pub(crate) advertisements_checked: u64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(crate) links: Option<Links>,
     pub(crate) phases: Vec<PhaseReport>,
+}
+
+/// The network of a run across machines, as measured from the judge's host.
+#[derive(Debug, Default, Serialize)]
+pub(crate) struct Links {
+    pub(crate) machines: usize,
+    pub(crate) mtu: u16,
+    /// Of one TCP connection from each machine in turn.
+    pub(crate) slowest_mbit_s: f64,
+    pub(crate) median_mbit_s: f64,
+    /// To the farthest machine with peers, when the network is quiet.
+    pub(crate) round_trip_ms: f64,
+    /// The most by which a time of arrival may be wrong: half a round trip, and a phase's drift.
+    pub(crate) clock_error_ms: f64,
+}
+
+impl fmt::Display for Links {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(
+            f,
+            "{} machines, MTU {}; one connection carries {:.0} Mbit/s (slowest {:.0}); \
+             round trip {:.2} ms; clocks within {:.2} ms",
+            self.machines,
+            self.mtu,
+            self.median_mbit_s,
+            self.slowest_mbit_s,
+            self.round_trip_ms,
+            self.clock_error_ms
+        )
+    }
 }
 
 /// One broken promise.
@@ -135,6 +167,9 @@ impl fmt::Display for Report {
             "peak node memory        {:.0} MiB\n",
             self.peak_node_rss_mib
         )?;
+        self.links
+            .iter()
+            .try_for_each(|links| writeln!(f, "{links}"))?;
         for Violation { promise, detail } in &self.violations {
             writeln!(f, "{promise}: {detail}")?;
         }

@@ -17,6 +17,9 @@ pub(crate) const PEER_RANGES: [&str; 3] = ["198.18.1.0/24", "198.19.0.0/16", "20
 /// Nodes and doors are numbered within one /24 each.
 pub(crate) const MAX_NODES: usize = 128;
 
+/// Machines with peers are numbered between the service address and the doors.
+pub(crate) const MAX_PEER_HOSTS: usize = 100;
+
 const fn segment_v6(host: u16) -> Ipv6Addr {
     Ipv6Addr::new(0x2001, 0xdb8, 0, 0, 0, 0, 0, host)
 }
@@ -29,6 +32,14 @@ pub fn mesh_address(node: usize) -> SocketAddr {
 /// The MAC address of a node's interface towards the peers.
 pub fn segment_mac(node: usize) -> [u8; 6] {
     [2, 0, 0, 0, 1, node as u8]
+}
+
+pub(crate) fn mesh_mac(node: usize) -> [u8; 6] {
+    [2, 0, 0, 0, 2, node as u8]
+}
+
+pub(crate) fn text_of(mac: [u8; 6]) -> String {
+    mac.map(|byte| format!("{byte:02x}")).join(":")
 }
 
 /// The first `count` doors in the family of `service`.

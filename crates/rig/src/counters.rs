@@ -4,6 +4,7 @@ use std::fs;
 use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
 
 use crate::Rig;
 use crate::network::{UPLINK, mesh_port, segment_port};
@@ -12,7 +13,7 @@ use crate::network::{UPLINK, mesh_port, segment_port};
 const TICKS_PER_S: f64 = 100.0;
 
 /// Totals since the rig started. Subtract two readings for a phase.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Counters {
     /// CPU time of all nodes, dead ones included.
     pub cpu_s: f64,

@@ -87,8 +87,13 @@ impl Namespace {
     pub(crate) fn new() -> Result<Self> {
         on_spare_thread(|| {
             unshare(CloneFlags::CLONE_NEWNET).context("cannot make a network namespace")?;
-            Ok(Self(File::open("/proc/thread-self/ns/net")?))
+            Self::current()
         })
+    }
+
+    /// The one that the calling thread is in.
+    pub(crate) fn current() -> Result<Self> {
+        Ok(Self(File::open("/proc/thread-self/ns/net")?))
     }
 
     pub(crate) fn try_clone(&self) -> Result<Self> {

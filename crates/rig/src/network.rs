@@ -13,8 +13,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 
-use crate::address::{self, GATEWAY_V4, GATEWAY_V6, PEER_RANGES, PEERS_INTERFACE, mesh_address};
-use crate::{Namespace, tool};
+use crate::address::{
+    self, GATEWAY_V4, GATEWAY_V6, PEER_RANGES, PEERS_INTERFACE, mesh_address, mesh_mac, text_of,
+};
+use crate::{Namespace, Site, tool};
 
 /// The bridge port that leads to the peers.
 pub(crate) const UPLINK: &str = "uplink";
@@ -41,6 +43,9 @@ pub(crate) const HOST_SETTINGS: &[(&str, &str)] = &[
 
 const ROUTER_SETTINGS: &[(&str, &str)] = &[
     ("ipv6/ip_nonlocal_bind", "1"),
+    // A namespace inherits this, and peers on the segment must answer though they live on `lo`.
+    ("ipv4/conf/all/arp_ignore", "0"),
+    ("ipv4/conf/default/arp_ignore", "0"),
     ("ipv4/conf/default/arp_accept", "1"),
     // Ask in the gateway's name, not in the name of whichever peer is waiting.
     ("ipv4/conf/default/arp_announce", "2"),
@@ -87,7 +92,12 @@ pub(crate) struct Network {
 }
 
 impl Network {
-    pub(crate) fn build(nodes: usize, services: &[IpAddr], steering: Steering) -> Result<Self> {
+    pub(crate) fn build(
+        nodes: usize,
+        services: &[IpAddr],
+        steering: Steering,
+        site: Option<&Site>,
+    ) -> Result<Self> {
         let network = Self {
             peers: Namespace::new()?,
             switch: Namespace::new()?,
@@ -106,9 +116,16 @@ impl Network {
         }
         network.switch.ip(&network.switch_script())?;
         network.peers.tune(UPLINK_SETTINGS)?;
-        network.peers.ip(&router_script(services, steering))?;
+        network
+            .peers
+            .ip(&format!("link set lo up\nlink set {PEERS_INTERFACE} up\n"))?;
         for (index, node) in network.nodes.iter().enumerate() {
             node.ip(&node_script(index, services, steering))?;
+        }
+        let routes = service_routes(services, steering);
+        match site {
+            Some(site) => site.join(&network, &routes)?,
+            None => network.peers.ip(&(router_script() + &routes))?,
         }
         network.wait_for_ports(|port| port.contains("state forwarding"))?;
         Ok(network)
@@ -157,19 +174,22 @@ impl Network {
     }
 }
 
-fn router_script(services: &[IpAddr], steering: Steering) -> String {
+fn router_script() -> String {
     // While there is no rule, the kernel searches the local and main tables as one, and a subnet
     // that somebody adds to the interface would hide a part of the peer ranges.
     let mut script = format!(
-        "link set lo up\n\
-         link set {PEERS_INTERFACE} up\n\
-         address add {GATEWAY_V4}/24 dev {PEERS_INTERFACE}\n\
+        "address add {GATEWAY_V4}/24 dev {PEERS_INTERFACE}\n\
          address add {GATEWAY_V6}/64 dev {PEERS_INTERFACE} nodad\n\
          rule add priority 32765 lookup main\n"
     );
     for range in PEER_RANGES {
         script += &format!("route add local {range} dev lo\n");
     }
+    script
+}
+
+fn service_routes(services: &[IpAddr], steering: Steering) -> String {
+    let mut script = String::new();
     for &service in services {
         let via = match steering {
             Steering::Routed { .. } => continue,
@@ -184,11 +204,11 @@ fn router_script(services: &[IpAddr], steering: Steering) -> String {
 }
 
 fn node_script(node: usize, services: &[IpAddr], steering: Steering) -> String {
-    let mac = address::segment_mac(node).map(|byte| format!("{byte:02x}"));
     let mut script = format!(
         "link set lo up\nlink set peer0 address {} up\n\
-         link set mesh0 up\naddress add {}/24 dev mesh0\n",
-        mac.join(":"),
+         link set mesh0 address {} up\naddress add {}/24 dev mesh0\n",
+        text_of(address::segment_mac(node)),
+        text_of(mesh_mac(node)),
         mesh_address(node).ip()
     );
     if steering == Steering::Kernel {
@@ -214,9 +234,10 @@ impl Impairments {
     fn ruleset(&self) -> String {
         let mut rules = String::new();
         if !self.cuts.is_empty() {
-            let pair = |&(from, to)| format!("{} . {}", mesh_port(from), mesh_port(to));
+            // By its MAC, a sender is known also when it is on another machine.
+            let pair = |&(from, to)| format!("{} . {}", text_of(mesh_mac(from)), mesh_port(to));
             let pairs: Vec<_> = self.cuts.iter().map(pair).collect();
-            rules += &format!("iifname . oifname {{ {} }} drop\n", pairs.join(", "));
+            rules += &format!("ether saddr . oifname {{ {} }} drop\n", pairs.join(", "));
         }
         if self.loss_percent > 0 {
             let highest = self.loss_percent - 1;

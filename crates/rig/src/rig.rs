@@ -16,7 +16,7 @@ use crate::node::{Disk, Node, State};
 use crate::port::Port;
 use crate::racks::Racks;
 use crate::target::Program;
-use crate::{Namespace, NodeRef, Speaker, Target};
+use crate::{Namespace, NodeRef, Site, Speaker, Target};
 
 const START_TIMEOUT: Duration = Duration::from_secs(60);
 /// Long enough for an election, during which no node can answer.
@@ -47,6 +47,7 @@ pub struct Rig {
     pub(crate) impairments: Mutex<Impairments>,
     pub(crate) bytes_between_nodes: AtomicU64,
     program: Program,
+    site: Option<Site>,
     dir: PathBuf,
 }
 
@@ -55,6 +56,22 @@ impl Rig {
     ///
     /// The nodes' logs are kept in the folder that `STRATUS_LAB_LOGS` names, if it is set.
     pub fn start(plan: Plan) -> Result<Self> {
+        let rig = Self::build(plan, None)?;
+        if rig.program.is_vacant() {
+            return Ok(rig);
+        }
+        (0..rig.nodes()).try_for_each(|node| rig.start_node(node))?;
+        rig.wait_settled(START_TIMEOUT)?;
+        (0..rig.nodes()).try_for_each(|node| rig.node(node).disk.remember())?;
+        Ok(rig)
+    }
+
+    /// Builds one machine's share of a rig. Its node waits for [`Rig::start_with`].
+    pub fn share(plan: Plan, site: &Site) -> Result<Self> {
+        Self::build(plan, Some(site))
+    }
+
+    fn build(plan: Plan, site: Option<&Site>) -> Result<Self> {
         ensure!(
             (1..=MAX_NODES).contains(&plan.nodes) && plan.doors <= MAX_NODES,
             "the lab takes 1 to {MAX_NODES} nodes, and at most as many doors"
@@ -64,8 +81,8 @@ impl Rig {
             "racks need a node each, and no doors"
         );
         let folder = tempfile::Builder::new().prefix("stratus-rig-").tempdir()?;
-        let program = Program::prepare(&plan, folder.path())?;
-        let network = Network::build(program.nodes, &program.services, program.steering)?;
+        let program = Program::prepare(&plan, folder.path(), site.is_some())?;
+        let network = Network::build(program.nodes, &program.services, program.steering, site)?;
         crate::page::serve_if_asked(&network.nodes)?;
         let janitor = Janitor::start(&network.peers, folder.path())?;
         let dir = folder.keep();
@@ -90,7 +107,7 @@ impl Rig {
                 Port::open(&network.switch, &mesh_port(node))?,
             )?))
         });
-        let rig = Self {
+        Ok(Self {
             nodes: nodes.collect::<Result<_>>()?,
             racks,
             _janitor: janitor,
@@ -98,15 +115,9 @@ impl Rig {
             impairments: Mutex::default(),
             bytes_between_nodes: AtomicU64::new(0),
             program,
+            site: site.cloned(),
             dir,
-        };
-        if rig.program.is_vacant() {
-            return Ok(rig);
-        }
-        (0..rig.nodes()).try_for_each(|node| rig.start_node(node))?;
-        rig.wait_settled(START_TIMEOUT)?;
-        (0..rig.nodes()).try_for_each(|node| rig.node(node).disk.remember())?;
-        Ok(rig)
+        })
     }
 
     /// The peers' namespace, where any address of 198.18.1.0/24, 198.19.0.0/16 and
@@ -194,6 +205,8 @@ impl Rig {
                     api::request(self.namespace_of(node), "GET", "/ready")?;
                 }
                 ("up", true) | ("down", false) | ("drained", _) => {}
+                // Its own machine knows which of the two is right.
+                ("up" | "down", _) if self.is_elsewhere(other) => {}
                 _ => bail!("{body}"),
             }
         }
@@ -286,13 +299,19 @@ impl Rig {
             .with_context(|| format!("the cluster speaks of an unknown node {name}"))
     }
 
+    fn is_elsewhere(&self, node: usize) -> bool {
+        self.site
+            .as_ref()
+            .is_some_and(|site| site.node() != Some(node))
+    }
+
     pub(crate) fn node(&self, node: usize) -> MutexGuard<'_, Node> {
         lock(&self.nodes[node])
     }
 
     pub(crate) fn start_node(&self, number: usize) -> Result<()> {
         let mut node = self.node(number);
-        if node.has_process() {
+        if node.has_process() || self.is_elsewhere(number) {
             return Ok(());
         }
         self.racks

@@ -35,6 +35,7 @@ pub(crate) struct Program {
     pub(crate) nodes: usize,
     pub(crate) services: Vec<IpAddr>,
     pub(crate) steering: Steering,
+    peers_on_link: bool,
     target: Target,
     config: PathBuf,
     /// What the rig adds to a cluster's configuration.
@@ -42,11 +43,12 @@ pub(crate) struct Program {
 }
 
 impl Program {
-    pub(crate) fn prepare(plan: &Plan, dir: &Path) -> Result<Self> {
+    pub(crate) fn prepare(plan: &Plan, dir: &Path, peers_on_link: bool) -> Result<Self> {
         let mut program = Self {
             nodes: 1,
             services: vec![SERVICE_V4.into(), SERVICE_V6.into()],
             steering: Steering::Kernel,
+            peers_on_link,
             target: plan.target.clone(),
             config: dir.join("target.conf"),
             cluster_sections: String::new(),
@@ -71,7 +73,7 @@ impl Program {
             racks => Steering::Routed { racks },
         };
         self.config.set_file_name("stratus.toml");
-        self.cluster_sections = cluster_sections(plan, &self.services);
+        self.cluster_sections = cluster_sections(plan, &self.services, self.peers_on_link);
         fs::write(&self.config, text + &self.cluster_sections)?;
         let init = self.stratus("init")?.output()?;
         let complaint = String::from_utf8_lossy(&init.stderr);
@@ -186,10 +188,13 @@ fn service_addresses(config: &str) -> Result<Vec<IpAddr>> {
     Ok(addresses)
 }
 
-fn cluster_sections(plan: &Plan, services: &[IpAddr]) -> String {
+fn cluster_sections(plan: &Plan, services: &[IpAddr], peers_on_link: bool) -> String {
     let mut text = String::from(
         "\n[cluster]\ncertificates = \"certs\"\n\n[steering]\ninterface = \"peer0\"\n",
     );
+    if peers_on_link {
+        text += &format!("on_link = {PEER_RANGES:?}\n");
+    }
     if plan.racks == 0 {
         let gateways = list(services.iter().map(|&service| address::gateway(service)));
         let doors = list(services.iter().flat_map(|&s| address::doors(s, plan.doors)));

@@ -71,6 +71,19 @@ pub(crate) struct Status {
     pub(crate) cpu_us: u64,
 }
 
+impl Status {
+    pub(crate) fn and(mut self, other: Self) -> Self {
+        self.down += other.down;
+        self.lost += other.lost;
+        self.bytes_left += other.bytes_left;
+        self.cpu_us += other.cpu_us;
+        self.held += other.held;
+        self.update_bytes += other.update_bytes;
+        self.last_update_us = self.last_update_us.max(other.last_update_us);
+        self
+    }
+}
+
 /// A set of hosting processes.
 pub(crate) struct Hosts(Vec<Child>);
 
@@ -94,17 +107,8 @@ impl Hosts {
 
     /// Gives each host the order made for its index, and sums up their status.
     pub(crate) fn order(&mut self, order: impl Fn(usize) -> Order + Sync) -> Result<Status> {
-        let mut sum = Status::default();
-        for Reply { status, .. } in self.ask(order)? {
-            sum.down += status.down;
-            sum.lost += status.lost;
-            sum.bytes_left += status.bytes_left;
-            sum.cpu_us += status.cpu_us;
-            sum.held += status.held;
-            sum.update_bytes += status.update_bytes;
-            sum.last_update_us = sum.last_update_us.max(status.last_update_us);
-        }
-        Ok(sum)
+        let all = self.ask(order)?.into_iter().map(|reply| reply.status);
+        Ok(all.fold(Status::default(), Status::and))
     }
 
     pub(crate) fn collect(&mut self) -> Result<Vec<Recording>> {
@@ -143,17 +147,19 @@ impl Drop for Hosts {
     }
 }
 
-fn write_frame(pipe: &mut impl Write, value: &impl Serialize) -> Result<()> {
+pub(crate) fn write_frame(pipe: &mut impl Write, value: &impl Serialize) -> Result<()> {
     let bytes = postcard::to_stdvec(value)?;
     pipe.write_all(&(bytes.len() as u64).to_le_bytes())?;
     pipe.write_all(&bytes)?;
     Ok(pipe.flush()?)
 }
 
-fn read_frame<T: DeserializeOwned>(pipe: &mut impl Read) -> Result<T> {
+pub(crate) fn read_frame<T: DeserializeOwned>(pipe: &mut impl Read) -> Result<T> {
     let mut length = [0; 8];
     pipe.read_exact(&mut length)?;
-    let mut bytes = vec![0; u64::from_le_bytes(length) as usize];
-    pipe.read_exact(&mut bytes)?;
+    // Memory is taken as the bytes come, as the length may be another machine's word.
+    let mut bytes = Vec::new();
+    pipe.take(u64::from_le_bytes(length))
+        .read_to_end(&mut bytes)?;
     Ok(postcard::from_bytes(&bytes)?)
 }

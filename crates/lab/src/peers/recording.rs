@@ -18,6 +18,19 @@ pub(crate) struct Recording {
     pub(crate) traces: Vec<Trace>,
 }
 
+impl Recording {
+    /// Moves its times to another machine's clock.
+    pub(crate) fn shift(&mut self, by_us: i64) {
+        for trace in &mut self.traces {
+            let times = (trace.ended.iter_mut().map(|(at_us, _)| at_us))
+                .chain(trace.runs.iter_mut().map(|run| &mut run.at_us))
+                .chain(trace.acks.iter_mut().map(|ack| &mut ack.at_us))
+                .chain(trace.stalls.iter_mut().flat_map(|(from, to)| [from, to]));
+            times.for_each(|at_us| *at_us = at_us.saturating_add_signed(by_us));
+        }
+    }
+}
+
 /// Distinct UPDATEs, end to end.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Messages {

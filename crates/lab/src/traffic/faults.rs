@@ -11,7 +11,7 @@ use rig::{Fault, FaultKind, NodeRef, Rig};
 use crate::capture::Capture;
 use crate::peers::now_us;
 
-const SETTLE_LIMIT: Duration = Duration::from_secs(60);
+pub(super) const SETTLE_LIMIT: Duration = Duration::from_secs(60);
 
 /// A fault, and what puts it right a while later.
 const CHAOS: [(&str, Option<&str>); 13] = [

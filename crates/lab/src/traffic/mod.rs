@@ -4,6 +4,7 @@
 //! scenario ─► input ─► stage (peers ⇄ reflector, faults) ─► recordings ─► judge ─► report
 //! ```
 
+mod apart;
 mod faults;
 mod ideal;
 mod input;
@@ -22,6 +23,8 @@ use crate::capture::Capture;
 use crate::report::{Report, Violation};
 use crate::world::{self, Workload, World};
 use crate::{RunArgs, Target};
+use apart::Partners;
+pub(crate) use apart::{Machines, take_part};
 use faults::Faults;
 use scenario::{Action, Scenario};
 use stage::Stage;
@@ -43,11 +46,7 @@ struct Run {
 
 /// Runs the scenario in `text`.
 pub(crate) fn run(args: &RunArgs, text: &str) -> Result<Report> {
-    let mut scenario: Scenario = toml::from_str(text)?;
-    scenario.nodes = args.nodes.unwrap_or(scenario.nodes);
-    scenario.steering = args.steering.unwrap_or(scenario.steering);
-    scenario.signed = args.signed;
-    scenario.peers.clients = args.clients.unwrap_or(scenario.peers.clients);
+    let scenario = Scenario::read(args, text)?;
     for step in scenario.phases.iter().flat_map(|phase| &phase.steps) {
         if let Action::Replay { file, .. } = &step.action
             && let Err(reason) = input::corpus_file(file)
@@ -59,21 +58,28 @@ pub(crate) fn run(args: &RunArgs, text: &str) -> Result<Report> {
         }
     }
 
-    let mut run = Run::start(args, &scenario)?;
+    let mut run = Run::start(args, &scenario, text)?;
     if let Err(error) = run.play(&scenario) {
         run.report
             .violations
             .push(Violation::new("run", format!("{error:#}")));
     }
     if let Some(capture) = run.faults.capture.take() {
-        run.report.violations.extend(capture.finish()?);
+        // A capture that saw nothing must not hide why.
+        let failed = |error| vec![Violation::new("run", format!("{error:#}"))];
+        run.report
+            .violations
+            .extend(capture.finish().unwrap_or_else(failed));
+    }
+    if let Some(partners) = run.stage.partners.take() {
+        partners.dismiss(&mut run.report);
     }
     run.report.note_end_of(&run.stage.rig)?;
     Ok(run.report)
 }
 
 impl Run {
-    fn start(args: &RunArgs, scenario: &Scenario) -> Result<Self> {
+    fn start(args: &RunArgs, scenario: &Scenario, text: &str) -> Result<Self> {
         let has_places = scenario.peers.places > 0;
         ensure!(
             !has_places || args.target == Target::Stratus,
@@ -84,7 +90,12 @@ impl Run {
             // It runs without an IGP.
             peers.iter_mut().for_each(|peer| peer.igp_cost = 0);
         }
-        let stage = Stage::start(scenario, args.target, &peers)?;
+        let site = args.machines.site(&peers)?;
+        let mut stage = Stage::start(scenario, args.target, &peers, site.as_ref())?;
+        if let Some(site) = &site {
+            let fingerprint = apart::fingerprint(args, text);
+            stage.partners = Some(Partners::gather(site, &stage.rig, fingerprint)?);
+        }
         if scenario.gather_border_routers {
             stage.gather_border_routers(&mut peers)?;
         }
@@ -110,6 +121,9 @@ impl Run {
     }
 
     fn play(&mut self, scenario: &Scenario) -> Result<()> {
+        if let Some(partners) = &mut self.stage.partners {
+            partners.settle()?;
+        }
         self.stage
             .connect(self.world.peers.iter().filter(|peer| !peer.late))?;
         let start = Instant::now();
@@ -120,12 +134,9 @@ impl Run {
             );
             thread::sleep(Duration::from_millis(20));
         }
-        for phase in scenario
-            .phases
-            .iter()
-            .flat_map(|phase| vec![phase; phase.repeat])
-        {
-            let converged = self.run_phase(phase)?;
+        let phases = scenario.phases.iter().enumerate();
+        for (index, phase) in phases.flat_map(|(index, phase)| vec![(index, phase); phase.repeat]) {
+            let converged = self.run_phase(index, phase)?;
             if let Some(capture) = &self.faults.capture {
                 capture.excuse_closes(|_| phase.may_drop);
             }

@@ -16,9 +16,9 @@ use super::stage::Spent;
 use super::{Run, ideal};
 use crate::Target;
 use crate::judge::{Ledger, Tape, Verdict};
-use crate::peers::{Order, PeerId, Script, Status, now_us};
+use crate::peers::{PeerId, Script, Status, now_us};
 use crate::report::Violation;
-use crate::world::{Feed, Peer};
+use crate::world::Feed;
 
 const SECOND: u64 = 1_000_000;
 /// P3's time limit.
@@ -28,7 +28,6 @@ const STUCK_US: u64 = 10 * SECOND;
 const PATIENCE_US: u64 = 900 * SECOND;
 const POLL_US: u64 = 50_000;
 const PROGRESS_US: u64 = 2 * SECOND;
-const TRICKLE_BYTES_PER_S: usize = 20_000;
 
 /// A phase in progress.
 pub(super) struct Act<'a> {
@@ -46,9 +45,9 @@ pub(super) struct Act<'a> {
 
 impl Run {
     /// Returns whether all peers came to hold the right tables.
-    pub(super) fn run_phase(&mut self, phase: &Phase) -> Result<bool> {
+    pub(super) fn run_phase(&mut self, index: usize, phase: &Phase) -> Result<bool> {
         eprintln!("{}", phase.name);
-        let mut act = self.prepare(phase)?;
+        let mut act = self.prepare(index, phase)?;
         let mut steps: Vec<_> = phase.steps.iter().collect();
         steps.sort_by(|a, b| a.at.total_cmp(&b.at));
         for step in steps {
@@ -61,7 +60,7 @@ impl Run {
         Ok(self.record(&act, &ledger, verdict))
     }
 
-    fn prepare<'a>(&mut self, phase: &'a Phase) -> Result<Act<'a>> {
+    fn prepare<'a>(&mut self, index: usize, phase: &'a Phase) -> Result<Act<'a>> {
         let mut input = Input::new(&mut self.world, &mut self.workload, phase)?;
         let mut scripts = self.write_scripts(&mut input);
         input::hold_in_mid_message(&mut scripts, phase)?;
@@ -78,8 +77,11 @@ impl Run {
         }
         self.stage.load(&shared(scripts), &for_limit)?;
         let spent = [self.stage.spent()?; 2];
-        // Time for the order to reach every host.
-        let start_us = now_us() + 20_000;
+        let start_us = match &mut self.stage.partners {
+            Some(partners) => partners.begin(index)?,
+            // Time for the order to reach every host.
+            None => now_us() + 20_000,
+        };
         self.stage.start_scripts(start_us)?;
         self.faults.begin_phase(start_us);
         let (tapes, lost_sources) = (Vec::new(), Vec::new());
@@ -112,33 +114,10 @@ impl Run {
     }
 
     fn take_step(&mut self, act: &Act, action: &Action) -> Result<()> {
-        let chosen = |test: fn(&Peer) -> bool| self.world.peers.iter().filter(move |p| test(p));
-        let ids = |test| chosen(test).map(|peer| peer.id).collect::<Vec<_>>();
-        let mut limit_reading = |peers: Vec<PeerId>, bytes_per_s| {
-            self.stage.hosts.order(|_| Order::LimitReading {
-                peers: peers.clone(),
-                bytes_per_s,
-            })
-        };
+        self.stage.direct_peers(&self.world.peers, action)?;
         match action {
-            Action::Join => {
-                self.joined = true;
-                self.stage.connect(chosen(|peer| peer.late))?;
-            }
-            Action::Leave => {
-                self.joined = false;
-                self.stage
-                    .hosts
-                    .order(|_| Order::Close(ids(|peer| peer.late)))?;
-            }
-            Action::SlowDown => {
-                limit_reading(ids(|peer| peer.slow && peer.id % 2 == 0), Some(0))?;
-                limit_reading(
-                    ids(|peer| peer.slow && peer.id % 2 == 1),
-                    Some(TRICKLE_BYTES_PER_S),
-                )?;
-            }
-            Action::SpeedUp => drop(limit_reading(ids(|peer| peer.slow), None)?),
+            Action::Join => self.joined = true,
+            Action::Leave => self.joined = false,
             // A single box survives no fault, so it gets the traffic alone.
             _ if self.target == Target::Stratus => self.disturb(act, action)?,
             _ => {}
@@ -168,7 +147,10 @@ impl Run {
                     .stick_worker(rig, node, Duration::from_secs_f64(*seconds))
             }
             Action::Configure => self.faults.configure(rig),
-            Action::Settle => self.faults.settle(rig),
+            Action::Settle => match &mut self.stage.partners {
+                Some(partners) => partners.settle(),
+                None => self.faults.settle(rig),
+            },
             Action::Roll => {
                 self.faults.roll(rig)?;
                 let under_churn = now_us() < act.start_us + act.input.last_due_us();
@@ -222,7 +204,7 @@ impl Run {
     }
 
     fn collect(&mut self, act: &mut Act) -> Result<()> {
-        let recordings = self.stage.hosts.collect()?;
+        let recordings = self.stage.collect()?;
         let traces = recordings.iter().flat_map(|recording| &recording.traces);
         let lost = traces
             .filter(|trace| trace.ended.is_some())

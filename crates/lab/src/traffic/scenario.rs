@@ -5,10 +5,12 @@
 
 use std::path::PathBuf;
 
+use anyhow::Result;
 use serde::Deserialize;
 
-use crate::Steering;
+use super::apart;
 use crate::world::{CastShape, Spread, TableShape};
+use crate::{RunArgs, Steering};
 
 #[derive(Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -139,6 +141,22 @@ fn once() -> usize {
 
 pub(super) fn micros(seconds: f64) -> u64 {
     (seconds * 1e6) as u64
+}
+
+impl Scenario {
+    /// The scenario in `text`, as the command line changes it.
+    pub(super) fn read(args: &RunArgs, text: &str) -> Result<Self> {
+        let mut scenario: Self = toml::from_str(text)?;
+        scenario.nodes = args.nodes.unwrap_or(scenario.nodes);
+        scenario.steering = args.steering.unwrap_or(scenario.steering);
+        scenario.signed = args.signed;
+        scenario.peers.clients = args.clients.unwrap_or(scenario.peers.clients);
+        if let Some(nodes) = args.machines.nodes() {
+            scenario.nodes = nodes;
+            apart::check(args, &scenario)?;
+        }
+        Ok(scenario)
+    }
 }
 
 impl Phase {

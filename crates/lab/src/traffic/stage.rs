@@ -4,11 +4,12 @@ use std::net::SocketAddr;
 use std::thread::available_parallelism;
 
 use anyhow::{Result, ensure};
-use rig::{NodeRef, Plan, Rig, Role, SERVICE_V4};
+use rig::{NodeRef, Plan, Rig, Role, SERVICE_V4, Site};
 
+use super::apart::Partners;
 use super::input::Scripts;
-use super::scenario::Scenario;
-use crate::peers::{Hosts, Identity, Order, PeerId, Status};
+use super::scenario::{Action, Scenario};
+use crate::peers::{Hosts, Identity, Order, PeerId, Recording, Status};
 use crate::reference::{self, ASN, ROUTER_ID};
 use crate::world::{Feed, Peer};
 use crate::{Steering, Target};
@@ -18,14 +19,17 @@ const RACKS: usize = 3;
 const BGP_PORT: u16 = 179;
 /// Each process of the `limit` server listens on a port of its own, from this one up.
 const FIRST_LIMIT_PORT: u16 = 1179;
+const TRICKLE_BYTES_PER_S: usize = 20_000;
 
 pub(super) struct Stage {
     pub(super) hosts: Hosts,
     /// The `limit` server: the same simple speakers, playing the reflector's end.
     pub(super) limit: Option<Hosts>,
     pub(super) rig: Rig,
-    /// For each peer, the index of its host.
-    seats: Vec<usize>,
+    /// The other machines, if there are any and this one has the judge.
+    pub(super) partners: Option<Partners>,
+    /// For each peer, the index of its host, unless it is on another machine.
+    seats: Vec<Option<usize>>,
     hold_time_s: u16,
     password: Option<String>,
 }
@@ -59,7 +63,12 @@ fn seats(peers: &[Peer], cores: usize) -> Vec<usize> {
 }
 
 impl Stage {
-    pub(super) fn start(scenario: &Scenario, target: Target, peers: &[Peer]) -> Result<Self> {
+    pub(super) fn start(
+        scenario: &Scenario,
+        target: Target,
+        peers: &[Peer],
+        site: Option<&Site>,
+    ) -> Result<Self> {
         let mut speaker = reference::speaker(peers, scenario.hold_time);
         let password = scenario
             .signed
@@ -71,7 +80,7 @@ impl Stage {
             Steering::Link => 0,
             Steering::Routed => scenario.nodes.min(RACKS),
         };
-        let rig = Rig::start(Plan {
+        let plan = Plan {
             target: target.playing(speaker),
             nodes: scenario.nodes,
             racks,
@@ -80,14 +89,28 @@ impl Stage {
             } else {
                 0
             },
-        })?;
-        let seats = seats(peers, available_parallelism()?.get());
-        let count = seats.iter().max().map_or(0, |last| last + 1);
+        };
+        let rig = match site {
+            Some(site) => Rig::share(plan, site)?,
+            None => Rig::start(plan)?,
+        };
+        let is_here = |peer: &&Peer| site.is_none_or(|site| site.peers.contains(&peer.address));
+        let here: Vec<_> = peers.iter().filter(is_here).cloned().collect();
+        let mut seated = here
+            .iter()
+            .zip(seats(&here, available_parallelism()?.get()))
+            .peekable();
+        let seats: Vec<_> = peers
+            .iter()
+            .map(|peer| Some(seated.next_if(|(own, _)| own.id == peer.id)?.1))
+            .collect();
+        let count = seats.iter().flatten().max().map_or(0, |last| last + 1);
         let hosts = Hosts::start(count, rig.peers())?;
         let mut stage = Self {
             hosts,
             limit: None,
             rig,
+            partners: None,
             seats,
             hold_time_s: scenario.hold_time,
             password,
@@ -99,9 +122,9 @@ impl Stage {
                 router_id: ROUTER_ID,
                 ..stage.identity(peer)
             };
-            limit.order(|host| {
-                Order::Open(stage.seated(host, peers.iter()).map(own_end).collect())
-            })?;
+            let ends = |host| stage.seated(host, peers.iter()).map(own_end).collect();
+            let all: Vec<Vec<_>> = (0..count).map(ends).collect();
+            limit.order(|host| Order::Open(all[host].clone()))?;
             limit.order(|host| Order::Listen(limit_address(host)))?;
             stage.limit = Some(limit);
         }
@@ -135,7 +158,7 @@ impl Stage {
         host: usize,
         peers: impl Iterator<Item = &'a Peer>,
     ) -> impl Iterator<Item = &'a Peer> {
-        peers.filter(move |peer| self.seats[usize::from(peer.id)] == host)
+        peers.filter(move |peer| self.seats[usize::from(peer.id)] == Some(host))
     }
 
     /// Has these peers connect, and reconnect whenever they need to.
@@ -163,7 +186,7 @@ impl Stage {
     /// Hands scripts to the peers, and to the `limit` server if there is one.
     pub(super) fn load(&mut self, for_peers: &Scripts, for_limit: &Scripts) -> Result<()> {
         let share = |scripts: &Scripts, host| {
-            let here = |peer: &PeerId| self.seats[usize::from(*peer)] == host;
+            let here = |peer: &PeerId| self.seats[usize::from(*peer)] == Some(host);
             let needed = scripts.iter().filter(|(peers, _)| peers.iter().any(here));
             Order::Load(needed.cloned().collect())
         };
@@ -181,11 +204,53 @@ impl Stage {
     }
 
     pub(super) fn status(&mut self) -> Result<Status> {
-        self.hosts.order(|_| Order::Report)
+        let own = self.hosts.order(|_| Order::Report)?;
+        let others = self.partners.as_mut().map(Partners::status).transpose()?;
+        Ok(others.into_iter().flatten().fold(own, Status::and))
+    }
+
+    pub(super) fn collect(&mut self) -> Result<Vec<Recording>> {
+        let mut recordings = self.hosts.collect()?;
+        if let Some(partners) = &mut self.partners {
+            recordings.extend(partners.collect()?);
+        }
+        Ok(recordings)
+    }
+
+    /// Takes a step, if it is one for clients to take.
+    pub(super) fn direct_peers(&mut self, peers: &[Peer], action: &Action) -> Result<()> {
+        let chosen = |test: fn(&Peer) -> bool| peers.iter().filter(move |p| test(p));
+        let ids = |test| chosen(test).map(|peer| peer.id).collect::<Vec<_>>();
+        let mut limit_reading = |peers: Vec<PeerId>, bytes_per_s| {
+            let order = |_| Order::LimitReading {
+                peers: peers.clone(),
+                bytes_per_s,
+            };
+            self.hosts.order(order).map(drop)
+        };
+        match action {
+            Action::Join => self.connect(chosen(|peer| peer.late)),
+            Action::Leave => self
+                .hosts
+                .order(|_| Order::Close(ids(|peer| peer.late)))
+                .map(drop),
+            Action::SlowDown => {
+                limit_reading(ids(|peer| peer.slow && peer.id % 2 == 0), Some(0))?;
+                limit_reading(
+                    ids(|peer| peer.slow && peer.id % 2 == 1),
+                    Some(TRICKLE_BYTES_PER_S),
+                )
+            }
+            Action::SpeedUp => limit_reading(ids(|peer| peer.slow), None),
+            _ => Ok(()),
+        }
     }
 
     pub(super) fn spent(&mut self) -> Result<Spent> {
-        let counters = self.rig.counters()?;
+        let mut counters = self.rig.counters()?;
+        if let Some(partners) = &mut self.partners {
+            partners.add_counters(&mut counters)?;
+        }
         let limit = self
             .limit
             .as_mut()
