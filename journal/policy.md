@@ -27,4 +27,4 @@ One run of `cargo run --release -p stratus-config --example policy_speed`, on a 
 | `_(174\|6939)_`, on a path of six | 94 ns | |
 
 The big list's extra 50 ns is most likely cache misses. Its 66 ms of parsing matter more: that is far too
-long for the thread that serves sessions.
+long for the thread that serves sessions, and [operating.md](operating.md) says what was done about it.
