@@ -7,7 +7,7 @@ nodes that only wait for a processor.
 ## Raft's own timers are not used
 
 The `raft` crate counts ticks and draws its timeouts from a random generator of its own. We never
-tick it. The leader sends its own heartbeat every 25 ms, which also carries the commit index and the
+tick it. The leader sends its own heartbeat every 20 ms, which also carries the commit index and the
 lease, and the answer carries the worker's health.
 
 The first plan was a named successor that campaigns with the crate's pre-vote. It was dropped on
@@ -16,7 +16,8 @@ too short to win, and then the next in line has to time out as well. So the succ
 instead. Answers say where each log ends, and it nominates a node that will win. The new leader
 counts its predecessor's silence from before the election, and takes it out first thing.
 
-On virtual time, 16 nodes under load, 20 seeds each, until every node has applied the entry:
+On virtual time, 16 nodes under load, 20 seeds each, until every node has applied the entry. These
+were taken when the silence allowed was 240 ms; it is 160 ms now.
 
 | fault | median | worst |
 | --- | --- | --- |
@@ -34,7 +35,7 @@ that killed a node (three runs, two of them the leader), and 22 ms after one tha
 ## Busy is not dead
 
 A member measures silence on a clock that stops while it runs later than it asked to. It also tells
-the others how late it has lately been, and is allowed four times that, between 240 and 800 ms. In
+the others how late it has lately been, and is allowed four times that, between 160 and 800 ms. In
 the tests, waits of up to 200 ms for a processor on all nodes depose nobody, nor does a 20 s pause of
 the whole cluster. The price is that a real death on a starved machine takes longer to notice.
 
@@ -43,8 +44,25 @@ another node. It takes out one node at a time, waits 2 s longer if it points at 
 if it points at most of them or at a last copy. The design said that a node may lag one second behind
 the log. We allow two, since the leader already holds proposals back for it.
 
+## Half-dead nodes
+
+A peer-facing link that lost its frames but kept its carrier went unnoticed at first, and the node's
+sessions timed out. Now every node asks for its gateway every 150 ms, also while it is out of service.
+Only an answer counts, so loss in one direction shows too. After eight questions without one it tells
+the leader, which acts only if another node still hears its own gateway: a router that is down is
+nobody's fault. In `half-dead`, the sessions flow again 0.8 to 1.0 s after the cut.
+
+A cut between two followers shows only in their greetings, five a second. We first waited a whole second
+for one, which stopped routes for 1.33 s. With one greeting and the usual patience it was 0.80 s, in one run.
+
 ## What it costs
 
-Of 16 idle nodes, the followers took 1.1 to 1.4% of a core each, all threads counted, and the leader
-2.9%, in one run of ten seconds. The aim was 2%. The leader sends or receives 1,200 heartbeats a
-second, and we kept that rate so that the silence allowed is about ten heartbeats.
+An idle node should use under 2% of a core. With a beat every 20 ms, the leader of 16 used 4.2% and the
+busiest follower 1.8%, all threads counted, on a machine with twice as much work as cores. The largest part was the
+kernel sending heartbeats, so no tuning of our code would have been enough.
+
+So a leader whose log has been still for ten seconds beats every 100 ms, and says so in each beat. The
+extra 80 ms are not counted as silence. An append, or any doubt about a node, brings the quick beat back.
+A death in a resting cluster is found up to 80 ms later. The leader then used 1.45% and the busiest
+follower 1.2%. With 16 doors, whose announcements wake every node, it was 2.1% and 1.8%. Each is one run of
+eight seconds.

@@ -98,7 +98,7 @@ pub enum Request {
         /// The joiner.
         joiner: Holder,
     },
-    /// Vouches for the worker. Due at least every 25 ms.
+    /// Vouches for the worker. Due at least every 50 ms.
     Progress(Progress),
 }
 

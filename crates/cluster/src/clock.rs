@@ -10,6 +10,8 @@ use std::time::{Duration, Instant};
 
 /// How often the leader and each follower exchange a heartbeat.
 pub(crate) const BEAT: Duration = Duration::from_millis(20);
+/// What a leader with nothing to do adds to [`BEAT`]. It says so first, and that silence is not counted.
+pub(crate) const REST: Duration = Duration::from_millis(80);
 /// The silence that means death on a machine that keeps up. A peer's TCP first resends after about
 /// 205 ms, and by then its session should have a new owner: the next try is 200 ms later.
 const PATIENCE: Duration = Duration::from_millis(160);

@@ -10,7 +10,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::clock::{BEAT, Moment};
+use crate::clock::{BEAT, Moment, REST};
 use crate::ids::{Incarnation, NodeId};
 use crate::local::Local;
 use crate::log::{Log, Position};
@@ -83,6 +83,11 @@ impl Election {
             leader_jitter: jitter,
             ..Election::new(now)
         };
+    }
+
+    /// The leader has said that it will be silent for a while.
+    pub(crate) fn allow_rest(&mut self) {
+        self.quiet_since = self.last_led + REST;
     }
 
     /// Gives the candidate of a new term its time to win.

@@ -73,6 +73,8 @@ pub(crate) struct Beat {
     pub(crate) sent: Duration,
     pub(crate) jitter: Duration,
     pub(crate) grant: Option<Grant>,
+    /// Whether the leader will rest before the next one.
+    pub(crate) rests: bool,
 }
 
 /// A lease.

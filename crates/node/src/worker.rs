@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use cluster::{Event, Lane, Map, NodeId, Progress, Request};
+use cluster::{Event, Index, Lane, Map, NodeId, Progress, Request};
 use config::Config;
 
 use crate::announcer::{Announcer, UplinkNews, UplinkOrder};
@@ -47,6 +47,8 @@ pub struct Worker {
     lease: Option<Instant>,
     peer_link_up: bool,
     next_progress: Instant,
+    /// How far the table had got at the last report of progress.
+    reported: Index,
 }
 
 /// The worker's ends of the links and of the log, which take input before there is a map.
@@ -78,6 +80,7 @@ impl Worker {
             lease: None,
             peer_link_up: true,
             next_progress: now,
+            reported: Index(0),
         }
     }
 
@@ -243,11 +246,17 @@ impl Worker {
         let deadline = pipeline.map(|pipeline| pipeline.step(&mut self.ends, leased, now));
         if self.next_progress <= now {
             self.next_progress = now + PROGRESS_INTERVAL;
+            self.reported = self.ends.decisions.applied;
             self.ends
                 .requests
                 .push_back(Request::Progress(self.progress(now)));
         }
-        deadline.map_or(self.next_progress, |at| at.min(self.next_progress))
+        match deadline {
+            // With no news, the report can wait for the pipeline's next tick.
+            Some(at) if self.reported == self.ends.decisions.applied => at,
+            Some(at) => at.min(self.next_progress),
+            None => self.next_progress,
+        }
     }
 
     fn progress(&self, now: Instant) -> Progress {

@@ -28,15 +28,19 @@ pub(super) struct Follower {
 }
 
 #[derive(Default)]
-pub(super) struct Followers(BTreeMap<NodeId, Follower>);
+pub(super) struct Followers {
+    all: BTreeMap<NodeId, Follower>,
+    /// Nobody is asked anything before then, so one that answers counts as heard until then.
+    pub(super) rest_until: Moment,
+}
 
 impl Followers {
     /// Keeps one record for each sitting incarnation. A new one's silence counts from now.
     pub(super) fn follow_roster(&mut self, state: &State, now: Moment) {
-        self.0
+        self.all
             .retain(|&node, follower| state.sits(node, follower.incarnation));
         for (node, incarnation) in state.sitting() {
-            self.0.entry(node).or_insert(Follower {
+            self.all.entry(node).or_insert(Follower {
                 incarnation,
                 heard: now,
                 jitter: Duration::ZERO,
@@ -49,7 +53,7 @@ impl Followers {
 
     /// Counts a node's silence from before this leader was elected.
     pub(super) fn backdate(&mut self, node: NodeId, heard: Moment, jitter: Duration) {
-        if let Some(follower) = self.0.get_mut(&node) {
+        if let Some(follower) = self.all.get_mut(&node) {
             (follower.heard, follower.jitter) = (heard, jitter);
         }
     }
@@ -62,10 +66,11 @@ impl Followers {
         log: &mut Log,
         now: Moment,
     ) {
-        let Some(follower) = self.0.get_mut(&node).filter(|it| it.incarnation == from) else {
+        let Some(follower) = self.all.get_mut(&node).filter(|it| it.incarnation == from) else {
             return;
         };
-        (follower.heard, follower.jitter, follower.ack) = (now, ack.jitter, Some(ack));
+        (follower.heard, follower.jitter, follower.ack) =
+            (now.max(self.rest_until), ack.jitter, Some(ack));
         let matched = log.matched(from);
         if matched != follower.matched || matched.0 == log.last().index {
             (follower.matched, follower.matched_at) = (matched, now);
@@ -76,7 +81,7 @@ impl Followers {
     }
 
     pub(super) fn get(&self, node: NodeId) -> Option<&Follower> {
-        self.0.get(&node)
+        self.all.get(&node)
     }
 
     pub(super) fn ack(&self, node: NodeId) -> Option<&Ack> {
@@ -84,7 +89,7 @@ impl Followers {
     }
 
     pub(super) fn iter(&self) -> impl Iterator<Item = (NodeId, &Follower)> {
-        self.0.iter().map(|(&node, follower)| (node, follower))
+        self.all.iter().map(|(&node, follower)| (node, follower))
     }
 
     /// Whether this incarnation was heard within `span`.

@@ -71,6 +71,10 @@ impl Judge {
         }
     }
 
+    pub(super) fn has_doubts(&self) -> bool {
+        !self.troubled_since.is_empty()
+    }
+
     /// The tenures to end now.
     pub(super) fn take_out(&mut self, view: &View) -> Vec<(NodeId, Index)> {
         let mut nodes = silent(view);

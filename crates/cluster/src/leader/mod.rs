@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use crate::clock::{BEAT, Moment};
+use crate::clock::{BEAT, Moment, REST};
 use crate::election::succession;
 use crate::ids::{Incarnation, Index, NodeId};
 use crate::local::Local;
@@ -31,6 +31,8 @@ const MOST_LAG_BYTES: u64 = 4 << 20;
 /// Nothing is appended during a transfer of leadership, so a failed one must end soon.
 const TRANSFER_TIMEOUT: Duration = Duration::from_millis(150);
 const BETWEEN_TRANSFERS: Duration = Duration::from_secs(1);
+/// Heartbeats are most of an idle node's work, so they slow down once the log is still for this long.
+const IDLE_AFTER: Duration = Duration::from_secs(10);
 
 /// All that the leader knows, to be read only.
 struct View<'a> {
@@ -62,6 +64,7 @@ pub(crate) struct Leader {
     inbox: Inbox,
     duties: Duties,
     next_beat: Moment,
+    last_append: Moment,
     /// Something happened that may call for a command.
     stirred: bool,
     last_command: Index,
@@ -93,6 +96,7 @@ impl Leader {
             inbox: Inbox::default(),
             duties: Duties::new(now),
             next_beat: now,
+            last_append: now,
             stirred: true,
             last_command: Index(0),
             transfer_ends: None,
@@ -147,7 +151,9 @@ impl Leader {
         state: &State,
     ) -> Option<Grant> {
         let now = local.now();
-        self.next_beat = now + BEAT;
+        let rests = self.may_rest(state, now);
+        self.followers.rest_until = if rests { now + REST } else { now };
+        self.next_beat = self.followers.rest_until + BEAT;
         self.stirred = true;
         self.followers.follow_roster(state, now);
         self.followers
@@ -168,10 +174,22 @@ impl Leader {
                 sent: local.clock.uptime(),
                 jitter: local.clock.jitter(),
                 grant: grant(node),
+                rests,
             };
             local.send(follower.incarnation, Message::Beat(beat), &[]);
         }
         grant(local.node)
+    }
+
+    /// Any doubt about a node brings the quick beat back.
+    fn may_rest(&self, state: &State, now: Moment) -> bool {
+        let has_answered = |node| {
+            let follower = self.followers.get(node);
+            follower.is_some_and(|follower| now.since(follower.heard) < BEAT * 2)
+        };
+        now.since(self.last_append) >= IDLE_AFTER
+            && !self.duties.judge.has_doubts()
+            && state.map.in_service().all(has_answered)
     }
 
     /// Appends what is due, and returns whether there was anything. The log must be applied as far
@@ -208,7 +226,12 @@ impl Leader {
                 log.begin_transfer(heir);
             }
         }
-        log.last() != before
+        let appended = log.last() != before;
+        if appended {
+            self.last_append = local.now();
+            self.next_beat = self.next_beat.min(local.now() + BEAT);
+        }
+        appended
     }
 
     fn must_hold_back(&self, local: &Local, log: &Log, state: &State) -> bool {

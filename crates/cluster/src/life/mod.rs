@@ -248,6 +248,9 @@ impl Life {
         if self.log.follow(from, beat.term, beat.commit) {
             self.election
                 .hear_leader((node, from), beat.term, beat.jitter, local.now());
+            if beat.rests {
+                self.election.allow_rest();
+            }
             self.apply(local);
             self.take_lease(beat.grant, local);
         }

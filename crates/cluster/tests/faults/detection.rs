@@ -321,3 +321,20 @@ fn a_copy_that_hangs_is_begun_again() {
     assert!(!world.status(world.leader()).settled);
     world.settle();
 }
+
+#[test]
+fn a_death_in_a_resting_cluster_is_found_within_280_ms() {
+    for (seed, is_leader) in (0..10).zip([false, true].into_iter().cycle()) {
+        let mut world = World::running(5, seed);
+        world.load = None;
+        world.run(ms(15_000 + 11 * seed));
+        assert_eq!(world.checker.tenures_ended, 0);
+        let node = if is_leader {
+            world.leader()
+        } else {
+            world.followers()[0]
+        };
+        let victims = kill(&mut world, &[node]);
+        time_to_take_out(&mut world, &victims, ms(280));
+    }
+}

@@ -85,7 +85,7 @@ impl Announcer {
         }
     }
 
-    /// Its timers are coarse, and are served well enough by the worker's steps of 25 ms.
+    /// Its timers are coarse, and are served well enough by the worker's ticks of 50 ms.
     pub(crate) fn step(&mut self, leased: bool, now: Instant) {
         let med = (self.wanted && leased).then_some(FIRST_MED.saturating_sub(self.departures));
         for uplink in &mut self.uplinks {

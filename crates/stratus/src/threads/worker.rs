@@ -90,7 +90,7 @@ impl Driver {
         }
     }
 
-    /// The worker steps at least every 25 ms, so this needs no deadline of its own.
+    /// The worker steps at least every 50 ms, so this needs no deadline of its own.
     fn watch_carrier(&mut self, now: Instant) -> anyhow::Result<()> {
         if now < self.carrier_due {
             return Ok(());
