@@ -67,7 +67,6 @@ impl Exports {
         config: &Config,
         now: Instant,
     ) -> Option<Instant> {
-        let preparing = self.exporter.work(table);
         let spaced_until = self.next_pass.filter(|&at| at > now);
         let held_until = spaced_until.max(self.storm.hold(table.changes(), now));
         let may_begin = held_until.is_none();
@@ -87,6 +86,7 @@ impl Exports {
             self.next_pass = Some(now + SPACING_PER_SESSION * sessions);
             self.storm.note_pass(now);
         }
+        let preparing = self.exporter.work(table);
         match appetite {
             _ if preparing => Some(now),
             Appetite::More => Some(now),

@@ -17,7 +17,7 @@ use crate::worker::{Ends, Setup};
 /// Timers and housekeeping run together, so that all the records they cause share one frame.
 const TICK: Duration = Duration::from_millis(50);
 
-const FEED_BYTES_PER_STEP: usize = 192 << 10;
+const FEED_BYTES_PER_STEP: usize = 64 << 10;
 
 /// A client that keeps more withdrawn prefixes than this from being forgotten is given up on.
 const TOMBSTONE_BUDGET: usize = 4_000_000;

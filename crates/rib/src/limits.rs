@@ -18,6 +18,8 @@ pub(crate) const MOST_HISTORY: usize = sized(1 << 20, 512);
 
 /// A pass over at most this many changes is one chunk, and a big one is cut into about as many.
 pub(crate) const CHUNK_ENTRIES: usize = sized(2048, 16);
+/// The chunks of big passes that are encoded between two slices of work.
+pub(crate) const PLANNED_CHUNKS: usize = 1;
 /// The most that cached chunks may take.
 pub(crate) const CHUNK_BUDGET_BYTES: usize = sized(64 << 20, 24_000);
 /// The most that the plans of big passes may take.

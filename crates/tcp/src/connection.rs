@@ -345,6 +345,12 @@ impl Connection {
         }
     }
 
+    /// A bare ACK, if one is due. It is for a caller that has no time for data just now.
+    pub fn poll_ack(&mut self) -> Option<Transmit> {
+        let due = self.receiver.wants_gap_report() || self.receiver.wants_ack();
+        (due && matches!(self.phase, Phase::Open)).then(|| self.bare_ack())
+    }
+
     fn poll_open(&mut self, now: Instant) -> Option<Transmit> {
         if self.wake_deadline().is_some_and(|at| now >= at)
             && let Some(wake) = &mut self.wake

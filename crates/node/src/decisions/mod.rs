@@ -16,7 +16,7 @@ use rib::Table;
 use crate::view::{self, View};
 use copy::Copying;
 
-const APPLY_BYTES_PER_STEP: usize = 512 << 10;
+const APPLY_BYTES_PER_STEP: usize = 64 << 10;
 
 #[derive(Default)]
 pub(crate) struct Decisions {

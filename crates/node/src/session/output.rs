@@ -90,18 +90,30 @@ impl Session {
         appetite
     }
 
-    /// Sends up to `frames` frames. Returns whether it stopped for that reason.
-    pub(crate) fn transmit(&mut self, door: &mut Door, frames: usize, now: Instant) -> bool {
+    /// Sends up to `frames` frames. Returns when there will be more.
+    pub(crate) fn transmit(
+        &mut self,
+        door: &mut Door,
+        frames: usize,
+        now: Instant,
+    ) -> Option<Instant> {
         for _ in 0..frames {
             let Some(transmit) = self.tcp.poll_transmit(now) else {
                 while let Some(sequence) = self.tcp.poll_wake() {
                     door.wake(&self.replica.origin.tcp, sequence, now);
                 }
-                return false;
+                return self.tcp.deadline();
             };
             door.send(transmit, self.peer.as_ref(), now);
         }
-        true
+        Some(now)
+    }
+
+    /// Sends only the ACK that is due, if one is.
+    pub(crate) fn acknowledge(&mut self, door: &mut Door, now: Instant) {
+        if let Some(ack) = self.tcp.poll_ack() {
+            door.send(ack, self.peer.as_ref(), now);
+        }
     }
 }
 

@@ -18,6 +18,7 @@ mod owner;
 mod promises;
 mod scrap;
 mod succession;
+mod transmit;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Instant;
@@ -43,7 +44,7 @@ use promises::Promises;
 use scrap::Scrap;
 
 /// Prefixes parsed in one step as an owner, and again as a standby: a millisecond or two each.
-const PARSE_WORK: usize = 6_000;
+const PARSE_WORK: usize = 3_000;
 const LEAST_SHARE: usize = 200;
 
 /// Routes sent to new shard owners in one step.
@@ -51,9 +52,6 @@ const READ_BYTES: usize = 256 << 10;
 
 /// A standby that has this much left to parse takes no more, which slows its owners down.
 const UNPARSED_BYTES: u64 = 8 << 20;
-
-/// Packets built in one step, if there are fewer sessions than this.
-const FRAMES_PER_STEP: usize = 128;
 
 pub(crate) struct Slots {
     owned: BTreeMap<SlotId, Owner>,
@@ -63,6 +61,8 @@ pub(crate) struct Slots {
     decoder: Decoder,
     rng: StdRng,
     busy_sessions: usize,
+    /// Which of the sessions with much to send is next.
+    bulk_turn: usize,
     unparsed_bytes: u64,
     pub(crate) refusals: Refusals,
 }
@@ -77,6 +77,7 @@ impl Slots {
             decoder: Decoder::default(),
             rng: StdRng::seed_from_u64(seed),
             busy_sessions: 0,
+            bulk_turn: 0,
             unparsed_bytes: 0,
             refusals: Refusals::default(),
         }
@@ -301,32 +302,6 @@ impl Slots {
             budget = budget.saturating_sub(replica.purge(budget));
         }
         self.scrap.step() | (budget == 0 || self.unparsed_bytes > 0)
-    }
-
-    /// Builds the packets that are due. Returns when more will be.
-    pub(crate) fn transmit(
-        &mut self,
-        door: &mut Door,
-        view: &View,
-        now: Instant,
-    ) -> Option<Instant> {
-        let sending = self
-            .sessions()
-            .filter(|session| session.tcp.unsent() > 0)
-            .count();
-        let frames = (FRAMES_PER_STEP / sending.max(1)).max(2);
-        let mut deadline = None;
-        for owner in self.owned.values_mut() {
-            deadline = earliest(deadline, owner.handshakes.transmit(door, view, now));
-            for session in &mut owner.sessions {
-                let more = session.transmit(door, frames, now);
-                deadline = earliest(
-                    deadline,
-                    more.then_some(now).or_else(|| session.tcp.deadline()),
-                );
-            }
-        }
-        deadline
     }
 }
 

@@ -34,7 +34,7 @@ pub use self::{
     cursor::Cursor,
     treatment::Treatment,
 };
-use crate::{Index, Table};
+use crate::{Index, Table, limits::PLANNED_CHUNKS};
 
 /// What came of a pull. Only [`Pulled::Slices`] changes the cursor.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -73,6 +73,8 @@ struct Group {
 pub struct Exporter {
     groups: BTreeMap<u64, Group>,
     cache: Cache,
+    /// How many new chunks of big passes were asked for since the last slice of work.
+    planned_chunks: usize,
     chunks_encoded: u64,
     unsendable_routes: u64,
 }
@@ -179,7 +181,11 @@ impl Exporter {
     /// Encodes a parcel if that can be done now, and otherwise sees to its plan.
     fn prepare(&mut self, table: &Table, treatment: &Treatment, pass: &Pass, start: Position) {
         let whole = (start == Position::START).then(|| Span::of(pass).at_once(table));
-        let planned = || Some(self.cache.plan(pass, table)?.share(table, start));
+        let planned = || {
+            let plan = self.cache.plan(pass, table)?;
+            self.planned_chunks += 1;
+            (self.planned_chunks <= PLANNED_CHUNKS).then(|| plan.share(table, start))
+        };
         if let Some(share) = whole.flatten().or_else(planned) {
             self.encode(table, treatment, pass, start, &share);
         }
@@ -204,8 +210,9 @@ impl Exporter {
     /// Does one slice of preparing big passes. Returns false if there was nothing to do; after
     /// true, pull again for the sessions that were told [`Pulled::Later`].
     pub fn work(&mut self, table: &Table) -> bool {
+        let some_waited = std::mem::take(&mut self.planned_chunks) > PLANNED_CHUNKS;
         let plan = self.cache.unfinished_plan();
-        plan.map(|plan| plan.work(table)).is_some()
+        plan.map(|plan| plan.work(table)).is_some() || some_waited
     }
 
     /// Drops what no session will ask for. Call it about four times a second with the cursors of
