@@ -9,7 +9,7 @@ build:
 demo:
 	@scripts/need.sh demo
 	@$(MAKE) --no-print-directory build
-	STRATUS_LAB_PAGE=$${STRATUS_LAB_PAGE:-0} target/release/stratus-lab run scenarios/takeover.toml
+	STRATUS_LAB_PAGE=$${STRATUS_LAB_PAGE:-0} target/release/stratus-lab run scenarios/demo.toml
 
 deb: build
 	packaging/debian/build.sh

@@ -1,0 +1,18 @@
+# Finding a death before the peer's first retransmission
+
+With a death in mid-burst, the slowest changes are those that a peer sent to the dead node. A Linux peer
+sends them again after about 205 ms, and if that is lost too, not before 410 ms. An ICMP message undoes its
+back-off but does not make it send sooner ([movable-tcp.md](movable-tcp.md)). So takeover time is a
+staircase, and with 240 ms of patience we stood just on the wrong side of the first step: `takeover`
+measured 0.43 s for a detection of 0.25 s.
+
+Heartbeats now come every 20 ms, and 160 ms of silence means death. In one run of `kestrel-kill` that gave
+takeovers of 0.34 s and 0.27 s (the leader), and a p99 of 35 ms and 95 ms.
+
+The risk is deposing a node that is only busy. Three things keep it small. Heartbeats have a thread and
+connections of their own. A judge does not count time in which it was not running itself. And patience
+stretches to four times the worst scheduling delay lately seen on either side, up to 800 ms
+([failure-detection.md](failure-detection.md)). A false suspicion costs a move, never a session.
+
+The other way to get under the step would be for a door to keep each peer's last frame and replay it to
+the new owner. It was not built: it does nothing when the dead node held the door.

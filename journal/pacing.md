@@ -1,0 +1,67 @@
+# When to send: spacing, storms and short steps
+
+All figures are from `kestrel`, or its phases with 5 s bursts, on a 32-vCPU AMD EPYC virtual machine
+that ran all 16 nodes and all peers. Most are single runs, and equal runs differ by about a third in
+p99 and a fifth in the other times, so only large differences count. The figures to quote are in
+[docs/performance.md](../docs/performance.md).
+
+## Sending at once, or after a short delay
+
+A pass costs one packet for each session, an ACK back through a door, and a wake-up of the peer,
+however few changes it carries. A profile of a burst showed no hot function: two thirds of a worker's
+time was the kernel moving small packets. Workers were nearly always busy, so every one of the dozen
+hops of an UPDATE queued behind that work.
+
+| least time between passes, with 75 sessions | p50 | p99 |
+| --- | --- | --- |
+| 3 ms (five runs) | 13.5-14.4 ms | 24-36 ms |
+| 6 ms (three runs) | 10.4-10.9 ms | 18-24 ms |
+| 9 ms (a noisy host) | 13.0 ms | 24 ms |
+
+Waiting longer made it *faster*. We keep 80 µs for each session. The first change after a quiet moment
+is never delayed.
+
+Two guesses did nothing that we could tell from noise: a least time between the threads' own steps
+(p50 16 ms, p99 26 ms), and running I8's rounds every 20 ms instead of every 4 (p50 12 ms, p99 24 ms).
+
+## Storms
+
+The first version loaded 4 million paths in 5.9 s, and sent its peers 1,330 MB for a table that takes
+556. Each of 2.2 million decisions was exported, though half were overturned a moment later, and in an
+order that packs badly. Export now waits while decisions come faster than 200,000 a second, for a second
+at most. The load took 3.3 s. The flap gained nothing (3.9 and 3.0 s before, 3.5 and 3.3 s after): its
+passes had grown large by themselves. Waiting 0.3 or 2 s instead of 1 made no difference to the load.
+
+The price is that an unrelated change waits with the storm, for up to that second.
+
+## Short steps, because ACKs wait for them
+
+On an overloaded machine a full feed came in at 0.6 MB/s, with our window wide open. `ss` on the peer
+showed why. It ran BBR, with a least round trip under 1 ms and a real one of 200 ms, and so kept only
+30 to 50 segments in flight. Our ACK waits for a step of the door's holder, of the owner, of a standby
+and of the owner again. A step that sent two frames to each of 75 clients took up to 20 ms even on a
+quiet machine, and the first steps of a big pass took 60. Worse, the throttled input fell below the
+storm rate, so that export never paused and the steps stayed long.
+
+Sessions with a backlog now take turns at 2 MiB a step, ACKs never wait for a turn, and a step encodes
+one chunk of a big pass. The longest step of a join fell from 18 ms to 5. With tables flowing both ways,
+`kestrel-midtable` went from 7.7 s to 6.9, and with a death in it from 11.2 s to 8.8 (that first pair is
+from a noisier host). Those runs had 1 MiB a step. It cost the flap about 0.4 s against 3 MiB, hence 2.
+
+We considered delaying all ACKs by some milliseconds, to teach BBR a truer least round trip. It would
+also cap a peer at four segments for each such delay whenever BBR probes, so we did not try it.
+
+## What did not help
+
+- **A second thread for sending packets** ([the patch](../experiments/sender-thread.patch)). The join took
+  1.7-2.3 s against 1.95 without it, the flap 3.5 and 4.0 s against 3.3 and 3.2, and p99 was 28-50 ms. The
+  host was noisy during these runs, but the machine has no idle cores to give such a thread either. It may
+  be worth trying again where a node has a machine to itself.
+- **Huge pages.** Load 3.2 s against 3.3, the same p99, and 55 MiB more on the fullest node.
+
+## What is left
+
+A flap is 0.9 s of input, in which the one node that owns the session is the limit, 0.3 s of planning, and
+2 s of sending at nearly the speed of `limit`. The three do not overlap, and that is why the flap misses
+its goal of 1.2 times `limit`. Overlapping them costs packing, unless the source happens to send in the
+order of the attributes that will replace its own.
