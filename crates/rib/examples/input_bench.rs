@@ -1,9 +1,10 @@
 //! Times the way in on one core: the codec, an Adj-RIB-In, and the shards of one node in sixteen.
 //!
-//! `cargo run --release -p stratus-rib --example input_bench -- [FEEDS] [near|scattered]`
+//! `cargo run --release -p stratus-rib --example input_bench -- [FEEDS] [near|scattered] [PLACES] [PATHS]`
 //!
 //! Each feed has 1.1M prefixes, seven to an attribute set on average. Those of one set are either
 //! neighbours, or scattered over the whole table, which leaves a node almost nothing to share.
+//! The shards choose so many paths for each of so many places: by default one, and none.
 
 use std::{
     error::Error,
@@ -52,9 +53,28 @@ fn main() -> Outcome<()> {
         owned().for_each(|shard| routes.write_shard(shard, &mut writer));
         inputs.push(writer.take());
     }
-    time_shards(&inputs)?;
+    time_shards(&inputs, config(feeds)?)?;
     drop(adj_in);
     Ok(())
+}
+
+fn config(feeds: u8) -> Outcome<Config> {
+    let number = |n, default| {
+        std::env::args()
+            .nth(n)
+            .map_or(Ok(default), |text| text.parse())
+    };
+    let (places, paths): (u8, u8) = (number(3, 0)?, number(4, 1)?);
+    let group = format!("role = 'client'\nadd_path.send = {paths}");
+    let mut text = format!("{CONFIG}[group.own]\n{group}\n");
+    for place in 0..places {
+        let near = place % feeds;
+        text += &format!(
+            "[group.{place}]\n{group}\nplace = '{place}'\n[igp.place.{place}]\ndefault_cost = 9\n\
+             costs = {{ '10.0.0.{near}' = 1, '2001:db8::{near:x}' = 1 }}\n"
+        );
+    }
+    Ok(Config::parse(&text)?)
 }
 
 fn owned() -> impl Iterator<Item = ShardId> {
@@ -159,8 +179,8 @@ fn time_adj_in(feed: &Feed) -> AdjIn {
     adj_in
 }
 
-fn time_shards(inputs: &[bytes::Bytes]) -> Outcome<()> {
-    let mut shards = Shards::new(Arc::new(Config::parse(CONFIG)?));
+fn time_shards(inputs: &[bytes::Bytes], config: Config) -> Outcome<()> {
+    let mut shards = Shards::new(Arc::new(config));
     let (mut calls, memory) = (Calls::default(), heap_bytes());
     for shard in owned() {
         shards.acquire(shard);
