@@ -133,3 +133,22 @@ fn what_a_newly_copied_table_took_for_new_is_not_lost() {
     node.follow(&log, 1);
     peer.drain(&mut node, &log);
 }
+
+#[test]
+fn a_copy_does_not_take_a_path_that_came_back_for_one_that_stayed() {
+    let (mut log, mut donor) = (Log::default(), Node::default());
+    log.keeping_rank = 1;
+    let mut copy = Node {
+        table: Table::skipping_to(log.last()),
+        ..Node::default()
+    };
+    rank(&mut log, &mut copy, ranking(&[1, 2]));
+    donor.follow(&log, 1);
+    rank(&mut log, &mut donor, ranking(&[2, 1]));
+    let mut peer = joined(0, Rule::All, &mut donor, &log);
+    rank(&mut log, &mut donor, ranking(&[1, 2]));
+    fill(&mut copy.table, &donor.table);
+    copy.follow(&log, 2);
+    peer.drain(&mut copy, &log);
+    assert_eq!(peer.sent, 1);
+}
