@@ -28,6 +28,8 @@ pub(crate) struct Call {
     pub(crate) add_path: bool,
     /// UPDATEs are kept as they came, instead of as a table.
     pub(crate) keeps_updates: bool,
+    /// With a small one, not reading soon closes the window.
+    pub(crate) receive_buffer: Option<usize>,
 }
 
 impl Call {
@@ -39,6 +41,7 @@ impl Call {
             asn,
             add_path: false,
             keeps_updates: false,
+            receive_buffer: None,
         }
     }
 }
@@ -88,6 +91,9 @@ impl Peer {
         let socket = rig
             .peers()
             .run(|| Socket::new(Domain::IPV4, Type::STREAM, None))??;
+        if let Some(bytes) = call.receive_buffer {
+            socket.set_recv_buffer_size(bytes)?;
+        }
         socket.bind(&SocketAddr::from((address, 0)).into())?;
         socket.connect_timeout(&SocketAddr::from((call.to, 179)).into(), HOLD_TIME)?;
         let stream = TcpStream::from(socket);

@@ -43,6 +43,7 @@ impl Member {
         let mut call = Call {
             add_path: seat.send.is_some(),
             keeps_updates: true,
+            receive_buffer: Some(32 << 10),
             ..Call::new(seat.peer.address, seat.peer.asn)
         };
         if router.is_some() {

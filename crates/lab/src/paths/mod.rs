@@ -25,7 +25,7 @@ use member::Member;
 use model::{Model, Seat};
 
 /// Longer than the reflector keeps its history for a client that does not read.
-const STALL: Duration = Duration::from_secs(6);
+const STALL: Duration = Duration::from_secs(8);
 /// Long enough for a takeover to have had all its effects.
 const CALM: Duration = Duration::from_secs(2);
 /// How many paths the peers take, in turn. Those with none do not speak ADD-PATH.
