@@ -29,3 +29,7 @@ microseconds. Waits under 5 ms use `ppoll` on the epoll descriptor, at the price
 **No qdisc bypass.** On that path the kernel drops a 64 KB frame that the card cannot cut itself,
 where the usual path cuts it in software, and packet captures do not see what is sent. A veth has no
 queue to bypass anyway. It was not measured.
+
+Measured with three nodes on loopback, holding only `CAP_NET_RAW`, on a busy machine: after a cut of
+five seconds the last heartbeat link was back 83, 59 and 84 ms after the heal. An idle node took 1.4%
+to 2.0% of a core and 16 MB.

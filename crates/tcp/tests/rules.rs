@@ -128,6 +128,16 @@ fn nothing_is_said_until_the_opening_is_committed() {
 }
 
 #[test]
+fn a_handshake_never_resets_what_may_be_a_successors_connection() {
+    let mut script = Script::accepting();
+    script.wait(0);
+    let stray = segment(Flags::ACK, 0, 7_000, b"");
+    assert!(script.connection.disowns(&stray));
+    assert_eq!(script.hear(stray), []);
+    assert!(!script.connection.disowns(&segment(Flags::ACK, 0, 0, b"")));
+}
+
+#[test]
 fn an_unanswered_handshake_gives_up() {
     let mut script = Script::accepting();
     let tries: usize = (0..100).map(|_| script.wait(100).len()).sum();

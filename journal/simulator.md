@@ -1,0 +1,71 @@
+# The simulator
+
+The lab can kill a node a few hundred times an hour, and cannot aim. The bugs that matter sit in
+windows of a millisecond: between two commits, or between a pause and the news of it. So
+`crates/sim` runs the real `Member` and `Worker` of every node on virtual time, from a seed.
+
+```sh
+cargo run --release -p stratus-sim -- --count 1000          # search
+cargo run --release -p stratus-sim -- --seed 260 --log debug # replay, with a trace
+crates/sim/teeth/bite.sh                                     # break the rules, and see it notice
+```
+
+## Choices
+
+- **Peers have a TCP of their own.** With ours at both ends, a mistake could agree with itself. Theirs
+  doubles its timeout without limit and forgets what was ACKed, as Linux does. They do share our BGP
+  codec, which the lab checks against other speakers.
+- **Faults are aimed.** The script waits for a node to ACK, send a SYN, learn of a map or begin a save,
+  and strikes then. A pause can fall between a thread's making its output and sending it.
+- **The log is the witness for P4.** Guessing one order from what clients saw cannot tell "A, B, A"
+  from a step back. The checker applies the committed batches itself, and each peer must read a
+  subsequence of that.
+- **Mutations are patches**, applied to a scratch copy, so that the product has no switches.
+
+## Bugs that it found
+
+| seeds | what happened | fix |
+| --- | --- | --- |
+| 430 | An owner fell between committing a connection and committing its OPEN. The successor began with a KEEPALIVE. | Whoever finds the stream empty sends the OPEN. |
+| 260 | A paused owner woke with an old SYN in its queue, and answered it. The peer's challenge ACK then drew a RST that hit the successor's live session. | Every RST for an unknown connection waits for a journal commit, which a deposed owner never gets. |
+| 117, 869, 871 | A drain hung. A new leader dropped a "synced", and each decision that got through put off the timer that would have repeated it. | A timer of its own. |
+| 573, 745 | A healthy node was taken out for lagging. Its worker reports only decisions, so the first after a quiet spell made it seem seconds behind. Two deaths then cost a session. | The member remembers where the worker was last level. A checker now fails any run that deposes a healthy node. |
+| 3400 | A node came back with a disk from when the cluster was that one node, and founded a cluster at once. | A lone seat that has run before waits two seconds to be corrected. |
+| 1000002582 | A sole copy waited two seconds for a new standby, and died meanwhile. | It is copied at once. |
+
+Seed 3400 also shows a limit. If such a disk starts while no other node runs, or an empty disk starts
+with a file that still lists one node, nothing can tell it that the cluster has grown. The simulator
+does not try those.
+
+Other failures were the simulator's own. A stalled peer never answered our OPEN, and was rightly timed
+out (2228). The script tripled a cluster in one change, or grew one that had a node out (1220), both of
+which are refused on purpose. The health checker looked for trouble too seldom (980). And a round began
+while the last one's repaired fault was still about to cost a node its tenure, so that two deaths were
+really three (500002390, 1000004917). That last is worth knowing in service too: **a node that is out
+of service counts as dead, however briefly it failed.**
+
+## Teeth
+
+Failures in seeds 0 to 299 at commit 50ccd56, which has none unpatched.
+
+| patch | failed | by |
+| --- | --- | --- |
+| ACK before commit | 62 | I1 40, I8 22 |
+| send before commit | 35 | I2 13, P1 22 |
+| promote a stale copy | 17 | a node's own assertion 16, P3 1 |
+| commit on one copy | 27 | a node's own assertion 16, I1 6, I2 3, P1 2 |
+| decide before all inputs are back | 38 | P1 (an UPDATE with quiet input) 37, I8 1 |
+| copy the table without tombstones | 1 | P3 |
+| forget tombstones that a cursor needs | 4 | P1 |
+| withdraw without a round | 7 | I8 |
+| speak without a lease | 10 | I1 3, P1 4, P5 3 |
+
+The first try missed the stale copy altogether. It killed a node as soon as *any* slot had a joiner, and
+only about six slots of 251 hold a peer. It now waits for one that does.
+
+## What it cannot see
+
+A step takes no virtual time and tables are small, so overload and the byte budgets of I9 are the lab's
+to test; here I9 means only that no routes or sessions are left over. Sessions run over IPv4, and a peer
+either dials or listens, so both never open at once. The program's own threads, links and sockets are
+modelled, not run.
