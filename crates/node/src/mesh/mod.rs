@@ -55,8 +55,13 @@ pub(crate) struct Delivery {
     pub(crate) body: Bytes,
 }
 
-/// Everything sent up to some moment: each channel's other end, its tenure, and its last frame.
-pub(crate) struct Mark(Vec<(NodeId, Index, u64)>);
+/// Everything sent up to some moment.
+pub(crate) struct Mark {
+    /// Our own tenure then. In the next one, every channel numbers its frames afresh.
+    tenure: Option<Index>,
+    /// Each channel's other end, its tenure, and its last frame.
+    channels: Vec<(NodeId, Index, u64)>,
+}
 
 impl Mesh {
     pub(crate) fn new(me: NodeId, ack_delay: Duration) -> Mesh {
@@ -235,15 +240,20 @@ impl Mesh {
 
     pub(crate) fn mark(&self) -> Mark {
         let channels = self.channels.iter();
-        Mark(channels.map(|(&id, c)| (id, c.tenure, c.last())).collect())
+        Mark {
+            tenure: self.stamp.map(|stamp| stamp.from_tenure),
+            channels: channels.map(|(&id, c)| (id, c.tenure, c.last())).collect(),
+        }
     }
 
-    /// Whether all that `mark` covers was acknowledged, or went to a node that has left service.
+    /// Whether all that `mark` covers was acknowledged, or went over a channel that has ended.
     pub(crate) fn reached(&self, mark: &Mark) -> bool {
-        mark.0.iter().all(|&(node, tenure, last)| {
-            let channel = self.channels.get(&node);
-            channel.is_none_or(|channel| channel.tenure != tenure || channel.acked >= last)
-        })
+        let ended = self.stamp.map(|stamp| stamp.from_tenure) != mark.tenure;
+        ended
+            || mark.channels.iter().all(|&(node, tenure, last)| {
+                let channel = self.channels.get(&node);
+                channel.is_none_or(|channel| channel.tenure != tenure || channel.acked >= last)
+            })
     }
 
     /// The nodes that have kept us waiting for too long.

@@ -67,3 +67,13 @@ fn a_new_tenure_gets_nothing_meant_for_the_old_one() {
     a.send(B, &2u32);
     assert_eq!(carry(&mut a, &mut b), [2]);
 }
+
+#[test]
+fn a_mark_does_not_outlive_our_own_tenure() {
+    let (_, mut b) = pair();
+    b.send(A, &1u32);
+    let mark = b.mark();
+    assert!(!b.reached(&mark));
+    set(&mut b, 5, 5);
+    assert!(b.reached(&mark));
+}
