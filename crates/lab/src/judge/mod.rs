@@ -27,8 +27,9 @@ use crate::world::{NOTHING, Peer, PrefixId, Version, World};
 use order::{CutId, Cuts, Wrong};
 use tape::{Note, Stretch};
 
-/// More threads would spend more on building their own cuts than they save.
 const MOST_THREADS: usize = 16;
+/// Building cuts over one state of the input costs about as much as replaying this many bytes.
+const BYTES_FOR_EACH_STATE: usize = 32;
 
 /// Everything that is known about one phase.
 pub(crate) struct Case<'a> {
@@ -97,10 +98,7 @@ impl<'a> Case<'a> {
     /// Checks every peer, prefix and attribute.
     pub(crate) fn judge(&self) -> Verdict {
         let next = AtomicUsize::new(0);
-        let threads = rayon::current_num_threads()
-            .min(MOST_THREADS)
-            .min(self.peers.len());
-        let replays = (0..threads).into_par_iter().map(|_| {
+        let replays = (0..self.threads()).into_par_iter().map(|_| {
             let cuts = Cuts::new(self.world, self.ledger);
             let mut replay = Replay {
                 case: self,
@@ -122,6 +120,16 @@ impl<'a> Case<'a> {
             verdict.violations.push(Violation::new("P4", detail));
         }
         verdict
+    }
+
+    /// Each thread builds its own cuts, so another one pays only if there is much to replay.
+    fn threads(&self) -> usize {
+        let stretches = self.peers.iter().flat_map(|(_, stretches)| stretches);
+        let bytes: u64 = stretches.map(|stretch| stretch.trace.update_bytes).sum();
+        let histories = self.ledger.histories.par_iter().flatten();
+        let states: usize = histories.map(|history| history.states.len()).sum();
+        let worthwhile = bytes as usize / (BYTES_FOR_EACH_STATE * states + 1);
+        worthwhile.clamp(1, rayon::current_num_threads().min(MOST_THREADS))
     }
 
     /// When each peer got each UPDATE that says anything, latest first.
