@@ -1,6 +1,13 @@
 # All that a Debian machine with Rust needs. Missing packages are installed, or named.
 
-.PHONY: build deb demo test
+.PHONY: bench build deb demo test
+
+# Takes about an hour, and rewrites docs/performance.md also if a run fails.
+SETS = main hard scaling others
+bench:
+	@scripts/need.sh bench
+	@$(MAKE) --no-print-directory build
+	scripts/bench/measure.py $(SETS); held=$$?; scripts/bench/render.py && exit $$held
 
 build:
 	cargo build --release --locked -p stratus -p stratus-lab

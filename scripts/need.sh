@@ -1,5 +1,5 @@
 #!/bin/sh
-# Installs what `make demo` or `make test` needs and this machine lacks, or says what that is.
+# Installs what `make demo`, `make test` or `make bench` needs and this machine lacks, or says what that is.
 set -eu
 PATH=$PATH:/usr/sbin:/sbin:/usr/lib/frr
 
@@ -9,6 +9,8 @@ if [ "$1" = test ]; then
     needs="$needs bgpdump:bgpdump curl:curl promtool:prometheus socat:socat sysctl:procps"
     needs="$needs chromium:chromium"
     needs="$needs bird:bird2 bgpd:frr gobgpd:gobgpd"
+elif [ "$1" = bench ]; then
+    needs="$needs bird:bird2 bgpd:frr git:git python3:python3"
 fi
 
 if ! command -v cargo >/dev/null; then

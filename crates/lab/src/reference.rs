@@ -23,6 +23,8 @@ pub(crate) const ROUTER_ID: u32 = rig::SERVICE_V4.to_bits();
 pub(crate) const PREFERENCES: [u16; 2] = [80, 120];
 /// `ASN:CUSTOMER` marks the routes that filtered eBGP peers take.
 pub(crate) const CUSTOMER: u16 = 500;
+/// No route has a community from `ASN:UNUSED` up, so a policy that rejects one changes nothing.
+const UNUSED: u16 = 1000;
 pub(crate) const NO_EXPORT: u32 = 0xffff_ff01;
 pub(crate) const NO_ADVERTISE: u32 = 0xffff_ff02;
 pub(crate) const NO_EXPORT_SUBCONFED: u32 = 0xffff_ff03;
@@ -82,14 +84,15 @@ pub(crate) fn speaker(peers: &[Peer], hold_time: u16) -> Speaker {
             Role::Ebgp if peer.customers_only => 2,
             Role::Ebgp => 3,
         }];
-        let name = match peer.place {
-            0 => usual.name.clone(),
-            place => format!("{}-{place}", usual.name),
+        let name = match (peer.place, peer.update_group) {
+            (0, 0) => usual.name.clone(),
+            (place, update_group) => format!("{}-{place}-{update_group}", usual.name),
         };
         if groups.iter().all(|group| group.name != name) {
             groups.push(Group {
                 name: name.clone(),
-                igp_costs: Some(costs(peer.place)),
+                igp_costs: (peer.place > 0).then(|| costs(peer.place)),
+                export: (peer.update_group > 0).then(|| policy_apart(peer.update_group)),
                 ..usual.clone()
             });
         }
@@ -104,6 +107,19 @@ pub(crate) fn speaker(peers: &[Peer], hold_time: u16) -> Speaker {
         peers: peers.iter().map(member).collect(),
         groups,
         igp_costs: costs(0),
+    }
+}
+
+/// Accepts every route, but is written differently for each `n`, so that groups cannot share work.
+fn policy_apart(n: usize) -> Policy {
+    let never = Term {
+        communities: vec![(ASN as u16, UNUSED.saturating_add(n as u16))],
+        action: Some(Action::Reject),
+        ..Term::default()
+    };
+    Policy {
+        terms: vec![never],
+        default: Action::Accept,
     }
 }
 

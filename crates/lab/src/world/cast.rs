@@ -31,6 +31,8 @@ pub(crate) struct CastShape {
     pub(crate) slow_share: f64,
     /// Over how many places, each with IGP costs of its own, the clients that send nothing are spread.
     pub(crate) places: usize,
+    /// Over how many export policies they are spread. All let the same routes pass.
+    pub(crate) update_groups: usize,
     pub(crate) non_clients: usize,
     pub(crate) ebgp: usize,
     /// eBGP peers that send a full table. The others send a small part.
@@ -58,6 +60,8 @@ pub(crate) struct Peer {
     pub(crate) igp_cost: u32,
     /// Where it wants paths weighed from. The reflector's own place is 0.
     pub(crate) place: usize,
+    /// Which export policy a client has. 0 is none.
+    pub(crate) update_group: usize,
     pub(crate) customers_only: bool,
     pub(crate) late: bool,
     pub(crate) slow: bool,
@@ -80,6 +84,7 @@ impl Peer {
             feed,
             igp_cost: [10, 10, 20][id % 3],
             place: 0,
+            update_group: 0,
             customers_only: false,
             late: false,
             slow: false,
@@ -157,6 +162,7 @@ pub(crate) fn cast(shape: &CastShape) -> Result<Vec<Peer>> {
         .enumerate()
     {
         peer.place = n.checked_rem(shape.places).map_or(0, |place| place + 1);
+        peer.update_group = n.checked_rem(shape.update_groups).unwrap_or(0);
         peer.late = n >= shape.early;
         peer.slow = n + slow >= listeners;
     }
