@@ -14,7 +14,7 @@ hops of an UPDATE queued behind that work.
 
 | least time between passes, with 75 sessions | p50 | p99 |
 | --- | --- | --- |
-| 3 ms (five runs) | 13.5-14.4 ms | 24-36 ms |
+| 3 ms (four runs) | 13.5-14.4 ms | 24-36 ms |
 | 6 ms (three runs) | 10.4-10.9 ms | 18-24 ms |
 | 9 ms (a noisy host) | 13.0 ms | 24 ms |
 
