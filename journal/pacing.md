@@ -14,15 +14,27 @@ hops of an UPDATE queued behind that work.
 
 | least time between passes, with 75 sessions | p50 | p99 |
 | --- | --- | --- |
+| none: send at once | 18.6 ms | 34 ms |
 | 3 ms (four runs) | 13.5-14.4 ms | 24-36 ms |
-| 6 ms (three runs) | 10.4-10.9 ms | 18-24 ms |
+| 6 ms (five runs) | 10.4-11.8 ms | 18-28 ms |
 | 9 ms (a noisy host) | 13.0 ms | 24 ms |
 
 Waiting longer made it *faster*. We keep 80 µs for each session. The first change after a quiet moment
-is never delayed.
+is never delayed. It seemed too long for a node with many sessions, but it is not: with 300 sessions on each of
+4 nodes, 35 µs gave a p99 of 119 ms and 80 µs gave 56. To send at once, set `SPACING_PER_SESSION` to zero.
 
-Two guesses did nothing that we could tell from noise: a least time between the threads' own steps
-(p50 16 ms, p99 26 ms), and running I8's rounds every 20 ms instead of every 4 (p50 12 ms, p99 24 ms).
+Delays elsewhere did nothing that we could tell from noise, so there are none:
+
+| also tried | p50 | p99 |
+| --- | --- | --- |
+| 0.5 ms between a thread's steps (passes 3 ms apart) | 16.2 ms | 26 ms |
+| I8's rounds every 20 ms instead of every 4 (passes 3 ms apart) | 11.6 ms | 24 ms |
+| 1.5 ms between frames of the feed | 11.4 ms | 25 ms |
+| 2 ms between proposals | 11.1 ms | 24 ms |
+| the last two together | 10.9 ms | 23 ms |
+
+What remains is the cost of packets. Sending them is over a third of a worker's time, and about half of the
+packets are clients' ACKs that a door hands on. Handing on in the kernel is the next thing to try.
 
 ## Storms
 
