@@ -65,9 +65,8 @@ pub(crate) fn found(local: &Local, fresh_since: Moment) -> Option<State> {
             .iter()
             .filter(|(other, _)| other.node < local.node)
             .count() as u32;
-    // A lone seat may be an old disk's idea, and only the nodes added since can say so.
-    let may_be_outdated = seats.len() == 1 && known.stamp.era > 0;
-    if may_be_outdated || founders.len() < seats.len() || !turn.is_zero() {
+    // A lone seat may be an old file's or disk's idea, and only the nodes added since can say so.
+    if seats.len() == 1 || founders.len() < seats.len() || !turn.is_zero() {
         let arrived = founders.len();
         founders.retain(|&(_, age)| age >= RIPE + turn);
         let own_age = now.since(fresh_since);

@@ -19,6 +19,11 @@ fn a_new_cluster_starts_balanced_in_any_order() {
             world.run(ms(seed * 50));
             world.start(node);
         }
+        if nodes == 1 {
+            // It must first give nodes that it does not know of the time to speak up.
+            world.run(ms(1990));
+            assert!(world.checker.generations.is_empty());
+        }
         assert!(world.settle() < ms(400));
         let history = world.checker.generations.values().next().unwrap();
         assert_eq!(history.maps.len(), 2, "something moved");
@@ -218,4 +223,25 @@ fn a_generation_with_no_whole_table_ends() {
     });
     (0..3).for_each(|node| world.process(node).worker.health = Default::default());
     world.settle();
+}
+
+#[test]
+fn a_first_node_that_returns_empty_founds_no_rival() {
+    let mut world = World::new(3, 9);
+    let first_file = settings(0..1, "one");
+    world.file = first_file.clone();
+    world.start(0);
+    world.settle();
+    for size in [2, 3] {
+        world.file = settings(0..size, "more");
+        world.configure(0, world.file.clone()).unwrap();
+        world.start(size - 1);
+        world.settle();
+    }
+    world.kill(0);
+    world.run(ms(2000));
+    (world.file, world.machines[0].disk) = (first_file, None);
+    world.start(0);
+    world.settle();
+    assert_eq!(world.checker.generations.len(), 1);
 }
