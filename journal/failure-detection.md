@@ -50,7 +50,13 @@ A peer-facing link that lost its frames but kept its carrier went unnoticed at f
 sessions timed out. Now every node asks for its gateway every 150 ms, also while it is out of service.
 Only an answer counts, so loss in one direction shows too. After eight questions without one it tells
 the leader, which acts only if another node still hears its own gateway: a router that is down is
-nobody's fault. In `half-dead`, the sessions flow again 0.8 to 1.0 s after the cut.
+nobody's fault. In `half-dead`, the sessions have a new owner 0.8 to 1.0 s after the cut.
+
+Some routes still came 1.6 s late, and a capture showed why. If the old owner's last ACK was lost, the
+new owner's first one acknowledges new bytes. Linux then restarts its timer at the backed-off value, 0.8 s
+by then, and ignores the ICMP that would undo that, since it no longer counts as retransmitting. The
+ICMP would have to come first and quote a position that we do not know. This is not solved: an outage can
+cost a sending peer about twice its length.
 
 A cut between two followers shows only in their greetings, five a second. We first waited a whole second
 for one, which stopped routes for 1.33 s. With one greeting and the usual patience it was 0.80 s, in one run.

@@ -18,6 +18,11 @@ balanced. While seats are added or removed, the voters and the configured seats 
 needs half of the seats as well as a quorum. For the same reason a change may at most double the
 cluster.
 
+A lone seat waits too. It did not at first, and a cluster that had grown from one node got a rival as
+soon as that node came back with its first file and an empty disk. Nothing tells that from a first
+start, so every cluster of one takes two seconds to form. If the later nodes are down or cut off just
+then, the rival is founded all the same.
+
 An unreachable voter is no evidence of a restart. But if eight of sixteen lose power and seven
 return, fifteen nodes would wait for the last for ever. So a majority that has had no leader for
 30 s, and has seen a restart, starts afresh all the same.

@@ -46,6 +46,8 @@ pub struct Worker {
     prepared: Option<Arc<Config>>,
     lease: Option<Instant>,
     peer_link_up: bool,
+    /// As of the last step.
+    hears_gateway: bool,
     next_progress: Instant,
     /// How far the table had got at the last report of progress.
     reported: Index,
@@ -79,6 +81,7 @@ impl Worker {
             prepared: None,
             lease: None,
             peer_link_up: true,
+            hears_gateway: false,
             next_progress: now,
             reported: Index(0),
         }
@@ -239,7 +242,9 @@ impl Worker {
     pub fn step(&mut self, now: Instant) -> Instant {
         let leased = self.is_leased(now);
         self.announcer.step(leased, now);
-        if self.announcer.poll_nudge(now) {
+        let hears_gateway = (self.pipeline.as_ref()).is_some_and(|it| it.door.hears_gateway());
+        let is_back = !std::mem::replace(&mut self.hears_gateway, hears_gateway) && hears_gateway;
+        if self.announcer.poll_nudge(now) || is_back {
             self.end_outage(now);
         }
         let pipeline = self.pipeline.as_mut();
@@ -283,7 +288,7 @@ impl Worker {
             oldest_cursor: pipeline.and_then(|pipeline| pipeline.oldest_cursor),
             waiting_for,
             peer_link_up: self.peer_link_up && self.announcer.hears_routers(now),
-            hears_gateway: pipeline.is_some_and(|pipeline| pipeline.door.hears_gateway()),
+            hears_gateway: self.hears_gateway,
         }
     }
 
