@@ -58,7 +58,9 @@ impl Session {
         }
         self.tcp
             .set_receive_limit(self.replica.parsed + WINDOW_BYTES);
-        if (self.replica.peer_fin || self.disconnected) && self.may_parse() && !self.has_message() {
+        // An OPEN is answered first, also if the peer has closed right behind it.
+        let ended = (self.replica.peer_fin || self.disconnected) && reading.offer.is_none();
+        if ended && self.may_parse() && !self.has_message() {
             if self.disconnected {
                 self.mark_lost();
             } else if !self.begin_restart() {
