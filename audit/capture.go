@@ -1,0 +1,184 @@
+// What the kernel's TCP would hide: resent bytes that differ, resets that it ignores, and
+// which node sent what. The peers share a segment with the nodes, so a frame's source names its node.
+
+package main
+
+import (
+	"bytes"
+	"fmt"
+	"net"
+	"net/netip"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+)
+
+const flagFIN, flagSYN, flagRST = 1, 2, 4
+
+type segment struct {
+	at       moment
+	node     int
+	to       netip.AddrPort
+	sequence uint32
+	flags    byte
+	payload  []byte
+}
+
+type strayed struct {
+	segment
+	cut moment
+}
+
+// packets holds only the segments that the judge must look at.
+type packets struct {
+	seen, resent int
+	differing    []segment
+	closing      []segment
+	fromMinority []strayed
+}
+
+type flow struct {
+	first uint32
+	bytes []byte
+	known []bool
+}
+
+type capture struct {
+	mu sync.Mutex
+	packets
+	flows    map[netip.AddrPort]*flow
+	minority []int
+	cut      moment
+}
+
+func startCapture() (*capture, error) {
+	const everyProtocol = syscall.ETH_P_ALL << 8
+	link, err := net.InterfaceByName("eth0")
+	if err != nil {
+		return nil, err
+	}
+	fd, err := syscall.Socket(syscall.AF_PACKET, syscall.SOCK_RAW|syscall.SOCK_CLOEXEC, everyProtocol)
+	if err != nil {
+		return nil, fmt.Errorf("cannot capture: %w", err)
+	}
+	if syscall.SetsockoptInt(fd, syscall.SOL_SOCKET, syscall.SO_RCVBUFFORCE, 256<<20) != nil {
+		syscall.SetsockoptInt(fd, syscall.SOL_SOCKET, syscall.SO_RCVBUF, 256<<20)
+	}
+	c := &capture{flows: map[netip.AddrPort]*flow{}}
+	go func() {
+		for frame := make([]byte, 1<<17); ; {
+			if n, err := syscall.Read(fd, frame); err == nil {
+				c.take(frame[:n])
+			}
+		}
+	}()
+	return c, syscall.Bind(fd, &syscall.SockaddrLinklayer{Protocol: everyProtocol, Ifindex: link.Index})
+}
+
+func parseFrame(frame []byte) (s segment, ours bool) {
+	const ethernet = 14
+	if len(frame) < ethernet+40 || be.Uint16(frame[12:]) != syscall.ETH_P_IP {
+		return s, false
+	}
+	ip := frame[ethernet:]
+	if ip[9] != syscall.IPPROTO_TCP || netip.AddrFrom4([4]byte(ip[12:])) != service4 {
+		return s, false
+	}
+	tcp := ip[ip[0]&15*4 : be.Uint16(ip[2:])]
+	to := netip.AddrPortFrom(netip.AddrFrom4([4]byte(ip[16:])), be.Uint16(tcp[2:]))
+	return segment{now(), int(frame[11]), to, be.Uint32(tcp[4:]), tcp[13], tcp[tcp[12]>>4*4:]}, true
+}
+
+func (c *capture) take(frame []byte) {
+	s, ours := parseFrame(frame)
+	if !ours {
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.seen++
+	if s.flags&flagSYN != 0 && (c.flows[s.to] == nil || len(c.flows[s.to].bytes) == 0) {
+		c.flows[s.to] = &flow{first: s.sequence + 1}
+	}
+	if s.flags&(flagFIN|flagRST) != 0 {
+		c.closing = append(c.closing, s)
+	}
+	if len(s.payload) > 0 && slices.Contains(c.minority, s.node) {
+		s.payload = slices.Clone(s.payload)
+		c.fromMinority = append(c.fromMinority, strayed{s, c.cut})
+	}
+	if f := c.flows[s.to]; f != nil && s.flags&flagSYN == 0 && len(s.payload) > 0 {
+		c.overlay(f, s)
+	}
+}
+
+func (c *capture) overlay(f *flow, s segment) {
+	start := int(int32(s.sequence - f.first))
+	if start < 0 || start > len(f.bytes)+64<<20 {
+		c.differing = append(c.differing, s)
+		return
+	}
+	if more := start + len(s.payload) - len(f.bytes); more > 0 {
+		f.bytes, f.known = append(f.bytes, make([]byte, more)...), append(f.known, make([]bool, more)...)
+	}
+	if f.known[start] {
+		c.resent++
+	}
+	for i, b := range s.payload {
+		if f.known[start+i] && f.bytes[start+i] != b {
+			c.differing = append(c.differing, s)
+			return
+		}
+		f.bytes[start+i], f.known[start+i] = b, true
+	}
+}
+
+func (c *capture) watchMinority(nodes ...int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.minority, c.cut = nodes, now()
+}
+
+func (c *capture) soFar() packets {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.packets
+}
+
+func (j *judge) checkPackets() {
+	for _, s := range j.packets.differing {
+		j.add("P1", "node %d at %v sent %v other bytes at sequence number %d", s.node, s.at, s.to, s.sequence)
+	}
+	for _, s := range j.packets.closing {
+		if _, allowed := j.mayDrop.find(s.at); !allowed && j.wasEstablished(s.to, s.at) {
+			j.add("P1", "node %d at %v sent %v TCP flags %#x", s.node, s.at, s.to, s.flags)
+		}
+	}
+	tagStart := join([]byte{transitive, attrLarge, 12}, u32(tagAuthority))
+	for _, s := range j.packets.fromMinority {
+		if s.at > s.cut+2*time.Second && hasUpdateBytes(s.payload) {
+			j.add("P5", "node %d sent %v an UPDATE %v after it was cut off", s.node, s.to, s.at-s.cut)
+		}
+		for _, rest := range bytes.Split(s.payload, tagStart)[1:] {
+			if in := j.tagged(join(u32(tagAuthority), rest)); in != nil && in.written > s.cut {
+				j.add("P5", "node %d sent %v a route written %v after it was cut off", s.node, s.to, in.written-s.cut)
+			}
+		}
+	}
+}
+
+func (r *record) wasEstablished(local netip.AddrPort, at moment) bool {
+	return slices.ContainsFunc(r.witnesses, func(w witness) bool {
+		return slices.ContainsFunc(w.transcripts, func(t transcript) bool {
+			return t.local == local && t.from <= at && at <= t.to
+		})
+	})
+}
+
+func hasUpdateBytes(payload []byte) bool {
+	pieces := bytes.Split(payload, marker)
+	return len(pieces[0]) > headerSize || slices.ContainsFunc(pieces[1:], func(piece []byte) bool {
+		return len(piece) > 2 && piece[2] == typeUpdate
+	})
+}

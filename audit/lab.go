@@ -1,0 +1,100 @@
+// The lab and the cluster, through their commands alone.
+
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"strconv"
+	"strings"
+	"time"
+)
+
+func say(format string, arguments ...any) {
+	fmt.Printf("%6.1f  %s\n", now().Seconds(), fmt.Sprintf(format, arguments...))
+}
+
+func lab(arguments ...string) (string, error) {
+	out, err := exec.Command("stratus-lab", arguments...).CombinedOutput()
+	if err != nil {
+		err = fmt.Errorf("stratus-lab %s: %w: %s", strings.Join(arguments, " "), err, out)
+	}
+	return string(out), err
+}
+
+func stratus(node int, arguments ...string) (string, error) {
+	return lab(append([]string{"exec", "--node", strconv.Itoa(node), "--", "stratus"}, arguments...)...)
+}
+
+// fault returns the nodes that were hit. If the lab cannot do it, the run is worth nothing.
+func fault(kind string, targets ...any) (nodes []int) {
+	arguments := []string{"fault", kind}
+	for _, target := range targets {
+		arguments = append(arguments, fmt.Sprint(target))
+	}
+	out, err := lab(arguments...)
+	if err != nil {
+		say("FAILED %v", err)
+		os.Exit(1)
+	}
+	say("%s %v", strings.TrimSpace(out), targets)
+	for _, word := range strings.Fields(strings.ReplaceAll(out, ",", " ")) {
+		if node, err := strconv.Atoi(word); err == nil {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
+
+func ownerOf(sp speaker) string { return "owner-of:" + sp.address.String() }
+
+// whole waits until the node says that all are up and every session has its copies.
+func whole(node int) bool {
+	time.Sleep(500 * time.Millisecond)
+	return await(60*time.Second, func() bool {
+		time.Sleep(150 * time.Millisecond)
+		var answer struct {
+			Cluster struct {
+				Settled bool
+				Nodes   []struct{ State string }
+			}
+		}
+		out, err := stratus(node, "--json", "show", "cluster")
+		if err != nil || json.Unmarshal([]byte(out), &answer) != nil {
+			return false
+		}
+		for _, n := range answer.Cluster.Nodes {
+			if n.State != "up" {
+				return false
+			}
+		}
+		return answer.Cluster.Settled
+	})
+}
+
+func leader() (node int) {
+	await(30*time.Second, func() bool {
+		out, _ := stratus(0, "show", "cluster")
+		_, rest, _ := strings.Cut(out, "led by n")
+		_, err := fmt.Sscanf(rest, "%d", &node)
+		return err == nil
+	})
+	return node
+}
+
+// The variable tells the peers' process where the lab keeps the configuration and the logs.
+const filesVariable = "AUDIT_LAB_FILES"
+
+func filesFolder(upOutput string) string {
+	words := strings.Fields(upOutput)
+	return strings.TrimSuffix(words[len(words)-1], ".")
+}
+
+func keepLogs() {
+	folder, err := os.MkdirTemp("", "stratus-audit-failed-")
+	if err == nil && exec.Command("cp", "-r", os.Getenv(filesVariable)+"/.", folder).Run() == nil {
+		fmt.Println("the nodes' logs are in", folder)
+	}
+}

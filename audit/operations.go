@@ -1,0 +1,238 @@
+// What docs/configuration.md and docs/commands.md tell an operator, tried under live sessions.
+
+package main
+
+import (
+	"bytes"
+	"fmt"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+)
+
+var operations = []probeCase{
+	{"ops: a policy applies at once, and is rolled back though its node dies", policyAndRollback},
+	{"ops: a refused change leaves everything as it was", refusedChange},
+	{"ops: clients and non-clients", nonClients},
+	{"ops: export to eBGP", exportOutside},
+	{"ops: a session over IPv6 moves too", overIPv6},
+	{"ops: IGP costs", igpCosts},
+	{"ops: max_prefixes", maxPrefixes},
+	{"ops: send_hold_time", sendHoldTime},
+	{"ops: strangers get no answer", strangers},
+	{"ops: peer clear, disable and enable", clearAndDisable},
+	{"ops: a drain ends no session, and outlasts a restart", drain},
+	{"ops: show route, explain and dump mrt agree with the wire", inspection},
+	{"ops: without a majority a node refuses questions", refusesQuestions},
+	{"ops: the configuration outlasts the death of all nodes", allDie},
+}
+
+func (p *probe) stratus(node int, arguments ...string) string {
+	out, err := stratus(node, arguments...)
+	p.need(err)
+	return out
+}
+
+// draft writes the lab's configuration with more sections, and returns the file's name.
+func (p *probe) draft(more string) string {
+	folder := os.Getenv(filesVariable)
+	base, err := os.ReadFile(filepath.Join(folder, "stratus.toml"))
+	p.need(err)
+	file := filepath.Join(folder, "draft.toml")
+	p.need(os.WriteFile(file, []byte(string(base)+"\n"+more+"\n"), 0o644))
+	return file
+}
+
+// group puts the peers in a group of their own, from the cluster's next moment on.
+func (p *probe) group(settings string, peers ...speaker) {
+	p.stratus(0, "config", "apply", p.draft(groupText(settings, peers...)))
+	time.Sleep(200 * time.Millisecond)
+}
+
+func groupText(settings string, peers ...speaker) (text string) {
+	for _, sp := range peers {
+		text += fmt.Sprintf("[[peer]]\naddress = %q\ngroup = 'tried'\n", sp.address)
+	}
+	return text + "[group.tried]\npassive = true\n" + settings
+}
+
+func policyAndRollback(p *probe) {
+	from, to := p.connect(newClient()), p.connect(newClient())
+	prefix := p.passes(from, to, newPrefix())
+	before := p.held(to, prefix)
+	file := p.draft(groupText("role = 'client'\nimport = 'raise'\n[policy.raise]\n"+
+		"[[policy.raise.term]]\nname = 'all'\nthen = { local_pref = 300, action = 'accept' }", from.speaker))
+	p.stratus(1, "config", "apply", file, "--confirm-within", "3s")
+	p.holds(to, prefix, before.with(wellKnown, attrLocalPref, u32(300)))
+	fault("kill", 1)
+	p.holds(to, prefix, before)
+	fault("restart", 1)
+	p.check(whole(1), "the cluster does not settle")
+	p.alive(from)
+	p.check(!slices.ContainsFunc(from.soFar().arrivals, func(a arrival) bool { return kindOf(a.msg) == typeRefresh }), "a ROUTE-REFRESH came")
+}
+
+func refusedChange(p *probe) {
+	before := p.stratus(0, "config", "show")
+	out, err := stratus(0, "config", "apply", p.draft("[group.tried]\nrole = 'client'\nhold_time = 2"))
+	p.check(err != nil && strings.Contains(out, "draft.toml:") && strings.Contains(out, "remedy"), "it said %q", out)
+	_, err = stratus(0, "config", "apply", p.draft("[igp]\ndefault_cost = 1"), "--if-version", "999")
+	p.check(err != nil, "--if-version is ignored")
+	p.check(p.stratus(2, "config", "show") == before, "the configuration changed")
+}
+
+func nonClients(p *probe) {
+	a, b := newClient(), newClient()
+	p.group("role = 'non-client'", a, b)
+	first, second, reflected := p.connect(a), p.connect(b), p.connect(newClient())
+	outside := p.connect(newOutsider(64501))
+	prefix := p.passes(first, reflected, newPrefix())
+	p.lacks(reflected, second, prefix)
+	p.lacks(outside, second, prefix)
+}
+
+func exportOutside(p *probe) {
+	sp := newOutsider(64501)
+	p.group("role = 'ebgp'\nexport = 'all'\n[policy.all]\ndefault = 'accept'", sp)
+	outside, from, witness := p.connect(sp), p.connect(newClient()), p.connect(newClient())
+	confined, refused := newPrefix(), newPrefix()
+	outside.send(announcement(sp.plain(refused), refused))
+	from.send(announcement(from.plain(confined).with(transitive, attrCommunities, u32(0xffffff01)), confined))
+	p.killOwner(outside)
+	for prefix, hop := range map[netip.Prefix]netip.Addr{newPrefix(): service4, newPrefix6(): service6} {
+		long := sequence(slices.Repeat([]uint32{7}, 255)...)
+		from.send(announcement(from.plain(prefix).with(wellKnown, attrPath, long).with(optional, attrClusterList, u32(7)), prefix))
+		p.holds(outside, prefix, attributes{
+			{wellKnown, attrOrigin, []byte{0}}, {wellKnown, attrPath, join(sequence(ourAS), long)}, {wellKnown, attrNextHop, hop.AsSlice()},
+		})
+	}
+	p.holds(outside, confined, nil)
+	p.lacks(from, witness, refused)
+}
+
+func overIPv6(p *probe) {
+	sp := newClient()
+	sp.address = netip.MustParseAddr("2001:db8:1::7")
+	p.group("role = 'client'", sp)
+	six, four := p.connect(sp), p.connect(newClient())
+	all := sendTable(six, 2000)
+	p.killOwner(six)
+	p.holdsAll(four, all)
+	p.holdsAll(six, sendTable(four, 2000))
+	p.passes(four, six, newPrefix6())
+}
+
+func igpCosts(p *probe) {
+	near, far, to, prefix := p.connect(newClient()), p.connect(newClient()), p.connect(newClient()), newPrefix()
+	p.passes(far, to, prefix)
+	p.passes(near, to, prefix)
+	p.stratus(0, "config", "apply", p.draft(fmt.Sprintf("[igp]\ncosts = { %q = 5 }", near.id)))
+	p.holds(to, prefix, reflect(far.speaker, far.plain(prefix)))
+	p.holds(near, prefix, reflect(far.speaker, far.plain(prefix)))
+	p.holds(far, prefix, nil)
+}
+
+func maxPrefixes(p *probe) {
+	sp := newClient()
+	p.group("role = 'client'\nmax_prefixes = 100", sp)
+	from, to := p.connect(sp), p.connect(newClient())
+	all := sendTable(from, 100)
+	p.killOwner(from)
+	p.passes(from, to, all[0])
+	sendTable(from, 1)
+	p.endsWith(from, notification{6, 1})
+	p.holds(to, all[0], nil)
+}
+
+func sendHoldTime(p *probe) {
+	sp := newClient()
+	p.group("role = 'client'\nhold_time = 3\nsend_hold_time = 6", sp)
+	sp.hold, sp.receiveBuffer = 3, 1
+	deaf, other := p.dial(sp), p.connect(newClient())
+	p.need(deaf.greet())
+	go deaf.keepAlive()
+	prefix := p.passes(deaf, other, newPrefix())
+	sendTable(other, 2000)
+	p.killOwner(deaf)
+	p.holds(other, prefix, nil)
+}
+
+func strangers(p *probe) {
+	sp := newClient()
+	sp.address = netip.MustParseAddr("2001:db8:1::dead")
+	_, err := sp.dial()
+	p.check(os.IsTimeout(err), "it got %v", err)
+}
+
+func clearAndDisable(p *probe) {
+	s, other := p.connect(newClient()), p.connect(newClient())
+	p.stratus(1, "peer", "clear", s.address.String(), "--message", "sorry")
+	p.endsWith(s, notification{6, 4})
+	s = p.reconnect(s.speaker)
+	prefix := p.passes(s, other, newPrefix())
+	p.stratus(2, "peer", "disable", s.address.String())
+	p.endsWith(s, notification{6, 2})
+	p.holds(other, prefix, nil)
+	_, err := s.speaker.connect()
+	p.check(err != nil, "a disabled peer came up")
+	p.stratus(0, "peer", "enable", s.address.String())
+	p.passes(p.reconnect(s.speaker), other, prefix)
+}
+
+func drain(p *probe) {
+	from, to := p.connect(newClient()), p.connect(newClient())
+	all := sendTable(from, 5000)
+	p.stratus(0, "node", "drain", "n1")
+	fault("restart", 1)
+	time.Sleep(3 * time.Second)
+	p.check(strings.Contains(p.stratus(0, "show", "cluster"), "drained"), "it is no longer drained")
+	p.stratus(2, "node", "undrain", "n1")
+	p.check(whole(1), "the cluster does not settle")
+	p.holdsAll(to, all)
+	p.passes(to, from, newPrefix())
+}
+
+func inspection(p *probe) {
+	from, to := p.connect(newClient()), p.connect(newClient())
+	all := sendTable(from, 500)
+	p.holdsAll(to, all)
+	for node, which := range [][]string{{}, {"--from", from.address.String()}, {"--to", to.address.String()}} {
+		out := p.stratus(node, append([]string{"--json", "show", "route"}, which...)...)
+		p.check(strings.Count(out, "\n") == len(all), "show route %v has %d lines", which, strings.Count(out, "\n"))
+	}
+	p.check(strings.Contains(p.stratus(1, "explain", all[0].String()), from.address.String()), "explain does not name the source")
+	file := filepath.Join(os.Getenv(filesVariable), "dump.mrt")
+	p.stratus(2, "dump", "mrt", file)
+	dump, _ := os.ReadFile(file)
+	p.check(!slices.ContainsFunc(all, func(prefix netip.Prefix) bool {
+		return !bytes.Contains(dump, join(encodePrefixes([]netip.Prefix{prefix}), u16(1)))
+	}), "the dump lacks a prefix")
+}
+
+func refusesQuestions(p *probe) {
+	fault("partition", 1)
+	time.Sleep(2 * time.Second)
+	for _, command := range [][]string{{"show", "route"}, {"show", "summary"}, {"config", "apply", p.draft("[igp]\ndefault_cost = 77")}} {
+		out, err := stratus(1, command...)
+		p.check(err != nil, "%v said %q", command, out)
+	}
+	fault("heal")
+	p.check(whole(1), "the cluster does not settle")
+	p.check(!strings.Contains(p.stratus(1, "config", "show"), "default_cost = 77"), "the refused change took effect")
+}
+
+func allDie(p *probe) {
+	sp := newClient()
+	p.group("role = 'client'\nmax_prefixes = 4242", sp)
+	before := p.connect(sp)
+	stale := p.passes(before, p.connect(newClient()), newPrefix())
+	fault("kill", 0, 1, 2)
+	fault("wipe-restart", 0)
+	fault("restart", 1, 2)
+	p.check(whole(0), "the cluster does not form again")
+	p.check(strings.Contains(p.stratus(0, "config", "show"), "4242"), "the change is gone")
+	p.lacks(p.reconnect(sp), p.reconnect(newClient()), stale)
+}

@@ -1,0 +1,63 @@
+// Storms are faults at random times, with no wait for the cluster to recover, so that they
+// land in the middle of takeovers, copies and elections. Clients keep joining meanwhile.
+
+package main
+
+import (
+	"math/rand"
+	"time"
+)
+
+var troubles = []struct{ do, undo string }{
+	{"kill", "restart"}, {"crash", "stale-restart"}, {"kill", "wipe-restart"}, {"pause", "resume"}, {"pause", "resume"},
+}
+
+func nap(random *rand.Rand, mostMilliseconds int) {
+	time.Sleep(time.Duration(random.Intn(mostMilliseconds)) * time.Millisecond)
+}
+
+// One node fails again and again. That is still a single node, so P1 holds throughout.
+func (t *trial) tormentOneNode() {
+	random := rand.New(rand.NewSource(t.seed))
+	t.startChurn()
+	for round := range 3 {
+		victim := []int{leader(), random.Intn(t.nodes)}[round%2]
+		joiner := t.addListener(4096, 2*time.Millisecond)
+		await(patience, joiner.established)
+		for range 4 {
+			trouble := troubles[random.Intn(len(troubles))]
+			fault(trouble.do, victim)
+			nap(random, 600)
+			fault(trouble.undo, victim)
+			nap(random, 1200)
+		}
+		joiner.nap.Store(0)
+		t.awaitWhole(victim)
+	}
+	t.stopChurn()
+	t.converge()
+}
+
+// Any nodes and links fail, also a majority. Sessions may end, but P2 to P4 still hold.
+func (t *trial) tormentAll() {
+	defer t.allowDrops()()
+	random := rand.New(rand.NewSource(t.seed))
+	t.startChurn()
+	for range 10 {
+		victims := t.others(random.Intn(t.nodes), 1+random.Intn(t.nodes/2+1))
+		trouble := troubles[random.Intn(len(troubles))]
+		cut := []string{"partition", "cut", "cut-one-way", "cut-peer-link", "loss:10"}[random.Intn(5)]
+		ends := t.others(random.Intn(t.nodes), 2)
+		fault(trouble.do, victims...)
+		nap(random, 500)
+		fault(cut, ends...)
+		nap(random, 500)
+		fault(trouble.undo, victims...)
+		nap(random, 1000)
+		fault("heal")
+		nap(random, 1000)
+	}
+	t.awaitWhole(0)
+	t.stopChurn()
+	t.converge()
+}
