@@ -135,7 +135,7 @@ pub(super) fn forged_resets(rig: &Rig, capture: &Capture, victim: SocketAddrV4) 
     Ok(())
 }
 
-/// OPENs that do not fit their group.
+/// OPENs that do not fit their group, and a session that begins without one.
 pub(super) fn mismatches(rig: &Rig) -> Result<()> {
     const CUSTOMER: [u8; 3] = [9, 1, 3];
     const PEER: [u8; 3] = [9, 1, 4];
@@ -143,6 +143,7 @@ pub(super) fn mismatches(rig: &Rig) -> Result<()> {
     let call = Call::new(NAMELESS, 64_900);
     let open = |asn| bgp::open(asn, 9, NAMELESS.to_bits());
     for (open, code, words) in [
+        (bgp::KEEPALIVE.into(), [5, 1], "unexpected message"),
         (open(REFLECTOR_AS), [2, 2], "move it to another group"),
         (
             open(64_900),
