@@ -140,6 +140,22 @@ impl Handshakes {
             ));
             true
         });
+        self.drop_overtaken();
+    }
+
+    /// A peer that has got through with a later call has given up on its earlier ones. So its
+    /// sessions begin in the order of its calls, which is how a collision tells the older.
+    fn drop_overtaken(&mut self) {
+        let through = self
+            .list
+            .iter()
+            .filter(|h| h.session.is_some() && !h.dialed);
+        let through: Vec<_> = through.map(|h| (h.tcp.remote().ip(), h.started)).collect();
+        for (peer, started) in through {
+            let overtaken = |h: &Handshake| h.tcp.remote().ip() == peer && h.started < started;
+            self.list
+                .retain(|h| h.session.is_some() || h.dialed || !overtaken(h));
+        }
     }
 
     /// The connection of a session that has just committed.

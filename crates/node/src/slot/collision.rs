@@ -13,10 +13,15 @@ pub(super) fn settle(sessions: &mut [Session], newcomer: usize, agreed: Agreemen
     let origin = &sessions[newcomer].replica.origin;
     let (dialed, we_win) = (origin.dialed, bgp::we_win_collision(&origin.open, &agreed));
     let lost = Notification::cease(Cease::Collision);
-    let mut rivals = sessions
-        .iter_mut()
-        .filter(|session| session.address() == address && !session.disconnected);
-    if let Some(rival) = rivals.find(|session| session.phase.agreement().is_some()) {
+    let is_rival = |session: &Session| {
+        session.address() == address && !session.disconnected && session.phase.agreement().is_some()
+    };
+    if let Some(at) = sessions.iter().position(is_rival) {
+        let rival = &mut sessions[at];
+        // Of two connections in the same direction, the peer has given up on the older.
+        if rival.replica.origin.dialed == dialed && newcomer < at {
+            return sessions[newcomer].fail(lost, now);
+        }
         // RFC 4724 section 4.2. Two calls that crossed look the same, unless the peer says so.
         let restarted = agreed.graceful_restart.is_some_and(|r| r.restarting);
         let crossed = dialed || (rival.replica.origin.dialed && !restarted);
@@ -28,7 +33,6 @@ pub(super) fn settle(sessions: &mut [Session], newcomer: usize, agreed: Agreemen
             rival.probe();
             return sessions[newcomer].fail(lost, now);
         }
-        // Of two connections in the same direction, the peer has given up on the older.
         if rival.replica.origin.dialed != dialed && dialed != we_win {
             return sessions[newcomer].fail(lost, now);
         }
