@@ -133,7 +133,6 @@ func (t *trial) dieTwoAtOnce() {
 // allowDrops lets sessions end until the returned function is called.
 func (t *trial) allowDrops() func() {
 	from := now()
-	t.lastFault.Store(int64(from))
 	return func() { t.mayDrop = append(t.mayDrop, span{from, now()}) }
 }
 

@@ -105,7 +105,7 @@ func newJudge(r *record) *judge {
 func (s *story) bestAt(at moment) *route {
 	var routes []*route
 	for _, inputs := range s {
-		later := slices.IndexFunc(inputs, func(in *input) bool { return in.written > at })
+		later := slices.IndexFunc(inputs, func(in *input) bool { return in.noted > at })
 		if later < 0 {
 			later = len(inputs)
 		}
@@ -125,6 +125,14 @@ func (s *story) raise(f *floor, source int, by moment, acceptable func(*input) b
 		}
 	}
 	return false
+}
+
+func (s *story) around(f *floor, source int) []*input {
+	return s[source][max(0, f[source]-4):min(len(s[source]), int(f[source])+4)]
+}
+
+func (in *input) String() string {
+	return fmt.Sprintf("\n\tversion %d, written %v, acknowledged %v: %v", in.version, in.written, moment(in.acknowledged.Load()), in.route)
 }
 
 func (s *story) indexOf(in *input) int32 {
@@ -200,7 +208,7 @@ func (in *input) routeOrNone() *route {
 
 // No source is sent its own route, and the configuration exports nothing over eBGP.
 func dueTo(source int, best *route) *route {
-	if source >= 0 && best != nil && (sourceSpeakers[source].external() || best.from == sourceSpeakers[source]) {
+	if source >= 0 && best != nil && (sourceSpeakers[source].external() || best.from.id == sourceSpeakers[source].id) {
 		return nil
 	}
 	return best
@@ -280,8 +288,8 @@ func (h *hearing) announce(prefix int, in *input, at moment) {
 			return other.route == nil || !excludes(prefix, other.route, in.route)
 		})
 		if !explained {
-			h.add("P4", "%s at %v got %v from source %d, version %d, though source %d had reached version %d",
-				h.name, at, prefixOf(prefix), in.source, in.version, source, story[source][f[source]].version)
+			h.add("P4", "%s at %v got %v from source %d, version %d, though source %d was in the middle of %v",
+				h.name, at, prefixOf(prefix), in.source, in.version, source, story.around(f, source))
 			return
 		}
 	}
@@ -314,8 +322,8 @@ func (h *hearing) withdraw(prefix int, at moment) {
 				}
 			}
 			if !story.raise(f, source, at, func(in *input) bool { return in.route == nil }) {
-				h.add("P2", "%s at %v lost %v, though source %d had it at version %d",
-					h.name, at, prefixOf(prefix), source, inputs[f[source]].version)
+				h.add("P2", "%s at %v lost %v, though source %d was in the middle of %v",
+					h.name, at, prefixOf(prefix), source, story.around(f, source))
 				return
 			}
 			lastWritten = max(lastWritten, inputs[f[source]].written)

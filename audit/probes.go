@@ -29,7 +29,7 @@ type probeCase struct {
 // runProbes runs the probes whose names begin with the word.
 func runProbes(word string) bool {
 	ran, failed := 0, 0
-	for _, c := range slices.Concat(oddPeers, oddRoutes, badInput(), operations) {
+	for _, c := range slices.Concat(oddPeers, oddRoutes, extensions, transport, badInput(), operations) {
 		if !strings.HasPrefix(c.name, word) {
 			continue
 		}
@@ -125,7 +125,7 @@ func (sp speaker) plain(prefix netip.Prefix) attributes {
 func (p *probe) table(s *session) (table map[netip.Prefix]attributes, endsOfRIB int) {
 	table = map[netip.Prefix]attributes{}
 	for _, a := range s.soFar().arrivals {
-		if kindOf(a.msg) == typeKeepalive {
+		if kindOf(a.msg) != typeUpdate {
 			continue
 		}
 		u, err := parseUpdate(a.msg)

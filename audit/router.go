@@ -5,6 +5,7 @@
 package main
 
 import (
+	"maps"
 	"math/rand"
 	"net/netip"
 	"sync"
@@ -18,7 +19,8 @@ const tagAuthority = 65535
 type input struct {
 	source, version, block int
 	route                  *route // nil for a withdrawal
-	written                moment
+	written                moment // the cluster cannot have known of it earlier
+	noted                  moment // the same, but for a lost session: when this end found out
 	acknowledged           atomic.Int64
 	endsAt                 int64
 }
@@ -36,11 +38,10 @@ type router struct {
 
 	waitingMu sync.Mutex
 	waiting   []*input
+	lastSaved moment // when the newest acknowledged input was written
 }
 
-// keepConnected takes the start of the latest fault: a cluster may have dropped a session,
-// and so its routes, at any time from then on, long before this end finds out.
-func (r *router) keepConnected(lastFault func() moment) {
+func (r *router) keepConnected() {
 	for {
 		s, err := r.connect()
 		if err != nil {
@@ -59,7 +60,7 @@ func (r *router) keepConnected(lastFault func() moment) {
 			}
 		}()
 		r.watch(s)
-		r.lose(lastFault())
+		r.lose()
 	}
 }
 
@@ -83,24 +84,31 @@ func (r *router) noteAcknowledgements() bool {
 	}
 	for position := s.acknowledged(); len(r.waiting) > 0 && r.waiting[0].endsAt <= position; r.waiting = r.waiting[1:] {
 		r.waiting[0].acknowledged.Store(int64(now()))
+		r.lastSaved = r.waiting[0].written
 	}
 	return len(r.waiting) == 0
 }
 
-func (r *router) lose(since moment) {
+// lose records the end of a session as a withdrawal of all that the cluster may have had from it.
+// The cluster may have given it up long before this end found out, but not before its last ACK.
+func (r *router) lose() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.current.Store(nil)
-	for block := range r.holds {
-		r.note(block).written = since
-	}
 	r.waitingMu.Lock()
+	defer r.waitingMu.Unlock()
+	r.current.Store(nil)
+	lost := maps.Clone(r.holds)
+	for _, in := range r.waiting {
+		lost[in.block] = true
+	}
+	for block := range lost {
+		r.note(block).written = r.lastSaved
+	}
 	r.waiting = nil
-	r.waitingMu.Unlock()
 }
 
 func (r *router) note(block int) *input {
-	in := &input{source: r.source, version: len(r.inputs) + 1, block: block, written: now()}
+	in := &input{source: r.source, version: len(r.inputs) + 1, block: block, written: now(), noted: now()}
 	in.acknowledged.Store(int64(never))
 	r.inputs = append(r.inputs, in)
 	return in
@@ -135,9 +143,7 @@ func (r *router) changeWith(block int, announce bool, send func(*session, []byte
 	in.endsAt = send(s, msg)
 	r.waitingMu.Lock()
 	defer r.waitingMu.Unlock()
-	if r.current.Load() == s && s.up() {
-		r.waiting = append(r.waiting, in)
-	}
+	r.waiting = append(r.waiting, in)
 	return in
 }
 

@@ -53,6 +53,9 @@ type speaker struct {
 	byteAtATime   bool
 	receiveBuffer int
 	port          int
+	offers        []byte // further capabilities
+	longMessages  bool
+	prepare       func(socket int)
 	nap           *atomic.Int64 // before each message, for a peer that is slow on purpose; `never` stalls it
 }
 
@@ -76,7 +79,10 @@ func (sp speaker) openMessage() []byte {
 	if !sp.twoByteAS {
 		caps = join(caps, []byte{capFourByteNumber, 4}, u32(sp.asn))
 	}
-	if caps != nil {
+	if sp.longMessages {
+		caps = append(caps, capLongMessages, 0)
+	}
+	if caps = append(caps, sp.offers...); caps != nil {
 		parameters = join([]byte{2, byte(len(caps))}, caps)
 	}
 	asn := int(sp.asn)
@@ -119,6 +125,9 @@ func (sp speaker) dial() (*session, error) {
 			if sp.receiveBuffer > 0 {
 				syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_RCVBUF, sp.receiveBuffer)
 			}
+			if sp.prepare != nil {
+				sp.prepare(int(fd))
+			}
 		})
 	}
 	service := service4
@@ -129,9 +138,13 @@ func (sp speaker) dial() (*session, error) {
 	if err != nil {
 		return nil, err
 	}
+	return sp.over(conn), nil
+}
+
+func (sp speaker) over(conn net.Conn) *session {
 	s := &session{speaker: sp, conn: conn.(*net.TCPConn), reader: bufio.NewReader(conn)}
 	s.to, s.local = never, conn.LocalAddr().(*net.TCPAddr).AddrPort()
-	return s, nil
+	return s
 }
 
 // connect returns an established session, which records from then on.
@@ -180,7 +193,7 @@ func (s *session) read(hold int) ([]byte, error) {
 		return nil, err
 	}
 	size := int(be.Uint16(header[16:]))
-	if !bytes.HasPrefix(header, marker) || size < headerSize || size > maxMessage {
+	if !bytes.HasPrefix(header, marker) || size < headerSize || size > maxMessage && !s.longMessages {
 		return nil, fmt.Errorf("%w: %x", errGarbled, header)
 	}
 	msg := make([]byte, size)

@@ -48,6 +48,9 @@ func (t *trial) tormentAll() {
 		trouble := troubles[random.Intn(len(troubles))]
 		cut := []string{"partition", "cut", "cut-one-way", "cut-peer-link", "loss:10"}[random.Intn(5)]
 		ends := t.others(random.Intn(t.nodes), 2)
+		if cut == "loss:10" {
+			ends = nil
+		}
 		fault(trouble.do, victims...)
 		nap(random, 500)
 		fault(cut, ends...)

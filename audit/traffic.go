@@ -30,7 +30,6 @@ type trial struct {
 	capture *capture
 	record
 	findings
-	lastFault atomic.Int64
 
 	churning atomic.Bool
 	churners sync.WaitGroup
@@ -40,7 +39,7 @@ func (t *trial) addRouter(sp speaker, source int) *router {
 	r := &router{speaker: sp, source: source}
 	r.random = rand.New(rand.NewSource(t.seed*100 + int64(source)))
 	t.routers = append(t.routers, r)
-	go r.keepConnected(func() moment { return moment(t.lastFault.Load()) })
+	go r.keepConnected()
 	return r
 }
 

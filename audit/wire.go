@@ -47,6 +47,10 @@ const (
 	attrUnknown       = 222
 	asTrans           = 23456
 	capMultiprotocol  = 1
+	capLongMessages   = 6
+	capRestart        = 64
+	capAddPath        = 69
+	capMarkedRefresh  = 70
 	capRefresh        = 2
 	capFourByteNumber = 65
 )
