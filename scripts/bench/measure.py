@@ -77,7 +77,7 @@ SETS = {
         *(short(nodes=nodes, cores=cores) for nodes, cores in [(3, 3), (3, 6), (4, 4), (8, 8)]),
         whole("kestrel-overload"),
     ],
-    "others": [whole("kestrel", target=target, cut_off_s=180) for target in ["frr", "bird"]],
+    "others": [whole("kestrel", target=target, cut_off_s=150) for target in ["frr", "bird"]],
 }
 
 
