@@ -50,3 +50,43 @@ The model of the shards caught a shortcut that skipped any path beaten by one ot
 only if one path is wanted. The model of export checks every message to peers with and without path
 ids, for order, gaps, stale ids and repeats. The simulator does the same for whole clusters, and
 `add-path` with BIRD and FRR on either side.
+
+Eight faults were put into the code on purpose. The crate's tests missed one, a copied table trusting
+changes that it had not seen, which now has a test of its own. `add-path` at first missed stale ids,
+because its stalled client's socket buffer swallowed the whole stall.
+
+## What it costs
+
+A cluster that uses neither pays about nothing. Taking the best of seven runs of each benchmark on a
+busy machine, applying and exporting were within 5% of what they had been, and memory was the same.
+Deciding after a feed took 47 ms against 42. Writing a copy of the table took 27% longer, which went
+away when the system allocator was told not to trim.
+
+`input_bench 4 near PLACES PATHS`, for one node in sixteen, single runs:
+
+| places | paths sent | deciding four feeds | longest call | bytes a path |
+| --- | --- | --- | --- | --- |
+| none | 1 | 49 ms | 1.5 ms | 83 |
+| 20 | 1 | 173 ms | 3.1 ms | 83 |
+| none | 2 | 345 ms | 4.8 ms | 104 |
+| none | all | 278 ms | 3.1 ms | 112 |
+| 20 | 2 | 1.9 s | 3.8 ms | 263 |
+
+`kestrel-places` is Kestrel's load with the clients in twenty places, and with paths that tie for a
+tenth of the prefixes. It kept every promise. Below is one run of it and one of `kestrel`, of the same
+build. Other work held the 32 cores at a load average of 80, so the times say little, and the CPU and
+bytes more. It has not been timed on a quiet machine.
+
+| | `kestrel` | `kestrel-places` |
+| --- | --- | --- |
+| `join`: time, CPU, between nodes | 4.8 s, 26 s, 0.7 GB | 18.8 s, 140 s, 15.0 GB |
+| `burst`: p99, CPU, between nodes | 2.4 s, 45 s, 0.8 GB | 1.6 s, 78 s, 4.9 GB |
+| `burst-wide`: p99, CPU, between nodes | 7.7 s, 60 s, 1.2 GB | 5.8 s, 109 s, 8.6 GB |
+| `withdraw`: time, CPU, between nodes | 14.4 s, 62 s, 2.2 GB | 42.1 s, 250 s, 20.1 GB |
+| a joining client's bytes, over perfect packing | 1.00 | 1.02 |
+| peak memory of a node | 436 MiB | 628 MiB |
+
+The price is in export, not in deciding. Each node encodes every pass twenty times, and its standbys get
+twenty chunks where they got one, although most of their bytes are the same. Two things would help, and
+neither is done: sharing the part of a chunk on which all places agree, and placing the clients of one
+place on few nodes.
