@@ -31,6 +31,8 @@ pub(crate) struct Exports {
     treatments: Vec<(String, Dialect, Rc<Treatment>)>,
     next_pass: Option<Instant>,
     storm: Storm,
+    /// Which session pulled first in the last step.
+    first: usize,
     next_trim: Option<Instant>,
 }
 
@@ -70,6 +72,11 @@ impl Exports {
         let spaced_until = self.next_pass.filter(|&at| at > now);
         let held_until = spaced_until.max(self.storm.hold(table.changes(), now));
         let may_begin = held_until.is_none();
+        // Only one new chunk of a big pass is made in a step, so each session is first in its turn.
+        let mut sessions: Vec<_> = slots.sessions_mut().collect();
+        let count = sessions.len();
+        self.first = (self.first + 1) % count.max(1);
+        sessions.rotate_left(self.first);
         let mut export = Export {
             exports: self,
             table,
@@ -77,13 +84,12 @@ impl Exports {
             may_begin,
             began: false,
         };
-        let (mut appetite, mut sessions) = (Appetite::None, 0);
-        for session in slots.sessions_mut() {
+        let mut appetite = Appetite::None;
+        for session in sessions {
             appetite = appetite.max(session.pull(&mut export, now));
-            sessions += 1;
         }
         if export.began {
-            self.next_pass = Some(now + SPACING_PER_SESSION * sessions);
+            self.next_pass = Some(now + SPACING_PER_SESSION * count as u32);
             self.storm.note_pass(now);
         }
         let preparing = self.exporter.work(table);

@@ -22,8 +22,9 @@ pub(crate) const CHUNK_ENTRIES: usize = sized(2048, 16);
 pub(crate) const PLANNED_CHUNKS: usize = 1;
 /// The most that cached chunks may take.
 pub(crate) const CHUNK_BUDGET_BYTES: usize = sized(64 << 20, 24_000);
-/// The most that the plans of big passes may take.
-pub(crate) const PLAN_BUDGET_BYTES: usize = sized(32 << 20, 200_000);
+/// The most that the plans of big passes may take: seven full tables. Sessions that were taken over
+/// bring passes of their own, and stand still until there is room to plan them.
+pub(crate) const PLAN_BUDGET_BYTES: usize = sized(96 << 20, 200_000);
 /// A chunk or plan that nobody has asked for during this many trims is dropped, and so is the
 /// history for a cursor that has fallen that far behind.
 pub(crate) const IDLE_TRIMS: usize = sized(16, 4);

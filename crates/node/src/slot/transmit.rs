@@ -17,6 +17,9 @@ const BULK_BYTES: u64 = 32 << 10;
 /// What those sessions may send in one step, together: about a millisecond's worth.
 const BULK_BYTES_PER_STEP: u64 = 2 << 20;
 
+/// A signed byte costs about this many plain ones, as each segment is hashed and sent by itself.
+const COST_OF_SIGNING: u64 = 32;
+
 /// The frames that one session sends in a turn, while others are waiting or not.
 const FRAMES_PER_TURN: std::ops::RangeInclusive<usize> = 2..=16;
 
@@ -56,7 +59,9 @@ impl Slots {
             }
             let unsent = session.tcp.unsent();
             deadline = earliest(deadline, session.transmit(door, frames, now));
-            budget = budget.saturating_sub(unsent.saturating_sub(session.tcp.unsent()));
+            let sent = unsent.saturating_sub(session.tcp.unsent());
+            let signed = (session.peer.as_ref()).is_some_and(|peer| peer.group.password.is_some());
+            budget = budget.saturating_sub(if signed { sent * COST_OF_SIGNING } else { sent });
             self.bulk_turn = (self.bulk_turn + 1) % count;
         }
         deadline
