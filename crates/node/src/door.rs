@@ -128,7 +128,8 @@ impl Door {
         }
     }
 
-    pub(crate) fn poll_frame(&mut self, now: Instant) -> Option<Frame> {
+    pub(crate) fn poll_frame(&mut self, in_doubt: bool, now: Instant) -> Option<Frame> {
+        self.port.doubt_doors(in_doubt);
         self.port
             .poll_frame(now)
             .or_else(|| self.outgoing.pop_front())

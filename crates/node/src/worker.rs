@@ -19,6 +19,8 @@ use crate::pipeline::Pipeline;
 use crate::view::View;
 
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(25);
+/// Leases come five to ten times a second, and a silent node is replaced about this soon.
+const LEASE_OVERDUE: Duration = Duration::from_millis(250);
 
 /// What a worker knows of its machine.
 #[derive(Clone, Debug)]
@@ -45,6 +47,8 @@ pub struct Worker {
     announcer: Announcer,
     prepared: Option<Arc<Config>>,
     lease: Option<Instant>,
+    /// From then on the next lease is overdue, and the others may have moved on without us.
+    doubt_at: Option<Instant>,
     peer_link_up: bool,
     /// As of the last step.
     hears_gateway: bool,
@@ -80,6 +84,7 @@ impl Worker {
             announcer: Announcer::default(),
             prepared: None,
             lease: None,
+            doubt_at: None,
             peer_link_up: true,
             hears_gateway: false,
             next_progress: now,
@@ -129,6 +134,7 @@ impl Worker {
                     self.end_outage(now);
                 }
                 self.lease = Some(until);
+                self.doubt_at = Some(now + LEASE_OVERDUE);
             }
         }
     }
@@ -336,6 +342,6 @@ impl Worker {
         if !leased {
             return door.poll_without_lease(now);
         }
-        door.poll_frame(now)
+        door.poll_frame(self.doubt_at < Some(now), now)
     }
 }

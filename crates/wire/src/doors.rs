@@ -3,6 +3,9 @@
 //! A door that has just moved is announced at once and then in a quick burst, since every lost
 //! announcement prolongs an outage. It is then repeated a few times a second for as long as it is
 //! held, which undoes whatever a former holder said as it woke from a pause.
+//!
+//! A holder that is cut off from the other nodes keeps its doors until its lease ends, and would
+//! steal them back from its successor with every repeat. So it skips them while it is in doubt.
 
 use std::net::IpAddr;
 use std::time::{Duration, Instant};
@@ -43,7 +46,12 @@ impl Doors {
     }
 
     /// A door that is due to be announced.
-    pub(crate) fn poll_announcement(&mut self, now: Instant) -> Option<IpAddr> {
+    pub(crate) fn poll_announcement(&mut self, in_doubt: bool, now: Instant) -> Option<IpAddr> {
+        for door in &mut self.0 {
+            if in_doubt && door.gap == STEADY_GAP && now >= door.announce_at {
+                door.announce_at = now + STEADY_GAP;
+            }
+        }
         let door = self.0.iter_mut().find(|door| now >= door.announce_at)?;
         door.announce_at = now + door.gap;
         door.gap = (door.gap * 2).min(STEADY_GAP);

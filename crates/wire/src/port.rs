@@ -67,6 +67,7 @@ pub struct Port {
     addresses: Vec<IpAddr>,
     neighbours: Neighbours,
     doors: Doors,
+    in_doubt: bool,
     answers: VecDeque<Frame>,
 }
 
@@ -78,6 +79,7 @@ impl Port {
             addresses: Vec::new(),
             neighbours: Neighbours::default(),
             doors: Doors::default(),
+            in_doubt: false,
             answers: VecDeque::new(),
         };
         port.set_layout(layout);
@@ -97,6 +99,12 @@ impl Port {
             // An answer that left late would steal the traffic from the new holder.
             self.answers.clear();
         }
+    }
+
+    /// Says whether our doors may have moved without our knowledge. If so, their announcements are
+    /// not repeated.
+    pub fn doubt_doors(&mut self, in_doubt: bool) {
+        self.in_doubt = in_doubt;
     }
 
     /// Sorts a frame, which starts with its `virtio_net_hdr`.
@@ -232,7 +240,7 @@ impl Port {
 
     /// The next frame that the port sends of its own accord.
     pub fn poll_frame(&mut self, now: Instant) -> Option<Frame> {
-        if let Some(door) = self.doors.poll_announcement(now) {
+        if let Some(door) = self.doors.poll_announcement(self.in_doubt, now) {
             return Some(match door {
                 IpAddr::V4(door) => arp::announcement(self.mac, door),
                 IpAddr::V6(door) => ndp::announcement(self.mac, door),

@@ -152,6 +152,24 @@ fn a_door_is_announced_in_a_burst_and_then_steadily() {
 }
 
 #[test]
+fn a_holder_in_doubt_announces_a_new_door_but_does_not_repeat_it() {
+    let start = Instant::now();
+    let mut port = Port::new(Layout {
+        mac: Mac([2; 6]),
+        addresses: service(),
+        gateways: Vec::new(),
+        on_link: Vec::new(),
+    });
+    port.hold_doors(vec![service()[0]], start);
+    let speaks_at = |&ms: &u64| {
+        port.doubt_doors(ms < 1000);
+        !drain(&mut port, start + Duration::from_millis(ms)).is_empty()
+    };
+    let times_ms: Vec<_> = (0..1400).filter(speaks_at).collect();
+    assert_eq!(times_ms, [0, 5, 15, 35, 75, 155, 1065, 1315]);
+}
+
+#[test]
 fn a_frame_that_is_handed_on_arrives_unchanged() {
     let now = Instant::now();
     for ((ours, theirs), len) in service().into_iter().zip(gateways()).zip([0, 60_000]) {

@@ -71,7 +71,7 @@ pub(crate) fn take_part(args: &RunArgs, text: &str) -> Result<bool> {
 impl Partner<'_> {
     fn call(&self, fingerprint: u64) -> Result<(TcpStream, Option<rig::Credentials>)> {
         let (judge, start) = (self.site.peer_hosts[0], Instant::now());
-        let attempt = || -> Result<(TcpStream, Welcome)> {
+        let attempt = || -> Result<_> {
             let socket = Socket::new(Domain::IPV4, Type::STREAM, None)?;
             socket.bind(&SocketAddr::from((self.site.here, 0)).into())?;
             let far_end = SocketAddr::from((judge, PORT));
@@ -81,14 +81,15 @@ impl Partner<'_> {
             line.set_read_timeout(Some(CALL_LIMIT))?;
             line.set_write_timeout(Some(SILENCE_LIMIT))?;
             write_frame(&mut line, &fingerprint)?;
-            let welcome = read_frame(&mut line)?;
-            Ok((line, welcome))
+            // It may be the judge of an earlier run that turns us away, so that is not final.
+            let welcome: Welcome = read_frame(&mut line)?;
+            Ok((line, welcome.map_err(|why| anyhow!(why))?))
         };
         loop {
             match attempt() {
-                Ok((line, welcome)) => return Ok((line, welcome.map_err(|why| anyhow!(why))?)),
-                Err(_) if start.elapsed() < CALL_LIMIT => sleep(Duration::from_millis(100)),
-                Err(error) => return Err(error.context(format!("no lab answers at {judge}"))),
+                Ok(welcomed) => return Ok(welcomed),
+                Err(_) if start.elapsed() < CALL_LIMIT => sleep(Duration::from_secs(1)),
+                Err(error) => return Err(error.context(format!("cannot join the run at {judge}"))),
             }
         }
     }

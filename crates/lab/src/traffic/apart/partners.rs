@@ -4,6 +4,8 @@
 //! vanish and come back: that is a fault like any other, and only its counters are missed.
 
 use std::net::{Ipv4Addr, SocketAddr, TcpListener, TcpStream};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::{self, Receiver};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -24,6 +26,8 @@ pub(crate) struct Partners {
     all: Vec<Partner>,
     /// New lines, each with the index of its partner.
     calls: Receiver<(usize, TcpStream)>,
+    /// From then on, a caller means the next run.
+    over: Arc<AtomicBool>,
     links: Links,
     bytes_between_nodes: u64,
 }
@@ -53,8 +57,10 @@ impl Partners {
         let nodes = site.node_hosts.iter().zip((0..).map(Some));
         let others = nodes.chain(site.peer_hosts[1..].iter().map(|host| (host, None)));
         let all: Vec<_> = others.map(|(&at, node)| Partner::new(at, node)).collect();
+        let over = Arc::default();
         let mut partners = Self {
-            calls: answer_calls(site.here, &all, rig, fingerprint)?,
+            calls: answer_calls(site.here, &all, rig, fingerprint, Arc::clone(&over))?,
+            over,
             all,
             links: Links::default(),
             bytes_between_nodes: 0,
@@ -198,6 +204,7 @@ impl Partners {
         let crashes = crashes.map(|how| Violation::new("crash", how));
         report.violations.extend(crashes);
         let passed = report.violations.is_empty();
+        self.over.store(true, Relaxed);
         // One that misses this gives up by itself.
         let _ = self.each(|_| true, |one| one.ask(&Question::End { passed }));
         report.links = Some(self.links);
@@ -208,12 +215,13 @@ fn has_peers(partner: &Partner) -> bool {
     partner.node.is_none()
 }
 
-/// Greets callers from the partners' addresses until the process ends.
+/// Greets callers from the partners' addresses until the run is over.
 fn answer_calls(
     here: Ipv4Addr,
     partners: &[Partner],
     rig: &Rig,
     fingerprint: u64,
+    over: Arc<AtomicBool>,
 ) -> Result<Receiver<(usize, TcpStream)>> {
     let listener = TcpListener::bind((here, PORT)).context("cannot wait for the other machines")?;
     let mut expected = Vec::new();
@@ -236,7 +244,9 @@ fn answer_calls(
         Ok(())
     };
     thread::spawn(move || {
-        while let Ok(call) = listener.accept() {
+        while let Ok(call) = listener.accept()
+            && !over.load(Relaxed)
+        {
             let from = call.1;
             greet(call).unwrap_or_else(|why| eprintln!("turned {from} away: {why:#}"));
         }
