@@ -17,12 +17,12 @@ import (
 const flagFIN, flagSYN, flagRST = 1, 2, 4
 
 type segment struct {
-	at       moment
-	node     int
-	to       netip.AddrPort
-	sequence uint32
-	flags    byte
-	payload  []byte
+	at            moment
+	node          int
+	to            netip.AddrPort
+	sequence, ack uint32
+	flags         byte
+	payload       []byte
 }
 
 type strayed struct {
@@ -39,9 +39,9 @@ type packets struct {
 }
 
 type flow struct {
-	first uint32
-	bytes []byte
-	known []bool
+	first, peersFirst uint32
+	bytes             []byte
+	known             []bool
 }
 
 type capture struct {
@@ -87,7 +87,7 @@ func parseFrame(frame []byte) (s segment, ours bool) {
 	}
 	tcp := ip[ip[0]&15*4 : be.Uint16(ip[2:])]
 	to := netip.AddrPortFrom(netip.AddrFrom4([4]byte(ip[16:])), be.Uint16(tcp[2:]))
-	return segment{now(), int(frame[11]), to, be.Uint32(tcp[4:]), tcp[13], tcp[tcp[12]>>4*4:]}, true
+	return segment{now(), int(frame[11]), to, be.Uint32(tcp[4:]), be.Uint32(tcp[8:]), tcp[13], tcp[tcp[12]>>4*4:]}, true
 }
 
 func (c *capture) take(frame []byte) {
@@ -98,8 +98,8 @@ func (c *capture) take(frame []byte) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.seen++
-	if s.flags&flagSYN != 0 && (c.flows[s.to] == nil || len(c.flows[s.to].bytes) == 0) {
-		c.flows[s.to] = &flow{first: s.sequence + 1}
+	if f := c.flows[s.to]; s.flags&flagSYN != 0 && (f == nil || len(f.bytes) == 0 || f.peersFirst != s.ack) {
+		c.flows[s.to] = &flow{first: s.sequence + 1, peersFirst: s.ack}
 	}
 	if s.flags&(flagFIN|flagRST) != 0 {
 		c.closing = append(c.closing, s)

@@ -214,7 +214,7 @@ func (t *trial) report() bool {
 		say("FAILED %s", failure)
 	}
 	if len(j.count) > 0 {
-		say("in all: %v", j.count)
+		say("in all: %v\n%s", j.count, j.evidence)
 	}
 	return len(failures) == 0
 }

@@ -16,15 +16,16 @@ type forgery struct {
 
 // An UPDATE that announces a block for which the same source later wins again.
 func superseded(r *record, t *transcript) (older, newer int) {
-	seen := map[[2]int]int{}
+	seen, versions := map[[2]int]int{}, map[int]int{}
 	for i, a := range t.arrivals {
 		if u, _ := parseUpdate(a.msg); len(u.announced) > 0 {
 			prefix, _ := numberOf(u.announced[0])
-			key := [2]int{prefix, r.tagged(u.attrs.get(attrLarge)).source}
-			if older, found := seen[key]; found && !slices.Equal(t.arrivals[older].msg, a.msg) {
+			in := r.tagged(u.attrs.get(attrLarge))
+			key := [2]int{prefix, in.source}
+			if older, found := seen[key]; found && versions[older] < in.version {
 				return older, i
 			}
-			seen[key] = i
+			seen[key], versions[i] = i, in.version
 		}
 	}
 	return 0, 0

@@ -79,6 +79,8 @@ type judge struct {
 	mu             sync.Mutex
 	highest        []map[*input]floor // for each prefix: the highest floor under each advertisement
 	advertisements int
+	evidence       string
+	firstFailure   sync.Once
 }
 
 func newJudge(r *record) *judge {
@@ -125,14 +127,6 @@ func (s *story) raise(f *floor, source int, by moment, acceptable func(*input) b
 		}
 	}
 	return false
-}
-
-func (s *story) around(f *floor, source int) []*input {
-	return s[source][max(0, f[source]-4):min(len(s[source]), int(f[source])+4)]
-}
-
-func (in *input) String() string {
-	return fmt.Sprintf("\n\tversion %d, written %v, acknowledged %v: %v", in.version, in.written, moment(in.acknowledged.Load()), in.route)
 }
 
 func (s *story) indexOf(in *input) int32 {
@@ -288,8 +282,9 @@ func (h *hearing) announce(prefix int, in *input, at moment) {
 			return other.route == nil || !excludes(prefix, other.route, in.route)
 		})
 		if !explained {
-			h.add("P4", "%s at %v got %v from source %d, version %d, though source %d was in the middle of %v",
-				h.name, at, prefixOf(prefix), in.source, in.version, source, story.around(f, source))
+			h.add("P4", "%s at %v got %v from source %d, version %d, which source %d contradicts",
+				h.name, at, prefixOf(prefix), in.source, in.version, source)
+			h.keepEvidence(prefix, at)
 			return
 		}
 	}
@@ -322,13 +317,25 @@ func (h *hearing) withdraw(prefix int, at moment) {
 				}
 			}
 			if !story.raise(f, source, at, func(in *input) bool { return in.route == nil }) {
-				h.add("P2", "%s at %v lost %v, though source %d was in the middle of %v",
-					h.name, at, prefixOf(prefix), source, story.around(f, source))
+				h.add("P2", "%s at %v lost %v, which source %d contradicts",
+					h.name, at, prefixOf(prefix), source)
+				h.keepEvidence(prefix, at)
 				return
 			}
-			lastWritten = max(lastWritten, inputs[f[source]].written)
+			lastWritten = max(lastWritten, earliestWithdrawal(inputs[f[source]:]))
 		}
 	}
+}
+
+// The first in order need not be the earliest: the loss of a session may predate what was still written to it.
+func earliestWithdrawal(inputs []*input) moment {
+	earliest := never
+	for _, in := range inputs {
+		if in.route == nil {
+			earliest = min(earliest, in.written)
+		}
+	}
+	return earliest
 }
 
 func (j *judge) remember(prefix int, in *input, f floor) {

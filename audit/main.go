@@ -38,6 +38,7 @@ var parts = []part{
 	{"five", 5, []string{"--doors", "5"}, everyFault},
 	{"sixteen", 16, nil, everyFault},
 	{"storm", 5, nil, []func(*trial){(*trial).dieWhileTablesComeIn, (*trial).tormentOneNode, (*trial).tormentAll, (*trial).peel}},
+	{"half-dead", 3, nil, []func(*trial){(*trial).dieWhileTablesComeIn, (*trial).halfDie}},
 	{"routed", 6, []string{"--racks", "3"}, []func(*trial){(*trial).dieWhileTablesComeIn, (*trial).tormentOneNode, (*trial).peel}},
 }
 

@@ -3,8 +3,10 @@
 package main
 
 import (
+	"bytes"
 	"errors"
 	"net/netip"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -25,6 +27,7 @@ var oddPeers = []probeCase{
 	{"odd: a peer with hold time 0 reboots", func(p *probe) { reboots(p, 0, 0) }},
 	{"odd: routes go with their session, however it ends", endings},
 	{"odd: a peer reconnects fifty times", flapping},
+	{"odd: a peer that reconnects is not sent what it had seen replaced", neverOlder},
 	{"odd: 600 peers at once", crowd},
 }
 
@@ -203,6 +206,30 @@ func flapping(p *probe) {
 	}
 	p.passes(last, other, newPrefix())
 	p.holds(other, kept, reflect(sp, sp.plain(kept)))
+}
+
+// P4 speaks of a peer, not of a session.
+func neverOlder(p *probe) {
+	from, sp := p.connect(newClient()), newClient()
+	sendTable(from, 5000)
+	prefix := p.passes(from, p.connect(newClient()), newPrefix())
+	withMED := func(med uint32) attributes { return from.plain(prefix).with(optional, attrMED, u32(med)) }
+	from.send(announcement(withMED(0), prefix))
+	neighbour := client(100, 0) // 251 addresses on, so with the same owner
+	neighbour.address = netip.AddrFrom4([4]byte(u32(be.Uint32(sp.address.AsSlice()) + 251*100)))
+	p.connect(neighbour)
+	for seen := range uint32(10) {
+		s := p.reconnect(sp)
+		p.holds(s, prefix, reflect(from.speaker, withMED(seen)))
+		from.send(announcement(withMED(seen+1), prefix))
+		p.holds(s, prefix, reflect(from.speaker, withMED(seen+1)))
+		s.close()
+		for _, a := range s.soFar().arrivals {
+			if u, _ := parseUpdate(a.msg); seen > 0 && slices.Contains(u.announced, prefix) {
+				p.check(bytes.Compare(u.attrs.get(attrMED), u32(seen)) >= 0, "version %x after %d", u.attrs.get(attrMED), seen)
+			}
+		}
+	}
 }
 
 func crowd(p *probe) {

@@ -43,6 +43,7 @@ func (t *trial) tormentAll() {
 	defer t.allowDrops()()
 	random := rand.New(rand.NewSource(t.seed))
 	t.startChurn()
+	go t.comeAndGo()
 	for range 10 {
 		victims := t.others(random.Intn(t.nodes), 1+random.Intn(t.nodes/2+1))
 		trouble := troubles[random.Intn(len(troubles))]
@@ -61,6 +62,36 @@ func (t *trial) tormentAll() {
 		nap(random, 1000)
 	}
 	t.awaitWhole(0)
+	t.stopChurn()
+	t.converge()
+}
+
+// While there is churn, half of the listeners keep leaving and joining.
+func (t *trial) comeAndGo() {
+	random := rand.New(rand.NewSource(t.seed))
+	for listeners := t.routers[sources:]; t.churning.Load(); nap(random, 100) {
+		if s := listeners[random.Intn(len(listeners)/2)].current.Load(); s != nil {
+			s.close()
+		}
+	}
+}
+
+// docs/guarantees.md: a node that is only half dead is taken out of service, and P1 holds.
+func (t *trial) halfDie() {
+	t.startChurn()
+	for _, kind := range []string{"cut", "cut-one-way", "cut-peer-link", "down-peer-link"} {
+		targets := []any{ownerOf(sourceSpeakers[0])}
+		if kind == "cut" || kind == "cut-one-way" {
+			targets = t.others(leader(), 2)
+		}
+		hit := fault(kind, targets...)
+		time.Sleep(2 * time.Second)
+		t.stopChurn()
+		t.converge()
+		t.startChurn()
+		fault("heal")
+		t.awaitWhole(hit[0])
+	}
 	t.stopChurn()
 	t.converge()
 }
