@@ -69,3 +69,13 @@ the peers decode and check each message. 3,000 seeds passed. Of twelve faults pu
 purpose, the tests first missed four, all needing a rare coincidence; each now has a test of its own.
 
 How export handles decisions with several paths is in [its own entry](several-paths.md).
+
+## A shared first table can be too old
+
+Sessions that join within a few seconds share one pass over the table, and then follow the passes after it.
+We checked the order of decisions within a session, in the lab and in the simulator alike, and both missed
+what the outside check found: a peer that reconnected under churn was given that cached table, and with it
+decisions older than those its last session had been sent. Making every new session wait for a table of its
+own would cost 0.13 s and 25 MB each. Instead a slot remembers how new the table was when it last lost a
+session or changed its owner, and its new sessions share only passes at least that new. The simulator now
+carries each peer's place in the log over from one session to the next.

@@ -73,7 +73,7 @@ impl Exports {
         let held_until = spaced_until.max(self.storm.hold(table.changes(), now));
         let may_begin = held_until.is_none();
         // Only one new chunk of a big pass is made in a step, so each session is first in its turn.
-        let mut sessions: Vec<_> = slots.sessions_mut().collect();
+        let mut sessions = slots.readers(table);
         let count = sessions.len();
         self.first = (self.first + 1) % count.max(1);
         sessions.rotate_left(self.first);
@@ -85,8 +85,8 @@ impl Exports {
             began: false,
         };
         let mut appetite = Appetite::None;
-        for session in sessions {
-            appetite = appetite.max(session.pull(&mut export, now));
+        for (session, floor) in sessions {
+            appetite = appetite.max(session.pull(&mut export, floor, now));
         }
         if export.began {
             self.next_pass = Some(now + SPACING_PER_SESSION * count as u32);

@@ -4,7 +4,7 @@ use std::time::Instant;
 
 use bgp::{Cease, Notification};
 use bytes::Bytes;
-use rib::{Chunk, Pulled, Slice};
+use rib::{Chunk, Index, Pulled, Slice};
 
 use super::Session;
 use crate::door::Door;
@@ -51,16 +51,31 @@ impl Session {
         self.written - self.replica.written + self.tcp.unsent()
     }
 
-    /// Takes what the peer lacks from the decision table, as far as there is room.
-    pub(crate) fn pull(&mut self, export: &mut Export<'_>, now: Instant) -> Appetite {
+    /// Takes what the peer lacks from the decision table, as far as there is room. Its first table
+    /// will be no older than `floor`.
+    pub(crate) fn pull(
+        &mut self,
+        export: &mut Export<'_>,
+        floor: Option<Index>,
+        now: Instant,
+    ) -> Appetite {
         let (Some(agreed), Some(peer)) = (self.phase.established(), &self.peer) else {
             return Appetite::None;
         };
+        if self.changing_phase() {
+            return Appetite::None;
+        }
         let address = self.address();
         let mut backlog = self.backlog_bytes();
         let treatment = self
             .treatment
             .get_or_insert_with(|| export.treatment(&peer.group, &agreed.dialect));
+        if self.cursor.oldest_needed().is_none() {
+            let Some(floor) = floor else {
+                return Appetite::Waiting;
+            };
+            self.cursor.start_no_earlier_than(floor, treatment);
+        }
         let mut pieces = Vec::new();
         let mut appetite = Appetite::More;
         for _ in 0..PULLS_PER_TURN {

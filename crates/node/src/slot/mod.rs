@@ -27,7 +27,7 @@ use bgp::Decoder;
 use cluster::{Index, Request, SlotId, slot_of};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
-use rib::{Cursor, ShardId};
+use rib::{Cursor, ShardId, Table};
 use wire::Inbound;
 
 use crate::door::Door;
@@ -91,6 +91,18 @@ impl Slots {
         self.owned
             .values_mut()
             .flat_map(|owner| &mut owner.sessions)
+    }
+
+    /// Every session, with the oldest table that it may start from, if that is known.
+    pub(crate) fn readers(&mut self, table: &Table) -> Vec<(&mut Session, Option<rib::Index>)> {
+        let readers = self.owned.values_mut().flat_map(|owner| {
+            let floor = owner.floor(table);
+            owner
+                .sessions
+                .iter_mut()
+                .map(move |session| (session, floor))
+        });
+        readers.collect()
     }
 
     /// The sessions that this node holds for other owners.

@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use cluster::{Index, SlotId};
 use rand::rngs::StdRng;
-use rib::ShardId;
+use rib::{ShardId, Table};
 use tcp::Transmit;
 use wire::Packet;
 
@@ -36,6 +36,8 @@ pub(crate) struct Owner {
     /// we have been deposed, the connection may be the new owner's, and that batch never commits.
     resets: VecDeque<(u64, Transmit)>,
     pub(super) catch_ups: Vec<CatchUp>,
+    /// No former session of this slot was sent anything newer. None until that is known again.
+    floor: Option<rib::Index>,
 
     pub(super) stage: Stage,
     /// The shards have not been told the present list of sessions.
@@ -59,6 +61,7 @@ impl Owner {
             handshakes: Handshakes::default(),
             resets: VecDeque::new(),
             catch_ups: Vec::new(),
+            floor: None,
             stage: Stage::Replaying,
             sources_changed: true,
             reads,
@@ -74,6 +77,16 @@ impl Owner {
             replicas: self.sessions.into_iter().map(|s| s.replica).collect(),
             duty: Duty::Waiting,
         }
+    }
+
+    /// The oldest table that a new session may start from. A peer that reconnects must not be given
+    /// a cached one from before what its last session was sent (I5).
+    pub(super) fn floor(&mut self, table: &Table) -> Option<rib::Index> {
+        // Earlier owners served from the log before this epoch.
+        if self.floor.is_none() && table.applied().0 >= self.followers.epoch.0 {
+            self.floor = Some(table.changed());
+        }
+        self.floor
     }
 
     pub(super) fn id(&self) -> SlotId {
@@ -184,7 +197,11 @@ impl Owner {
                 }
                 let counted = session.replica.phase.routing().is_some();
                 diary.note_record(session, &record, now);
+                let was_served = session.replica.phase.established().is_some();
                 session.apply(record);
+                if was_served && session.replica.phase.established().is_none() {
+                    self.floor = None;
+                }
                 self.sources_changed |= counted != session.replica.phase.routing().is_some();
             }
         }

@@ -99,6 +99,16 @@ impl Cursor {
         self.requested.insert(family);
     }
 
+    /// Keeps a cursor that holds nothing from sharing a first pass that ends before `floor`. The
+    /// first floor counts, so that a rising one cannot keep it from ever starting.
+    pub fn start_no_earlier_than(&mut self, floor: Index, treatment: &Treatment) {
+        if treatment.sends_nothing() {
+            self.seen = Index(0);
+        } else if self.seen == Index(0) {
+            self.seen = floor;
+        }
+    }
+
     /// Tombstones after this index must be kept for it. None while the peer holds nothing.
     pub fn oldest_needed(&self) -> Option<Index> {
         match self.from {

@@ -180,7 +180,6 @@ impl Checks {
         self.stream.forget(peer);
         self.acks.forget(peer);
         self.gap.disconnected(peer);
-        self.order.forget(peer);
         self.minority.forget(peer);
     }
 }

@@ -22,7 +22,7 @@ pub(super) struct Order {
     peers: Vec<Profile>,
     decisions: BTreeMap<Prefix, Vec<Chosen>>,
     newest: BTreeMap<(Prefix, usize, u32), Version>,
-    /// The earliest decision that explains what a peer last read.
+    /// The earliest decision that explains what a peer last read, on this session or an earlier one.
     positions: BTreeMap<(usize, Prefix), usize>,
 }
 
@@ -106,10 +106,6 @@ impl Order {
                 )
             })?;
         Ok(())
-    }
-
-    pub(super) fn forget(&mut self, peer: usize) {
-        self.positions.retain(|&(reader, _), _| reader != peer);
     }
 }
 
