@@ -32,6 +32,7 @@ crates/sim/teeth/bite.sh                                     # break the rules, 
 | 573, 745 | A healthy node was taken out for lagging. Its worker reports only decisions, so the first after a quiet spell made it seem seconds behind. Two deaths then cost a session. | The member remembers where the worker was last level. A checker now fails any run that deposes a healthy node. |
 | 3400 | A node came back with a disk from when the cluster was that one node, and founded a cluster at once. | A lone seat that has run before waits two seconds to be corrected. |
 | 1000002582 | A sole copy waited two seconds for a new standby, and died meanwhile. | It is copied at once. |
+| 4796, 8823, 16269 | A node that returned to service still waited for a checkpoint of its last tenure, so its standbys parsed no further. | A checkpoint ends with the tenure. |
 
 Seed 3400 also shows a limit. If such a disk starts while no other node runs, or an empty disk starts
 with a file that still lists one node, nothing can tell it that the cluster has grown. The simulator
