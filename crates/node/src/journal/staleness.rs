@@ -93,7 +93,9 @@ impl Staleness {
                 self.give_up(family);
             }
         }
-        self.begun = [self.base + length + 1; 2];
+        // A successor may parse this input again. Its End-of-RIB is not the one that is now awaited.
+        self.handled = self.base + length;
+        self.begun = [self.handled + 1; 2];
         self.awaited = [Some(Marker::EndOfRib); 2];
         self.keep_only(promised.families);
         (self.lost, self.left_s) = (true, promised.restart_time);
@@ -176,6 +178,20 @@ mod tests {
         assert_eq!(state, once);
         assert_eq!([99, 150, 350].map(|at| state.era_at(at)), [0, 100, 300]);
         assert_eq!(state.floors, [0, 100]);
+    }
+
+    #[test]
+    fn a_lost_connections_own_end_of_rib_does_not_end_the_restart_when_parsed_again() {
+        let promised = GracefulRestart {
+            families: Families::ALL,
+            restart_time: 5,
+            ..GracefulRestart::default()
+        };
+        let mut state = Staleness::default();
+        state.end(Ipv4, Marker::EndOfRib, 1000);
+        state.lose(1000, promised);
+        state.end(Ipv4, Marker::EndOfRib, 1000);
+        assert_eq!(dead(&state, 0), [false, false]);
     }
 
     #[test]
