@@ -14,9 +14,11 @@ use cluster::Lane;
 
 use super::Established;
 
-const MAX_MESSAGE_BYTES: usize = 64 << 20;
-/// A node that has left this much unread loses the connection.
-const MAX_QUEUED_BYTES: usize = 2 * MAX_MESSAGE_BYTES;
+/// A shard is read and copied in one message, and peers decide how long that is. One that is
+/// refused here is sent again for ever.
+const MAX_MESSAGE_BYTES: usize = 1 << 30;
+/// A node that has left this much unread, and twice the longest message, loses the connection.
+const MAX_QUEUED_BYTES: usize = 128 << 20;
 /// Packets beyond this are dropped, as a switch would drop them, and their senders slow down.
 const MAX_QUEUED_PACKET_BYTES: usize = 8 << 20;
 const LARGE_MESSAGE_BYTES: usize = 8 << 10;
@@ -28,6 +30,8 @@ pub(super) struct Connection {
     queue: VecDeque<Bytes>,
     tail: BytesMut,
     queued_bytes: usize,
+    /// No message that is still waiting has more left to send.
+    longest_bytes: usize,
     incoming: Incoming,
     readable: bool,
     writable: bool,
@@ -43,6 +47,7 @@ impl Connection {
             queue: VecDeque::new(),
             tail: BytesMut::new(),
             queued_bytes: 0,
+            longest_bytes: 0,
             incoming: Incoming::default(),
             readable: true,
             writable: true,
@@ -68,8 +73,10 @@ impl Connection {
         if self.link.lane == Lane::Packets && self.queued_bytes > MAX_QUEUED_PACKET_BYTES {
             return Ok(());
         }
+        self.longest_bytes = message.len().max(self.longest_bytes.min(self.queued_bytes));
         self.queued_bytes += 4 + message.len();
-        if message.len() > MAX_MESSAGE_BYTES || self.queued_bytes > MAX_QUEUED_BYTES {
+        let room = MAX_QUEUED_BYTES.max(2 * self.longest_bytes);
+        if message.len() > MAX_MESSAGE_BYTES || self.queued_bytes > room {
             return Err(io::Error::other("too much is waiting to be sent"));
         }
         self.tail.put_u32(message.len() as u32);

@@ -113,6 +113,21 @@ fn messages_of_every_size_arrive_whole_and_in_order() {
     assert!(b.heard.into_iter().eq(expected));
 }
 
+/// One peer can put this much into one shard, and a shard is read and copied in one message.
+#[test]
+fn a_message_longer_than_the_usual_queue_gets_through() {
+    let (folder, names) = cluster();
+    let [mut a, mut b] = names.map(|name| End::start(folder.path(), name));
+    a.knows(names[1], &b);
+    link(&mut a, &mut b);
+    b.heard.clear();
+    for len in [130 << 20, 1] {
+        assert!(a.links.send(b.id, Lane::Feed, vec![0; len].into()));
+    }
+    turn_until(&mut a, &mut b, |_, b| b.heard.len() == 2);
+    assert_eq!(b.count(&News::Down), 0);
+}
+
 #[test]
 fn a_restarted_node_is_called_again_although_its_old_connections_never_closed() {
     let (folder, names) = cluster();
