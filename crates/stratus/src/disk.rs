@@ -66,6 +66,13 @@ impl DataDir {
     }
 }
 
+/// Closing is not enough while a child that is being started shares the descriptor.
+impl Drop for DataDir {
+    fn drop(&mut self) {
+        _ = self.folder.unlock();
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
