@@ -59,7 +59,7 @@ impl Feeder {
         Feeder {
             mesh: Mesh::new(me, ACK_DELAY),
             writers: Vec::new(),
-            writer_of_shard: Vec::new(),
+            writer_of_shard: vec![None; rib::SHARDS],
         }
     }
 

@@ -2,7 +2,9 @@
 
 use std::time::Instant;
 
-use bgp::{Agreement, Cease, Decoder, Family, Message, Notification, Open, RefreshKind, Update};
+use bgp::{
+    Agreement, Cease, Decoder, Family, Message, Nlri, Notification, Open, RefreshKind, Update,
+};
 
 use super::replica::take_update;
 use super::{Session, WINDOW_BYTES, opening};
@@ -11,6 +13,8 @@ use crate::journal::{Marker, Phase, Record};
 
 /// Parsing pauses this far ahead of what the shards have confirmed. It bounds a successor's replay.
 const UNFED_BYTES: u64 = 4 << 20;
+/// A shard searches a prefix's paths one by one, so a peer with many more could stall any owner.
+const MOST_PATH_IDS: usize = 1024;
 
 /// What came of a turn at reading.
 #[derive(Default)]
@@ -179,8 +183,7 @@ impl Session {
         let work = take_update(routes, update, |shard, nlri, attrs| {
             feeder.push(shard, nlri, attrs)
         });
-        let limit = self.peer.as_ref().and_then(|peer| peer.group.max_prefixes);
-        if limit.is_some_and(|limit| routes.len() > limit as usize) {
+        if (update.announced()).any(|(_, nlri)| self.has_too_many(nlri)) {
             self.fail(Notification::cease(Cease::MaxPrefixes), now);
         }
         if !update.faults.is_empty() {
@@ -194,13 +197,26 @@ impl Session {
         work
     }
 
+    /// Whether the peer is past a limit, now that it has sent `nlri`.
+    fn has_too_many(&self, nlri: &[Nlri]) -> bool {
+        let routes = &self.replica.routes;
+        let limit = self.peer.as_ref().and_then(|peer| peer.group.max_prefixes);
+        let crowded = |one: &Nlri| one.path_id != 0 && routes.path_ids(one.prefix) > MOST_PATH_IDS;
+        limit.is_some_and(|limit| routes.len() > limit as usize) || nlri.iter().any(crowded)
+    }
+
     /// Feeds the present state of what the replay touched. Returns the work done.
-    pub(crate) fn refeed(&mut self, feeder: &mut Feeder, budget: usize) -> usize {
+    pub(crate) fn refeed(&mut self, feeder: &mut Feeder, budget: usize, now: Instant) -> usize {
         if self.replica.phase.routing().is_none() {
             self.touched.clear();
         }
         let rest = self.touched.len().saturating_sub(budget);
         let work = self.touched.len() - rest;
+        // Only now can the limits be judged: a replay passes through states that never were.
+        if work > 0 && self.has_too_many(&self.touched[rest..]) {
+            self.fail(Notification::cease(Cease::MaxPrefixes), now);
+            return 0;
+        }
         for nlri in self.touched.drain(rest..) {
             feeder.push(
                 rib::shard_of(nlri.prefix),

@@ -12,6 +12,8 @@ mod output;
 mod replica;
 mod restart;
 mod sweep;
+#[cfg(test)]
+mod tests;
 mod timers;
 
 use std::mem::discriminant;

@@ -77,8 +77,12 @@ impl Session {
     }
 
     /// Sends a KEEPALIVE soon. A peer that has lost this connection answers it with a reset.
-    pub(crate) fn probe(&mut self) {
-        self.timers.keepalive_now();
+    pub(crate) fn probe(&mut self, now: Instant) {
+        match self.phase.agreement() {
+            // None may be sent, and an old byte does as well.
+            Some(agreed) if agreed.hold_time == 0 => self.tcp.nudge(now),
+            _ => self.timers.keepalive_now(),
+        }
     }
 
     pub(crate) fn tick(&mut self, now: Instant) {

@@ -30,7 +30,7 @@ pub(super) fn settle(sessions: &mut [Session], newcomer: usize, agreed: Agreemen
         }
         if let Phase::Established(_) = rival.phase {
             // Perhaps the peer has restarted. If so, its next try should find the way clear.
-            rival.probe();
+            rival.probe(now);
             return sessions[newcomer].fail(lost, now);
         }
         if rival.replica.origin.dialed != dialed && dialed != we_win {

@@ -107,7 +107,7 @@ impl Owner {
     fn refeed(&mut self, turn: &mut Turn<'_>) {
         let slot = self.id();
         for session in &mut self.sessions {
-            let work = session.refeed(turn.feeder, turn.share);
+            let work = session.refeed(turn.feeder, turn.share, turn.now);
             turn.feeder.send_routes(slot, session.replica.source());
             turn.count(work);
         }

@@ -7,7 +7,7 @@ mod eras;
 
 use std::collections::BTreeMap;
 
-use bgp::Nlri;
+use bgp::{Nlri, Prefix};
 use xxhash_rust::xxh3::xxh3_64;
 
 pub use self::eras::{Era, Floors};
@@ -122,6 +122,15 @@ impl AdjIn {
         let set = routes.parts[shard_of(nlri.prefix).place()].get(nlri)?;
         let dead = eras::is_below(*routes.sets.extra(*set), nlri, self.floors);
         (!dead).then(|| routes.sets.bytes(*set))
+    }
+
+    /// How many routes to a prefix have a path id other than zero, dead ones included.
+    pub fn path_ids(&self, prefix: Prefix) -> usize {
+        let [first, last] = [1, u32::MAX].map(|path_id| Nlri { prefix, path_id });
+        self.routes.as_ref().map_or(0, |routes| {
+            let part = &routes.parts[shard_of(prefix).place()];
+            part.numbered.range(first..=last).count()
+        })
     }
 
     /// How many routes it holds, dead ones included.
