@@ -13,7 +13,7 @@ mod replica;
 mod restart;
 mod sweep;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 mod timers;
 
 use std::mem::discriminant;

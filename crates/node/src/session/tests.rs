@@ -10,13 +10,13 @@ use tcp::{Flags, Segment};
 use super::*;
 use crate::feed::Feeder;
 
-const CONFIG: &str = "
+pub(crate) const CONFIG: &str = "
 router = { asn = 65000, router_id = '198.18.0.1', addresses = ['198.18.0.1'] }
 group.all = { role = 'client', max_prefixes = 2000, add_path = { receive = true } }
 peer = [{ address = '10.0.0.1', group = 'all' }]";
 const PEER: Ipv4Addr = Ipv4Addr::new(10, 0, 0, 1);
 
-fn dialect() -> Dialect {
+pub(crate) fn dialect() -> Dialect {
     Dialect {
         four_byte_as: true,
         add_path_in: Families::ALL,
@@ -26,7 +26,7 @@ fn dialect() -> Dialect {
 }
 
 /// An established session without a hold timer, whose last owner had acknowledged `input`.
-fn taken_over(input: Vec<u8>, now: Instant) -> Session {
+pub(crate) fn taken_over(input: Vec<u8>, now: Instant) -> Session {
     let config = Config::parse(CONFIG).unwrap();
     let origin = Origin {
         tcp: tcp::Opened {

@@ -18,6 +18,8 @@ mod owner;
 mod promises;
 mod scrap;
 mod succession;
+#[cfg(test)]
+mod tests;
 mod transmit;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -61,6 +63,8 @@ pub(crate) struct Slots {
     decoder: Decoder,
     rng: StdRng,
     busy_sessions: usize,
+    /// The slot after the one that last filled the feed. Otherwise floods would starve later slots.
+    feeds_first: SlotId,
     /// Which of the sessions with much to send is next.
     bulk_turn: usize,
     unparsed_bytes: u64,
@@ -77,6 +81,7 @@ impl Slots {
             decoder: Decoder::default(),
             rng: StdRng::seed_from_u64(seed),
             busy_sessions: 0,
+            feeds_first: SlotId(0),
             bulk_turn: 0,
             unparsed_bytes: 0,
             refusals: Refusals::default(),
@@ -255,9 +260,16 @@ impl Slots {
             read_budget: READ_BYTES,
             now,
         };
-        self.owned
-            .values_mut()
-            .for_each(|owner| owner.feed(&mut turn));
+        let first = self.feeds_first;
+        for range in [first..SlotId(u16::MAX), SlotId(0)..first] {
+            for (id, owner) in self.owned.range_mut(range) {
+                let had_room = turn.feeder.has_room();
+                owner.feed(&mut turn);
+                if had_room && !turn.feeder.has_room() {
+                    self.feeds_first = SlotId(id.0 + 1);
+                }
+            }
+        }
         self.busy_sessions = turn.busy;
         let more = turn.busy > 0 || turn.read_budget == 0;
         self.answer_rounds(feeder);

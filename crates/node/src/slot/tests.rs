@@ -1,0 +1,95 @@
+//! A lone node's slots, with sessions put straight into them.
+
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bgp::{Attributes, Prefix};
+use cluster::{Event, Index, Map, NodeId, SlotId};
+use config::Config;
+
+use crate::journal::Record;
+use crate::session::Session;
+use crate::session::tests::{CONFIG, dialect, taken_over};
+use crate::{Setup, Worker};
+
+fn lone_node(now: Instant) -> Worker {
+    let (owner, epoch) = (NodeId::of("a"), Index(1));
+    let node = cluster::Node {
+        name: "a".into(),
+        mac: [2; 6],
+        tenure: Some(epoch),
+        draining: false,
+        incarnation: None,
+        joining: false,
+    };
+    let setup = Setup {
+        name: node.name.clone(),
+        mac: node.mac,
+        mtu: 1500,
+        seed: 1,
+    };
+    let slot = cluster::Slot {
+        born: epoch,
+        owner,
+        epoch,
+        standbys: Vec::new(),
+        joiners: Vec::new(),
+    };
+    let map = Map {
+        generation: 1,
+        version: epoch,
+        nodes: [(owner, node)].into(),
+        slots: vec![slot; cluster::SLOTS],
+        shards: vec![cluster::Shard { owner, epoch }; cluster::SHARDS],
+        doors: Vec::new(),
+        departures: 0,
+        settings: Arc::new(crate::settings(&Config::parse(CONFIG).unwrap())),
+        settings_version: 1,
+    };
+    let mut worker = Worker::new(setup, now);
+    worker.handle_event(Event::Map(Arc::new(map)), now);
+    worker.step(now);
+    worker
+}
+
+fn sessions(worker: &mut Worker, slot: u16) -> &mut Vec<Session> {
+    let owned = &mut worker.pipeline.as_mut().unwrap().slots.owned;
+    &mut owned.get_mut(&SlotId(slot)).unwrap().sessions
+}
+
+/// So many UPDATEs of 4 KB, each of which changes the one route.
+fn churn(updates: u32) -> Record {
+    let (address, mut input) = (IpAddr::from([192, 0, 2, 1]), Vec::new());
+    for number in 0..updates {
+        let mut attrs = Attributes::new(address);
+        (attrs.med, attrs.communities) = (Some(number), (1..1000).collect());
+        let nlri = [Prefix::from(address).into()];
+        bgp::write_announcements(&mut input, &attrs.to_bytes(), &nlri, &dialect()).unwrap();
+    }
+    Record::Input(input.into())
+}
+
+#[test]
+fn peers_that_keep_the_feed_full_leave_later_slots_their_turn() {
+    let mut now = Instant::now();
+    let mut worker = lone_node(now);
+    for slot in 0..3 {
+        sessions(&mut worker, slot).push(taken_over(Vec::new(), now));
+    }
+    let flood = churn(64);
+    for step in 0..100 {
+        for slot in 0..2 {
+            let flooding = &mut sessions(&mut worker, slot)[0];
+            if !flooding.has_input() {
+                flooding.replica.apply(flood.clone());
+            }
+        }
+        if step == 50 {
+            sessions(&mut worker, 2)[0].replica.apply(churn(1));
+        }
+        now += Duration::from_millis(1);
+        worker.step(now);
+    }
+    assert_eq!(sessions(&mut worker, 2)[0].replica.routes.len(), 1);
+}
