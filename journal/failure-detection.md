@@ -41,7 +41,7 @@ the whole cluster. The price is that a real death on a starved machine takes lon
 
 Everything but silence and a closed link is weak evidence: a stuck worker, lag, a complaint from
 another node. It takes out one node at a time, waits 2 s longer if it points at three nodes, and 10 s
-if it points at most of them or at a last copy. The design said that a node may lag one second behind
+if it points at most of them or at a last copy. We first meant to let a node lag one second behind
 the log. We allow two, since the leader already holds proposals back for it.
 
 ## Half-dead nodes

@@ -3,7 +3,7 @@
 ## The problem
 
 A shard's owner needs every committed change of its prefixes, in each session's order, and must never
-be taken back to an older state, also when the session moves. The starting design gave each shard
+be taken back to an older state, also when the session moves. The first plan gave each shard
 owner a cursor into each Adj-RIB-In. That needs a version on every path, and tombstones with a horizon
 in every Adj-RIB-In, replicated to the standbys: several bytes more on 12 million stored paths, and a
 second place where a forgotten tombstone leaves a route for ever.
@@ -11,7 +11,7 @@ second place where a forgotten tombstone leaves a route for ever.
 ## What we do instead
 
 Cursors pay off for readers that may stay behind for minutes, as clients do. A shard owner cannot: one
-that lags by a second is taken out of service. So the feed is a plain channel of at most 1 MiB for each
+that lags by two seconds is taken out of service. So the feed is a plain channel of at most 1 MiB for each
 node, and when one is full, parsing stops and TCP windows close. Memory stays bounded (I9), and the
 Adj-RIB-In is a map with nothing else in it.
 

@@ -17,8 +17,8 @@ Stratus, a rig of 16 nodes was up in 0.11 s.
 
 **The peers' namespace is the router.** A separate router would forward every packet once more, and
 would drop the TTL of 1 that eBGP peers send. Instead the peer ranges are local routes there: any
-address can be bound, and the nodes need one neighbour entry for all peers. The price is that no
-scenario has a real hop between a peer and the cluster.
+address can be bound, and the nodes need one neighbour entry for all peers. The price is that under
+`link` steering there is no real hop between a peer and the cluster. [`routed`](routed-steering.md) has real routers.
 
 **A kill is SIGSTOP, two disabled bridge ports, and then SIGKILL.** In that order neither the process
 nor its kernel gets a last word. The ports are set by one netlink message each: `stratus-lab fault
@@ -45,6 +45,7 @@ which only 369 bytes were sent twice. So it is a thin check of I2, and the simul
 - GoBGP cannot send ROUTE-REFRESH, so only BIRD and FRR ask for one.
 - A lost link to the peers is two faults. Stratus first watched only the carrier, and recovered from
   `down-peer-link` in 0.2 s; after `cut-peer-link`, which keeps the carrier, no route flowed for 20 s.
+  It now [notices both](failure-detection.md#half-dead-nodes).
 
 ## Not modelled
 
