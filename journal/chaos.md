@@ -5,5 +5,34 @@ power cut, a crash, a pause, a restart with a good, empty, old or corrupt disk, 
 the loss of its peer-facing link. Three in ten are aimed at the leader. A fault lasts from 0.1 to 12 s, and the
 next follows once the cluster has settled. Every client is judged every minute.
 
-Its test of memory turned out to be weak: a node is restarted every minute or two, so a slow leak cannot
-show. `soak` therefore runs the same churn for half an hour, with faults that restart nothing.
+The machine was busy with builds and other tests meanwhile, at times with five times as much work as cores.
+So the times below are those of a starved cluster.
+
+| | first run |
+| --- | --- |
+| commit, seed | 7131836, 1 |
+| minutes of faults | 60 |
+| faults, not counting their repairs | 601 |
+| advertisements checked | 834 million |
+| promises broken, sessions lost | 0, 0 |
+| each minute's longest takeover: median, worst | 0.53 s, 1.43 s |
+| latest route | 1.66 s |
+| peak memory: half-way, after the faults, after the last `peel` | 113, 117, 133 MiB |
+
+## Is the memory really flat?
+
+`chaos` is a weak test of that: a node is restarted every minute or two, so a slow leak cannot show. `soak`
+therefore runs the same churn for half an hour on four nodes, with faults that restart nothing.
+
+It failed both times that it was run, at the two commits above. The peak went from 132 and 134 MiB half-way to 174 and
+179 at the end, where 1.2 times was allowed. But at the end of the churn it was only 135 and 137. The rest came in the
+four seconds of the closing `peel` steps, which withdraw most of the table at once. In a fresh cluster, that burst stays
+under the peak of the first load, because the log has not yet filled its 32 MiB.
+
+That left the slow rise. Sampled, the largest node held 118 MiB after four minutes, 129 after ten, 134 after twenty
+and 136 after thirty. A leak should grow with the work done, so we ran a tenth of the table with over three times
+the churn: the largest node stayed between 73 and 76 MiB from the second minute to the eighteenth. The rise belongs
+to the table, then. Our guess is that churn gives prefixes attribute sets of their own, which they had shared.
+
+So the test compared a burst with a steady state. `soak` now ends with its churn, and allows 1.1 times. The
+two runs would have given 1.02 or 1.03; the file has not been run again as it stands. `chaos` is unchanged.
