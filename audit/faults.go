@@ -133,6 +133,7 @@ func (t *trial) dieTwoAtOnce() {
 // allowDrops lets sessions end until the returned function is called.
 func (t *trial) allowDrops() func() {
 	from := now()
+	t.faultBegan.Store(int64(from))
 	return func() { t.mayDrop = append(t.mayDrop, span{from, now()}) }
 }
 

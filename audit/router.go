@@ -41,7 +41,7 @@ type router struct {
 	lastSaved moment // when the newest acknowledged input was written
 }
 
-func (r *router) keepConnected() {
+func (r *router) keepConnected(faultBegan *atomic.Int64) {
 	for {
 		s, err := r.connect()
 		if err != nil {
@@ -60,7 +60,7 @@ func (r *router) keepConnected() {
 			}
 		}()
 		r.watch(s)
-		r.lose()
+		r.lose(moment(faultBegan.Load()))
 	}
 }
 
@@ -90,8 +90,9 @@ func (r *router) noteAcknowledgements() bool {
 }
 
 // lose records the end of a session as a withdrawal of all that the cluster may have had from it.
-// The cluster may have given it up long before this end found out, but not before its last ACK.
-func (r *router) lose() {
+// The cluster may have given it up long before this end found out, but not before its last ACK,
+// nor before the fault that allowed it to.
+func (r *router) lose(faultBegan moment) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.waitingMu.Lock()
@@ -102,7 +103,7 @@ func (r *router) lose() {
 		lost[in.block] = true
 	}
 	for block := range lost {
-		r.note(block).written = r.lastSaved
+		r.note(block).written = max(r.lastSaved, faultBegan)
 	}
 	r.waiting = nil
 }

@@ -30,6 +30,7 @@ type trial struct {
 	capture *capture
 	record
 	findings
+	faultBegan atomic.Int64 // the latest one in which sessions may end
 
 	churning atomic.Bool
 	churners sync.WaitGroup
@@ -39,7 +40,7 @@ func (t *trial) addRouter(sp speaker, source int) *router {
 	r := &router{speaker: sp, source: source}
 	r.random = rand.New(rand.NewSource(t.seed*100 + int64(source)))
 	t.routers = append(t.routers, r)
-	go r.keepConnected()
+	go r.keepConnected(&t.faultBegan)
 	return r
 }
 
