@@ -82,7 +82,9 @@ impl Import<'_> {
             attrs.originator_id = None;
             attrs.cluster_list.clear();
         }
+        // RFC 4271 section 6.3: a route whose next hop is the receiver is ignored.
         if self.has_looped(&attrs)
+            || config.router.addresses.contains(&attrs.next_hop)
             || local_role.is_some_and(|role| !role.admit(&mut attrs, source.asn))
             || policy.run(prefix, source.address, &mut attrs, config.router.asn) == Verdict::Reject
         {
