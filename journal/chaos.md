@@ -8,16 +8,20 @@ next follows once the cluster has settled. Every client is judged every minute.
 The machine was busy with builds and other tests meanwhile, at times with five times as much work as cores.
 So the times below are those of a starved cluster.
 
-| | first run |
-| --- | --- |
-| commit, seed | 7131836, 1 |
-| minutes of faults | 60 |
-| faults, not counting their repairs | 601 |
-| advertisements checked | 834 million |
-| promises broken, sessions lost | 0, 0 |
-| each minute's longest takeover: median, worst | 0.53 s, 1.43 s |
-| latest route | 1.66 s |
-| peak memory: half-way, after the faults, after the last `peel` | 113, 117, 133 MiB |
+| | first run | second run |
+| --- | --- | --- |
+| commit, seed | 7131836, 1 | 2af7001, 2 |
+| minutes of faults | 60 | 54 |
+| faults, not counting their repairs | 601 | 538 |
+| advertisements checked | 834 million | 753 million |
+| promises broken, sessions lost | 0, 0 | 0, 0 |
+| each minute's longest takeover: median, worst | 0.53 s, 1.43 s | 0.82 s, 1.11 s |
+| latest route | 1.66 s | 4.53 s |
+| peak memory: half-way, after the faults, after the last `peel` | 113, 117, 133 MiB | 118, 118, 149 MiB |
+| verdict | passed | failed: memory may grow only 1.2 times |
+
+In one minute of the second run, a few isolated changes took 1.5 to 4.5 s while their neighbours were on
+time. We have not found out why.
 
 ## Is the memory really flat?
 
@@ -35,4 +39,7 @@ the churn: the largest node stayed between 73 and 76 MiB from the second minute 
 to the table, then. Our guess is that churn gives prefixes attribute sets of their own, which they had shared.
 
 So the test compared a burst with a steady state. `soak` now ends with its churn, and allows 1.1 times. The
-two runs would have given 1.02 or 1.03; the file has not been run again as it stands. `chaos` is unchanged.
+two runs would have given 1.02 or 1.03; the file has not been run again as it stands.
+
+The second `chaos` failed in the same way: flat through the faults, and 31 MiB more in the closing `peel`. Its
+check is unchanged, so it can fail again, until it compares like with like or that burst needs less memory.
