@@ -33,6 +33,7 @@ crates/sim/teeth/bite.sh                                     # break the rules, 
 | 3400 | A node came back with a disk from when the cluster was that one node, and founded a cluster at once. | A lone seat waits two seconds to be corrected. |
 | 1000002582 | A sole copy waited two seconds for a new standby, and died meanwhile. | It is copied at once. |
 | 4796, 8823, 16269 | A node that returned to service still waited for a checkpoint of its last tenure, so its standbys parsed no further. | A checkpoint ends with the tenure. |
+| 600009537 | After a takeover, a lost connection's own End-of-RIB was parsed again and ended its graceful restart, so a saved route went. | That input counts as handled. |
 
 Seed 3400 also shows a limit. If such a disk, or an empty one with a file that still lists one node,
 starts while no other node runs, nothing can tell it that the cluster has grown
@@ -45,6 +46,16 @@ while the last one's repaired fault was still about to cost a node its tenure, s
 really three (500002390, 1000004917). Every node still said `settled` then, so rounds now also wait until
 300 ms after the last repair. That is worth knowing in service too: **a node that is out
 of service counts as dead, however briefly it failed.**
+
+## A hundred thousand seeds
+
+At commit 26c41f0 we ran seeds 0 to 69,999, and the first 10,000 each of those with places and ADD-PATH,
+with `routed` steering, and with graceful restart and signatures. That is 16.7 days of cluster time, and
+took 45 minutes on 16 to 24 busy cores. **One failed**, 600009537 above. With only its fix (b0ff1ad) applied to
+that commit, it passes. An earlier attempt, at 1451795, was given up after about 17,000 seeds and the three failures
+of the checkpoint.
+
+The whole run was not repeated after the fix. At b98437c, 8,000 seeds that were not in it, 2,000 of each kind, all passed.
 
 ## Teeth
 
