@@ -38,8 +38,9 @@ and 136 after thirty. A leak should grow with the work done, so we ran a tenth o
 the churn: the largest node stayed between 73 and 76 MiB from the second minute to the eighteenth. The rise belongs
 to the table, then. Our guess is that churn gives prefixes attribute sets of their own, which they had shared.
 
-So the test compared a burst with a steady state. `soak` now ends with its churn, and allows 1.1 times. The
-two runs would have given 1.02 or 1.03; the file has not been run again as it stands.
+So the test compares a burst with a steady state; at the end of the churn the two runs stood at 1.02 and 1.03
+times. We first dropped the `peel` steps from `soak`, but that also dropped its check of the losing paths, so
+they are back and **`soak` still fails its memory check**. It needs one limit for the churn and one for the burst.
 
 The second `chaos` failed in the same way: flat through the faults, and 31 MiB more in the closing `peel`. Its
 check is unchanged, so it can fail again, until it compares like with like or that burst needs less memory.
