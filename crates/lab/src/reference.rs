@@ -92,7 +92,10 @@ pub(crate) fn speaker(peers: &[Peer], hold_time: u16) -> Speaker {
             groups.push(Group {
                 name: name.clone(),
                 igp_costs: (peer.place > 0).then(|| costs(peer.place)),
-                export: (peer.update_group > 0).then(|| policy_apart(peer.update_group)),
+                export: match peer.update_group {
+                    0 => usual.export.clone(),
+                    n => Some(policy_apart(n)),
+                },
                 ..usual.clone()
             });
         }
