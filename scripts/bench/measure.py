@@ -72,9 +72,9 @@ SETS = {
     ],
     "scaling": [
         *(short(nodes=n) for n in [1, 4, 8, 16, 32]),
-        *(short(clients=n) for n in [100, 400, 2500, 5000]),
-        *(short(update_groups=n) for n in [5, 20, 50]),
-        *(short(nodes=nodes, cores=cores) for nodes, cores in [(3, 3), (3, 6), (4, 4), (8, 8)]),
+        *(short(clients=n) for n in [100, 400, 5000]),
+        *(short(update_groups=n) for n in [10, 50]),
+        *(short(nodes=nodes, cores=cores) for nodes, cores in [(3, 3), (4, 4)]),
         whole("kestrel-overload"),
     ],
     "others": [whole("kestrel", target=target, cut_off_s=150) for target in ["frr", "bird"]],
