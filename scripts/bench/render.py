@@ -220,7 +220,7 @@ def origin():
         return ", ".join(sorted({str(item) for item in items}))
     names = {}
     for r in ALL:
-        name = "kestrel-short" if r["label"].startswith("short") else r["label"].split()[0]
+        name = "kestrel-short" if r["label"].startswith("short") else r["label"]
         names.setdefault(r["commit"], []).append(f"`{name}`")
     lines = [f"- Machine: {machine}." for machine in sorted({r["machine"] for r in ALL})]
     lines += [f"- Seeds: {listed(r['seed'] for r in ALL)}."]
