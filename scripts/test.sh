@@ -15,6 +15,9 @@ scenario_timeout_s=300
 # Scenarios have real hold timers, so they must not starve each other.
 cores_per_scenario=8
 
+# Everything is built once, so the compiler's incremental state would only fill the disk.
+export CARGO_INCREMENTAL=0
+
 logs=target/test-logs
 rm -rf "$logs"
 mkdir -p "$logs"
