@@ -115,9 +115,9 @@ impl Door {
         self.carried.pop_front()
     }
 
-    pub(crate) fn send(&mut self, transmit: tcp::Transmit, peer: Option<&Peer>, now: Instant) {
+    pub(crate) fn send(&mut self, transmit: tcp::Transmit, password: Option<&[u8]>, now: Instant) {
         self.port
-            .send(transmit, TTL, password(peer), &mut self.outgoing, now);
+            .send(transmit, TTL, password, &mut self.outgoing, now);
     }
 
     /// Prompts a peer that has backed off to resend from `sequence` at once.
@@ -159,8 +159,8 @@ fn owner(inbound: &Inbound<'_>, view: &View) -> Option<NodeId> {
     Some(view.slot(cluster::slot_of(peer)).owner)
 }
 
-pub(crate) fn password(peer: Option<&Peer>) -> Option<&[u8]> {
-    Some(peer?.group.password.as_ref()?.as_bytes())
+pub(crate) fn password(peer: &Peer) -> Option<&[u8]> {
+    Some(peer.group.password.as_ref()?.as_bytes())
 }
 
 fn layout(mac: Mac, gateways: &[IpAddr], view: &View) -> Layout {

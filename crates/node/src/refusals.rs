@@ -23,12 +23,15 @@ pub(crate) enum Refusal {
 
 /// Whether a packet is whole, signed as the peer must sign it (RFC 2385), and from near enough
 /// (RFC 5082).
-pub(crate) fn check(packet: &Packet<'_>, peer: Option<&Peer>) -> Result<(), Refusal> {
+pub(crate) fn check(
+    packet: &Packet<'_>,
+    peer: Option<&Peer>,
+    password: Option<&[u8]>,
+) -> Result<(), Refusal> {
     let hops = peer.and_then(|peer| peer.group.ttl_security);
     if hops.is_some_and(|hops| u8::MAX - packet.ttl >= hops) {
         return Err(Refusal::TooFar { ttl: packet.ttl });
     }
-    let password = crate::door::password(peer);
     if packet.verify(password) {
         return Ok(());
     }

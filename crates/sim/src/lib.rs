@@ -29,7 +29,7 @@ use std::{
     time::Duration,
 };
 
-pub use backbone::BACKBONE_SEEDS;
+pub use backbone::{BACKBONE_SEEDS, DUAL_STACK_SEEDS};
 pub use check::Violation;
 pub use plan::{FIRST_ROUTED_SEED, SEEDS_WITH_PLACES};
 pub use trace::print_trace;

@@ -2,21 +2,26 @@
 //!
 //! A thread's turn is the program's loop once: take in what is ready, step, collect the output.
 
-use std::time::{Duration, Instant};
+use std::{
+    net::{IpAddr, Ipv4Addr},
+    time::{Duration, Instant},
+};
 
+use bgp::Family;
 use bytes::Bytes;
 use cluster::{Change, Event, Lane, Member, NodeId, Output, Request, Settings, Status, Ticket};
 use node::{UplinkNews, UplinkOrder, Worker};
 
 use crate::{
     network::{fabric::Answer, frame::Mac, links::News, router},
+    plan::in_family,
     time::{Dice, Time, micros, millis},
 };
 
 /// The packet socket of a stopped worker holds this many frames.
 const QUEUED_FRAMES: usize = 2000;
 /// Routers here tell nodes apart by their connections, so one address serves for all.
-const UPLINK_ADDRESS: [u8; 4] = [198, 18, 0, 10];
+const UPLINK_ADDRESS: Ipv4Addr = Ipv4Addr::new(198, 18, 0, 10);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Thread {
@@ -42,7 +47,7 @@ pub(crate) enum Input {
     Event(Event),
     Frame(Bytes),
     Carrier(bool),
-    Uplink(Answer),
+    Uplink(Family, Answer),
 }
 
 impl Input {
@@ -61,7 +66,7 @@ pub(crate) enum Effect {
     Message(NodeId, Lane, Bytes),
     Request(Request),
     Frame(Bytes),
-    Uplink(UplinkOrder),
+    Uplink(Family, UplinkOrder),
 }
 
 /// A thread's input, and whether it gets to run.
@@ -188,6 +193,12 @@ impl Machine {
         Some(self.process.as_mut()?.member.submit(change, now))
     }
 
+    /// Has the worker end a peer's session, and says whether it had one.
+    pub(crate) fn clear(&mut self, peer: IpAddr, message: &str, now: Time) -> bool {
+        let now = self.instant(now);
+        (self.process.as_mut()).is_some_and(|process| process.worker.clear(peer, message, now))
+    }
+
     /// Gives a thread one turn, and returns how soon it wants the next.
     pub(crate) fn turn(
         &mut self,
@@ -223,7 +234,7 @@ fn control_turn(
             }
             Input::Request(request) => member.handle_request(request, now),
             Input::Saved(ticket, ok) => member.handle_saved(ticket, ok, now),
-            Input::Event(_) | Input::Frame(_) | Input::Carrier(_) | Input::Uplink(_) => {
+            Input::Event(_) | Input::Frame(_) | Input::Carrier(_) | Input::Uplink(..) => {
                 unreachable!("the worker's")
             }
         }
@@ -247,12 +258,12 @@ fn worker_turn(
             Input::Event(event) => worker.handle_event(event, now),
             Input::Frame(frame) => worker.handle_packet(&frame, now),
             Input::Carrier(up) => worker.handle_peer_link(up),
-            Input::Uplink(answer) => {
+            Input::Uplink(family, answer) => {
                 let news = match &answer {
-                    Answer::Accepted => UplinkNews::Connected(UPLINK_ADDRESS.into()),
+                    Answer::Accepted => UplinkNews::Connected(in_family(UPLINK_ADDRESS, family)),
                     Answer::Bytes(bytes) => UplinkNews::Received(bytes),
                 };
-                worker.handle_uplink(router::ADDRESS.into(), news, now);
+                worker.handle_uplink(in_family(router::ADDRESS, family), news, now);
             }
             Input::Request(_) | Input::Saved(..) => unreachable!("the member's"),
         }
@@ -262,9 +273,9 @@ fn worker_turn(
     while let Some((to, lane, bytes)) = worker.poll_message() {
         effects.push(Effect::Message(to, lane, bytes));
     }
-    effects.extend(
-        std::iter::from_fn(|| worker.poll_uplink()).map(|(_, order)| Effect::Uplink(order)),
-    );
+    while let Some((router, order)) = worker.poll_uplink() {
+        effects.push(Effect::Uplink(Family::of(router), order));
+    }
     while let Some(frame) = worker.poll_packet(now) {
         effects.push(Effect::Frame(frame.to_vec().into()));
     }

@@ -17,6 +17,7 @@ struct Options {
     #[arg(long, default_value = "info")]
     log: Targets,
     /// The first seed to run. From 600000000 up, peers sign and restart gracefully.
+    /// From 700000000 up, they also use IPv6 and are dismissed.
     /// From 1000000000 up, the steering is `routed`.
     #[arg(long, default_value_t = 0)]
     first: u64,

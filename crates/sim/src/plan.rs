@@ -8,15 +8,15 @@ use std::{
     time::Duration,
 };
 
-use bgp::Prefix;
+use bgp::{Family, Prefix};
 
 use crate::{
-    backbone::{BACKBONE_SEEDS, Extras},
+    backbone::{BACKBONE_SEEDS, DUAL_STACK_SEEDS, Extras},
     network::router,
     time::{Dice, micros},
 };
 
-/// Seeds from this one up run under `routed` steering, and those below it under `link`.
+/// Seeds from this one up run under `routed` steering, as do some of [`DUAL_STACK_SEEDS`].
 pub const FIRST_ROUTED_SEED: u64 = 1_000_000_000;
 
 pub(crate) const ASN: u32 = 65_000;
@@ -38,7 +38,7 @@ pub(crate) enum Role {
 /// One peer.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Profile {
-    /// Also its router id.
+    /// Its router id, from which its addresses are made.
     pub(crate) address: Ipv4Addr,
     pub(crate) role: Role,
     pub(crate) asn: u32,
@@ -111,12 +111,27 @@ impl Profile {
             .map_or(bgp::Families::NONE, |_| bgp::Families::ALL)
     }
 
-    pub(crate) fn next_hop(&self, family: bgp::Family) -> IpAddr {
-        match family {
-            bgp::Family::Ipv4 => self.address.into(),
-            bgp::Family::Ipv6 => {
-                Ipv6Addr::from_bits(0x2001_0db8 << 96 | u128::from(self.address.to_bits())).into()
-            }
+    pub(crate) fn next_hop(&self, family: Family) -> IpAddr {
+        in_family(self.address, family)
+    }
+
+    /// The family over which its session runs.
+    pub(crate) fn family(&self) -> Family {
+        Family::ALL[usize::from(self.extras.over_ipv6)]
+    }
+
+    /// Its end of its session.
+    pub(crate) fn end(&self) -> IpAddr {
+        in_family(self.address, self.family())
+    }
+}
+
+/// Whatever has an IPv4 address has an IPv6 address that ends in it.
+pub(crate) fn in_family(address: Ipv4Addr, family: Family) -> IpAddr {
+    match family {
+        Family::Ipv4 => address.into(),
+        Family::Ipv6 => {
+            Ipv6Addr::from_bits(0x2001_0db8 << 96 | u128::from(address.to_bits())).into()
         }
     }
 }
@@ -130,6 +145,8 @@ pub(crate) struct Revision {
     pub(crate) costs_reversed: bool,
     /// A change of this makes every shard decide again, and the same.
     pub(crate) unused_cost: u32,
+    /// A peer that is shut down, and what it is told.
+    pub(crate) disabled: Option<(usize, String)>,
 }
 
 impl Revision {
@@ -146,6 +163,7 @@ pub(crate) struct Plan {
     zones: Option<usize>,
     pub(crate) routed: bool,
     pub(crate) backbone: bool,
+    pub(crate) dual_stack: bool,
     /// The router's next hops.
     pub(crate) doors: Vec<Ipv4Addr>,
     wake_peers: bool,
@@ -158,7 +176,8 @@ pub(crate) struct Plan {
 
 impl Plan {
     pub(crate) fn draw(seed: u64, dice: &mut Dice) -> Self {
-        let routed = seed >= FIRST_ROUTED_SEED;
+        let dual_stack = DUAL_STACK_SEEDS.contains(&seed);
+        let routed = seed >= FIRST_ROUTED_SEED || (dual_stack && dice.percent(25));
         let nodes = match dice.within(0..200) {
             0 => 16,
             1..5 => 1,
@@ -182,7 +201,8 @@ impl Plan {
             nodes,
             zones: dice.percent(30).then_some(3),
             routed,
-            backbone: BACKBONE_SEEDS.contains(&seed),
+            backbone: BACKBONE_SEEDS.contains(&seed) || dual_stack,
+            dual_stack,
             doors,
             wake_peers: dice.percent(80),
             latency: micros(dice.pick(&[30, 100, 1000])),
@@ -192,6 +212,11 @@ impl Plan {
         };
         for peer in plan.peers.iter_mut().filter(|_| plan.backbone) {
             peer.extras = Extras::draw(peer, dice);
+        }
+        // The last is the client that the script leaves far behind.
+        let last = plan.peers.len() - 1;
+        for (number, peer) in plan.peers.iter_mut().enumerate().filter(|_| dual_stack) {
+            peer.extras.draw_dual_stack(number == last, dice);
         }
         if SEEDS_WITH_PLACES.contains(&seed) || (plan.backbone && dice.percent(25)) {
             plan.scatter(dice);
@@ -210,20 +235,34 @@ impl Plan {
         }
     }
 
+    /// These addresses in each family that is in use, as a list for the configuration.
+    fn list(&self, addresses: &[Ipv4Addr]) -> String {
+        let families = &Family::ALL[..1 + usize::from(self.dual_stack)];
+        let in_each = |&address| {
+            families
+                .iter()
+                .map(move |&f| in_family(address, f).to_string())
+        };
+        format!("{:?}", Vec::from_iter(addresses.iter().flat_map(in_each)))
+    }
+
     /// The text of one of the revisions.
     pub(crate) fn configuration(&self, number: usize) -> String {
         let revision = &self.revisions[number];
-        let doors = self.doors.iter().filter(|&&door| door != SERVICE);
-        let doors: Vec<_> = doors.map(ToString::to_string).collect();
+        let doors = self.list(self.doors.strip_prefix(&[SERVICE]).unwrap_or(&self.doors));
+        let [addresses, gateways] = [SERVICE, router::ADDRESS].map(|one| self.list(&[one]));
+        let disabled = (revision.disabled.as_ref()).map_or(String::new(), |(peer, message)| {
+            let peer = self.peers[*peer].end();
+            format!(", disabled_peers = ['{peer}'], shutdown_messages.'{peer}' = '{message}'")
+        });
         let mode = if self.routed { "routed" } else { "link" };
         let mut text = format!(
             "# {number}\n\
-             router = {{ asn = {ASN}, router_id = '{SERVICE}', addresses = ['{SERVICE}'] }}\n\
+             router = {{ asn = {ASN}, router_id = '{SERVICE}', addresses = {addresses}{disabled} }}\n\
              policy.in.default = 'accept'\n\
              [steering]\nmode = '{mode}'\ninterface = 'peer0'\n\
-             gateways = ['{}']\ndoors = {doors:?}\nwake_peers = {}\n\
+             gateways = {gateways}\ndoors = {doors}\nwake_peers = {}\n\
              [policy.out]\ndefault = 'accept'\n",
-            router::ADDRESS,
             self.wake_peers,
         );
         let mut line = |line: String| _ = writeln!(text, "{line}");
@@ -242,7 +281,7 @@ impl Plan {
             }
         }
         for (number, peer) in self.peers.iter().enumerate() {
-            line(format!("[[peer]]\naddress = '{}'", peer.address));
+            line(format!("[[peer]]\naddress = '{}'", peer.end()));
             line(format!("group = 'p{number}'\n[group.p{number}]"));
             line(peer.group_keys());
         }
@@ -255,7 +294,7 @@ impl Plan {
                 _ => format!("[igp.place.{place}.costs]"),
             });
             for peer in &self.peers {
-                for next_hop in bgp::Family::ALL.map(|family| peer.next_hop(family)) {
+                for next_hop in Family::ALL.map(|family| peer.next_hop(family)) {
                     line(format!("'{next_hop}' = {}", revision.cost(peer, place)));
                 }
             }

@@ -145,6 +145,12 @@ impl World {
     }
 
     pub(crate) fn stall(&mut self, peer: usize) -> Verdict {
+        // One stall after another could outlast its send hold time.
+        if self.plan.peers[peer].extras.must_read
+            && self.peers[peer].stalled_until + seconds(1) > self.now
+        {
+            return Ok(());
+        }
         let duration = self.dice.duration(millis(100)..seconds(13));
         info!("p{peer} stops reading for {duration:?}");
         self.act(peer, |peer, at| {

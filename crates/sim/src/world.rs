@@ -1,7 +1,7 @@
 //! The world: machines, networks and peers on one agenda. It carries each thing's output to where
 //! it goes, past the checkers, and knows nothing of why anything happens.
 
-use std::{collections::BTreeMap, net::Ipv4Addr, time::Duration};
+use std::{collections::BTreeMap, net::IpAddr, time::Duration};
 
 use bytes::Bytes;
 use cluster::{Lane, NodeId, Output, Refusal, Ticket};
@@ -12,7 +12,7 @@ use crate::{
     machine::{Effect, Input, Machine, Thread},
     network::{
         fabric::Fabric,
-        frame::{self, BROADCAST, Contents, Packet},
+        frame::{self, Contents, Packet},
         links::{Links, TEND_INTERVAL, Way},
         router::{self, Router},
     },
@@ -25,6 +25,8 @@ use crate::{
 
 const SEGMENT_DELAY: Duration = micros(20);
 const MSS: usize = 1460;
+/// In the first byte of a MAC.
+const MULTICAST: u8 = 1;
 /// Far more than any run needs, unless something spins.
 const MAX_EVENTS: u64 = 30_000_000;
 
@@ -102,7 +104,7 @@ impl World {
                 .collect(),
             links: Links::new(plan.nodes, plan.latency, plan.routed),
             fabric: Fabric::default(),
-            router: Router::new(plan.doors.clone()),
+            router: Router::new(&plan),
             peers: (0..)
                 .zip(&plan.peers)
                 .map(|(n, &p)| Peer::new(n, p))
@@ -175,7 +177,8 @@ impl World {
             }
             Event::FrameToNode(..) => {}
             Event::PacketToRouter(peer, packet) if self.plan.routed => {
-                if let Some(node) = self.fabric.next_hop(peer, self.now) {
+                let family = self.plan.peers[peer].family();
+                if let Some(node) = self.fabric.next_hop(peer, family, self.now) {
                     self.switch(None, packet.to_frame(router::MAC, self.machines[node].mac));
                 }
             }
@@ -302,7 +305,7 @@ impl World {
         let Some(Contents::Tcp(packet)) = frame::parse(frame) else {
             return Ok(());
         };
-        let Some(peer) = self.peer_at(*packet.to.ip()) else {
+        let Some(peer) = self.peer_at(packet.to.ip()) else {
             return Ok(());
         };
         trace!("n{node} sends {packet}");
@@ -366,12 +369,12 @@ impl World {
             }
             Effect::Request(request) => self.post(node, Thread::Control, Input::Request(request)),
             Effect::Frame(frame) if self.machines[node].carrier => self.switch(Some(node), frame),
-            Effect::Uplink(order) if self.machines[node].carrier => {
-                if let Some(answer) = self.fabric.handle(node, order, self.now) {
-                    self.post(node, Thread::Worker, Input::Uplink(answer));
+            Effect::Uplink(family, order) if self.machines[node].carrier => {
+                if let Some(answer) = self.fabric.handle((node, family), order, self.now) {
+                    self.post(node, Thread::Worker, Input::Uplink(family, answer));
                 }
             }
-            Effect::Frame(_) | Effect::Uplink(_) => {}
+            Effect::Frame(_) | Effect::Uplink(..) => {}
         }
     }
 
@@ -408,7 +411,7 @@ impl World {
     /// The segment: takes a frame from a node, or from the router, to those that it is for.
     fn switch(&mut self, from: Option<usize>, frame: Bytes) {
         let to = frame::destination(&frame);
-        let is_for = |mac| to == Some(mac) || to == Some(BROADCAST);
+        let is_for = |mac| to.is_some_and(|to| to == mac || to[0] & MULTICAST != 0);
         for (node, machine) in self.machines.iter().enumerate() {
             // In racks, nodes hear only their router.
             let hears = from != Some(node) && (from.is_none() || !self.plan.routed);
@@ -423,14 +426,14 @@ impl World {
             return;
         }
         match frame::parse(&frame) {
-            Some(Contents::Arp(arp)) => {
-                if let Some(reply) = self.router.handle_arp(arp) {
+            Some(Contents::Discovery(heard)) => {
+                if let Some(reply) = self.router.handle_discovery(heard) {
                     self.switch(None, reply);
                 }
             }
             Some(Contents::Tcp(packet)) => {
                 for part in packet.cut(MSS) {
-                    self.route(*part.to.ip(), |peer| Event::PacketToPeer(peer, part));
+                    self.route(part.to.ip(), |peer| Event::PacketToPeer(peer, part));
                 }
             }
             Some(Contents::Unreachable(to, seq)) => {
@@ -440,7 +443,7 @@ impl World {
         }
     }
 
-    fn route(&mut self, to: Ipv4Addr, event: impl FnOnce(usize) -> Event) {
+    fn route(&mut self, to: IpAddr, event: impl FnOnce(usize) -> Event) {
         if let Some(peer) = self.peer_at(to)
             && let Some(arrival) = self.router.arrival(peer, self.now, &mut self.dice)
         {
@@ -448,10 +451,10 @@ impl World {
         }
     }
 
-    fn peer_at(&self, address: Ipv4Addr) -> Option<usize> {
+    fn peer_at(&self, address: IpAddr) -> Option<usize> {
         self.peers
             .iter()
-            .position(|peer| peer.profile.address == address)
+            .position(|peer| peer.profile.end() == address)
     }
 
     pub(crate) fn node_of(&self, id: NodeId) -> Option<usize> {

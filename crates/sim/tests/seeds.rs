@@ -1,6 +1,9 @@
 //! The seeds that every change must pass.
 
-use stratus_sim::{BACKBONE_SEEDS, FIRST_ROUTED_SEED, SEEDS_WITH_PLACES, processors, run, run_all};
+use stratus_sim::{
+    BACKBONE_SEEDS, DUAL_STACK_SEEDS, FIRST_ROUTED_SEED, SEEDS_WITH_PLACES, processors, run,
+    run_all,
+};
 
 fn assert_all_pass(seeds: &[u64]) {
     let runs = run_all(seeds, processors(), |_| {});
@@ -27,6 +30,11 @@ fn places_and_path_ids_keep_every_promise() {
 #[test]
 fn restarts_roles_and_signatures_keep_every_promise() {
     assert_all_pass(&BACKBONE_SEEDS.take(300).collect::<Vec<_>>());
+}
+
+#[test]
+fn ipv6_sessions_and_dismissals_keep_every_promise() {
+    assert_all_pass(&DUAL_STACK_SEEDS.take(200).collect::<Vec<_>>());
 }
 
 #[test]

@@ -63,6 +63,8 @@ pub(crate) struct Origin {
     pub(crate) open: Open,
     /// The fingerprint of the configuration that it was opened under.
     pub(crate) terms: u64,
+    /// What it is signed with, to its last segment, whatever has become of the configuration.
+    pub(crate) password: Option<Box<[u8]>>,
 }
 
 /// The states of RFC 4271 section 8 that a TCP connection can be in. It only moves forward.

@@ -14,7 +14,7 @@ use rib::SessionId;
 use tcp::{Connection, Event, Segment};
 
 use super::tcp_settings;
-use crate::door::Door;
+use crate::door::{Door, password};
 use crate::journal::{Batch, Origin, Record};
 use crate::view::View;
 
@@ -69,7 +69,7 @@ impl Handshakes {
             };
             self.list.remove(oldest);
         }
-        let tcp = Connection::accept(syn, rng.random(), tcp_settings(Some(peer), mtu), now);
+        let tcp = Connection::accept(syn, rng.random(), tcp_settings(password(peer), mtu), now);
         self.add(tcp, false, now);
     }
 
@@ -92,7 +92,7 @@ impl Handshakes {
         self.dial_at.insert(remote, now + pause);
         let local = SocketAddr::new(local, rng.random_range(49152..=u16::MAX));
         let remote = SocketAddr::new(remote, BGP_PORT);
-        let settings = tcp_settings(Some(peer), mtu);
+        let settings = tcp_settings(password(peer), mtu);
         self.add(
             Connection::connect(local, remote, rng.random(), settings, now),
             true,
@@ -175,7 +175,8 @@ impl Handshakes {
     ) -> Option<Instant> {
         for Handshake { tcp, .. } in &mut self.list {
             while let Some(transmit) = tcp.poll_transmit(now) {
-                door.send(transmit, view.config.peer(tcp.remote().ip()), now);
+                let peer = view.config.peer(tcp.remote().ip());
+                door.send(transmit, peer.and_then(password), now);
             }
         }
         self.list.iter().filter_map(|h| h.tcp.deadline()).min()
@@ -185,7 +186,8 @@ impl Handshakes {
 fn origin(tcp: tcp::Opened, dialed: bool, view: &View) -> Option<Origin> {
     let address = tcp.remote.ip();
     let terms = view.config.session_fingerprint(address)?;
-    let (router, group) = (&view.config.router, &view.config.peer(address)?.group);
+    let peer = view.config.peer(address)?;
+    let (router, group) = (&view.config.router, &peer.group);
     let open = bgp::Open {
         asn: router.asn,
         hold_time: group.hold_time,
@@ -197,5 +199,6 @@ fn origin(tcp: tcp::Opened, dialed: bool, view: &View) -> Option<Origin> {
         dialed,
         open,
         terms,
+        password: password(peer).map(Box::from),
     })
 }

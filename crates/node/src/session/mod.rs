@@ -100,7 +100,7 @@ impl Session {
     /// A session taken over from another owner, or from this node's last tenure.
     pub(crate) fn resume(mut replica: Replica, config: &Config, mtu: u16, now: Instant) -> Session {
         replica.wind_back();
-        let settings = tcp_settings(config.peer(replica.peer()), mtu);
+        let settings = tcp_settings(replica.origin.password.as_deref(), mtu);
         let tcp = Connection::resume(
             replica.origin.tcp.clone(),
             replica.position(),
@@ -157,6 +157,10 @@ impl Session {
 
     pub(crate) fn address(&self) -> IpAddr {
         self.replica.peer()
+    }
+
+    pub(crate) fn password(&self) -> Option<&[u8]> {
+        self.replica.origin.password.as_deref()
     }
 
     /// Follows a new configuration, or ends the session if it cannot.
@@ -298,13 +302,13 @@ impl Session {
     /// The end of a session whose `Closed` has committed.
     pub(crate) fn finish(self, door: &mut Door, now: Instant) -> Replica {
         if !(self.disconnected || (self.our_fin_acked && self.replica.peer_fin)) {
-            door.send(self.tcp.abort(), self.peer.as_ref(), now);
+            door.send(self.tcp.abort(), self.password(), now);
         }
         self.replica
     }
 }
 
-fn tcp_settings(peer: Option<&Peer>, mtu: u16) -> tcp::Settings {
-    let signed = peer.is_some_and(|peer| peer.group.password.is_some());
+fn tcp_settings(password: Option<&[u8]>, mtu: u16) -> tcp::Settings {
+    let signed = password.is_some();
     tcp::Settings { mtu, signed }
 }

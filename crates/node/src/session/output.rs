@@ -119,7 +119,7 @@ impl Session {
                 }
                 return self.tcp.deadline();
             };
-            door.send(transmit, self.peer.as_ref(), now);
+            door.send(transmit, self.password(), now);
         }
         Some(now)
     }
@@ -127,7 +127,7 @@ impl Session {
     /// Sends only the ACK that is due, if one is.
     pub(crate) fn acknowledge(&mut self, door: &mut Door, now: Instant) {
         if let Some(ack) = self.tcp.poll_ack() {
-            door.send(ack, self.peer.as_ref(), now);
+            door.send(ack, self.password(), now);
         }
     }
 }

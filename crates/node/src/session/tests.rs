@@ -29,6 +29,7 @@ pub(crate) fn dialect() -> Dialect {
 pub(crate) fn taken_over(input: Vec<u8>, now: Instant) -> Session {
     let config = Config::parse(CONFIG).unwrap();
     let origin = Origin {
+        password: None,
         tcp: tcp::Opened {
             local: (config.router.addresses[0], BGP_PORT).into(),
             remote: (PEER, 50_000).into(),

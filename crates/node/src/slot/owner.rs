@@ -14,7 +14,7 @@ use super::Scrap;
 use super::catch_up::CatchUp;
 use super::copy::{Copy, Duty};
 use super::feeding::Stage;
-use crate::door::Door;
+use crate::door::{Door, password};
 use crate::inspect::Diary;
 use crate::journal::{Followers, Journal, Links, Record};
 use crate::refusals::{self, Refusal};
@@ -119,14 +119,14 @@ impl Owner {
     ) -> Result<(), Refusal> {
         let segment = &packet.segment;
         if let Some(session) = self.session(segment.dst, segment.src) {
-            refusals::check(packet, session.peer.as_ref())?;
+            refusals::check(packet, session.peer.as_ref(), session.password())?;
             session.tcp.handle_segment(segment, now);
             session.take_tcp_events();
             return Ok(());
         }
         let peer = view.config.peer(segment.src.ip());
         let peer = peer.ok_or(Refusal::Stranger)?;
-        refusals::check(packet, Some(peer))?;
+        refusals::check(packet, Some(peer), password(peer))?;
         let handshake = self.handshakes.find(segment.dst, segment.src);
         if let Some(tcp) = handshake.filter(|tcp| !tcp.disowns(segment)) {
             tcp.handle_segment(segment, now);
@@ -193,7 +193,7 @@ impl Owner {
                 }
                 let session = &mut self.sessions[at];
                 if matches!(&record, Record::Phase(phase) if phase.is_restarting()) {
-                    door.send(session.tcp.abort(), session.peer.as_ref(), now);
+                    door.send(session.tcp.abort(), session.password(), now);
                 }
                 let counted = session.replica.phase.routing().is_some();
                 diary.note_record(session, &record, now);
@@ -207,7 +207,7 @@ impl Owner {
         }
         while let Some((_, reset)) = self.resets.pop_front_if(|(batch, _)| *batch <= committed) {
             let peer = view.config.peer(reset.dst.ip());
-            door.send(reset, peer, now);
+            door.send(reset, peer.and_then(password), now);
         }
         any
     }

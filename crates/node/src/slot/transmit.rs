@@ -60,7 +60,7 @@ impl Slots {
             let unsent = session.tcp.unsent();
             deadline = earliest(deadline, session.transmit(door, frames, now));
             let sent = unsent.saturating_sub(session.tcp.unsent());
-            let signed = (session.peer.as_ref()).is_some_and(|peer| peer.group.password.is_some());
+            let signed = session.password().is_some();
             budget = budget.saturating_sub(if signed { sent * COST_OF_SIGNING } else { sent });
             self.bulk_turn = (self.bulk_turn + 1) % count;
         }

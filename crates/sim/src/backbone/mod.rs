@@ -1,22 +1,28 @@
 //! What a backbone switches on: signatures, GTSM, graceful restart, enhanced route refresh,
-//! extended messages and roles. Each peer of [`BACKBONE_SEEDS`] draws its own mixture.
+//! extended messages and roles. Each peer of [`BACKBONE_SEEDS`] draws its own mixture. Those of
+//! [`DUAL_STACK_SEEDS`] may also connect over IPv6, refuse IPv6 next hops, and have a short send hold time.
 
 mod habits;
 pub(crate) mod reference;
 
-use std::ops::Range;
+use std::{ops::Range, time::Duration};
 
 use bgp::{Attributes, Capabilities, Families, Family, GracefulRestart, Relation};
 
 use crate::{
     network::frame::{KEY, TTL},
     plan::{Profile, Role},
-    time::Dice,
+    time::{Dice, seconds},
 };
 
 /// The seeds whose peers use the options of a backbone.
 pub const BACKBONE_SEEDS: Range<u64> = 600_000_000..700_000_000;
 
+/// The same on a segment or a fabric that has both families, and with peers that are dismissed.
+pub const DUAL_STACK_SEEDS: Range<u64> = 700_000_000..800_000_000;
+
+/// Longer than the workload stalls a peer, with an outage on top.
+pub(crate) const SEND_HOLD_TIME: Duration = seconds(20);
 pub(crate) const RESTART_TIME_S: u16 = 25;
 /// So many communities need an extended message.
 const MANY_COMMUNITIES: u32 = 1100;
@@ -33,6 +39,11 @@ pub(crate) struct Extras {
     pub(crate) cluster_is: Option<Relation>,
     /// Some of its routes are long, are marked for customers only, or have IPv6 next hops.
     pub(crate) varies: bool,
+    pub(crate) over_ipv6: bool,
+    /// It knows nothing of IPv6 next hops for IPv4 routes.
+    pub(crate) plain_next_hops: bool,
+    /// The cluster waits only [`SEND_HOLD_TIME`] for it to read.
+    pub(crate) must_read: bool,
 }
 
 impl Extras {
@@ -47,7 +58,14 @@ impl Extras {
             extended_messages: dice.percent(60),
             cluster_is: has_role.then(|| dice.pick(&roles)),
             varies: true,
+            ..Self::default()
         }
+    }
+
+    pub(crate) fn draw_dual_stack(&mut self, may_stall_for_long: bool, dice: &mut Dice) {
+        self.over_ipv6 = dice.percent(60);
+        self.plain_next_hops = dice.percent(20);
+        self.must_read = !may_stall_for_long && dice.percent(60);
     }
 
     pub(crate) fn group_keys(&self) -> String {
@@ -55,6 +73,7 @@ impl Extras {
             self.signs.then(|| format!("\npassword = '{KEY}'")),
             (self.ttl_security).then(|| format!("\nttl_security = {}", u8::MAX - TTL + 1)),
             self.graceful.then(|| "\ngraceful_restart = true".into()),
+            (self.must_read).then(|| format!("\nsend_hold_time = {}", SEND_HOLD_TIME.as_secs())),
             (self.cluster_is).map(|role| format!("\nlocal_role = '{role}'")),
         ];
         keys.into_iter().flatten().collect()
@@ -64,6 +83,7 @@ impl Extras {
         Capabilities {
             enhanced_refresh: self.enhanced_refresh,
             extended_message: self.extended_messages,
+            extended_next_hop: !self.plain_next_hops,
             graceful_restart: self.graceful.then_some(GracefulRestart {
                 restarting,
                 restart_time: RESTART_TIME_S,
@@ -76,7 +96,7 @@ impl Extras {
 }
 
 pub(crate) fn vary(attributes: &mut Attributes, peer: &Profile, dice: &mut Dice) {
-    if dice.percent(10) {
+    if dice.percent(if peer.extras.over_ipv6 { 60 } else { 10 }) && !peer.extras.plain_next_hops {
         attributes.next_hop = peer.next_hop(Family::Ipv6);
     }
     if dice.percent(15) {

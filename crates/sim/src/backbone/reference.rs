@@ -1,7 +1,8 @@
-//! What roles (RFC 9234 section 5) and message sizes (RFC 8654) change in the reference.
+//! What roles (RFC 9234 section 5), message sizes (RFC 8654) and IPv6 next hops (RFC 8950) change in
+//! the reference.
 
 use bgp::{
-    Attributes,
+    Attributes, Family, Prefix,
     Relation::{Customer, Peer, Provider},
 };
 
@@ -39,8 +40,16 @@ pub(crate) fn mark_as_sent(attributes: &Attributes, from: &Profile, to: &Profile
     mark_inside(attributes, from).or(downwards.then_some(ASN))
 }
 
-pub(crate) fn is_withheld(attributes: &Attributes, from: &Profile, to: &Profile) -> bool {
+pub(crate) fn is_withheld(
+    prefix: Prefix,
+    attributes: &Attributes,
+    from: &Profile,
+    to: &Profile,
+) -> bool {
     let upwards = matches!(to.extras.cluster_is, Some(Customer | Peer));
     let long = attributes.communities.len() >= MANY_COMMUNITIES as usize;
-    (upwards && mark_inside(attributes, from).is_some()) || (long && !to.extras.extended_messages)
+    let foreign_next_hop = Family::of(attributes.next_hop) != prefix.family();
+    (foreign_next_hop && to.extras.plain_next_hops)
+        || (upwards && mark_inside(attributes, from).is_some())
+        || (long && !to.extras.extended_messages)
 }

@@ -14,6 +14,8 @@ const AFTERMATH: Duration = millis(1500);
 pub(crate) struct Health {
     /// When a machine or a link was last seen to be out of order.
     pub(crate) last_trouble: Time,
+    /// When sessions may last have moved.
+    pub(crate) last_map: Time,
     newest: Option<(u64, Index)>,
     serving: BTreeSet<NodeId>,
 }
@@ -27,6 +29,7 @@ impl Health {
             return Ok(());
         }
         self.newest = Some((map.generation, map.version));
+        self.last_map = now;
         let served = std::mem::replace(&mut self.serving, map.in_service().collect());
         for node in served.iter().filter_map(|id| map.nodes.get(id)) {
             let excused = same_life.is_none() || now < self.last_trouble + AFTERMATH;

@@ -5,7 +5,7 @@
 //! | --- | --- |
 //! | `stream` | I2, P1: a sequence number always carries the same byte |
 //! | `acks` | I1, P2: no ACK is taken back |
-//! | `sessions` | P1: no session is lost, unless the fault allows it |
+//! | `sessions` | P1: no session is lost, unless the fault allows it or it is dismissed |
 //! | `quiet` | P1: with quiet input, no UPDATE |
 //! | `gap` | I8, P2: a prefix that always had a saved path is never withdrawn |
 //! | `log` | I3: all nodes read the same log |
@@ -23,7 +23,7 @@ mod log;
 mod minority;
 mod order;
 mod quiet;
-mod sessions;
+pub(crate) mod sessions;
 mod stream;
 pub(crate) mod tables;
 

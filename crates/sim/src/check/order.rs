@@ -40,7 +40,7 @@ impl Order {
     pub(super) fn sees_everything(&self, peer: usize) -> bool {
         let extended = |peer: &Profile| peer.extras.extended_messages;
         let (peer, mut sources) = (&self.peers[peer], self.peers.iter().filter(|p| p.source));
-        !peer.source && (extended(peer) || !sources.any(extended))
+        !peer.source && !peer.extras.plain_next_hops && (extended(peer) || !sources.any(extended))
     }
 
     pub(super) fn decided(&mut self, prefix: Prefix, chosen: Chosen, ledger: &Ledger) -> Verdict {
@@ -85,7 +85,7 @@ impl Order {
         let position = self.positions.entry((peer, prefix)).or_default();
         let visible = |version: &Version| {
             let path = &ledger[*version];
-            is_sent(&self.peers, path.source, &path.attributes, peer)
+            is_sent(&self.peers, path.source, prefix, &path.attributes, peer)
         };
         let profile = &self.peers[peer];
         let sent = |chosen| {

@@ -24,11 +24,12 @@ struct Path<'a> {
 pub(super) fn is_sent(
     peers: &[Profile],
     source: usize,
+    prefix: Prefix,
     attributes: &Attributes,
     peer: usize,
 ) -> bool {
     source != peer
-        && !reference::is_withheld(attributes, &peers[source], &peers[peer])
+        && !reference::is_withheld(prefix, attributes, &peers[source], &peers[peer])
         && [source, peer]
             .iter()
             .any(|&p| peers[p].role != Role::NonClient)
@@ -116,7 +117,7 @@ pub(crate) fn compare(
         let paths: Vec<Path> = paths.collect();
         for (number, peer) in peers.iter().enumerate() {
             let sent = ranking(paths.clone(), &peer.profile, revision)
-                .filter(|path| is_sent(&profiles, path.source, path.attributes, number));
+                .filter(|path| is_sent(&profiles, path.source, prefix, path.attributes, number));
             let expected: Vec<_> = sent
                 .map(|path| as_sent(&path, &peer.profile, revision))
                 .collect();

@@ -27,41 +27,50 @@ struct Session {
 
 #[derive(Default)]
 pub(crate) struct Fabric {
-    sessions: BTreeMap<usize, Session>,
+    /// A node has one for each family.
+    sessions: BTreeMap<(usize, Family), Session>,
 }
 
 impl Fabric {
-    pub(crate) fn handle(&mut self, node: usize, order: UplinkOrder, now: Time) -> Option<Answer> {
+    pub(crate) fn handle(
+        &mut self,
+        uplink: (usize, Family),
+        order: UplinkOrder,
+        now: Time,
+    ) -> Option<Answer> {
         self.sessions.retain(|_, session| now < session.expires);
         let expires = now + HOLD_TIME;
         match order {
             UplinkOrder::Connect => {
-                self.sessions.insert(node, Session { expires, med: None });
+                self.sessions.insert(uplink, Session { expires, med: None });
                 Some(Answer::Accepted)
             }
             UplinkOrder::Send(message) => {
-                let session = self.sessions.get_mut(&node)?;
+                let session = self.sessions.get_mut(&uplink)?;
                 session.expires = expires;
-                session.read(&message).map(Answer::Bytes)
+                session.read(&message, uplink.1).map(Answer::Bytes)
             }
             UplinkOrder::Close => {
-                self.disconnect(node);
+                self.sessions.remove(&uplink);
                 None
             }
         }
     }
 
     pub(crate) fn disconnect(&mut self, node: usize) {
-        self.sessions.remove(&node);
+        self.sessions.retain(|&(other, _), _| other != node);
     }
 
     /// The node that gets this peer's packets, dead or alive.
-    pub(crate) fn next_hop(&self, peer: usize, now: Time) -> Option<usize> {
+    pub(crate) fn next_hop(&self, peer: usize, family: Family, now: Time) -> Option<usize> {
         let best_in = |rack| {
-            let routes = self.sessions.iter().filter_map(move |(&node, session)| {
-                let counts = node % RACKS == rack && now < session.expires;
-                Some((node, session.med.filter(|_| counts)?))
-            });
+            let routes = self
+                .sessions
+                .iter()
+                .filter_map(move |(&(node, carried), session)| {
+                    let counts = node % RACKS == rack && carried == family && now < session.expires;
+                    Some((node, session.med.filter(|_| counts)?))
+                });
             let lowest = routes.clone().map(|(_, med)| med).min()?;
             let best = routes.filter(|&(_, med)| med == lowest);
             pick(best.map(|(node, _)| node).collect(), peer / 2)
@@ -76,8 +85,8 @@ fn pick(choices: Vec<usize>, hash: usize) -> Option<usize> {
 
 impl Session {
     /// Having no timer to send by, the router answers each KEEPALIVE with one of its own.
-    fn read(&mut self, message: &[u8]) -> Option<Vec<u8>> {
-        let families = [Family::Ipv4].into_iter().collect();
+    fn read(&mut self, message: &[u8], family: Family) -> Option<Vec<u8>> {
+        let families = [family].into_iter().collect();
         let dialect = Dialect {
             families,
             four_byte_as: true,

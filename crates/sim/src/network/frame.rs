@@ -2,7 +2,7 @@
 
 use std::{
     fmt,
-    net::{Ipv4Addr, SocketAddrV4},
+    net::{IpAddr, SocketAddr},
 };
 
 use bytes::Bytes;
@@ -12,22 +12,22 @@ use etherparse::{
 };
 use md5::{Digest, Md5};
 
+use super::discovery::Discovery;
+
 pub(crate) type Mac = [u8; 6];
-pub(crate) const BROADCAST: Mac = [0xff; 6];
 
 /// The password of the peers that sign, and the TTL with which peers' packets arrive.
 pub(crate) const KEY: &str = "secret";
 pub(crate) const TTL: u8 = 63;
 
 const SIGNATURE_HEAD: [u8; 4] = [1, 1, 19, 18];
-const VNET_LEN: usize = 10;
-const ARP_HEAD: [u8; 8] = [0x08, 0x06, 0, 1, 0x08, 0, 6, 4];
+pub(super) const VNET_LEN: usize = 10;
 
 /// A TCP segment.
 #[derive(Clone, Debug)]
 pub(crate) struct Packet {
-    pub(crate) from: SocketAddrV4,
-    pub(crate) to: SocketAddrV4,
+    pub(crate) from: SocketAddr,
+    pub(crate) to: SocketAddr,
     pub(crate) seq: u32,
     pub(crate) ack: Option<u32>,
     pub(crate) syn: bool,
@@ -42,7 +42,7 @@ pub(crate) struct Packet {
 }
 
 impl Packet {
-    pub(crate) fn new(from: SocketAddrV4, to: SocketAddrV4, seq: u32) -> Self {
+    pub(crate) fn new(from: SocketAddr, to: SocketAddr, seq: u32) -> Self {
         Self {
             from,
             to,
@@ -71,17 +71,25 @@ impl Packet {
                 .set_options_raw(&options([0; 16]))
                 .expect("few options");
             let digest = signature(
-                *self.from.ip(),
-                *self.to.ip(),
+                self.from.ip(),
+                self.to.ip(),
                 &header.to_bytes(),
                 &self.payload,
             );
             header.set_options_raw(&options(digest)).expect("as many");
         }
         let mut frame = vec![0; VNET_LEN];
-        PacketBuilder::ethernet2(from, to)
-            .ipv4(self.from.ip().octets(), self.to.ip().octets(), self.ttl)
-            .tcp_header(header)
+        let ethernet = PacketBuilder::ethernet2(from, to);
+        let ip = match (self.from.ip(), self.to.ip()) {
+            (IpAddr::V4(from), IpAddr::V4(to)) => {
+                ethernet.ipv4(from.octets(), to.octets(), self.ttl)
+            }
+            (IpAddr::V6(from), IpAddr::V6(to)) => {
+                ethernet.ipv6(from.octets(), to.octets(), self.ttl)
+            }
+            _ => unreachable!("both ends are of one family"),
+        };
+        ip.tcp_header(header)
             .write(&mut frame, &self.payload)
             .expect("a short payload");
         frame.into()
@@ -104,10 +112,21 @@ impl Packet {
     }
 }
 
-/// RFC 2385, section 2.0.
-fn signature(from: Ipv4Addr, to: Ipv4Addr, header: &[u8], payload: &[u8]) -> [u8; 16] {
-    let length = ((header.len() + payload.len()) as u16).to_be_bytes();
-    let pseudo_header = [&from.octets()[..], &to.octets(), &[0, 6], &length].concat();
+pub(super) fn octets(address: IpAddr) -> Vec<u8> {
+    match address {
+        IpAddr::V4(address) => address.octets().into(),
+        IpAddr::V6(address) => address.octets().into(),
+    }
+}
+
+/// RFC 2385, section 2.0, with the pseudo-header of RFC 8200 section 8.1 for IPv6.
+fn signature(from: IpAddr, to: IpAddr, header: &[u8], payload: &[u8]) -> [u8; 16] {
+    let [high, low] = ((header.len() + payload.len()) as u16).to_be_bytes();
+    let rest = match from {
+        IpAddr::V4(_) => vec![0, 6, high, low],
+        IpAddr::V6(_) => vec![0, 0, high, low, 0, 0, 0, 6],
+    };
+    let pseudo_header = [octets(from), octets(to), rest].concat();
     let parts = [
         &pseudo_header,
         &header[..16],
@@ -119,7 +138,7 @@ fn signature(from: Ipv4Addr, to: Ipv4Addr, header: &[u8], payload: &[u8]) -> [u8
     Md5::digest(parts.concat()).into()
 }
 
-fn is_signed(from: Ipv4Addr, to: Ipv4Addr, tcp: &TcpSlice) -> bool {
+fn is_signed(from: IpAddr, to: IpAddr, tcp: &TcpSlice) -> bool {
     let given = tcp.options().strip_prefix(&SIGNATURE_HEAD);
     given.is_some_and(|given| {
         given.starts_with(&signature(from, to, tcp.header_slice(), tcp.payload()))
@@ -158,39 +177,12 @@ impl fmt::Display for Packet {
     }
 }
 
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Arp {
-    pub(crate) request: bool,
-    pub(crate) sender: (Mac, Ipv4Addr),
-    pub(crate) target: Ipv4Addr,
-}
-
-impl Arp {
-    pub(crate) fn to_frame(self, to: Mac) -> Bytes {
-        let (mac, address) = (self.sender.0, self.sender.1.octets());
-        let (operation, target) = ([0, 2 - u8::from(self.request)], self.target.octets());
-        let ethernet: [&[u8]; 4] = [&[0; VNET_LEN], &to, &mac, &ARP_HEAD];
-        let body: [&[u8]; 5] = [&operation, &mac, &address, &to, &target];
-        [ethernet.concat(), body.concat()].concat().into()
-    }
-
-    fn parse(ethernet: &[u8]) -> Option<Arp> {
-        let body = ethernet.get(12..42)?.strip_prefix(&ARP_HEAD)?;
-        let address = |at: usize| body[at..].first_chunk::<4>().map(|&a| Ipv4Addr::from(a));
-        Some(Arp {
-            request: body[1] == 1,
-            sender: (*body[2..].first_chunk()?, address(8)?),
-            target: address(18)?,
-        })
-    }
-}
-
 /// What a frame from a node holds.
 pub(crate) enum Contents {
-    Arp(Arp),
+    Discovery(Discovery),
     Tcp(Packet),
     /// ICMP that quotes a segment of this peer, with this sequence number.
-    Unreachable(Ipv4Addr, u32),
+    Unreachable(IpAddr, u32),
 }
 
 pub(crate) fn destination(frame: &[u8]) -> Option<Mac> {
@@ -199,34 +191,64 @@ pub(crate) fn destination(frame: &[u8]) -> Option<Mac> {
 
 pub(crate) fn parse(frame: &Bytes) -> Option<Contents> {
     let ethernet = frame.get(VNET_LEN..)?;
-    if let Some(arp) = Arp::parse(ethernet) {
-        return Some(Contents::Arp(arp));
+    if let Some(arp) = Discovery::from_arp(ethernet) {
+        return Some(Contents::Discovery(arp));
     }
     let sliced = SlicedPacket::from_ethernet(ethernet).ok()?;
-    let NetSlice::Ipv4(ip) = sliced.net? else {
-        return None;
+    let (from, to, ttl): (IpAddr, IpAddr, u8) = match sliced.net? {
+        NetSlice::Ipv4(ip) => {
+            let ip = ip.header();
+            (
+                ip.source_addr().into(),
+                ip.destination_addr().into(),
+                ip.ttl(),
+            )
+        }
+        NetSlice::Ipv6(ip) => {
+            let ip = ip.header();
+            (
+                ip.source_addr().into(),
+                ip.destination_addr().into(),
+                ip.hop_limit(),
+            )
+        }
+        NetSlice::Arp(_) => return None,
     };
-    let (from, to) = (ip.header().source_addr(), ip.header().destination_addr());
     match sliced.transport? {
         TransportSlice::Tcp(tcp) => Some(Contents::Tcp(Packet {
-            from: SocketAddrV4::new(from, tcp.source_port()),
-            to: SocketAddrV4::new(to, tcp.destination_port()),
+            from: SocketAddr::new(from, tcp.source_port()),
+            to: SocketAddr::new(to, tcp.destination_port()),
             seq: tcp.sequence_number(),
             ack: tcp.ack().then(|| tcp.acknowledgment_number()),
             syn: tcp.syn(),
             fin: tcp.fin(),
             rst: tcp.rst(),
             window: tcp.window_size(),
-            ttl: ip.header().ttl(),
+            ttl,
             signed: is_signed(from, to, &tcp),
             options: options(&tcp),
             payload: frame.slice_ref(tcp.payload()),
         })),
         TransportSlice::Icmpv4(icmp) if icmp.type_u8() == 3 => {
-            let quoted = icmp.payload().get(..28)?;
-            let seq = u32::from_be_bytes(*quoted.last_chunk()?);
-            (IpNumber(quoted[9]) == IpNumber::TCP).then_some(Contents::Unreachable(to, seq))
+            unreachable(to, icmp.payload().get(..28)?, 9)
+        }
+        TransportSlice::Icmpv6(icmp) => {
+            let [source, destination] = [from, to].map(|end| octets(end).try_into().ok());
+            if !icmp.is_checksum_valid(source?, destination?) {
+                return None;
+            }
+            match (icmp.type_u8(), icmp.code_u8()) {
+                // Only "no route" undoes a back-off (RFC 6069 section 3).
+                (1, 0) => unreachable(to, icmp.payload().get(..48)?, 6),
+                _ => Discovery::from_ndp(from, to, ttl, icmp.slice()).map(Contents::Discovery),
+            }
         }
         _ => None,
     }
+}
+
+/// `quoted` is an IP header, and a TCP header as far as its sequence number.
+fn unreachable(to: IpAddr, quoted: &[u8], protocol_at: usize) -> Option<Contents> {
+    let seq = u32::from_be_bytes(*quoted.last_chunk()?);
+    (IpNumber(quoted[protocol_at]) == IpNumber::TCP).then_some(Contents::Unreachable(to, seq))
 }

@@ -1,12 +1,22 @@
-//! The router between the segment and the peers. It spreads peers over the doors, believes whatever
-//! ARP it heard last, and in bad weather loses, delays and reorders packets.
+//! The router between the segment and the peers. It spreads peers over the doors, goes by what it
+//! heard of them last, and in bad weather loses, delays and reorders packets.
 
-use std::{collections::BTreeMap, net::Ipv4Addr, time::Duration};
+use std::{
+    collections::BTreeMap,
+    net::{IpAddr, Ipv4Addr},
+    time::Duration,
+};
 
 use bytes::Bytes;
 
-use super::frame::{Arp, BROADCAST, Mac, Packet};
-use crate::time::{Dice, Time, micros, millis, seconds};
+use super::{
+    discovery::Discovery,
+    frame::{Mac, Packet},
+};
+use crate::{
+    plan::{Plan, in_family},
+    time::{Dice, Time, micros, millis, seconds},
+};
 
 pub(crate) const MAC: Mac = [2, 0, 0, 0, 0xff, 0xfe];
 pub(crate) const ADDRESS: Ipv4Addr = Ipv4Addr::new(198, 18, 0, 254);
@@ -26,53 +36,52 @@ pub(crate) struct Weather {
 }
 
 pub(crate) struct Router {
-    doors: Vec<Ipv4Addr>,
-    neighbours: BTreeMap<Ipv4Addr, Mac>,
+    /// By peer.
+    doors: Vec<IpAddr>,
+    neighbours: BTreeMap<IpAddr, Mac>,
     pub(crate) weather: Weather,
     losses: BTreeMap<usize, Vec<Time>>,
 }
 
 impl Router {
-    pub(crate) fn new(doors: Vec<Ipv4Addr>) -> Self {
+    pub(crate) fn new(plan: &Plan) -> Self {
+        let doors = plan.doors.iter().cycle().zip(&plan.peers);
         Self {
-            doors,
+            doors: doors
+                .map(|(&door, peer)| in_family(door, peer.family()))
+                .collect(),
             neighbours: BTreeMap::new(),
             weather: Weather::default(),
             losses: BTreeMap::new(),
         }
     }
 
-    fn door(&self, peer: usize) -> Ipv4Addr {
-        self.doors[peer % self.doors.len()]
-    }
-
     /// Who gets this peer's packets first.
     pub(crate) fn door_holder(&self, peer: usize) -> Option<Mac> {
-        self.neighbours.get(&self.door(peer)).copied()
+        self.neighbours.get(&self.doors[peer]).copied()
     }
 
-    /// Learns from an ARP packet, and answers it if it asks for us.
-    pub(crate) fn handle_arp(&mut self, arp: Arp) -> Option<Bytes> {
-        let (mac, address) = arp.sender;
-        self.neighbours.insert(address, mac);
-        let reply = Arp {
-            request: false,
-            sender: (MAC, ADDRESS),
-            target: address,
+    /// Learns from a node's message, and answers it if it asks for us.
+    pub(crate) fn handle_discovery(&mut self, heard: Discovery) -> Option<Bytes> {
+        let (mac, address) = heard.sender;
+        let is_believed = match self.neighbours.contains_key(&address) {
+            true => heard.overrides,
+            false => heard.creates,
         };
-        (arp.request && arp.target == ADDRESS).then(|| reply.to_frame(mac))
+        if is_believed {
+            self.neighbours.insert(address, mac);
+        }
+        let (_, own) = self_towards(address);
+        let reply = Discovery::new(false, self_towards(address), address);
+        (heard.request && heard.target == own).then(|| reply.to_frame(Some(mac)))
     }
 
     /// The frame that carries a peer's packet, or else the question where its door is.
     pub(crate) fn forward(&self, peer: usize, packet: &Packet) -> Bytes {
-        let question = Arp {
-            request: true,
-            sender: (MAC, ADDRESS),
-            target: self.door(peer),
-        };
+        let door = self.doors[peer];
         match self.door_holder(peer) {
             Some(holder) => packet.to_frame(MAC, holder),
-            None => question.to_frame(BROADCAST),
+            None => Discovery::new(true, self_towards(door), door).to_frame(None),
         }
     }
 
@@ -92,4 +101,9 @@ impl Router {
         };
         Some(now + micros(100) + self.weather.delay + late)
     }
+}
+
+/// The router's own addresses, as it gives them to `neighbour`.
+fn self_towards(neighbour: IpAddr) -> (Mac, IpAddr) {
+    (MAC, in_family(ADDRESS, bgp::Family::of(neighbour)))
 }

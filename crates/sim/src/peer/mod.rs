@@ -4,7 +4,7 @@
 mod restart;
 pub(crate) mod tcp;
 
-use std::{collections::BTreeMap, net::SocketAddrV4, rc::Rc, time::Duration};
+use std::{collections::BTreeMap, net::SocketAddr, rc::Rc, time::Duration};
 
 use bgp::{
     Attributes, Capabilities, Cease, Decoder, Dialect, Families, Family, KEEPALIVE, Message, Nlri,
@@ -17,7 +17,7 @@ use crate::{
     check::{Checks, Verdict, Violation},
     ledger::{Announcement, Version},
     network::frame::Packet,
-    plan::{HOLD_TIME, Profile, Role, SERVICE},
+    plan::{HOLD_TIME, Profile, Role, SERVICE, in_family},
     time::{Dice, Time, millis, seconds},
 };
 use restart::Markers;
@@ -115,7 +115,7 @@ impl Peer {
             add_path_in: self.profile.add_path_families(),
             add_path_out: self.profile.add_path_families(),
             external: self.profile.role == Role::External,
-            extended_next_hop: true,
+            extended_next_hop: !self.profile.extras.plain_next_hops,
             enhanced_refresh: self.profile.extras.enhanced_refresh,
             max_message: match self.profile.extras.extended_messages {
                 true => bgp::MAX_EXTENDED_MESSAGE,
@@ -247,8 +247,9 @@ impl Peer {
     /// Ends a session that the peer would rather have kept.
     fn lose(&mut self, reason: &str, at: &mut Surroundings) -> Verdict {
         info!("p{} loses its connection: {reason}", self.number);
-        if self.heard().is_some() {
-            at.checks.sessions.lost(self.number, reason)?;
+        if let Some(tcp) = self.tcp().filter(|_| self.heard().is_some()) {
+            let deaf_for = at.now - tcp.advanced;
+            at.checks.sessions.lost(self.number, reason, deaf_for)?;
         }
         self.leave(Farewell::Reset, at);
         Ok(())
@@ -294,8 +295,8 @@ impl Peer {
         let connect_at = self.connect_at.max(self.away_until);
         if self.session.is_none() && !self.profile.listens && at.now >= connect_at {
             self.last_port += 1;
-            let local = SocketAddrV4::new(self.profile.address, self.last_port);
-            let remote = SocketAddrV4::new(SERVICE, BGP_PORT);
+            let local = SocketAddr::new(self.profile.end(), self.last_port);
+            let remote = SocketAddr::new(in_family(SERVICE, self.profile.family()), BGP_PORT);
             self.begin(
                 Tcp::connect(local, remote, at.dice.any() as u32, &self.profile),
                 at.now,

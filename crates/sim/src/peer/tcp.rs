@@ -1,7 +1,7 @@
 //! A peer's TCP. It shares nothing with the node's, and copies Linux where that matters to a
 //! takeover: timeouts double without limit, only ICMP undoes that, and what was ACKed is gone.
 
-use std::{collections::BTreeMap, net::SocketAddrV4, time::Duration};
+use std::{collections::BTreeMap, net::SocketAddr, time::Duration};
 
 use bytes::Bytes;
 use etherparse::TcpOptionElement::{
@@ -30,8 +30,8 @@ pub(super) enum State {
 /// One connection. Offsets count payload bytes from 0.
 pub(crate) struct Tcp {
     pub(super) state: State,
-    local: SocketAddrV4,
-    remote: SocketAddrV4,
+    local: SocketAddr,
+    remote: SocketAddr,
     local_isn: u32,
     remote_isn: u32,
     segment_size: usize,
@@ -50,17 +50,14 @@ pub(crate) struct Tcp {
     /// What came out of order.
     ahead: BTreeMap<usize, Bytes>,
     consumed: usize,
+    /// When it last took in new bytes.
+    pub(crate) advanced: Time,
     capacity: usize,
     acks_due: usize,
 }
 
 impl Tcp {
-    pub(super) fn connect(
-        local: SocketAddrV4,
-        remote: SocketAddrV4,
-        isn: u32,
-        peer: &Profile,
-    ) -> Self {
+    pub(super) fn connect(local: SocketAddr, remote: SocketAddr, isn: u32, peer: &Profile) -> Self {
         Self {
             state: State::Connecting,
             local,
@@ -80,6 +77,7 @@ impl Tcp {
             received: Vec::new(),
             ahead: BTreeMap::new(),
             consumed: 0,
+            advanced: Time::ZERO,
             capacity: peer.receive_buffer,
             acks_due: 0,
         }
@@ -168,7 +166,11 @@ impl Tcp {
             }
             if self.state == State::Open {
                 self.take_ack(offset(ack, self.local_isn), packet, now);
+                let had = self.received.len();
                 self.take_data(start, packet);
+                if self.received.len() > had {
+                    self.advanced = now;
+                }
             }
         }
     }

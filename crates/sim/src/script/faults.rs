@@ -180,7 +180,7 @@ impl Script {
         let (world, machine) = (&self.world, &self.world.machines[returned]);
         let map = machine.status(world.now)?.map?;
         map.tenure(machine.id)?;
-        let addresses = world.peers.iter().map(|peer| peer.profile.address.into());
+        let addresses = world.peers.iter().map(|peer| peer.profile.end());
         let mut slots = addresses.filter_map(|address| map.slot(cluster::slot_of(address)));
         world.node_of(slots.find(|slot| !slot.joiners.is_empty())?.owner)
     }

@@ -4,6 +4,7 @@
 //! under churn or with quiet input, then its repair, after which everything must converge. At the
 //! end the sources withdraw one by one, so that every path that was losing has to show itself.
 
+mod dismissals;
 mod faults;
 mod levers;
 mod operations;
@@ -68,6 +69,9 @@ impl Script {
         if self.world.plan.backbone && self.dice.percent(20) {
             self.outstay_restart_time()?;
         }
+        if self.world.plan.dual_stack {
+            self.dismiss_somebody()?;
+        }
         for source in self.world.sources() {
             self.world.withdraw_all(source)?;
             self.converge()?;
@@ -112,7 +116,7 @@ impl Script {
                 machine.name
             );
             for (number, slot) in map.slots.iter().enumerate() {
-                let slot_of = |peer: &Peer| cluster::slot_of(peer.profile.address.into());
+                let slot_of = |peer: &Peer| cluster::slot_of(peer.profile.end());
                 let peer = peers
                     .iter()
                     .position(|peer| usize::from(slot_of(peer).0) == number);
@@ -208,10 +212,14 @@ impl Script {
 
     /// Runs until `holds` does. If patience runs out first, its last complaint is the violation.
     fn wait_until(&mut self, holds: impl Fn(&World) -> Verdict) -> Verdict {
-        let deadline = self.world.now + PATIENCE;
+        self.wait_at_most(PATIENCE, holds)
+    }
+
+    fn wait_at_most(&mut self, patience: Duration, holds: impl Fn(&World) -> Verdict) -> Verdict {
+        let deadline = self.world.now + patience;
         while let Err(complaint) = holds(&self.world) {
             if self.world.now > deadline {
-                let what = format!("after {PATIENCE:?}, {}", complaint.what);
+                let what = format!("after {patience:?}, {}", complaint.what);
                 return Err(Violation { what, ..complaint });
             }
             self.world.run_for(LOOK_INTERVAL)?;

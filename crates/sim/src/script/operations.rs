@@ -71,7 +71,7 @@ impl Script {
     }
 
     /// The change to a new revision of the configuration, as this node would submit it.
-    fn revise(&mut self, node: usize, edit: impl FnOnce(&mut Revision)) -> Change {
+    pub(super) fn revise(&mut self, node: usize, edit: impl FnOnce(&mut Revision)) -> Change {
         let mut revision = self.world.plan.revisions[revision_in_force(&self.world)].clone();
         edit(&mut revision);
         let number = self.world.plan.revisions.len();
@@ -99,7 +99,7 @@ impl Script {
         })
     }
 
-    fn confirm(&mut self, node: usize, change: Change) -> Verdict {
+    pub(super) fn confirm(&mut self, node: usize, change: Change) -> Verdict {
         self.order(node, change)?;
         self.confirmed = self.world.plan.revisions.len() - 1;
         self.wait_until(|world| {
