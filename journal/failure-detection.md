@@ -44,6 +44,17 @@ another node. It takes out one node at a time, waits 2 s longer if it points at 
 if it points at most of them or at a last copy. We first meant to let a node lag one second behind
 the log. We allow two, since the leader already holds proposals back for it.
 
+## Doubt before the verdict
+
+`settled` was once a function of the map alone. So every node said it while the leader was about to act on
+a fault that had just been repaired, and two deaths after that were really three (seeds 500002390 and
+1000004917). We first made the simulator wait 300 ms, which helped no operator.
+
+Now each heartbeat says whether the leader trusts all the nodes of its map, and without that word, or once it
+is 120 ms old, no node says `settled`. The leader doubts a node after three quarters of its patience, or at
+the first weak evidence, and then sends a heartbeat at once. Weak evidence must last 80 ms, where 20 did
+before, so that the report which condemns a node was made after everybody had heard of the doubt.
+
 ## Half-dead nodes
 
 A peer-facing link that lost its frames but kept its carrier went unnoticed at first, and the node's

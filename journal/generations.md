@@ -18,22 +18,40 @@ balanced. While seats are added or removed, the voters and the configured seats 
 needs half of the seats as well as a quorum. For the same reason a change may at most double the
 cluster.
 
-A lone seat waits too. It did not at first, and a cluster that had grown from one node got a rival as
-soon as that node came back with its first file and an empty disk. Nothing tells that from a first
-start, so every cluster of one takes two seconds to form. If the later nodes are down or cut off just
-then, the rival is founded all the same.
-
 An unreachable voter is no evidence of a restart. But if eight of sixteen lose power and seven
 return, fifteen nodes would wait for the last for ever. So a majority that has had no leader for
 30 s, and has seen a restart, starts afresh all the same.
+
+## A cluster of one stays one
+
+The simulator found a cluster that had grown from one node, and got a rival when that node came back
+with its old disk (seed 3400). Our first answer was that a lone seat listens for two seconds. That makes
+a rival unlikely, not impossible, and we wrongly taught the simulator to avoid the rest.
+
+A node that hears nobody cannot tell an old disk from a loss of power, so the cure must come earlier.
+
+- *Listen on the peers' segment too.* The others may be cut off there as well, and under `routed` there
+  is no such segment.
+- *Let a grown cluster speak only while it hears enough of each earlier roster.* That is safe, but the
+  first node could then never die.
+- *Never let a roster of one be a larger cluster's past.* We chose this. The log refuses to grow from one
+  seat or to shrink to one, and says what to do instead. It costs a reset of the sessions, once.
+
+Going from one node to several is then a new cluster on the same machine, and the old one's remains must
+be harmless. If either the file or the disk has several nodes, the other is ignored. A cluster of one
+stays in era zero, so any larger cluster's record is newer, and it ends when it hears of one. Only the old
+file *and* the old disk, cut off, still make a router, as they would on any spare machine.
+
+Larger rosters were already safe from one bad disk, by the rule in the next section. But a first start
+needed only a majority, so two of three original nodes, with empty disks and their first file, could
+found a rival to the sixteen that they had become. A first start now needs as many as any other.
 
 ## Which configuration
 
 A change is confirmed once a majority has synced it, and one disk may be old or empty. So founders
 must include two of any majority: nine of sixteen, four of five, and all of three. We chose that over
 availability. A three-node cluster that has lost its majority's memory waits for its third node.
-Only when no disk shows that the cluster has ever run does a majority do. Each generation therefore
-saves a record at its birth, even if the configuration still comes from the file.
+Each generation saves a record at its birth, even if the configuration still comes from the file.
 
 Version numbers cannot order the disks. A version 5 that reached one disk and a later, confirmed
 version 5 would tie. Records are ordered by an era, one more than any that the founders knew, and

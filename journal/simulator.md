@@ -30,22 +30,18 @@ crates/sim/teeth/bite.sh                                     # break the rules, 
 | 260 | A paused owner woke with an old SYN in its queue, and answered it. The peer's challenge ACK then drew a RST that hit the successor's live session. | Every RST for an unknown connection waits for a journal commit, which a deposed owner never gets. |
 | 117, 869, 871 | A drain hung. A new leader dropped a "synced", and each decision that got through put off the timer that would have repeated it. | A timer of its own. |
 | 573, 745 | A healthy node was taken out for lagging. Its worker reports only decisions, so the first after a quiet spell made it seem seconds behind. Two deaths then cost a session. | The member remembers where the worker was last level. A checker now fails any run that deposes a healthy node. |
-| 3400 | A node came back with a disk from when the cluster was that one node, and founded a cluster at once. | A lone seat waits two seconds to be corrected. |
+| 3400 | A node came back with a disk from when the cluster was that one node, and founded a cluster at once. | A cluster neither grows from one node nor shrinks to one ([generations.md](generations.md)). |
+| 500002390, 1000004917 | Every node said `settled` while a repaired fault was about to cost a node its tenure, so the next two deaths were really three. | Nobody says so while the leader has doubts ([failure-detection.md](failure-detection.md)). |
 | 1000002582 | A sole copy waited two seconds for a new standby, and died meanwhile. | It is copied at once. |
 | 4796, 8823, 16269 | A node that returned to service still waited for a checkpoint of its last tenure, so its standbys parsed no further. | A checkpoint ends with the tenure. |
 | 600009537 | After a takeover, a lost connection's own End-of-RIB was parsed again and ended its graceful restart, so a saved route went. | That input counts as handled. |
 
-Seed 3400 also shows a limit. If such a disk, or an empty one with a file that still lists one node,
-starts while no other node runs, nothing can tell it that the cluster has grown
-([generations.md](generations.md)). The simulator does not try that.
+For a while the script steered around two of these: it left out such an old disk, and waited 300 ms after
+each repair. Both detours are gone.
 
 Other failures were the simulator's own. A stalled peer never answered our OPEN, and was rightly timed
 out (2228). The script tripled a cluster in one change, or grew one that had a node out (1220), both of
-which are refused on purpose. The health checker looked for trouble too seldom (980). And a round began
-while the last one's repaired fault was still about to cost a node its tenure, so that two deaths were
-really three (500002390, 1000004917). Every node still said `settled` then, so rounds now also wait until
-300 ms after the last repair. That is worth knowing in service too: **a node that is out
-of service counts as dead, however briefly it failed.**
+which are refused on purpose. The health checker looked for trouble too seldom (980).
 
 ## A hundred thousand seeds
 

@@ -206,7 +206,7 @@ pub struct Status {
     pub ready: bool,
     /// A leader with a majority was heard from lately.
     pub has_majority: bool,
-    /// All copies are restored and no move is pending.
+    /// All copies are restored, no move is pending, and the leader doubts no node in service.
     pub settled: bool,
     /// This node was asked to drain, and can now stop without anybody noticing.
     pub drained: bool,

@@ -95,6 +95,11 @@ impl Clock {
         self.worst_delay / (1 << halvings.min(16))
     }
 
+    /// How long such a node may be silent before it is in doubt. That leaves two beats to say so.
+    pub(crate) fn unease(&self, their_jitter: Duration) -> Duration {
+        self.patience(their_jitter) * 3 / 4
+    }
+
     /// How long a node that reported `their_jitter` may be silent.
     pub(crate) fn patience(&self, their_jitter: Duration) -> Duration {
         let jitter = self.jitter().max(their_jitter);

@@ -26,7 +26,8 @@ const RETRY: Duration = Duration::from_secs(1);
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
 pub(crate) struct Stamp {
-    /// One more than any that the generation's founders knew. Zero on an empty disk.
+    /// One more than any that the generation's founders knew. Zero on an empty disk, and in a
+    /// cluster of one, so that the record of any larger cluster comes after all of its own.
     pub(crate) era: u64,
     /// Changes of configuration within that generation.
     pub(crate) edits: u64,
@@ -40,6 +41,16 @@ pub(crate) struct Record {
 }
 
 impl Record {
+    /// The first stamp of a generation that is founded on this record.
+    pub(crate) fn next_stamp(&self) -> Stamp {
+        let Stamp { era, edits } = self.stamp;
+        let (era, edits) = match self.settings.is_lone() {
+            true => (0, edits.saturating_add(1)),
+            false => (era.saturating_add(1), 0),
+        };
+        Stamp { era, edits }
+    }
+
     fn encode(&self) -> Bytes {
         let mut bytes = postcard::to_stdvec(self).expect("a record is plain data");
         bytes.extend(xxh3_64_with_seed(&bytes, FORMAT).to_le_bytes());
@@ -79,6 +90,10 @@ impl Disk {
             retry_at: Moment::default(),
         };
         match contents.map(Record::decode) {
+            Some(Some(record)) if disk.has_outgrown(&record) => tracing::warn!(
+                "the saved configuration is that of a cluster of one, and is ignored: the file has \
+                 several nodes"
+            ),
             Some(Some(record)) => disk.learn(record),
             Some(None) => tracing::warn!("the saved configuration is corrupt, and is ignored"),
             None => {}
@@ -94,13 +109,19 @@ impl Disk {
         self.saved
     }
 
+    fn has_outgrown(&self, record: &Record) -> bool {
+        record.settings.is_lone() && !self.known.settings.is_lone()
+    }
+
     /// Takes a record from some disk, if it is newer. Until the configuration has been changed
-    /// through the cluster, the file still counts, so that editing it and restarting works.
+    /// through the cluster, the file still counts, so that editing it and restarting works. But if
+    /// either says that there are several nodes, there are.
     pub(crate) fn learn(&mut self, record: Record) {
-        if record.stamp <= self.known.stamp {
+        if record.stamp <= self.known.stamp || self.has_outgrown(&record) {
             return;
         }
-        if record.version == FROM_FILE && self.known.version == FROM_FILE {
+        let is_unchanged = record.version == FROM_FILE && self.known.version == FROM_FILE;
+        if is_unchanged && record.settings.is_lone() == self.known.settings.is_lone() {
             self.known.stamp = record.stamp;
         } else {
             self.known = record;

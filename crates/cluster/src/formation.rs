@@ -65,13 +65,13 @@ pub(crate) fn found(local: &Local, fresh_since: Moment) -> Option<State> {
             .iter()
             .filter(|(other, _)| other.node < local.node)
             .count() as u32;
-    // A lone seat may be an old file's or disk's idea, and only the nodes added since can say so.
-    if seats.len() == 1 || founders.len() < seats.len() || !turn.is_zero() {
+    // A lone seat may have been given the wrong file, and only the other nodes can say so.
+    if known.settings.is_lone() || founders.len() < seats.len() || !turn.is_zero() {
         let arrived = founders.len();
         founders.retain(|&(_, age)| age >= RIPE + turn);
         let own_age = now.since(fresh_since);
         let waited = founders.len() == arrived || own_age >= LONGEST_WAIT + turn;
-        if !waited || founders.len() < founders_needed(seats.len(), known.stamp.era) {
+        if !waited || founders.len() < founders_needed(seats.len()) {
             return None;
         }
     }
@@ -85,15 +85,18 @@ pub(crate) fn found(local: &Local, fresh_since: Moment) -> Option<State> {
     ))
 }
 
-/// A majority, if no disk shows that the cluster has ever run. Otherwise enough to include two of
-/// any majority that confirmed a configuration, because one disk may be old or empty.
-fn founders_needed(seats: usize, era: u64) -> usize {
+/// Enough to include two of any majority that confirmed a configuration, because one disk may be
+/// old or empty. A first start is no exception: empty disks do not prove that it is one.
+pub(crate) fn founders_needed(seats: usize) -> usize {
     let majority = seats / 2 + 1;
-    if era == 0 {
-        majority
-    } else {
-        (seats + 2 - majority).min(seats)
-    }
+    (seats + 2 - majority).min(seats)
+}
+
+/// Why a cluster of one must end, if it must.
+pub(crate) fn why_outgrown(local: &Local, state: &State) -> Option<&'static str> {
+    let mut others = local.neighbours.all_present(local.now());
+    (state.map.settings.is_lone() && others.any(|(_, hello)| hello.known.era > 0))
+        .then_some("its file has one node, but it belongs to a larger cluster; replace the file")
 }
 
 /// Why a member that has been without a leader for a while should start afresh, if it should.
@@ -139,8 +142,7 @@ pub(crate) fn why_hopeless(
                 .present(node, now)
                 .is_some_and(|(_, hello)| !hello.led)
     };
-    let could_found = seats.nodes().filter(is_idle).count()
-        >= founders_needed(seats.seats.len(), state.stamp.era);
+    let could_found = seats.nodes().filter(is_idle).count() >= founders_needed(seats.seats.len());
     let some_gone = state.roster.all().any(|(node, voter)| is_gone(node, voter));
     (leaderless >= LAST_HOPE && could_found && some_gone)
         .then_some("the voters needed for a quorum stay away")

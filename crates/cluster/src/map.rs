@@ -31,6 +31,11 @@ impl Settings {
     pub fn nodes(&self) -> impl Iterator<Item = NodeId> + '_ {
         self.seats.iter().map(|seat| NodeId::of(&seat.name))
     }
+
+    /// Whether this is a cluster of one, which never was and never becomes a larger one.
+    pub(crate) fn is_lone(&self) -> bool {
+        self.seats.len() == 1
+    }
 }
 
 /// A configured node.

@@ -4,7 +4,7 @@
 //! passes everything else on to its `Life`.
 
 use std::collections::{BTreeSet, VecDeque};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -19,6 +19,9 @@ use crate::local::Local;
 use crate::message::{Envelope, Hello, Message};
 use crate::neighbours::{HELLO_EVERY, Neighbours};
 
+/// How often a node that is in no cluster says what it is waiting for.
+const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
+
 /// One node's part in the cluster.
 ///
 /// A driver feeds it all input that is ready, calls [`step`](Member::step), and then takes all of
@@ -29,6 +32,7 @@ pub struct Member {
     life: Option<Life>,
     fresh_since: Moment,
     next_hello: Moment,
+    next_complaint: Moment,
     next_ticket: u64,
     leaving: bool,
 }
@@ -53,6 +57,7 @@ impl Member {
             life: None,
             fresh_since: start,
             next_hello: start,
+            next_complaint: start + COMPLAIN_EVERY,
             next_ticket: 1,
             leaving: false,
         }
@@ -169,6 +174,7 @@ impl Member {
         {
             self.start_afresh(reason);
         }
+        self.complain_if_waiting();
         self.local.output.extend(self.local.disk.poll_save(now));
         if now >= self.next_hello {
             self.next_hello = now + HELLO_EVERY;
@@ -179,6 +185,10 @@ impl Member {
                     .filter_map(Life::state)
                     .flat_map(|state| state.map.nodes.keys()),
             );
+            // A fresh node's file may lack those who have the newer configuration.
+            if self.life.is_none() {
+                nodes.extend(self.local.neighbours.present_seats(now));
+            }
             self.greet(nodes);
         }
         // Never sleeping long is also how a member notices that it was not scheduled.
@@ -208,6 +218,27 @@ impl Member {
             life.describe(&mut status, &self.local, now);
         }
         status
+    }
+
+    fn complain_if_waiting(&mut self) {
+        let (local, now) = (&self.local, self.local.now());
+        if self.life.is_none() && now < self.next_complaint {
+            return;
+        }
+        self.next_complaint = now + COMPLAIN_EVERY;
+        if self.life.is_none() {
+            let seats = &local.disk.known().settings.seats;
+            let is_heard =
+                |node| node == local.node || local.neighbours.present(node, now).is_some();
+            let names = seats.iter().map(|seat| seat.name.as_str());
+            let unheard: Vec<&str> = names.filter(|name| !is_heard(NodeId::of(name))).collect();
+            tracing::warn!(
+                ?unheard,
+                "in no cluster yet: forming one takes {} of the {} nodes",
+                formation::founders_needed(seats.len()),
+                seats.len()
+            );
+        }
     }
 
     fn greet(&mut self, nodes: impl IntoIterator<Item = NodeId>) {

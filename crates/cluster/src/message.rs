@@ -75,6 +75,8 @@ pub(crate) struct Beat {
     pub(crate) grant: Option<Grant>,
     /// Whether the leader will rest before the next one.
     pub(crate) rests: bool,
+    /// The version of the leader's map, unless some node in it may be about to leave service.
+    pub(crate) trusted_map: Option<Index>,
 }
 
 /// A lease.

@@ -86,6 +86,11 @@ impl Neighbours {
             .is_none_or(|(known, _)| now.since(known.heard) >= HELLO_EVERY + patience)
     }
 
+    pub(crate) fn present_seats(&self, now: Moment) -> impl Iterator<Item = NodeId> {
+        let seats = self.known.keys().copied();
+        seats.filter(move |&node| self.present(node, now).is_some())
+    }
+
     pub(crate) fn all_present(&self, now: Moment) -> impl Iterator<Item = (&Neighbour, Hello)> {
         self.known
             .keys()

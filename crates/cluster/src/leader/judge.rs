@@ -5,6 +5,9 @@
 //! much like a sick one. Weak evidence takes out one node at a time, and has to last longer the
 //! more nodes it points at or the more is at stake. A node that keeps being taken out waits longer
 //! each time to come back. No safety rests on any of this being right.
+//!
+//! Doubt comes before any verdict, and every node hears of it at once. So no node calls the cluster
+//! settled while a fault that is already over may still cost a tenure.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -26,6 +29,8 @@ const PATIENCE_FOR_MANY: Duration = Duration::from_millis(750);
 const LAG: Duration = Duration::from_secs(2);
 /// A node must be at most this far behind to enter service.
 const CAUGHT_UP: Duration = Duration::from_millis(300);
+/// Time to spread a doubt, and then to get a report that the worker made after that.
+const NOTICE: Duration = BEAT.saturating_mul(4);
 /// Time for all complaints about a cut link to come in, so that the right end is chosen.
 const GRACE_FOR_CUT: Duration = HELLO_EVERY.saturating_add(BEAT.saturating_mul(2));
 /// Nodes do not notice at the same moment that their gateway has gone, or is back.
@@ -54,6 +59,8 @@ pub(super) struct Judge {
     history: VecDeque<(Moment, Index)>,
     troubled_since: BTreeMap<NodeId, Moment>,
     next_weak_verdict: Moment,
+    /// At the last look, nothing spoke against any node in service.
+    trusts_all: bool,
     fit_since: BTreeMap<Incarnation, Moment>,
     /// How often each has been taken out, and when it last entered service.
     strikes: BTreeMap<NodeId, (Incarnation, u32, Moment)>,
@@ -72,7 +79,7 @@ impl Judge {
     }
 
     pub(super) fn has_doubts(&self) -> bool {
-        !self.troubled_since.is_empty()
+        !self.trusts_all
     }
 
     /// The tenures to end now.
@@ -81,6 +88,7 @@ impl Judge {
         if nodes.is_empty() {
             nodes.extend(self.troubled(view));
         }
+        self.trusts_all = nodes.is_empty() && self.troubled_since.is_empty() && all_answer(view);
         let now = view.local.now();
         for (node, follower) in view
             .followers
@@ -208,9 +216,9 @@ impl Judge {
         let mut troubles = BTreeMap::new();
         for node in view.state.map.in_service() {
             let (reason, grace) = match view.followers.ack(node) {
-                Some(ack) if !ack.vouched => ("its worker is stuck", BEAT),
-                Some(ack) if !ack.peer_link_up => ("its link to the peers is down", BEAT),
-                Some(ack) if ack.taken < overdue => ("it lags behind the log", BEAT),
+                Some(ack) if !ack.vouched => ("its worker is stuck", NOTICE),
+                Some(ack) if !ack.peer_link_up => ("its link to the peers is down", NOTICE),
+                Some(ack) if ack.taken < overdue => ("it lags behind the log", NOTICE),
                 _ if is_deaf(node, view) => ("its gateway does not answer it", GRACE_FOR_GATEWAY),
                 _ => continue,
             };
@@ -219,6 +227,18 @@ impl Judge {
         blame_for_links(view, &mut troubles);
         troubles
     }
+}
+
+/// Whether no node in service is close to being found silent.
+fn all_answer(view: &View) -> bool {
+    let local = view.local;
+    view.state.map.in_service().all(|node| {
+        view.followers.get(node).is_some_and(|follower| {
+            follower.ack.is_some()
+                && local.now().since(follower.heard) < local.clock.unease(follower.jitter)
+                && !local.neighbours.is_cut_off(node, follower.incarnation)
+        })
+    })
 }
 
 /// The nodes in service that are surely gone, the surest first.

@@ -112,6 +112,10 @@ impl Leader {
         self.next_beat
     }
 
+    pub(crate) fn is_resting(&self, now: Moment) -> bool {
+        now < self.followers.rest_until
+    }
+
     pub(crate) fn handle_ack(
         &mut self,
         node: NodeId,
@@ -175,10 +179,17 @@ impl Leader {
                 jitter: local.clock.jitter(),
                 grant: grant(node),
                 rests,
+                trusted_map: self.trusted_map(state),
             };
             local.send(follower.incarnation, Message::Beat(beat), &[]);
         }
         grant(local.node)
+    }
+
+    /// The version of the map, unless some node in it may be about to leave service. A verdict
+    /// counts as a doubt until it is applied, since the judge is not asked again before that.
+    pub(crate) fn trusted_map(&self, state: &State) -> Option<Index> {
+        (!self.duties.judge.has_doubts()).then_some(state.map.version)
     }
 
     /// Any doubt about a node brings the quick beat back.
@@ -215,8 +226,12 @@ impl Leader {
                 state,
                 followers: &self.followers,
             };
+            let had_doubts = self.duties.judge.has_doubts();
             let command = self.duties.next(&view, &mut self.inbox);
             let heir = self.heir(&view);
+            if self.duties.judge.has_doubts() && !had_doubts {
+                self.next_beat = local.now();
+            }
             if let Some(command) = command {
                 self.last_command = log.append([(command, Bytes::new())]);
             }

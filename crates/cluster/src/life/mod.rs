@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 
 use crate::api::{Change, Event, Lane, Progress, Request, Status, Ticket};
-use crate::clock::Moment;
+use crate::clock::{Moment, REST};
 use crate::disk::Stamp;
 use crate::election::Election;
 use crate::formation;
@@ -48,6 +48,8 @@ pub(crate) struct Life {
     ready_in: Option<Index>,
     /// Whether the present map is settled, worked out when first asked for.
     settled: OnceCell<bool>,
+    /// The map in which the leader last trusted every node, and until when its word counts.
+    trusted: Option<(Index, Instant)>,
     /// Why this incarnation must end.
     over: Option<&'static str>,
 }
@@ -68,6 +70,7 @@ impl Life {
             kept: None,
             ready_in: None,
             settled: OnceCell::new(),
+            trusted: None,
             over: None,
         };
         life.publish_map(local);
@@ -95,6 +98,7 @@ impl Life {
     pub(crate) fn why_over(&self, local: &Local) -> Option<&'static str> {
         let leaderless = self.election.leaderless_for(local.now());
         self.over
+            .or_else(|| formation::why_outgrown(local, self.state()?))
             .or_else(|| formation::why_hopeless(local, self.state(), self.applied(), leaderless))
     }
 
@@ -229,6 +233,7 @@ impl Life {
         status.has_majority = status.leader.is_some();
         status.ready = tenure.is_some() && tenure == self.ready_in && self.lease > Some(now);
         status.settled = status.has_majority
+            && (self.trusted).is_some_and(|(version, until)| version == map.version && now < until)
             && !state.roster.is_joint()
             && map.nodes.len() == map.settings.seats.len()
             && !map.nodes.iter().any(|(&id, node)| {
@@ -253,6 +258,7 @@ impl Life {
             }
             self.apply(local);
             self.take_lease(beat.grant, local);
+            self.take_trust(beat.trusted_map, beat.jitter, beat.rests, local);
         }
         // A deposed leader learns the new term from this.
         local.send(from, Message::Ack(self.ack(beat.sent, local)), &[]);
@@ -320,6 +326,13 @@ impl Life {
         }
     }
 
+    /// The leader's word runs out before anybody would replace it for its silence.
+    fn take_trust(&mut self, map: Option<Index>, jitter: Duration, rests: bool, local: &Local) {
+        let clock = &local.clock;
+        let lasts = clock.unease(jitter) + if rests { REST } else { Duration::ZERO };
+        self.trusted = map.map(|version| (version, clock.instant_at(clock.uptime()) + lasts));
+    }
+
     /// Follows Raft into and out of the lead.
     fn take_role(&mut self, local: &Local) {
         let (term, is_leader) = (self.log.term(), self.log.is_leader());
@@ -370,6 +383,7 @@ impl Life {
             return;
         };
         let grant = leader.beat(own, local, &mut self.log, state);
+        let (trusted_map, rests) = (leader.trusted_map(state), leader.is_resting(local.now()));
         if leader.is_followed(state, local) {
             self.election.hear_leader(
                 (local.node, local.incarnation),
@@ -378,6 +392,7 @@ impl Life {
                 local.now(),
             );
             self.take_lease(grant, local);
+            self.take_trust(trusted_map, Duration::ZERO, rests, local);
         } else {
             tracing::warn!("no longer leading: a majority of the nodes does not answer");
             self.log.stand_down(leader.term);

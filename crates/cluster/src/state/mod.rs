@@ -107,10 +107,7 @@ impl State {
             },
             tenants: BTreeMap::new(),
             lost: (0..).map(SlotId).take(slots).collect(),
-            stamp: Stamp {
-                era: record.stamp.era.saturating_add(1),
-                edits: 0,
-            },
+            stamp: record.next_stamp(),
             horizon: Index(0),
             last_decision: Index(0),
         };

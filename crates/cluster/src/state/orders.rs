@@ -9,6 +9,12 @@ use crate::ids::{Index, NodeId};
 use crate::map::{Map, Node, Settings};
 
 const MOST_DOORS: usize = 4096;
+const CANNOT_GROW: &str = "a cluster of one node cannot be grown, because that node could later \
+    take itself for the whole cluster; write a file with all the nodes, stop this one, put the file \
+    in place of its own, and start them all, which resets the sessions once";
+const CANNOT_SHRINK: &str = "a cluster cannot shrink below two nodes, because the last could later \
+    take itself for the whole cluster; to run one alone, stop them all, and start it with a file \
+    of its own and an empty data folder, which resets the sessions once";
 
 impl State {
     /// Whether the order is from a present member, and has not been carried out yet.
@@ -88,6 +94,12 @@ fn check(map: &Map, settings: &Settings, replaces_version: u64) -> Result<(), Re
         return Err(Refusal::Unsafe(
             "there must be at least one node, and no name twice".into(),
         ));
+    }
+    // A lone seat founds a cluster unaided, so its file or disk must never describe a larger one's past.
+    match (map.settings.is_lone(), settings.is_lone()) {
+        (true, false) => return Err(Refusal::Unsafe(CANNOT_GROW.into())),
+        (false, true) => return Err(Refusal::Unsafe(CANNOT_SHRINK.into())),
+        _ => {}
     }
     // Otherwise the others could found a generation of their own, and no lease would be granted.
     let serving = map.in_service().filter(|node| seats.contains(node)).count();

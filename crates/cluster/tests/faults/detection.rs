@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use crate::worker::Health;
 use crate::world::{World, id, ms};
 
 fn is_out(world: &World, node: usize) -> bool {
@@ -139,7 +140,7 @@ fn a_gateway_that_nobody_hears_is_no_evidence() {
 
 #[test]
 fn half_dead_nodes_leave_service_and_return() {
-    type Sickness = fn(&mut crate::worker::Health);
+    type Sickness = fn(&mut Health);
     let cases: [(Sickness, u64); 4] = [
         (|health| health.stuck = true, 1200),
         (|health| health.peer_link_down = true, 150),
@@ -336,5 +337,50 @@ fn a_death_in_a_resting_cluster_is_found_within_280_ms() {
         };
         let victims = kill(&mut world, &[node]);
         time_to_take_out(&mut world, &victims, ms(280));
+    }
+}
+
+/// Each fault lasts just about as long as it takes to be judged. Some runs must end each way.
+#[test]
+fn no_node_says_settled_between_a_repair_and_its_verdict() {
+    type Fault = fn(&mut World, usize, bool);
+    let cases: [(Fault, u64); 4] = [
+        (|world, node, on| world.process(node).paused = on, 100),
+        (
+            |world, node, on| world.process(node).worker.health.stuck = on,
+            980,
+        ),
+        (
+            |world, node, on| world.process(node).worker.health.peer_link_down = on,
+            20,
+        ),
+        (
+            |world, node, on| world.process(node).worker.health.deaf = on,
+            220,
+        ),
+    ];
+    for (case, (fault, shortest)) in cases.into_iter().enumerate() {
+        let mut verdicts = 0;
+        for seed in 0..80 {
+            let mut world = World::running(5, seed);
+            let node = [world.leader(), world.followers()[0]][seed as usize % 2];
+            world.run(ms(100 + seed));
+            fault(&mut world, node, true);
+            world.run(ms(shortest + 2 * seed));
+            fault(&mut world, node, false);
+            let mut promised = false;
+            for _ in 0..500 {
+                world.run(ms(1));
+                let says_so =
+                    |node| world.status(node).settled && world.map(node).in_service().count() == 5;
+                promised |= world.alive().any(says_so);
+                if world.checker.tenures_ended > 0 {
+                    assert!(!promised, "case {case}, seed {seed}");
+                    verdicts += 1;
+                    break;
+                }
+            }
+        }
+        assert!((1..80).contains(&verdicts), "case {case}: {verdicts}");
     }
 }

@@ -225,23 +225,97 @@ fn a_generation_with_no_whole_table_ends() {
     world.settle();
 }
 
-#[test]
-fn a_first_node_that_returns_empty_founds_no_rival() {
-    let mut world = World::new(3, 9);
-    let first_file = settings(0..1, "one");
-    world.file = first_file.clone();
+/// Three nodes, of which the first once ran alone, and the disk that it had then.
+fn once_alone(seed: u64) -> (World, Option<Bytes>) {
+    let mut world = World::new(3, seed);
+    world.file = settings(0..1, "one");
     world.start(0);
     world.settle();
-    for size in [2, 3] {
-        world.file = settings(0..size, "more");
-        world.configure(0, world.file.clone()).unwrap();
-        world.start(size - 1);
+    world.configure(0, settings(0..1, "edited")).unwrap();
+    assert!(matches!(
+        world.configure(0, settings(0..2, "two")),
+        Err(Refusal::Unsafe(_))
+    ));
+    let old_disk = world.machines[0].disk.clone();
+    world.file = settings(0..3, "three");
+    (0..3).for_each(|node| world.start(node));
+    world.settle();
+    assert_eq!(world.map(0).settings.text, "three");
+    world.run(ms(100));
+    (world, old_disk)
+}
+
+#[test]
+fn a_node_that_once_ran_alone_founds_no_rival_with_its_old_file_or_disk() {
+    for file_is_old in [false, true] {
+        let (mut world, old_disk) = once_alone(9);
+        world.kill(0);
+        world.isolate(&[0]);
+        match file_is_old {
+            true => world.file = settings(0..1, "one"),
+            false => world.machines[0].disk = old_disk,
+        }
+        world.start(0);
+        world.run(ms(60_000));
+        world.heal();
+        world.settle();
+        assert_eq!(world.checker.generations.len(), 2);
+    }
+}
+
+#[test]
+fn a_node_that_takes_itself_for_a_cluster_of_one_is_corrected_in_time() {
+    for disk_is_empty in [false, true] {
+        let (mut world, old_disk) = once_alone(9);
+        world.kill(0);
+        world.run(ms(2000));
+        world.file = settings(0..1, "one");
+        world.machines[0].disk = old_disk.filter(|_| !disk_is_empty);
+        world.start(0);
+        world.settle();
+        assert_eq!(world.checker.generations.len(), 2);
+    }
+}
+
+#[test]
+fn a_cluster_of_one_ends_when_it_hears_of_a_larger_one() {
+    let (mut world, old_disk) = once_alone(10);
+    (0..3).for_each(|node| world.kill(node));
+    (world.file, world.machines[0].disk) = (settings(0..1, "one"), old_disk);
+    for _ in 0..3 {
+        world.start(0);
         world.settle();
     }
-    world.kill(0);
-    world.run(ms(2000));
-    (world.file, world.machines[0].disk) = (first_file, None);
-    world.start(0);
+    (1..3).for_each(|node| world.start(node));
     world.settle();
-    assert_eq!(world.checker.generations.len(), 1);
+    assert_eq!(world.map(0).settings.text, "three");
+}
+
+#[test]
+fn two_of_the_first_three_nodes_found_no_rival() {
+    for empty_disks in 0..=2 {
+        let mut world = World::new(16, 12);
+        let first_file = settings(0..3, "three");
+        world.file = first_file.clone();
+        (0..3).for_each(|node| world.start(node));
+        world.settle();
+        world.run(ms(100));
+        let old_disks = [0, 1].map(|node| world.machines[node].disk.clone());
+        for size in [6, 12, 16] {
+            world.file = settings(0..size, "more");
+            world.configure(0, world.file.clone()).unwrap();
+            (world.alive().count()..size).for_each(|node| world.start(node));
+            world.settle();
+        }
+        world.file = first_file;
+        world.isolate(&[0, 1]);
+        for (node, disk) in old_disks.into_iter().enumerate() {
+            world.machines[node].disk = disk.filter(|_| node >= empty_disks);
+            world.start(node);
+        }
+        world.run(ms(40_000));
+        world.heal();
+        world.settle();
+        assert_eq!(world.checker.generations.len(), 1);
+    }
 }

@@ -170,21 +170,21 @@ fn an_operators_drain_outlasts_a_restart() {
 #[test]
 fn a_cluster_grows_and_shrinks_without_losing_a_session() {
     let mut world = World::new(6, 5);
-    world.file = settings(0..1, "one");
-    world.start(0);
+    world.file = settings(0..2, "two");
+    (0..2).for_each(|node| world.start(node));
     world.settle();
     assert!(matches!(
-        world.configure(0, settings(0..3, "three")),
+        world.configure(0, settings(0..5, "five")),
         Err(Refusal::Unsafe(_))
     ));
-    for size in [2, 3, 6] {
+    for size in [3, 6] {
         world.file = settings(0..size, "more");
         world.configure(0, world.file.clone()).unwrap();
         (world.alive().count()..size).for_each(|node| world.start(node));
         world.settle();
         assert_even(&world.map(0));
     }
-    for first in [3, 5] {
+    for first in [3, 4] {
         world.configure(5, settings(first..6, "fewer")).unwrap();
         world.wait("the removal", ms(10_000), |world| {
             world.map(5).nodes.len() == 6 - first
@@ -193,6 +193,10 @@ fn a_cluster_grows_and_shrinks_without_losing_a_session() {
         world.run(ms(2000));
         world.settle();
     }
+    assert!(matches!(
+        world.configure(5, settings(5..6, "one")),
+        Err(Refusal::Unsafe(_))
+    ));
     assert_eq!(
         (world.checker.generations.len(), world.checker.rebirths),
         (1, 0)

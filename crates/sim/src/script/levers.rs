@@ -7,8 +7,7 @@ use tracing::info;
 use super::Script;
 use crate::{
     check::{Verdict, Violation},
-    machine::{Input, Machine, Thread},
-    plan::Plan,
+    machine::{Input, Thread},
     time::{micros, millis, seconds},
     world::Moment,
 };
@@ -75,12 +74,6 @@ impl Script {
 
     /// Now and then, leaves a stopped node's disk empty, old or corrupt.
     pub(super) fn damage_disk(&mut self, node: usize) {
-        // If a disk says that its node is the whole cluster, only a running node can correct it.
-        let Plan {
-            nodes, revisions, ..
-        } = &self.world.plan;
-        let was_alone = revisions.iter().any(|it| it.removed.len() + 1 == *nodes);
-        let may_be_old = !was_alone || self.world.machines.iter().any(Machine::is_running);
         let (disk, dice) = (&mut self.world.machines[node].disk, &mut self.dice);
         let mut bytes = disk.file.as_deref().unwrap_or_default().to_vec();
         let how = match dice.within(0..8) {
@@ -88,7 +81,7 @@ impl Script {
                 disk.file = None;
                 "empty"
             }
-            1 | 2 if may_be_old && !disk.older.is_empty() => {
+            1 | 2 if !disk.older.is_empty() => {
                 disk.file = Some(disk.older[dice.within(0..disk.older.len())].clone());
                 "old"
             }

@@ -28,9 +28,6 @@ const PATIENCE: Duration = seconds(30);
 const LOOK_INTERVAL: Duration = millis(50);
 /// Longer than an UPDATE that is already decided can take to reach a peer, resends included.
 const AT_REST: Duration = millis(1200);
-/// A fault that is repaired may still cost its node the tenure, until its last report has been
-/// judged. Only then is the cluster whole, and bound to survive two more deaths.
-const VERDICT_TIME: Duration = millis(300);
 
 pub(crate) struct Script {
     pub(crate) world: World,
@@ -251,8 +248,6 @@ impl Script {
                 let acked = peer.tcp().is_some_and(|tcp| tcp.all_acked());
                 require!(acked, "P3", "p{number} still waits for an ACK");
             }
-            let mended = world.now > world.checks.health.last_trouble + VERDICT_TIME;
-            require!(mended, "recovery", "a machine or a link is out of order");
             is_settled(world)?;
             let revision = &world.plan.revisions[revision_in_force(world)];
             tables::compare(

@@ -1,7 +1,7 @@
 //! What an operator does: drains, rolling restarts, and changes of policy and of the set of nodes.
 //! None of it may cost a session.
 
-use cluster::{Change, NodeState};
+use cluster::{Change, NodeState, Refusal};
 use tracing::info;
 
 use super::{Script, is_settled, revision_in_force};
@@ -16,6 +16,15 @@ use crate::{
 impl Script {
     /// Submits a change to a healthy cluster, which must confirm it.
     fn order(&mut self, node: usize, change: Change) -> Verdict {
+        self.submit(node, change, Result::is_ok)
+    }
+
+    fn submit(
+        &mut self,
+        node: usize,
+        change: Change,
+        is_right: fn(&Result<(), Refusal>) -> bool,
+    ) -> Verdict {
         if !matches!(change, Change::Configure { .. }) {
             info!("* n{node} submits {change:?}");
         }
@@ -25,7 +34,7 @@ impl Script {
         self.wait_until(|world| {
             let outcome = world.outcomes.get(&key);
             require!(
-                outcome == Some(&Ok(())),
+                outcome.is_some_and(is_right),
                 "recovery",
                 "n{node} answers a change with {outcome:?}"
             );
@@ -138,11 +147,16 @@ impl Script {
         self.start_all()
     }
 
-    /// Removes any number of nodes but all, and then adds them again.
+    /// Removes any number of nodes but all, and then adds them again. To leave only one must be refused.
     pub(super) fn shrink_and_grow(&mut self) -> Verdict {
         let mut removed = self.shuffled_nodes();
         let keeper = removed.remove(0);
         removed.truncate(self.dice.within(1..removed.len() + 1));
+        if removed.len() + 1 == self.world.plan.nodes {
+            let change = self.revise(keeper, |revision| revision.removed.clone_from(&removed));
+            self.submit(keeper, change, |it| matches!(it, Err(Refusal::Unsafe(_))))?;
+            removed.pop();
+        }
         let change = self.revise(keeper, |revision| revision.removed.clone_from(&removed));
         self.order(keeper, change)?;
         let left = self.world.plan.nodes - removed.len();

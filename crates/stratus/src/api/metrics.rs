@@ -69,7 +69,7 @@ fn membership(text: &mut Text, status: &Status, me: NodeId) {
         ("ready", status.ready.into(), "Whether this node votes and serves"),
         ("has_majority", status.has_majority.into(), "Whether it is in touch with a majority"),
         ("leader", (status.leader == Some(me)).into(), "Whether it leads the cluster log"),
-        ("settled", status.settled.into(), "Whether all copies are restored and nothing moves"),
+        ("settled", status.settled.into(), "Whether all copies are restored, nothing moves and no node is in doubt"),
     ]);
 }
 
