@@ -48,7 +48,7 @@ func (p *probe) draft(more string) string {
 
 // group puts the peers in a group of their own, from the cluster's next moment on.
 func (p *probe) group(settings string, peers ...speaker) {
-	p.stratus(0, "config", "apply", p.draft(groupText(settings, peers...)))
+	p.stratus(0, "config", "apply", "--force", p.draft(groupText(settings, peers...)))
 	time.Sleep(200 * time.Millisecond)
 }
 
@@ -65,7 +65,7 @@ func policyAndRollback(p *probe) {
 	before := p.held(to, prefix)
 	file := p.draft(groupText("role = 'client'\nimport = 'raise'\n[policy.raise]\n"+
 		"[[policy.raise.term]]\nname = 'all'\nthen = { local_pref = 300, action = 'accept' }", from.speaker))
-	p.stratus(1, "config", "apply", file, "--confirm-within", "3s")
+	p.stratus(1, "config", "apply", "--force", file, "--confirm-within", "3s")
 	p.holds(to, prefix, before.with(wellKnown, attrLocalPref, u32(300)))
 	fault("kill", 1)
 	p.holds(to, prefix, before)
@@ -77,7 +77,7 @@ func policyAndRollback(p *probe) {
 
 func refusedChange(p *probe) {
 	before := p.stratus(0, "config", "show")
-	out, err := stratus(0, "config", "apply", p.draft("[group.tried]\nrole = 'client'\nhold_time = 2"))
+	out, err := stratus(0, "config", "apply", "--force", p.draft("[group.tried]\nrole = 'client'\nhold_time = 2"))
 	p.check(err != nil && strings.Contains(out, "draft.toml:") && strings.Contains(out, "remedy"), "it said %q", out)
 	_, err = stratus(0, "config", "apply", p.draft("[igp]\ndefault_cost = 1"), "--if-version", "999")
 	p.check(err != nil, "--if-version is ignored")
@@ -129,7 +129,7 @@ func igpCosts(p *probe) {
 	near, far, to, prefix := p.connect(newClient()), p.connect(newClient()), p.connect(newClient()), newPrefix()
 	p.passes(far, to, prefix)
 	p.passes(near, to, prefix)
-	p.stratus(0, "config", "apply", p.draft(fmt.Sprintf("[igp]\ncosts = { %q = 5 }", near.id)))
+	p.stratus(0, "config", "apply", "--force", p.draft(fmt.Sprintf("[igp]\ncosts = { %q = 5 }", near.id)))
 	p.holds(to, prefix, reflect(far.speaker, far.plain(prefix)))
 	p.holds(near, prefix, reflect(far.speaker, far.plain(prefix)))
 	p.holds(far, prefix, nil)
@@ -215,7 +215,7 @@ func inspection(p *probe) {
 func refusesQuestions(p *probe) {
 	fault("partition", 1)
 	time.Sleep(2 * time.Second)
-	for _, command := range [][]string{{"show", "route"}, {"show", "summary"}, {"config", "apply", p.draft("[igp]\ndefault_cost = 77")}} {
+	for _, command := range [][]string{{"show", "route"}, {"show", "summary"}, {"config", "apply", "--force", p.draft("[igp]\ndefault_cost = 77")}} {
 		out, err := stratus(1, command...)
 		p.check(err != nil, "%v said %q", command, out)
 	}

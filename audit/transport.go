@@ -89,7 +89,7 @@ func collisions(p *probe) {
 		listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: sp.address.AsSlice(), Port: 179})
 		p.need(err)
 		defer listener.Close()
-		p.stratus(0, "config", "apply", p.draft(fmt.Sprintf("[[peer]]\naddress = %q\ngroup = 'clients'", sp.address)))
+		p.stratus(0, "config", "apply", "--force", p.draft(fmt.Sprintf("[[peer]]\naddress = %q\ngroup = 'clients'", sp.address)))
 		listener.SetDeadline(time.Now().Add(patience))
 		conn, err := listener.Accept()
 		p.need(err)

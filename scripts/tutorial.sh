@@ -62,11 +62,13 @@ look_at_routes_and_metrics() {
     await '^203.0.113.0/24 .* 100 ' stratus show route --from 198.19.0.2
     await '^No route' stratus show route --to 198.19.0.2
     await '"local_pref":200' stratus show route 203.0.0.0/8 --match within --json
-    stratus dump mrt best.mrt
-    await '198.19.0.2\|65000\|203.0.113.0/24\|\|.*\|200\|.*65000:2' bgpdump -m best.mrt
+    stratus dump mrt all.mrt
+    bgpdump -m all.mrt >all.txt
+    await '198.19.0.2\|65000\|203.0.113.0/24\|\|.*\|200\|.*65000:2' sed -n 1p all.txt
+    await '198.19.0.1\|65000\|203.0.113.0/24\|\|.*\|100\|.*65000:1' sed -n 2p all.txt
     curl -sf 127.0.0.1:7180/metrics >metrics
     promtool check metrics <metrics
-    promtool check rules "$repository/packaging/monitoring/alerts.yml"
+    promtool test rules "$repository/packaging/monitoring/alerts.test.yml"
     local metric
     for metric in $(grep -rho 'stratus_[a-z_]*' "$repository/packaging/monitoring" | sort -u); do
         await "$metric\\b" cat metrics
@@ -86,7 +88,7 @@ bad_changes_are_refused() {
     sed 's/hold_time/holdtime/' stratus.toml >wrong.toml
     refused 'wrong.toml:[0-9]+: unknown key' stratus config apply wrong.toml
     sed 's/local_pref = 200/local_pref = 50/' stratus.toml >risky.toml
-    refused 'now at version' stratus config apply risky.toml --if-version 1
+    refused 'now at version' stratus config apply risky.toml
     refused 'nothing awaits' stratus config confirm
 }
 
@@ -94,21 +96,28 @@ version() {
     stratus config history | awk 'NR == 2 { print $1 }'
 }
 
-# Each pair is made against one version, on two nodes.
+# Each pair is compared with one version, and applied on two nodes.
 of_two_changes_at_once_one_is_refused() {
     local round node before asking
     for round in 1 2 3 4 5; do
         before=$(version) asking=()
         for node in 1 13; do
             { cat stratus.toml; echo "# round $round, node $node"; } >rival$node.toml
-            stratus --api 127.0.0.$node:7180 config apply rival$node.toml --if-version "$before" \
-                >rival$node.txt 2>&1 &
+            stratus config diff rival$node.toml
+        done
+        for node in 1 13; do
+            stratus --api 127.0.0.$node:7180 config apply rival$node.toml >rival$node.txt 2>&1 &
             asking+=($!)
         done
         wait "${asking[@]}" || true
         await 'is in force' cat rival1.txt rival13.txt
         await "now at version $((before + 1))" cat rival1.txt rival13.txt
     done
+    echo "# made before all those" >>stratus.toml
+    refused 'now at version' stratus config apply stratus.toml
+    stratus config diff stratus.toml >unseen
+    await "may lack version $(version)" cat unseen
+    stratus config apply stratus.toml
 }
 
 updates_received() {
@@ -124,20 +133,29 @@ a_change_of_policy_sends_only_what_differs() {
 default = "accept"
 term = [{ match = { prefix = ["192.0.2.0/24"] }, then = { med = 7 } }]
 END
-    stratus config apply export.toml
+    stratus config apply export.toml --force
     sleep 1
     sed -i 's/192.0.2.0/203.0.113.0/' export.toml
     stratus config apply export.toml
     await 'BGP.med: 7' birdc -s bird1.ctl show route protocol stratus all
     await '^203.0.113.0/24 .* 200 +7 ' stratus show route --to 198.19.0.1
     await "^$((updates + 1)) $withdrawals \$" updates_received
-    stratus config apply stratus.toml
+    stratus config apply stratus.toml --force
+}
+
+a_path_is_explained_from_a_peers_place() {
+    sed 's/^import = .*/place = "west"/' stratus.toml >west.toml
+    printf '[igp.place.west]\ndefault_cost = 1\ncosts = { "198.19.0.1" = 9 }\n' >>west.toml
+    stratus config apply west.toml --force
+    await '^best +198.19.0.1' stratus explain 203.0.113.0/24
+    await 'IGP cost +198.19.0.1 .* 9 ' stratus explain 203.0.113.0/24 --to 198.19.0.1
+    stratus config rollback
 }
 
 a_rollback_outlives_the_node_that_promised_it() {
     start n1
     await '3 of 3 nodes up, .*, settled' stratus show cluster
-    stratus --api 127.0.0.11:7180 config apply risky.toml --confirm-within 4s
+    stratus --api 127.0.0.11:7180 config apply risky.toml --force --confirm-within 4s
     kill -KILL "$(cat n1.pid)"
     await '^best +198.19.0.1' stratus explain 203.0.113.0/24
     await 'not confirmed in time' stratus config history
@@ -148,7 +166,7 @@ a_refused_path_is_explained() {
     stratus events --follow >followed &
     local follower=$!
     sed 's/local_pref = 200, action = "accept"/action = "reject"/' stratus.toml >strict.toml
-    stratus config apply strict.toml
+    stratus config apply strict.toml --force
     await 'refused on import.* 198.19.0.2' stratus explain 203.0.113.0/24
     stratus config rollback
     await "version $(version) is in force" cat followed
@@ -163,6 +181,32 @@ an_api_off_loopback_needs_a_token() {
     refused 'need --credentials' stratus --api 127.0.0.11:7181 show cluster
     mkdir reader && cp certs/ca.pem certs/reader.token reader
     refused 'may only read' stratus --api 127.0.0.11:7181 --credentials reader node drain n0
+}
+
+# As docs/deployment.md has it: three rounds of restarts. A drain comes before each.
+certificates_are_replaced() {
+    mkdir fresh && cp stratus.toml fresh
+    stratus init --config fresh/stratus.toml
+    cp -r certs stale
+    cat fresh/certs/ca.pem >>certs/ca.pem
+    restart_each true
+    restart_each 'cp fresh/certs/$node.* certs'
+    cp fresh/certs/* certs
+    restart_each true
+    refused 'TLS' stratus --api 127.0.0.11:7181 --credentials stale show cluster
+    await '198.19.0.1 on n.: session established' stratus events
+}
+
+# It runs a command for each node, and then restarts that one.
+restart_each() {
+    local node
+    for node in n0 n1 n3; do
+        eval "$1"
+        kill "$(cat $node.pid)"
+        wait "$(cat $node.pid)"
+        start $node
+        await '3 of 3 nodes up, .*, settled' stratus show cluster
+    done
 }
 
 grow_to_sixteen_and_back() {
@@ -207,7 +251,7 @@ only_the_named_peer_is_reset() {
 
 a_peer_over_its_limit_is_cut_off() {
     sed 's/^hold_time.*/&\nmax_prefixes = 1/' stratus.toml >limit.toml
-    stratus config apply limit.toml
+    stratus config apply limit.toml --force
     sed -i 's|route 203.0.113.0/24 unreachable;|& route 192.0.2.0/24 unreachable;|' bird2.conf
     birdc -s bird2.ctl configure
     birdc -s bird2.ctl restart stratus
@@ -217,7 +261,7 @@ a_peer_over_its_limit_is_cut_off() {
 
 a_password_is_never_shown() {
     printf '[group.signed]\nrole = "client"\npassword = "hunter2"\n' | cat limit.toml - >secret.toml
-    { stratus config apply secret.toml && stratus config show && stratus config rollback; } >shown
+    { stratus config apply secret.toml --force && stratus config show && stratus config rollback; } >shown
     await 'password = "<hidden>"' cat shown
     refused '^$' grep hunter2 shown ./*.log
 }
@@ -243,9 +287,11 @@ steps=(
     bad_changes_are_refused
     of_two_changes_at_once_one_is_refused
     a_change_of_policy_sends_only_what_differs
+    a_path_is_explained_from_a_peers_place
     a_rollback_outlives_the_node_that_promised_it
     a_refused_path_is_explained
     an_api_off_loopback_needs_a_token
+    certificates_are_replaced
     grow_to_sixteen_and_back
     idle_connections_shut_nobody_out
     sessions_never_fell
@@ -256,6 +302,6 @@ steps=(
     a_minority_says_so
 )
 for step in "${steps[@]}"; do
-    echo "== $step"
+    echo "== $step, at $SECONDS s"
     $step
 done

@@ -50,6 +50,13 @@ groups:
         annotations:
           summary: "Decisions take more than 200 ms through the cluster log"
           runbook: docs/runbook.md#a-slow-log
+      - alert: StratusSlowPropagation
+        expr: histogram_quantile(0.9, sum by (job, le) (rate(stratus_propagation_seconds_bucket[5m]))) > 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "A tenth of the changes take more than a second to be sent on"
+          runbook: docs/runbook.md#slow-propagation
       - alert: StratusUnsendableRoutes
         expr: sum by (job) (increase(stratus_unsendable_routes_total[10m])) > 0
         labels: { severity: info }

@@ -44,6 +44,16 @@ pub(crate) enum Feed {
     /// From a shard's owner, who has a prefix to withdraw: the start of a round.
     Ask(u64),
     Answer(u64),
+    /// Follows routes whose way is being timed.
+    Probe {
+        number: u64,
+        shard: ShardId,
+    },
+    /// The log has what came of them up to `index`, if anything did.
+    Probed {
+        number: u64,
+        index: Option<rib::Index>,
+    },
 }
 
 pub(crate) struct Feeder {
@@ -52,6 +62,7 @@ pub(crate) struct Feeder {
     writers: Vec<(NodeId, RouteWriter)>,
     /// Which of them each shard's changes go to.
     writer_of_shard: Vec<Option<usize>>,
+    last_pushed: Option<ShardId>,
 }
 
 impl Feeder {
@@ -60,6 +71,7 @@ impl Feeder {
             mesh: Mesh::new(me, ACK_DELAY),
             writers: Vec::new(),
             writer_of_shard: vec![None; rib::SHARDS],
+            last_pushed: None,
         }
     }
 
@@ -87,6 +99,7 @@ impl Feeder {
 
     /// Adds a change, with its attributes unless it is a withdrawal. `send_routes` must follow.
     pub(crate) fn push(&mut self, shard: ShardId, nlri: Nlri, attrs: Option<&[u8]>) {
+        self.last_pushed = Some(shard);
         // A shard without an owner in service will be read by its next one.
         if let Some(at) = self.writer_of_shard[usize::from(shard.0)] {
             let (_, writer) = &mut self.writers[at];
@@ -97,8 +110,8 @@ impl Feeder {
         }
     }
 
-    /// Sends the changes that were pushed, as those of `session`.
-    pub(crate) fn send_routes(&mut self, slot: SlotId, session: SessionId) {
+    /// Sends the changes that were pushed, as those of `session`. Returns the shard of the last.
+    pub(crate) fn send_routes(&mut self, slot: SlotId, session: SessionId) -> Option<ShardId> {
         for (node, writer) in self.writers.iter_mut().filter(|(_, w)| !w.is_empty()) {
             let routes = writer.take();
             self.mesh.send(
@@ -110,6 +123,7 @@ impl Feeder {
                 },
             );
         }
+        self.last_pushed.take()
     }
 
     pub(crate) fn send(&mut self, to: NodeId, message: &Feed) {

@@ -9,6 +9,7 @@ use crate::decider::Decider;
 use crate::door::Door;
 use crate::export::Exports;
 use crate::feed::Feed;
+use crate::inspect::{Headway, Stopwatch};
 use crate::mesh::{self, Delivery};
 use crate::slot::{Slots, earliest};
 use crate::view::{self, View};
@@ -79,6 +80,7 @@ impl Pipeline {
         }
         if view.tenure() != old.tenure() {
             self.decider = Decider::new(view);
+            self.slots.stopwatch = Stopwatch::default();
         }
         if view.map.settings_version != old.map.settings_version {
             self.decider.shards.set_config(view.config.clone());
@@ -101,13 +103,8 @@ impl Pipeline {
         self.receive_feed(ends, now);
         let mut more = self.slots.feed(&mut ends.feeder, view, now);
 
-        let applied = ends.decisions.step(view, now);
-        self.decider.handle_applied(applied);
+        let mut deadline = self.decide(ends, now);
         let table = &ends.decisions.table;
-        let mut deadline =
-            self.decider
-                .step(table, &mut ends.feeder, view, &mut ends.requests, now);
-        (ends.diary).note_proposals(applied, self.decider.in_flight, now);
         deadline = earliest(
             deadline,
             self.exports.step(&mut self.slots, table, &view.config, now),
@@ -124,6 +121,7 @@ impl Pipeline {
             deadline = earliest(deadline, self.slots.transmit(&mut self.door, view, now));
             deadline = earliest(deadline, self.door.deadline());
         }
+        self.slots.time(&mut ends.diary, now);
 
         more |= self.slots.tidy() | ends.decisions.table.tidy() | ends.decisions.is_behind();
         for mesh in [&mut ends.links.mesh, &mut ends.feeder.mesh] {
@@ -135,6 +133,24 @@ impl Pipeline {
         } else {
             deadline.map_or(self.next_tick, |at| at.min(self.next_tick))
         }
+    }
+
+    /// Applies the log's decisions, and makes new ones.
+    fn decide(&mut self, ends: &mut Ends, now: Instant) -> Option<Instant> {
+        let (view, decider) = (&self.view, &mut self.decider);
+        let returned = ends.decisions.step(view, now);
+        decider.handle_applied(returned);
+        let (table, feeder) = (&ends.decisions.table, &mut ends.feeder);
+        let (backlog, in_flight) = (decider.shards.backlog(), decider.in_flight);
+        let deadline = decider.step(table, feeder, view, &mut ends.requests, now);
+        let headway = Headway {
+            returned,
+            decided: backlog.saturating_sub(decider.shards.backlog()),
+            proposed: decider.in_flight > in_flight,
+        };
+        (self.slots.stopwatch).answer(&headway, decider, table, feeder, view);
+        ends.diary.note_proposals(returned, decider.in_flight, now);
+        deadline
     }
 
     fn receive_feed(&mut self, ends: &mut Ends, now: Instant) {
@@ -175,6 +191,10 @@ impl Pipeline {
             }
             Feed::Ask(round) => self.slots.handle_ask(from, round),
             Feed::Answer(round) => self.decider.handle_answer(from, round),
+            Feed::Probe { number, shard } => {
+                (self.slots.stopwatch).handle_probe(from, number, shard, &self.decider);
+            }
+            Feed::Probed { number, index } => self.slots.stopwatch.handle_probed(number, index),
             Feed::Sources { .. }
             | Feed::Routes { .. }
             | Feed::Read { .. }

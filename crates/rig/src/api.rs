@@ -49,7 +49,7 @@ impl Rig {
     /// Replaces the configuration, and returns once the cluster has confirmed that.
     pub fn apply_configuration(&self, text: &str) -> Result<()> {
         let node = *self.running().first().context("no node is running")?;
-        let proposal = serde_json::json!({ "source": { "text": text } }).to_string();
+        let proposal = serde_json::json!({ "source": { "text": text }, "force": true }).to_string();
         send(self.namespace_of(node), "POST", "/v1/config", &proposal).map(drop)
     }
 }

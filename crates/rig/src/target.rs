@@ -119,7 +119,7 @@ impl Program {
         let file = self.config.with_file_name("changed.toml");
         fs::write(&file, speaker.for_stratus() + &self.cluster_sections)?;
         let mut command = stratus()?;
-        command.args(["config", "apply"]).arg(file);
+        command.args(["config", "apply", "--force"]).arg(file);
         Ok(command)
     }
 

@@ -72,11 +72,8 @@ impl Handle {
         within(CHANGE_TIMEOUT, answer).await
     }
 
-    /// Has [`crate::api::answer`] run on `node`, which may be this one.
+    /// Puts a question to another node's API.
     pub(crate) async fn ask(&self, node: NodeId, question: Bytes) -> Result<Bytes, NoAnswer> {
-        if node == NodeId::of(&self.name) {
-            return Ok(crate::api::answer(self, question).await);
-        }
         let (reply, answer) = oneshot::channel();
         self.admin.send(admin::Letter::Ask(node, question, reply));
         within(ANSWER_TIMEOUT, answer).await

@@ -4,8 +4,10 @@
 const POINTS = 120;
 const LISTED_PEERS = 200;
 const NEWS_MS = 15000;
-// The buckets of `commit_time`, as the API describes them.
-const BUCKETS_MS = [0.5, 1, 2, 5, 10, 20, 50, 100, 200, 500, 1000, 2000, Infinity];
+// Each node times at most 50 packets a second, and a percentile needs some hundreds.
+const PERCENTILE_MS = 5000;
+// The buckets of `propagation_time`, as the API describes them.
+const BUCKETS_MS = [0.5, 1, 2, 3, 5, 7, 10, 15, 20, 30, 50, 70, 100, 150, 200, 300, 500, 1000, 2000, 5000, Infinity];
 
 const byId = (id) => document.getElementById(id);
 const number = (value) => value?.toLocaleString("en") ?? "–";
@@ -28,8 +30,9 @@ async function ask(path) {
   const response = await fetch(url, { signal: AbortSignal.timeout(5000) }).catch(() => {
     throw new Error("This node does not answer. Every other node serves the same page.");
   });
-  if (!response.ok) throw new Error((await response.json()).error);
-  return response;
+  if (response.ok) return response;
+  const isJson = response.headers.get("content-type") === "application/json";
+  throw new Error(isJson ? (await response.json()).error : await response.text());
 }
 
 function bytesPerSecond(rate) {
@@ -55,9 +58,9 @@ function rises(before, after, pick) {
   });
 }
 
-function commitP99(before, after) {
-  const counts = BUCKETS_MS.map((_, at) => sum(rises(before, after, (c) => c.commit_time.counts[at])));
-  let left = sum(counts) * 0.99;
+function percentile(share, before, after) {
+  const counts = BUCKETS_MS.map((_, at) => sum(rises(before, after, (c) => c.propagation_time.counts[at])));
+  let left = sum(counts) * share;
   return left ? BUCKETS_MS[counts.findIndex((count) => (left -= count) <= 0)] : 0;
 }
 
@@ -69,7 +72,9 @@ function sample(summary) {
   now.sent = rate((counters) => counters.sent_bytes);
   // A node that does not answer has not lost its sessions; we only cannot count them.
   if (now.silent_nodes.length) Object.assign(now, { sessions: before.sessions, paths: before.paths });
-  now.commit = commitP99(before, now);
+  const lately = samples.find((each) => now.time - each.time < PERCENTILE_MS) ?? before;
+  now.median = percentile(0.5, lately, now);
+  now.p99 = percentile(0.99, lately, now);
   now.lag = Math.max(0, ...now.nodes.map((node) => node.stats?.longest_lag_s ?? 0));
   if (samples.push(now) > POINTS) samples.shift();
 }
@@ -86,13 +91,16 @@ function sparkline(values) {
   return chart;
 }
 
+const bucket = (ms) => (!ms ? "idle" : ms > 5000 ? "> 5 s" : `≤ ${ms} ms`);
+
 const FIGURES = [
   ["Sessions", "sessions", number],
   ["Prefixes", "prefixes", number],
   ["Paths", "paths", number],
   ["From peers", "received", bytesPerSecond],
   ["To peers", "sent", bytesPerSecond],
-  ["Log commit, p99", "commit", (ms) => (!ms ? "idle" : ms > 2000 ? "> 2 s" : `≤ ${ms} ms`)],
+  ["Propagation, median", "median", bucket],
+  ["Propagation, p99", "p99", bucket],
   ["Slowest peer's lag", "lag", (seconds) => `${seconds.toFixed(1)} s`],
 ];
 
@@ -191,9 +199,10 @@ async function explain() {
   const prefix = byId("prefix").value.trim();
   history.replaceState(null, "", `#${prefix}`);
   try {
-    const answer = await (await ask(`v1/explain?${new URLSearchParams({ prefix })}`)).json();
+    const to = byId("viewer").value.trim();
+    const answer = await (await ask(`v1/explain?${new URLSearchParams(to ? { prefix, to } : { prefix })}`)).json();
     byId("verdict").textContent = answer.paths.length
-      ? `${answer.prefix}, decided by ${answer.decided_by}`
+      ? `${answer.prefix}${answer.to ? ` from the place of ${answer.to}` : ""}, decided by ${answer.decided_by}`
       : `No peer has announced ${answer.prefix}.`;
     const headings = ["Result", "From", "Next hop", "Pref", "MED", "IGP", "Path and communities"];
     fill("paths", headings, answer.paths.map(({ lost_at, igp_cost, route }) => [

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use rib::{Index, Table};
 
-use super::reports::{BUCKETS_S, Counters, RecentEvents, SessionEvent};
+use super::reports::{Counters, RecentEvents, SessionEvent};
 use crate::journal::{Life, Phase, Record};
 use crate::session::Session;
 
@@ -19,11 +19,11 @@ const MARKS: usize = 6000;
 
 #[derive(Default)]
 pub(crate) struct Diary {
-    pub(super) counters: Counters,
+    pub(crate) counters: Counters,
     pub(super) last_errors: BTreeMap<IpAddr, String>,
     /// The time since 1970 at one instant.
     pub(super) wall_clock: Option<(Duration, Instant)>,
-    events: VecDeque<(Instant, IpAddr, String)>,
+    events: VecDeque<(Instant, SessionEvent)>,
     event_count: u64,
     /// When the table's newest change was which. They turn a cursor into a lag.
     marks: VecDeque<(Index, Instant)>,
@@ -66,7 +66,8 @@ impl Diary {
                 let was_up = session.replica.phase.routing().is_some();
                 self.counters.sessions_ended += u64::from(was_up && !session.disconnected);
                 let outcome = if was_up { "ended" } else { "not established" };
-                self.note(peer, format!("session {outcome}: {reason}"), now);
+                let event = self.note(peer, format!("session {outcome}: {reason}"), now);
+                event.error = Some(reason.clone());
                 if self.last_errors.len() >= LAST_ERRORS {
                     self.last_errors.pop_last();
                 }
@@ -80,6 +81,8 @@ impl Diary {
     pub(crate) fn note_takeover(&mut self, session: &mut Session, now: Instant) {
         if session.replica.phase.established().is_some() {
             self.counters.sessions_taken_over += 1;
+            // Other owners may have seen a later one.
+            self.last_errors.remove(&session.address());
             self.note(session.address(), "session moved here".to_owned(), now);
             let mut life = session.replica.life;
             life.moves = life.moves.saturating_add(1);
@@ -91,9 +94,7 @@ impl Diary {
     pub(crate) fn note_proposals(&mut self, returned: usize, in_flight: usize, now: Instant) {
         let histogram = &mut self.counters.commit_time;
         for proposed in self.proposals.drain(..returned.min(self.proposals.len())) {
-            let took_s = now.saturating_duration_since(proposed).as_secs_f64();
-            histogram.counts[BUCKETS_S.partition_point(|&bound| bound < took_s)] += 1;
-            histogram.sum_s += took_s;
+            histogram.add(now.saturating_duration_since(proposed));
         }
         self.proposals.resize(in_flight, now);
     }
@@ -109,23 +110,25 @@ impl Diary {
         }
     }
 
-    fn note(&mut self, peer: IpAddr, text: String, now: Instant) {
+    fn note(&mut self, peer: IpAddr, text: String, now: Instant) -> &mut SessionEvent {
         self.event_count += 1;
-        push(&mut self.events, (now, peer, text), EVENTS);
+        let event = SessionEvent {
+            age_ms: 0,
+            peer,
+            text,
+            error: None,
+        };
+        push(&mut self.events, (now, event), EVENTS);
+        &mut self.events.back_mut().expect("one was just added").1
     }
 
     pub(super) fn events_after(&self, after: u64, now: Instant) -> RecentEvents {
-        // A number from the future was given out by an earlier process.
-        let unread = self.event_count.checked_sub(after).unwrap_or(u64::MAX);
+        let unread = self.event_count.saturating_sub(after);
         let read = (self.events.len() as u64).saturating_sub(unread) as usize;
-        let events = self
-            .events
-            .range(read..)
-            .map(|(at, peer, text)| SessionEvent {
-                age_ms: now.saturating_duration_since(*at).as_millis() as u64,
-                peer: *peer,
-                text: text.clone(),
-            });
+        let events = self.events.range(read..).map(|(at, event)| SessionEvent {
+            age_ms: now.saturating_duration_since(*at).as_millis() as u64,
+            ..event.clone()
+        });
         RecentEvents {
             last: self.event_count,
             events: events.collect(),

@@ -5,6 +5,7 @@
 
 mod diary;
 mod reports;
+mod stopwatch;
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
@@ -12,16 +13,20 @@ use std::time::{Duration, Instant};
 
 use bgp::{Notification, Prefix};
 use bytes::Bytes;
-use rib::{RouteWriter, ShardId, Table};
+use config::PlaceId;
+use rib::{RouteWriter, ShardId, Shards, Table};
 
 use crate::journal::Phase;
 use crate::session::Session;
 use crate::worker::Worker;
 pub(crate) use diary::Diary;
 pub use reports::*;
+pub(crate) use stopwatch::{Headway, Stopwatch};
 
 /// A full table's shard takes too long to copy in one go.
 pub const PARTS: u32 = 4;
+/// All its paths take several times as long as its decisions.
+pub const PATH_PARTS: u32 = 16;
 
 impl Worker {
     /// Tells the worker the time since 1970. It only dates sessions; nothing else depends on it.
@@ -115,7 +120,7 @@ impl Worker {
     /// still copying its table.
     pub fn decisions(&self, shard: ShardId, part: u32) -> Option<Vec<(Prefix, Vec<u8>)>> {
         let all = self.whole_table()?.shard(shard);
-        let in_part = all.filter(|(prefix, _)| prefix.bits().count_ones() % PARTS == part);
+        let in_part = all.filter(|(prefix, _)| part_of(*prefix, PARTS) == part);
         let copies = in_part.map(|(prefix, made)| (prefix, made.bytes().to_vec()));
         Some(copies.collect())
     }
@@ -143,16 +148,23 @@ impl Worker {
         self.routing().filter_map(offer).collect()
     }
 
-    /// Every accepted path to `prefix`, the best first, if this node decides its shard.
-    pub fn explain(&self, prefix: Prefix) -> Option<Vec<Fate>> {
+    fn deciding(&self, shard: ShardId) -> Option<&Shards> {
         let decider = &self.pipeline.as_ref()?.decider;
-        decider.is_deciding(rib::shard_of(prefix)).then_some(())?;
-        let fates = decider.shards.explain(prefix).into_iter().map(|path| Fate {
-            route: RawRoute::new(prefix, path.source.address, &path.attrs),
-            igp_cost: path.igp_cost,
-            lost_at: path.lost_at,
-        });
-        Some(fates.collect())
+        decider.is_deciding(shard).then_some(&decider.shards)
+    }
+
+    /// Every accepted path to `prefix`, the best from `place` first, if this node decides its shard.
+    pub fn explain(&self, prefix: Prefix, place: PlaceId) -> Option<Vec<Fate>> {
+        Some(fates(self.deciding(rib::shard_of(prefix))?, prefix, place).collect())
+    }
+
+    /// That for each prefix in one of a shard's [`PATH_PARTS`], from the reflector's own place.
+    pub fn paths(&self, shard: ShardId, part: u32) -> Option<Vec<Fate>> {
+        let shards = self.deciding(shard)?;
+        let prefixes = self.whole_table()?.shard(shard).map(|(prefix, _)| prefix);
+        let in_part = prefixes.filter(|&prefix| part_of(prefix, PATH_PARTS) == part);
+        let all = in_part.flat_map(|prefix| fates(shards, prefix, PlaceId::OWN));
+        Some(all.collect())
     }
 
     /// What has happened to sessions here since the event numbered `after`.
@@ -179,6 +191,27 @@ impl Worker {
 pub fn covering(prefix: Prefix) -> impl Iterator<Item = Prefix> {
     let lengths = (0..=prefix.len()).rev();
     lengths.filter_map(move |length| Prefix::new(prefix.address(), length))
+}
+
+fn part_of(prefix: Prefix, parts: u32) -> u32 {
+    // The remainder by a prime depends on every bit of the address.
+    ((prefix.bits() >> 64) as u64 % 65_521) as u32 % parts
+}
+
+fn fates(shards: &Shards, prefix: Prefix, place: PlaceId) -> impl Iterator<Item = Fate> {
+    shards
+        .explain(prefix, place)
+        .into_iter()
+        .map(move |path| Fate {
+            route: RawRoute {
+                prefix,
+                from: path.source.address,
+                attrs: path.attrs,
+            },
+            path_id: path.path_id,
+            igp_cost: path.igp_cost,
+            lost_at: path.lost_at,
+        })
 }
 
 fn is_established(session: &Session) -> bool {

@@ -1,14 +1,16 @@
 //! Plain copies of a worker's state, which can leave its thread and its node.
 
 use std::net::{IpAddr, Ipv4Addr};
+use std::time::Duration;
 
 use bgp::{Dialect, Prefix};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 /// The upper bounds of [`Histogram::counts`], but for the last, which has none.
-pub const BUCKETS_S: [f64; 12] = [
-    0.0005, 0.001, 0.002, 0.005, 0.01, 0.02, 0.05, 0.1, 0.2, 0.5, 1.0, 2.0,
+pub const BUCKETS_S: [f64; 20] = [
+    0.0005, 0.001, 0.002, 0.003, 0.005, 0.007, 0.01, 0.015, 0.02, 0.03, 0.05, 0.07, 0.1, 0.15, 0.2,
+    0.3, 0.5, 1.0, 2.0, 5.0,
 ];
 
 /// One node's sizes and counters.
@@ -57,15 +59,26 @@ pub struct Counters {
     pub low_ttls: u64,
     /// For each batch of decisions, the time from proposing it to having it back from the log.
     pub commit_time: Histogram,
+    /// For a sample of the input, the time from its packet until a peer was sent the result.
+    pub propagation_time: Histogram,
 }
 
-/// Times, counted in buckets that end at 0.5, 1, 2, 5 ... 2,000 ms, and one for the rest.
+/// Times, counted in buckets that end at 0.5, 1, 2, 3, 5, 7, 10, 15, 20, 30, 50, 70, 100, 150, 200,
+/// 300, 500, 1,000, 2,000 and 5,000 ms, and one for the rest.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, JsonSchema)]
 pub struct Histogram {
     /// How many fell into each bucket.
     pub counts: [u64; BUCKETS_S.len() + 1],
     /// Their sum.
     pub sum_s: f64,
+}
+
+impl Histogram {
+    pub(super) fn add(&mut self, time: Duration) {
+        let time_s = time.as_secs_f64();
+        self.counts[BUCKETS_S.partition_point(|&bound| bound < time_s)] += 1;
+        self.sum_s += time_s;
+    }
 }
 
 /// A peer, as its owner sees it.
@@ -152,6 +165,8 @@ impl RawRoute {
 pub struct Fate {
     /// The path, after import.
     pub route: RawRoute,
+    /// The id that the peer gave it with ADD-PATH, or 0.
+    pub path_id: u32,
     /// The cost of its next hop.
     pub igp_cost: u32,
     /// The best path has none.
@@ -159,7 +174,7 @@ pub struct Fate {
 }
 
 /// Some of a worker's events, the oldest first.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct RecentEvents {
     /// The number of the newest, for asking again.
     pub last: u64,
@@ -168,7 +183,7 @@ pub struct RecentEvents {
 }
 
 /// A session began, moved or ended.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct SessionEvent {
     /// How long ago.
     pub age_ms: u64,
@@ -176,4 +191,6 @@ pub struct SessionEvent {
     pub peer: IpAddr,
     /// What happened.
     pub text: String,
+    /// Why the session ended, if it did.
+    pub error: Option<String>,
 }

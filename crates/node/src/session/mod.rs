@@ -220,6 +220,10 @@ impl Session {
         self.propose(Record::Life(life));
     }
 
+    pub(crate) fn parsed_bytes(&self) -> u64 {
+        self.replica.parsed
+    }
+
     pub(crate) fn received_bytes(&self) -> u64 {
         self.received
     }

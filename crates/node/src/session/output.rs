@@ -46,6 +46,10 @@ impl Session {
         self.propose(Record::Output { pieces, cursor });
     }
 
+    pub(crate) fn written_bytes(&self) -> u64 {
+        self.written
+    }
+
     /// What has been written and not yet sent.
     pub(crate) fn backlog_bytes(&self) -> u64 {
         self.written - self.replica.written + self.tcp.unsent()

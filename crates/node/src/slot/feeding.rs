@@ -12,6 +12,7 @@ use rib::RouteWriter;
 use super::collision;
 use super::owner::Owner;
 use crate::feed::{Feed, Feeder};
+use crate::inspect::Stopwatch;
 use crate::session::Session;
 use crate::view::View;
 
@@ -27,6 +28,7 @@ pub(super) struct Turn<'a> {
     pub(super) view: &'a View,
     pub(super) feeder: &'a mut Feeder,
     pub(super) decoder: &'a mut Decoder,
+    pub(super) stopwatch: &'a mut Stopwatch,
     /// What each session may do, in units of about one prefix.
     pub(super) share: usize,
     /// How many sessions used all their share.
@@ -82,7 +84,8 @@ impl Owner {
             let was_established = session.phase.routing().is_some();
             let feeder = (self.stage == Stage::Serving).then_some(&mut *turn.feeder);
             let reading = session.read(turn.decoder, feeder, turn.share, turn.now);
-            turn.feeder.send_routes(slot, session.replica.source());
+            let fed = turn.feeder.send_routes(slot, session.replica.source());
+            turn.stopwatch.note_parsed(session, fed);
             turn.count(reading.work);
             if !was_established && session.phase.routing().is_some() {
                 self.succeed(at);

@@ -23,17 +23,19 @@ mod tests;
 mod transmit;
 
 use std::collections::{BTreeMap, VecDeque};
+use std::net::IpAddr;
 use std::time::Instant;
 
 use bgp::Decoder;
 use cluster::{Index, Request, SlotId, slot_of};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
-use rib::{Cursor, ShardId, Table};
+use rib::{Cursor, SessionId, ShardId, Table};
 use wire::Inbound;
 
 use crate::door::Door;
 use crate::feed::Feeder;
+use crate::inspect::{Diary, Stopwatch};
 use crate::journal::Links;
 use crate::refusals::Refusals;
 use crate::session::{Replica, Session};
@@ -69,6 +71,7 @@ pub(crate) struct Slots {
     bulk_turn: usize,
     unparsed_bytes: u64,
     pub(crate) refusals: Refusals,
+    pub(crate) stopwatch: Stopwatch,
 }
 
 impl Slots {
@@ -85,11 +88,17 @@ impl Slots {
             bulk_turn: 0,
             unparsed_bytes: 0,
             refusals: Refusals::default(),
+            stopwatch: Stopwatch::default(),
         }
     }
 
     pub(crate) fn sessions(&self) -> impl Iterator<Item = &Session> {
         self.owned.values().flat_map(|owner| &owner.sessions)
+    }
+
+    pub(crate) fn session(&self, peer: IpAddr, id: SessionId) -> Option<&Session> {
+        let mut sessions = self.owned.get(&slot_of(peer))?.sessions.iter();
+        sessions.find(|session| session.replica.id == id)
     }
 
     pub(crate) fn sessions_mut(&mut self) -> impl Iterator<Item = &mut Session> {
@@ -175,7 +184,14 @@ impl Slots {
             Inbound::Tcp(packet) => {
                 let peer = packet.segment.src.ip();
                 if let Some(owner) = self.owned.get_mut(&slot_of(peer))
-                    && let Err(why) = owner.handle_packet(&packet, view, mtu, &mut self.rng, now)
+                    && let Err(why) = owner.handle_packet(
+                        &packet,
+                        view,
+                        mtu,
+                        &mut self.rng,
+                        &mut self.stopwatch,
+                        now,
+                    )
                 {
                     self.refusals.count(why, peer, now);
                 }
@@ -255,6 +271,7 @@ impl Slots {
             view,
             feeder,
             decoder: &mut self.decoder,
+            stopwatch: &mut self.stopwatch,
             share: LEAST_SHARE.max(PARSE_WORK / self.busy_sessions.max(1)),
             busy: 0,
             read_budget: READ_BYTES,
@@ -272,6 +289,7 @@ impl Slots {
         }
         self.busy_sessions = turn.busy;
         let more = turn.busy > 0 || turn.read_budget == 0;
+        self.stopwatch.probe(feeder, view);
         self.answer_rounds(feeder);
         self.checkpoint(feeder, now);
         more
@@ -312,6 +330,13 @@ impl Slots {
             owner.seal(links, view, &mut self.rng, now);
             owner.catch_up(links, view, requests);
         }
+    }
+
+    /// Ends the timing of samples whose result has been sent.
+    pub(crate) fn time(&mut self, diary: &mut Diary, now: Instant) {
+        let mut stopwatch = std::mem::take(&mut self.stopwatch);
+        stopwatch.watch(self, &mut diary.counters.propagation_time, now);
+        self.stopwatch = stopwatch;
     }
 
     /// The work that nobody waits for. Returns whether more is left.

@@ -15,7 +15,7 @@ use super::catch_up::CatchUp;
 use super::copy::{Copy, Duty};
 use super::feeding::Stage;
 use crate::door::{Door, password};
-use crate::inspect::Diary;
+use crate::inspect::{Diary, Stopwatch};
 use crate::journal::{Followers, Journal, Links, Record};
 use crate::refusals::{self, Refusal};
 use crate::session::{BGP_PORT, Handshakes, Session};
@@ -115,13 +115,18 @@ impl Owner {
         view: &View,
         mtu: u16,
         rng: &mut StdRng,
+        stopwatch: &mut Stopwatch,
         now: Instant,
     ) -> Result<(), Refusal> {
         let segment = &packet.segment;
         if let Some(session) = self.session(segment.dst, segment.src) {
             refusals::check(packet, session.peer.as_ref(), session.password())?;
             session.tcp.handle_segment(segment, now);
+            let had = session.received_bytes();
             session.take_tcp_events();
+            if session.received_bytes() > had {
+                stopwatch.note_input(session, had, now);
+            }
             return Ok(());
         }
         let peer = view.config.peer(segment.src.ip());

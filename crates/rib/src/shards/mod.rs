@@ -14,9 +14,9 @@ mod tests;
 
 use std::{collections::VecDeque, sync::Arc};
 
-use bgp::{Nlri, Prefix};
+use bgp::{AttrView, Nlri, Prefix};
 use bytes::Bytes;
-use config::Config;
+use config::{Config, PlaceId};
 use serde::{Deserialize, Serialize};
 
 use self::{
@@ -174,6 +174,11 @@ impl Shards {
         })
     }
 
+    /// How many changed prefixes wait to be decided.
+    pub fn backlog(&self) -> usize {
+        self.agenda.changed.len()
+    }
+
     /// Whether [`Shards::decide`] has anything to do.
     pub fn has_work(&self) -> bool {
         !self.agenda.changed.is_empty()
@@ -260,17 +265,27 @@ impl Shards {
         self.agenda.finish_round();
     }
 
-    /// Every accepted path to a prefix: the best first, then the others from the last to lose.
-    pub fn explain(&self, prefix: Prefix) -> Vec<Explained> {
+    /// Every accepted path to a prefix, as weighed from `place`: the best first, then the others
+    /// from the last to lose.
+    pub fn explain(&self, prefix: Prefix, place: PlaceId) -> Vec<Explained> {
+        let mut named = self.config.places.iter().skip(1);
+        let elsewhere = named.find(|named| named.id == place);
         let held = self.shards[shard_of(prefix).place()].as_ref();
         let paths = held.map_or(&[][..], |held| held.paths(prefix));
         let live = paths
             .iter()
             .enumerate()
             .filter(|(_, path)| !self.store.has_ended(path.source));
-        let mut running = live
-            .map(|(place, path)| self.store.contender(place, path))
-            .collect();
+        let contender = |(at, path)| {
+            let mut contender = self.store.contender(at, path);
+            if let Some(place) = elsewhere
+                && let Ok(attrs) = AttrView::new(self.store.path(path).attrs)
+            {
+                contender.ties.igp_cost = place.igp.cost(attrs.next_hop());
+            }
+            contender
+        };
+        let mut running = live.map(contender).collect();
         let mut fates = Vec::new();
         best::eliminate(&mut running, |loser, step| fates.push((*loser, Some(step))));
         fates.extend(running.into_iter().map(|winner| (winner, None)));

@@ -1,35 +1,29 @@
 //! What has happened lately, to nodes and to sessions.
 //!
 //! Every node sees the map, so each works out the cluster's events for itself by watching it.
-//! Sessions' events stay with the workers that saw them until somebody asks. They come with their
-//! age, not a time, so that the nodes' clocks need not agree.
+//! A session's events are seen by its owner alone, which passes them on to all. An idle cluster
+//! sends nothing.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::{Query, State};
 use axum::response::Response;
 use cluster::{Map, NodeId};
-use futures_util::{StreamExt, stream};
-use node::inspect::RecentEvents;
+use futures_util::{StreamExt, future::join_all, stream};
+use node::inspect::SessionEvent;
 use tokio::time::sleep;
 
+use super::chronicle::{Record, Report};
 use super::model::{Event, EventQuery};
 use super::questions::Question;
 use super::routes::{json_lines, streamed};
 use super::{Api, Failure, WATCH_INTERVAL, lock, name_of, unix_time};
 
-/// How many of the cluster's events are kept, and how many of the sessions' are listed at first.
+/// How many of the sessions' events are listed at first.
 const RECENT: usize = 100;
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(250);
-
-/// The cluster's events, as this node saw them.
-#[derive(Default)]
-pub(super) struct Log {
-    events: VecDeque<Event>,
-    count: usize,
-}
 
 /// What events are made from. There is none without a majority.
 struct Sight {
@@ -40,7 +34,7 @@ struct Sight {
 
 pub(super) async fn watch(api: Api) {
     let mut before: Option<Sight> = None;
-    let mut in_touch = false;
+    let (mut in_touch, mut serving) = (false, None);
     loop {
         sleep(WATCH_INTERVAL).await;
         let now = api.view().await.ok().map(|view| Sight {
@@ -58,19 +52,22 @@ pub(super) async fn watch(api: Api) {
         if let (Some(before), Some(now)) = (&before, &now) {
             news.extend(differences(before, now));
         }
+        let tenure = now.as_ref().and_then(|now| now.map.tenure(NodeId::of(me)));
+        if std::mem::replace(&mut serving, tenure) != tenure
+            && let Some(now) = &now
+        {
+            tokio::spawn(catch_up(api.clone(), now.map.clone()));
+        }
         before = now.or(before);
-        let mut log = lock(&api.events);
         for text in news {
-            log.count += 1;
-            log.events.push_back(Event {
-                time_ms: unix_time().as_millis() as u64,
+            let event = Event {
+                time_ms: now_ms(),
                 node: me.to_string(),
                 peer: None,
                 text,
-            });
+            };
+            lock(&api.events).add(Record::new(event, None));
         }
-        let surplus = log.events.len().saturating_sub(RECENT);
-        log.events.drain(..surplus);
     }
 }
 
@@ -111,43 +108,51 @@ fn differences(before: &Sight, now: &Sight) -> Vec<String> {
     news
 }
 
-/// How far one listener has read.
-#[derive(Default)]
-struct Position {
-    cluster: usize,
-    sessions: BTreeMap<NodeId, u64>,
+/// Tells every node what happens to this one's sessions, so that it outlives this one.
+pub(super) async fn spread(api: Api) {
+    let mut told = 0;
+    loop {
+        sleep(FOLLOW_INTERVAL).await;
+        let recent = api.handle.on_worker(move |w, now| w.events(told, now));
+        let Some(recent) = recent.await.ok().filter(|recent| recent.last != told) else {
+            continue;
+        };
+        let now_ms = now_ms();
+        let Ok(view) = api.view().await else { continue };
+        told = recent.last;
+        let record = |seen: SessionEvent| {
+            let event = Event {
+                time_ms: now_ms.saturating_sub(seen.age_ms),
+                node: api.handle.name.to_string(),
+                peer: Some(seen.peer),
+                text: seen.text,
+            };
+            Record::new(event, seen.error)
+        };
+        let records = recent.events.into_iter().map(record).collect();
+        let report = Report { now_ms, records };
+        lock(&api.events).merge(report.clone(), now_ms);
+        // A dead node would hold the next report up for a second.
+        let api = api.clone();
+        tokio::spawn(async move {
+            let tell = |_| Question::Tell(report.clone());
+            api.ask_all::<bool>(&view.map, tell).await
+        });
+    }
 }
 
-impl Position {
-    /// The events since the last call, oldest first, with at most `limit` from sessions.
-    async fn advance(&mut self, api: &Api, limit: usize) -> Vec<Event> {
-        let mut events = Vec::new();
-        if let Ok(view) = api.view().await {
-            let question = |node| Question::Events {
-                after: self.sessions.get(&node).copied().unwrap_or(0),
-            };
-            // Ages count from the question, because a dead node holds the answers up for a second.
-            let asked_ms = unix_time().as_millis() as u64;
-            let poll = api.ask_all::<RecentEvents>(&view.map, question).await;
-            for (node, recent) in poll.answers {
-                self.sessions.insert(node, recent.last);
-                events.extend(recent.events.into_iter().map(|event| Event {
-                    time_ms: asked_ms.saturating_sub(event.age_ms),
-                    node: name_of(&view.map, node),
-                    peer: Some(event.peer),
-                    text: event.text,
-                }));
-            }
+/// Nobody tells a node that is out of service, so on its return it asks.
+async fn catch_up(api: Api, map: Arc<Map>) {
+    let ask = async |node| {
+        if let Ok(report) = api.ask(&map, node, Question::Events).await {
+            lock(&api.events).merge(report, now_ms());
         }
-        events.sort_by_key(|event| event.time_ms);
-        events.drain(..events.len().saturating_sub(limit));
-        let log = lock(&api.events);
-        let unread = log.count - std::mem::replace(&mut self.cluster, log.count);
-        let read = log.events.len().saturating_sub(unread);
-        events.extend(log.events.iter().skip(read).cloned());
-        events.sort_by_key(|event| event.time_ms);
-        events
-    }
+    };
+    join_all(map.in_service().map(ask)).await;
+}
+
+pub(super) fn now_ms() -> u64 {
+    unix_time().as_millis() as u64
 }
 
 pub(super) async fn list(
@@ -155,12 +160,12 @@ pub(super) async fn list(
     Query(query): Query<EventQuery>,
 ) -> Result<Response, Failure> {
     api.view().await?;
-    let mut position = Position::default();
-    let recent = position.advance(&api, RECENT).await;
+    let mut position = 0;
+    let recent = lock(&api.events).read(&mut position, RECENT);
     let following = stream::unfold((api, position), move |(api, mut position)| async move {
         query.follow.then_some(())?;
         sleep(FOLLOW_INTERVAL).await;
-        let events = position.advance(&api, usize::MAX).await;
+        let events = lock(&api.events).read(&mut position, usize::MAX);
         Some((events, (api, position)))
     });
     let batches = stream::iter([recent]).chain(following);

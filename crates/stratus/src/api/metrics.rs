@@ -112,6 +112,8 @@ fn work(text: &mut Text, stats: &Stats) {
     ]);
     let help = "From proposing a batch of decisions to having it back from the cluster log";
     text.histogram("commit_duration_seconds", help, &count.commit_time);
+    let help = "For a sample of the input, from its packet until a peer was sent the result";
+    text.histogram("propagation_seconds", help, &count.propagation_time);
 }
 
 fn sessions(text: &mut Text, peers: &[PeerInfo]) {

@@ -5,6 +5,7 @@
 //! pieces (`questions`), and turned into text here. `operations` lists everything that is served.
 
 mod access;
+mod chronicle;
 mod cluster;
 mod events;
 mod history;
@@ -28,7 +29,6 @@ use axum::response::{IntoResponse, Response};
 use tokio::sync::mpsc;
 
 pub(crate) use access::{ADMIN_TOKEN, READER_TOKEN};
-pub(crate) use questions::answer;
 pub(crate) use server::Server;
 
 use crate::handle::{Handle, NoAnswer};
@@ -42,7 +42,7 @@ const COMPLAINT_INTERVAL: Duration = Duration::from_secs(10);
 struct Api {
     handle: Handle,
     running: Arc<Mutex<Option<Arc<settings::Running>>>>,
-    events: Arc<Mutex<events::Log>>,
+    events: Arc<Mutex<chronicle::Chronicle>>,
     /// Held while a shard is read, so that many listings cost a worker no more than one does.
     listing: Arc<tokio::sync::Mutex<()>>,
 }
@@ -57,25 +57,28 @@ struct View {
 pub(crate) async fn serve(
     server: Server,
     handle: Handle,
-    mut questions: mpsc::Receiver<Question>,
+    questions: mpsc::Receiver<Question>,
 ) -> anyhow::Result<()> {
     let api = Api {
-        handle: handle.clone(),
+        handle,
         running: Arc::default(),
         events: Arc::default(),
         listing: Arc::default(),
     };
-    tokio::spawn(async move {
-        while let Some(question) = questions.recv().await {
-            let body = answer(&handle, question.body.clone()).await;
-            question.answer(&body);
-        }
-    });
+    tokio::spawn(answer_others(api.clone(), questions));
     tokio::spawn(keep_time(api.handle.clone()));
     tokio::spawn(complain(api.clone()));
     tokio::spawn(events::watch(api.clone()));
+    tokio::spawn(events::spread(api.clone()));
     tokio::spawn(settings::roll_back_when_due(api.clone()));
     server.serve(operations::router().with_state(api)).await
+}
+
+async fn answer_others(api: Api, mut questions: mpsc::Receiver<Question>) {
+    while let Some(question) = questions.recv().await {
+        let body = questions::answer(&api, &question.body).await;
+        question.answer(&body);
+    }
 }
 
 /// The worker has no clock of its own, and the wall clock may be set at any time.

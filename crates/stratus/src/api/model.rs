@@ -146,6 +146,8 @@ pub(crate) struct Route {
 pub(crate) struct ExplainQuery {
     /// A prefix, or an address for its longest match.
     pub(crate) prefix: String,
+    /// Weigh the paths with the IGP costs of this peer's place. Default: the reflector's own.
+    pub(crate) to: Option<IpAddr>,
 }
 
 /// Every path to a prefix, the best first.
@@ -153,6 +155,8 @@ pub(crate) struct ExplainQuery {
 pub(crate) struct Explanation {
     #[schemars(with = "String")]
     pub(crate) prefix: IpNet,
+    /// The peer from whose place the paths were weighed, if not from the reflector's own.
+    pub(crate) to: Option<IpAddr>,
     /// The owner of the prefix's shard.
     pub(crate) decided_by: String,
     pub(crate) paths: Vec<Candidate>,
@@ -229,8 +233,11 @@ pub(crate) struct Proposal {
     /// Only say what would change.
     #[serde(default)]
     pub(crate) dry_run: bool,
-    /// Refuse the change unless this version is still in force.
+    /// Refuse the change if the configuration has changed since this version. Default for a text: 1.
     pub(crate) if_version: Option<u64>,
+    /// Overwrite whatever has changed since.
+    #[serde(default)]
+    pub(crate) force: bool,
     /// Roll the change back unless it is confirmed within so many seconds.
     pub(crate) confirm_within_s: Option<u64>,
     /// Allow the change to take nodes out of the cluster.
@@ -258,4 +265,6 @@ pub(crate) struct Outcome {
     /// False after a dry run, and if the configuration was the same already.
     pub(crate) applied: bool,
     pub(crate) diff: config::Diff,
+    /// In a dry run: the changes since `if_version`, which applying would overwrite.
+    pub(crate) overwrites: Vec<Revision>,
 }

@@ -1,4 +1,7 @@
-//! The best paths as an MRT table dump (RFC 6396), for `bgpdump` and its kin.
+//! All paths that passed import as an MRT table dump (RFC 6396), for `bgpdump` and its kin.
+//!
+//! They come from the shards' owners, a shard at a time. The format cannot mark a best path, so it is
+//! the first of its prefix.
 
 use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv4Addr};
@@ -8,17 +11,19 @@ use axum::response::Response;
 use bgp::{Family, Prefix};
 use bytes::{BufMut, Bytes};
 use futures_util::{StreamExt, stream};
-use node::inspect::{PeerInfo, RawRoute};
+use node::inspect::{Fate, PeerInfo};
 use rib::ShardId;
 
 use super::questions::Question;
-use super::routes::{Listing, streamed};
+use super::routes::streamed;
 use super::{Api, Failure, unix_time};
 
 const TABLE_DUMP_V2: u16 = 13;
 const PEER_INDEX_TABLE: u16 = 1;
 const RIB_IPV4_UNICAST: u16 = 2;
 const RIB_IPV6_UNICAST: u16 = 4;
+const RIB_IPV4_UNICAST_ADDPATH: u16 = 8;
+const RIB_IPV6_UNICAST_ADDPATH: u16 = 10;
 
 struct Writer {
     time_s: u32,
@@ -41,7 +46,7 @@ pub(super) async fn dump(State(api): State<Api>) -> Result<Response, Failure> {
     let index = writer.peer_index(api.running(&map)?.config.router.router_id, &peers);
     let shards = stream::iter(ShardId::all()).then(move |shard| {
         let api = api.clone();
-        async move { api.read(&Listing::Best, shard).await }
+        async move { api.paths(shard).await }
     });
     let records = shards.map(move |routes| Ok(writer.routes(&routes?)));
     let all = stream::iter([Ok(index)]).chain(records);
@@ -81,29 +86,40 @@ impl Writer {
         out.into()
     }
 
-    fn routes(&mut self, routes: &[RawRoute]) -> Bytes {
-        let (mut out, mut body) = (Vec::new(), Vec::new());
-        for route in routes {
-            let Some(attributes) = attributes(route.prefix, &route.attrs) else {
-                continue;
-            };
-            body.clear();
-            body.put_u32(self.sequence);
-            self.sequence = self.sequence.wrapping_add(1);
-            route.prefix.write(&mut body);
-            body.put_u16(1);
-            body.put_u16(self.places.get(&route.from).copied().unwrap_or(0));
-            // A route's age is not kept, because no decision may depend on it.
-            body.put_u32(self.time_s);
-            body.put_u16(attributes.len() as u16);
-            body.put(&attributes[..]);
-            let subtype = match route.prefix.family() {
-                Family::Ipv4 => RIB_IPV4_UNICAST,
-                Family::Ipv6 => RIB_IPV6_UNICAST,
-            };
-            self.record(&mut out, subtype, &body);
+    fn routes(&mut self, paths: &[Fate]) -> Bytes {
+        let mut out = Vec::new();
+        for paths in paths.chunk_by(|a, b| a.route.prefix == b.route.prefix) {
+            self.prefix(&mut out, paths[0].route.prefix, paths);
         }
         out.into()
+    }
+
+    /// Only a prefix that has a path with an id gets the form of RFC 8050, which old readers lack.
+    fn prefix(&mut self, out: &mut Vec<u8>, prefix: Prefix, paths: &[Fate]) {
+        let with_ids = paths.iter().any(|path| path.path_id != 0);
+        let fitting = (paths.iter()).filter_map(|p| Some((p, attributes(prefix, &p.route.attrs)?)));
+        let entries: Vec<_> = fitting.take(0xffff).collect();
+        let mut body = self.sequence.to_be_bytes().to_vec();
+        self.sequence = self.sequence.wrapping_add(1);
+        prefix.write(&mut body);
+        body.put_u16(entries.len() as u16);
+        for (path, attributes) in entries {
+            body.put_u16(self.places.get(&path.route.from).copied().unwrap_or(0));
+            // A route's age is not kept, because no decision may depend on it.
+            body.put_u32(self.time_s);
+            if with_ids {
+                body.put_u32(path.path_id);
+            }
+            body.put_u16(attributes.len() as u16);
+            body.put(&attributes[..]);
+        }
+        let subtype = match (prefix.family(), with_ids) {
+            (Family::Ipv4, false) => RIB_IPV4_UNICAST,
+            (Family::Ipv6, false) => RIB_IPV6_UNICAST,
+            (Family::Ipv4, true) => RIB_IPV4_UNICAST_ADDPATH,
+            (Family::Ipv6, true) => RIB_IPV6_UNICAST_ADDPATH,
+        };
+        self.record(out, subtype, &body);
     }
 }
 

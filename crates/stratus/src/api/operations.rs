@@ -68,7 +68,7 @@ fn operations() -> Vec<Operation> {
             .query::<RouteQuery>().streams::<Route>(),
         op("get /v1/explain", "Every path, and the step at which it lost", routes::explain)
             .query::<ExplainQuery>().gives::<Explanation>(),
-        op("get /v1/mrt", "The best paths as MRT TABLE_DUMP_V2", mrt::dump)
+        op("get /v1/mrt", "All paths as MRT TABLE_DUMP_V2", mrt::dump)
             .reply::<String>("application/octet-stream"),
         op("get /v1/config", "The configuration, without passwords", settings::show)
             .query::<ConfigQuery>().gives::<ConfigText>(),

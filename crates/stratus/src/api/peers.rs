@@ -11,7 +11,7 @@ use node::inspect::PeerInfo;
 
 use super::model::{Farewell, Peer, PeerQuery, Peers};
 use super::questions::Question;
-use super::{Api, Failure, Reply, name_of};
+use super::{Api, Failure, Reply, lock, name_of};
 
 pub(super) async fn list(State(api): State<Api>, Query(query): Query<PeerQuery>) -> Reply<Peers> {
     let map = api.view().await?.map;
@@ -35,7 +35,7 @@ pub(super) async fn list(State(api): State<Api>, Query(query): Query<PeerQuery>)
     let search = query.search.unwrap_or_default().to_lowercase();
     let mut peers = Vec::new();
     for (address, info) in known {
-        peers.push(describe(&map, config, address, info)?);
+        peers.push(describe(&api, &map, config, address, info)?);
     }
     peers.retain(|peer| fits(peer, &search));
     let total = peers.len();
@@ -63,7 +63,7 @@ pub(super) async fn one(State(api): State<Api>, Path(address): Path<IpAddr>) -> 
     let map = api.view().await?.map;
     let info = api.ask(&map, owner(&map, address)?, Question::Peer(address));
     let info = info.await.ok();
-    describe(&map, &api.running(&map)?.config, address, info).map(Json)
+    describe(&api, &map, &api.running(&map)?.config, address, info).map(Json)
 }
 
 pub(super) async fn clear(
@@ -91,6 +91,7 @@ pub(super) fn owner(map: &Map, address: IpAddr) -> Result<NodeId, Failure> {
 
 /// `info` is missing if the owner did not answer.
 fn describe(
+    api: &Api,
     map: &Map,
     config: &Config,
     address: IpAddr,
@@ -115,6 +116,8 @@ fn describe(
         owner: name_of(map, slot.owner),
         standbys: slot.standbys.iter().map(|s| name_of(map, s.node)).collect(),
         session: info.session,
-        last_error: info.last_error,
+        last_error: info
+            .last_error
+            .or_else(|| lock(&api.events).last_error(address)),
     })
 }

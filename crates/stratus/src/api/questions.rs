@@ -9,12 +9,15 @@ use std::time::{Duration, Instant};
 use bgp::Prefix;
 use bytes::Bytes;
 use cluster::{Map, NodeId};
+use config::PlaceId;
 use futures_util::future::join_all;
 use node::Worker;
 use rib::ShardId;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use super::{Api, Failure, name_of};
+use super::chronicle::Report;
+use super::events::now_ms;
+use super::{Api, Failure, lock, name_of};
 use crate::handle::Handle;
 
 /// How long an answer about all nodes waits for one that has just died.
@@ -29,20 +32,21 @@ pub(super) enum Question {
     Peer(IpAddr),
     Received(IpAddr, u16),
     Offers(Prefix),
-    Explain(Prefix),
-    Events {
-        after: u64,
-    },
+    Explain(Prefix, PlaceId),
+    Paths(ShardId, u32),
+    Events,
+    Tell(Report),
     Clear(IpAddr, String),
     /// Answered with the reason, if the node cannot use this configuration.
     Prepare(String),
 }
 
-/// Answers [`Handle::ask`]. The answer is empty if the question could not be answered.
-pub(crate) async fn answer(handle: &Handle, question: Bytes) -> Bytes {
-    let Ok(question) = postcard::from_bytes(&question) else {
+/// The answer is empty if the question could not be answered.
+pub(super) async fn answer(api: &Api, question: &[u8]) -> Bytes {
+    let Ok(question) = postcard::from_bytes(question) else {
         return Bytes::new();
     };
+    let handle = &api.handle;
     match question {
         Question::Stats => call(handle, |worker, now| worker.stats(now)).await,
         Question::Peers => call(handle, |worker, now| worker.peers(now)).await,
@@ -55,8 +59,15 @@ pub(crate) async fn answer(handle: &Handle, question: Bytes) -> Bytes {
         }
         Question::Received(..) => Bytes::new(),
         Question::Offers(prefix) => call(handle, move |worker, _| worker.offers(prefix)).await,
-        Question::Explain(prefix) => call(handle, move |worker, _| worker.explain(prefix)).await,
-        Question::Events { after } => call(handle, move |w, now| w.events(after, now)).await,
+        Question::Explain(prefix, place) => {
+            call(handle, move |w, _| w.explain(prefix, place)).await
+        }
+        Question::Paths(shard, part) => call(handle, move |w, _| w.paths(shard, part)).await,
+        Question::Events => encode(&lock(&api.events).report(now_ms())),
+        Question::Tell(report) => {
+            lock(&api.events).merge(report, now_ms());
+            encode(&true)
+        }
         Question::Clear(peer, text) => {
             call(handle, move |worker, now| worker.clear(peer, &text, now)).await
         }
@@ -72,9 +83,12 @@ async fn call<T: Serialize + Send + 'static>(
     handle: &Handle,
     action: impl FnOnce(&mut Worker, Instant) -> T + Send + 'static,
 ) -> Bytes {
-    let answer = handle.on_worker(action).await.ok();
-    let encoded = answer.and_then(|answer| postcard::to_stdvec(&answer).ok());
-    encoded.unwrap_or_default().into()
+    let answer = handle.on_worker(action).await;
+    answer.map(|answer| encode(&answer)).unwrap_or_default()
+}
+
+fn encode(value: &impl Serialize) -> Bytes {
+    postcard::to_stdvec(value).unwrap_or_default().into()
 }
 
 /// What the nodes in service said, and the names of those that said nothing.
@@ -94,14 +108,20 @@ impl Api {
             Question::Prepare(_) => PARSING_PATIENCE,
             _ => PATIENCE,
         };
+        let question = encode(&question);
         let exchange = async {
-            let question = postcard::to_stdvec(&question).ok()?;
-            let answer = self.handle.ask(node, question.into());
-            let answer = tokio::time::timeout(patience, answer).await.ok()?.ok()?;
+            let answer = match node == NodeId::of(&self.handle.name) {
+                true => answer(self, &question).await,
+                false => self.handle.ask(node, question).await.ok()?,
+            };
             postcard::from_bytes(&answer).ok()
         };
+        let answer = tokio::time::timeout(patience, exchange).await;
         let silent = || format!("{} did not answer; try again", name_of(map, node));
-        exchange.await.ok_or_else(|| Failure::unavailable(silent()))
+        answer
+            .ok()
+            .flatten()
+            .ok_or_else(|| Failure::unavailable(silent()))
     }
 
     pub(super) async fn ask_all<T: DeserializeOwned>(

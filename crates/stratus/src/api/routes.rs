@@ -15,7 +15,8 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use bgp::{Attributes, Dialect, Prefix};
 use bytes::Bytes;
-use cluster::Map;
+use cluster::{Map, NodeId};
+use config::PlaceId;
 use futures_util::{Stream, StreamExt, stream};
 use node::inspect::{Fate, PeerInfo, RawRoute, covering};
 use rib::{Decision, ShardId, Treatment, shard_of};
@@ -33,7 +34,7 @@ const REFUSED: &str = "refused on import, by policy or as a loop";
 type Decided = (Prefix, Vec<u8>);
 
 #[derive(Clone, Copy)]
-pub(super) enum Listing {
+enum Listing {
     Best,
     From(IpAddr),
     To(IpAddr, Dialect),
@@ -41,11 +42,7 @@ pub(super) enum Listing {
 
 impl Api {
     /// One shard of a listing, in order.
-    pub(super) async fn read(
-        &self,
-        listing: &Listing,
-        shard: ShardId,
-    ) -> Result<Vec<RawRoute>, Failure> {
+    async fn read(&self, listing: &Listing, shard: ShardId) -> Result<Vec<RawRoute>, Failure> {
         let _turn = self.listing.lock().await;
         let map = self.view().await?.map;
         let mut routes = match *listing {
@@ -64,6 +61,33 @@ impl Api {
         routes.sort_by_key(|route| route.prefix);
         tokio::time::sleep(PAUSE).await;
         Ok(routes)
+    }
+
+    /// Every accepted path in one shard, in order of prefix and then the best first.
+    pub(super) async fn paths(&self, shard: ShardId) -> Result<Vec<Fate>, Failure> {
+        let _turn = self.listing.lock().await;
+        let map = self.view().await?.map;
+        let mut paths = Vec::new();
+        for part in 0..node::inspect::PATH_PARTS {
+            let question = Question::Paths(shard, part);
+            paths.extend(self.ask_decider(&map, shard, question).await?.1);
+        }
+        paths.sort_by_key(|path| path.route.prefix);
+        tokio::time::sleep(PAUSE).await;
+        Ok(paths)
+    }
+
+    /// Returns the owner of `shard`, and its answer.
+    async fn ask_decider(
+        &self,
+        map: &Map,
+        shard: ShardId,
+        question: Question,
+    ) -> Result<(NodeId, Vec<Fate>), Failure> {
+        let moving = || Failure::unavailable("this prefix's shard is moving; try again");
+        let owner = map.shards.get(shard.place()).ok_or_else(moving)?.owner;
+        let fates: Option<Vec<Fate>> = self.ask(map, owner, question).await?;
+        Ok((owner, fates.ok_or_else(moving)?))
     }
 
     async fn decisions(&self, shard: ShardId) -> Result<Vec<Decided>, Failure> {
@@ -190,14 +214,10 @@ pub(super) async fn explain(
         let longest = api.handle.on_worker(move |w, _| w.longest_match(prefix));
         prefix = longest.await?.unwrap_or(prefix);
     }
-    let moving = || Failure::unavailable("this prefix's shard is moving; try again");
-    let owner = map
-        .shards
-        .get(shard_of(prefix).place())
-        .ok_or_else(moving)?
-        .owner;
-    let fates: Option<Vec<Fate>> = api.ask(&map, owner, Question::Explain(prefix)).await?;
-    let fates = fates.ok_or_else(moving)?;
+    let running = api.running(&map)?;
+    let place = query.to.map(|peer| place_of(&running.config, peer));
+    let question = Question::Explain(prefix, place.unwrap_or(Ok(PlaceId::OWN))?);
+    let (owner, fates) = api.ask_decider(&map, shard_of(prefix), question).await?;
     let offers = api.ask_all::<Vec<RawRoute>>(&map, |_| Question::Offers(prefix));
     let offers = offers.await.answers.into_iter().flat_map(|(_, all)| all);
 
@@ -218,9 +238,15 @@ pub(super) async fn explain(
     });
     Ok(Json(Explanation {
         prefix: prefix.into(),
+        to: query.to,
         decided_by: name_of(&map, owner),
         paths: accepted.chain(refused).collect(),
     }))
+}
+
+fn place_of(config: &config::Config, peer: IpAddr) -> Result<PlaceId, Failure> {
+    let unknown = || Failure::not_found(format!("{peer} is not a configured peer, or is disabled"));
+    Ok(config.peer(peer).ok_or_else(unknown)?.group.place)
 }
 
 fn readable(route: &RawRoute) -> Option<Route> {

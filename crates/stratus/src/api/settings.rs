@@ -2,7 +2,8 @@
 //!
 //! Every change, whether a whole file or one node more, is a new text that replaces a named
 //! version. The cluster log refuses it if that version is no longer in force, so of two changes at
-//! once, one fails.
+//! once, one fails. A file must also name the version that its author last saw, so that it cannot
+//! quietly undo a change that came a moment, or a week, before it.
 
 use std::net::IpAddr;
 use std::sync::Arc;
@@ -20,6 +21,8 @@ use super::questions::Question;
 use super::{Api, Failure, Reply, WATCH_INTERVAL, lock, name_of, unix_time};
 
 const LONGEST_COMMENT: usize = 200;
+/// The version of the file that a cluster starts from.
+const FIRST_VERSION: u64 = 1;
 
 /// The configuration in force, parsed once.
 pub(super) struct Running {
@@ -45,6 +48,17 @@ impl Running {
             .find(version)
             .ok_or(Failure::not_found(missing))?;
         Ok((version, Config::parse(text)?))
+    }
+
+    /// What has changed since `seen`, the newest first. A confirmation changes nothing, nor does a
+    /// change that was rolled back.
+    fn changes_since(&self, seen: u64) -> Vec<Revision> {
+        let then = self.history.find(Some(seen)).map(|(_, text)| text);
+        if then == Some(self.config.text()) {
+            return Vec::new();
+        }
+        let all = self.history.revisions(self.version).into_iter();
+        all.take_while(|later| later.version != seen).collect()
     }
 
     /// A further change would be undone with the unconfirmed one, or confirm it by accident.
@@ -143,6 +157,7 @@ fn outcome(old: &Running, new: &Config, applied: bool) -> Json<Outcome> {
         version: old.version + u64::from(applied),
         applied,
         diff: Config::diff(&old.config, new),
+        overwrites: Vec::new(),
     })
 }
 
@@ -166,10 +181,6 @@ pub(super) async fn history(State(api): State<Api>) -> Reply<Vec<Revision>> {
 
 pub(super) async fn propose(State(api): State<Api>, Json(asked): Json<Proposal>) -> Reply<Outcome> {
     let old = api.in_force().await?;
-    let current = old.version;
-    if asked.if_version.is_some_and(|version| version != current) {
-        return Err(Refusal::Conflict { current }.into());
-    }
     let (new, comment) = match &asked.source {
         Source::Text(text) => (Config::parse(text)?, "applied a file".to_owned()),
         Source::Version(version) => {
@@ -178,8 +189,25 @@ pub(super) async fn propose(State(api): State<Api>, Json(asked): Json<Proposal>)
         }
     };
     let from_file = matches!(asked.source, Source::Text(_));
-    if asked.dry_run || (from_file && new.text() == old.config.text()) {
+    if from_file && new.text() == old.config.text() {
         return Ok(outcome(&old, &new, false));
+    }
+    let seen = asked.if_version.or(from_file.then_some(FIRST_VERSION));
+    let seen = seen.filter(|_| !asked.force);
+    let unseen = seen.map_or_else(Vec::new, |seen| old.changes_since(seen));
+    if asked.dry_run {
+        let mut outcome = outcome(&old, &new, false);
+        outcome.overwrites = unseen;
+        return Ok(outcome);
+    }
+    if let Some(Revision {
+        version, comment, ..
+    }) = unseen.first()
+    {
+        return Err(Failure::conflict(format!(
+            "the configuration is now at version {version} ({comment}), and this could undo that; \
+             look at `stratus config diff`, and apply again if you mean all that it shows"
+        )));
     }
     if from_file || asked.confirm_within_s.is_some() {
         old.require_confirmed()?;

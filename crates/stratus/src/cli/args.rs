@@ -61,6 +61,9 @@ pub(super) enum Command {
     Explain {
         /// A prefix, or an address for its longest match
         prefix: String,
+        /// Weigh the paths with the IGP costs of this peer's place, not the reflector's own
+        #[arg(long, value_name = "PEER")]
+        to: Option<IpAddr>,
     },
     /// Show what has happened lately to nodes and sessions
     Events {
@@ -134,7 +137,7 @@ pub(super) enum Configure {
         /// The configuration
         file: PathBuf,
     },
-    /// Put a file in force on all nodes at once
+    /// Put a file in force on all nodes at once, unless that would overwrite a change that you have not seen
     Apply {
         /// The configuration
         file: PathBuf,
@@ -166,9 +169,13 @@ pub(super) struct ChangeOptions {
     /// Roll back unless `config confirm` follows within this time, such as 90s or 5m
     #[arg(long, value_name = "TIME", value_parser = seconds)]
     pub(super) confirm_within: Option<u64>,
-    /// Refuse if another version is in force, because somebody has changed it since your diff
+    /// Refuse if the configuration has changed since this version. Default for a file: the version
+    /// that its last diff or apply noted in FILE.version, or else 1
     #[arg(long, value_name = "NUMBER")]
     pub(super) if_version: Option<u64>,
+    /// Overwrite whatever has changed since
+    #[arg(long, conflicts_with = "if_version")]
+    pub(super) force: bool,
     /// Allow the change to take nodes out of the cluster
     #[arg(long)]
     pub(super) remove_nodes: bool,
@@ -243,7 +250,7 @@ pub(super) enum Node {
 
 #[derive(Subcommand)]
 pub(super) enum Dump {
-    /// The best paths, as an MRT table dump
+    /// Every path that passed import, as an MRT table dump. The best of each prefix is first
     Mrt {
         /// The file to write
         file: PathBuf,

@@ -13,7 +13,6 @@ use hyper::client::conn::http1::{self, SendRequest};
 use hyper::{Method, Request, header};
 use hyper_util::rt::TokioIo;
 use rustls::ClientConfig;
-use rustls::pki_types::{CertificateDer, pem::PemObject};
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
@@ -82,17 +81,17 @@ impl Connection {
 }
 
 fn credentials(folder: &Path) -> anyhow::Result<(TlsConnector, String)> {
-    let missing = |name: &str| format!("cannot read {name} in {}", folder.display());
-    let authority = CertificateDer::from_pem_file(folder.join("ca.pem"));
-    let mut roots = rustls::RootCertStore::empty();
-    roots.add(authority.with_context(|| missing("ca.pem"))?)?;
+    let roots = crate::links::authorities(folder)?;
     let tls = ClientConfig::builder_with_provider(crate::links::provider());
     let tls = tls
         .with_safe_default_protocol_versions()?
         .with_root_certificates(roots);
     let read = |name| std::fs::read_to_string(folder.join(name));
     let token = read(ADMIN_TOKEN).or_else(|_| read(READER_TOKEN));
-    let token = token.with_context(|| missing("admin.token or reader.token"))?;
+    let token = token.with_context(|| {
+        let folder = folder.display();
+        format!("cannot read {ADMIN_TOKEN} or {READER_TOKEN} in {folder}")
+    })?;
     Ok((
         Arc::new(tls.with_no_client_auth()).into(),
         token.trim().into(),

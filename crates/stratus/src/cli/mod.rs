@@ -1,6 +1,7 @@
 //! The command line. All but `run`, `init` and `config check` is a thin client of the HTTP API.
 
 mod args;
+mod change;
 mod client;
 mod text;
 
@@ -16,10 +17,10 @@ use serde_json::json;
 
 use crate::api::model::{
     self, Cluster, ConfigQuery, ConfigText, EventQuery, ExplainQuery, Outcome, PeerQuery, Peers,
-    Proposal, RouteQuery, Source, Summary,
+    RouteQuery, Summary,
 };
 use crate::{init, run};
-use args::{Arguments, ChangeOptions, Command, Configure, Connection, Dump, Node, Peer, Show};
+use args::{Arguments, Command, Configure, Connection, Dump, Node, Peer, Show};
 
 const MOVE_PATIENCE: Duration = Duration::from_secs(120);
 const MOVE_POLL: Duration = Duration::from_millis(100);
@@ -39,8 +40,8 @@ pub(crate) fn main() -> anyhow::Result<()> {
         } => return run::run(&config, &node, &data_dir),
         Command::Init { config } => init::init(&config),
         Command::Show(what) => wait(show(api, what)),
-        Command::Explain { prefix } => {
-            let call = api.get("/v1/explain").query(ExplainQuery { prefix })?;
+        Command::Explain { prefix, to } => {
+            let call = api.get("/v1/explain").query(ExplainQuery { prefix, to })?;
             wait(call.show(text::explanation))
         }
         Command::Events { follow } => {
@@ -113,7 +114,6 @@ async fn show(api: &Connection, what: Show) -> anyhow::Result<()> {
 }
 
 async fn configure(api: &Connection, what: Configure) -> anyhow::Result<()> {
-    let read = |file| anyhow::Ok(Source::Text(Config::load(file)?.text().to_owned()));
     match what {
         Configure::Check { file } => {
             let config = Config::load(&file)?;
@@ -122,11 +122,9 @@ async fn configure(api: &Connection, what: Configure) -> anyhow::Result<()> {
             let verdict = format!("{file} is valid. Nodes: {nodes}. Peers and ranges: {peers}.\n");
             api.print(&json!({ "nodes": nodes, "peers": peers }), |_| verdict)
         }
-        Configure::Diff { file } => propose(api, read(file)?, None).await,
-        Configure::Apply { file, options } => propose(api, read(file)?, Some(options)).await,
-        Configure::Rollback { version, options } => {
-            propose(api, Source::Version(version), Some(options)).await
-        }
+        Configure::Diff { file } => change::propose_file(api, &file, None).await,
+        Configure::Apply { file, options } => change::propose_file(api, &file, Some(options)).await,
+        Configure::Rollback { version, options } => change::roll_back(api, version, options).await,
         Configure::Confirm => {
             let text = |done: &Outcome| format!("Confirmed, as version {}.\n", done.version);
             api.post("/v1/config/confirm").show(text).await
@@ -141,32 +139,6 @@ async fn configure(api: &Connection, what: Configure) -> anyhow::Result<()> {
         }
         Configure::Schema => Ok(std::io::stdout().write_all(config::schema().as_bytes())?),
     }
-}
-
-/// Without options, it only asks what would change.
-async fn propose(
-    api: &Connection,
-    source: Source,
-    options: Option<ChangeOptions>,
-) -> anyhow::Result<()> {
-    let dry_run = options.is_none();
-    let options = options.unwrap_or_default();
-    let proposal = Proposal {
-        source,
-        dry_run,
-        if_version: options.if_version,
-        confirm_within_s: options.confirm_within,
-        remove_nodes: options.remove_nodes,
-        comment: options.comment,
-    };
-    let text = |outcome: &Outcome| match options.confirm_within.filter(|_| outcome.applied) {
-        Some(seconds) => format!(
-            "{}It is rolled back unless you run `stratus config confirm` within {seconds} s.\n",
-            text::outcome(outcome)
-        ),
-        None => text::outcome(outcome),
-    };
-    api.post("/v1/config").body(proposal)?.show(text).await
 }
 
 async fn peer(api: &Connection, what: Peer) -> anyhow::Result<()> {

@@ -214,6 +214,7 @@ fn path(route: &Route) -> String {
 pub(super) fn explanation(explanation: &Explanation) -> String {
     let Explanation {
         prefix,
+        to,
         decided_by,
         paths,
     } = explanation;
@@ -234,7 +235,10 @@ pub(super) fn explanation(explanation: &Explanation) -> String {
         ]
     });
     let heading = heading("RESULT, FROM, NEXT HOP, LOCPREF, MED, IGP, PATH");
-    format!("{prefix}, decided by {decided_by}\n") + &table([heading].into_iter().chain(rows))
+    let whence = to.map(|peer| format!(" from the place of {peer}"));
+    let whence = whence.unwrap_or_default();
+    format!("{prefix}{whence}, decided by {decided_by}\n")
+        + &table([heading].into_iter().chain(rows))
 }
 
 pub(super) fn event(event: &Event) -> String {
@@ -258,8 +262,15 @@ pub(super) fn outcome(
         version,
         applied,
         diff,
+        overwrites,
     }: &Outcome,
 ) -> String {
+    let unseen = overwrites.iter().rev().map(
+        |Revision {
+             version, comment, ..
+         }| { format!("This file may lack version {version}: {comment}\n") },
+    );
+    let diff = format!("{diff}{}", unseen.collect::<String>());
     match applied {
         true => format!("{diff}Version {version} is in force, and on a majority of the disks.\n"),
         false => format!("{diff}Compared with version {version}, which stays in force.\n"),

@@ -15,10 +15,8 @@ use tokio::{
 };
 use tokio_rustls::TlsStream;
 
+use super::protocol::{PROTOCOL, Protocol};
 use super::tls::{self, Tls};
-
-/// Raised whenever nodes of the previous version could no longer understand this one.
-pub(super) const VERSION: u32 = 1;
 
 /// The kernel ends a connection that has had no answer for this long. A new one is then made as
 /// soon as the network allows, where the old one would wait out its ever longer timeouts.
@@ -47,13 +45,15 @@ pub(super) async fn call(
     tls: &Tls,
     socket: TcpStream,
     name: &str,
-    version: u32,
+    protocol: Protocol,
     hello: &Hello,
 ) -> anyhow::Result<(Stream, Boot)> {
     tune(&socket)?;
     let name = tls::certificate_name(name)?;
     let mut stream = Stream::from(tls.connector.connect(name, socket).await?);
-    write(&mut stream, &(version, hello)).await?;
+    let mut hello = serde_json::to_value(hello)?;
+    hello["oldest"] = protocol.oldest.into();
+    write(&mut stream, &(protocol.version, hello)).await?;
     let answer: Answer = read(&mut stream).await?;
     let boot = answer.map_err(|reason| anyhow!("it refuses: {reason}"))?;
     Ok((stream, boot))
@@ -75,11 +75,9 @@ pub(super) async fn answer(
 }
 
 fn judge(stream: &Stream, version: u32, hello: serde_json::Value) -> anyhow::Result<Hello> {
-    ensure!(
-        version == VERSION,
-        "the caller speaks version {version} of the protocol between nodes, and the called node \
-         version {VERSION}; run the same release on both"
-    );
+    // The rest of a hello that is too old or too new may be unreadable.
+    let oldest = serde_json::from_value(hello["oldest"].clone()).unwrap_or(version);
+    PROTOCOL.admit(Protocol { version, oldest })?;
     let hello: Hello = serde_json::from_value(hello)?;
     let certificates = stream.get_ref().1.peer_certificates().unwrap_or_default();
     ensure!(

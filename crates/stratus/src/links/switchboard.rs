@@ -26,6 +26,7 @@ use tracing::{debug, warn};
 use super::{
     Established,
     hello::{self, Boot, Hello, Stream},
+    protocol::PROTOCOL,
     tls::Tls,
 };
 
@@ -287,7 +288,7 @@ impl Callee {
         };
         let attempt = async {
             let socket = connect(self.address).await?;
-            let call = hello::call(&board.tls, socket, &self.name, hello::VERSION, &hello);
+            let call = hello::call(&board.tls, socket, &self.name, PROTOCOL, &hello);
             timeout(HELLO_TIMEOUT, call).await.context("no answer")?
         };
         let result = attempt.await;

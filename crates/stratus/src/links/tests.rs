@@ -9,7 +9,12 @@ use std::{
 
 use tokio::{runtime::Runtime, sync::watch};
 
-use super::{hello::Boot, switchboard::LANES, *};
+use super::{
+    hello::Boot,
+    protocol::{PROTOCOL, Protocol},
+    switchboard::LANES,
+    *,
+};
 use crate::{init::make_certificates, reactor::Reactor};
 
 /// A node with all its lanes on the test's thread.
@@ -176,7 +181,7 @@ fn strangers_on_the_port_keep_no_node_out() {
 fn a_caller_that_may_not_join_is_told_why() {
     let (folder, [caller, called]) = cluster();
     let end = End::start(folder.path(), called);
-    let refusal = |certificates: &Path, name: &str, version| {
+    let refusal = |certificates: &Path, name: &str, protocol| {
         let tls = Tls::load(certificates, caller).unwrap();
         let hello = hello::Hello {
             name: name.to_owned(),
@@ -186,16 +191,20 @@ fn a_caller_that_may_not_join_is_told_why() {
         };
         let call = runtime().block_on(async {
             let socket = tokio::net::TcpStream::connect(end.address).await?;
-            hello::call(&tls, socket, called, version, &hello).await
+            hello::call(&tls, socket, called, protocol, &hello).await
         });
         call.err().map(|e| format!("{e:#}")).unwrap_or_default()
     };
     let ours = folder.path();
-    assert_eq!(refusal(ours, caller, hello::VERSION), "");
-    assert!(refusal(ours, caller, hello::VERSION + 1).contains("same release"));
-    assert!(refusal(ours, "c", hello::VERSION).contains("certificate is not that of"));
+    let spoken = |version, oldest| refusal(ours, caller, Protocol { version, oldest });
+    let Protocol { version, oldest } = PROTOCOL;
+    assert_eq!(spoken(version, oldest), "");
+    assert_eq!(spoken(version + 1, version), "");
+    assert!(spoken(version + 2, version + 1).contains("the called node is too old"));
+    assert!(spoken(oldest - 1, 1).contains("the caller is too old"));
+    assert!(refusal(ours, "c", PROTOCOL).contains("certificate is not that of"));
 
     let (foreign, _) = cluster();
     std::fs::copy(ours.join("ca.pem"), foreign.path().join("ca.pem")).unwrap();
-    assert!(refusal(foreign.path(), caller, hello::VERSION).contains("alert"));
+    assert!(refusal(foreign.path(), caller, PROTOCOL).contains("alert"));
 }

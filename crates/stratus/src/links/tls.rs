@@ -40,6 +40,20 @@ pub(crate) fn provider() -> Arc<CryptoProvider> {
     Arc::new(provider)
 }
 
+/// All that `ca.pem` holds: one authority, or two while one replaces the other.
+pub(crate) fn authorities(folder: &Path) -> anyhow::Result<RootCertStore> {
+    let path = folder.join("ca.pem");
+    let load = || {
+        let mut roots = RootCertStore::empty();
+        for certificate in CertificateDer::pem_file_iter(&path)? {
+            roots.add(certificate?)?;
+        }
+        anyhow::ensure!(!roots.is_empty(), "it holds no certificate");
+        Ok(roots)
+    };
+    load().with_context(|| format!("cannot read {}; `stratus init` makes it", path.display()))
+}
+
 /// A node's credentials, ready for both ends of a connection.
 pub(crate) struct Tls {
     pub(super) connector: TlsConnector,
@@ -48,9 +62,7 @@ pub(crate) struct Tls {
 
 impl Tls {
     pub(crate) fn load(folder: &Path, node: &str) -> anyhow::Result<Self> {
-        let mut roots = RootCertStore::empty();
-        roots.add(read(folder, "ca.pem")?)?;
-        let roots = Arc::new(roots);
+        let roots = Arc::new(authorities(folder)?);
         let certificate: CertificateDer = read(folder, &format!("{node}.pem"))?;
         let key: PrivateKeyDer = read(folder, &format!("{node}.key"))?;
         anyhow::ensure!(

@@ -393,7 +393,10 @@ impl World {
         {
             let accepted = self.accepted(to);
             paths += accepted.len();
-            assert_eq!(self.owner.shards.explain(to).len(), accepted.len());
+            assert_eq!(
+                self.owner.shards.explain(to, config::PlaceId::OWN).len(),
+                accepted.len()
+            );
             let waits = accepted.is_empty() && self.owner.shards.wants_round();
             assert!(
                 !self.is_active(to) || waits || self.is_right(to),

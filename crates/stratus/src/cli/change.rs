@@ -1,0 +1,71 @@
+//! Comparing and applying a file, without overwriting a change that its author has not seen.
+//!
+//! A file says nothing of the version that it was made from. So `diff` and `apply` note beside it
+//! which version they saw, and the next `apply` asks the cluster to refuse if that has changed.
+
+use std::path::{Path, PathBuf};
+
+use config::Config;
+
+use super::args::{ChangeOptions, Connection};
+use super::text;
+use crate::api::model::{Outcome, Proposal, Source};
+
+/// Without options, it only asks what would change.
+pub(super) async fn propose_file(
+    api: &Connection,
+    file: &Path,
+    options: Option<ChangeOptions>,
+) -> anyhow::Result<()> {
+    let source = Source::Text(Config::load(file)?.text().to_owned());
+    let note = note_of(file);
+    let noted = std::fs::read_to_string(&note).ok();
+    let mut proposal = proposal(source, options);
+    let seen = noted.and_then(|text| text.trim().parse().ok());
+    proposal.if_version = proposal.if_version.or(seen);
+    let outcome: Outcome = api.post("/v1/config").body(&proposal)?.fetch().await?;
+    let version = outcome.version;
+    if let Err(error) = std::fs::write(&note, format!("{version}\n")) {
+        let note = note.display();
+        eprintln!("Cannot write {note}: {error}. Next time, apply with --if-version {version}.");
+    }
+    report(api, &proposal, &outcome)
+}
+
+pub(super) async fn roll_back(
+    api: &Connection,
+    version: Option<u64>,
+    options: ChangeOptions,
+) -> anyhow::Result<()> {
+    let proposal = proposal(Source::Version(version), Some(options));
+    let outcome = api.post("/v1/config").body(&proposal)?.fetch().await?;
+    report(api, &proposal, &outcome)
+}
+
+fn note_of(file: &Path) -> PathBuf {
+    file.with_added_extension("version")
+}
+
+fn proposal(source: Source, options: Option<ChangeOptions>) -> Proposal {
+    let dry_run = options.is_none();
+    let options = options.unwrap_or_default();
+    Proposal {
+        source,
+        dry_run,
+        if_version: options.if_version,
+        force: options.force,
+        confirm_within_s: options.confirm_within,
+        remove_nodes: options.remove_nodes,
+        comment: options.comment,
+    }
+}
+
+fn report(api: &Connection, proposal: &Proposal, outcome: &Outcome) -> anyhow::Result<()> {
+    let pending = proposal.confirm_within_s.filter(|_| outcome.applied);
+    let warning = pending.map(|seconds| {
+        format!("It is rolled back unless you run `stratus config confirm` within {seconds} s.\n")
+    });
+    api.print(outcome, |done| {
+        text::outcome(done) + &warning.unwrap_or_default()
+    })
+}

@@ -1,0 +1,55 @@
+# promtool test rules alerts.test.yml
+rule_files: [alerts.yml]
+evaluation_interval: 15s
+tests:
+  - name: a failover that mends itself wakes nobody
+    interval: 15s
+    input_series:
+      - { series: 'up{job="stratus",instance="a"}', values: 1x8 0 0 1x40 }
+      - { series: 'stratus_has_majority{job="stratus",instance="b"}', values: 1x8 0 1x40 }
+      - { series: 'stratus_nodes_configured{job="stratus",instance="b"}', values: 3x50 }
+      - { series: 'stratus_nodes_in_service{job="stratus",instance="b"}', values: 3x8 2 2 2 3x40 }
+      - { series: 'stratus_sessions_short_of_copies{job="stratus",instance="b"}', values: 0x8 9 9 9 0x40 }
+      - { series: 'stratus_peer_lag_seconds{job="stratus",instance="b",peer="p"}', values: 0x8 31 0x40 }
+      - { series: 'stratus_sessions_ended_total{job="stratus",instance="a"}', values: 90x8 _ _ 0x10 1x30 }
+      - { series: 'stratus_unsendable_routes_total{job="stratus",instance="b"}', values: 7x50 }
+      - { series: 'stratus_commit_duration_seconds_bucket{job="stratus",le="0.1"}', values: 0+999x50 }
+      - { series: 'stratus_commit_duration_seconds_bucket{job="stratus",le="+Inf"}', values: 0+1000x50 }
+      - { series: 'stratus_propagation_seconds_bucket{job="stratus",le="0.1"}', values: 0+95x50 }
+      - { series: 'stratus_propagation_seconds_bucket{job="stratus",le="5"}', values: 0+95x50 }
+      - { series: 'stratus_propagation_seconds_bucket{job="stratus",le="+Inf"}', values: 0+100x50 }
+    promql_expr_test:
+      - expr: count_over_time(ALERTS{alertstate="firing"}[12m])
+        eval_time: 12m
+        exp_samples: []
+
+  - name: each lasting trouble fires its alert
+    interval: 15s
+    input_series:
+      - { series: 'up{job="stratus",instance="a"}', values: 0x50 }
+      - { series: 'stratus_has_majority{job="stratus",instance="c"}', values: 0x50 }
+      - { series: 'stratus_nodes_configured{job="stratus",instance="b"}', values: 5x50 }
+      - { series: 'stratus_nodes_in_service{job="stratus",instance="b"}', values: 3x50 }
+      - { series: 'stratus_sessions_short_of_copies{job="stratus",instance="b"}', values: 9x50 }
+      - { series: 'stratus_peer_lag_seconds{job="stratus",instance="b",peer="p"}', values: 0+15x50 }
+      - { series: 'stratus_sessions_ended_total{job="stratus",instance="b"}', values: 0+1x50 }
+      - { series: 'stratus_unsendable_routes_total{job="stratus",instance="b"}', values: 0x30 1x20 }
+      - { series: 'stratus_commit_duration_seconds_bucket{job="stratus",le="0.2"}', values: 0+90x50 }
+      - { series: 'stratus_commit_duration_seconds_bucket{job="stratus",le="0.5"}', values: 0+100x50 }
+      - { series: 'stratus_commit_duration_seconds_bucket{job="stratus",le="+Inf"}', values: 0+100x50 }
+      - { series: 'stratus_propagation_seconds_bucket{job="stratus",le="1"}', values: 0+80x50 }
+      - { series: 'stratus_propagation_seconds_bucket{job="stratus",le="5"}', values: 0+100x50 }
+      - { series: 'stratus_propagation_seconds_bucket{job="stratus",le="+Inf"}', values: 0+100x50 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 12m
+        exp_samples:
+          - { labels: '{alertname="StratusNoMajority"}', value: 1 }
+          - { labels: '{alertname="StratusNodeUnreachable"}', value: 1 }
+          - { labels: '{alertname="StratusNodeOutOfService"}', value: 1 }
+          - { labels: '{alertname="StratusSessionsShortOfCopies"}', value: 1 }
+          - { labels: '{alertname="StratusSlowPeer"}', value: 1 }
+          - { labels: '{alertname="StratusSessionsEnding"}', value: 1 }
+          - { labels: '{alertname="StratusSlowLog"}', value: 1 }
+          - { labels: '{alertname="StratusSlowPropagation"}', value: 1 }
+          - { labels: '{alertname="StratusUnsendableRoutes"}', value: 1 }
