@@ -19,6 +19,8 @@ use crate::{Config, Group, Mode, NextHop, Node, Peer, Policy, Role, Router, Stee
 
 const DEFAULT_API: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 7180);
 const DEFAULT_HOLD_TIME_S: u16 = 90;
+/// Room for a full table with several paths to each prefix, and still a bound on memory.
+const DEFAULT_MAX_PREFIXES: u32 = 8_000_000;
 const DEFAULT_SEND_HOLD_TIME_S: u32 = 8 * 60;
 /// RFC 6793 keeps this number as a stand-in for AS numbers that do not fit two bytes.
 const AS_TRANS: u32 = 23456;
@@ -288,7 +290,7 @@ fn check_limits(group: &file::Group) -> Checked<()> {
         require(!families.is_empty(), families, "there is no family", remedy)?;
     }
     if let Some(limit) = &group.max_prefixes {
-        let remedy = "raise it, or leave it out for no limit";
+        let remedy = "raise it, or leave it out";
         require(**limit > 0, limit, "this allows no prefix at all", remedy)?;
     }
     if let Some(hops) = &group.ttl_security {
@@ -359,7 +361,7 @@ fn group(
         import: policy(&written.import)?,
         export: policy(&written.export)?,
         next_hop: written.next_hop.unwrap_or(next_hop),
-        max_prefixes: written.max_prefixes.as_deref().copied(),
+        max_prefixes: *(written.max_prefixes.as_deref()).unwrap_or(&DEFAULT_MAX_PREFIXES),
         password: written.password.as_deref().cloned(),
         ttl_security: written.ttl_security.as_deref().copied(),
         send_hold_time: send_hold_time(written)?,

@@ -216,7 +216,7 @@ pub(crate) struct Group {
     pub(crate) export: Option<At<String>>,
     /// Default: "keep" for iBGP, "self" for eBGP.
     pub(crate) next_hop: Option<NextHop>,
-    /// A peer that sends more prefixes than this loses its session.
+    /// A peer that sends more prefixes than this loses its session. Default: 8,000,000.
     pub(crate) max_prefixes: Option<At<u32>>,
     /// The TCP-MD5 key (RFC 2385), of 1 to 80 bytes.
     pub(crate) password: Option<At<Secret>>,

@@ -123,7 +123,7 @@ pub struct Group {
     /// The next hop of what they are sent.
     pub next_hop: NextHop,
     /// How many prefixes each may send before its session is closed.
-    pub max_prefixes: Option<u32>,
+    pub max_prefixes: u32,
     /// The TCP-MD5 key.
     pub password: Option<Secret>,
     /// How many hops away a peer may be (RFC 5082).

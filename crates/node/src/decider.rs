@@ -37,6 +37,7 @@ pub(crate) struct Decider {
     next_round: Option<Instant>,
     pub(crate) in_flight: usize,
     batches_are_full: bool,
+    full_shards: usize,
 }
 
 impl Decider {
@@ -52,6 +53,7 @@ impl Decider {
             next_round: None,
             in_flight: 0,
             batches_are_full: false,
+            full_shards: 0,
         }
     }
 
@@ -127,6 +129,16 @@ impl Decider {
     /// So many of our proposals have come back through the log.
     pub(crate) fn handle_applied(&mut self, proposals: usize) {
         self.in_flight -= proposals;
+    }
+
+    /// Keeps new prefixes out of the shards that have no room for them (I9).
+    pub(crate) fn watch_room(&mut self, table: &Table) {
+        let full = self.shards.watch_room(table);
+        if std::mem::replace(&mut self.full_shards, full) < full {
+            tracing::warn!(
+                "a shard is full, so its new prefixes wait; look for a peer that floods"
+            );
+        }
     }
 
     /// Decides what can be decided. Returns when there will be more to do, if no input comes.

@@ -208,6 +208,11 @@ impl Pipeline {
             self.slots
                 .tick(&mut ends.links, &self.view, self.door.mtu, now);
         }
+        if ends.decisions.table.has_overflowed() {
+            ends.decisions.copy_afresh();
+            self.exports = Exports::default();
+        }
+        self.decider.watch_room(&ends.decisions.table);
         ends.diary.note_table(&ends.decisions.table, now);
         let table = &mut ends.decisions.table;
         self.exports.trim(&self.slots, table, now);

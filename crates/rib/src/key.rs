@@ -37,11 +37,17 @@ impl fmt::Display for ShardId {
 }
 
 /// The shard of a prefix: a hash of its covering /16 or, for IPv6, /32. All nodes must agree on it.
+///
+/// Host routes and the like crowd into a few such blocks, so theirs are only eight bits shorter.
 #[inline]
 pub fn shard_of(prefix: Prefix) -> ShardId {
     let block = match prefix.family() {
-        Family::Ipv4 => (prefix.bits() >> 112) as u64,
-        Family::Ipv6 => (prefix.bits() >> 96) as u64 | 1 << 32,
+        Family::Ipv4 if prefix.len() <= 24 => (prefix.bits() >> 112) as u64,
+        Family::Ipv6 if prefix.len() <= 48 => (prefix.bits() >> 96) as u64 | 1 << 32,
+        _ => {
+            let block = prefix.bits() >> (128 + 8 - prefix.len());
+            spread((block >> 64) as u64).wrapping_add(block as u64)
+        }
     };
     ShardId((spread(block) >> (u64::BITS - SHARDS.ilog2())) as u16)
 }
@@ -191,6 +197,16 @@ mod tests {
             assert_eq!(prefix.to_string(), *text);
             assert_eq!(map.get(prefix), Some(text));
         }
+    }
+
+    #[test]
+    fn the_host_routes_of_one_network_fill_shards_evenly() {
+        let mut counts = [0; SHARDS];
+        for host in 0..1 << 20 {
+            let prefix = Prefix::from_bits(Family::Ipv6, 0x2001_0db8 << 96 | host, 128).unwrap();
+            counts[shard_of(prefix).place()] += 1;
+        }
+        assert!(counts.iter().all(|count| (3000..5200).contains(count)));
     }
 
     #[test]

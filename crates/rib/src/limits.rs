@@ -9,6 +9,12 @@ const fn sized(real: usize, in_tests: usize) -> usize {
 /// The entries that one slice of planning looks at.
 pub(crate) const SLICE: usize = sized(32_768, 64);
 
+/// A shard with so many entries, tombstones included, is given no new prefixes. A full table has
+/// about 4,300 in each.
+pub(crate) const FULL_SHARD: usize = sized(1 << 20, 1024);
+/// The most entries that a shard can hold. The rest is room for tombstones that are forgotten late.
+pub(crate) const MOST_ENTRIES: usize = 16 * FULL_SHARD;
+
 /// The changes in a block of the history, and so in one slice of forgetting it.
 pub(crate) const HISTORY_BLOCK: usize = sized(4096, 8);
 /// The changes that are remembered whether or not a cursor needs them: about a second of a burst.

@@ -17,6 +17,7 @@ pub(crate) struct PoolId(u32);
 pub(crate) struct Pool<T> {
     items: Vec<Item<T>>,
     free: Vec<PoolId>,
+    total_bytes: usize,
     /// Holds each item's hash beside its id, so that growing does not visit the items.
     index: [HashTable<(u32, PoolId)>; INDEX_PARTS],
 }
@@ -33,6 +34,7 @@ impl<T> Default for Pool<T> {
         Pool {
             items: Vec::new(),
             free: Vec::new(),
+            total_bytes: 0,
             index: Default::default(),
         }
     }
@@ -55,6 +57,7 @@ impl<T: PartialEq> Pool<T> {
             self.items[id.0 as usize].users += 1;
             return id;
         }
+        self.total_bytes += bytes.len();
         let item = Item {
             bytes: bytes.into(),
             users: 1,
@@ -86,7 +89,7 @@ impl<T: PartialEq> Pool<T> {
         if item.users > 0 {
             return;
         }
-        item.bytes = Box::default();
+        self.total_bytes -= std::mem::take(&mut item.bytes).len();
         let part = &mut self.index[part_of(item.hash)];
         if let Ok(entry) = part.find_entry(spread(item.hash.into()), |&(_, other)| other == id) {
             entry.remove();
@@ -102,6 +105,11 @@ impl<T: PartialEq> Pool<T> {
     #[inline]
     pub(crate) fn extra(&self, id: PoolId) -> &T {
         &self.items[id.0 as usize].extra
+    }
+
+    /// The length of all strings together.
+    pub(crate) fn total_bytes(&self) -> usize {
+        self.total_bytes
     }
 
     /// How many strings have a user.

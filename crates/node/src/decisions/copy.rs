@@ -21,6 +21,8 @@ const QUESTIONS_AT_ONCE: usize = 8;
 const PATIENCE: Duration = Duration::from_millis(300);
 
 pub(super) struct Copying {
+    /// The log up to here has been skipped.
+    snapshot: Index,
     unasked: BTreeSet<ShardId>,
     asked: BTreeMap<ShardId, (NodeId, Instant)>,
     /// Nodes that have left a question unanswered.
@@ -35,8 +37,9 @@ struct Question {
 }
 
 impl Copying {
-    pub(super) fn new() -> Copying {
+    pub(super) fn new(snapshot: Index) -> Copying {
         Copying {
+            snapshot,
             unasked: view::all_shards().collect(),
             asked: BTreeMap::new(),
             silent: BTreeSet::new(),
@@ -78,7 +81,7 @@ impl Decisions {
             copying.asked.insert(shard, (donor, now));
             let question = Question {
                 generation: view.map.generation,
-                snapshot: self.snapshot,
+                snapshot: copying.snapshot,
                 shard,
             };
             self.outbox.push_back((donor, encode(question, None)));
@@ -107,7 +110,7 @@ impl Decisions {
                 self.outbox
                     .push_back((from, encode(question, Some(entries))));
             }
-            (Some(entries), Some(copying)) if question.snapshot == self.snapshot => {
+            (Some(entries), Some(copying)) if question.snapshot == copying.snapshot => {
                 let shard = question.shard;
                 if copying.asked.remove(&shard).is_some() || copying.unasked.remove(&shard) {
                     let merged = self.table.merge_shard(shard, &entries);

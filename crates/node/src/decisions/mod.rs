@@ -50,9 +50,16 @@ impl Decisions {
             table: Table::skipping_to(rib::Index(snapshot.0)),
             applied: snapshot,
             snapshot,
-            copying: Some(Copying::new()),
+            copying: Some(Copying::new(snapshot)),
             ..Decisions::default()
         }
+    }
+
+    /// Gives up the table, and copies it from the other nodes as of now or later.
+    pub(crate) fn copy_afresh(&mut self) {
+        tracing::warn!("the decision table ran out of room for tombstones, and is copied again");
+        self.table = Table::skipping_to(self.table.applied());
+        self.copying = Some(Copying::new(self.applied));
     }
 
     pub(crate) fn is_complete(&self) -> bool {

@@ -13,8 +13,6 @@ use crate::journal::{Marker, Phase, Record};
 
 /// Parsing pauses this far ahead of what the shards have confirmed. It bounds a successor's replay.
 const UNFED_BYTES: u64 = 4 << 20;
-/// A shard searches a prefix's paths one by one, so a peer with many more could stall any owner.
-const MOST_PATH_IDS: usize = 1024;
 
 /// What came of a turn at reading.
 #[derive(Default)]
@@ -199,10 +197,8 @@ impl Session {
 
     /// Whether the peer is past a limit, now that it has sent `nlri`.
     fn has_too_many(&self, nlri: &[Nlri]) -> bool {
-        let routes = &self.replica.routes;
-        let limit = self.peer.as_ref().and_then(|peer| peer.group.max_prefixes);
-        let crowded = |one: &Nlri| one.path_id != 0 && routes.path_ids(one.prefix) > MOST_PATH_IDS;
-        limit.is_some_and(|limit| routes.len() > limit as usize) || nlri.iter().any(crowded)
+        let mut limit = self.peer.iter().map(|peer| peer.group.max_prefixes);
+        limit.any(|limit| self.replica.routes.is_past_limits(limit as usize, nlri))
     }
 
     /// Feeds the present state of what the replay touched. Returns the work done.
@@ -235,6 +231,14 @@ impl Session {
     /// Makes `has_paid` wait for all the input that has been committed so far.
     pub(crate) fn owe_input(&mut self) {
         self.owed = self.replica.input.end();
+        self.in_round = true;
+    }
+
+    /// Whether the round that last called `owe_input` need not wait for this session. Once it has
+    /// paid it is left alone, or a flood of connections would always have one that is not at rest.
+    pub(crate) fn leave_round(&mut self) -> bool {
+        self.in_round = self.in_round && !self.has_paid();
+        !self.in_round
     }
 
     /// Whether the routes are at least as new as the input that was owed.

@@ -60,6 +60,8 @@ pub(crate) struct Session {
 
     /// Someone waits until the input up to here has been parsed: a replay, or a round.
     owed: u64,
+    /// A round still waits for that.
+    in_round: bool,
     /// What a replay has parsed, and the shards must be told again.
     touched: Vec<Nlri>,
     /// The input up to here was in the feed when the current checkpoint was taken.
@@ -91,6 +93,7 @@ impl Session {
     ) -> Session {
         tcp.commit_open();
         let mut session = Session::new(Replica::new(id, origin, 0, 0), tcp, config, now);
+        session.in_round = false;
         session.introduce(now);
         session.reconfigure(config, now);
         session.take_tcp_events();
@@ -137,6 +140,7 @@ impl Session {
             sweep: Sweep::after(replica.staleness.swept),
             timers: Timers::new(now),
             owed: replica.input.end(),
+            in_round: true,
             touched: Vec::new(),
             checkpoint: replica.fed,
             noted: Noted {

@@ -120,3 +120,17 @@ fn a_connection_without_keepalives_is_probed_all_the_same() {
     assert_eq!(session.backlog_bytes(), 0, "a KEEPALIVE is not allowed");
     assert!(session.tcp.poll_transmit(now).is_some());
 }
+
+#[test]
+fn a_session_that_has_paid_a_round_does_not_hold_it_up_again() {
+    let now = Instant::now();
+    let mut session = taken_over(bgp::KEEPALIVE.into(), now);
+    session.owe_input();
+    assert!(!session.leave_round());
+    session.read(&mut Decoder::default(), None, usize::MAX, now);
+    assert!(session.leave_round());
+    session.fail(Notification::cease(Cease::Collision), now);
+    assert!(session.leave_round());
+    session.owe_input();
+    assert!(!session.leave_round(), "its end has not committed");
+}

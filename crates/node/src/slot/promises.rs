@@ -46,7 +46,8 @@ impl Slots {
                 self.promises.answering = std::mem::take(&mut self.promises.asked);
                 self.sessions_mut().for_each(Session::owe_input);
             }
-            if !self.sessions().all(Session::has_paid) {
+            let paid = self.sessions_mut().map(Session::leave_round);
+            if paid.filter(|paid| !paid).count() > 0 {
                 return;
             }
             for (node, round) in std::mem::take(&mut self.promises.answering) {

@@ -3,13 +3,15 @@
 //! The session's owner and its standbys each keep one. It is what a shard's new owner reads again,
 //! so it is partitioned by shard, and handing over one shard does not visit the others.
 
+mod allowance;
 mod eras;
 
 use std::collections::BTreeMap;
 
-use bgp::{Nlri, Prefix};
+use bgp::Nlri;
 use xxhash_rust::xxh3::xxh3_64;
 
+use self::allowance::weight_bytes;
 pub use self::eras::{Era, Floors};
 use crate::{
     PrefixMap, RouteWriter, SHARDS, ShardId,
@@ -36,6 +38,8 @@ struct Routes {
 struct Part {
     plain: PrefixMap<PoolId>,
     numbered: BTreeMap<Nlri, PoolId>,
+    /// The most that it can take to write its routes out.
+    weight_bytes: usize,
 }
 
 impl Part {
@@ -92,11 +96,16 @@ impl AdjIn {
         let set = routes.sets.intern(xxh3_64(attrs), attrs, self.era);
         for &nlri in nlri {
             let shard = shard_of(nlri.prefix);
-            match routes.parts[shard.place()].insert(nlri, set) {
+            let part = &mut routes.parts[shard.place()];
+            match part.insert(nlri, set) {
                 Some(old) if old == set => continue,
-                Some(old) => routes.sets.release(old),
+                Some(old) => {
+                    part.weight_bytes -= weight_bytes(routes.sets.bytes(old));
+                    routes.sets.release(old);
+                }
                 None => routes.len += 1,
             }
+            part.weight_bytes += weight_bytes(attrs);
             routes.sets.share(set);
             changed(shard, nlri);
         }
@@ -108,9 +117,11 @@ impl AdjIn {
         let Some(routes) = &mut self.routes else {
             return false;
         };
-        let Some(set) = routes.parts[shard_of(nlri.prefix).place()].remove(nlri) else {
+        let part = &mut routes.parts[shard_of(nlri.prefix).place()];
+        let Some(set) = part.remove(nlri) else {
             return false;
         };
+        part.weight_bytes -= weight_bytes(routes.sets.bytes(set));
         routes.sets.release(set);
         routes.len -= 1;
         true
@@ -122,15 +133,6 @@ impl AdjIn {
         let set = routes.parts[shard_of(nlri.prefix).place()].get(nlri)?;
         let dead = eras::is_below(*routes.sets.extra(*set), nlri, self.floors);
         (!dead).then(|| routes.sets.bytes(*set))
-    }
-
-    /// How many routes to a prefix have a path id other than zero, dead ones included.
-    pub fn path_ids(&self, prefix: Prefix) -> usize {
-        let [first, last] = [1, u32::MAX].map(|path_id| Nlri { prefix, path_id });
-        self.routes.as_ref().map_or(0, |routes| {
-            let part = &routes.parts[shard_of(prefix).place()];
-            part.numbered.range(first..=last).count()
-        })
     }
 
     /// How many routes it holds, dead ones included.

@@ -111,6 +111,20 @@ impl Shards {
         }
     }
 
+    /// Keeps new prefixes out of the shards that are full in `table`, and lets them in once there
+    /// is room. Call it many times a second. Returns how many shards are full.
+    pub fn watch_room(&mut self, table: &Table) -> usize {
+        let mut full = 0;
+        for (shard, held) in ShardId::all().zip(&mut self.shards) {
+            let Some(held) = held else { continue };
+            if held.note_entries(table.slab(shard).len()) && !self.to_review.contains(&shard) {
+                self.to_review.push_back(shard);
+            }
+            full += usize::from(held.is_full());
+        }
+        full
+    }
+
     /// Lets a session's routes in. Adding it again changes nothing.
     pub fn add_source(&mut self, source: Source) {
         self.store.add_source(source);
@@ -188,7 +202,7 @@ impl Shards {
             || !self.retired.is_empty()
     }
 
-    /// Does one slice of work, which looks at `max_prefixes` changed prefixes at most, and returns
+    /// Does one slice of work, which decides `max_prefixes` changed prefixes at most, and returns
     /// a batch of those whose decision differs from the last. There may be none though work is left.
     pub fn decide(&mut self, max_prefixes: usize) -> Option<Bytes> {
         self.drop_retired();
@@ -217,11 +231,13 @@ impl Shards {
             && batch.size() < BATCH_BYTES
             && let Some(prefix) = agenda.changed.pop_front()
         {
-            room -= 1;
-            if let Some(held) = &mut shards[shard_of(prefix).place()] {
-                weighed += held.decide(prefix, store, ranker.as_mut(), agenda, batch);
-                weighed += ranker.as_mut().map_or(0, Ranker::take_effort);
-            }
+            let held = shards[shard_of(prefix).place()].as_mut();
+            let paths = held.map_or(0, |held| {
+                held.decide(prefix, store, ranker.as_mut(), agenda, batch)
+            });
+            // Prefixes that came and went take no room, or a peer could list them faster than this.
+            room -= paths.min(1);
+            weighed += paths.max(1) + ranker.as_mut().map_or(0, Ranker::take_effort);
         }
         (!batch.is_empty()).then(|| batch.take())
     }

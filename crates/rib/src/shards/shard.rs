@@ -10,7 +10,11 @@ use super::{
     ranker::{Last, Ranker},
     store::{Candidate, SourceId, Store},
 };
-use crate::{BatchWriter, Decision, PrefixMap, best::Merit, limits::REVIEWED_PATHS};
+use crate::{
+    BatchWriter, Decision, PrefixMap,
+    best::Merit,
+    limits::{FULL_SHARD, REVIEWED_PATHS},
+};
 
 #[derive(Default)]
 pub(super) struct Shard {
@@ -22,6 +26,8 @@ pub(super) struct Shard {
     /// The most paths to a prefix that are chosen for one place. It is set on activation.
     depth: usize,
     phase: Phase,
+    /// The decision table has no room, so a prefix that has no decision is not given one.
+    is_full: bool,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -167,7 +173,7 @@ impl Shard {
         }
         if !entry.is_needed() {
             self.entries.remove(nlri.prefix);
-        } else if entry.paths.is_empty() {
+        } else if entry.paths.is_empty() && entry.proposed.is_some() {
             // Also if we never saw the path: its announcement may have merged with this withdrawal,
             // and whatever replaced it may have come after the running round was answered.
             wait_for_round(nlri.prefix, &mut self.emptied, agenda);
@@ -196,6 +202,21 @@ impl Shard {
         self.depth = ranker.map_or(1, Ranker::depth);
         self.phase = Phase::Unreviewed;
         true
+    }
+
+    /// Takes the number of its entries in the decision table. Returns whether it has room again,
+    /// and must be reviewed for the prefixes that were kept out.
+    pub(super) fn note_entries(&mut self, entries: usize) -> bool {
+        let reopens = self.is_full && entries < FULL_SHARD - FULL_SHARD / 8;
+        self.is_full = entries >= FULL_SHARD || self.is_full && !reopens;
+        if reopens && self.phase == Phase::Steady {
+            self.phase = Phase::Unreviewed;
+        }
+        reopens
+    }
+
+    pub(super) fn is_full(&self) -> bool {
+        self.is_full
     }
 
     pub(super) fn begin_review(&mut self, ranked: bool) -> Review {
@@ -264,6 +285,7 @@ impl Shard {
         let weighed = entry.paths.len();
         let lost_a_path = store.drop_ended(&mut entry.paths);
         let chosen = match ranker.filter(|_| !entry.paths.is_empty()) {
+            _ if self.is_full && entry.proposed.is_none() => None,
             None => store.choose(&entry.paths),
             Some(ranker) => Some(ranker.choose(store, &entry.paths, entry.last(), || {
                 self.path_ids.get_or_insert_with(prefix, PathIds::default)
@@ -275,7 +297,7 @@ impl Shard {
             }
         } else if !entry.is_needed() {
             self.entries.remove(prefix);
-        } else if lost_a_path {
+        } else if lost_a_path && entry.proposed.is_some() {
             wait_for_round(prefix, &mut self.emptied, agenda);
         }
         weighed

@@ -57,6 +57,7 @@ pub struct Table {
     copying: bool,
     /// What `changed` was when the copy became whole. Up to there a [`Since`] may be too late.
     copied: Index,
+    overflowed: bool,
 }
 
 impl Default for Table {
@@ -73,6 +74,7 @@ impl Default for Table {
             lately_changed: [Index(0); IDLE_TRIMS],
             copying: false,
             copied: Index(0),
+            overflowed: false,
         }
     }
 }
@@ -118,7 +120,7 @@ impl Table {
                     Some(n) => Some((*listed.get(n).ok_or(Malformed)?, &mut ids[n])),
                     None => None,
                 };
-                self.set(change.shard, change.prefix, decision, index)?;
+                self.set(change.shard, change.prefix, decision, index);
             }
         }
         Ok(())
@@ -132,16 +134,18 @@ impl Table {
         prefix: Prefix,
         decision: Option<(Decision<'_>, &mut Option<DecisionId>)>,
         index: Index,
-    ) -> Result<(), Malformed> {
+    ) {
         let slab = &mut self.slabs[shard.place()];
         if let Some((decision, _)) = &decision {
             slab.highest_id = slab.highest_id.max(decision.highest_id());
         }
-        let place = match slab.find(prefix) {
-            Some(place) if slab.entries[place].index > index => return Ok(()),
-            Some(place) => place,
-            None => slab.add(prefix)?,
+        let Some(place) = slab.find(prefix).or_else(|| slab.add(prefix)) else {
+            self.overflowed = true;
+            return;
         };
+        if slab.entries[place].index > index {
+            return;
+        }
         let (id, rank) = match decision {
             Some((decision, id)) => {
                 let id = *id.get_or_insert_with(|| self.store.intern(decision));
@@ -163,7 +167,6 @@ impl Table {
             old: old.decision,
             old_index: old.index,
         });
-        Ok(())
     }
 
     /// Notes which places have kept their best path through the change that an entry has just had.
@@ -221,10 +224,14 @@ impl Table {
 
     /// Does one slice of forgetting history and tombstones. Returns whether more is left.
     pub fn tidy(&mut self) -> bool {
-        if self.history.has_spare_block(self.oldest_cursor) {
+        let has_spare_block = self.history.has_spare_block(self.oldest_cursor);
+        if has_spare_block {
             self.history.drop_oldest_block(&mut self.store);
-            return true;
         }
+        has_spare_block | self.forget_tombstones()
+    }
+
+    fn forget_tombstones(&mut self) -> bool {
         // An older copy of a shard, or an older batch, could still bring the route back.
         if !self.is_ready() {
             return false;
@@ -275,7 +282,15 @@ impl Table {
 
     /// Whether it is exactly what the log up to [`Table::applied`] makes.
     pub fn is_ready(&self) -> bool {
-        !self.copying && self.changed <= self.applied
+        !self.copying && !self.overflowed && self.changed <= self.applied
+    }
+
+    /// Whether it has missed a change for want of room, and so must be replaced by a new copy.
+    ///
+    /// Owners stop far short of that. It takes a table that has not been ready for many minutes, and
+    /// so has kept every tombstone, while peers kept a shard full of them.
+    pub fn has_overflowed(&self) -> bool {
+        self.overflowed
     }
 
     pub(crate) fn entries(&self) -> usize {

@@ -10,9 +10,10 @@ use foldhash::fast::FixedState;
 use hashbrown::{HashMap, HashTable};
 
 use super::{DecisionId, Since};
-use crate::{Index, Malformed, ShardId};
+use crate::{Index, ShardId, limits::MOST_ENTRIES};
 
 const PLACE_BITS: u32 = 24;
+const _: () = assert!(MOST_ENTRIES <= 1 << PLACE_BITS);
 
 /// Names an entry until its tombstone is forgotten.
 #[derive(Clone, Copy, Debug)]
@@ -131,24 +132,24 @@ impl Slab {
         })
     }
 
-    /// Makes a place for a prefix that has none. The caller must go on to set it.
-    pub(super) fn add(&mut self, prefix: Prefix) -> Result<usize, Malformed> {
+    /// Makes a place for a prefix that has none, if there is room. The caller must go on to set it.
+    pub(super) fn add(&mut self, prefix: Prefix) -> Option<usize> {
         let (entry, entries) = (Entry::vacant(prefix), &mut self.entries);
         let place = self.vacant.pop().map_or(entries.len(), |p| p as usize);
         if place < entries.len() {
             entries[place] = entry;
-        } else if place < 1 << PLACE_BITS {
+        } else if place < MOST_ENTRIES {
             // Doubling would leave a third of the table's memory unused.
             if place == entries.capacity() {
                 entries.reserve_exact(place / 4 + 4);
             }
             entries.push(entry);
         } else {
-            return Err(Malformed);
+            return None;
         }
         let rehash = |&place: &u32| entries[place as usize].hash();
         (self.places).insert_unique(entry.hash(), place as u32, rehash);
-        Ok(place)
+        Some(place)
     }
 
     /// Changes an entry, and returns what it was.

@@ -2,6 +2,7 @@
 
 mod adj_in;
 mod best_path;
+mod floods;
 mod model;
 mod ranking;
 mod rounds;

@@ -1,0 +1,97 @@
+//! How much one peer may make the cluster hold (I9).
+//!
+//! Counting its routes is not enough. Each may have 64 KB of attributes, and all may be aimed at one
+//! shard, which is read and copied in one step. The other limits follow from `max_prefixes`, and
+//! are far from anything that a real table of that size needs.
+
+use bgp::Nlri;
+
+use super::{AdjIn, Part};
+use crate::shard_of;
+
+/// A shard searches a prefix's paths one by one, so a peer with many more could stall any owner.
+const MOST_PATH_IDS: usize = 1024;
+
+/// What its distinct attribute sets may take. A real table has ten bytes for each prefix.
+fn most_set_bytes(max_prefixes: usize) -> usize {
+    (64 << 20) + 128 * max_prefixes
+}
+
+/// What its routes in one shard may weigh. A full table has about 400 KB in each.
+fn most_shard_bytes(max_prefixes: usize) -> usize {
+    (16 << 20) + 2 * max_prefixes
+}
+
+/// The most that a route with these attributes takes on its way to another node.
+#[inline]
+pub(super) fn weight_bytes(attrs: &[u8]) -> usize {
+    32 + attrs.len()
+}
+
+impl Part {
+    fn is_crowded_at(&self, Nlri { prefix, path_id }: Nlri) -> bool {
+        let [first, last] = [1, u32::MAX].map(|path_id| Nlri { prefix, path_id });
+        path_id != 0 && self.numbered.range(first..=last).count() > MOST_PATH_IDS
+    }
+}
+
+impl AdjIn {
+    /// Whether it is past a limit, now that `nlri` have been announced. Dead routes count.
+    pub fn is_past_limits(&self, max_prefixes: usize, nlri: &[Nlri]) -> bool {
+        let Some(routes) = &self.routes else {
+            return false;
+        };
+        let is_too_dense = |&one: &Nlri| {
+            let part = &routes.parts[shard_of(one.prefix).place()];
+            part.weight_bytes > most_shard_bytes(max_prefixes) || part.is_crowded_at(one)
+        };
+        routes.len > max_prefixes
+            || routes.sets.total_bytes() > most_set_bytes(max_prefixes)
+            || nlri.iter().any(is_too_dense)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bgp::{Family, Prefix};
+
+    use super::*;
+
+    /// A /48 in the given one of many /32s.
+    fn route(block: u128, number: u128) -> Nlri {
+        let bits = (0x2001_0000 + block) << 96 | number << 80;
+        Prefix::from_bits(Family::Ipv6, bits, 48).unwrap().into()
+    }
+
+    /// Announces a route with 60 KB of attributes of its own. Returns whether that was too much.
+    fn announce_huge(routes: &mut AdjIn, nlri: Nlri, mark: u128) -> bool {
+        let mut attrs = vec![0; 60_000];
+        attrs[..16].copy_from_slice(&mark.to_be_bytes());
+        routes.announce(&attrs, &[nlri], |_, _| {});
+        routes.is_past_limits(10_000, &[nlri])
+    }
+
+    #[test]
+    fn huge_attribute_sets_reach_a_limit_long_before_max_prefixes() {
+        let mut routes = AdjIn::default();
+        let last = (0..10_000).find(|&n| announce_huge(&mut routes, route(n, 0), n));
+        assert_eq!(last, Some(most_set_bytes(10_000) as u128 / 60_000));
+    }
+
+    #[test]
+    fn routes_that_are_aimed_at_one_shard_reach_it_sooner() {
+        let mut routes = AdjIn::default();
+        let last = (0..10_000).find(|&n| announce_huge(&mut routes, route(0, n), n));
+        assert_eq!(last, Some(most_shard_bytes(10_000) as u128 / 60_032));
+    }
+
+    #[test]
+    fn routes_that_were_replaced_or_withdrawn_weigh_nothing() {
+        let mut routes = AdjIn::default();
+        for n in 0..2000 {
+            assert!(!announce_huge(&mut routes, route(0, 0), n));
+            assert!(!announce_huge(&mut routes, route(0, 1), n));
+            assert!(routes.withdraw(route(0, 1)));
+        }
+    }
+}
