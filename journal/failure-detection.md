@@ -32,6 +32,17 @@ The last is two timeouts in a row, because followers do not watch each other clo
 idle processes on a busy machine, the verdict was logged 226 to 249 ms after the start of the command
 that killed a node (three runs, two of them the leader), and 22 ms after one that crashed the leader.
 
+## A busy leader is replaced before it is given up
+
+While the leader is silent every decision waits, so its death put the burst's p99 at 116 ms, against 31 ms for
+any other node's. But a change of leader moves no session, and a wrong one costs a vote. So while decisions flow,
+the election begins after 48 ms of silence, stretched by jitter like any patience. The old leader is still taken
+out only after 160 ms, and if it was merely slow it goes on as a follower. Its successor then asks for no haste
+for a minute, because verdicts and the horizon need a leader that lasts.
+
+On virtual time (16 nodes, 20 seeds) decisions flow again after 49 ms at the median and 63 at worst. The leader
+and its successor, dying together, are both out after 257 ms.
+
 ## Busy is not dead
 
 A member measures silence on a clock that stops while it runs later than it asked to. It also tells

@@ -31,16 +31,31 @@ every router, on a machine that was busy with other work. No run lost a session.
 | --- | --- | --- |
 | hold timers and nudges alone | 2.33-2.79 | 1.89-3.13 |
 | outbidding, but no nudges | 0.61-0.66 | 3.27-3.61 |
-| **both, as built** | **0.27-0.44** | **2.12-2.96** |
+| both | 0.27-0.44 | 2.12-2.96 |
 | both, with the MED carried to the spine and compared there | 0.26-0.51 | 0.52-0.65 |
 
 For the last row the racks' routers exported with `bgp_med = bgp_med`, and the spine had `med metric on`.
-The lab does not do that, so that the slow way stays under test too. With three nodes, each alone in its
-rack, `takeover` took 2.5 and 3.0 s.
+The lab does not do that, since few fabrics would. With three nodes, each alone in its rack, `takeover`
+took 2.5 and 3.0 s, twice what we promise.
+
+So the bid needed something that crosses a fabric unaided. A shorter AS path would, but only from an external
+uplink. BFD needs configuring on every hop. ORIGIN is passed on and compared by every router as it comes. It
+has three values, so nodes announce INCOMPLETE, move to EGP at a departure and to IGP at a second, and fall
+back 4 s after the last. With the routers unchanged, one run each on a machine with three times as much work
+as cores:
+
+| takeover, s | MED alone | with ORIGIN |
+| --- | --- | --- |
+| a whole rack (`rack-loss`) | 2.12-2.96 | 0.44 |
+| two nodes at once (`deaths`) | 2.6 | 0.48 |
+| the leader's worker is stuck (`starved`) | 2.35 | 1.22 |
+
+The price is that nodes change their bid at slightly different moments, and for those milliseconds the
+first to improve it, or the last to fall back, draws all the packets.
 
 Nodes cannot see when the route goes, and a peer that has backed off waits for its own timer. So after
 every departure they probe all sessions five times a second for four seconds, and each answer that shows
-a gap starts the usual ICMP nudge. BFD would shorten the slow cases, and is missing.
+a gap starts the usual ICMP nudge.
 
 ## A wrong guess
 

@@ -8,18 +8,43 @@
 use std::ops::Add;
 use std::time::{Duration, Instant};
 
+use serde::{Deserialize, Serialize};
+
 /// How often the leader and each follower exchange a heartbeat.
 pub(crate) const BEAT: Duration = Duration::from_millis(20);
 /// What a leader with nothing to do adds to [`BEAT`]. It says so first, and that silence is not counted.
-pub(crate) const REST: Duration = Duration::from_millis(80);
+const REST: Duration = Duration::from_millis(80);
 /// The silence that means death on a machine that keeps up. A peer's TCP first resends after about
 /// 205 ms, and by then its session should have a new owner: the next try is 200 ms later.
 const PATIENCE: Duration = Duration::from_millis(160);
+/// The silence after which a busy leader is replaced. Every decision waits meanwhile, and a mistake
+/// costs only a vote: the old leader stays in service until [`PATIENCE`] runs out too.
+const HASTE: Duration = Duration::from_millis(48);
 /// Short enough that a new leader can still renew the leases before they lapse.
 const MOST_PATIENCE: Duration = Duration::from_millis(800);
 /// A timer may fire this late without anything being wrong.
 const TIMER_SLACK: Duration = Duration::from_millis(5);
 const JITTER_HALF_LIFE_S: u64 = 2;
+
+/// What a leader says of the time until its next heartbeat.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Pace {
+    /// It will rest first.
+    Resting,
+    #[default]
+    Usual,
+    /// Decisions flow, so it should be replaced soon if it falls silent.
+    Busy,
+}
+
+impl Pace {
+    pub(crate) fn rest(self) -> Duration {
+        match self {
+            Pace::Resting => REST,
+            Pace::Usual | Pace::Busy => Duration::ZERO,
+        }
+    }
+}
 
 /// How long this member has been awake.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -102,7 +127,12 @@ impl Clock {
 
     /// How long a node that reported `their_jitter` may be silent.
     pub(crate) fn patience(&self, their_jitter: Duration) -> Duration {
+        self.haste(their_jitter).max(PATIENCE)
+    }
+
+    /// How long it may be silent and still lead a busy log.
+    pub(crate) fn haste(&self, their_jitter: Duration) -> Duration {
         let jitter = self.jitter().max(their_jitter);
-        jitter.saturating_mul(4).clamp(PATIENCE, MOST_PATIENCE)
+        jitter.saturating_mul(4).clamp(HASTE, MOST_PATIENCE)
     }
 }

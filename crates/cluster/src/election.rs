@@ -6,11 +6,13 @@
 //! But a leader that dies in mid-burst leaves logs of different lengths, and the successor's may be
 //! too short to win. So answers say where each log ends, and the canvasser then nominates a node
 //! that will win. Only one node campaigns, and the vote is not split.
+//!
+//! While decisions flow, all this begins well before the leader would be given up for dead.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::clock::{BEAT, Moment, REST};
+use crate::clock::{BEAT, Moment, Pace};
 use crate::ids::{Incarnation, NodeId};
 use crate::local::Local;
 use crate::log::{Log, Position};
@@ -34,6 +36,7 @@ pub(crate) struct Election {
     /// The leader of this or an earlier term.
     last_leader: Option<NodeId>,
     leader_jitter: Duration,
+    pace: Pace,
     last_led: Moment,
     /// When a leader was last heard, or this term began.
     quiet_since: Moment,
@@ -85,15 +88,16 @@ impl Election {
         };
     }
 
-    /// The leader has said that it will be silent for a while.
-    pub(crate) fn allow_rest(&mut self) {
-        self.quiet_since = self.last_led + REST;
+    /// Takes what the leader has just said of its next heartbeat.
+    pub(crate) fn expect(&mut self, pace: Pace) {
+        (self.pace, self.quiet_since) = (pace, self.last_led + pace.rest());
     }
 
     /// Gives the candidate of a new term its time to win.
     pub(crate) fn note_term(&mut self, term: u64, now: Moment) {
         if term != self.term {
             (self.term, self.leader, self.quiet_since, self.canvass) = (term, None, now, None);
+            self.pace = Pace::Usual;
         }
     }
 
@@ -104,7 +108,7 @@ impl Election {
     /// Whether this node would help to replace the leader. Its last heartbeat may have come a
     /// little later than the canvasser's.
     pub(crate) fn is_willing(&self, local: &Local) -> bool {
-        self.is_lost(local, BEAT * 2)
+        self.is_lost(local, BEAT * 2) || self.holds_up_the_log(local, EAGER)
     }
 
     pub(crate) fn handle_answer(&mut self, from: Incarnation, answer: Answer, local: &Local) {
@@ -116,7 +120,7 @@ impl Election {
     /// Acts as a follower, and says when to be called again.
     pub(crate) fn step(&mut self, local: &mut Local, log: &mut Log, state: &State) -> Moment {
         let now = local.now();
-        if !self.is_lost(local, Duration::ZERO) {
+        if !self.is_lost(local, Duration::ZERO) && !self.holds_up_the_log(local, Duration::ZERO) {
             self.canvass = None;
             let is_overdue = now.since(self.quiet_since) >= BEAT * 2;
             return if is_overdue {
@@ -181,6 +185,11 @@ impl Election {
             }
         }
         canvass.next
+    }
+
+    fn holds_up_the_log(&self, local: &Local, slack: Duration) -> bool {
+        let silence = local.now().since(self.quiet_since);
+        self.pace == Pace::Busy && silence + slack >= local.clock.haste(self.leader_jitter)
     }
 
     fn is_lost(&self, local: &Local, slack: Duration) -> bool {

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::api::Lane;
+use crate::clock::Pace;
 use crate::disk::{Record, Stamp};
 use crate::ids::{Incarnation, Index, NodeId};
 use crate::log::{Packet, Position};
@@ -73,8 +74,7 @@ pub(crate) struct Beat {
     pub(crate) sent: Duration,
     pub(crate) jitter: Duration,
     pub(crate) grant: Option<Grant>,
-    /// Whether the leader will rest before the next one.
-    pub(crate) rests: bool,
+    pub(crate) pace: Pace,
     /// The version of the leader's map, unless some node in it may be about to leave service.
     pub(crate) trusted_map: Option<Index>,
 }

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use crate::clock::{BEAT, Moment, REST};
+use crate::clock::{BEAT, Moment, Pace};
 use crate::election::succession;
 use crate::ids::{Incarnation, Index, NodeId};
 use crate::local::Local;
@@ -33,6 +33,12 @@ const TRANSFER_TIMEOUT: Duration = Duration::from_millis(150);
 const BETWEEN_TRANSFERS: Duration = Duration::from_secs(1);
 /// Heartbeats are most of an idle node's work, so they slow down once the log is still for this long.
 const IDLE_AFTER: Duration = Duration::from_secs(10);
+/// The log counts as busy for this long after a round of decisions.
+const BUSY_FOR: Duration = Duration::from_millis(100);
+/// A predecessor that answers this soon after the election was only slow.
+const WAS_ALIVE_WITHIN: Duration = Duration::from_secs(1);
+/// There is then no haste for this long, since much of what a leader does takes a while in office.
+const STEADY_FOR: Duration = Duration::from_secs(60);
 
 /// All that the leader knows, to be read only.
 struct View<'a> {
@@ -65,6 +71,11 @@ pub(crate) struct Leader {
     duties: Duties,
     next_beat: Moment,
     last_append: Moment,
+    pace: Pace,
+    busy_until: Moment,
+    steady_until: Moment,
+    /// The last leader, and until when an answer from it shows that it never failed.
+    predecessor: Option<(NodeId, Moment)>,
     /// Something happened that may call for a command.
     stirred: bool,
     last_command: Index,
@@ -97,6 +108,10 @@ impl Leader {
             duties: Duties::new(now),
             next_beat: now,
             last_append: now,
+            pace: Pace::Usual,
+            busy_until: now,
+            steady_until: now,
+            predecessor: predecessor.map(|(node, _)| (node, now + WAS_ALIVE_WITHIN)),
             stirred: true,
             last_command: Index(0),
             transfer_ends: None,
@@ -112,8 +127,8 @@ impl Leader {
         self.next_beat
     }
 
-    pub(crate) fn is_resting(&self, now: Moment) -> bool {
-        now < self.followers.rest_until
+    pub(crate) fn pace(&self) -> Pace {
+        self.pace
     }
 
     pub(crate) fn handle_ack(
@@ -124,6 +139,9 @@ impl Leader {
         log: &mut Log,
         now: Moment,
     ) {
+        if (self.predecessor).is_some_and(|(last, until)| last == node && now < until) {
+            self.steady_until = now + STEADY_FOR;
+        }
         self.followers.handle_ack(node, from, ack, log, now);
     }
 
@@ -155,8 +173,14 @@ impl Leader {
         state: &State,
     ) -> Option<Grant> {
         let now = local.now();
-        let rests = self.may_rest(state, now);
-        self.followers.rest_until = if rests { now + REST } else { now };
+        self.pace = if self.may_rest(state, now) {
+            Pace::Resting
+        } else if (self.steady_until..self.busy_until).contains(&now) {
+            Pace::Busy
+        } else {
+            Pace::Usual
+        };
+        self.followers.rest_until = now + self.pace.rest();
         self.next_beat = self.followers.rest_until + BEAT;
         self.stirred = true;
         self.followers.follow_roster(state, now);
@@ -178,7 +202,7 @@ impl Leader {
                 sent: local.clock.uptime(),
                 jitter: local.clock.jitter(),
                 grant: grant(node),
-                rests,
+                pace: self.pace,
                 trusted_map: self.trusted_map(state),
             };
             local.send(follower.incarnation, Message::Beat(beat), &[]);
@@ -215,6 +239,7 @@ impl Leader {
             let round = self.inbox.take_round(state);
             if !round.is_empty() {
                 log.append(round);
+                self.busy_until = local.now() + BUSY_FOR;
             }
         }
         if self.stirred && log.applied() >= self.last_command {

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 
 use crate::api::{Change, Event, Lane, Progress, Request, Status, Ticket};
-use crate::clock::{Moment, REST};
+use crate::clock::{Moment, Pace};
 use crate::disk::Stamp;
 use crate::election::Election;
 use crate::formation;
@@ -253,12 +253,10 @@ impl Life {
         if self.log.follow(from, beat.term, beat.commit) {
             self.election
                 .hear_leader((node, from), beat.term, beat.jitter, local.now());
-            if beat.rests {
-                self.election.allow_rest();
-            }
+            self.election.expect(beat.pace);
             self.apply(local);
             self.take_lease(beat.grant, local);
-            self.take_trust(beat.trusted_map, beat.jitter, beat.rests, local);
+            self.take_trust(beat.trusted_map, beat.jitter, beat.pace, local);
         }
         // A deposed leader learns the new term from this.
         local.send(from, Message::Ack(self.ack(beat.sent, local)), &[]);
@@ -326,10 +324,10 @@ impl Life {
         }
     }
 
-    /// The leader's word runs out before anybody would replace it for its silence.
-    fn take_trust(&mut self, map: Option<Index>, jitter: Duration, rests: bool, local: &Local) {
+    /// The leader's word runs out before it would be taken out for its silence.
+    fn take_trust(&mut self, map: Option<Index>, jitter: Duration, pace: Pace, local: &Local) {
         let clock = &local.clock;
-        let lasts = clock.unease(jitter) + if rests { REST } else { Duration::ZERO };
+        let lasts = clock.unease(jitter) + pace.rest();
         self.trusted = map.map(|version| (version, clock.instant_at(clock.uptime()) + lasts));
     }
 
@@ -383,7 +381,7 @@ impl Life {
             return;
         };
         let grant = leader.beat(own, local, &mut self.log, state);
-        let (trusted_map, rests) = (leader.trusted_map(state), leader.is_resting(local.now()));
+        let (trusted_map, pace) = (leader.trusted_map(state), leader.pace());
         if leader.is_followed(state, local) {
             self.election.hear_leader(
                 (local.node, local.incarnation),
@@ -392,7 +390,7 @@ impl Life {
                 local.now(),
             );
             self.take_lease(grant, local);
-            self.take_trust(trusted_map, Duration::ZERO, rests, local);
+            self.take_trust(trusted_map, Duration::ZERO, pace, local);
         } else {
             tracing::warn!("no longer leading: a majority of the nodes does not answer");
             self.log.stand_down(leader.term);

@@ -384,3 +384,39 @@ fn no_node_says_settled_between_a_repair_and_its_verdict() {
         assert!((1..80).contains(&verdicts), "case {case}: {verdicts}");
     }
 }
+
+#[test]
+fn decisions_flow_again_within_80_ms_of_a_busy_leaders_death() {
+    let run = |seed| {
+        let mut world = World::running(16, seed);
+        world.run(Duration::from_micros(500_000 + seed * 1_371));
+        world.kill(world.leader());
+        world.run(ms(10));
+        let witness = world.alive().next().unwrap();
+        // The new leader may first commit what the old one left behind.
+        let newest = world.alive().map(|node| world.worker(node).last_decision);
+        let beyond = newest.max().unwrap().0 + 16;
+        ms(10)
+            + world.wait("new decisions", ms(70), |world| {
+                world.worker(witness).last_decision.0 > beyond
+            })
+    };
+    let mut times: Vec<Duration> = (0..20).map(run).collect();
+    times.sort();
+    println!("median {:?}, most {:?}", times[10], times[19]);
+}
+
+#[test]
+fn a_leader_that_stalls_stays_in_service_and_the_next_is_given_more_time() {
+    let mut world = World::running(5, 8);
+    for is_replaced in [true, false] {
+        world.run(ms(15_000));
+        let leader = world.leader();
+        world.process(leader).paused = true;
+        world.run(ms(100));
+        world.process(leader).paused = false;
+        world.run(ms(100));
+        assert_eq!(world.leader() != leader, is_replaced);
+    }
+    assert_eq!(world.checker.tenures_ended, 0);
+}

@@ -2,12 +2,12 @@
 //!
 //! It announces only while it can do something with a packet: in service, under a lease, and not
 //! draining. A node that dies silently cannot withdraw, so its route would swallow packets until the
-//! router's hold timer ran out. The living therefore *outbid* it. Their MED falls by one each time
-//! that the cluster takes a node out of service, and a router that compares MEDs drops the stale
-//! route from its equal-cost set at once. The hold timer is left for a rack without survivors.
+//! router's hold timer ran out. The living therefore *outbid* it each time that the cluster takes a
+//! node out of service, and the routers drop the stale route from their equal-cost sets at once.
 //!
 //! With `link` steering there are no uplinks, and nothing here does anything.
 
+mod bid;
 #[cfg(test)]
 mod tests;
 mod uplink;
@@ -19,11 +19,10 @@ use std::time::{Duration, Instant};
 use cluster::{Map, NodeId, NodeState};
 use config::{Config, Mode};
 
+use bid::Bidder;
 use uplink::{HOLD_TIME, Terms, Uplink};
 pub use uplink::{UplinkNews, UplinkOrder};
 
-/// Leaves room for a departure a second for thirty years, and for routers that add to a MED.
-const FIRST_MED: u32 = 1_000_000_000;
 /// How long a withdrawal is given to cross the fabric.
 const CONVERGENCE: Duration = Duration::from_secs(1);
 /// We cannot see the moment at which a dead node's route goes, so we keep trying until it must have.
@@ -37,7 +36,7 @@ pub(crate) struct Announcer {
     orders: VecDeque<(IpAddr, UplinkOrder)>,
     /// Whether the map lets this node draw traffic.
     wanted: bool,
-    departures: u32,
+    bidder: Bidder,
     last_announced: Option<Instant>,
     /// The next nudge and the last, while a departed node's route may linger.
     nudges: Option<(Instant, Instant)>,
@@ -55,10 +54,10 @@ impl Announcer {
         let is_up = |node| map.state(node) == NodeState::Up;
         // Somebody must draw the traffic, even if every node is draining.
         self.wanted = map.tenure(me).is_some() && (is_up(me) || !map.in_service().any(is_up));
-        if self.departures != map.departures && !self.uplinks.is_empty() {
-            self.nudges = Some((now, now + HOLD_TIME + CONVERGENCE));
+        let gone_by = now + HOLD_TIME + CONVERGENCE;
+        if self.bidder.follow(map.departures, gone_by, now) && !self.uplinks.is_empty() {
+            self.nudges = Some((now, gone_by));
         }
-        self.departures = map.departures;
     }
 
     fn set_uplinks(&mut self, wanted: Vec<Terms>, now: Instant) {
@@ -87,12 +86,12 @@ impl Announcer {
 
     /// Its timers are coarse, and are served well enough by the worker's ticks of 50 ms.
     pub(crate) fn step(&mut self, leased: bool, now: Instant) {
-        let med = (self.wanted && leased).then_some(FIRST_MED.saturating_sub(self.departures));
+        let bid = (self.wanted && leased).then(|| self.bidder.bid(now));
         for uplink in &mut self.uplinks {
             if uplink.is_announcing() {
                 self.last_announced = Some(now);
             }
-            uplink.step(med, &mut self.orders, now);
+            uplink.step(bid, &mut self.orders, now);
         }
     }
 

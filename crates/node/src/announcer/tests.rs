@@ -168,6 +168,24 @@ fn a_departure_is_outbid_and_peers_are_nudged_until_its_route_must_be_gone() {
 }
 
 #[test]
+fn the_origin_beats_any_that_a_dead_node_can_have_left_and_then_falls_back() {
+    use bgp::Origin::{Egp, Igp, Incomplete};
+    let mut rack = Rack::new();
+    rack.open(65200, 3);
+    let mut after = |seconds, departures| {
+        for _ in 0..seconds {
+            rack.pass(1000).hear(UplinkNews::Received(bgp::KEEPALIVE));
+        }
+        rack.map.departures += departures;
+        rack.pass(0).route.as_ref().unwrap().origin
+    };
+    assert_eq!([after(0, 0), after(0, 1)], [Incomplete, Egp]);
+    assert_eq!([after(3, 0), after(1, 0)], [Egp, Incomplete]);
+    assert_eq!([after(1, 1), after(4, 0)], [Igp, Incomplete]);
+    assert_eq!(after(2, 1), Egp);
+}
+
+#[test]
 fn a_silent_router_is_given_up_reported_and_called_again() {
     let mut rack = Rack::new();
     assert!(rack.open(65200, 90).pass(2999).connected);

@@ -13,6 +13,8 @@ use bgp::{
 };
 use tracing::{debug, info, warn};
 
+use super::bid::Bid;
+
 /// The least that RFC 4271 allows.
 pub(super) const HOLD_TIME: Duration = Duration::from_secs(3);
 /// More often than the usual third, since some routers shorten their hold timer at random.
@@ -59,8 +61,8 @@ enum Phase {
     Connect,
     OpenSent,
     OpenConfirm,
-    /// With the MED at which the router holds our route, if it does.
-    Established(Option<u32>),
+    /// With the bid at which the router holds our route, if it does.
+    Established(Option<Bid>),
 }
 
 pub(super) struct Uplink {
@@ -174,8 +176,8 @@ impl Uplink {
         Ok(())
     }
 
-    /// Runs the timers, and brings the router's view in line with `med`. `None` means no route.
-    pub(super) fn step(&mut self, med: Option<u32>, out: &mut Orders, now: Instant) {
+    /// Runs the timers, and brings the router's view in line with `bid`. `None` means no route.
+    pub(super) fn step(&mut self, bid: Option<Bid>, out: &mut Orders, now: Instant) {
         match (self.phase, now >= self.timer) {
             (Phase::Idle, true) => {
                 (self.phase, self.timer) = (Phase::Connect, now + HOLD_TIME);
@@ -183,10 +185,10 @@ impl Uplink {
             }
             (Phase::Connect, true) => self.close("it does not answer", out, now),
             (_, true) => self.fail(&Notification::hold_timer_expired(), out, now),
-            (Phase::Established(held), _) if held != med => {
-                debug!(router = %self.terms.router, ?med, "updating the service address's route");
-                self.phase = Phase::Established(med);
-                self.send(self.update(med), out);
+            (Phase::Established(held), _) if held != bid => {
+                debug!(router = %self.terms.router, ?bid, "updating the service address's route");
+                self.phase = Phase::Established(bid);
+                self.send(self.update(bid), out);
             }
             (Phase::OpenConfirm | Phase::Established(_), _) if now >= self.keepalive_at => {
                 self.send_keepalive(out, now);
@@ -195,15 +197,15 @@ impl Uplink {
         }
     }
 
-    fn update(&self, med: Option<u32>) -> Vec<u8> {
+    fn update(&self, bid: Option<Bid>) -> Vec<u8> {
         let route = [Nlri::from(Prefix::from(self.terms.service))];
         let (mut message, mut canonical) = (Vec::new(), Vec::new());
-        if med.is_none() {
+        let Some(bid) = bid else {
             bgp::write_withdrawals(&mut message, &route, &self.dialect);
             return message;
-        }
+        };
         let mut attributes = Attributes::new(self.next_hop);
-        attributes.med = med;
+        (attributes.origin, attributes.med) = (bid.origin, Some(bid.med));
         if self.dialect.external {
             attributes.as_path = AsPath::sequence([self.terms.asn]);
         } else {

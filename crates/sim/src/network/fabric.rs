@@ -1,9 +1,10 @@
 //! The racks' routers, under `routed` steering. Each keeps a node's route until it is withdrawn or
-//! a hold timer runs out, and uses those with the lowest MED. MEDs do not leave their rack.
+//! a hold timer runs out, and uses those with the lowest ORIGIN and then MED. The spine above them
+//! compares only the ORIGIN, since MEDs do not leave their rack.
 
 use std::{collections::BTreeMap, time::Duration};
 
-use bgp::{Attributes, Capabilities, Decoder, Dialect, Family, Message, Open};
+use bgp::{Attributes, Capabilities, Decoder, Dialect, Family, Message, Open, Origin};
 use node::UplinkOrder;
 
 use super::router;
@@ -21,8 +22,8 @@ pub(crate) enum Answer {
 
 struct Session {
     expires: Time,
-    /// The MED of the node's route, if it has one.
-    med: Option<u32>,
+    /// The ORIGIN and MED of the node's route, if it has one.
+    bid: Option<(Origin, u32)>,
 }
 
 #[derive(Default)]
@@ -42,7 +43,7 @@ impl Fabric {
         let expires = now + HOLD_TIME;
         match order {
             UplinkOrder::Connect => {
-                self.sessions.insert(uplink, Session { expires, med: None });
+                self.sessions.insert(uplink, Session { expires, bid: None });
                 Some(Answer::Accepted)
             }
             UplinkOrder::Send(message) => {
@@ -69,17 +70,20 @@ impl Fabric {
                 .iter()
                 .filter_map(move |(&(node, carried), session)| {
                     let counts = node % RACKS == rack && carried == family && now < session.expires;
-                    Some((node, session.med.filter(|_| counts)?))
+                    Some((node, session.bid.filter(|_| counts)?))
                 });
-            let lowest = routes.clone().map(|(_, med)| med).min()?;
-            let best = routes.filter(|&(_, med)| med == lowest);
-            pick(best.map(|(node, _)| node).collect(), peer / 2)
+            let (node, (origin, _)) = pick(routes.collect(), peer / 2)?;
+            Some((node, origin))
         };
-        pick((0..RACKS).filter_map(best_in).collect(), peer)
+        let (node, _) = pick((0..RACKS).filter_map(best_in).collect(), peer)?;
+        Some(node)
     }
 }
 
-fn pick(choices: Vec<usize>, hash: usize) -> Option<usize> {
+/// One of the nodes with the lowest bid.
+fn pick<Bid: Copy + Ord>(mut choices: Vec<(usize, Bid)>, hash: usize) -> Option<(usize, Bid)> {
+    let lowest = choices.iter().map(|&(_, bid)| bid).min()?;
+    choices.retain(|&(_, bid)| bid == lowest);
     Some(choices[hash.checked_rem(choices.len())?])
 }
 
@@ -105,7 +109,8 @@ impl Session {
             Message::Keepalive => Some(bgp::KEEPALIVE.to_vec()),
             Message::Update(update) => {
                 let route = update.announced().next();
-                self.med = route.and_then(|(set, _)| Attributes::parse(set).ok()?.med);
+                let route = route.and_then(|(set, _)| Attributes::parse(set).ok());
+                self.bid = route.and_then(|route| Some((route.origin, route.med?)));
                 None
             }
             Message::Notification(_) | Message::RouteRefresh(_) => None,
