@@ -1,6 +1,8 @@
 //! Times the decision table and the exporter at the size of the Internet's table.
 //!
 //! `cargo run --release -p stratus-rib --example export_bench`
+//!
+//! With `-- 50`, the clients are in fifty update groups. Each refuses another hundredth of the routes.
 
 use std::{
     net::{IpAddr, Ipv4Addr},
@@ -12,7 +14,7 @@ use bgp::{AsPath, Attributes, Dialect, Families, Family, Prefix};
 use config::{Config, Role};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::SliceRandom};
 use stratus_rib::{
-    BatchWriter, Cursor, DecisionWriter, Exporter, Index, Path, Pulled, ShardId, Table, Treatment,
+    BatchWriter, Cursor, DecisionWriter, Exporter, Index, Path, ShardId, Table, Treatment,
 };
 
 const PREFIXES: usize = 1_100_000;
@@ -23,8 +25,7 @@ const LIVE_BATCH: usize = 300;
 
 const CONFIG: &str = r#"
     router = { asn = 65000, router_id = "198.18.0.1", addresses = ["198.18.0.1", "2001:db8::1"] }
-    policy.all = { default = "accept" }
-    group.clients = { role = "client" }
+    group.clients = { role = "client", export = "all" }
     group.transit = { role = "ebgp", export = "all" }
     peer = [{ address = "198.19.0.0/16", group = "clients" },
             { address = "198.18.1.0/24", group = "transit" }]
@@ -62,22 +63,29 @@ struct Bench {
 }
 
 struct Sessions {
-    treatment: Rc<Treatment>,
+    /// The sessions take them in turn.
+    treatments: Vec<Rc<Treatment>>,
     cursors: Vec<(IpAddr, Cursor)>,
 }
 
 impl Sessions {
-    fn new(first: Ipv4Addr, count: usize) -> Sessions {
-        let config = Config::parse(CONFIG).expect("the configuration is valid");
-        let group = &config.peer(first.into()).expect("it is a peer").group;
+    fn new(first: Ipv4Addr, count: usize, groups: usize) -> Sessions {
         let dialect = Dialect {
             families: Families::ALL,
             four_byte_as: true,
             ..Dialect::default()
         };
         let address = |n| IpAddr::from(Ipv4Addr::from_bits(first.to_bits() + n as u32));
+        let treatment = |n| {
+            let refusal = format!("{{ match.community = ['1:{n}'], then.action = 'reject' }}");
+            let terms = if groups > 1 { &refusal } else { "" };
+            let text = format!("{CONFIG}policy.all = {{ default = 'accept', term = [{terms}] }}");
+            let config = Config::parse(&text).expect("the configuration is valid");
+            let group = &config.peer(first.into()).expect("it is a peer").group;
+            Treatment::new(&config, group, &dialect)
+        };
         Sessions {
-            treatment: Treatment::new(&config, group, &dialect),
+            treatments: (0..groups).map(treatment).collect(),
             cursors: (0..count)
                 .map(|n| (address(n), Cursor::default()))
                 .collect(),
@@ -109,7 +117,7 @@ impl Bench {
             let attrs = Attributes {
                 as_path: AsPath::sequence([64500, 3356, 1299, version, set]),
                 local_pref: Some(100),
-                communities: vec![1, 2, 3, 4],
+                communities: vec![1, 2, 3, 1 << 16 | (set % 100)],
                 ..Attributes::new(next_hop)
             };
             let (source, role) = match ((set + version) % 20) as u8 {
@@ -144,17 +152,16 @@ impl Bench {
         } = self;
         let (mut bytes, mut out) = (0, Vec::new());
         loop {
-            let mut pulled = Pulled::UpToDate;
             calls.time(|| {
-                for (peer, cursor) in &mut sessions.cursors {
+                let treatments = sessions.treatments.iter().cycle();
+                for ((peer, cursor), treatment) in sessions.cursors.iter_mut().zip(treatments) {
                     out.clear();
-                    pulled =
-                        exporter.pull(table, &sessions.treatment, *peer, cursor, true, &mut out);
+                    exporter.pull(table, treatment, *peer, cursor, true, &mut out);
                 }
                 exporter.work(table);
             });
             bytes += out.iter().map(|slice| slice.end - slice.start).sum::<u32>();
-            if pulled == Pulled::Slices && sessions.cursors[0].1.reached() == table.changed() {
+            if (sessions.cursors.iter()).all(|(_, cursor)| cursor.reached() == table.changed()) {
                 return bytes;
             }
         }
@@ -222,8 +229,11 @@ fn main() {
         table: Table::default(),
         exporter: Exporter::default(),
     };
-    let mut clients = Sessions::new(Ipv4Addr::new(198, 19, 0, 0), SESSIONS);
-    let mut transit = Sessions::new(Ipv4Addr::new(198, 18, 1, 100), 1);
+    let groups = std::env::args()
+        .nth(1)
+        .map_or(1, |n| n.parse().expect("a number"));
+    let mut clients = Sessions::new(Ipv4Addr::new(198, 19, 0, 0), SESSIONS, groups);
+    let mut transit = Sessions::new(Ipv4Addr::new(198, 18, 1, 100), 1, 1);
     println!("    {}", resident());
     bench.apply_bulk("load: apply", PREFIXES, 1);
     bench.tidy(&clients, &mut Calls::default());

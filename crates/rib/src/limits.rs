@@ -26,6 +26,8 @@ pub(crate) const MOST_HISTORY: usize = sized(1 << 20, 512);
 pub(crate) const CHUNK_ENTRIES: usize = sized(2048, 16);
 /// The chunks of big passes that are encoded between two slices of work.
 pub(crate) const PLANNED_CHUNKS: usize = 1;
+/// Finding out where update groups agree costs about as much as encoding once, so it pays from here.
+pub(crate) const LEAST_COMPANY: usize = sized(3, 2);
 /// The most that cached chunks may take.
 pub(crate) const CHUNK_BUDGET_BYTES: usize = sized(64 << 20, 24_000);
 /// The most that the plans of big passes may take: seven full tables. Sessions that were taken over

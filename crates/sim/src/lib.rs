@@ -14,6 +14,7 @@ mod network;
 mod peer;
 mod plan;
 mod script;
+mod sieve;
 mod time;
 mod trace;
 mod workload;
@@ -32,6 +33,7 @@ use std::{
 pub use backbone::{BACKBONE_SEEDS, DUAL_STACK_SEEDS};
 pub use check::Violation;
 pub use plan::{FIRST_ROUTED_SEED, SEEDS_WITH_PLACES};
+pub use sieve::SEEDS_WITH_SIEVES;
 pub use trace::print_trace;
 
 #[global_allocator]

@@ -18,6 +18,7 @@ struct Options {
     log: Targets,
     /// The first seed to run. From 600000000 up, peers sign and restart gracefully.
     /// From 700000000 up, they also use IPv6 and are dismissed.
+    /// From 800000000 up, many clients have filters.
     /// From 1000000000 up, the steering is `routed`.
     #[arg(long, default_value_t = 0)]
     first: u64,

@@ -13,6 +13,7 @@ use bgp::{Family, Prefix};
 use crate::{
     backbone::{BACKBONE_SEEDS, DUAL_STACK_SEEDS, Extras},
     network::router,
+    sieve::{SEEDS_WITH_SIEVES, Sieve},
     time::{Dice, micros},
 };
 
@@ -54,6 +55,7 @@ pub(crate) struct Profile {
     pub(crate) receive_buffer: usize,
     pub(crate) segment_size: usize,
     pub(crate) extras: Extras,
+    pub(crate) sieve: Sieve,
 }
 
 impl Profile {
@@ -83,6 +85,7 @@ impl Profile {
             receive_buffer: dice.pick(&[2_000, 8_000, 60_000, 60_000]),
             segment_size: dice.pick(&[100, 536, 1460, 1460]),
             extras: Extras::default(),
+            sieve: Sieve::Nothing,
         }
     }
 
@@ -93,8 +96,8 @@ impl Profile {
             Role::External => "role = 'ebgp'\nimport = 'in'\nnext_hop = 'keep'",
         };
         let mut keys = format!(
-            "{role}\nexport = 'out'\npassive = {}\nhold_time = {HOLD_TIME}",
-            !self.listens
+            "{role}\nexport = '{:?}'\npassive = {}\nhold_time = {HOLD_TIME}",
+            self.sieve, !self.listens
         );
         if self.place > 0 {
             keys += &format!("\nplace = '{}'", self.place);
@@ -191,7 +194,8 @@ impl Plan {
             false => (101..104).map(|n| Ipv4Addr::new(198, 18, 0, n)).collect(),
         };
         let sources = dice.within(2..6);
-        let peers = 0..sources + dice.within(2..5);
+        let sieves = SEEDS_WITH_SIEVES.contains(&seed);
+        let peers = 0..sources + dice.within(if sieves { 12..24 } else { 2..5 });
         let prefixes = match dice.within(0..50) {
             0 => 5000,
             1..20 => 200,
@@ -218,7 +222,13 @@ impl Plan {
         for (number, peer) in plan.peers.iter_mut().enumerate().filter(|_| dual_stack) {
             peer.extras.draw_dual_stack(number == last, dice);
         }
-        if SEEDS_WITH_PLACES.contains(&seed) || (plan.backbone && dice.percent(25)) {
+        for peer in plan.peers.iter_mut().filter(|_| sieves) {
+            peer.sieve = dice.pick(&Sieve::ALL);
+        }
+        if SEEDS_WITH_PLACES.contains(&seed)
+            || (plan.backbone && dice.percent(25))
+            || (sieves && dice.percent(50))
+        {
             plan.scatter(dice);
         }
         plan
@@ -261,14 +271,15 @@ impl Plan {
              router = {{ asn = {ASN}, router_id = '{SERVICE}', addresses = {addresses}{disabled} }}\n\
              policy.in.default = 'accept'\n\
              [steering]\nmode = '{mode}'\ninterface = 'peer0'\n\
-             gateways = {gateways}\ndoors = {doors}\nwake_peers = {}\n\
-             [policy.out]\ndefault = 'accept'\n",
+             gateways = {gateways}\ndoors = {doors}\nwake_peers = {}\n",
             self.wake_peers,
         );
         let mut line = |line: String| _ = writeln!(text, "{line}");
-        if let Some(mark) = revision.mark {
+        let mark = (revision.mark).map(|mark| format!("{{ then.add_community = ['0:{mark}'] }}"));
+        for sieve in Sieve::ALL {
+            let terms = Vec::from_iter(sieve.term().into_iter().chain(mark.clone())).join(", ");
             line(format!(
-                "term = [{{ name = 'mark', then.add_community = ['0:{mark}'] }}]"
+                "[policy.{sieve:?}]\ndefault = 'accept'\nterm = [{terms}]"
             ));
         }
         for n in (0..self.nodes).filter(|n| !revision.removed.contains(n)) {

@@ -1,8 +1,8 @@
 //! The seeds that every change must pass.
 
 use stratus_sim::{
-    BACKBONE_SEEDS, DUAL_STACK_SEEDS, FIRST_ROUTED_SEED, SEEDS_WITH_PLACES, processors, run,
-    run_all,
+    BACKBONE_SEEDS, DUAL_STACK_SEEDS, FIRST_ROUTED_SEED, SEEDS_WITH_PLACES, SEEDS_WITH_SIEVES,
+    processors, run, run_all,
 };
 
 fn assert_all_pass(seeds: &[u64]) {
@@ -35,6 +35,11 @@ fn restarts_roles_and_signatures_keep_every_promise() {
 #[test]
 fn ipv6_sessions_and_dismissals_keep_every_promise() {
     assert_all_pass(&DUAL_STACK_SEEDS.take(200).collect::<Vec<_>>());
+}
+
+#[test]
+fn update_groups_that_share_chunks_keep_every_promise() {
+    assert_all_pass(&SEEDS_WITH_SIEVES.take(100).collect::<Vec<_>>());
 }
 
 #[test]

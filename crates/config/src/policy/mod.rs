@@ -118,6 +118,16 @@ impl Policy {
         self.constant
     }
 
+    /// Whether it may change a route, besides accepting or rejecting it.
+    pub fn edits(&self) -> bool {
+        self.terms.iter().any(|term| !term.edits.is_empty())
+    }
+
+    /// False if all prefixes of a family are of one class.
+    pub fn looks_at_prefixes(&self) -> bool {
+        self.terms.iter().any(|term| !term.prefixes.is_empty())
+    }
+
     /// Prefixes of one class get the same result, given the same attributes and peer.
     pub fn prefix_class(&self, prefix: Prefix) -> u64 {
         let mut class = u64::from(self.sets_next_hop && prefix.family() == Family::Ipv6);

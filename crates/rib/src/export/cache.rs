@@ -84,8 +84,19 @@ impl Cache {
         Some(&parcel.value)
     }
 
+    /// Whether a pass has the parcel at `start`. None if it has not been begun.
+    pub(super) fn has(&self, pass: &Pass, start: Position) -> Option<bool> {
+        let parcels = &self.passes.get(pass)?.parcels;
+        Some(parcels.binary_search_by_key(&start, |p| p.0).is_ok())
+    }
+
+    /// Whether a pass is a big one that has its plan, ready or not.
+    pub(super) fn is_planned(&self, pass: &Pass) -> bool {
+        self.plans.contains_key(&Span::of(pass))
+    }
+
     pub(super) fn add(&mut self, pass: &Pass, start: Position, value: Parcel, table: &Table) {
-        if self.chunk_bytes + value.bytes() > CHUNK_BUDGET_BYTES {
+        while self.chunk_bytes > 0 && self.chunk_bytes + value.bytes() > CHUNK_BUDGET_BYTES {
             self.drop_oldest_parcels();
         }
         self.chunk_bytes += value.bytes();
@@ -152,7 +163,6 @@ impl Cache {
         until: Moment,
         mut needed_from: impl FnMut(&Pass) -> Option<Position>,
     ) {
-        self.chunk_bytes = 0;
         self.passes.retain(|pass, begun| {
             let awaited = begun.parcels.is_empty() && begun.at > until;
             begun.parcels.retain(|(_, parcel)| parcel.at > until);
@@ -161,10 +171,10 @@ impl Cache {
                 return false;
             };
             begun.parcels.retain(|&(start, _)| start >= from);
-            let sizes = begun.parcels.iter().map(|(_, parcel)| parcel.value.bytes());
-            self.chunk_bytes += sizes.sum::<usize>();
             awaited || !begun.parcels.is_empty()
         });
+        let parcels = self.passes.values().flat_map(|begun| &begun.parcels);
+        self.chunk_bytes = parcels.map(|(_, parcel)| parcel.value.bytes()).sum();
     }
 
     pub(super) fn trim(&mut self, cursors: &[&Cursor]) {

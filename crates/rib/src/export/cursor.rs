@@ -52,6 +52,15 @@ impl Pass {
         }
     }
 
+    /// The same pass for another group, which also keeps its treatment.
+    pub(super) fn under(&self, treatment: u64) -> Pass {
+        Pass {
+            before: Some(treatment),
+            treatment,
+            ..*self
+        }
+    }
+
     /// Whether the peer holds nothing before it.
     pub(super) fn is_first(&self) -> bool {
         self.from == Index(0)

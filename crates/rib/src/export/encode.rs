@@ -13,8 +13,8 @@ use hashbrown::HashMap;
 use super::{
     Chunk, Treatment,
     cursor::{Knowledge, Pass},
-    parcel::{Layer, Parcel, Source},
-    plan::{Position, Share},
+    parcel::{Layer, Part, Source},
+    plan::Row,
 };
 use crate::{
     Index, Path, Table, shard_of,
@@ -86,7 +86,7 @@ impl Line {
     }
 }
 
-/// Makes one parcel.
+/// Makes one part of a parcel.
 pub(super) struct Encoder<'a> {
     table: &'a Table,
     pass: &'a Pass,
@@ -130,41 +130,28 @@ impl<'a> Encoder<'a> {
         }
     }
 
-    pub(super) fn encode(mut self, share: &Share) -> Parcel {
-        let count = share.items.len();
-        self.routes.reserve(count);
-        self.rendered.reserve(count);
-        self.nlri.reserve(count);
-        self.lines[0].reserve(count);
-        // A loop that does nothing else waits for many cache misses at once.
-        let entries: Vec<Entry> = (share.items.iter())
-            .map(|item| *self.table.entry(item.entry))
-            .collect();
-        let olds = share
-            .items
-            .iter()
-            .filter(|_| share.recalled)
-            .map(|item| item.old);
-        (self.table).warm(
-            entries
-                .iter()
-                .map(|entry| entry.decision)
-                .chain(olds)
-                .flatten(),
-        );
-        let mut left_out = share.left_out;
-        for (entry, item) in entries.iter().zip(&share.items) {
-            let since = self.table.since(item.entry);
+    pub(super) fn encode(mut self, rows: &[Row<'_>]) -> Part {
+        self.routes.reserve(rows.len());
+        self.rendered.reserve(rows.len());
+        self.nlri.reserve(rows.len());
+        self.lines[0].reserve(rows.len());
+        let mut left_out = Index(0);
+        for Row {
+            entry,
+            since,
+            recalled,
+        } in rows
+        {
             // See `Knowledge::Mixed`.
             let since = since.filter(|_| self.pass.knowledge != Knowledge::Mixed);
             let changed = self.treatment.changed(entry, since);
             if changed > self.pass.to {
                 left_out = left_out.max(changed);
             } else {
-                self.compare(entry, since, share.recalled.then_some(item.old));
+                self.compare(entry, since, *recalled);
             }
         }
-        self.write(share.end, left_out)
+        self.write(left_out)
     }
 
     /// Notes what brings the group from what it holds of an entry to what it should.
@@ -378,14 +365,13 @@ impl<'a> Encoder<'a> {
         self.nlri.push(nlri);
     }
 
-    fn write(mut self, end: Position, left_out: Index) -> Parcel {
+    fn write(mut self, left_out: Index) -> Part {
         let (mut out, mut unsendable) = (Vec::with_capacity(32 * self.nlri.len()), 0);
         let layers = std::mem::take(&mut self.lines)
             .map(|lines| self.write_layer(lines, &mut out, &mut unsendable));
-        Parcel {
+        Part {
             chunk: Chunk::new(out.into_boxed_slice().into()),
             layers,
-            end,
             left_out,
             unsendable,
         }

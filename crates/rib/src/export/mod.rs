@@ -9,10 +9,12 @@
 //! sit at its head; those a little behind follow it; any other pass is made to end on it.
 //!
 //! `cursor` says which pass comes next, `plan` which entries are in it, `treatment` what a group
-//! sees of each, and `encode` makes the parcels of chunks that `cache` keeps.
+//! sees of each, and `encode` makes the parcels of chunks that `cache` keeps. Groups that are
+//! mostly sent the same are encoded for together, as a `company`.
 
 mod cache;
 mod chunk;
+mod company;
 mod cursor;
 mod encode;
 mod parcel;
@@ -25,8 +27,10 @@ use std::{collections::BTreeMap, net::IpAddr, rc::Rc};
 
 use self::{
     cache::Cache,
+    company::{Company, LARGEST_COMPANY},
     cursor::Pass,
     encode::Encoder,
+    parcel::{Parcel, Part},
     plan::{Position, Share, Span},
 };
 pub use self::{
@@ -34,7 +38,10 @@ pub use self::{
     cursor::Cursor,
     treatment::Treatment,
 };
-use crate::{Index, Table, limits::PLANNED_CHUNKS};
+use crate::{
+    Index, Table,
+    limits::{LEAST_COMPANY, PLANNED_CHUNKS},
+};
 
 /// What came of a pull. Only [`Pulled::Slices`] changes the cursor.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -68,6 +75,13 @@ struct Group {
     head: Index,
 }
 
+impl Group {
+    /// Whether a pass could be the next link of its chain.
+    fn is_extended_by(&self, pass: &Pass) -> bool {
+        !pass.is_first() && *pass == Pass::plain(self.head, pass.to, self.treatment.fingerprint())
+    }
+}
+
 /// Serves all of a node's sessions from one [`Table`]. When that is replaced, so must this be.
 #[derive(Default)]
 pub struct Exporter {
@@ -81,7 +95,7 @@ pub struct Exporter {
 
 impl Exporter {
     /// Appends to `out` the next bytes for `peer`, and moves its cursor past them. They are slices
-    /// of one chunk of routes at most, with any markers that belong before or after it.
+    /// of one parcel of routes at most, with any markers that belong before or after it.
     ///
     /// Without `may_begin`, only passes that some session has already begun are served.
     pub fn pull(
@@ -138,7 +152,7 @@ impl Exporter {
     fn choose(
         &mut self,
         table: &Table,
-        treatment: &Treatment,
+        treatment: &Rc<Treatment>,
         cursor: &Cursor,
         may_begin: bool,
     ) -> Option<(Pass, Position)> {
@@ -157,20 +171,71 @@ impl Exporter {
             return Some((begun, Position::START));
         }
         may_begin.then(|| {
+            if let Some(to) = self.end_of_kin(table, treatment, &pass, cursor.seen()) {
+                pass.to = to;
+            }
             self.extend_chain(table, treatment, &pass);
             (pass, Position::START)
         })
     }
 
+    /// The other groups that could share chunks with this one in a pass.
+    fn kin<'a>(
+        &'a self,
+        treatment: &'a Treatment,
+        pass: &'a Pass,
+    ) -> impl Iterator<Item = (Pass, &'a Group)> {
+        let groups = self.groups.iter().filter(move |&(&fingerprint, group)| {
+            group.treatment.kin() == treatment.kin()
+                && fingerprint != pass.treatment
+                && !pass.changes_treatment()
+        });
+        groups.map(|(&fingerprint, group)| (pass.under(fingerprint), group))
+    }
+
+    /// Where a big pass ends that kin have begun, and that can stand in for `wanted`.
+    fn end_of_kin(
+        &self,
+        table: &Table,
+        treatment: &Treatment,
+        wanted: &Pass,
+        least: Index,
+    ) -> Option<Index> {
+        let begun = (self.kin(treatment, wanted))
+            .filter_map(|(pass, _)| self.cache.find(&pass, least, table));
+        begun
+            .filter(|pass| self.cache.is_planned(pass))
+            .map(|pass| pass.to)
+            .max()
+    }
+
+    /// The kin that are going to ask for the same parcel.
+    fn companions(
+        &self,
+        treatment: &Treatment,
+        pass: &Pass,
+        start: Position,
+    ) -> Vec<Rc<Treatment>> {
+        let will_ask = |(pass, group): &(Pass, &Group)| match self.cache.has(pass, start) {
+            Some(has_it) => !has_it,
+            None => start == Position::START && group.is_extended_by(pass),
+        };
+        let kin = self.kin(treatment, pass).filter(will_ask);
+        kin.take(LARGEST_COMPANY - 1)
+            .map(|(_, group)| Rc::clone(&group.treatment))
+            .collect()
+    }
+
     /// Brings the head of a group's chain to where a new pass ends. Otherwise sessions that pull
     /// at different moments would step over each other for ever, and never share a chunk.
-    fn extend_chain(&mut self, table: &Table, treatment: &Treatment, pass: &Pass) {
+    fn extend_chain(&mut self, table: &Table, treatment: &Rc<Treatment>, pass: &Pass) {
         let Some(group) = self.groups.get_mut(&pass.treatment) else {
             return;
         };
-        let head = std::mem::replace(&mut group.head, pass.to);
+        let head = group.head;
+        group.head = head.max(pass.to);
         let link = Pass::plain(head, pass.to, pass.treatment);
-        if link.is_first() || is_empty(&link) || link == *pass || head < table.forgotten() {
+        if link.is_first() || head >= pass.to || link == *pass || head < table.forgotten() {
             return;
         }
         if let Some(share) = Span::of(&link).at_once(table) {
@@ -179,7 +244,7 @@ impl Exporter {
     }
 
     /// Encodes a parcel if that can be done now, and otherwise sees to its plan.
-    fn prepare(&mut self, table: &Table, treatment: &Treatment, pass: &Pass, start: Position) {
+    fn prepare(&mut self, table: &Table, treatment: &Rc<Treatment>, pass: &Pass, start: Position) {
         let whole = (start == Position::START).then(|| Span::of(pass).at_once(table));
         let planned = || {
             let plan = self.cache.plan(pass, table)?;
@@ -194,16 +259,48 @@ impl Exporter {
     fn encode(
         &mut self,
         table: &Table,
-        treatment: &Treatment,
+        treatment: &Rc<Treatment>,
         pass: &Pass,
         start: Position,
         share: &Share,
     ) {
-        let before = pass.before.and_then(|known| self.groups.get(&known));
-        let before = before.map(|group| &*group.treatment);
-        let parcel = Encoder::new(table, pass, treatment, before).encode(share);
+        let rows = share.rows(table);
+        let mut groups = self.companions(treatment, pass, start);
+        if groups.len() + 1 < LEAST_COMPANY {
+            let before = pass.before.and_then(|known| self.groups.get(&known));
+            let before = before.map(|group| &*group.treatment);
+            let part = Encoder::new(table, pass, treatment, before).encode(&rows);
+            return self.keep(table, pass, start, share, vec![Rc::new(part)]);
+        }
+        groups.push(Rc::clone(treatment));
+        company::line_up(&mut groups);
+        let parts = Company::new(table, pass, &groups).encode(&rows);
+        for (group, parts) in groups.iter().zip(parts) {
+            let pass = pass.under(group.fingerprint());
+            if let Some(group) =
+                (self.groups.get_mut(&pass.treatment)).filter(|group| group.is_extended_by(&pass))
+            {
+                group.head = pass.to;
+            }
+            self.keep(table, &pass, start, share, parts);
+        }
+    }
+
+    fn keep(
+        &mut self,
+        table: &Table,
+        pass: &Pass,
+        start: Position,
+        share: &Share,
+        parts: Vec<Rc<Part>>,
+    ) {
         self.chunks_encoded += 1;
-        self.unsendable_routes += parcel.unsendable as u64;
+        self.unsendable_routes += parts.iter().map(|part| part.unsendable as u64).sum::<u64>();
+        let parcel = Parcel {
+            left_out: (parts.iter().map(|part| part.left_out)).fold(share.left_out, Index::max),
+            end: share.end,
+            parts,
+        };
         self.cache.add(pass, start, parcel, table);
     }
 
@@ -221,8 +318,15 @@ impl Exporter {
         let cursors: Vec<&Cursor> = cursors.collect();
         self.cache.trim(&cursors);
         self.groups.retain(|&fingerprint, group| {
-            let held_under = |cursor: &&Cursor| cursor.treatment() == Some(fingerprint);
-            Rc::strong_count(&group.treatment) > 1 || cursors.iter().any(held_under)
+            let is_held = cursors
+                .iter()
+                .any(|cursor| cursor.treatment() == Some(fingerprint));
+            let mut begun = cursors.iter().filter_map(|cursor| cursor.underway());
+            if !is_held && begun.all(|(pass, _)| pass.treatment != fingerprint) {
+                // Or its kin would go on making its chain for nobody.
+                group.head = Index(0);
+            }
+            is_held || Rc::strong_count(&group.treatment) > 1
         });
     }
 

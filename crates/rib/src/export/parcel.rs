@@ -1,5 +1,6 @@
-//! A chunk of a pass, and the slices of it that each peer takes.
+//! What a group is sent in one step of a pass, and the slices of it that each peer takes.
 //!
+//! A parcel has one part, unless some of it is the same for other groups. Each part is a chunk.
 //! A peer must not get its own path back, so the messages are laid out by source:
 //!
 //! ```text
@@ -12,18 +13,25 @@
 //! With ADD-PATH, a prefix may lose one path id and gain another. The peer must hear of the gain
 //! first (I8), so those withdrawals follow in a second layer of the same shape.
 
-use std::{net::IpAddr, ops::Range};
+use std::{net::IpAddr, ops::Range, rc::Rc};
 
 use super::{Chunk, Slice, plan::Position};
 use crate::Index;
 
-/// A chunk of a pass, and how to cut it for each peer.
+/// One step of a pass.
 pub(super) struct Parcel {
-    pub(super) chunk: Chunk,
-    pub(super) layers: [Layer; 2],
+    /// No prefix is in two of them, so their order does not matter.
+    pub(super) parts: Vec<Rc<Part>>,
     /// Where in the pass the next one begins.
     pub(super) end: Position,
     /// The newest index of an entry that was left to the next pass, or zero.
+    pub(super) left_out: Index,
+}
+
+/// A chunk, and how to cut it for each peer.
+pub(super) struct Part {
+    pub(super) chunk: Chunk,
+    pub(super) layers: [Layer; 2],
     pub(super) left_out: Index,
     /// Routes that were withdrawn because no UPDATE can carry them.
     pub(super) unsendable: usize,
@@ -46,6 +54,21 @@ pub(super) struct Source {
 impl Parcel {
     /// Appends what `peer` is to be sent.
     pub(super) fn cut_for(&self, peer: IpAddr, out: &mut Vec<Slice>) {
+        self.parts.iter().for_each(|part| part.cut_for(peer, out));
+    }
+
+    /// About how much memory it takes in the cache. A part counts equally for all that have it.
+    pub(super) fn bytes(&self) -> usize {
+        let portions = self
+            .parts
+            .iter()
+            .map(|part| part.bytes().div_ceil(Rc::strong_count(part)));
+        portions.sum::<usize>() + 4 * size_of::<Self>()
+    }
+}
+
+impl Part {
+    fn cut_for(&self, peer: IpAddr, out: &mut Vec<Slice>) {
         for Layer { shared, sources } in &self.layers {
             let ranges = match sources.binary_search_by_key(&peer, |s| s.address) {
                 Ok(found) => {
@@ -65,9 +88,8 @@ impl Parcel {
         }
     }
 
-    /// About how much memory it takes in the cache.
-    pub(super) fn bytes(&self) -> usize {
+    fn bytes(&self) -> usize {
         let sources = self.layers.iter().map(|layer| size_of_val(&*layer.sources));
-        self.chunk.bytes().len() + sources.sum::<usize>() + 4 * size_of::<Parcel>()
+        self.chunk.bytes().len() + sources.sum::<usize>() + 2 * size_of::<Self>()
     }
 }

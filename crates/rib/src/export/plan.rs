@@ -15,7 +15,7 @@ use super::cursor::Pass;
 use crate::{
     Index, SHARDS, ShardId, Table,
     limits::{CHUNK_ENTRIES, SLICE},
-    table::{DecisionId, Entry, EntryId},
+    table::{DecisionId, Entry, EntryId, Since},
 };
 
 const BUCKETS: usize = 2048;
@@ -126,6 +126,34 @@ pub(super) struct Share {
     /// The newest index of an entry that the plan left out, or zero.
     pub(super) left_out: Index,
     pub(super) end: Position,
+}
+
+impl Share {
+    /// Reads its entries, and brings their decisions into the processor's cache.
+    pub(super) fn rows<'a>(&self, table: &'a Table) -> Vec<Row<'a>> {
+        // A loop that does nothing else waits for many cache misses at once.
+        let entries: Vec<Entry> = (self.items.iter())
+            .map(|item| *table.entry(item.entry))
+            .collect();
+        let olds = self.items.iter().filter(|_| self.recalled);
+        let news = entries.iter().map(|entry| entry.decision);
+        table.warm(news.chain(olds.map(|item| item.old)).flatten());
+        let row = |(entry, item): (Entry, &Item)| Row {
+            entry,
+            since: table.since(item.entry),
+            recalled: self.recalled.then_some(item.old),
+        };
+        entries.into_iter().zip(&self.items).map(row).collect()
+    }
+}
+
+/// All that the table knows of an entry in a pass.
+#[derive(Clone, Copy)]
+pub(super) struct Row<'a> {
+    pub(super) entry: Entry,
+    pub(super) since: Option<&'a Since>,
+    /// Its decision at `from`, if the history knows it.
+    pub(super) recalled: Option<Option<DecisionId>>,
 }
 
 /// The entries of a big pass, put in order a slice at a time.

@@ -2,6 +2,8 @@
 //!
 //! A treatment holds everything that shapes a session's UPDATEs except the peer's own address.
 //! Sessions whose treatments have the same fingerprint are one update group, and share chunks.
+//! Groups that differ only in their place, or in which routes their policies let through, are *kin*:
+//! a path that two of them both take has the same bytes for both.
 
 use std::{borrow::Cow, net::IpAddr, rc::Rc, sync::Arc};
 
@@ -10,6 +12,7 @@ use bgp::{
     Nlri, Prefix,
 };
 use config::{Config, Group, NextHop, PlaceId, Policy, Role, Verdict};
+use serde::Serialize;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
@@ -23,6 +26,7 @@ const NON_TRANSITIVE: u64 = 0x40 << 56;
 /// The outbound rules of an update group.
 pub struct Treatment {
     fingerprint: u64,
+    kin: u64,
     role: Role,
     local_role: Option<bgp::Relation>,
     policy: Arc<Policy>,
@@ -35,6 +39,8 @@ pub struct Treatment {
     depth: usize,
     /// The policy's verdict, if it is the same for all routes and changes none.
     constant: Option<Verdict>,
+    /// A route that the policy accepts goes out as it is stored.
+    verbatim: bool,
 }
 
 impl Treatment {
@@ -52,20 +58,31 @@ impl Treatment {
         let (role, asn) = (group.role, config.router.asn);
         let send = (group.add_path.send).filter(|_| !dialect.add_path_out.is_empty());
         let (place, depth) = (group.place, send.unwrap_or(1));
-        let all = (role, group.export.fingerprint(), asn, &next_hops, dialect);
-        let bytes = postcard::to_stdvec(&(all, group.local_role, place, depth))
-            .expect("plain values always serialise");
+        let (policy, constant) = (&group.export, group.export.constant());
+        let only_filters = !policy.edits() && constant != Some(Verdict::Reject);
+        let editor = (!only_filters).then(|| policy.fingerprint());
+        let kin = hash(&(
+            role,
+            editor,
+            asn,
+            &next_hops,
+            dialect,
+            group.local_role,
+            depth,
+        ));
         Rc::new(Treatment {
-            fingerprint: xxh3_64(&bytes),
+            fingerprint: hash(&(kin, policy.fingerprint(), place)),
+            kin,
+            verbatim: only_filters && role != Role::Ebgp && next_hops.is_empty(),
             role,
             local_role: group.local_role,
-            policy: Arc::clone(&group.export),
+            policy: Arc::clone(policy),
             asn,
             next_hops,
             dialect,
             place,
             depth: depth.into(),
-            constant: group.export.constant(),
+            constant,
         })
     }
 
@@ -89,6 +106,18 @@ impl Treatment {
             Some((path.source, attrs.into_owned()))
         };
         self.select(of, prefix.family()).filter_map(sent).collect()
+    }
+
+    pub(super) fn kin(&self) -> u64 {
+        self.kin
+    }
+
+    pub(super) fn policy(&self) -> &Policy {
+        &self.policy
+    }
+
+    pub(super) fn place(&self) -> PlaceId {
+        self.place
     }
 
     pub(super) fn dialect(&self) -> &Dialect {
@@ -155,10 +184,18 @@ impl Treatment {
         if AttrView::new(path.attrs).ok()?.communities().any(forbids) {
             return None;
         }
-        if self.constant == Some(Verdict::Accept) && !external && self.next_hops.is_empty() {
-            return Some(Cow::Borrowed(path.attrs));
+        if !self.verbatim {
+            return self.rewrite(prefix, path).map(Cow::Owned);
         }
-        self.rewrite(prefix, path).map(Cow::Owned)
+        let accepted = self.constant.is_some()
+            || self.accepts(prefix, path, &mut Attributes::parse(path.attrs).ok()?);
+        accepted.then_some(Cow::Borrowed(path.attrs))
+    }
+
+    /// Runs the policy on a path's parsed attributes.
+    #[inline]
+    pub(super) fn accepts(&self, prefix: Prefix, path: &Path<'_>, attrs: &mut Attributes) -> bool {
+        self.policy.run(prefix, path.source, attrs, self.asn) == Verdict::Accept
     }
 
     fn rewrite(&self, prefix: Prefix, path: &Path<'_>) -> Option<Vec<u8>> {
@@ -167,7 +204,7 @@ impl Treatment {
         let next_hop = attrs.next_hop;
         // RFC 4271 section 5.1.4: only a MED that our own policy sets leaves the AS.
         attrs.med = attrs.med.filter(|_| !external);
-        if self.policy.run(prefix, path.source, &mut attrs, self.asn) == Verdict::Reject {
+        if !self.accepts(prefix, path, &mut attrs) {
             return None;
         }
         if (self.local_role).is_some_and(|role| !role.release(&mut attrs, self.asn)) {
@@ -189,4 +226,8 @@ impl Treatment {
         attrs.write(&mut bytes);
         Some(bytes)
     }
+}
+
+fn hash(value: &impl Serialize) -> u64 {
+    xxh3_64(&postcard::to_stdvec(value).expect("plain values always serialise"))
 }

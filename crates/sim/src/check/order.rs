@@ -13,6 +13,7 @@ use super::{Verdict, Violation, require, tables::is_sent};
 use crate::{
     ledger::{Ledger, Version},
     plan::{PLACES, Profile},
+    sieve::Sieve,
 };
 
 /// For each place, the paths in a decision with their ids, the best first.
@@ -40,7 +41,10 @@ impl Order {
     pub(super) fn sees_everything(&self, peer: usize) -> bool {
         let extended = |peer: &Profile| peer.extras.extended_messages;
         let (peer, mut sources) = (&self.peers[peer], self.peers.iter().filter(|p| p.source));
-        !peer.source && !peer.extras.plain_next_hops && (extended(peer) || !sources.any(extended))
+        !peer.source
+            && peer.sieve == Sieve::Nothing
+            && !peer.extras.plain_next_hops
+            && (extended(peer) || !sources.any(extended))
     }
 
     pub(super) fn decided(&mut self, prefix: Prefix, chosen: Chosen, ledger: &Ledger) -> Verdict {

@@ -29,6 +29,7 @@ pub(super) fn is_sent(
     peer: usize,
 ) -> bool {
     source != peer
+        && !peers[peer].sieve.catches(prefix, attributes)
         && !reference::is_withheld(prefix, attributes, &peers[source], &peers[peer])
         && [source, peer]
             .iter()

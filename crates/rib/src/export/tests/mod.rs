@@ -130,6 +130,28 @@ fn sessions_that_pull_in_turns_come_to_share_chunks() {
 }
 
 #[test]
+fn groups_share_the_bytes_on_which_they_agree_and_no_others() {
+    let (mut log, mut node) = loaded(20);
+    let rules = [Rule::All, Rule::Sieve, Rule::Odd];
+    let mut peers = rules.map(|rule| joined(0, rule, &mut node, &log));
+    let tagged = Route {
+        flavour: Flavour::Tagged,
+        ..Route::plain(2, 51)
+    };
+    log.append([(1, Some(Route::plain(2, 50))), (5, Some(tagged))]);
+    node.follow(&log, 1);
+    peers
+        .iter_mut()
+        .for_each(|peer| peer.drain(&mut node, &log));
+    let [all, sieve, odd] = peers.each_ref().map(|peer| {
+        let chunks = peer.slices.iter().map(|slice| slice.chunk.address());
+        chunks.collect::<Vec<_>>()
+    });
+    assert_eq!([sieve[0], odd[0]], [all[0]; 2]);
+    assert!(!all.contains(&sieve[1]));
+}
+
+#[test]
 fn a_stalled_session_keeps_no_chunk_and_gets_its_changes_merged() {
     let (mut log, mut node) = loaded(20);
     let [mut quick, mut stalled] = [0, 3].map(|number| joined(number, Rule::All, &mut node, &log));

@@ -53,6 +53,20 @@ impl Model {
         }
     }
 
+    /// Adds peers that are kin: clients, eBGP peers and takers of several paths, under every
+    /// filter and in every place.
+    fn add_crowd(&mut self) {
+        for number in [0, 2, 12] {
+            for rule in [Rule::All, Rule::Odd, Rule::Sieve, Rule::Untagged] {
+                for place in 0..PLACES.len() {
+                    let mut peer = Peer::new(number, rule);
+                    peer.set_outlook(Outlook { place, send: 2 });
+                    self.peers.push((peer, 0));
+                }
+            }
+        }
+    }
+
     fn step(&mut self) {
         let n = self.rng.random_range(0..2);
         let peer = self.rng.random_range(0..self.peers.len() as u8);
@@ -263,11 +277,28 @@ fn peers_hold_the_paths_of_their_place_and_no_stale_id_whatever_happens() {
     run_models(true);
 }
 
+#[test]
+fn groups_that_share_chunks_each_get_their_own_routes_whatever_happens() {
+    for seed in 0..seeds() {
+        println!("seed {seed}");
+        let mut model = Model::new(seed, seed % 3 > 0);
+        model.add_crowd();
+        for _ in 0..100 {
+            (0..20).for_each(|_| model.step());
+            (0..model.peers.len()).for_each(|peer| model.pull(peer as u8));
+        }
+        model.settle();
+    }
+}
+
 /// `STRATUS_SEEDS` asks for more runs than the usual few.
+fn seeds() -> u64 {
+    std::env::var("STRATUS_SEEDS").map_or(30, |text| text.parse().unwrap())
+}
+
 fn run_models(ranked: bool) {
-    let seeds = std::env::var("STRATUS_SEEDS").map_or(30, |text| text.parse().unwrap());
     let (mut sent, mut sent_exactly) = (0, 0);
-    for seed in 0..seeds {
+    for seed in 0..seeds() {
         println!("seed {seed}");
         let mut model = Model::new(seed, ranked);
         (0..3000).for_each(|_| model.step());

@@ -110,6 +110,8 @@ pub(super) enum Rule {
     All,
     Odd,
     Untagged,
+    /// The same routes, without an edit.
+    Sieve,
     Nothing,
 }
 
@@ -126,6 +128,9 @@ const CONFIG: &str = r#"
     then = { action = "reject" }
     [[policy.Untagged.term]]
     then = { med = 5, action = "accept" }
+    [policy.Sieve]
+    default = "accept"
+    term = [{ match = { community = ["1:1"] }, then = { action = "reject" } }]
     [[peer]]
     address = "192.0.2.0/24"
     group = "g"
@@ -331,7 +336,8 @@ impl Peer {
             || route.flavour == Flavour::NoExport && ours == Role::Ebgp
             || self.rule == Rule::Nothing
             || self.rule == Rule::Odd && !is_odd(prefix)
-            || self.rule == Rule::Untagged && route.flavour == Flavour::Tagged;
+            || matches!(self.rule, Rule::Untagged | Rule::Sieve)
+                && route.flavour == Flavour::Tagged;
         if withheld {
             return None;
         }

@@ -1,0 +1,161 @@
+//! Encoding one step of a pass for several update groups at once.
+//!
+//! Groups that are kin are mostly sent the same. So they are stood in a row, and each entry gets its
+//! *rifts*: one bit for each two neighbours that would not be sent the same of it. The entries with
+//! no rift are encoded once for all. Then the row is halved, and the same is done in each half with
+//! the entries that are left. A group's parcel is the parts on the way down to it, at most seven.
+//!
+//! A part that is shared also crosses to the standbys only once.
+
+use std::{ops::Range, rc::Rc};
+
+use bgp::{Attributes, Family, Prefix};
+use foldhash::fast::FixedState;
+use hashbrown::HashMap;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::{Treatment, cursor::Pass, encode::Encoder, parcel::Part, plan::Row};
+use crate::{Path, Table, table::DecisionId};
+
+/// Bit `n` is set if group `n` and the next may differ.
+type Rifts = u64;
+
+pub(super) const LARGEST_COMPANY: usize = Rifts::BITS as usize;
+
+/// Kin that take the same pass, and keep their treatments in it.
+pub(super) struct Company<'a> {
+    table: &'a Table,
+    pass: &'a Pass,
+    groups: &'a [Rc<Treatment>],
+    /// Between neighbours that are in different places, and that have different policies.
+    places: Rifts,
+    policies: Rifts,
+    /// Whether the policies can differ over one prefix and agree over another.
+    by_prefix: bool,
+    of_classes: HashMap<u64, Rifts, FixedState>,
+    of_decisions: HashMap<(usize, u64, Family), Rifts, FixedState>,
+}
+
+/// Stands groups so that neighbours are most alike.
+pub(super) fn line_up(groups: &mut [Rc<Treatment>]) {
+    groups.sort_unstable_by_key(|group| (group.policy().fingerprint(), group.place()));
+}
+
+/// Where the answer for one group differs from that for the next.
+fn rifts<T: PartialEq>(groups: &[Rc<Treatment>], mut ask: impl FnMut(&Treatment) -> T) -> Rifts {
+    let mut answers = groups.iter().map(|group| ask(group));
+    let mut last = answers.next();
+    answers.enumerate().fold(0, |rifts, (n, answer)| {
+        let differs = last.as_ref() != Some(&answer);
+        last = Some(answer);
+        rifts | Rifts::from(differs) << n
+    })
+}
+
+impl<'a> Company<'a> {
+    pub(super) fn new(table: &'a Table, pass: &'a Pass, groups: &'a [Rc<Treatment>]) -> Self {
+        let policies = rifts(groups, |group| group.policy().fingerprint());
+        Company {
+            table,
+            pass,
+            groups,
+            places: rifts(groups, Treatment::place),
+            policies,
+            by_prefix: policies != 0 && groups.iter().any(|g| g.policy().looks_at_prefixes()),
+            of_classes: HashMap::default(),
+            of_decisions: HashMap::default(),
+        }
+    }
+
+    /// The parts for each group.
+    pub(super) fn encode(mut self, rows: &[Row<'a>]) -> Vec<Vec<Rc<Part>>> {
+        self.of_decisions.reserve(rows.len());
+        let rows: Vec<_> = rows.iter().map(|row| (self.of_row(row), row)).collect();
+        let mut parts = vec![Vec::new(); self.groups.len()];
+        self.halve(0..self.groups.len(), &rows, &mut parts);
+        parts
+    }
+
+    fn halve(&self, some: Range<usize>, rows: &[(Rifts, &Row)], parts: &mut [Vec<Rc<Part>>]) {
+        let among = ((1 << (some.len() - 1)) - 1) << some.start;
+        let (mut agreed, mut disputed) = (Vec::new(), Vec::new());
+        for &(rifts, row) in rows {
+            match rifts & among {
+                0 => agreed.push(*row),
+                _ => disputed.push((rifts, row)),
+            }
+        }
+        if !agreed.is_empty() {
+            let first = &*self.groups[some.start];
+            let pass = self.pass.under(first.fingerprint());
+            let part = Rc::new(Encoder::new(self.table, &pass, first, Some(first)).encode(&agreed));
+            (parts[some.clone()].iter_mut()).for_each(|parts| parts.push(Rc::clone(&part)));
+        }
+        if !disputed.is_empty() {
+            let middle = some.start.midpoint(some.end);
+            self.halve(some.start..middle, &disputed, parts);
+            self.halve(middle..some.end, &disputed, parts);
+        }
+    }
+
+    /// Covers all that the encoder asks a treatment, and in which kin can differ.
+    fn of_row(&mut self, row: &Row<'_>) -> Rifts {
+        let (groups, prefix) = (self.groups, row.entry.prefix());
+        let class = self.class(prefix);
+        let may_send = || rifts(groups, |group| group.may_send(prefix));
+        let mut all = *self.of_classes.entry(class).or_insert_with(may_send);
+        if row.since.is_some() && self.places != 0 {
+            let Pass { from, to, .. } = *self.pass;
+            all |= rifts(groups, |group| {
+                let changed = group.changed(&row.entry, row.since);
+                (changed <= from, changed.max(to))
+            });
+        }
+        for id in [row.entry.decision, row.recalled.flatten()]
+            .into_iter()
+            .flatten()
+        {
+            let key = (id.place(), class, prefix.family());
+            all |= self.of_decisions.get(&key).copied().unwrap_or_else(|| {
+                let rifts = self.of_decision(id, prefix);
+                self.of_decisions.insert(key, rifts);
+                rifts
+            });
+        }
+        all
+    }
+
+    /// No policy tells two prefixes of one class apart.
+    fn class(&self, prefix: Prefix) -> u64 {
+        if !self.by_prefix {
+            return 0;
+        }
+        let mix = |all, class: u64| xxh3_64_with_seed(&class.to_le_bytes(), all);
+        (self.groups.iter().map(|group| group.class(prefix))).fold(0, mix)
+    }
+
+    fn of_decision(&self, id: DecisionId, prefix: Prefix) -> Rifts {
+        let decision = self.table.decision(id);
+        let taken = |n: usize| self.groups[n].select(decision, prefix.family());
+        let verdicts = |n| taken(n).fold(0, |all, (_, path)| all | self.of_path(&path, prefix));
+        let mut all = verdicts(0);
+        if !decision.is_single() {
+            for n in (1..self.groups.len()).filter(|n| self.places >> (n - 1) & 1 == 1) {
+                if taken(n - 1).ne(taken(n)) {
+                    all |= 1 << (n - 1) | verdicts(n);
+                }
+            }
+        }
+        all
+    }
+
+    /// Kin whose policies differ make no edits, so one parsing serves them all.
+    fn of_path(&self, path: &Path<'_>, prefix: Prefix) -> Rifts {
+        if self.policies == 0 {
+            return 0;
+        }
+        Attributes::parse(path.attrs).map_or(self.policies, |mut attrs| {
+            rifts(self.groups, |group| group.accepts(prefix, path, &mut attrs))
+        })
+    }
+}

@@ -1,0 +1,42 @@
+//! Many clients whose export policies differ a little, so that their update groups share chunks.
+
+use std::ops::Range;
+
+use bgp::{Attributes, Family, Origin, Prefix};
+
+/// These seeds have many more clients. Half of them also have places and several paths.
+pub const SEEDS_WITH_SIEVES: Range<u64> = 800_000_000..900_000_000;
+
+/// What a peer's export policy keeps from it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Sieve {
+    Nothing,
+    Incomplete,
+    Community,
+    Ipv6,
+}
+
+impl Sieve {
+    pub(crate) const ALL: [Sieve; 4] =
+        [Self::Nothing, Self::Incomplete, Self::Community, Self::Ipv6];
+
+    /// The term of a policy that does so.
+    pub(crate) fn term(self) -> Option<String> {
+        let condition = match self {
+            Self::Nothing => return None,
+            Self::Incomplete => "origin = 'incomplete'",
+            Self::Community => "community = ['0:20']",
+            Self::Ipv6 => "prefix = ['::/0 le 128']",
+        };
+        Some(format!("{{ match.{condition}, then.action = 'reject' }}"))
+    }
+
+    pub(crate) fn catches(self, prefix: Prefix, attributes: &Attributes) -> bool {
+        match self {
+            Self::Nothing => false,
+            Self::Incomplete => attributes.origin == Origin::Incomplete,
+            Self::Community => attributes.communities.contains(&20),
+            Self::Ipv6 => prefix.family() == Family::Ipv6,
+        }
+    }
+}
