@@ -2,12 +2,11 @@
 
 .PHONY: bench build deb demo test
 
-# Takes about an hour, and rewrites docs/performance.md also if a run fails.
-SETS = main hard scaling others
+# Rewrites docs/performance.md, which says what SETS and MINUTES can be. All of it takes under an hour.
 bench:
 	@scripts/need.sh bench
 	@$(MAKE) --no-print-directory build
-	scripts/bench/measure.py $(SETS); held=$$?; scripts/bench/render.py && exit $$held
+	scripts/bench/measure.py $(SETS) $(if $(MINUTES),--minutes $(MINUTES))
 
 build:
 	cargo build --release --locked -p stratus -p stratus-lab

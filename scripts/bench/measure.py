@@ -1,32 +1,39 @@
 #!/usr/bin/env python3
-"""Runs named sets of measurements, and keeps each run's figures as one line of the results file.
+"""Runs sets of measurements, the most important first, and updates the page after every run.
 
-A new run replaces the line with the same label and seed, so sets can be run apart. A run that
-fails is kept too, and the page says so.
+So it can be stopped at any time. A run that fails is kept too, and the page says so.
 """
 
 import argparse
 import json
+import math
 import os
 import re
+import shutil
 import subprocess
 import sys
 import tempfile
+import time
 from dataclasses import dataclass, field
 from pathlib import Path
 
-ROOT = Path(__file__).resolve().parents[2]
-RESULTS = ROOT / "docs/performance/results.jsonl"
+import results
+from results import ROOT
+
 BUILT = ROOT / "target/release"
-FIRST_VERSION = "a37f003"
-FIRST_TREE = ROOT / "target/first-version"
-# Development used the seeds 1 to 5.
-SEEDS = [9101, 9102, 9103]
+FIRST_VERSION = ROOT / "target/first-version"
+FAILED_LOGS = ROOT / "target/bench-logs"
+# What a figure depends on. Commits that change only documents do not count.
+CODE = ["Cargo.lock", "Cargo.toml", "crates", "scenarios"]
+# Development used other seeds.
+SEEDS = [9201, 9202, 9203]
 # The one phase of a run whose curves are plotted, and worth their room.
 CURVES = {
     "kestrel": ("burst-wide", "distribution"),
     "kestrel-kill": ("burst-leader", "timeline_max_ms"),
 }
+# A run that takes this many times as long as it should is stuck.
+PATIENCE = 3
 
 
 @dataclass
@@ -35,54 +42,66 @@ class Run:
 
     label: str
     scenario: str
+    # Roughly, on 32 cores. FRR and BIRD never finish, and are cut off then.
+    takes_s: int
     seed: int = SEEDS[0]
     target: str = "stratus"
     # Keys of the scenario file that get other values.
     changes: dict = field(default_factory=dict)
     # How many cores all nodes share, if not the whole machine. The lab gets the others.
     cores: int = 0
-    cut_off_s: int = 900
+    signed: bool = False
 
 
-def whole(scenario, seed=SEEDS[0], target="stratus", **rest):
+def whole(scenario, takes_s, seed=SEEDS[0], target="stratus"):
     label = scenario if target == "stratus" else f"{scenario} {target}"
-    return Run(label, scenario, seed, target, **rest)
+    return Run(label, scenario, takes_s, seed, target)
 
 
-def short(cores=0, **changes):
+def in_turn(scenario, takes_s, *targets):
+    return [whole(scenario, takes_s, seed, target) for seed in SEEDS for target in targets]
+
+
+def short(takes_s=25, cores=0, **changes):
     words = [f"{key}={value}" for key, value in changes.items()] + [f"cores={cores}"] * (cores > 0)
-    return Run(" ".join(["short", *words]), "kestrel-short", changes=changes, cores=cores)
+    return Run(" ".join(["short", *words]), "kestrel-short", takes_s, changes=changes, cores=cores)
 
 
 SETS = {
-    "main": [
-        whole(scenario, seed, target)
-        for seed in SEEDS
-        for scenario, target in [
-            ("kestrel", "stratus"),
-            ("kestrel", "limit"),
-            ("kestrel", "first-version"),
-            ("kestrel-kill", "stratus"),
-            ("kestrel-kill", "first-version"),
-        ]
-    ],
+    "main": in_turn("kestrel", 60, "stratus", "first-version", "limit"),
+    "kill": in_turn("kestrel-kill", 60, "stratus", "first-version"),
     "hard": [
-        whole(scenario)
-        for scenario in "kestrel-midtable kestrel-slow kestrel-rolling eighty-feeds beyond".split()
+        whole("kestrel-midtable", 45),
+        whole("kestrel-slow", 175),
+        whole("kestrel-rolling", 145),
+        whole("eighty-feeds", 150),
     ],
+    "idle": [whole("kestrel-overload", 80)],
+    "places": [whole("kestrel-places", 100)],
+    "signed": [Run("kestrel signed", "kestrel", 130, signed=True)],
     "scaling": [
-        *(short(nodes=n) for n in [1, 4, 8, 16, 32]),
-        *(short(clients=n) for n in [100, 400, 5000]),
-        *(short(update_groups=n) for n in [10, 50]),
-        *(short(nodes=nodes, cores=cores) for nodes, cores in [(3, 3), (4, 4)]),
-        whole("kestrel-overload"),
+        *(short(nodes=n) for n in [16, 8, 4, 32]),
+        short(45, nodes=1),
+        *(short(clients=n) for n in [100, 400]),
+        short(45, clients=5000),
+        short(35, update_groups=10),
+        short(60, update_groups=50),
+        *(short(30, nodes=n, cores=n) for n in [3, 4]),
     ],
-    "others": [whole("kestrel", target=target, cut_off_s=150) for target in ["frr", "bird"]],
+    "beyond": [whole("beyond", 180)],
+    "others": [whole("kestrel", 150, target=target) for target in ["frr", "bird"]],
 }
 
 
-def output_of(*command):
-    return subprocess.check_output(command, cwd=ROOT, text=True).strip()
+def git(*words):
+    """What git printed, or nothing if it failed."""
+    done = subprocess.run(["git", *words], cwd=ROOT, text=True, capture_output=True)
+    return done.stdout.strip() if done.returncode == 0 else ""
+
+
+def commit():
+    last = git("log", "-1", "--format=%h", "--abbrev=7", "--", *CODE) or "unknown"
+    return last + "-changed" * bool(git("status", "--porcelain", "--", *CODE))
 
 
 def machine():
@@ -96,14 +115,28 @@ def machine():
     return f"{os.cpu_count()}-{kind} ({processor}), {gib} GiB, Linux {linux}"
 
 
-def first_version():
-    program = FIRST_TREE / "target/release/stratus"
-    if not program.exists():
-        FIRST_TREE.mkdir(parents=True, exist_ok=True)
-        unpack = f"git archive {FIRST_VERSION} | tar -x -C '{FIRST_TREE}'"
-        subprocess.run(unpack, shell=True, cwd=ROOT, check=True)
-        subprocess.run("cargo build --release -p stratus".split(), cwd=FIRST_TREE, check=True)
-    return program
+def stolen_s():
+    """How long this virtual machine's processors have waited for their host, all together."""
+    return int(Path("/proc/stat").read_text().split()[8]) / os.sysconf("SC_CLK_TCK")
+
+
+def build_first_version():
+    """Keeps the program and nothing else of the build. Returns whether there is one."""
+    if FIRST_VERSION.is_file():
+        return True
+    recorded = re.search(r"`([0-9a-f]{7,})`", (ROOT / "journal/first-version.md").read_text())[1]
+    names = ["first-version", recorded]
+    found = next(filter(None, (git("rev-parse", "--verify", f"{n}^{{commit}}") for n in names)), None)
+    if not found:
+        return False
+    with tempfile.TemporaryDirectory(dir=ROOT / "target") as tree:
+        script = (
+            f"git -C '{ROOT}' archive {found} | tar -x && CARGO_PROFILE_RELEASE_DEBUG=false "
+            "cargo build --release --locked --quiet -p stratus --target-dir target && "
+            f"cp target/release/stratus '{FIRST_VERSION}'"
+        )
+        print("building the first version", flush=True)
+        return subprocess.run(script, shell=True, cwd=tree).returncode == 0
 
 
 def command_for(run, folder):
@@ -114,17 +147,20 @@ def command_for(run, folder):
         assert found == 1, f"{run.scenario} does not set {key}"
     scenario = folder / f"{run.scenario}.toml"
     scenario.write_text(text)
-    is_first = run.target == "first-version"
-    program, pinning = first_version() if is_first else BUILT / "stratus", []
+    program, pinning = FIRST_VERSION if run.target == "first-version" else BUILT / "stratus", []
     if run.cores:
         pinned = folder / "stratus"
         pinned.write_text(f"#!/bin/sh\nexec taskset -c 0-{run.cores - 1} '{program}' \"$@\"\n")
         pinned.chmod(0o755)
         program, pinning = pinned, ["taskset", "-c", f"{run.cores}-{os.cpu_count() - 1}"]
+    cut_off_s = run.takes_s * (1 if run.target in ["frr", "bird"] else PATIENCE)
     return [
-        *["timeout", "--foreground", str(run.cut_off_s), "env", f"STRATUS_BIN={program}", *pinning],
+        *["timeout", "--foreground", "--kill-after=10", str(cut_off_s)],
+        *["env", f"STRATUS_BIN={program}", f"TMPDIR={folder}", *pinning],
         *[BUILT / "stratus-lab", "run", scenario, "--seed", str(run.seed)],
-        *["--target", "stratus" if is_first else run.target, "--json", folder / "report.json"],
+        *["--json", folder / "report.json"],
+        *["--target", run.target] * (run.target not in ["stratus", "first-version"]),
+        *["--signed"] * run.signed,
     ]
 
 
@@ -151,46 +187,70 @@ def as_far_as_it_got(log, was_cut_off):
         elif done := re.search(r"converged after ([\d.]+) s", line):
             phase.clear()
             phase["converged_s"] = float(done[1])
-    return {"outcome": "cut off" if was_cut_off else log.strip()[-200:], "phases": phases}
+    return {"outcome": "cut off" if was_cut_off else " ".join(log.split())[-200:], "phases": phases}
+
+
+def keep_logs(run, folder):
+    kept = FAILED_LOGS / f"{run.label} {run.seed}".replace(" ", "-")
+    kept.mkdir(parents=True, exist_ok=True)
+    for file in [folder / "log", *folder.glob("stratus-lab-failed-*/*")]:
+        (kept / file.name).write_bytes(file.read_bytes()[-(256 << 10) :])
 
 
 def measure(run):
-    with tempfile.TemporaryDirectory() as folder:
+    start, stolen_before_s = time.monotonic(), stolen_s()
+    with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as folder:
         folder = Path(folder)
         with open(folder / "log", "w") as log:
-            status = subprocess.run(command_for(run, folder), stdout=log, stderr=log).returncode
+            command = command_for(run, folder)
+            done = subprocess.run(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
         if (folder / "report.json").exists():
-            return figures(run, json.loads((folder / "report.json").read_text()))
-        return as_far_as_it_got((folder / "log").read_text(), was_cut_off=status == 124)
+            result = figures(run, json.loads((folder / "report.json").read_text()))
+        else:
+            result = as_far_as_it_got((folder / "log").read_text(), done.returncode == 124)
+        if result["outcome"] != "passed":
+            keep_logs(run, folder)
+    took_s, lost_s = time.monotonic() - start, stolen_s() - stolen_before_s
+    return {"took_s": round(took_s), "stolen_s": round(lost_s)} | result
 
 
-def read_results():
-    lines = RESULTS.read_text().splitlines() if RESULTS.exists() else []
-    return [json.loads(line) for line in lines]
-
-
-def keep(result):
-    results = {(r["label"], r["seed"]): r for r in [*read_results(), result]}
-    lines = [json.dumps(r, separators=(",", ":")) + "\n" for _, r in sorted(results.items())]
-    RESULTS.write_text("".join(lines))
+def chosen_runs(names):
+    runs = [run for name in names for run in SETS[name]]
+    if any(run.target == "first-version" for run in runs) and not build_first_version():
+        print("the first version is left out: this clone lacks its commit, or cannot build it")
+        runs = [run for run in runs if run.target != "first-version"]
+    return [run for run in runs if run.cores < os.cpu_count()]
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("sets", nargs="+", choices=SETS)
-    runs = [run for name in parser.parse_args().sets for run in SETS[name]]
-    head = output_of("git", "rev-parse", "--short=7", "HEAD")
+    parser.add_argument("sets", nargs="*", help=f"any of {', '.join(SETS)}; by default, all")
+    parser.add_argument("--minutes", type=float, default=math.inf, help="skip what would end later")
+    args = parser.parse_args()
+    if unknown := set(args.sets) - set(SETS):
+        parser.error(f"there is no set called {unknown.pop()}")
+    deadline = time.monotonic() + 60 * args.minutes
+    shutil.rmtree(FAILED_LOGS, ignore_errors=True)
+    runs = chosen_runs(args.sets or SETS)
+    sitting = {"commit": commit(), "machine": machine()}
+    print(f"{len(runs)} runs, about {sum(run.takes_s for run in runs) // 60} minutes")
     print("warming up, as a virtual machine is slow to touch memory for the first time", flush=True)
     measure(short())
     all_held = True
     for run in runs:
         print(f"{run.label}, seed {run.seed}: ", end="", flush=True)
-        commit = FIRST_VERSION if run.target == "first-version" else head
-        origin = {"label": run.label, "seed": run.seed, "commit": commit, "machine": machine()}
-        result = origin | measure(run)
-        keep(result)
-        print(result["outcome"])
-        all_held &= result["outcome"] == "passed" or run.target != "stratus"
+        if time.monotonic() + run.takes_s > deadline:
+            print("skipped, for lack of time")
+            continue
+        result = {"label": run.label, "seed": run.seed} | sitting | measure(run)
+        results.keep(result)
+        print(f"{result['outcome']} ({result['took_s']} s)", flush=True)
+        # In a process of its own, so that a fault in drawing cannot cost the runs to come.
+        drawn = subprocess.run([sys.executable, Path(__file__).with_name("render.py")])
+        held = result["outcome"] == "passed" or run.target != "stratus"
+        all_held &= held and drawn.returncode == 0
+    if FAILED_LOGS.exists():
+        print(f"the logs of runs that did not pass are in {FAILED_LOGS}")
     return 0 if all_held else 1
 
 

@@ -31,7 +31,7 @@ class Panel:
 
 
 def y_ticks(values, log):
-    top = max(values)
+    top = max(values) or 1
     if log:
         low, high = math.floor(math.log10(min(values))), math.ceil(math.log10(top))
         return [10.0**n for n in range(low, max(high, low + 1) + 1)]
@@ -76,7 +76,9 @@ def draw(panel, offset, width):
 def save(path, panels):
     """Leaves out the panels that have nothing to show."""
     for panel in panels:
-        panel.lines = [line for line in panel.lines if line.points]
+        for line in panel.lines:
+            line.points = [(x, y) for x, y in line.points if y > 0 or not panel.log_y]
+        panel.lines = [line for line in panel.lines if len(line.points) > 1]
     panels = [panel for panel in panels if panel.lines]
     width = WIDTH // max(len(panels), 1)
     parts = [

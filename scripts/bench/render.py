@@ -9,11 +9,12 @@ import math
 import re
 from statistics import median
 
-from measure import RESULTS, ROOT, read_results
+import results
 from plot import BLUE, GREEN, GREY, ORANGE, PURPLE, Line, Panel, save
+from results import RESULTS, ROOT, sitting
 
 PAGE = ROOT / "docs/performance.md"
-ALL = read_results()
+ALL = results.read()
 PROGRAMS = {"": "Stratus", " first-version": "first version", " limit": "limit"}
 
 
@@ -22,19 +23,32 @@ def runs(label):
 
 
 def values(label, figure):
-    return [figure(run) for run in runs(label)]
+    """Of the runs that have this figure. One that lacks it gives NaN."""
+    return [value for value in map(figure, runs(label)) if not math.isnan(value)]
+
+
+def curves(label, phase, key):
+    return [run[phase][key] for run in runs(label) if key in run.get(phase, {})]
+
+
+def sitting_of(label):
+    return next((sitting(r) for r in ALL if r["label"] == label), None)
+
+
+def commit_of(label):
+    return f"`{sitting_of(label)[0]}`" if sitting_of(label) else ""
 
 
 def of(phase, key, factor=1):
-    return lambda run: run[phase][key] * factor
+    return lambda run: run.get(phase, {}).get(key, math.nan) * factor
 
 
 def most(key):
-    return lambda run: max(phase.get(key, 0) for phase in run.values())
+    return lambda run: max(phase.get(key, 0) for phase in run.values()) or math.nan
 
 
 def ratio(above, below, factor=1):
-    return lambda run: above(run) / below(run) * factor
+    return lambda run: above(run) / (below(run) or math.nan) * factor
 
 
 def took(phase):
@@ -46,17 +60,17 @@ def p99(phase):
 
 
 def over_limit(phase):
-    return lambda run: took(phase)(run) / median(values("kestrel limit", took(phase)) or [math.nan])
+    """Against the fastest run of `limit`, and only if that was in the same sitting."""
+    comparable = sitting_of("kestrel limit") == sitting_of("kestrel")
+    floor = min(values("kestrel limit", took(phase)) * comparable, default=math.nan)
+    return ratio(took(phase), lambda _: floor)
 
 
 def extra_time(run):
     return took("transfer")(run) - took("transfer-calm")(run)
 
 
-def burst_cores(run):
-    return run["burst-wide"]["cpu_s"] / run["burst-wide"]["converged_s"]
-
-
+burst_cores = ratio(of("burst-wide", "cpu_s"), took("burst-wide"))
 memory, takeover = most("peak_node_rss_mib"), most("takeover_s")
 between_nodes = ratio(of("join", "bytes_between_nodes"), of("join", "bytes_to_peers"), 100)
 slow_memory = ratio(of("burst-slow", "peak_node_rss_mib"), of("burst", "peak_node_rss_mib"))
@@ -99,7 +113,7 @@ TARGETS = {
 
 
 def number(value):
-    return f"{float(f'{value:.3g}'):,g}"
+    return "" if math.isnan(value) else f"{float(f'{value:.3g}'):,g}"
 
 
 def spread(numbers):
@@ -125,13 +139,14 @@ def targets():
     rows = []
     for scenario, figures in TARGETS.items():
         for index, (what, unit, figure, must, goal) in enumerate(figures):
-            numbers = [n for n in values(scenario, figure) if not math.isnan(n)]
+            numbers = values(scenario, figure)
             pair = [median(numbers), max(numbers)] if numbers else [None, None]
             cells = ["" if n is None else f"{number(n) if n != must else n}{unit}"
                      for n in [must, goal, *pair]]
             result = verdict(numbers, must, goal) if numbers else "**no figure**"
-            rows.append([f"`{scenario}`" * (index == 0), what, *cells, len(numbers), result])
-    return table(["scenario", "", "must", "goal", "median", "worst run", "runs", ""], rows)
+            name = f"`{scenario}`" * (index == 0)
+            rows.append([name, what, *cells, len(numbers), commit_of(scenario), result])
+    return table(["scenario", "", "must", "goal", "median", "worst run", "runs", "commit", ""], rows)
 
 
 def comparison():
@@ -146,12 +161,23 @@ def comparison():
         ("kestrel", "`join`: processor time, s", of("join", "cpu_s")),
         ("kestrel", "even burst: busy cores", burst_cores),
         ("kestrel", "even burst: the simulated peers' processor time, s", of("burst-wide", "lab_cpu_s")),
-        ("kestrel", "peak memory of a node, MiB", lambda run: memory(run) or math.nan),
+        ("kestrel", "peak memory of a node, MiB", memory),
     ]
-    def cell(label, figure):
-        return spread([n for n in values(label, figure) if not math.isnan(n)])
-    rows = [[what, *(cell(s + suffix, f) for suffix in PROGRAMS)] for s, what, f in figures]
+    rows = [[what, *(spread(values(s + suffix, f)) for suffix in PROGRAMS)] for s, what, f in figures]
+    for name, scenario in [("without a death", "kestrel"), ("with a death", "kestrel-kill")]:
+        labels = [scenario + suffix for suffix in PROGRAMS]
+        cells = [f"{len(runs(l))}, at {commit_of(l)}" * bool(runs(l)) for l in labels]
+        rows.append([f"runs {name}, and the lab's commit", *cells])
     return table(["median (worst run)", *PROGRAMS.values()], rows)
+
+
+def features():
+    names = {"kestrel": "plain", "kestrel-places": "20 places", "kestrel signed": "all signed"}
+    figures = {f"`{p}`, s": took(p) for p in ["load", "join", "withdraw", "announce"]}
+    figures |= {"p99, skewed burst, ms": p99("burst"), "p99, even burst, ms": p99("burst-wide")}
+    figures |= {"`join`: processor time, s": of("join", "cpu_s"), "peak memory of a node, MiB": memory}
+    rows = [[what, *(spread(values(label, f)) for label in names)] for what, f in figures.items()]
+    return table(["median (worst run)", *names.values()], [*rows, ["commit", *map(commit_of, names)]])
 
 
 def others():
@@ -166,23 +192,21 @@ def others():
     names, phases = {"kestrel frr": "FRR", "kestrel bird": "BIRD"}, ["load", "join", "burst"]
     rows = [
         [names[r["label"]], *(cell(r["phases"].get(p, {})) for p in phases), r["outcome"]]
+        + [commit_of(r["label"])]
         for r in ALL if r["label"] in names
     ]
-    return table(["", *(f"`{p}`" for p in phases), ""], rows)
+    return table(["", *(f"`{p}`" for p in phases), "", "the lab's commit"], rows)
 
 
-def short_runs(pattern):
-    """The numbers in each label that matches, with its run."""
-    found = [(re.fullmatch(f"short {pattern}", r["label"]), r["phases"]) for r in ALL
-             if r["outcome"] == "passed"]
-    return sorted((([int(n) for n in m.groups()], run) for m, run in found if m), key=lambda x: x[0])
+def short_labels(pattern):
+    """The number in each label that matches and has passed, with that label."""
+    matches = (re.fullmatch(f"short {pattern}", r["label"]) for r in ALL)
+    return sorted({(int(match[1]), match[0]) for match in matches if match and runs(match[0])})
 
 
 def along(key):
-    points = [(numbers[0], run) for numbers, run in short_runs(rf"{key}=(\d+)")]
-    usual = {"clients": 1200, "update_groups": 1}.get(key)
-    points += [(usual, run) for run in runs("short nodes=16") if usual]
-    return sorted(points, key=lambda point: point[0])
+    usual = {"nodes": 16, "clients": 1200, "update_groups": 1}[key]
+    return sorted({*short_labels(rf"{key}=(\d+)"), *((usual, l) for _, l in short_labels("nodes=(16)"))})
 
 
 AXES = {"nodes": "nodes", "clients": "clients", "update_groups": "update groups"}
@@ -197,14 +221,14 @@ SCALING = {
 
 
 def scaling():
-    rows = [(f"{name}: {n:,}", run) for key, name in AXES.items() for n, run in along(key)]
-    pinned = short_runs(r"nodes=(\d+) cores=(\d+)")
-    rows += [(f"{nodes} nodes on {cores} cores in all", run) for (nodes, cores), run in pinned]
-    return table(["", *SCALING], [[n, *(number(f(run)) for f in SCALING.values())] for n, run in rows])
+    labels = [(f"{name}: {n:,}", label) for key, name in AXES.items() for n, label in along(key)]
+    labels += [(f"{n} nodes on {n} cores in all", l) for n, l in short_labels(r"nodes=(\d+) cores=\1")]
+    rows = [[n, *(spread(values(l, f)) for f in SCALING.values()), commit_of(l)] for n, l in labels]
+    return table(["", *SCALING, "commit"], rows)
 
 
 def churn_steps():
-    phases = [item for run in runs("kestrel-overload") for item in run.items()]
+    phases = [item for run in runs("kestrel-overload")[:1] for item in run.items()]
     return [(int(m[1]), p) for name, p in phases if (m := re.fullmatch(r"churn-(\d+)k", name))]
 
 
@@ -212,19 +236,21 @@ def overload():
     keys = ["p50_ms", "p99_ms", "converged_s", "peak_node_rss_mib"]
     rows = [[f"{1000 * rate:,}", *(number(p[key]) for key in keys)] for rate, p in churn_steps()]
     head = ["updates a second", "p50, ms", "p99, ms", "converged, s", "peak memory of a node, MiB"]
-    return table(head, rows)
+    return table([*head, "commit"], [[*row, commit_of("kestrel-overload")] for row in rows])
 
 
 def origin():
     def listed(items):
         return ", ".join(sorted({str(item) for item in items}))
-    names = {}
-    for r in ALL:
-        name = "kestrel-short" if r["label"].startswith("short") else r["label"]
-        names.setdefault(r["commit"], []).append(f"`{name}`")
-    lines = [f"- Machine: {machine}." for machine in sorted({r["machine"] for r in ALL})]
-    lines += [f"- Seeds: {listed(r['seed'] for r in ALL)}."]
-    lines += [f"- Commit `{commit}`: {listed(scenarios)}." for commit, scenarios in names.items()]
+    def name(label):
+        return "`kestrel-short`" if label.startswith("short") else f"`{label}`"
+    lines = []
+    for commit, machine in dict.fromkeys(map(sitting, ALL)):
+        ours = [r for r in ALL if sitting(r) == (commit, machine)]
+        stolen = [r["stolen_s"] for r in ours if "stolen_s" in r]
+        noise = f" A run's processors waited for their host up to {max(stolen)} s in all." if stolen else ""
+        names, seeds = listed(name(r["label"]) for r in ours), listed(r["seed"] for r in ours)
+        lines.append(f"- Commit `{commit}`, on a {machine}: {names}. Seeds: {seeds}.{noise}")
     failed = [r for r in ALL if r["outcome"] != "passed" and not r["label"].endswith(("frr", "bird"))]
     lines += [f"- **Failed:** `{r['label']}`, seed {r['seed']}: {r['outcome']}" for r in failed]
     return "\n".join(lines + ["- Every run passed the lab's checks, FRR and BIRD aside."] * (not failed))
@@ -236,7 +262,7 @@ def plot_latency():
     lines = [
         Line(name, colour, [(nines(p), max(ms, 0.1)) for p, ms in curve if p >= 10])
         for (suffix, name), colour in zip(PROGRAMS.items(), [BLUE, ORANGE, GREY])
-        for curve in values("kestrel" + suffix, of("burst-wide", "distribution"))
+        for curve in curves("kestrel" + suffix, "burst-wide", "distribution")
     ]
     for name, colour, ms in [("must (p99)", PURPLE, 250), ("goal (p99)", GREEN, 25)]:
         lines.append(Line(name, colour, [(1.6, ms), (2.4, ms)], dashed=True))
@@ -247,11 +273,11 @@ def plot_latency():
 
 def plot_kill():
     lines = [
-        Line(name, colour, [(n / 10, ms) for n, ms in enumerate(run["burst-leader"]["timeline_max_ms"])])
+        Line(name, colour, [(n / 10, ms) for n, ms in enumerate(curve)])
         for (suffix, name), colour in zip(PROGRAMS.items(), [BLUE, ORANGE])
-        for run in runs("kestrel-kill" + suffix)[:1]
+        for curve in curves("kestrel-kill" + suffix, "burst-leader", "timeline_max_ms")
     ]
-    title = "The leader dies at 3 s: the slowest sample of each tenth of a second, ms"
+    title = "The leader dies at 3 s: the slowest sample of each tenth of a second, ms; one line for each run"
     panel = Panel(title, "when the change was due, s", {n: n for n in range(11)}, lines)
     save(RESULTS.with_name("kill.svg"), [panel])
 
@@ -259,7 +285,7 @@ def plot_kill():
 def plot_scaling():
     def panels(title, figure):
         for key, name in AXES.items():
-            points = [(n, figure(run)) for n, run in along(key)]
+            points = [(n, median(values(l, figure))) for n, l in along(key) if values(l, figure)]
             ticks = {n: f"{n:,}" for n, _ in points}
             yield Panel(title, name, ticks, [Line("Stratus", BLUE, points)], log_x=True)
     save(RESULTS.with_name("scaling-p99.svg"), list(panels("p99, ms", p99("burst-wide"))))
@@ -276,7 +302,7 @@ def plot_scaling():
 
 
 def main():
-    blocks = {f.__name__: f for f in [origin, targets, comparison, others, scaling, overload]}
+    blocks = {f.__name__: f for f in [origin, targets, comparison, features, others, scaling, overload]}
     def fill(block):
         return f"<!-- {block[1]} -->\n\n{blocks[block[1]]()}\n\n<!-- end -->"
     PAGE.write_text(re.sub(r"(?s)<!-- (\w+) -->.*?<!-- end -->", fill, PAGE.read_text()))

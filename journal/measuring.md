@@ -1,0 +1,17 @@
+# Measuring
+
+The first figures were taken by hand in four sittings, at four commits, on virtual machines whose host
+has other tenants. Three things went wrong, and `make bench` is shaped by them.
+
+**The host's noise can be as large as the effect.** All virtual processors together waited for the host
+1 to 11 s in each of our `kestrel` runs, 11 to 16 s in the first version's, and 40 s in a `kestrel-slow`.
+That run had the others' p99 go from 28.9 to 37.5 ms, which misses the must; on a quiet machine it went
+from 24.2 to 25.2 ms. So the programs now take turns, seed by seed, and each run records that wait.
+No run is dropped for it, and repeating a run does not replace it.
+
+**One run of `limit` is no floor.** It once took 6.58 s to join, on half of our processor time, which made
+us look three times as fast as the machine. On another machine it took 1.53 s and we took 1.83 s.
+So ratios are now to its fastest run, and only within one sitting.
+
+**Figures written into prose go stale.** The page had a paragraph of remarks under each table, and each was
+true of a different commit. Now every figure on it comes from the results file, with its commit beside it.
