@@ -45,3 +45,14 @@ the path that replaced it may have come too late for the running round.
 Random histories of routes, ended sessions, rounds and changes of owner run against a model that
 works out each best path afresh, and each decision is checked as it is made. Seven bugs put in by hand,
 among them a withdrawal on a stale round and a shortcut that reached MED, were all caught.
+
+## Keys that a peer chooses
+
+The tables hashed with a fixed seed, so that a simulated run repeats. Reading the hash showed that it
+multiplies by zero for one /64, and all its host routes collide. An Adj-RIB-In took 3.7 s over 50,000 of
+them, against 9 ms for the /64 next to it. In the lab, three nodes took 200,000 ordinary ones in 0.5 s, and
+with these stopped taking the peer's input for over 9 s. No policy helps, as an Adj-RIB-In comes before it.
+
+The program now gives the hash a secret, and the lab took those 200,000 in 0.5 s too. The simulator sets
+none. A decision's hash must be the same on every node, so it has no secret either: a peer could still craft
+attribute sets that collide, but only for routes that policy has accepted. We have not tried that.

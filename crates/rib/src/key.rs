@@ -6,9 +6,10 @@
 use std::fmt;
 
 use bgp::{Family, Prefix};
-use foldhash::fast::FixedState;
 use hashbrown::HashMap;
 use serde::{Deserialize, Serialize};
+
+use crate::secret::SecretHash;
 
 /// How many shards there are.
 pub const SHARDS: usize = 256;
@@ -87,11 +88,11 @@ impl Short {
 }
 
 /// A hash map whose keys take eight bytes for nearly every prefix in use, where a [`Prefix`] takes
-/// 24. The order of iteration depends only on the calls made.
+/// 24. Its order differs from node to node.
 #[derive(Clone)]
 pub struct PrefixMap<V> {
-    short: HashMap<Short, V, FixedState>,
-    long: HashMap<Prefix, V, FixedState>,
+    short: HashMap<Short, V, SecretHash>,
+    long: HashMap<Prefix, V, SecretHash>,
 }
 
 impl<V> Default for PrefixMap<V> {

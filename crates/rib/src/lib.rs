@@ -17,6 +17,7 @@ mod key;
 mod limits;
 mod pool;
 mod routes;
+mod secret;
 mod shards;
 mod table;
 
@@ -32,6 +33,7 @@ pub use export::{Chunk, Cursor, ExportStats, Exporter, Pulled, Slice, Treatment,
 pub use import::{SessionId, Source};
 pub use key::{PrefixMap, SHARDS, ShardId, shard_of};
 pub use routes::{RouteWriter, read_routes};
+pub use secret::set_hash_secret;
 pub use shards::{Explained, Shards};
 pub use table::Table;
 

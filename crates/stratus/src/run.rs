@@ -41,6 +41,7 @@ const DRAIN_POLL: Duration = Duration::from_millis(20);
 pub(crate) fn run(file: &Path, name: &str, data_dir: &Path) -> anyhow::Result<()> {
     exit_on_panic();
     logs::start()?;
+    rib::set_hash_secret(rand::random());
     let config = Config::load(file)?;
     let node = config.nodes.iter().find(|node| node.name == name);
     let node =

@@ -6,16 +6,16 @@
 mod allowance;
 mod eras;
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, hash::BuildHasher};
 
 use bgp::Nlri;
-use xxhash_rust::xxh3::xxh3_64;
 
 use self::allowance::weight_bytes;
 pub use self::eras::{Era, Floors};
 use crate::{
     PrefixMap, RouteWriter, SHARDS, ShardId,
     pool::{Pool, PoolId},
+    secret::SecretHash,
     shard_of,
 };
 
@@ -93,7 +93,9 @@ impl AdjIn {
         mut changed: impl FnMut(ShardId, Nlri),
     ) {
         let routes = self.routes.get_or_insert_with(Routes::new);
-        let set = routes.sets.intern(xxh3_64(attrs), attrs, self.era);
+        let set = routes
+            .sets
+            .intern(SecretHash.hash_one(attrs), attrs, self.era);
         for &nlri in nlri {
             let shard = shard_of(nlri.prefix);
             let part = &mut routes.parts[shard.place()];

@@ -10,7 +10,7 @@ use foldhash::fast::FixedState;
 use hashbrown::{HashMap, HashTable};
 
 use super::{DecisionId, Since};
-use crate::{Index, ShardId, limits::MOST_ENTRIES};
+use crate::{Index, ShardId, limits::MOST_ENTRIES, secret::SecretHash};
 
 const PLACE_BITS: u32 = 24;
 const _: () = assert!(MOST_ENTRIES <= 1 << PLACE_BITS);
@@ -90,7 +90,7 @@ impl Entry {
 
     #[inline]
     fn hash(&self) -> u64 {
-        FixedState::default().hash_one((self.bits[0], self.bits[1] ^ u64::from(self.len)))
+        SecretHash.hash_one((self.bits[0], self.bits[1] ^ u64::from(self.len)))
     }
 }
 
