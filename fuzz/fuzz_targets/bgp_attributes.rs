@@ -11,10 +11,9 @@ fuzz_target!(|attrs: &[u8]| {
         return;
     };
     let _ = (
-        view.origin(),
         view.as_path_len(),
         view.neighbour_as(),
-        view.cluster_list().count(),
+        view.communities().count(),
     );
     let route = Prefix::from(view.next_hop()).into();
     for four_byte_as in [true, false] {

@@ -43,8 +43,6 @@ pub enum Cease {
     Deconfigured = 3,
     /// The operator reset the session.
     Reset = 4,
-    /// The connection is not allowed.
-    Rejected = 5,
     /// The session's configuration changed.
     ConfigurationChange = 6,
     /// Another connection with the same peer is kept.

@@ -2,7 +2,13 @@
 //!
 //! The lab shares no code with the reflector, so that one bug cannot hide itself. Its only evidence
 //! is what peers sent and received.
+//!
+//! Most scenarios are run by `traffic`: a `world` makes up routes, simulated `peers` send and record
+//! them, and the `judge` holds the recordings against the `reference`. Those with a `kind` have a
+//! module of that name, and play `puppet` peers and real routers step by step. `open` leaves a
+//! cluster running for anybody's software.
 
+mod add_path;
 mod backbone;
 mod bgp;
 mod capture;
@@ -12,9 +18,9 @@ mod interop;
 mod judge;
 mod measure;
 mod open;
-mod paths;
 mod patience;
 mod peers;
+mod puppet;
 mod reference;
 mod report;
 mod traffic;
@@ -164,10 +170,10 @@ fn run_kind(args: &RunArgs, text: &str) -> Result<Report> {
         {
             bail!("scenarios of kind `{kind}` need their peers next to the nodes")
         }
+        Some("add-path") => add_path::run(args, text),
         Some("backbone") => backbone::run(args, text),
         Some("hostile") => hostile::run(args, text),
         Some("interop") => interop::run(args, text),
-        Some("paths") => paths::run(args, text),
         Some(kind) => bail!("unknown kind of scenario `{kind}`"),
         None => traffic::run(args, text),
     }

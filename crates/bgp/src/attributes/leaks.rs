@@ -11,13 +11,13 @@ use crate::Relation::{self, Customer, Peer, Provider, RouteServer, RouteServerCl
 
 impl Attributes {
     /// The AS that marked the route as one for customers only.
-    pub fn only_to_customer(&self) -> Option<u32> {
+    fn only_to_customer(&self) -> Option<u32> {
         let raw = wire::each(&self.others).find(|raw| raw.code == code::ONLY_TO_CUSTOMER)?;
         wire::words(raw.value).next()
     }
 
     /// Marks the route, unless it is marked.
-    pub fn mark_only_to_customer(&mut self, asn: u32) {
+    fn mark_only_to_customer(&mut self, asn: u32) {
         if self.only_to_customer().is_none() {
             let (before, after) = wire::split_before(&self.others, code::ONLY_TO_CUSTOMER);
             let mut others = before.to_vec();

@@ -1,9 +1,9 @@
 //! Reads of a canonical attribute set that allocate nothing.
 
-use std::net::{IpAddr, Ipv4Addr};
+use std::net::IpAddr;
 
 use super::{
-    BadAttributes, Origin, SegmentKind,
+    BadAttributes, SegmentKind,
     as_path::segments,
     wire::{self, code, words},
 };
@@ -48,11 +48,6 @@ impl<'a> AttrView<'a> {
         self.next_hop
     }
 
-    /// ORIGIN.
-    pub fn origin(&self) -> Origin {
-        Origin::parse(self.value(code::ORIGIN)).unwrap_or(Origin::Incomplete)
-    }
-
     /// The length of the AS path, where a set counts as one.
     pub fn as_path_len(&self) -> usize {
         segments(self.value(code::AS_PATH), 4)
@@ -69,35 +64,8 @@ impl<'a> AttrView<'a> {
             .filter(|_| first.kind() == Some(SegmentKind::Sequence))
     }
 
-    /// Whether `asn` is anywhere in the AS path.
-    pub fn as_path_contains(&self, asn: u32) -> bool {
-        segments(self.value(code::AS_PATH), 4).any(|s| words(s.asns).any(|hop| hop == asn))
-    }
-
-    /// MULTI_EXIT_DISC.
-    pub fn med(&self) -> Option<u32> {
-        words(self.value(code::MED)).next()
-    }
-
-    /// LOCAL_PREF.
-    pub fn local_pref(&self) -> Option<u32> {
-        words(self.value(code::LOCAL_PREF)).next()
-    }
-
     /// The communities of RFC 1997, in the order received.
     pub fn communities(&self) -> impl ExactSizeIterator<Item = u32> + Clone + use<'a> {
         words(self.value(code::COMMUNITIES))
-    }
-
-    /// ORIGINATOR_ID.
-    pub fn originator_id(&self) -> Option<Ipv4Addr> {
-        words(self.value(code::ORIGINATOR_ID))
-            .next()
-            .map(Ipv4Addr::from)
-    }
-
-    /// CLUSTER_LIST, nearest first.
-    pub fn cluster_list(&self) -> impl ExactSizeIterator<Item = Ipv4Addr> + Clone + use<'a> {
-        words(self.value(code::CLUSTER_LIST)).map(Ipv4Addr::from)
     }
 }

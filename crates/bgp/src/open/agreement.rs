@@ -29,8 +29,6 @@ pub struct Agreement {
     pub peer_asn: u32,
     /// The peer's BGP identifier.
     pub peer_router_id: Ipv4Addr,
-    /// The peer answers a ROUTE-REFRESH.
-    pub route_refresh: bool,
     /// The peer's graceful restart capability, if we sent one too.
     pub graceful_restart: Option<GracefulRestart>,
 }
@@ -79,7 +77,6 @@ pub fn negotiate(
         hold_time: ours.hold_time.min(theirs.hold_time),
         peer_asn: theirs.asn,
         peer_router_id: theirs.router_id,
-        route_refresh: they.route_refresh,
         graceful_restart: we.graceful_restart.and(they.graceful_restart),
     })
 }

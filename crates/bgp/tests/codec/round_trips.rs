@@ -119,10 +119,8 @@ proptest! {
         let bytes = attrs.to_bytes();
         prop_assert_eq!(&Attributes::parse(&bytes).unwrap(), &attrs);
         let view = AttrView::new(&bytes).unwrap();
-        prop_assert_eq!((view.next_hop(), view.origin(), view.med()), (attrs.next_hop, attrs.origin, attrs.med));
-        prop_assert_eq!((view.local_pref(), view.originator_id()), (attrs.local_pref, attrs.originator_id));
-        prop_assert!(view.communities().eq(attrs.communities) && view.cluster_list().eq(attrs.cluster_list));
-        prop_assert!(attrs.as_path.asns().all(|asn| view.as_path_contains(asn)) && !view.as_path_contains(0));
+        prop_assert_eq!(view.next_hop(), attrs.next_hop);
+        prop_assert!(view.communities().eq(attrs.communities));
         prop_assert_eq!(routes[0].prefix.to_string().parse(), Ok(routes[0].prefix));
     }
 
@@ -147,7 +145,7 @@ proptest! {
         let _ = Decoder::default().decode(&damaged(open.encode(), 16, damage.clone()), &dialect);
         let attrs = damaged(attrs.to_bytes(), 0, damage);
         let _ = Attributes::parse(&attrs).map(|parsed| parsed.to_bytes());
-        let _ = AttrView::new(&attrs).map(|view| (view.as_path_len(), view.neighbour_as(), view.origin()));
+        let _ = AttrView::new(&attrs).map(|view| (view.as_path_len(), view.neighbour_as(), view.communities().count()));
         let _ = announce(&attrs, &routes, &dialect);
     }
 }

@@ -20,9 +20,9 @@ use rig::{Fault, FaultKind, NodeRef, Plan, Rig};
 use serde::Deserialize;
 
 use crate::capture::Capture;
-use crate::hostile::peer::Peer;
 use crate::interop::connections;
 use crate::patience::{PATIENCE, eventually};
+use crate::puppet::Peer;
 use crate::report::{PhaseReport, Report, Violation};
 use crate::{RunArgs, Target};
 use cast::{BIRD_CLIENT, BIRD_PROVIDER, FRR_CLIENT, FRR_CUSTOMER, LAB_CLIENT, Member, WITNESS};

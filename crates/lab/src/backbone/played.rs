@@ -7,7 +7,7 @@ use rig::Rig;
 
 use super::cast::{HOLD_TIME_S, Member, Route};
 use crate::bgp::{self, Attributes, Kind, OPTIONAL, Other, Prefix, Segment, TRANSITIVE};
-use crate::hostile::peer::{Call, Peer};
+use crate::puppet::{Call, Peer};
 
 const ONLY_TO_CUSTOMER: u8 = 35;
 const ENHANCED_REFRESH: [u8; 2] = [70, 0];

@@ -15,9 +15,9 @@ use super::cast::{DEAF, IMPOSTOR, NAMELESS, PASSWORD, REFLECTOR_AS, SEND_HOLD_TI
 use super::played;
 use crate::bgp;
 use crate::capture::Capture;
-use crate::hostile::peer::{Call, Peer};
 use crate::patience::eventually;
 use crate::peers::sign;
+use crate::puppet::{Call, Peer};
 
 const REFLECTOR: SocketAddrV4 = SocketAddrV4::new(SERVICE_V4, 179);
 const NEXT_DOOR: u8 = 255;

@@ -10,9 +10,9 @@ use anyhow::{Context, Result, ensure};
 use rig::Rig;
 
 use super::cases::{Case, Fate, Flaw, OUTSIDE_AS, Sender, update};
-use super::peer::Peer;
 use super::{REFLECTOR_AS, slash_24};
 use crate::patience::eventually;
+use crate::puppet::Peer;
 
 const FIRST_HOP: [u8; 4] = [198, 19, 9, 1];
 const SECOND_HOP: [u8; 4] = [198, 19, 9, 2];

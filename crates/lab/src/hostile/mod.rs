@@ -8,7 +8,6 @@
 mod attacks;
 mod cases;
 mod malformed;
-pub(crate) mod peer;
 
 use std::net::Ipv4Addr;
 use std::thread;
@@ -21,11 +20,11 @@ use serde::Deserialize;
 use crate::bgp::Prefix;
 use crate::capture::Capture;
 use crate::patience::eventually;
+use crate::puppet::Peer;
 use crate::report::{PhaseReport, Report, Violation};
 use crate::{RunArgs, Target};
 use attacks::{Attack, Attacker};
 use cases::{CASES, Fate, Flaw, Sender};
-use peer::Peer;
 
 const REFLECTOR_AS: u32 = 65000;
 /// The witness, the source of routes, and a newcomer for each attack.

@@ -59,7 +59,6 @@ pub(crate) fn taken_over(input: Vec<u8>, now: Instant) -> Session {
         hold_time: 0,
         peer_asn: config.router.asn,
         peer_router_id: PEER,
-        route_refresh: false,
         graceful_restart: None,
     }))));
     replica.apply(Record::Input(input.into()));

@@ -9,8 +9,8 @@ use rig::Rig;
 use super::model::{Lane, Model, Seat};
 use super::router::{self, Router};
 use crate::bgp::{Prefix, Update};
-use crate::hostile::peer::{Call, Peer};
 use crate::patience::eventually;
+use crate::puppet::{Call, Peer};
 use crate::report::Violation;
 use crate::world::Feed;
 
