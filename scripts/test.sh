@@ -9,6 +9,7 @@ scenarios=(
     interop half-dead partition hostile pause restart rack-loss takeover slow-client flap add-path places
     smoke "smoke --nodes 1" "smoke --nodes 16"
     agree "agree --target bird" agree-dump "agree-dump --target bird"
+    roles "agree-roles --target bird"
 )
 max_lines=800
 scenario_timeout_s=300

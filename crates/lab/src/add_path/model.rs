@@ -118,7 +118,7 @@ impl Model {
     /// A version as `to` must get it.
     pub(super) fn exported(&self, version: usize, to: &Seat) -> Attributes {
         let ((from, _), sent) = &self.routes[version];
-        reference::export(sent, &self.seats[*from].peer, to.peer.role == Role::Ebgp)
+        reference::export(sent, &self.seats[*from].peer, View::of(&to.peer).form())
     }
 
     /// The versions that `to` should hold of a block with these paths, in order.

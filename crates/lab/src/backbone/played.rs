@@ -6,10 +6,10 @@ use anyhow::{Context, Result};
 use rig::Rig;
 
 use super::cast::{HOLD_TIME_S, Member, Route};
-use crate::bgp::{self, Attributes, Kind, OPTIONAL, Other, Prefix, Segment, TRANSITIVE};
+use crate::bgp::{self, Attributes, Kind, OPTIONAL, Prefix, Segment};
 use crate::puppet::{Call, Peer};
+use crate::reference::leaks;
 
-const ONLY_TO_CUSTOMER: u8 = 35;
 const ENHANCED_REFRESH: [u8; 2] = [70, 0];
 /// Two minutes, and both families with their forwarding kept.
 const GRACEFUL_RESTART: [u8; 12] = [64, 10, 0, 120, 0, 1, 1, 0x80, 0, 2, 1, 0x80];
@@ -52,18 +52,15 @@ pub(super) fn announce(peer: &Peer, member: &Member, round: u8) -> Result<()> {
             set: false,
             members: [member.asn()].into_iter().collect(),
         };
-        let mark = route.only_to_customer.map(|asn| Other {
-            flags: OPTIONAL | TRANSITIVE,
-            code: ONLY_TO_CUSTOMER,
-            value: asn.to_be_bytes().into(),
-        });
-        let attributes = Attributes {
+        let mut attributes = Attributes {
             next_hop: route.next_hop,
             as_path: (!member.is_client()).then_some(own).into_iter().collect(),
             local_pref: member.is_client().then_some(100),
-            others: mark.into_iter().collect(),
             ..Attributes::default()
         };
+        if let Some(asn) = route.only_to_customer {
+            leaks::set_mark(&mut attributes, asn);
+        }
         bgp::announce(&mut bytes, &attributes, [prefix(&route)?].into_iter());
     }
     peer.send(&bytes)
@@ -87,19 +84,11 @@ fn prefix(route: &Route) -> Result<Prefix> {
 
 pub(super) fn routes(peer: &Peer) -> Result<BTreeSet<Route>> {
     peer.check_alive()?;
-    let route = |(prefix, attributes): (&Prefix, &Attributes)| {
-        let mark = attributes
-            .others
-            .iter()
-            .find(|other| other.code == ONLY_TO_CUSTOMER);
-        Route {
-            prefix: prefix.to_string(),
-            next_hop: attributes.next_hop,
-            only_to_customer: mark
-                .and_then(|mark| mark.value.first_chunk().copied())
-                .map(u32::from_be_bytes),
-            communities: attributes.communities.len(),
-        }
+    let route = |(prefix, attributes): (&Prefix, &Attributes)| Route {
+        prefix: prefix.to_string(),
+        next_hop: attributes.next_hop,
+        only_to_customer: leaks::mark(attributes),
+        communities: attributes.communities.len(),
     };
     Ok(peer.heard().table.iter().map(route).collect())
 }

@@ -276,7 +276,8 @@ impl Replay<'_> {
             self.slots[prefix as usize].held = NOTHING;
         }
         if let Some(&prefix) = note.announced().first()
-            && (note.path.seen_by(view) != told || note.external != view.is_external())
+            && (note.path.seen_by(view) != told
+                || note.form != view.form().for_route(note.path.barred))
         {
             let (name, route) = (world.prefixes[prefix as usize], world.describe(told));
             let detail = format!(

@@ -9,6 +9,7 @@ use rayon::prelude::*;
 
 use crate::bgp::{Prefix, Update};
 use crate::peers::{Messages, Recording, Trace};
+use crate::reference::Form;
 use crate::world::{PRIMARY, Path, PrefixId, Prefixes, World};
 
 pub(crate) struct Tape {
@@ -22,8 +23,8 @@ pub(super) struct Note {
     prefixes: Prefixes,
     withdrawals: u32,
     pub(super) path: Path,
-    /// Whether the attributes are those for an eBGP peer.
-    pub(super) external: bool,
+    /// For which kind of peer the attributes are.
+    pub(super) form: Form,
     /// Why no peer may ever get this message.
     pub(super) flaw: Option<Box<str>>,
 }
@@ -48,7 +49,7 @@ impl Note {
             prefixes,
             withdrawals: 0,
             path,
-            external: false,
+            form: Form::Internal,
             flaw: None,
         };
         if let Err(flaw) = note.read(world, messages.get(number).unwrap_or_default()) {
@@ -81,9 +82,9 @@ impl Note {
         };
         let claimed = world.claimed_by(&attributes);
         self.path = claimed.with_context(|| format!("{prefix} with no tag: {attributes:?}"))?;
-        self.external = attributes.local_pref.is_none();
+        self.form = Form::of(&attributes);
         let expected = world
-            .exported(self.path.version, self.external)
+            .exported(self.path.version, self.form)
             .unwrap_or_default();
         if world.allow_frr_habits && expected.med.is_none() {
             attributes.med.take_if(|med| *med == 0);

@@ -8,6 +8,7 @@ use smallvec::smallvec;
 use super::*;
 use crate::bgp::{self, Attributes, Prefix, Segment};
 use crate::peers::{Recording, Trace};
+use crate::reference::Form;
 use crate::report::Propagation;
 use crate::world::{Act, CastShape, Change, Intent, Table, cast};
 
@@ -89,7 +90,7 @@ impl Story {
         };
         for &(at_ms, version) in told {
             let (mut message, prefixes) = (Vec::new(), self.world.prefixes.iter().copied());
-            match self.world.exported(version, false) {
+            match self.world.exported(version, Form::Internal) {
                 Some(mut attributes) => {
                     alter(&mut attributes);
                     bgp::announce(&mut message, &attributes, prefixes);

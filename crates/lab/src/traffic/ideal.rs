@@ -25,7 +25,7 @@ fn script(world: &World, view: View, mut tellings: Vec<Telling>) -> Script {
         let prefixes = lot
             .iter()
             .map(|&(_, _, prefix)| world.prefixes[prefix as usize]);
-        match world.exported(version, view.is_external()) {
+        match world.exported(version, view.form()) {
             Some(attributes) => bgp::announce(&mut script.bytes, &attributes, prefixes),
             None => bgp::withdraw(&mut script.bytes, prefixes),
         }

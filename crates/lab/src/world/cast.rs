@@ -3,7 +3,7 @@
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
 use anyhow::{Result, ensure};
-use rig::Role;
+use rig::{Relation, Role};
 use serde::Deserialize;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -14,6 +14,14 @@ use crate::reference::ASN;
 pub(crate) const PRIMARY: PeerId = 0;
 /// The eBGP peers are in this AS and the following ones, two to each, so that MEDs get compared.
 pub(super) const FIRST_NEIGHBOUR_AS: u32 = 3000;
+
+/// The eBGP peers take these in turn.
+const ROLES: [Option<Relation>; 4] = [
+    Some(Relation::Customer),
+    Some(Relation::Peer),
+    Some(Relation::Provider),
+    None,
+];
 
 /// The `[peers]` table of a scenario.
 #[derive(Clone, Debug, Default, Deserialize)]
@@ -39,6 +47,8 @@ pub(crate) struct CastShape {
     pub(crate) upstreams: usize,
     /// eBGP peers that take a full table. The others take only customers' routes.
     pub(crate) take_full: usize,
+    /// Whether the reflector has roles towards the eBGP peers (RFC 9234), and some routes come marked.
+    pub(crate) roles: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -63,6 +73,10 @@ pub(crate) struct Peer {
     /// Which export policy a client has. 0 is none.
     pub(crate) update_group: usize,
     pub(crate) customers_only: bool,
+    /// What the reflector is to it.
+    pub(crate) reflector_is: Option<Relation>,
+    /// Some of its routes are marked as for customers only.
+    pub(crate) marks: bool,
     pub(crate) late: bool,
     pub(crate) slow: bool,
 }
@@ -86,6 +100,8 @@ impl Peer {
             place: 0,
             update_group: 0,
             customers_only: false,
+            reflector_is: None,
+            marks: false,
             late: false,
             slow: false,
         }
@@ -147,10 +163,12 @@ pub(crate) fn cast(shape: &CastShape) -> Result<Vec<Peer>> {
         .map(|(id, (role, feed))| Peer::new(id, role, feed))
         .collect();
 
+    peers.iter_mut().for_each(|peer| peer.marks = shape.roles);
     let (external, internal) = peers.split_at_mut(shape.ebgp);
     for (n, peer) in external.iter_mut().enumerate() {
         peer.address = nth_address(Ipv4Addr::new(198, 18, 1, 0), n);
         peer.customers_only = n + shape.take_full < shape.ebgp;
+        peer.reflector_is = ROLES[n % ROLES.len()].filter(|_| shape.roles);
     }
     for (n, peer) in internal.iter_mut().enumerate() {
         peer.address = nth_address(Ipv4Addr::new(198, 19, 0, 0), n);

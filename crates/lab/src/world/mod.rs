@@ -23,7 +23,7 @@ pub(crate) use workload::{Spread, Workload};
 
 use crate::bgp::{Attributes, Prefix};
 use crate::peers::PeerId;
-use crate::reference::{self, Barred, Rank, View};
+use crate::reference::{self, Barred, Form, Rank, View, leaks};
 
 /// The first number of the large community `TAG:source:version`. Nothing sorts after it.
 const TAG: u32 = 4_294_967_294;
@@ -114,7 +114,7 @@ pub(crate) struct Change {
     pub(crate) prefixes: Prefixes,
     /// The route on the wire.
     pub(crate) sent: Version,
-    /// What the source's path is from now on: nothing also after a route that is a loop.
+    /// What the source's path is from now on: nothing also after a route that is a loop or a leak.
     pub(crate) path: Path,
 }
 
@@ -184,9 +184,9 @@ impl World {
     }
 
     /// A route's attributes as a peer must get them.
-    pub(crate) fn exported(&self, version: Version, external: bool) -> Option<Attributes> {
+    pub(crate) fn exported(&self, version: Version, form: Form) -> Option<Attributes> {
         let (path, sent) = self.routes.get(version as usize)?;
-        Some(reference::export(sent, self.peer(path.source), external))
+        Some(reference::export(sent, self.peer(path.source), form))
     }
 
     /// The route that some received attributes claim to be.
@@ -236,9 +236,11 @@ impl World {
         let (sent, path) = match act {
             Act::Withdraw => (NOTHING, nothing),
             Act::Announce(attributes) => {
-                let is_loop = reference::is_loop(&attributes, self.peer(source));
+                let from = self.peer(source);
+                let is_void =
+                    reference::is_loop(&attributes, from) || leaks::is_leak(&attributes, from);
                 let path = self.add_route(source, attributes);
-                (path.version, if is_loop { nothing } else { path })
+                (path.version, if is_void { nothing } else { path })
             }
             Act::Repeat => {
                 prefixes.truncate(1);

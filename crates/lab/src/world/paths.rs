@@ -15,7 +15,7 @@ use super::{PRIMARY, Peer};
 use crate::bgp::{Attributes, OPTIONAL, Other, Segment, TRANSITIVE};
 use crate::reference::{
     AGGREGATOR, ASN, ATOMIC_AGGREGATE, CUSTOMER, EXTENDED_COMMUNITIES, NO_ADVERTISE, NO_EXPORT,
-    NON_TRANSITIVE_TYPE, PREFERENCES, ROUTER_ID, community,
+    NON_TRANSITIVE_TYPE, PREFERENCES, ROUTER_ID, community, leaks,
 };
 
 /// Lower than any peer's router id, so that reflected routes tie with each other.
@@ -72,6 +72,16 @@ pub(super) fn draw(
     if contest != Contest::Settled {
         add_contention(rng, &mut route, external);
         add_oddities(rng, &mut route, from.role);
+        if from.marks && rng.random_bool(0.2) {
+            leaks::set_mark(
+                &mut route,
+                if rng.random() {
+                    neighbour
+                } else {
+                    block.origin_as
+                },
+            );
+        }
     }
     route.sort_communities();
     route

@@ -60,6 +60,9 @@ fn template(index: usize, group: &Group) -> String {
         switch(group.passive),
         switch(group.role == Role::Client),
     );
+    if let Some(role) = group.local_role {
+        text += &format!("  local role {};\n", role.word());
+    }
     let next_hop = if group.keep_next_hop { "keep" } else { "self" };
     for (version, _) in FAMILIES {
         text += &format!("  ipv{version} {{\n    igp table igp{version}; next hop {next_hop};\n");

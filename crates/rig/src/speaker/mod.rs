@@ -47,6 +47,8 @@ pub struct Group {
     pub add_path: Option<usize>,
     /// The TCP-MD5 key. Only Stratus is given it.
     pub password: Option<String>,
+    /// What the reflector is to its eBGP peers (RFC 9234).
+    pub local_role: Option<Relation>,
 }
 
 /// What a peer is to the reflector.
@@ -58,6 +60,17 @@ pub enum Role {
     NonClient,
     /// A peer in another AS.
     Ebgp,
+}
+
+/// What one AS is to a neighbour.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Relation {
+    /// It pays for transit.
+    Customer,
+    /// The two exchange their customers' routes.
+    Peer,
+    /// It gives transit.
+    Provider,
 }
 
 /// One peer.
@@ -133,6 +146,7 @@ impl Group {
             igp_costs: None,
             add_path: None,
             password: None,
+            local_role: None,
         }
     }
 
@@ -166,6 +180,17 @@ impl Term {
         let of_family = |range: &PrefixRange| range.net.addr().is_ipv4() == ipv4;
         let ranges: Vec<_> = self.prefixes.iter().copied().filter(of_family).collect();
         (self.prefixes.is_empty() || !ranges.is_empty()).then_some(ranges)
+    }
+}
+
+impl Relation {
+    /// Its name in the configuration of all three programs.
+    pub fn word(self) -> &'static str {
+        match self {
+            Self::Customer => "customer",
+            Self::Peer => "peer",
+            Self::Provider => "provider",
+        }
     }
 }
 

@@ -46,6 +46,9 @@ fn group_sections(group: &Group) -> String {
     if let Some(password) = &group.password {
         text += &format!("password = {password:?}\n");
     }
+    if let Some(role) = group.local_role {
+        text += &format!("local_role = {:?}\n", role.word());
+    }
     // A missing policy stays missing, so that the defaults of Stratus are under test too.
     let mut sections = String::new();
     for (direction, policy) in [("import", &group.import), ("export", &group.export)] {

@@ -1,14 +1,16 @@
 //! The reference speaker: what one correct box would do with the same input.
 //!
-//! It follows RFC 4271, RFC 4456 and the lab's one policy, as pure functions that are written to be
+//! It follows RFC 4271, RFC 4456, RFC 9234 and the lab's one policy, as pure functions that are written to be
 //! read, not to be fast. [`speaker`] describes the same behaviour for the program under test, and
 //! running the `agree` scenarios against BIRD checks the reference itself.
+
+pub(crate) mod leaks;
 
 use std::cmp::Reverse;
 use std::fmt;
 use std::net::Ipv4Addr;
 
-use rig::{Action, Group, Policy, Role, Speaker, Term};
+use rig::{Action, Group, Policy, Relation, Role, Speaker, Term};
 use smallvec::smallvec;
 
 use crate::bgp::{Attributes, PARTIAL, Segment, TRANSITIVE};
@@ -84,13 +86,15 @@ pub(crate) fn speaker(peers: &[Peer], hold_time: u16) -> Speaker {
             Role::Ebgp if peer.customers_only => 2,
             Role::Ebgp => 3,
         }];
-        let name = match (peer.place, peer.update_group) {
-            (0, 0) => usual.name.clone(),
-            (place, update_group) => format!("{}-{place}-{update_group}", usual.name),
+        let name = match (peer.place, peer.update_group, peer.reflector_is) {
+            (.., Some(role)) => format!("{}-as-{}", usual.name, role.word()),
+            (0, 0, None) => usual.name.clone(),
+            (place, update_group, None) => format!("{}-{place}-{update_group}", usual.name),
         };
         if groups.iter().all(|group| group.name != name) {
             groups.push(Group {
                 name: name.clone(),
+                local_role: peer.reflector_is,
                 igp_costs: (peer.place > 0).then(|| costs(peer.place)),
                 export: match peer.update_group {
                     0 => usual.export.clone(),
@@ -113,7 +117,7 @@ pub(crate) fn speaker(peers: &[Peer], hold_time: u16) -> Speaker {
     }
 }
 
-/// Accepts every route, but is written differently for each `n`, so that groups cannot share work.
+/// Accepts every route, but is written differently for each `n`, so that it makes an update group of its own.
 fn policy_apart(n: usize) -> Policy {
     let never = Term {
         communities: vec![(ASN as u16, UNUSED.saturating_add(n as u16))],
@@ -261,13 +265,43 @@ pub(crate) fn best<'a, T>(routes: impl Iterator<Item = (T, &'a Rank)> + Clone) -
         .map(|(route, _)| route)
 }
 
-/// The attributes with which a route reaches an eBGP peer, or an iBGP one.
-pub(crate) fn export(sent: &Attributes, from: &Peer, external: bool) -> Attributes {
-    let mut out = sent.clone();
+/// The forms in which a route can leave the reflector.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Form {
+    Internal,
+    External,
+    /// External, and marked by us as for customers only.
+    Downwards,
+}
+
+impl Form {
+    pub(crate) fn of(received: &Attributes) -> Self {
+        match (received.local_pref, leaks::mark(received)) {
+            (Some(_), _) => Self::Internal,
+            (None, Some(ASN)) => Self::Downwards,
+            (None, _) => Self::External,
+        }
+    }
+
+    /// A route that is marked already keeps its mark.
+    pub(crate) fn for_route(self, barred: Barred) -> Self {
+        match self {
+            Self::Downwards if barred.0 & ABOVE != 0 => Self::External,
+            _ => self,
+        }
+    }
+}
+
+/// The attributes with which a route reaches a peer.
+pub(crate) fn export(sent: &Attributes, from: &Peer, form: Form) -> Attributes {
+    let (mut out, external) = (sent.clone(), form != Form::Internal);
+    if let Some(asn) = leaks::mark_inside(sent, from).or((form == Form::Downwards).then_some(ASN)) {
+        leaks::set_mark(&mut out, asn);
+    }
     out.others.retain(|other| other.flags & TRANSITIVE != 0);
     for other in &mut out.others {
         match other.code {
-            ATOMIC_AGGREGATE | AGGREGATOR => {}
+            ATOMIC_AGGREGATE | AGGREGATOR | leaks::ONLY_TO_CUSTOMER => {}
             EXTENDED_COMMUNITIES => {
                 let stays = |member: &&[u8]| !external || member[0] & NON_TRANSITIVE_TYPE == 0;
                 other.value = other
@@ -317,6 +351,9 @@ const CLIENT: u8 = 1;
 const NON_CLIENT: u8 = 2;
 const FULL: u8 = 4;
 const FILTERED: u8 = 8;
+/// A provider is above us and a customer below. A lateral peer counts as both.
+const ABOVE: u8 = 16;
+const BELOW: u8 = 32;
 
 impl Barred {
     pub(crate) fn of(sent: &Attributes, from: &Peer) -> Self {
@@ -326,6 +363,7 @@ impl Barred {
             (has(NO_EXPORT) || has(NO_EXPORT_SUBCONFED), FULL | FILTERED),
             (!has(community(CUSTOMER)), FILTERED),
             (from.role == Role::NonClient, NON_CLIENT),
+            (leaks::mark_inside(sent, from).is_some(), ABOVE),
         ];
         Self(
             rules
@@ -357,14 +395,24 @@ impl View {
             Role::Ebgp if peer.customers_only => FILTERED,
             Role::Ebgp => FULL,
         };
+        let side = match peer.reflector_is {
+            Some(Relation::Customer) => ABOVE,
+            Some(Relation::Peer) => ABOVE | BELOW,
+            Some(Relation::Provider) => BELOW,
+            None => 0,
+        };
         Self {
-            kind,
+            kind: kind | side,
             own: (peer.feed != Feed::Silent).then_some(peer.id),
         }
     }
 
-    pub(crate) fn is_external(self) -> bool {
-        self.kind & (FULL | FILTERED) != 0
+    pub(crate) fn form(self) -> Form {
+        match (self.kind & (FULL | FILTERED), self.kind & BELOW) {
+            (0, _) => Form::Internal,
+            (_, 0) => Form::External,
+            _ => Form::Downwards,
+        }
     }
 
     pub(crate) fn shows(self, source: PeerId, barred: Barred) -> bool {
