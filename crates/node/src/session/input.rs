@@ -13,6 +13,8 @@ use crate::journal::{Marker, Phase, Record};
 
 /// Parsing pauses this far ahead of what the shards have confirmed. It bounds a successor's replay.
 const UNFED_BYTES: u64 = 4 << 20;
+/// So much input is worth no checkpoint, if it is all KEEPALIVEs.
+const IDLE_BYTES: u64 = 1 << 10;
 
 /// What came of a turn at reading.
 #[derive(Default)]
@@ -130,7 +132,9 @@ impl Session {
             (Message::Keepalive, Phase::OpenConfirm(agreed)) => {
                 self.advance_to(Phase::Established(agreed.clone()));
             }
-            (Message::Keepalive, Phase::Established(_) | Phase::Restarting(_)) => {}
+            (Message::Keepalive, Phase::Established(_) | Phase::Restarting(_)) => {
+                self.idle_bytes += bgp::KEEPALIVE.len() as u64;
+            }
             (Message::RouteRefresh(refresh), Phase::Established(_) | Phase::Restarting(_)) => {
                 if let Some(family) = refresh.family {
                     self.handle_refresh(family, refresh.kind, now);
@@ -249,11 +253,16 @@ impl Session {
 
     /// How much parsed input is in no checkpoint yet. A sweep counts as a byte.
     pub(crate) fn unconfirmed_bytes(&self) -> u64 {
-        self.replica.parsed.saturating_sub(self.checkpoint)
-            + u64::from(self.sweep.walked != self.sweep.checkpoint)
+        let parsed = self.replica.parsed.saturating_sub(self.checkpoint);
+        let can_wait = parsed == self.idle_bytes && parsed < IDLE_BYTES && !self.disconnected;
+        (if can_wait { 0 } else { parsed }) + u64::from(self.sweep.walked != self.sweep.checkpoint)
     }
 
     pub(crate) fn begin_checkpoint(&mut self) {
+        if self.unconfirmed_bytes() == 0 {
+            return;
+        }
+        self.idle_bytes = 0;
         self.checkpoint = self.replica.parsed;
         self.sweep.checkpoint = self.sweep.walked;
     }

@@ -66,6 +66,8 @@ pub(crate) struct Session {
     touched: Vec<Nlri>,
     /// The input up to here was in the feed when the current checkpoint was taken.
     checkpoint: u64,
+    /// How much of the input since then was KEEPALIVEs.
+    idle_bytes: u64,
     /// What the last records of their kinds said.
     noted: Noted,
 }
@@ -143,6 +145,7 @@ impl Session {
             in_round: true,
             touched: Vec::new(),
             checkpoint: replica.fed,
+            idle_bytes: 0,
             noted: Noted {
                 fed: replica.fed,
                 acked: replica.acked,

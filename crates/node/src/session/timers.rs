@@ -16,6 +16,9 @@ const LINGER: Duration = Duration::from_secs(3);
 /// A KEEPALIVE after a ninth of the hold time leaves eight ninths for a takeover.
 const KEEPALIVES_PER_HOLD_TIME: u32 = 9;
 
+/// Three KEEPALIVEs are not worth a trip to the standbys, who would free nothing.
+const UNNOTED_BYTES: u64 = 3 * bgp::KEEPALIVE.len() as u64;
+
 /// So many malformed UPDATEs of one session are logged in each period. The rest are only counted.
 const FAULTS_LOGGED: u32 = 50;
 const FAULT_PERIOD: Duration = Duration::from_secs(60);
@@ -25,7 +28,9 @@ pub(super) struct Timers {
     heard: Instant,
     /// None makes a KEEPALIVE due at once.
     spoke: Option<Instant>,
+    /// When the peer last took some of our bytes or had them all, and how many it had then.
     drained: Instant,
+    acked: u64,
     closing: Option<Instant>,
     faults: (Instant, u32),
 }
@@ -37,6 +42,7 @@ impl Timers {
             heard: now,
             spoke: Some(now),
             drained: now,
+            acked: 0,
             closing: None,
             faults: (now, 0),
         }
@@ -104,29 +110,42 @@ impl Session {
         let stuck_s = now.saturating_duration_since(self.timers.drained).as_secs();
         if (self.peer.as_ref()).is_some_and(|peer| stuck_s >= peer.group.send_hold_time.into()) {
             self.fail(Notification::send_hold_timer_expired(), now);
-        } else if hold_time.is_zero() {
-            // RFC 4271 section 4.4: no KEEPALIVEs either.
-        } else if now >= self.timers.heard + hold_time {
+        } else if !hold_time.is_zero() && now >= self.timers.heard + hold_time {
             self.fail(Notification::hold_timer_expired(), now);
-        } else if self.phase.agreement().is_some() && self.backlog_bytes() == 0 {
-            let interval = hold_time / KEEPALIVES_PER_HOLD_TIME;
-            if self
-                .timers
-                .spoke
-                .is_none_or(|spoke| now >= spoke + interval)
-            {
-                self.say(bgp::KEEPALIVE, now);
-            }
+        }
+    }
+
+    /// Whether we have been silent for at least one in `parts` of the time between KEEPALIVEs.
+    fn is_silent_for(&self, parts: u32, now: Instant) -> bool {
+        let (Phase::OpenConfirm(agreed) | Phase::Established(agreed)) = &self.phase else {
+            return false;
+        };
+        let interval = Duration::from_secs(agreed.hold_time.into()) / KEEPALIVES_PER_HOLD_TIME;
+        let is_over = |spoke| now >= spoke + interval / parts;
+        // RFC 4271 section 4.4: none at all with a hold time of zero.
+        !interval.is_zero() && self.backlog_bytes() == 0 && self.timers.spoke.is_none_or(is_over)
+    }
+
+    pub(crate) fn must_keep_alive(&self, now: Instant) -> bool {
+        self.is_silent_for(1, now)
+    }
+
+    /// Sends a KEEPALIVE, also up to half an interval early. All sessions are asked whenever one
+    /// must, so they fall into step, and their records share one frame to each standby.
+    pub(crate) fn keep_alive(&mut self, now: Instant) {
+        if self.is_silent_for(2, now) {
+            self.say(bgp::KEEPALIVE, now);
         }
     }
 
     /// Records what nothing waits for, but what lets the copies free memory.
     fn note_progress(&mut self, now: Instant) {
         let acked = self.tcp.acked();
-        if acked > self.noted.acked || acked == self.replica.written {
+        let before = std::mem::replace(&mut self.timers.acked, acked);
+        if acked > before || acked == self.replica.written {
             self.timers.drained = now;
         }
-        if acked > self.noted.acked {
+        if acked > self.noted.acked + UNNOTED_BYTES {
             self.noted.acked = acked;
             // A successor needs one old byte: resending it always draws the peer's position.
             self.propose(Record::Acked(acked - 1));

@@ -24,7 +24,7 @@ mod transmit;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::IpAddr;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bgp::Decoder;
 use cluster::{Index, Request, SlotId, slot_of};
@@ -57,6 +57,9 @@ const READ_BYTES: usize = 256 << 10;
 /// A standby that has this much left to parse takes no more, which slows its owners down.
 const UNPARSED_BYTES: u64 = 8 << 20;
 
+/// How often standbys are told of commits that no later batch has told them of.
+const NOTICE_INTERVAL: Duration = Duration::from_millis(500);
+
 pub(crate) struct Slots {
     owned: BTreeMap<SlotId, Owner>,
     copies: BTreeMap<SlotId, Copy>,
@@ -70,6 +73,7 @@ pub(crate) struct Slots {
     /// Which of the sessions with much to send is next.
     bulk_turn: usize,
     unparsed_bytes: u64,
+    next_notice: Option<Instant>,
     pub(crate) refusals: Refusals,
     pub(crate) stopwatch: Stopwatch,
 }
@@ -87,6 +91,7 @@ impl Slots {
             feeds_first: SlotId(0),
             bulk_turn: 0,
             unparsed_bytes: 0,
+            next_notice: None,
             refusals: Refusals::default(),
             stopwatch: Stopwatch::default(),
         }
@@ -296,12 +301,15 @@ impl Slots {
     }
 
     pub(crate) fn tick(&mut self, links: &mut Links, view: &View, mtu: u16, now: Instant) {
-        for owner in self.owned.values_mut() {
-            owner
-                .sessions
-                .iter_mut()
-                .for_each(|session| session.tick(now));
-            owner.followers.tell_commit(&owner.journal, links);
+        self.sessions_mut().for_each(|session| session.tick(now));
+        if self.sessions().any(|session| session.must_keep_alive(now)) {
+            (self.sessions_mut()).for_each(|session| session.keep_alive(now));
+        }
+        if self.next_notice.is_none_or(|at| at <= now) {
+            self.next_notice = Some(now + NOTICE_INTERVAL);
+            for owner in self.owned.values_mut() {
+                owner.followers.tell_commit(&owner.journal, links);
+            }
         }
         for (remote, peer) in view.config.active_peers() {
             let mut addresses = view.config.router.addresses.iter();
