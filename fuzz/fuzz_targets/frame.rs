@@ -40,6 +40,7 @@ fn receive(frame: &[u8]) {
         packet.verify(None);
         packet.verify(Some(b"key"));
     }
-    port.hand_on(frame, Mac([4; 6]));
+    wire::hand_on(frame, Mac([2; 6]), Mac([4; 6]));
+    wire::addresses(frame, Mac([2; 6]));
     while port.poll_frame(now).is_some() {}
 }

@@ -15,6 +15,7 @@ use cluster::NodeId;
 use config::{Mode, Peer};
 use wire::{Frame, Inbound, Layout, Mac, Port};
 
+use crate::signposts::Signposts;
 use crate::view::View;
 
 /// Always the largest, so that a peer may demand GTSM (RFC 5082) without telling us.
@@ -26,7 +27,7 @@ pub(crate) struct Door {
     port: Port,
     wake_peers: bool,
     gateways: Vec<IpAddr>,
-    node_macs: Vec<Mac>,
+    pub(crate) signposts: Signposts,
     /// Emptied after every step, which bounds what is put in.
     outgoing: VecDeque<Frame>,
     /// Likewise.
@@ -41,7 +42,7 @@ impl Door {
             port: Port::new(layout(mac, &[], view)),
             wake_peers: false,
             gateways: Vec::new(),
-            node_macs: Vec::new(),
+            signposts: Signposts::default(),
             carried: VecDeque::new(),
             outgoing: VecDeque::new(),
         }
@@ -55,7 +56,7 @@ impl Door {
         }
         self.port.set_layout(layout(self.mac, &self.gateways, view));
         self.wake_peers = view.config.steering.wake_peers;
-        self.node_macs = view.map.nodes.values().map(|node| Mac(node.mac)).collect();
+        self.signposts = Signposts::new(self.mac, view);
         let doors = view.config.doors().into_iter().zip(&view.map.doors);
         let held = doors.filter(|&(_, &holder)| holder == view.me && view.tenure().is_some());
         self.port
@@ -70,11 +71,12 @@ impl Door {
         now: Instant,
     ) -> Option<Inbound<'a>> {
         let inbound = self.port.receive(frame, now);
-        let owner = owner(&inbound, view)?;
-        if owner != view.me {
-            self.hand_on(frame, owner, view);
+        let peer = peer(&inbound)?;
+        if owner(peer, view) == view.me {
+            return Some(inbound);
         }
-        (owner == view.me).then_some(inbound)
+        self.hand_on(frame, peer, view);
+        None
     }
 
     /// Like [`Door::receive`], for a frame that came in another node's message. It goes no further.
@@ -85,29 +87,17 @@ impl Door {
         now: Instant,
     ) -> Option<Inbound<'a>> {
         let inbound = self.port.receive_carried(frame, now);
-        (owner(&inbound, view)? == view.me).then_some(inbound)
+        (owner(peer(&inbound)?, view) == view.me).then_some(inbound)
     }
 
-    /// Two nodes whose maps differ must not play ping-pong, so a frame is handed on only once.
-    fn hand_on(&mut self, frame: &[u8], owner: NodeId, view: &View) {
-        let Some(node) = view
-            .map
-            .nodes
-            .get(&owner)
-            .filter(|node| node.tenure.is_some())
-        else {
-            return;
-        };
+    fn hand_on(&mut self, frame: &[u8], peer: IpAddr, view: &View) {
+        let owner = owner(peer, view);
         match view.config.steering.mode {
-            Mode::Routed => self
-                .carried
-                .push_back((owner, Bytes::copy_from_slice(frame))),
-            Mode::Link => {
-                if wire::source_mac(frame).is_none_or(|mac| !self.node_macs.contains(&mac)) {
-                    self.outgoing
-                        .push_back(self.port.hand_on(frame, Mac(node.mac)));
-                }
+            Mode::Link => (self.outgoing).extend(self.signposts.hand_on_for(peer, frame)),
+            Mode::Routed if view.map.tenure(owner).is_some() => {
+                (self.carried).push_back((owner, Bytes::copy_from_slice(frame)));
             }
+            Mode::Routed => {}
         }
     }
 
@@ -150,13 +140,16 @@ impl Door {
     }
 }
 
-fn owner(inbound: &Inbound<'_>, view: &View) -> Option<NodeId> {
-    let peer = match inbound {
-        Inbound::Tcp(packet) => packet.segment.src.ip(),
-        Inbound::TooBig { peer, .. } => *peer,
-        Inbound::Other => return None,
-    };
-    Some(view.slot(cluster::slot_of(peer)).owner)
+fn peer(inbound: &Inbound<'_>) -> Option<IpAddr> {
+    match inbound {
+        Inbound::Tcp(packet) => Some(packet.segment.src.ip()),
+        Inbound::TooBig { peer, .. } => Some(*peer),
+        Inbound::Other => None,
+    }
+}
+
+fn owner(peer: IpAddr, view: &View) -> NodeId {
+    view.slot(cluster::slot_of(peer)).owner
 }
 
 pub(crate) fn password(peer: &Peer) -> Option<&[u8]> {

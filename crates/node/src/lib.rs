@@ -26,11 +26,13 @@ mod mesh;
 mod pipeline;
 mod refusals;
 mod session;
+mod signposts;
 mod slot;
 mod storm;
 mod view;
 mod worker;
 
 pub use announcer::{UplinkNews, UplinkOrder};
+pub use signposts::Signposts;
 pub use view::settings;
 pub use worker::{Setup, Worker};

@@ -16,6 +16,7 @@ use crate::inspect::Diary;
 use crate::journal::Links;
 use crate::mesh::FRAME_TAG;
 use crate::pipeline::Pipeline;
+use crate::signposts::Signposts;
 use crate::view::View;
 
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(25);
@@ -46,6 +47,9 @@ pub struct Worker {
     pub(crate) pipeline: Option<Pipeline>,
     announcer: Announcer,
     prepared: Option<Arc<Config>>,
+    /// The last that were polled.
+    signposts: Signposts,
+    has_new_map: bool,
     lease: Option<Instant>,
     /// From then on the next lease is overdue, and the others may have moved on without us.
     doubt_at: Option<Instant>,
@@ -83,6 +87,8 @@ impl Worker {
             pipeline: None,
             announcer: Announcer::default(),
             prepared: None,
+            signposts: Signposts::default(),
+            has_new_map: false,
             lease: None,
             doubt_at: None,
             peer_link_up: true,
@@ -148,6 +154,7 @@ impl Worker {
 
     fn leave(&mut self) {
         self.pipeline = None;
+        self.has_new_map = true;
         self.announcer.leave();
         self.ends.links.reset();
         self.ends.feeder.mesh.reset();
@@ -176,6 +183,7 @@ impl Worker {
 
     fn handle_map(&mut self, map: Arc<Map>, now: Instant) {
         self.ends.decisions.push(Entry::Other(map.version));
+        self.has_new_map = true;
         let config = self.config_of(&map);
         self.announcer.follow(&self.setup.name, &map, &config, now);
         let view = View {
@@ -317,6 +325,15 @@ impl Worker {
             .or_else(|| carried().map(on(Lane::Packets)))
             .or_else(|| feeder.mesh.poll_frame().map(on(Lane::Feed)))
             .or_else(|| decisions.poll_message().map(on(Lane::Feed)))
+    }
+
+    /// Where frames are handed on to, if that has changed. The worker hands on all that it is given,
+    /// so only a runtime that does some of it for the worker needs to know.
+    pub fn poll_signposts(&mut self) -> Option<Signposts> {
+        std::mem::take(&mut self.has_new_map).then_some(())?;
+        let present = self.pipeline.as_ref().map(|it| it.door.signposts.clone());
+        let before = std::mem::replace(&mut self.signposts, present.unwrap_or_default());
+        (before != self.signposts).then(|| self.signposts.clone())
     }
 
     /// The next thing to do with the connection to a router. Only `routed` steering has any.

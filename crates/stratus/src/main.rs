@@ -5,6 +5,7 @@
 mod api;
 mod cli;
 mod disk;
+mod filter;
 mod handle;
 mod init;
 mod links;

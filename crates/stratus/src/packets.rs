@@ -12,12 +12,16 @@ use std::{
 };
 
 use anyhow::{Context, bail};
+use cluster::SlotId;
 use mio::{Interest, Registry, Token, unix::SourceFd};
-use socket2::{Domain, SockFilter, Socket, Type};
+use socket2::{Domain, Socket, Type};
 use tracing::warn;
 use wire::Frame;
 
-use crate::sys::{self, BATCH};
+use crate::{
+    filter::{self, Reader},
+    sys::{self, BATCH},
+};
 
 /// Room for the vnet header, Ethernet, and the largest IPv6 packet.
 const SLOT_BYTES: usize = 65_536 + 128;
@@ -37,6 +41,8 @@ const MAX_PARTS: usize = 1024;
 pub(crate) struct PacketSocket {
     socket: Socket,
     name: String,
+    reader: Reader,
+    own_address: IpAddr,
     interface: sys::Interface,
     buffer: Vec<u8>,
     readable: bool,
@@ -46,25 +52,34 @@ pub(crate) struct PacketSocket {
 
 impl PacketSocket {
     /// Opens the socket. Packets for `own_address` are the kernel's business and are left out.
-    pub(crate) fn open(name: &str, own_address: IpAddr) -> anyhow::Result<Self> {
+    pub(crate) fn open(name: &str, reader: Reader, own_address: IpAddr) -> anyhow::Result<Self> {
         // Without a protocol the socket hears nothing until it is bound, by when it has its filter.
         let socket = Socket::new(Domain::PACKET, Type::RAW.nonblocking(), None)
             .context("cannot open a packet socket; the node needs CAP_NET_RAW")?;
         let interface = sys::interface(&socket, name).with_context(|| {
             format!("cannot use interface {name}; check `interface` in the configuration")
         })?;
-        listen(&socket, interface.index, own_address)
+        socket.attach_filter(&filter::program(reader, own_address, |_| false))?;
+        listen(&socket, interface.index)
             .with_context(|| format!("cannot listen on interface {name}"))?;
         enlarge_buffers(&socket)?;
         Ok(Self {
             socket,
             name: name.to_owned(),
+            reader,
+            own_address,
             interface,
             buffer: vec![0; SLOT_BYTES * BATCH],
             readable: true,
             unsent: VecDeque::new(),
             unsent_since: Instant::now(),
         })
+    }
+
+    /// From now on the frames of these slots go to the porter, and all others to the worker.
+    pub(crate) fn sort(&self, is_handed_on: impl Fn(SlotId) -> bool) -> io::Result<()> {
+        let program = filter::program(self.reader, self.own_address, is_handed_on);
+        self.socket.attach_filter(&program)
     }
 
     pub(crate) fn mac(&self) -> [u8; 6] {
@@ -181,10 +196,9 @@ fn send_batch(socket: &Socket, frames: &VecDeque<Frame>) -> io::Result<usize> {
     sys::send_many(socket, gathered)
 }
 
-fn listen(socket: &Socket, index: i32, own_address: IpAddr) -> io::Result<()> {
+fn listen(socket: &Socket, index: i32) -> io::Result<()> {
     sys::set_option(socket, libc::SOL_PACKET, libc::PACKET_VNET_HDR, 1)?;
     sys::set_option(socket, libc::SOL_PACKET, libc::PACKET_IGNORE_OUTGOING, 1)?;
-    socket.attach_filter(&filter(own_address))?;
     // Neighbour solicitations for a door go to a multicast group that the kernel knows nothing of.
     let all_multicast = libc::packet_mreq {
         mr_ifindex: index,
@@ -195,39 +209,6 @@ fn listen(socket: &Socket, index: i32, own_address: IpAddr) -> io::Result<()> {
     let membership = libc::PACKET_ADD_MEMBERSHIP;
     sys::set_option(socket, libc::SOL_PACKET, membership, all_multicast)?;
     sys::bind_to_interface(socket, index)
-}
-
-/// A classic BPF program that keeps frames for our MAC, broadcasts and multicasts. It drops packets
-/// for the node's own address, which on a shared interface would be all traffic between nodes.
-fn filter(own_address: IpAddr) -> Vec<SockFilter> {
-    use libc::{BPF_ABS, BPF_H, BPF_JEQ, BPF_JGT, BPF_JMP, BPF_LD, BPF_RET, BPF_W};
-    let (ethertype, offset, octets) = match own_address {
-        IpAddr::V4(address) => (libc::ETH_P_IP, 30, address.octets().to_vec()),
-        IpAddr::V6(address) => (libc::ETH_P_IPV6, 38, address.octets().to_vec()),
-    };
-    let mut marks = vec![(BPF_H, 12, ethertype as u32)];
-    let words = octets.as_chunks().0.iter().zip((offset..).step_by(4));
-    marks.extend(words.map(|(word, at)| (BPF_W, at, u32::from_be_bytes(*word))));
-
-    let op =
-        |code: u32, yes: usize, no: usize, k| SockFilter::new(code as u16, yes as u8, no as u8, k);
-    let packet_type = (libc::SKF_AD_OFF + libc::SKF_AD_PKTTYPE) as u32;
-    let multicast = libc::PACKET_MULTICAST.into();
-    let mut program = vec![
-        op(BPF_LD | BPF_W | BPF_ABS, 0, 0, packet_type),
-        op(BPF_JMP | BPF_JGT, 2 * marks.len(), 0, multicast),
-    ];
-    for (done, &(size, at, value)) in marks.iter().enumerate() {
-        program.push(op(BPF_LD | size | BPF_ABS, 0, 0, at));
-        program.push(op(
-            BPF_JMP | BPF_JEQ,
-            0,
-            2 * (marks.len() - done) - 1,
-            value,
-        ));
-    }
-    program.extend([op(BPF_RET, 0, 0, 0), op(BPF_RET, 0, 0, u32::MAX)]);
-    program
 }
 
 /// With CAP_NET_ADMIN the buffers may pass the system's limit; without, they go up to it.
@@ -280,7 +261,8 @@ mod tests {
         ip("link add va up type veth peer name vb");
         ip("link set vb up");
         let (own, service) = ([192, 0, 2, 1], [192, 0, 2, 2]);
-        let [mut a, mut b] = ["va", "vb"].map(|name| PacketSocket::open(name, own.into()).unwrap());
+        let [mut a, mut b] =
+            ["va", "vb"].map(|name| PacketSocket::open(name, Reader::Worker, own.into()).unwrap());
         let await_carrier = |a: &PacketSocket, wanted| {
             let deadline = Instant::now() + Duration::from_secs(10);
             while a.has_carrier().unwrap() != wanted {

@@ -4,8 +4,9 @@
 //! | --- | --- |
 //! | control | [`cluster::Member`], and the heartbeat and log lanes |
 //! | worker | [`node::Worker`], the packet socket, the uplinks, and the other lanes between workers |
+//! | porter | hands on the packets that are for other nodes |
 //! | admin | the admin lane |
-//! | switchboard | makes connections for those three |
+//! | switchboard | makes connections for the lanes |
 //! | disk | saves the configuration |
 //! | logs | writes to standard error |
 //! | main | the HTTP API and signals |
@@ -26,13 +27,14 @@ use tracing::{info, warn};
 use crate::{
     api,
     disk::DataDir,
+    filter::Reader,
     handle::Handle,
     links::{Directory, Switchboard, Tls},
     logs,
     packets::PacketSocket,
     reactor::Reactor,
     spawn,
-    threads::{admin, control, worker},
+    threads::{admin, control, porter, worker},
 };
 
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(20);
@@ -68,7 +70,9 @@ fn start(
     let tls = Tls::load(&config.certificates, &node.name)?;
     let listener = listen(node)
         .with_context(|| format!("cannot listen on {}, this node's `address`", node.address))?;
-    let packets = PacketSocket::open(&node.interface, node.address.ip())?;
+    let open = |reader| PacketSocket::open(&node.interface, reader, node.address.ip());
+    let packets = open(Reader::Worker)?;
+    let porter = porter::start(open(Reader::Porter)?)?;
 
     let (control, worker) = (Reactor::new("control")?, Reactor::new("worker")?);
     let admin = Reactor::new("admin")?;
@@ -87,7 +91,7 @@ fn start(
     };
     let (publish, settings) = watch::channel(Arc::new(setup.settings.clone()));
     control::start(setup, control, worker.mailbox(), disk, publish)?;
-    worker::start(&node.name, worker, handle.control.clone(), packets)?;
+    worker::start(&node.name, worker, handle.control.clone(), porter, packets)?;
     let questions = admin::start(admin)?;
     start_switchboard(node, tls, listener, settings, handle.clone())?;
     Ok((handle, questions))

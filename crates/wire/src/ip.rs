@@ -9,7 +9,7 @@ use etherparse::checksum::Sum16BitWords;
 use etherparse::{Ipv4Slice, Ipv6Slice};
 use smallvec::SmallVec;
 
-use crate::frame::{Arrival, ETHER_TYPE_IPV4, ETHER_TYPE_IPV6, Frame, Hop};
+use crate::frame::{Arrival, ETHER_TYPE_IPV4, ETHER_TYPE_IPV6, Frame, Hop, Mac};
 
 pub(crate) const ICMP_V4: u8 = 1;
 pub(crate) const TCP: u8 = 6;
@@ -94,6 +94,12 @@ pub(crate) fn checksum(parts: &[&[u8]]) -> [u8; 2] {
         .iter()
         .fold(Sum16BitWords::new(), |sum, part| sum.add_slice(part));
     sum.ones_complement().to_ne_bytes()
+}
+
+/// The source and the destination of the IP packet in a frame, if that was sent to `mac`.
+pub fn addresses(frame: &[u8], mac: Mac) -> Option<(IpAddr, IpAddr)> {
+    let arrival = Arrival::parse(frame).filter(|arrival| arrival.hop.to == mac)?;
+    Datagram::parse(&arrival).map(|datagram| (datagram.header.src, datagram.header.dst))
 }
 
 /// A whole IP packet that arrived.

@@ -20,6 +20,7 @@ mod neighbours;
 mod port;
 mod segment;
 
-pub use frame::{Frame, Mac, source_mac};
+pub use frame::{Frame, Mac, hand_on, source_mac};
+pub use ip::addresses;
 pub use port::{Inbound, Layout, Port};
 pub use segment::Packet;

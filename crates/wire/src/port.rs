@@ -182,12 +182,6 @@ impl Port {
         }
     }
 
-    /// A frame that arrived, readdressed to another node. Its IP header is untouched, so TTL 1 and
-    /// GTSM work, and its source is this node, so the receiver can tell that it was handed on.
-    pub fn hand_on(&self, frame: &[u8], to: Mac) -> Frame {
-        Frame::readdressed(frame, self.hop_to(to))
-    }
-
     /// Appends the frames for `transmit`. If the next hop is not known yet it is dropped, and TCP
     /// sends it again.
     pub fn send(
@@ -255,7 +249,7 @@ impl Port {
         let (gateway, mac) = self.neighbours.poll_question(now)?;
         let probe = self.probe(gateway);
         Some(match mac {
-            Some(mac) => self.hand_on(&probe.head, mac),
+            Some(mac) => Frame::readdressed(&probe.head, self.hop_to(mac)),
             None => probe,
         })
     }

@@ -176,7 +176,7 @@ fn a_frame_that_is_handed_on_arrives_unchanged() {
         let sent = transmit(theirs, ours, len);
         let frame = send(&mut informed_router(now), sent.clone(), None, now).remove(0);
         assert!(packet(&mut node(OTHER_NODE), &frame).is_none());
-        let handed_on = node(NODE).hand_on(&frame, OTHER_NODE).to_vec();
+        let handed_on = stratus_wire::hand_on(&frame, NODE, OTHER_NODE).to_vec();
         assert_eq!(
             (source_mac(&handed_on), &handed_on[..VNET_BYTES]),
             (Some(NODE), &frame[..VNET_BYTES])
@@ -379,7 +379,8 @@ proptest! {
         if let Inbound::Tcp(packet) = node.receive(&frame, now) {
             packet.verify(Some(b"key"));
         }
-        node.hand_on(&frame, OTHER_NODE);
+        stratus_wire::hand_on(&frame, NODE, OTHER_NODE);
+        stratus_wire::addresses(&frame, NODE);
         drain(&mut node, now);
     }
 }

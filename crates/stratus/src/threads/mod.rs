@@ -3,4 +3,5 @@
 
 pub(crate) mod admin;
 pub(crate) mod control;
+pub(crate) mod porter;
 pub(crate) mod worker;

@@ -7,7 +7,7 @@ use std::{
 
 use cluster::Event;
 use mio::Token;
-use node::Worker;
+use node::{Signposts, Worker};
 use tracing::{info, warn};
 
 use super::control;
@@ -38,6 +38,7 @@ struct Driver {
     packets: PacketSocket,
     uplinks: Uplinks,
     control: Mailbox<control::Letter>,
+    porter: Mailbox<Signposts>,
     carrier: Option<bool>,
     carrier_due: Instant,
 }
@@ -46,6 +47,7 @@ pub(crate) fn start(
     name: &str,
     reactor: Reactor<Letter>,
     control: Mailbox<control::Letter>,
+    porter: Mailbox<Signposts>,
     packets: PacketSocket,
 ) -> io::Result<()> {
     packets.register(reactor.registry(), PACKETS)?;
@@ -63,6 +65,7 @@ pub(crate) fn start(
             packets,
             uplinks: Uplinks::new(UPLINKS),
             control,
+            porter,
             carrier: None,
             carrier_due: Instant::now(),
         };
@@ -79,6 +82,7 @@ impl Driver {
             let now = Instant::now();
             self.watch_carrier(now)?;
             self.take_in(&mut inbox, now);
+            self.direct_porter()?;
             deadline = self.worker.step(now);
             self.send();
             if self.links.has_work() {
@@ -105,6 +109,15 @@ impl Driver {
             } else if before.is_some() {
                 info!("the peer-facing interface is up again");
             }
+        }
+        Ok(())
+    }
+
+    /// A frame that comes between the changes of the two filters is lost or doubled, as on any link.
+    fn direct_porter(&mut self) -> io::Result<()> {
+        if let Some(signposts) = self.worker.poll_signposts() {
+            self.packets.sort(|slot| signposts.points_away(slot))?;
+            self.porter.send(signposts);
         }
         Ok(())
     }
