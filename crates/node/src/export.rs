@@ -31,6 +31,10 @@ pub(crate) struct Exports {
     treatments: Vec<(String, Dialect, Rc<Treatment>)>,
     next_pass: Option<Instant>,
     storm: Storm,
+    /// The last turn left no session inside a pass, so the next turn can wait for the next pass.
+    between_passes: bool,
+    /// The last turn left every session with the whole table as of this index.
+    level_at: Option<rib::Index>,
     /// Which session pulled first in the last step.
     first: usize,
     next_trim: Option<Instant>,
@@ -48,6 +52,11 @@ pub(crate) struct Export<'a> {
 impl Exports {
     pub(crate) fn forget_treatments(&mut self) {
         self.treatments.clear();
+    }
+
+    /// Sessions may have come, or asked for something, though the table is the same.
+    pub(crate) fn stir(&mut self) {
+        self.level_at = None;
     }
 
     /// Frees the chunks and the history that no session will ask for.
@@ -71,6 +80,13 @@ impl Exports {
     ) -> Option<Instant> {
         let spaced_until = self.next_pass.filter(|&at| at > now);
         let held_until = spaced_until.max(self.storm.hold(table.changes(), now));
+        // Most steps end here, and touch no session.
+        if self.level_at == Some(table.changed()) {
+            return None;
+        }
+        if self.between_passes && spaced_until.is_some() {
+            return spaced_until;
+        }
         let may_begin = held_until.is_none();
         // Only one new chunk of a big pass is made in a step, so each session is first in its turn.
         let mut sessions = slots.readers(table);
@@ -84,20 +100,25 @@ impl Exports {
             may_begin,
             began: false,
         };
-        let mut appetite = Appetite::None;
+        let (mut waiting, mut full, mut more) = (false, false, false);
         for (session, floor) in sessions {
-            appetite = appetite.max(session.pull(&mut export, floor, now));
+            match session.pull(&mut export, floor, now) {
+                Appetite::None => {}
+                Appetite::Waiting => waiting = true,
+                Appetite::Full => full = true,
+                Appetite::More => more = true,
+            }
         }
         if export.began {
             self.next_pass = Some(now + SPACING_PER_SESSION * count as u32);
             self.storm.note_pass(now);
         }
-        let preparing = self.exporter.work(table);
-        match appetite {
-            _ if preparing => Some(now),
-            Appetite::More => Some(now),
-            Appetite::Waiting => held_until.or(Some(now + RETRY)),
-            Appetite::None => None,
+        more |= self.exporter.work(table);
+        self.between_passes = !(full || more);
+        self.level_at = (self.between_passes && !waiting).then(|| table.changed());
+        match more {
+            true => Some(now),
+            false => waiting.then(|| held_until.unwrap_or(now + RETRY)),
         }
     }
 }

@@ -59,6 +59,7 @@ impl Pipeline {
         ends.links.set_map(&view.map);
         ends.feeder.set_map(&view.map);
         self.door.follow(view, now);
+        self.exports.stir();
         self.slots.follow(view, &mut ends.links);
         if view
             .map
@@ -98,7 +99,7 @@ impl Pipeline {
     pub(crate) fn step(&mut self, ends: &mut Ends, leased: bool, now: Instant) -> Instant {
         let view = &self.view.clone();
         self.slots.receive(&mut ends.links, view, now);
-        self.slots.commit(ends, &mut self.door, view, now);
+        self.commit(ends, now);
 
         self.receive_feed(ends, now);
         let mut more = self.slots.feed(&mut ends.feeder, view, now);
@@ -116,7 +117,7 @@ impl Pipeline {
         self.slots
             .seal(&mut ends.links, view, &mut ends.requests, now);
         // A slot without other copies has committed by now.
-        more |= self.slots.commit(ends, &mut self.door, view, now);
+        more |= self.commit(ends, now);
         if leased {
             deadline = earliest(deadline, self.slots.transmit(&mut self.door, view, now));
             deadline = earliest(deadline, self.door.deadline());
@@ -151,6 +152,14 @@ impl Pipeline {
         (self.slots.stopwatch).answer(&headway, decider, table, feeder, view);
         ends.diary.note_proposals(returned, decider.in_flight, now);
         deadline
+    }
+
+    fn commit(&mut self, ends: &mut Ends, now: Instant) -> bool {
+        let any = self.slots.commit(ends, &mut self.door, &self.view, now);
+        if any {
+            self.exports.stir();
+        }
+        any
     }
 
     fn receive_feed(&mut self, ends: &mut Ends, now: Instant) {

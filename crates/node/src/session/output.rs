@@ -20,12 +20,14 @@ const IDLE_BYTES: u64 = 32 << 10;
 const PULLS_PER_TURN: usize = 64;
 
 /// Why a session stopped pulling.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Appetite {
-    /// It has everything, or no room. A decision or an ACK will change that.
+    /// It has everything.
     None,
     /// It waits for a pass.
     Waiting,
+    /// It has no room, until an ACK comes.
+    Full,
     /// Its turn was over.
     More,
 }
@@ -84,14 +86,15 @@ impl Session {
         let mut appetite = Appetite::More;
         for _ in 0..PULLS_PER_TURN {
             if backlog >= BACKLOG_BYTES {
-                appetite = Appetite::None;
+                appetite = Appetite::Full;
                 break;
             }
             let (idle, had) = (backlog <= IDLE_BYTES, pieces.len());
             appetite = match export.pull(treatment, address, &mut self.cursor, idle, &mut pieces) {
                 Pulled::Slices => Appetite::More,
                 Pulled::Later if idle => Appetite::Waiting,
-                Pulled::Later | Pulled::UpToDate => Appetite::None,
+                Pulled::Later => Appetite::Full,
+                Pulled::UpToDate => Appetite::None,
                 Pulled::BehindHorizon => {
                     self.fail(Notification::cease(Cease::OutOfResources), now);
                     return Appetite::None;

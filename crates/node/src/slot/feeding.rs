@@ -27,6 +27,8 @@ pub(super) enum Stage {
 pub(super) struct Turn<'a> {
     pub(super) view: &'a View,
     pub(super) feeder: &'a mut Feeder,
+    /// Whether the feed had room after the last work.
+    pub(super) has_room: bool,
     pub(super) decoder: &'a mut Decoder,
     pub(super) stopwatch: &'a mut Stopwatch,
     /// What each session may do, in units of about one prefix.
@@ -41,6 +43,7 @@ pub(super) struct Turn<'a> {
 impl Turn<'_> {
     fn count(&mut self, work: usize) {
         self.busy += usize::from(work >= self.share);
+        self.has_room = self.feeder.has_room();
     }
 }
 
@@ -62,12 +65,12 @@ impl Owner {
                 sources,
             });
         }
-        if self.stage == Stage::Refeeding && turn.feeder.has_room() {
+        if self.stage == Stage::Refeeding && turn.has_room {
             self.refeed(turn);
         }
         if self.stage == Stage::Serving {
             self.answer_reads(turn);
-            if turn.feeder.has_room() {
+            if turn.has_room {
                 self.read(turn);
                 self.sweep(turn);
             }
@@ -150,6 +153,7 @@ impl Owner {
                     }
                 }
                 turn.feeder.send(owner, &Feed::ReadDone { slot, shard });
+                turn.count(0);
             }
             self.reads.pop_front();
         }

@@ -274,6 +274,7 @@ impl Slots {
     pub(crate) fn feed(&mut self, feeder: &mut Feeder, view: &View, now: Instant) -> bool {
         let mut turn = Turn {
             view,
+            has_room: feeder.has_room(),
             feeder,
             decoder: &mut self.decoder,
             stopwatch: &mut self.stopwatch,
@@ -285,9 +286,9 @@ impl Slots {
         let first = self.feeds_first;
         for range in [first..SlotId(u16::MAX), SlotId(0)..first] {
             for (id, owner) in self.owned.range_mut(range) {
-                let had_room = turn.feeder.has_room();
+                let had_room = turn.has_room;
                 owner.feed(&mut turn);
-                if had_room && !turn.feeder.has_room() {
+                if had_room && !turn.has_room {
                     self.feeds_first = SlotId(id.0 + 1);
                 }
             }

@@ -173,6 +173,9 @@ impl Owner {
         diary: &mut Diary,
         now: Instant,
     ) -> bool {
+        if self.journal.applied() == self.journal.last() {
+            return false;
+        }
         let committed = self.followers.committed(&self.journal, links);
         let any = committed > self.journal.applied();
         while let Some(batch) = self.journal.next_committed(committed) {

@@ -47,6 +47,8 @@ pub struct Table {
     /// The latest index that changed an entry. A copied shard can put it ahead of `applied`.
     changed: Index,
     horizon: Index,
+    /// No tombstone up to here is left.
+    tidy_below: Index,
     /// The newest tombstone that has been forgotten. A cursor before it cannot be served.
     forgotten: Index,
     /// The history is kept for cursors from here on.
@@ -69,6 +71,7 @@ impl Default for Table {
             applied: Index(0),
             changed: Index(0),
             horizon: Index(0),
+            tidy_below: Index(0),
             forgotten: Index(0),
             oldest_cursor: Index(0),
             lately_changed: [Index(0); IDLE_TRIMS],
@@ -233,7 +236,7 @@ impl Table {
 
     fn forget_tombstones(&mut self) -> bool {
         // An older copy of a shard, or an older batch, could still bring the route back.
-        if !self.is_ready() {
+        if !self.is_ready() || self.tidy_below == self.horizon {
             return false;
         }
         let mut effort = 0;
@@ -244,6 +247,8 @@ impl Table {
             effort += slab.entries.len();
             self.forgotten = self.forgotten.max(slab.forget(self.horizon));
         }
+        // Later tombstones may still come below a horizon that is ahead of the table.
+        self.tidy_below = self.horizon.min(self.applied);
         false
     }
 
