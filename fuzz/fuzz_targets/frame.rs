@@ -40,7 +40,10 @@ fn receive(frame: &[u8]) {
         packet.verify(None);
         packet.verify(Some(b"key"));
     }
-    wire::hand_on(frame, Mac([2; 6]), Mac([4; 6]));
-    wire::addresses(frame, Mac([2; 6]));
+    let mut bundler = wire::Bundler::new(Mac([0; 6]), 1500);
+    bundler.push(frame, Mac([4; 6]));
+    bundler.poll_frame();
+    wire::unbundle(frame).map(Iterator::count);
+    wire::addresses(frame, Mac([0; 6]));
     while port.poll_frame(now).is_some() {}
 }

@@ -1,8 +1,8 @@
 //! The peer-facing link. Any node takes in a packet for the service address; only the peer's owner
 //! answers it, and everyone else hands it on.
 //!
-//! The two kinds of steering part ways in [`Door::hand_on`] alone. On a shared link the frame gets
-//! the owner's MAC. Across a routed fabric it travels whole, as a message on the nodes' own links:
+//! The two kinds of steering part ways in [`Door::hand_on`] alone. On a shared link the
+//! [`Porter`] takes it. Across a routed fabric it travels whole, as a message on the nodes' own links:
 //! those are authenticated, so nobody else can pass off a packet as coming from near by, and they
 //! carry a frame of any size without a thought for the fabric's MTU.
 
@@ -15,7 +15,7 @@ use cluster::NodeId;
 use config::{Mode, Peer};
 use wire::{Frame, Inbound, Layout, Mac, Port};
 
-use crate::signposts::Signposts;
+use crate::porter::{Porter, Signposts};
 use crate::view::View;
 
 /// Always the largest, so that a peer may demand GTSM (RFC 5082) without telling us.
@@ -27,7 +27,7 @@ pub(crate) struct Door {
     port: Port,
     wake_peers: bool,
     gateways: Vec<IpAddr>,
-    pub(crate) signposts: Signposts,
+    porter: Porter,
     /// Emptied after every step, which bounds what is put in.
     outgoing: VecDeque<Frame>,
     /// Likewise.
@@ -42,7 +42,7 @@ impl Door {
             port: Port::new(layout(mac, &[], view)),
             wake_peers: false,
             gateways: Vec::new(),
-            signposts: Signposts::default(),
+            porter: Porter::new(mac, mtu),
             carried: VecDeque::new(),
             outgoing: VecDeque::new(),
         }
@@ -56,7 +56,7 @@ impl Door {
         }
         self.port.set_layout(layout(self.mac, &self.gateways, view));
         self.wake_peers = view.config.steering.wake_peers;
-        self.signposts = Signposts::new(self.mac, view);
+        self.porter.follow(Signposts::new(view));
         let doors = view.config.doors().into_iter().zip(&view.map.doors);
         let held = doors.filter(|&(_, &holder)| holder == view.me && view.tenure().is_some());
         self.port
@@ -79,7 +79,7 @@ impl Door {
         None
     }
 
-    /// Like [`Door::receive`], for a frame that came in another node's message. It goes no further.
+    /// Like [`Door::receive`], for a frame that came in another node's message or bundle. It goes no further.
     pub(crate) fn receive_carried<'a>(
         &mut self,
         frame: &'a [u8],
@@ -93,12 +93,16 @@ impl Door {
     fn hand_on(&mut self, frame: &[u8], peer: IpAddr, view: &View) {
         let owner = owner(peer, view);
         match view.config.steering.mode {
-            Mode::Link => (self.outgoing).extend(self.signposts.hand_on_for(peer, frame)),
+            Mode::Link => self.porter.hand_on(frame, peer),
             Mode::Routed if view.map.tenure(owner).is_some() => {
                 (self.carried).push_back((owner, Bytes::copy_from_slice(frame)));
             }
             Mode::Routed => {}
         }
+    }
+
+    pub(crate) fn signposts(&self) -> &Signposts {
+        &self.porter.signposts
     }
 
     pub(crate) fn poll_carried(&mut self) -> Option<(NodeId, Bytes)> {
@@ -122,12 +126,14 @@ impl Door {
         self.port.doubt_doors(in_doubt);
         self.port
             .poll_frame(now)
+            .or_else(|| self.porter.poll_frame())
             .or_else(|| self.outgoing.pop_front())
     }
 
     /// Drops what may not be sent, which to TCP is ordinary loss, and goes on testing the link.
     pub(crate) fn poll_without_lease(&mut self, now: Instant) -> Option<Frame> {
         self.outgoing.clear();
+        while self.porter.poll_frame().is_some() {}
         self.port.poll_question(now)
     }
 

@@ -1,28 +1,28 @@
-//! Where to hand a frame on to, under `link` steering.
+//! Handing frames on to their owners, under `link` steering.
 //!
-//! Most frames that come in at a door are for another node. Handing them on takes nothing but this
-//! table, so a runtime can give a copy to another thread, and spare the worker those frames.
+//! Most frames that come in at a door are for another node. Handing them on takes nothing but a
+//! small table, so a runtime can run a second [`Porter`] on another thread, and spare the worker
+//! those frames.
 
 use std::net::IpAddr;
 
 use cluster::{SlotId, slot_of};
 use config::Mode;
-use wire::{Frame, Mac};
+use wire::{Bundler, Frame, Mac};
 
 use crate::view::{self, View};
 
-/// The MACs of the other slots' owners, as of one map.
+/// All that a [`Porter`] needs to know of one map.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Signposts {
-    mac: Mac,
     addresses: Vec<IpAddr>,
     nodes: Vec<Mac>,
-    /// For each slot that another node serves.
+    /// The owner of each slot that another node serves.
     owners: Vec<Option<Mac>>,
 }
 
 impl Signposts {
-    pub(crate) fn new(mac: Mac, view: &View) -> Signposts {
+    pub(crate) fn new(view: &View) -> Signposts {
         let owner_of = |slot| {
             let owner = view.slot(slot).owner;
             let is_other = owner != view.me && view.config.steering.mode == Mode::Link;
@@ -30,33 +30,69 @@ impl Signposts {
             node.tenure.map(|_| Mac(node.mac))
         };
         Signposts {
-            mac,
             addresses: view.config.router.addresses.clone(),
             nodes: view.map.nodes.values().map(|node| Mac(node.mac)).collect(),
             owners: view::all_slots().map(owner_of).collect(),
         }
     }
 
-    /// Whether the frames of `slot` are handed on.
-    pub fn points_away(&self, slot: SlotId) -> bool {
-        self.owner(slot).is_some()
+    /// Where the frames of `slot` are handed on to, if they are.
+    pub fn owner(&self, slot: SlotId) -> Option<Mac> {
+        *self.owners.get(usize::from(slot.0))?
     }
 
-    /// Readdresses a TCP segment to its peer's owner, if that is another node.
-    pub fn hand_on(&self, frame: &[u8]) -> Option<Frame> {
-        let (peer, address) = wire::addresses(frame, self.mac)?;
-        self.addresses.contains(&address).then_some(())?;
-        self.hand_on_for(peer, frame)
+    /// The MACs of all nodes.
+    pub fn nodes(&self) -> &[Mac] {
+        &self.nodes
+    }
+
+    pub(crate) fn is_from_a_node(&self, frame: &[u8]) -> bool {
+        wire::source_mac(frame).is_some_and(|mac| self.nodes.contains(&mac))
+    }
+}
+
+/// Readdresses frames. The more it is given before it is polled, the fewer it sends.
+pub struct Porter {
+    mac: Mac,
+    pub(crate) signposts: Signposts,
+    bundler: Bundler,
+}
+
+impl Porter {
+    /// A porter for an interface. It hands nothing on until it has signposts.
+    pub fn new(mac: Mac, mtu: u16) -> Porter {
+        Porter {
+            mac,
+            signposts: Signposts::default(),
+            bundler: Bundler::new(mac, mtu),
+        }
+    }
+
+    /// Follows a new map.
+    pub fn follow(&mut self, signposts: Signposts) {
+        self.signposts = signposts;
+    }
+
+    /// Takes a TCP segment. It is dropped unless it is for a service address and another node.
+    pub fn handle_segment(&mut self, frame: &[u8]) {
+        if let Some((peer, address)) = wire::addresses(frame, self.mac)
+            && self.signposts.addresses.contains(&address)
+        {
+            self.hand_on(frame, peer);
+        }
     }
 
     /// Two nodes whose maps differ must not play ping-pong, so a frame is handed on only once.
-    pub(crate) fn hand_on_for(&self, peer: IpAddr, frame: &[u8]) -> Option<Frame> {
-        let owner = self.owner(slot_of(peer))?;
-        let is_fresh = !self.nodes.contains(&wire::source_mac(frame)?);
-        is_fresh.then(|| wire::hand_on(frame, self.mac, owner))
+    pub(crate) fn hand_on(&mut self, frame: &[u8], peer: IpAddr) {
+        if let Some(owner) = self.signposts.owner(slot_of(peer))
+            && !self.signposts.is_from_a_node(frame)
+        {
+            self.bundler.push(frame, owner);
+        }
     }
 
-    fn owner(&self, slot: SlotId) -> Option<Mac> {
-        *self.owners.get(usize::from(slot.0))?
+    /// The next frame for the link.
+    pub fn poll_frame(&mut self) -> Option<Frame> {
+        self.bundler.poll_frame()
     }
 }

@@ -16,7 +16,7 @@ use crate::inspect::Diary;
 use crate::journal::Links;
 use crate::mesh::FRAME_TAG;
 use crate::pipeline::Pipeline;
-use crate::signposts::Signposts;
+use crate::porter::Signposts;
 use crate::view::View;
 
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(25);
@@ -199,6 +199,13 @@ impl Worker {
 
     /// Takes in a frame from the peer-facing link, with its virtio header.
     pub fn handle_packet(&mut self, frame: &[u8], now: Instant) {
+        if let Some(bundled) = wire::unbundle(frame) {
+            let door = self.pipeline.as_ref().map(|pipeline| &pipeline.door);
+            if door.is_some_and(|door| door.signposts().is_from_a_node(frame)) {
+                bundled.for_each(|frame| self.handle_carried(frame, now));
+            }
+            return;
+        }
         if let Some(Pipeline {
             door, slots, view, ..
         }) = &mut self.pipeline
@@ -331,7 +338,7 @@ impl Worker {
     /// so only a runtime that does some of it for the worker needs to know.
     pub fn poll_signposts(&mut self) -> Option<Signposts> {
         std::mem::take(&mut self.has_new_map).then_some(())?;
-        let present = self.pipeline.as_ref().map(|it| it.door.signposts.clone());
+        let present = self.pipeline.as_ref().map(|it| it.door.signposts().clone());
         let before = std::mem::replace(&mut self.signposts, present.unwrap_or_default());
         (before != self.signposts).then(|| self.signposts.clone())
     }

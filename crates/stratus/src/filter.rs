@@ -2,8 +2,8 @@
 //!
 //! Both of the node's packet sockets see every frame. The porter's keeps the TCP segments of the
 //! slots that other nodes serve, and the worker's keeps the rest. Neither keeps frames for other
-//! MACs, or packets for the node's own address, which on a shared interface would be all traffic
-//! between nodes.
+//! MACs, the other nodes' announcements of their doors, or packets for the node's own address, which
+//! on a shared interface would be all traffic between nodes.
 
 use std::net::IpAddr;
 
@@ -13,9 +13,13 @@ use libc::{
     BPF_MISC, BPF_MOD, BPF_MUL, BPF_RET, BPF_W, BPF_X,
 };
 use socket2::SockFilter;
+use wire::Mac;
 
 const KEEP: u32 = u32::MAX;
 const DROP: u32 = 0;
+/// The kernel limits a program's size. To hear more nodes than these costs only some wake-ups.
+const MOST_NODES: usize = 24;
+const SOURCE_MAC_AT: u32 = 6;
 const ETHER_TYPE_AT: u32 = 12;
 /// `BPF_MISC` instructions, which copy one register to the other.
 const A_TO_X: u32 = 0;
@@ -54,6 +58,7 @@ pub(crate) enum Reader {
 pub(crate) fn program(
     reader: Reader,
     own_address: IpAddr,
+    nodes: &[Mac],
     is_handed_on: impl Fn(SlotId) -> bool,
 ) -> Vec<SockFilter> {
     let (if_ours, if_handed_on) = match reader {
@@ -66,6 +71,7 @@ pub(crate) fn program(
         jump(BPF_JGT, libc::PACKET_MULTICAST.into(), 0, 1),
         op(BPF_RET, DROP),
     ];
+    program.extend(drop_broadcasts_from(nodes));
     program.extend(drop_packets_for(own_address));
     let slots = (0..SLOTS as u16).map(SlotId);
     let ours: Vec<SlotId> = slots.filter(|&slot| !is_handed_on(slot)).collect();
@@ -78,6 +84,23 @@ pub(crate) fn program(
         program.extend([jump(BPF_JEQ, slot.0.into(), 0, 1), op(BPF_RET, if_ours)]);
     }
     program.push(op(BPF_RET, if_handed_on));
+    program
+}
+
+/// Expects the packet's type in A.
+fn drop_broadcasts_from(nodes: &[Mac]) -> Vec<SockFilter> {
+    let drop_from = |&Mac([a, b, c, d, e, f]): &Mac| {
+        let marks = [
+            (BPF_H, SOURCE_MAC_AT, u16::from_be_bytes([a, b]).into()),
+            (BPF_W, SOURCE_MAC_AT + 2, u32::from_be_bytes([c, d, e, f])),
+        ];
+        only_if(&marks, vec![op(BPF_RET, DROP)])
+    };
+    let drops = nodes.iter().take(MOST_NODES).flat_map(drop_from);
+    let drops: Vec<SockFilter> = drops.collect();
+    let is_unicast = jump(BPF_JEQ, libc::PACKET_HOST.into(), 0, 1);
+    let mut program = vec![is_unicast, op(BPF_JMP, drops.len() as u32)];
+    program.extend(drops);
     program
 }
 

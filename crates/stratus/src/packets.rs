@@ -14,9 +14,10 @@ use std::{
 use anyhow::{Context, bail};
 use cluster::SlotId;
 use mio::{Interest, Registry, Token, unix::SourceFd};
+use node::Signposts;
 use socket2::{Domain, Socket, Type};
 use tracing::warn;
-use wire::Frame;
+use wire::{Frame, Mac};
 
 use crate::{
     filter::{self, Reader},
@@ -59,7 +60,7 @@ impl PacketSocket {
         let interface = sys::interface(&socket, name).with_context(|| {
             format!("cannot use interface {name}; check `interface` in the configuration")
         })?;
-        socket.attach_filter(&filter::program(reader, own_address, |_| false))?;
+        socket.attach_filter(&filter::program(reader, own_address, &[], |_| false))?;
         listen(&socket, interface.index)
             .with_context(|| format!("cannot listen on interface {name}"))?;
         enlarge_buffers(&socket)?;
@@ -76,9 +77,14 @@ impl PacketSocket {
         })
     }
 
-    /// From now on the frames of these slots go to the porter, and all others to the worker.
-    pub(crate) fn sort(&self, is_handed_on: impl Fn(SlotId) -> bool) -> io::Result<()> {
-        let program = filter::program(self.reader, self.own_address, is_handed_on);
+    /// From now on the frames that are handed on go to the porter, and all others to the worker.
+    pub(crate) fn sort_by(&self, signposts: &Signposts) -> io::Result<()> {
+        let is_handed_on = |slot| signposts.owner(slot).is_some();
+        self.sort(signposts.nodes(), is_handed_on)
+    }
+
+    fn sort(&self, nodes: &[Mac], is_handed_on: impl Fn(SlotId) -> bool) -> io::Result<()> {
+        let program = filter::program(self.reader, self.own_address, nodes, is_handed_on);
         self.socket.attach_filter(&program)
     }
 
@@ -250,6 +256,55 @@ mod tests {
         }
     }
 
+    /// The last bytes of the frames that have come, but for the kernel's own chatter.
+    fn marks(socket: &mut PacketSocket) -> Vec<u8> {
+        let mut marks = Vec::new();
+        socket.mark_readable();
+        socket.receive(|frame| marks.extend(frame.last().filter(|_| frame[16..22] == [2; 6])));
+        marks
+    }
+
+    fn segments_are_sorted_by_slot(a: &mut PacketSocket, worker: &mut PacketSocket, own: IpAddr) {
+        let mut porter = PacketSocket::open("vb", Reader::Porter, own).unwrap();
+        let is_handed_on = |slot: SlotId| !slot.0.is_multiple_of(3);
+        for socket in [&porter, &*worker] {
+            socket.sort(&[Mac([2; 6])], is_handed_on).unwrap();
+        }
+        let source = |mark: u8| {
+            let bits = u128::from(mark).wrapping_mul(0x9e37_79b9_7f4a_7c15_f39c_c060_5ced_c835);
+            match mark % 2 {
+                0 => IpAddr::V4((bits as u32).into()),
+                _ => IpAddr::V6(bits.into()),
+            }
+        };
+        let to = worker.mac();
+        let packet = |mark: u8, protocol: u8| {
+            let ip = match source(mark) {
+                IpAddr::V4(from) => {
+                    [&[8, 0][..], &[0; 9], &[protocol, 0, 0], &from.octets()].concat()
+                }
+                IpAddr::V6(from) => {
+                    [&[0x86, 0xdd][..], &[0; 6], &[protocol, 0], &from.octets()].concat()
+                }
+            };
+            Frame {
+                head: [&[0; 10][..], &to, &[2; 6], &ip, &[mark; 40]]
+                    .concat()
+                    .into(),
+                payload: Default::default(),
+            }
+        };
+        let (tcp, icmp) = (6, 1);
+        let from_a_node = frame([0xff; 6], [192, 0, 2, 2], 255, 40);
+        let others = (100..110).map(|mark| packet(mark, icmp));
+        let segments = (0..100).map(|mark| packet(mark, tcp));
+        let mut frames = segments.chain(others).chain([from_a_node]);
+        a.send(|_| frames.next());
+        let (handed_on, ours): (Vec<u8>, Vec<u8>) =
+            (0..110).partition(|&mark| mark < 100 && is_handed_on(cluster::slot_of(source(mark))));
+        assert_eq!((marks(&mut porter), marks(worker)), (handed_on, ours));
+    }
+
     #[test]
     fn frames_for_us_cross_a_veth_and_others_do_not() {
         if std::env::var_os(INSIDE).is_none() {
@@ -285,6 +340,8 @@ mod tests {
                 .into_iter()
                 .eq(wanted.iter().map(|f| f.to_vec()[10..].to_vec()))
         );
+
+        segments_are_sorted_by_slot(&mut a, &mut b, own.into());
 
         ip("link set vb down");
         await_carrier(&a, false);

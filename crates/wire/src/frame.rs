@@ -160,9 +160,3 @@ pub(crate) fn field<const N: usize>(bytes: &[u8], at: usize) -> Option<[u8; N]> 
 pub fn source_mac(frame: &[u8]) -> Option<Mac> {
     Arrival::parse(frame).map(|arrival| arrival.hop.from)
 }
-
-/// A frame that arrived, readdressed to another node. Its IP header is untouched, so TTL 1 and GTSM
-/// work, and its source is this node, so the receiver can tell that it was handed on.
-pub fn hand_on(frame: &[u8], from: Mac, to: Mac) -> Frame {
-    Frame::readdressed(frame, Hop { from, to })
-}

@@ -11,6 +11,7 @@
 //! that no question of ours ever draws the traffic to the wrong node.
 
 mod arp;
+mod bundle;
 mod doors;
 mod frame;
 mod icmp;
@@ -20,7 +21,8 @@ mod neighbours;
 mod port;
 mod segment;
 
-pub use frame::{Frame, Mac, hand_on, source_mac};
+pub use bundle::{Bundler, unbundle};
+pub use frame::{Frame, Mac, source_mac};
 pub use ip::addresses;
 pub use port::{Inbound, Layout, Port};
 pub use segment::Packet;

@@ -176,7 +176,9 @@ fn a_frame_that_is_handed_on_arrives_unchanged() {
         let sent = transmit(theirs, ours, len);
         let frame = send(&mut informed_router(now), sent.clone(), None, now).remove(0);
         assert!(packet(&mut node(OTHER_NODE), &frame).is_none());
-        let handed_on = stratus_wire::hand_on(&frame, NODE, OTHER_NODE).to_vec();
+        let mut bundler = stratus_wire::Bundler::new(NODE, 1500);
+        bundler.push(&frame, OTHER_NODE);
+        let handed_on = bundler.poll_frame().unwrap().to_vec();
         assert_eq!(
             (source_mac(&handed_on), &handed_on[..VNET_BYTES]),
             (Some(NODE), &frame[..VNET_BYTES])
@@ -379,7 +381,10 @@ proptest! {
         if let Inbound::Tcp(packet) = node.receive(&frame, now) {
             packet.verify(Some(b"key"));
         }
-        stratus_wire::hand_on(&frame, NODE, OTHER_NODE);
+        let mut bundler = stratus_wire::Bundler::new(NODE, 1500);
+        bundler.push(&frame, OTHER_NODE);
+        bundler.poll_frame();
+        stratus_wire::unbundle(&frame).map(Iterator::count);
         stratus_wire::addresses(&frame, NODE);
         drain(&mut node, now);
     }

@@ -10,7 +10,8 @@ use std::{
 };
 
 use mio::Token;
-use node::Signposts;
+use node::{Porter, Signposts};
+use wire::Mac;
 
 use crate::{
     packets::PacketSocket,
@@ -20,24 +21,37 @@ use crate::{
 
 const IDLE_WAIT: Duration = Duration::from_secs(60);
 
+/// While frames keep coming, they are fetched this often. That spares their senders the waking of
+/// this thread, and fills bundles. The first frame after a quiet moment does not wait.
+const BETWEEN_ROUNDS: Duration = Duration::from_micros(300);
+
 /// Returns where to send each new map's signposts.
 pub(crate) fn start(mut packets: PacketSocket) -> io::Result<Mailbox<Signposts>> {
     let mut reactor = Reactor::<Signposts>::new("porter")?;
     let mailbox = reactor.mailbox();
     packets.register(reactor.registry(), Token(0))?;
     spawn("porter", move || {
-        let (mut signposts, mut inbox, mut frames) = (Signposts::default(), Vec::new(), Vec::new());
+        let mut porter = Porter::new(Mac(packets.mac()), packets.mtu());
+        let mut inbox = Vec::new();
         loop {
             let deadline = packets.deadline();
             reactor.wait(deadline.unwrap_or(Instant::now() + IDLE_WAIT), &mut inbox)?;
-            if let Some(newest) = inbox.drain(..).next_back() {
-                signposts = newest;
-                packets.sort(|slot| signposts.points_away(slot))?;
+            if let Some(signposts) = inbox.drain(..).next_back() {
+                packets.sort_by(&signposts)?;
+                porter.follow(signposts);
             }
+            let mut count = 0;
             packets.mark_readable();
-            packets.receive(|frame| frames.extend(signposts.hand_on(frame)));
-            let mut frames = frames.drain(..);
-            packets.send(|_| frames.next());
+            packets.receive(|frame| {
+                porter.handle_segment(frame);
+                count += 1;
+            });
+            packets.send(|_| porter.poll_frame());
+            // What the card had no room for is lost, as in a switch.
+            while porter.poll_frame().is_some() {}
+            if count > 1 && packets.deadline().is_none() {
+                std::thread::sleep(BETWEEN_ROUNDS);
+            }
         }
     })?;
     Ok(mailbox)

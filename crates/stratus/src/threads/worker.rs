@@ -116,7 +116,7 @@ impl Driver {
     /// A frame that comes between the changes of the two filters is lost or doubled, as on any link.
     fn direct_porter(&mut self) -> io::Result<()> {
         if let Some(signposts) = self.worker.poll_signposts() {
-            self.packets.sort(|slot| signposts.points_away(slot))?;
+            self.packets.sort_by(&signposts)?;
             self.porter.send(signposts);
         }
         Ok(())
