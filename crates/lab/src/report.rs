@@ -91,6 +91,13 @@ pub(crate) struct PhaseReport {
     pub(crate) bytes_between_nodes: u64,
     /// The most memory that any node has held up to the end of the phase.
     pub(crate) peak_node_rss_mib: f64,
+    /// How often a node was taken out of service, rightly or not.
+    pub(crate) depositions: usize,
+    /// The longest time between two messages to one peer.
+    pub(crate) longest_silence_s: f64,
+    /// From the start of a join until half of the clients held the table.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(crate) median_client_s: Option<f64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(crate) takeover_s: Option<f64>,
     /// The longest time for which a busy session did not flow.
@@ -206,7 +213,11 @@ impl fmt::Display for PhaseReport {
                 " {p50_ms:>8.1} {p99_ms:>8.1} {worst_client_p99_ms:>9.1} {max_ms:>8.1}"
             )?;
         }
+        if self.depositions > 0 {
+            write!(f, "  {} deposed", self.depositions)?;
+        }
         let extras = [
+            ("median client", self.median_client_s, " s"),
             ("packing", self.packing, "x"),
             ("takeover", self.takeover_s, " s"),
             ("longest pause", self.longest_pause_s, " s"),

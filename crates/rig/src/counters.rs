@@ -1,4 +1,4 @@
-//! What a run costs, as the kernel counts it. Nothing here asks the program under test.
+//! What a run costs, as the kernel counts it. Only depositions come from the nodes' own logs.
 
 use std::fs;
 use std::sync::atomic::Ordering::Relaxed;
@@ -12,6 +12,8 @@ use crate::network::{UPLINK, mesh_port, segment_port};
 /// The unit of times in `/proc`, the same on every Linux that Rust supports.
 const TICKS_PER_S: f64 = 100.0;
 
+const DEPOSITION: &str = "taking a node out of service";
+
 /// Totals since the rig started. Subtract two readings for a phase.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Counters {
@@ -23,6 +25,8 @@ pub struct Counters {
     pub bytes_to_peers: u64,
     /// Frames from node to node: those on the mesh, and peers' frames that a door handed on.
     pub bytes_between_nodes: u64,
+    /// How often a leader has decided to take a node out of service, rightly or not.
+    pub depositions: usize,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -76,6 +80,9 @@ impl Rig {
                 .collect(),
             bytes_to_peers,
             bytes_between_nodes: between.max(earlier),
+            depositions: (0..self.nodes())
+                .map(|node| self.log_tail(node, usize::MAX).matches(DEPOSITION).count())
+                .sum(),
         })
     }
 }

@@ -12,6 +12,7 @@
 
 mod address;
 mod api;
+mod cap;
 mod counters;
 mod fault;
 mod inject;

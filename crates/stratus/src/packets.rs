@@ -34,6 +34,7 @@ const FRAMES_PER_TURN: usize = 1024;
 const BYTES_PER_TURN: usize = 2 << 20;
 /// A frame that waits longer for the card is dropped, so that none outlives the node's lease by much.
 const MAX_WAIT: Duration = Duration::from_millis(20);
+const MAX_UNSENT: usize = 4096;
 const RETRY: Duration = Duration::from_micros(200);
 /// The kernel's limit on the parts of one frame.
 const MAX_PARTS: usize = 1024;
@@ -47,8 +48,8 @@ pub(crate) struct PacketSocket {
     interface: sys::Interface,
     buffer: Vec<u8>,
     readable: bool,
-    unsent: VecDeque<Frame>,
-    unsent_since: Instant,
+    /// Each with the time at which the node's lease allowed it.
+    unsent: VecDeque<(Instant, Frame)>,
 }
 
 impl PacketSocket {
@@ -73,7 +74,6 @@ impl PacketSocket {
             buffer: vec![0; SLOT_BYTES * BATCH],
             readable: true,
             unsent: VecDeque::new(),
-            unsent_since: Instant::now(),
         })
     }
 
@@ -148,26 +148,35 @@ impl PacketSocket {
         }
     }
 
-    /// Sends what `next` yields, until it has no more or the card has no room.
+    /// Takes all that `next` yields, so that nothing piles up behind it, and sends what the card has
+    /// room for.
     pub(crate) fn send(&mut self, mut next: impl FnMut(Instant) -> Option<Frame>) {
-        let mut more = true;
-        while more || !self.unsent.is_empty() {
-            let now = Instant::now();
-            if now > self.unsent_since + MAX_WAIT {
-                self.unsent.clear();
-            }
-            if self.unsent.is_empty() && more {
-                self.unsent_since = now;
-                self.unsent
-                    .extend(std::iter::from_fn(|| next(now)).take(BATCH).map(compact));
-                more = self.unsent.len() == BATCH;
-            }
-            if self.unsent.is_empty() {
+        let mut has_room = self.flush();
+        loop {
+            let (now, had) = (Instant::now(), self.unsent.len());
+            let frames = std::iter::from_fn(|| next(now)).take(BATCH);
+            self.unsent.extend(frames.map(|it| (now, compact(it))));
+            let more = self.unsent.len() == had + BATCH;
+            self.unsent.truncate(MAX_UNSENT);
+            has_room = has_room && self.flush();
+            if !more {
                 return;
+            }
+        }
+    }
+
+    /// Returns whether the card had room for all.
+    fn flush(&mut self) -> bool {
+        loop {
+            let now = Instant::now();
+            let stale = (self.unsent).partition_point(|(since, _)| now > *since + MAX_WAIT);
+            self.unsent.drain(..stale);
+            if self.unsent.is_empty() {
+                return true;
             }
             match send_batch(&self.socket, &self.unsent) {
                 Ok(sent) => drop(self.unsent.drain(..sent)),
-                Err(error) if error.kind() == ErrorKind::WouldBlock => return,
+                Err(error) if error.kind() == ErrorKind::WouldBlock => return false,
                 Err(error) => {
                     // As if it were lost on the wire. A full queue or a dead link is not news.
                     let expected = [libc::ENOBUFS, libc::ENETDOWN, libc::ENXIO];
@@ -189,16 +198,15 @@ fn compact(mut frame: Frame) -> Frame {
     frame
 }
 
-fn send_batch(socket: &Socket, frames: &VecDeque<Frame>) -> io::Result<usize> {
-    let mut parts = Vec::with_capacity(frames.iter().map(|f| 1 + f.payload.len()).sum());
-    for frame in frames {
+fn send_batch(socket: &Socket, unsent: &VecDeque<(Instant, Frame)>) -> io::Result<usize> {
+    let frames = || unsent.iter().take(BATCH).map(|(_, frame)| frame);
+    let mut parts = Vec::with_capacity(frames().map(|f| 1 + f.payload.len()).sum());
+    for frame in frames() {
         parts.push(IoSlice::new(&frame.head));
         parts.extend(frame.payload.iter().map(|bytes| IoSlice::new(bytes)));
     }
     let mut rest = parts.as_slice();
-    let gathered = frames
-        .iter()
-        .map_while(|frame| rest.split_off(..1 + frame.payload.len()));
+    let gathered = frames().map_while(|frame| rest.split_off(..1 + frame.payload.len()));
     sys::send_many(socket, gathered)
 }
 

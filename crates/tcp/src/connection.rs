@@ -9,9 +9,10 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 
+use crate::budget::Share;
 use crate::handshake::{Handshake, MAX_SCALE, Progress};
 use crate::receive::Receiver;
-use crate::send::{Ack, Outgoing, Sender};
+use crate::send::{Ack, Fate, Outgoing, Sender};
 use crate::wake::Wake;
 use crate::{Event, Flags, Opened, Position, Segment, Settings, Stats, Transmit};
 
@@ -56,6 +57,7 @@ pub struct Connection {
     phase: Phase,
     sender: Sender,
     receiver: Receiver,
+    pub(crate) share: Share,
     next_challenge_at: Instant,
     wake: Option<Wake>,
     wake_owed: bool,
@@ -121,6 +123,7 @@ impl Connection {
             phase,
             sender: Sender::new(0),
             receiver: Receiver::new(),
+            share: Share::default(),
             next_challenge_at: now,
             wake: None,
             wake_owed: false,
@@ -332,8 +335,13 @@ impl Connection {
     /// Runs the timers, and returns the next thing to send. A handshake may give up here, which
     /// raises an event.
     pub fn poll_transmit(&mut self, now: Instant) -> Option<Transmit> {
+        self.poll_transmit_up_to(Transmit::MAX_BYTES as u64, now)
+    }
+
+    /// Likewise, with at most so many bytes of data. Probes do not count.
+    pub(crate) fn poll_transmit_up_to(&mut self, bytes: u64, now: Instant) -> Option<Transmit> {
         match &mut self.phase {
-            Phase::Open => self.poll_open(now),
+            Phase::Open => self.poll_open(bytes, now),
             Phase::Opening(handshake) if handshake.has_given_up(now) => {
                 self.reset();
                 None
@@ -345,13 +353,20 @@ impl Connection {
         }
     }
 
-    /// A bare ACK, if one is due. It is for a caller that has no time for data just now.
-    pub fn poll_ack(&mut self) -> Option<Transmit> {
-        let due = self.receiver.wants_gap_report() || self.receiver.wants_ack();
-        (due && matches!(self.phase, Phase::Open)).then(|| self.bare_ack())
+    /// Whether data waits for nothing but a turn.
+    pub fn has_data_to_send(&self) -> bool {
+        matches!(self.phase, Phase::Open) && self.sender.next_range().is_some()
     }
 
-    fn poll_open(&mut self, now: Instant) -> Option<Transmit> {
+    /// Runs the timers. Returns the bytes in the network, and what is newly known of a timed frame.
+    pub(crate) fn survey(&mut self, now: Instant) -> (u64, Option<Fate>) {
+        match self.phase {
+            Phase::Open => self.sender.survey(now),
+            _ => (0, None),
+        }
+    }
+
+    fn poll_open(&mut self, most_bytes: u64, now: Instant) -> Option<Transmit> {
         if self.wake_deadline().is_some_and(|at| now >= at)
             && let Some(wake) = &mut self.wake
         {
@@ -362,7 +377,7 @@ impl Connection {
         if self.receiver.wants_gap_report() {
             return Some(self.bare_ack());
         }
-        if let Some(outgoing) = self.sender.poll(now) {
+        if let Some(outgoing) = self.sender.poll(most_bytes, now) {
             return Some(self.carry(outgoing));
         }
         self.receiver.wants_ack().then(|| self.bare_ack())

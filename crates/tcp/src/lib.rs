@@ -16,7 +16,9 @@
 //!
 //! `handshake` opens a connection. After that `send` and `receive` each run one direction, in
 //! stream offsets that never wrap, and `connection` translates to and from sequence numbers.
+//! [`Budget`] shares a node's link among all its connections.
 
+mod budget;
 mod connection;
 mod handshake;
 mod ranges;
@@ -26,6 +28,7 @@ mod send;
 mod state;
 mod wake;
 
+pub use budget::Budget;
 pub use connection::Connection;
 pub use segment::{Flags, Options, Segment, Transmit};
 pub use state::{Event, Opened, Position, Settings, Stats};

@@ -154,6 +154,14 @@ impl<'a> Case<'a> {
             .max()
     }
 
+    /// When the median one of the late clients got its last UPDATE.
+    pub(crate) fn median_joined_us(&self) -> Option<u64> {
+        let late = self.arrivals().filter(|(peer, _)| peer.late);
+        let mut last_us: Vec<_> = late.filter_map(|(_, mut times)| times.next()).collect();
+        last_us.sort_unstable();
+        last_us.get(last_us.len() / 2).copied()
+    }
+
     /// Some peer that got an UPDATE within a span of time.
     pub(crate) fn updated_within(&self, span_us: &std::ops::Range<u64>) -> Option<PeerId> {
         self.arrivals().find_map(|(peer, mut times)| {

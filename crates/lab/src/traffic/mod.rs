@@ -8,6 +8,7 @@ mod apart;
 mod faults;
 mod ideal;
 mod input;
+mod limits;
 mod phase;
 mod places;
 mod scenario;
@@ -64,6 +65,8 @@ pub(crate) fn run(args: &RunArgs, text: &str) -> Result<Report> {
             .violations
             .push(Violation::new("run", format!("{error:#}")));
     }
+    let excesses = scenario.limits.check(&run.report);
+    run.report.violations.extend(excesses);
     if let Some(capture) = run.faults.capture.take() {
         // A capture that saw nothing must not hide why.
         let failed = |error| vec![Violation::new("run", format!("{error:#}"))];

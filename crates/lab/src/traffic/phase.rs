@@ -118,6 +118,7 @@ impl Run {
         match action {
             Action::Join => self.joined = true,
             Action::Leave => self.joined = false,
+            Action::Cap { mbit_s, queue_ms } => self.stage.rig.cap_links(*mbit_s, *queue_ms)?,
             // A single box survives no fault, so it gets the traffic alone.
             _ if self.target == Target::Stratus => self.disturb(act, action)?,
             _ => {}

@@ -9,6 +9,7 @@ use anyhow::Result;
 use serde::Deserialize;
 
 use super::apart;
+use super::limits::Limits;
 use crate::world::{CastShape, Spread, TableShape};
 use crate::{RunArgs, Steering};
 
@@ -34,6 +35,8 @@ pub(super) struct Scenario {
     pub(super) capture: bool,
     /// How many times its value after half of the phases the peak memory may be at the end.
     pub(super) memory_growth_limit: Option<f64>,
+    #[serde(default)]
+    pub(super) limits: Limits,
     pub(super) peers: CastShape,
     #[serde(default)]
     pub(super) table: TableShape,
@@ -116,6 +119,11 @@ pub(super) enum Action {
     StickWorker {
         node: String,
         seconds: f64,
+    },
+    /// From now on, all that a node sends shares one link of this speed, with a queue this long.
+    Cap {
+        mbit_s: u64,
+        queue_ms: u64,
     },
     /// Adds a comment to the configuration. Every later `settle` fails if a node lacks it.
     Configure,

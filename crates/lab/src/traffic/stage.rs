@@ -41,6 +41,7 @@ pub(super) struct Spent {
     pub(super) lab_cpu_s: f64,
     pub(super) bytes_to_peers: u64,
     pub(super) bytes_between_nodes: u64,
+    pub(super) depositions: usize,
     pub(super) peak_rss_mib: f64,
 }
 
@@ -261,6 +262,7 @@ impl Stage {
             lab_cpu_s: self.status()?.cpu_us as f64 / 1e6,
             bytes_to_peers: counters.bytes_to_peers,
             bytes_between_nodes: counters.bytes_between_nodes,
+            depositions: counters.depositions,
             peak_rss_mib: counters.peak_rss_mib.into_iter().fold(0.0, f64::max),
         })
     }

@@ -56,13 +56,9 @@ impl Run {
             if can_go_on { "converged" } else { "gave up" },
             figures.converged_s
         );
-        let silence_us = traces(act)
-            .map(|trace| trace.longest_silence_us)
-            .max()
-            .unwrap_or(0);
         let report = &mut self.report;
         report.advertisements_checked += verdict.advertisements;
-        report.longest_silence_s = report.longest_silence_s.max(seconds(silence_us));
+        report.longest_silence_s = report.longest_silence_s.max(figures.longest_silence_s);
         report.longest_takeover_s = report
             .longest_takeover_s
             .max(figures.takeover_s.unwrap_or(0.0));
@@ -150,6 +146,7 @@ impl Run {
         let timed = act.input.changes.iter().filter(|change| change.timed);
         let mut timed_us = timed.map(|change| act.start_us + change.due_us);
         let churn_us = timed_us.next().zip(timed_us.next_back());
+        let silences_us = traces(act).map(|trace| trace.longest_silence_us);
         let only_joins =
             act.input.changes.is_empty() && act.phase.has(|a| matches!(a, Action::Join));
         PhaseReport {
@@ -164,6 +161,10 @@ impl Run {
             bytes_to_peers: after.bytes_to_peers - before.bytes_to_peers,
             bytes_between_nodes: after.bytes_between_nodes - before.bytes_between_nodes,
             peak_node_rss_mib: after.peak_rss_mib,
+            depositions: after.depositions.saturating_sub(before.depositions),
+            longest_silence_s: seconds(silences_us.max().unwrap_or(0)),
+            median_client_s: (only_joins.then(|| case.median_joined_us()).flatten())
+                .map(|at_us| seconds(at_us.saturating_sub(act.start_us))),
             takeover_s: takeovers.max().map(seconds),
             longest_pause_s: pauses
                 .zip(churn_us)

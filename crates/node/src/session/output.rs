@@ -112,30 +112,21 @@ impl Session {
         appetite
     }
 
-    /// Sends up to `frames` frames. Returns when there will be more.
+    /// Takes a turn at the budget, of at most `most_bytes`. Returns how many were sent.
     pub(crate) fn transmit(
         &mut self,
         door: &mut Door,
-        frames: usize,
+        budget: &mut tcp::Budget,
+        most_bytes: u64,
         now: Instant,
-    ) -> Option<Instant> {
-        for _ in 0..frames {
-            let Some(transmit) = self.tcp.poll_transmit(now) else {
-                while let Some(sequence) = self.tcp.poll_wake() {
-                    door.wake(&self.replica.origin.tcp, sequence, now);
-                }
-                return self.tcp.deadline();
-            };
-            door.send(transmit, self.password(), now);
+    ) -> u64 {
+        let password = self.replica.origin.password.as_deref();
+        let send = |transmit| door.send(transmit, password, now);
+        let sent = budget.serve(&mut self.tcp, most_bytes, now, send);
+        while let Some(sequence) = self.tcp.poll_wake() {
+            door.wake(&self.replica.origin.tcp, sequence, now);
         }
-        Some(now)
-    }
-
-    /// Sends only the ACK that is due, if one is.
-    pub(crate) fn acknowledge(&mut self, door: &mut Door, now: Instant) {
-        if let Some(ack) = self.tcp.poll_ack() {
-            door.send(ack, self.password(), now);
-        }
+        sent
     }
 }
 

@@ -70,8 +70,7 @@ pub(crate) struct Slots {
     busy_sessions: usize,
     /// The slot after the one that last filled the feed. Otherwise floods would starve later slots.
     feeds_first: SlotId,
-    /// Which of the sessions with much to send is next.
-    bulk_turn: usize,
+    budget: tcp::Budget,
     unparsed_bytes: u64,
     next_notice: Option<Instant>,
     pub(crate) refusals: Refusals,
@@ -89,7 +88,7 @@ impl Slots {
             rng: StdRng::seed_from_u64(seed),
             busy_sessions: 0,
             feeds_first: SlotId(0),
-            bulk_turn: 0,
+            budget: tcp::Budget::default(),
             unparsed_bytes: 0,
             next_notice: None,
             refusals: Refusals::default(),

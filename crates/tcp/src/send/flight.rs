@@ -67,6 +67,11 @@ impl Flight {
         matches!(self.repair, Some(Repair::Fast { .. }))
     }
 
+    /// Whether nothing is out for which an ACK could come.
+    pub(super) fn is_waiting_for_turn(&self) -> bool {
+        (self.resend_from, self.lost_below) == (self.acked, self.sent)
+    }
+
     /// The bytes that are presumed to be in the network.
     pub(super) fn in_network(&self, mss: u64) -> u64 {
         let unsacked = |range: Range<u64>| range.end - range.start - self.sacked.count(range);
@@ -141,6 +146,10 @@ impl Flight {
             }
         }
         begins
+    }
+
+    pub(super) fn lose_resends(&mut self) {
+        self.resend_from = self.acked;
     }
 
     /// Presumes everything lost, even what was SACKed: the peer may have dropped it (RFC 2018).

@@ -6,6 +6,9 @@
 //! One tool serves both for a closed window and for a takeover: the *probe*, a single old byte.
 //! Every stack answers that at once with its position and its window. A resumed sender starts with
 //! a window of zero and probes until the peer answers, so it needs no state of its own for that.
+//!
+//! When the end of a flight is lost, nothing follows that would show it. So after a short silence the
+//! flight's last byte is sent again, and the peer's SACK of it starts a fast repair (RFC 8985).
 
 mod buffer;
 mod congestion;
@@ -21,6 +24,7 @@ use smallvec::SmallVec;
 use self::buffer::Buffer;
 use self::congestion::Congestion;
 use self::flight::Flight;
+pub(crate) use self::round_trip::Fate;
 use self::round_trip::RoundTrip;
 use crate::{Stats, Transmit};
 
@@ -73,6 +77,8 @@ pub(crate) struct Sender {
     widest_window: u64,
     /// Runs whenever anything is unacknowledged: to resend it, or to probe a closed window.
     timer: Option<Instant>,
+    /// When to send the last byte again. Only new data or a new ACK sets it.
+    tail_probe_at: Option<Instant>,
     search: Option<Search>,
     probes_owed: u8,
     stats: Stats,
@@ -92,6 +98,7 @@ impl Sender {
             rumoured_position: None,
             widest_window: 0,
             timer: None,
+            tail_probe_at: None,
             search: None,
             probes_owed: 0,
             stats: Stats::default(),
@@ -190,6 +197,7 @@ impl Sender {
             self.buffer.release(ack.upto);
             self.round_trip.on_acked(ack.upto, now);
             self.timer = (ack.upto < self.end()).then(|| now + self.round_trip.timeout());
+            self.plan_tail_probe(now);
         } else if ack.may_be_duplicate && !window_moved && ack.window > 0 {
             self.flight.on_duplicate();
         }
@@ -238,10 +246,17 @@ impl Sender {
 
     pub(crate) fn deadline(&self) -> Option<Instant> {
         let search = self.search.map(|search| search.next_at);
-        self.timer.into_iter().chain(search).min()
+        let timers = [self.timer, self.tail_probe_at, search];
+        timers.into_iter().flatten().min()
     }
 
-    pub(crate) fn poll(&mut self, now: Instant) -> Option<Outgoing> {
+    pub(crate) fn survey(&mut self, now: Instant) -> (u64, Option<Fate>) {
+        self.run_timers(now);
+        let in_network = self.flight.in_network(self.mss);
+        (in_network, self.round_trip.take_fate())
+    }
+
+    pub(crate) fn poll(&mut self, most_bytes: u64, now: Instant) -> Option<Outgoing> {
         self.run_timers(now);
         if self.probes_owed > 0 {
             self.probes_owed -= 1;
@@ -253,8 +268,35 @@ impl Sender {
         if self.timer.is_none() {
             self.timer = Some(now + self.round_trip.timeout());
         }
-        let range = self.next_range()?;
-        Some(self.transmit(range, now))
+        let Some(range) = self.next_range().filter(|_| most_bytes > 0) else {
+            self.tail_probe_at.take_if(|at| now >= *at)?;
+            return self.tail_probe();
+        };
+        let most_bytes = match most_bytes / self.mss {
+            0 => most_bytes,
+            segments => segments * self.mss,
+        };
+        Some(self.transmit(range.start..range.end.min(range.start + most_bytes), now))
+    }
+
+    fn plan_tail_probe(&mut self, now: Instant) {
+        let in_flight = self.flight.sent() - self.flight.acked();
+        let patience = self.round_trip.patience(in_flight < 2 * self.mss);
+        self.tail_probe_at = patience.filter(|_| in_flight > 0).map(|time| now + time);
+    }
+
+    /// In a repair the holes are known, so silence means that what filled them was lost too.
+    fn tail_probe(&mut self) -> Option<Outgoing> {
+        if self.flight.is_in_fast_repair() {
+            self.flight.lose_resends();
+        }
+        let offset = self.flight.sent().min(self.buffer.end()).checked_sub(1)?;
+        Some(Outgoing {
+            offset: offset as i64,
+            payload: [self.buffer.byte_at(offset)?].into_iter().collect(),
+            fin: false,
+            fresh: false,
+        })
     }
 
     fn run_timers(&mut self, now: Instant) {
@@ -270,8 +312,12 @@ impl Sender {
         if self.timer.take_if(|at| now >= *at).is_none() {
             return;
         }
-        self.round_trip.back_off();
+        self.tail_probe_at = None;
         let window_is_open = self.flight.acked() < self.sendable_end();
+        if window_is_open && self.flight.is_waiting_for_turn() {
+            return;
+        }
+        self.round_trip.back_off();
         if !window_is_open {
             self.probes_owed = self.probes_owed.max(1);
         }
@@ -305,8 +351,11 @@ impl Sender {
     }
 
     /// What both windows allow and is worth a frame: lost bytes first, then new ones.
-    fn next_range(&self) -> Option<Range<u64>> {
+    pub(crate) fn next_range(&self) -> Option<Range<u64>> {
         let acked = self.flight.acked();
+        if acked == self.end() {
+            return None;
+        }
         let wanted = self
             .flight
             .next_lost()
@@ -342,7 +391,8 @@ impl Sender {
         let fresh = range.start >= self.flight.sent();
         self.stats.sent_bytes += data_end - range.start;
         if fresh {
-            self.round_trip.on_sent(end, now);
+            let is_short = end - range.start < (2 * self.mss).min(Transmit::MAX_BYTES as u64 / 2);
+            self.round_trip.on_sent(range.start, is_short, now);
         } else {
             self.round_trip.on_resent();
             self.stats.resent_bytes += data_end - range.start;
@@ -351,6 +401,9 @@ impl Sender {
             self.timer = Some(now + self.round_trip.timeout());
         }
         self.flight.on_sent(range.start..end);
+        if fresh {
+            self.plan_tail_probe(now);
+        }
         self.congestion.on_sent(end, end - self.flight.acked());
         Outgoing {
             offset: range.start as i64,

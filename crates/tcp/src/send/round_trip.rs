@@ -9,14 +9,29 @@ const SHORTEST_TIMEOUT: Duration = Duration::from_millis(200);
 const LONGEST_TIMEOUT: Duration = Duration::from_secs(1);
 /// Three doublings take the shortest timeout past the longest.
 const MAX_BACKOFF: u32 = 3;
+/// Two round trips on a LAN are less than the time for which a peer's kernel may be held up.
+const LEAST_PATIENCE: Duration = Duration::from_millis(20);
+/// Linux holds back the ACK for a lone segment for 40 ms.
+const DELAYED_ACK: Duration = Duration::from_millis(50);
+
+/// What became of a frame that was timed.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Fate {
+    pub(crate) sent_at: Instant,
+    /// It was so short that the peer may have delayed its ACK.
+    pub(crate) is_short: bool,
+    /// Until its first byte was acknowledged. `None` if something of its flight was lost.
+    pub(crate) took: Option<Duration>,
+}
 
 #[derive(Debug, Default)]
 pub(super) struct RoundTrip {
     smoothed: Option<Duration>,
     variation: Duration,
     backoff: u32,
-    /// Without timestamps one segment at a time is measured: where it ends, and when it left.
-    timed: Option<(u64, Instant)>,
+    /// Without timestamps one frame at a time is measured. This is where it starts.
+    timed: Option<(u64, Fate)>,
+    fate: Option<Fate>,
 }
 
 impl RoundTrip {
@@ -29,19 +44,40 @@ impl RoundTrip {
         ((self.smoothed.unwrap_or_default() + margin) * (1 << self.backoff)).min(LONGEST_TIMEOUT)
     }
 
-    pub(super) fn on_sent(&mut self, end: u64, now: Instant) {
-        self.timed.get_or_insert((end, now));
+    /// How long to wait for an ACK before probing the tail.
+    pub(super) fn patience(&self, ack_may_be_delayed: bool) -> Option<Duration> {
+        let usual = (self.smoothed? * 2).max(LEAST_PATIENCE);
+        Some(usual + DELAYED_ACK * u32::from(ack_may_be_delayed))
+    }
+
+    pub(super) fn take_fate(&mut self) -> Option<Fate> {
+        self.fate.take()
+    }
+
+    pub(super) fn on_sent(&mut self, start: u64, is_short: bool, now: Instant) {
+        let fate = Fate {
+            sent_at: now,
+            is_short,
+            took: None,
+        };
+        self.timed.get_or_insert((start, fate));
     }
 
     /// Karn's rule: after a resend, an ACK no longer tells which copy it answers.
     pub(super) fn on_resent(&mut self) {
-        self.timed = None;
+        if let Some((_, fate)) = self.timed.take() {
+            self.fate = Some(fate);
+        }
     }
 
     pub(super) fn on_acked(&mut self, upto: u64, now: Instant) {
-        if let Some((_, sent_at)) = self.timed.take_if(|(end, _)| *end <= upto) {
+        if let Some((_, mut fate)) = self.timed.take_if(|(start, _)| *start < upto) {
+            let took = *fate
+                .took
+                .insert(now.saturating_duration_since(fate.sent_at));
+            self.fate = Some(fate);
             // A longer sample measures an outage, not the path.
-            let sample = now.saturating_duration_since(sent_at).min(LONGEST_TIMEOUT);
+            let sample = took.min(LONGEST_TIMEOUT);
             let (smoothed, variation) = match self.smoothed {
                 Some(old) => (
                     (old * 7 + sample) / 8,

@@ -157,6 +157,7 @@ pub(super) fn check(args: &RunArgs, scenario: &Scenario) -> Result<()> {
             ),
             Action::Roll
             | Action::Chaos { .. }
+            | Action::Cap { .. }
             | Action::Starve { .. }
             | Action::StickWorker { .. }
             | Action::Configure => {

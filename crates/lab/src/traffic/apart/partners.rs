@@ -162,6 +162,7 @@ impl Partners {
         let mut bytes_from_nodes = 0;
         for Partner { totals, .. } in &self.all {
             sum.cpu_s += totals.cpu_s;
+            sum.depositions += totals.depositions;
             sum.peak_rss_mib.extend(&totals.peak_rss_mib);
             sum.bytes_to_peers += totals.bytes_to_peers;
             // A node's machine has no peers, so it takes all that the node sends to be for nodes.

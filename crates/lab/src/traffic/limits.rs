@@ -1,0 +1,34 @@
+//! What a scenario may demand of every phase, beyond the promises.
+
+use serde::Deserialize;
+
+use crate::report::{Report, Violation};
+
+#[derive(Debug, Default, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Limits {
+    depositions: Option<f64>,
+    silence_s: Option<f64>,
+    /// In a join, the last client's time over the median one's.
+    last_over_median: Option<f64>,
+}
+
+impl Limits {
+    pub(super) fn check(&self, report: &Report) -> Vec<Violation> {
+        let mut violations = Vec::new();
+        for phase in &report.phases {
+            let spread = (phase.median_client_s).map_or(1.0, |median| phase.converged_s / median);
+            for (name, value, limit) in [
+                ("depositions", phase.depositions as f64, self.depositions),
+                ("silence_s", phase.longest_silence_s, self.silence_s),
+                ("last_over_median", spread, self.last_over_median),
+            ] {
+                if let Some(limit) = limit.filter(|&limit| value > limit) {
+                    let detail = format!("in `{}`, {name} is {value:.2}, over {limit}", phase.name);
+                    violations.push(Violation::new("I9", detail));
+                }
+            }
+        }
+        violations
+    }
+}

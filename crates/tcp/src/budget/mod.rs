@@ -1,0 +1,144 @@
+//! One budget of bytes in flight for all of a node's connections.
+//!
+//! Each connection's own window would fill the queue of the node's link until it overflows, and
+//! heartbeats and journals wait in that queue too. So connections take turns at a common window,
+//! whose size `window` finds from delay and loss. Whoever has lately sent least goes first: a
+//! KEEPALIVE or a small pass does not wait for tables, and tables go out evenly.
+//!
+//! A frame counts against the budget until it is acknowledged, but its weight fades. So a peer that
+//! is far away, slow or dead cannot keep the budget from the others, and for far peers the window
+//! acts as a pace.
+
+mod window;
+
+use std::time::{Duration, Instant};
+
+use self::window::Window;
+use crate::{Connection, Transmit};
+
+/// In this time an unacknowledged frame loses all but 1/e of its weight.
+const WEIGHT_FADES: Duration = Duration::from_millis(32);
+/// Likewise for what a connection has sent, as a reason to let others go first.
+const USAGE_FADES: Duration = Duration::from_millis(250);
+/// With no ACK to wake us, weights have faded enough by then.
+const RETRY: Duration = Duration::from_millis(1);
+/// A turn is at most this part of the window, so that ACKs come back as a stream.
+const TURNS_PER_WINDOW: u64 = 8;
+/// Whatever the budget says, a connection that has waited this long may send the longest ordinary
+/// BGP message. No peer's hold timer then rests on our estimates.
+const LONGEST_WAIT: Duration = Duration::from_millis(500);
+const MESSAGE_BYTES: u64 = 4096;
+
+/// What the budget knows of one connection.
+#[derive(Debug, Default)]
+pub(crate) struct Share {
+    weight: f64,
+    usage: f64,
+    /// The round trip with no queue in the way.
+    shortest: Option<Duration>,
+    waiting_since: Option<Instant>,
+}
+
+/// The common window. In each step, [`survey`](Self::survey) all connections, and then
+/// [`serve`](Self::serve) each of them, in the order of [`Connection::recent_bytes`].
+#[derive(Debug, Default)]
+pub struct Budget {
+    window: Window,
+    /// The sum of all weights.
+    used: u64,
+    surveyed_at: Option<Instant>,
+}
+
+impl Budget {
+    /// Runs the connections' timers, and learns what has become of their frames.
+    pub fn survey<'a>(&mut self, all: impl Iterator<Item = &'a mut Connection>, now: Instant) {
+        let passed = now.saturating_duration_since(self.surveyed_at.replace(now).unwrap_or(now));
+        let [weight_left, usage_left] =
+            [WEIGHT_FADES, USAGE_FADES].map(|time| (-passed.div_duration_f64(time)).exp());
+        let doubt_paths = self.window.adjust(now);
+        self.used = 0;
+        for connection in all {
+            let (in_network, fate) = connection.survey(now);
+            let share = &mut connection.share;
+            share.weight = (share.weight * weight_left).min(in_network as f64);
+            share.usage *= usage_left;
+            self.used += share.weight as u64;
+            if doubt_paths {
+                share.shortest = None;
+            }
+            let Some(fate) = fate else { continue };
+            let Some(took) = fate.took else {
+                self.window.on_lost(&fate);
+                continue;
+            };
+            // A newcomer must not take the queue that it finds for a part of its path.
+            let first = took.saturating_sub(self.window.queue());
+            let shortest = share.shortest.unwrap_or(first).min(took);
+            share.shortest = Some(shortest);
+            self.window.on_arrived(&fate, took - shortest, shortest);
+        }
+    }
+
+    /// Gives a connection its turn, with about `most_bytes` of data at most. ACKs and probes go
+    /// even if that is zero. Returns how many bytes were sent.
+    pub fn serve(
+        &mut self,
+        connection: &mut Connection,
+        most_bytes: u64,
+        now: Instant,
+        mut send: impl FnMut(Transmit),
+    ) -> u64 {
+        let turn = self.turn(connection, most_bytes, now);
+        let mut sent = 0;
+        // The last quarter of a turn is not worth a frame.
+        let longest_frame = |sent| if sent * 4 < turn * 3 { turn } else { 0 };
+        while let Some(transmit) = connection.poll_transmit_up_to(longest_frame(sent), now) {
+            sent += transmit.payload_len() as u64;
+            send(transmit);
+        }
+        connection.share.weight += sent as f64;
+        connection.share.usage += sent as f64;
+        self.used += sent;
+        self.window.on_used(self.used);
+        sent
+    }
+
+    fn turn(&mut self, connection: &mut Connection, most_bytes: u64, now: Instant) -> u64 {
+        let since = connection.share.waiting_since.take().unwrap_or(now);
+        if !connection.has_data_to_send() {
+            return 0;
+        }
+        if most_bytes > 0 && !self.is_spent() {
+            // A peer may delay its ACK for a single segment.
+            let two_segments = 2 * u64::from(connection.stats().mss);
+            return (self.window.bytes() / TURNS_PER_WINDOW)
+                .min(most_bytes)
+                .max(two_segments);
+        }
+        if now >= since + LONGEST_WAIT {
+            return MESSAGE_BYTES;
+        }
+        connection.share.waiting_since = Some(since);
+        0
+    }
+
+    fn is_spent(&self) -> bool {
+        self.used >= self.window.bytes()
+    }
+
+    /// When a connection that has just been served must be served again.
+    pub fn deadline(&self, connection: &Connection, now: Instant) -> Option<Instant> {
+        match connection.has_data_to_send() {
+            true if self.is_spent() => Some(now + RETRY),
+            true => Some(now),
+            false => connection.deadline(),
+        }
+    }
+}
+
+impl Connection {
+    /// About how much it has sent in the last quarter of a second.
+    pub fn recent_bytes(&self) -> u64 {
+        self.share.usage as u64
+    }
+}

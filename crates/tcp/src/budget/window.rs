@@ -1,0 +1,133 @@
+//! How large the common window is.
+//!
+//! The queue of our own link delays the frames of every connection, so the *least* delay seen in a
+//! round is the most that this queue can hold. A slow path or a slow peer changes nothing. A queue
+//! that is too short to show as delay shows as loss, on many connections at once.
+
+use std::time::{Duration, Instant};
+
+use crate::send::Fate;
+
+const LEAST_BYTES: u64 = 64 << 10;
+const INITIAL_BYTES: u64 = 256 << 10;
+const MOST_BYTES: u64 = 64 << 20;
+
+/// A round lasts at least this long, and until a frame that was sent in it has arrived.
+const SHORTEST_ROUND: Duration = Duration::from_millis(10);
+/// The queue that we put up with. A route passes it several times on its way through the cluster.
+const TARGET: Duration = Duration::from_millis(8);
+/// A round has lost too much if it lost several frames, and more than one in so many.
+const FRAMES_PER_LOSS: u32 = 32;
+/// After a loss, the growth in a round rises from nothing to the most in this time.
+const CAUTION: Duration = Duration::from_millis(500);
+const MOST_GROWTH: f64 = 0.25;
+/// Nor may one round's growth be able to add more than this to the queue, however long it is.
+const MOST_OVERSHOOT: Duration = Duration::from_millis(20);
+
+#[derive(Debug, Default)]
+struct Round {
+    began: Option<Instant>,
+    /// With the shortest round trip of the connection that saw it.
+    least_delay: Option<(Duration, Duration)>,
+    arrived: u32,
+    lost: u32,
+    most_used: u64,
+}
+
+#[derive(Debug)]
+pub(super) struct Window {
+    bytes: u64,
+    queue: Duration,
+    /// What was lost before this has been answered for.
+    cut_at: Option<Instant>,
+    round: Round,
+}
+
+impl Default for Window {
+    fn default() -> Self {
+        Self {
+            bytes: INITIAL_BYTES,
+            queue: Duration::ZERO,
+            cut_at: None,
+            round: Round::default(),
+        }
+    }
+}
+
+impl Window {
+    pub(super) fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    /// How long our own frames kept the link's queue in the last round.
+    pub(super) fn queue(&self) -> Duration {
+        self.queue
+    }
+
+    pub(super) fn on_used(&mut self, bytes: u64) {
+        self.round.most_used = self.round.most_used.max(bytes);
+    }
+
+    /// A frame took `delay` longer than `path`, its connection's shortest round trip.
+    pub(super) fn on_arrived(&mut self, fate: &Fate, delay: Duration, path: Duration) {
+        let round = &mut self.round;
+        round.arrived += 1;
+        // A late ACK for a short frame proves nothing, but a prompt one does.
+        if Some(fate.sent_at) >= round.began && (!fate.is_short || delay <= TARGET) {
+            round.least_delay = round.least_delay.into_iter().chain([(delay, path)]).min();
+        }
+    }
+
+    pub(super) fn on_lost(&mut self, fate: &Fate) {
+        self.round.lost += u32::from(Some(fate.sent_at) >= self.cut_at);
+    }
+
+    /// Ends the round if it is over. Returns true if a delay remains that cannot be our doing, as
+    /// when paths have become longer: their shortest round trips must then be measured again.
+    pub(super) fn adjust(&mut self, now: Instant) -> bool {
+        let lasted = now - *self.round.began.get_or_insert(now);
+        let Some((delay, path)) = self.round.least_delay.filter(|_| lasted >= SHORTEST_ROUND)
+        else {
+            return false;
+        };
+        let round = std::mem::take(&mut self.round);
+        self.round.began = Some(now);
+        // A lone loss proves nothing, but it counts with the next if that comes soon.
+        let is_lossy = round.lost * FRAMES_PER_LOSS > round.arrived;
+        if is_lossy && round.lost == 1 {
+            (self.round.lost, self.round.arrived) = (round.lost, round.arrived);
+        }
+        self.queue = Duration::ZERO;
+        // A window that was hardly used is neither to blame, nor proven.
+        if round.most_used < self.bytes / 2 {
+            return false;
+        }
+        if delay > TARGET && self.bytes == LEAST_BYTES {
+            return true;
+        }
+        self.queue = delay;
+        if is_lossy && round.lost > 1 {
+            let arrived = f64::from(round.arrived) / f64::from(round.arrived + round.lost);
+            self.cut((0.7 * arrived).max(0.3));
+            self.cut_at = Some(now);
+        } else if delay > TARGET {
+            let fitting = (path + TARGET).div_duration_f64(path + delay);
+            self.cut(fitting.clamp(0.6, 0.95));
+        } else if round.most_used >= self.bytes && !is_lossy {
+            self.grow(lasted, delay, now);
+        }
+        false
+    }
+
+    fn grow(&mut self, round: Duration, delay: Duration, now: Instant) {
+        let calm = self.cut_at.map_or(CAUTION, |at| (now - at).min(CAUTION));
+        let growth = MOST_GROWTH.min(MOST_OVERSHOOT.div_duration_f64(round));
+        let growth =
+            growth * calm.div_duration_f64(CAUTION) * (1.0 - delay.div_duration_f64(TARGET));
+        self.bytes = ((self.bytes as f64 * (1.0 + growth)) as u64).min(MOST_BYTES);
+    }
+
+    fn cut(&mut self, to_share: f64) {
+        self.bytes = ((self.bytes as f64 * to_share) as u64).max(LEAST_BYTES);
+    }
+}

@@ -1,0 +1,250 @@
+//! Many connections behind one link, on virtual time, with paths that a namespace cannot imitate.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use stratus_tcp::{Budget, Connection, Event, Opened, Position, Settings, Transmit};
+
+const TICK: Duration = Duration::from_micros(250);
+/// 200 Mbit/s.
+const LINK_BYTES_PER_S: f64 = 25e6;
+const CLIENTS: usize = 60;
+const NEAR: Duration = ms(1);
+const FAR: Duration = ms(150);
+const DEEP: Duration = ms(2000);
+
+const fn ms(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+fn connection(local: u16, remote: u16, now: Instant) -> Connection {
+    let opened = Opened {
+        local: SocketAddr::from(([192, 0, 2, 1], local)),
+        remote: SocketAddr::from(([192, 0, 2, 1], remote)),
+        local_isn: 0,
+        remote_isn: 0,
+        remote_mss: 1460,
+        local_scale: 7,
+        remote_scale: 7,
+        sack: true,
+    };
+    let settings = Settings {
+        mtu: 1500,
+        signed: false,
+    };
+    let mut connection = Connection::resume(opened, Position::default(), settings, now);
+    connection.set_receive_limit(1 << 20);
+    connection
+}
+
+struct Client {
+    ours: Connection,
+    theirs: Connection,
+    round_trip: Duration,
+    /// It hears nothing.
+    is_dead: bool,
+    wanted: u64,
+    received: u64,
+    heard_at: Instant,
+    acks: VecDeque<(Instant, Transmit)>,
+}
+
+impl Client {
+    fn receive(&mut self, frame: &Transmit, now: Instant) {
+        let payload = frame.payload.concat();
+        self.theirs.handle_segment(&frame.as_segment(&payload), now);
+        while let Some(Event::Data(data)) = self.theirs.poll_event() {
+            self.received += data.len() as u64;
+            self.heard_at = now;
+        }
+        self.theirs.commit_input(self.received);
+        self.theirs.set_receive_limit(self.received + (1 << 20));
+        while let Some(ack) = self.theirs.poll_transmit(now) {
+            self.acks.push_back((now + self.round_trip, ack));
+        }
+    }
+
+    fn is_waiting(&self) -> bool {
+        !self.is_dead && self.received < self.wanted
+    }
+}
+
+struct World {
+    now: Instant,
+    budget: Budget,
+    clients: Vec<Client>,
+    queue_limit: Duration,
+    /// By when each leaves the link.
+    queue: BTreeMap<Instant, (usize, Transmit)>,
+    longest_queue: Duration,
+    sent_bytes: u64,
+    dropped_bytes: u64,
+}
+
+impl World {
+    fn new(queue_limit: Duration, round_trip: impl Fn(usize) -> Duration) -> Self {
+        let now = Instant::now();
+        let client = |index| Client {
+            ours: connection(179, 4000, now),
+            theirs: connection(4000, 179, now),
+            round_trip: round_trip(index),
+            is_dead: false,
+            wanted: 0,
+            received: 0,
+            heard_at: now,
+            acks: VecDeque::new(),
+        };
+        let mut world = Self {
+            now,
+            budget: Budget::default(),
+            clients: (0..CLIENTS).map(client).collect(),
+            queue_limit,
+            queue: BTreeMap::new(),
+            longest_queue: Duration::ZERO,
+            sent_bytes: 0,
+            dropped_bytes: 0,
+        };
+        (0..CLIENTS).for_each(|client| world.write(client, 100));
+        world.finish();
+        world.run_for(FAR);
+        world
+    }
+
+    fn write(&mut self, client: usize, bytes: usize) {
+        self.clients[client].wanted += bytes as u64;
+        self.clients[client].ours.send(Bytes::from(vec![0; bytes]));
+    }
+
+    fn step(&mut self) {
+        self.now += TICK;
+        let now = self.now;
+        while let Some(first) = self.queue.first_entry().filter(|it| *it.key() <= now) {
+            let (client, frame) = first.remove();
+            if !self.clients[client].is_dead {
+                self.clients[client].receive(&frame, now);
+            }
+        }
+        for client in &mut self.clients {
+            while let Some((_, ack)) = client.acks.pop_front_if(|(at, _)| *at <= now) {
+                client.ours.handle_segment(&ack.as_segment(&[]), now);
+            }
+        }
+        let all = self.clients.iter_mut().map(|client| &mut client.ours);
+        self.budget.survey(all, now);
+        let mut order: Vec<_> = (0..CLIENTS).collect();
+        order.sort_by_key(|&client| self.clients[client].ours.recent_bytes());
+        for client in order {
+            let (ours, mut frames) = (&mut self.clients[client].ours, Vec::new());
+            self.budget
+                .serve(ours, 128 << 10, now, |it| frames.push(it));
+            frames.into_iter().for_each(|it| self.enqueue(client, it));
+        }
+    }
+
+    fn enqueue(&mut self, client: usize, frame: Transmit) {
+        let bytes = frame.payload_len() as u64 + 54;
+        let free_at = self.queue.last_key_value().map_or(self.now, |it| *it.0);
+        let leaves_at = free_at + Duration::from_secs_f64(bytes as f64 / LINK_BYTES_PER_S);
+        self.sent_bytes += bytes;
+        if leaves_at > self.now + self.queue_limit {
+            self.dropped_bytes += bytes;
+        } else {
+            self.longest_queue = self.longest_queue.max(leaves_at - self.now);
+            self.queue.insert(leaves_at, (client, frame));
+        }
+    }
+
+    fn run_for(&mut self, time: Duration) {
+        (0..time.as_micros() / TICK.as_micros()).for_each(|_| self.step());
+    }
+
+    /// Runs until all that was written has arrived. Returns how long that took.
+    fn finish(&mut self) -> Duration {
+        let start = self.now;
+        while self.clients.iter().any(Client::is_waiting) {
+            assert!(self.now < start + ms(60_000), "it never ends");
+            self.step();
+        }
+        self.now - start
+    }
+
+    /// Sends everyone a table, and checks the link's use, its queue and its losses.
+    fn check_join(&mut self, least_use: f64) {
+        let live = self.clients.iter().filter(|it| !it.is_dead).count();
+        (0..CLIENTS).for_each(|client| self.write(client, 3_000_000));
+        let used = live as f64 * 3e6 / LINK_BYTES_PER_S / self.finish().as_secs_f64();
+        let lost = self.dropped_bytes as f64 / self.sent_bytes as f64;
+        let queue = self.longest_queue;
+        println!("used {used:.3} of the link, lost {lost:.4}, longest queue {queue:?}");
+        assert!(used > least_use && lost < 0.03 && queue < ms(80));
+    }
+}
+
+#[test]
+fn a_deep_queue_stays_short() {
+    World::new(DEEP, |_| NEAR).check_join(0.95);
+}
+
+#[test]
+fn a_shallow_queue_seldom_overflows() {
+    World::new(ms(4), |_| NEAR).check_join(0.9);
+}
+
+#[test]
+fn far_clients_fill_the_link() {
+    World::new(DEEP, |_| FAR).check_join(0.85);
+}
+
+#[test]
+fn far_clients_fill_most_of_a_link_with_a_shallow_queue() {
+    World::new(ms(10), |_| FAR).check_join(0.6);
+}
+
+#[test]
+fn near_and_far_clients_share_the_link() {
+    World::new(DEEP, |client| [NEAR, FAR][client % 2]).check_join(0.9);
+}
+
+#[test]
+fn dead_clients_do_not_hold_the_budget() {
+    let mut world = World::new(DEEP, |_| NEAR);
+    let half = world.clients.iter_mut().step_by(2);
+    half.for_each(|client| client.is_dead = true);
+    world.check_join(0.9);
+}
+
+#[test]
+fn paths_that_become_longer_are_not_taken_for_a_queue() {
+    let mut world = World::new(DEEP, |_| NEAR);
+    (world.clients.iter_mut()).for_each(|client| client.round_trip = ms(30));
+    world.check_join(0.85);
+}
+
+#[test]
+fn a_small_write_does_not_wait_for_tables_and_tables_go_evenly() {
+    let mut world = World::new(DEEP, |_| NEAR);
+    (1..CLIENTS).for_each(|client| world.write(client, 3_000_000));
+    world.run_for(ms(500));
+    for _ in 0..100 {
+        world.write(0, 2000);
+        world.run_for(ms(15));
+        assert!(!world.clients[0].is_waiting());
+    }
+    let got = || world.clients[1..].iter().map(|client| client.received);
+    assert!(got().max().unwrap() * 4 < got().min().unwrap() * 5);
+    let heard_lately = |client: &Client| world.now - client.heard_at < ms(250);
+    assert!(world.clients.iter().all(heard_lately));
+}
+
+#[test]
+fn a_lost_tail_is_repaired_without_a_timeout() {
+    let mut world = World::new(DEEP, |_| NEAR);
+    world.clients[0].is_dead = true;
+    world.write(0, 30_000);
+    world.run_for(ms(5));
+    world.clients[0].is_dead = false;
+    assert!(world.finish() < ms(30));
+    assert_eq!(world.clients[0].ours.stats().timeouts, 0);
+}
