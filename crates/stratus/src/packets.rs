@@ -313,6 +313,22 @@ mod tests {
         assert_eq!((marks(&mut porter), marks(worker)), (handed_on, ours));
     }
 
+    /// The kernel reports a carrier a moment before it stops dropping what is sent.
+    fn await_first_frame(from: &mut PacketSocket, to: &mut PacketSocket) {
+        let arp: [&[u8]; 5] = [&[0; 10], &[0xff; 6], &[2; 6], &[8, 6], &[0; 28]];
+        let (deadline, mut crossed) = (Instant::now() + Duration::from_secs(10), false);
+        while !crossed {
+            assert!(Instant::now() < deadline);
+            let mut probe = Some(Frame {
+                head: arp.concat().into(),
+                payload: Default::default(),
+            });
+            from.send(|_| probe.take());
+            to.receive(|frame| crossed |= frame[22..24] == [8, 6]);
+            to.mark_readable();
+        }
+    }
+
     #[test]
     fn frames_for_us_cross_a_veth_and_others_do_not() {
         if std::env::var_os(INSIDE).is_none() {
@@ -334,6 +350,7 @@ mod tests {
             }
         };
         await_carrier(&a, true);
+        await_first_frame(&mut a, &mut b);
 
         let unwanted = [frame([4; 6], service, 1, 40), frame(b.mac(), own, 2, 40)];
         let mut wanted = vec![frame([0xff; 6], service, 3, MAX_PARTS + 1)];
