@@ -35,3 +35,35 @@ that it does not know before that is in the log.
 
 **The tutorial is the test.** `scripts/tutorial.sh` runs the command blocks of `docs/tutorial.md`, so
 the page cannot go stale, and takes BIRD's own log as the evidence that no session fell.
+
+**Not overwriting.** The log always refused one of two changes that raced. But the usual accident is
+slower: a file that is a day old undoes a colleague's `peer disable`. A guard that must be asked for does
+not prevent that, so `apply` has to know which version a file was made from. A stamp inside the file would
+have us rewrite what may be under version control. Guessing the nearest version in the history needs no
+state, but takes an operator who changes a value back for one who is out of date. So `diff` and `apply`
+leave a one-line note beside the file. Versions with the same text count as one, or every `confirm` would
+make the note stale.
+
+**Events** were fetched from each session's owner when somebody asked, so the node whose death one wanted
+to understand took its last events with it. Having every node poll every other would wake an idle cluster.
+Now an owner tells all nodes when it has news, and a node that enters service asks the others for the past.
+
+**Upgrades.** One version number that must match makes every change of a message a stop of the whole
+cluster. Agreeing on a version for each link would not do either, because journals and the log carry one
+node's bytes on to others. So a release states the oldest version that can read it, and a message changes
+over two releases. We tried that with three builds, of which the second could read a new message and the
+third sent it. `try-upgrade.sh` passed from each to the next and from the third back to the second, with no
+session lost, and the third was refused by a cluster of the first.
+
+**Tried once, under load**, on a machine with a load near 60, with the lab checking every route:
+
+| | result |
+| --- | --- |
+| 16 nodes to 3 and back, one at a time but without waiting for `settled`; 222 sessions, 3,000 changes a second | 19 s, no session lost; p99 454 ms, but the latest route took 5.6 s |
+| 5,022 peers on 5 nodes | the whole peer list in 29 ms, a search in 22 ms, a scrape in 10 ms |
+| `dump mrt` of 4 million paths, at 10,000 changes a second | 15 s and 375 MB; p99 26 ms, against 30 ms before |
+| a bgpq4 set of 100,000 entries in every import policy, same load | `apply` took 1.2 s; the nodes then used 18.9 s of processor in 15 s, against 19.9 and 20.3 s before |
+| Prometheus scraping three nodes through a death, stalled clients and a partition | the five alerts for those fired and cleared, no other did, and every query of the dashboard had data. Grafana itself was not run |
+
+That change of import policy had a cost that the set's size has no part in. Every shard is read again, and
+decides nothing meanwhile: routes waited up to 3.0 s, and up to 2.3 s when the set was taken out again.

@@ -51,8 +51,10 @@ pub(crate) fn run(file: &Path, name: &str, data_dir: &Path) -> anyhow::Result<()
     let server = api::Server::bind(node.api, &config.certificates, name)?;
     let (handle, questions) = start(&config, node, DataDir::open(data_dir)?)?;
     info!(
-        "{name} listens on {}, with its API on {}",
-        node.address, node.api
+        "{name} runs release {}, and listens on {}, with its API on {}",
+        env!("CARGO_PKG_VERSION"),
+        node.address,
+        node.api
     );
     runtime()?.block_on(async {
         tokio::select! {

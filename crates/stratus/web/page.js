@@ -3,6 +3,8 @@
 
 const POINTS = 120;
 const LISTED_PEERS = 200;
+// The API lists only so many of the sessions' events.
+const LISTED_EVENTS = 100;
 const NEWS_MS = 15000;
 // Each node times at most 50 packets a second, and a percentile needs some hundreds.
 const PERCENTILE_MS = 5000;
@@ -99,9 +101,9 @@ const FIGURES = [
   ["Paths", "paths", number],
   ["From peers", "received", bytesPerSecond],
   ["To peers", "sent", bytesPerSecond],
-  ["Propagation, median", "median", bucket],
-  ["Propagation, p99", "p99", bucket],
-  ["Slowest peer's lag", "lag", (seconds) => `${seconds.toFixed(1)} s`],
+  ["Propagation p50", "median", bucket],
+  ["Propagation p99", "p99", bucket],
+  ["Longest lag", "lag", (seconds) => `${seconds.toFixed(1)} s`],
 ];
 
 function showFigures() {
@@ -167,9 +169,11 @@ async function refreshSummary() {
 
 async function refreshEvents() {
   const lines = (await (await ask("v1/events")).text()).split("\n").filter(Boolean);
+  const events = lines.map((line) => JSON.parse(line)).reverse();
+  const more = events.filter((event) => event.peer).length < LISTED_EVENTS ? "" : " or more";
   const rows = [];
   // A takeover moves many sessions at once, and is one line for each new owner.
-  for (const event of lines.map((line) => JSON.parse(line)).reverse()) {
+  for (const event of events) {
     const alike = (row) => event.peer && row.text === event.text && row.node === event.node && row.time_ms - event.time_ms < 2000;
     const row = rows.find(alike);
     if (row) row.count += 1;
@@ -177,7 +181,7 @@ async function refreshEvents() {
   }
   fill("events", [], rows.map(({ time_ms, node, peer, text, count }) => [
     element("span", "quiet", new Date(time_ms).toLocaleTimeString("en-GB")),
-    peer ? `${count > 1 ? `${count} peers` : peer} on ${node}: ${text}` : text,
+    peer ? `${count > 1 ? `${count}${more} peers` : peer} on ${node}: ${text}` : text,
   ]));
 }
 

@@ -58,6 +58,7 @@ impl Worker {
         let (diary, table) = (&self.ends.diary, &self.ends.decisions.table);
         let lags = self.established().map(|session| diary.lag_s(session, now));
         let mut stats = Stats {
+            release: env!("CARGO_PKG_VERSION").to_owned(),
             sessions: self.established().count() as u64,
             prefixes: table.len() as u64,
             tombstones: table.tombstones() as u64,

@@ -16,6 +16,8 @@ pub const BUCKETS_S: [f64; 20] = [
 /// One node's sizes and counters.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, JsonSchema)]
 pub struct Stats {
+    /// The release that it runs.
+    pub release: String,
     /// Established sessions that it owns.
     pub sessions: u64,
     /// Sessions that it copies for other owners.

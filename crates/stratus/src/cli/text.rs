@@ -100,9 +100,11 @@ pub(super) fn cluster(all: &Summary) -> String {
             node.shards,
             stat(|stats| stats.paths),
             node.doors,
+            or_dash(node.stats.as_ref().map(|stats| &stats.release)),
         ]
     });
-    let heading = heading("NODE, STATE, ZONE, SESSIONS, COPIES, SLOTS, SHARDS, PATHS, DOORS");
+    let heading =
+        heading("NODE, STATE, ZONE, SESSIONS, COPIES, SLOTS, SHARDS, PATHS, DOORS, RELEASE");
     summary(all) + "\n" + &table([heading].into_iter().chain(rows))
 }
 

@@ -34,3 +34,6 @@ impl Protocol {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests;
