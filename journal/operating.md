@@ -55,11 +55,11 @@ over two releases. We tried that with three builds, of which the second could re
 third sent it. `try-upgrade.sh` passed from each to the next and from the third back to the second, with no
 session lost, and the third was refused by a cluster of the first.
 
-**Tried once, under load**, on a machine with a load near 60, with the lab checking every route:
+**Tried under load**, on a machine with a load near 60, with the lab checking every route:
 
 | | result |
 | --- | --- |
-| 16 nodes to 3 and back, one at a time but without waiting for `settled`; 222 sessions, 3,000 changes a second | 19 s, no session lost; p99 454 ms, but the latest route took 5.6 s |
+| 16 nodes to 3 and back, one at a time but without waiting for `settled`; 222 sessions, 3,000 changes a second | 19 s, no session lost; p99 454 ms, but the latest route took 5.6 s, and we do not know why. In a second run, at a later commit, it took 1.0 s |
 | 5,022 peers on 5 nodes | the whole peer list in 29 ms, a search in 22 ms, a scrape in 10 ms |
 | `dump mrt` of 4 million paths, at 10,000 changes a second | 15 s and 375 MB; p99 26 ms, against 30 ms before |
 | a bgpq4 set of 100,000 entries in every import policy, same load | `apply` took 1.2 s; the nodes then used 18.9 s of processor in 15 s, against 19.9 and 20.3 s before |
