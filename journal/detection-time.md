@@ -14,5 +14,16 @@ connections of their own. A judge does not count time in which it was not runnin
 stretches to four times the worst scheduling delay lately seen on either side, up to 800 ms
 ([failure-detection.md](failure-detection.md)). A false suspicion costs a move, never a session.
 
-The other way to get under the step would be for a door to keep each peer's last frame and replay it to
-the new owner. It was not built: it does nothing when the dead node held the door.
+## Stragglers
+
+The other way to get under the step is for a door to keep a peer's last frames, and send them after the slot
+when it moves. We first left it out, since it does nothing when the dead node held the door. But planned
+moves turned out to stand on the same step: a segment that is on its way just then is lost, and if it was the
+only one in flight, the peer waits its 200 ms. With five nodes and 71 sources, all six rolling restarts
+had a pause of 0.21 to 0.24 s.
+
+So every node keeps the last four short frames with data of each slot, passes them to a new owner, and reads
+them if it takes the slot over itself. That left three rolling restarts of six with such a pause. Part of the
+rest was lost between the worker's socket and the porter's, whose filters changed one after the other.
+With those overlapping it was one of six, and the others' longest pauses were 31 to 143 ms, on a machine with
+more work than cores.

@@ -37,8 +37,9 @@ that killed a node (three runs, two of them the leader), and 22 ms after one tha
 While the leader is silent every decision waits, so its death put the burst's p99 at 116 ms, against 31 ms for
 any other node's. But a change of leader moves no session, and a wrong one costs a vote. So while decisions flow,
 the election begins after 48 ms of silence, stretched by jitter like any patience. The old leader is still taken
-out only after 160 ms, and if it was merely slow it goes on as a follower. Its successor then asks for no haste
-for a minute, because verdicts and the horizon need a leader that lasts.
+out only after 160 ms, and if it was merely slow it goes on as a follower. Verdicts and the horizon need a leader
+that lasts, so after two changes within a minute there is no haste for the next. (At first one false alarm was
+enough for that, until a join on a machine with twice as much work as cores raised one.)
 
 On virtual time (16 nodes, 20 seeds) decisions flow again after 49 ms at the median and 63 at worst. The leader
 and its successor, dying together, are both out after 257 ms.
@@ -61,9 +62,10 @@ the log. We allow two, since the leader already holds proposals back for it.
 a fault that had just been repaired, and two deaths after that were really three (seeds 500002390 and
 1000004917). We first made the simulator wait 300 ms, which helped no operator.
 
-Now each heartbeat says whether the leader trusts all the nodes of its map, and without that word, or once it
-is 120 ms old, no node says `settled`. The leader doubts a node after three quarters of its patience, or at
-the first weak evidence, and then sends a heartbeat at once. Weak evidence must last 80 ms, where 20 did
+Now each heartbeat says whether the leader trusts all the nodes of its map, and without that word, or once the
+next is overdue, no node says `settled`. The leader doubts a node that has left one heartbeat unanswered, or at
+the first weak evidence, and then sends a heartbeat at once. We first allowed 120 ms of silence, but a cut of
+52 ms still cost a tenure long after its repair: TCP had yet to repeat what was lost. Weak evidence must last 80 ms, where 20 did
 before, so that the report which condemns a node was made after everybody had heard of the doubt.
 
 ## Half-dead nodes
@@ -94,3 +96,7 @@ extra 80 ms are not counted as silence. An append, or any doubt about a node, br
 A death in a resting cluster is found up to 80 ms later. The leader then used 1.45% and the busiest
 follower 1.2%. With 16 doors, whose announcements wake every node, it was 2.1% and 1.8%. Each is one run of
 eight seconds.
+
+Of a resting follower's 99 wake-ups a second, 75 were then the others' greetings. So at rest nodes greet every
+600 ms and not 200, each saying which it will be, and set no timer between heartbeats. Sixteen resting nodes
+send 700 messages a second in all, where they sent 1,500. A cut between two of them is found up to 400 ms later.

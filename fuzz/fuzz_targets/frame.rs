@@ -44,6 +44,6 @@ fn receive(frame: &[u8]) {
     bundler.push(frame, Mac([4; 6]));
     bundler.poll_frame();
     wire::unbundle(frame).map(Iterator::count);
-    wire::addresses(frame, Mac([0; 6]));
+    wire::glance(frame, Mac([0; 6]));
     while port.poll_frame(now).is_some() {}
 }

@@ -37,7 +37,8 @@ pub enum Lane {
     Feed,
     /// Questions from the HTTP API.
     Admin,
-    /// Peers' packets on their way to the owner, under `routed` steering. They may be dropped.
+    /// Peers' packets on their way to the owner, under `routed` steering or after a move. They may
+    /// be dropped.
     Packets,
 }
 

@@ -35,6 +35,8 @@ pub(crate) struct Election {
     leader: Option<(NodeId, Incarnation)>,
     /// The leader of this or an earlier term.
     last_leader: Option<NodeId>,
+    /// When one leader last followed another.
+    replaced_at: Option<Moment>,
     leader_jitter: Duration,
     pace: Pace,
     last_led: Moment,
@@ -68,6 +70,15 @@ impl Election {
         self.last_leader.map(|node| (node, self.leader_jitter))
     }
 
+    /// Whether the leader has said that it rests, and is not overdue.
+    pub(crate) fn is_resting(&self, now: Moment) -> bool {
+        self.pace == Pace::Resting && now.since(self.quiet_since) < BEAT * 2
+    }
+
+    pub(crate) fn replaced_at(&self) -> Option<Moment> {
+        self.replaced_at
+    }
+
     pub(crate) fn leaderless_for(&self, now: Moment) -> Duration {
         now.since(self.last_led)
     }
@@ -79,7 +90,9 @@ impl Election {
         jitter: Duration,
         now: Moment,
     ) {
+        let is_new = self.last_leader.is_some_and(|last| last != leader.0);
         *self = Election {
+            replaced_at: is_new.then_some(now).or(self.replaced_at),
             term,
             leader: Some(leader),
             last_leader: Some(leader.0),

@@ -10,14 +10,14 @@ use bytes::Bytes;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::api::{Change, Event, Lane, Output, Refusal, Request, Setup, Status, Ticket};
-use crate::clock::{BEAT, Clock, Moment};
+use crate::clock::{BEAT, Clock, Moment, Pace};
 use crate::disk::Disk;
 use crate::formation;
 use crate::ids::{Incarnation, Index, NodeId};
 use crate::life::Life;
 use crate::local::Local;
 use crate::message::{Envelope, Hello, Message};
-use crate::neighbours::{HELLO_EVERY, Neighbours};
+use crate::neighbours::{Neighbours, hello_interval};
 
 /// How often a node that is in no cluster says what it is waiting for.
 const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
@@ -176,8 +176,10 @@ impl Member {
         }
         self.complain_if_waiting();
         self.local.output.extend(self.local.disk.poll_save(now));
+        let pace = self.pace();
+        self.next_hello = self.next_hello.min(now + hello_interval(pace));
         if now >= self.next_hello {
-            self.next_hello = now + HELLO_EVERY;
+            self.next_hello = now + hello_interval(pace);
             let mut nodes: BTreeSet<NodeId> = self.local.disk.known().settings.nodes().collect();
             nodes.extend(
                 self.life
@@ -192,7 +194,7 @@ impl Member {
             self.greet(nodes);
         }
         // Never sleeping long is also how a member notices that it was not scheduled.
-        let latest = now + BEAT * 2;
+        let latest = now + pace.rest() + BEAT * 2;
         self.local
             .clock
             .sleep_until(wake.map_or(latest, |wake| wake.min(latest)))
@@ -218,6 +220,11 @@ impl Member {
             life.describe(&mut status, &self.local, now);
         }
         status
+    }
+
+    fn pace(&self) -> Pace {
+        let life = self.life.as_ref();
+        life.map_or(Pace::Usual, |life| life.pace(self.local.now()))
     }
 
     fn complain_if_waiting(&mut self) {
@@ -251,6 +258,7 @@ impl Member {
                 .as_ref()
                 .is_some_and(|life| life.is_led(&self.local)),
             applied: self.life.as_ref().map_or(Index(0), Life::applied),
+            pace: self.pace(),
         };
         self.local.broadcast(nodes, Message::Hello(hello), &[]);
     }

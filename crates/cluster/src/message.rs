@@ -63,6 +63,8 @@ pub(crate) struct Hello {
     /// It has a leader.
     pub(crate) led: bool,
     pub(crate) applied: Index,
+    /// Says how soon the next will come.
+    pub(crate) pace: Pace,
 }
 
 /// From the leader to each follower.

@@ -7,14 +7,23 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use crate::api::Lane;
-use crate::clock::Moment;
+use crate::clock::{Moment, Pace};
 use crate::ids::{Incarnation, NodeId};
 use crate::message::{Envelope, Hello, Message};
 
 /// How often everybody greets everybody.
 pub(crate) const HELLO_EVERY: Duration = Duration::from_millis(200);
-/// After this long without a word, what a neighbour last said no longer counts.
-const FORGET_AFTER: Duration = Duration::from_secs(1);
+/// The same while the leader rests. Greetings would be most of an idle follower's work.
+const HELLO_AT_REST: Duration = Duration::from_millis(600);
+/// When its next hello is this late, what a neighbour last said no longer counts.
+const FORGET_AFTER: Duration = Duration::from_millis(800);
+
+pub(crate) fn hello_interval(pace: Pace) -> Duration {
+    match pace {
+        Pace::Resting => HELLO_AT_REST,
+        Pace::Usual | Pace::Busy => HELLO_EVERY,
+    }
+}
 
 pub(crate) struct Neighbour {
     pub(crate) incarnation: Incarnation,
@@ -23,6 +32,13 @@ pub(crate) struct Neighbour {
     pub(crate) met: Moment,
     pub(crate) heard: Moment,
     pub(crate) hello: Option<Hello>,
+}
+
+impl Neighbour {
+    /// Its last hello, unless the next is more than `slack` late.
+    fn hello_within(&self, slack: Duration, now: Moment) -> Option<Hello> {
+        (self.hello).filter(|hello| now.since(self.heard) < hello_interval(hello.pace) + slack)
+    }
 }
 
 #[derive(Default)]
@@ -74,16 +90,14 @@ impl Neighbours {
 
     /// The neighbour and its last hello, if it was heard lately.
     pub(crate) fn present(&self, node: NodeId, now: Moment) -> Option<(&Neighbour, Hello)> {
-        let known = self
-            .get(node)
-            .filter(|known| now.since(known.heard) < FORGET_AFTER)?;
-        Some((known, known.hello?))
+        let known = self.get(node)?;
+        Some((known, known.hello_within(FORGET_AFTER, now)?))
     }
 
     /// Whether its next hello is later than `patience` allows.
     pub(crate) fn is_overdue(&self, node: NodeId, patience: Duration, now: Moment) -> bool {
-        self.present(node, now)
-            .is_none_or(|(known, _)| now.since(known.heard) >= HELLO_EVERY + patience)
+        self.get(node)
+            .is_none_or(|known| known.hello_within(patience, now).is_none())
     }
 
     pub(crate) fn present_seats(&self, now: Moment) -> impl Iterator<Item = NodeId> {

@@ -1,7 +1,7 @@
 //! The peer-facing link. Any node takes in a packet for the service address; only the peer's owner
 //! answers it, and everyone else hands it on.
 //!
-//! The two kinds of steering part ways in [`Door::hand_on`] alone. On a shared link the
+//! The two kinds of steering part ways in [`Door::receive`] alone. On a shared link the
 //! [`Porter`] takes it. Across a routed fabric it travels whole, as a message on the nodes' own links:
 //! those are authenticated, so nobody else can pass off a packet as coming from near by, and they
 //! carry a frame of any size without a thought for the fabric's MTU.
@@ -11,9 +11,9 @@ use std::net::IpAddr;
 use std::time::Instant;
 
 use bytes::Bytes;
-use cluster::NodeId;
+use cluster::{NodeId, SlotId};
 use config::{Mode, Peer};
-use wire::{Frame, Inbound, Layout, Mac, Port};
+use wire::{Frame, Inbound, Layout, Mac, Packet, Port};
 
 use crate::porter::{Porter, Signposts};
 use crate::view::View;
@@ -56,7 +56,10 @@ impl Door {
         }
         self.port.set_layout(layout(self.mac, &self.gateways, view));
         self.wake_peers = view.config.steering.wake_peers;
-        self.porter.follow(Signposts::new(view));
+        for frame in self.porter.follow(Signposts::new(view), now) {
+            // If the slot is ours now, the frame is kept until we have taken it over.
+            self.receive_straggler(&frame, view, now);
+        }
         let doors = view.config.doors().into_iter().zip(&view.map.doors);
         let held = doors.filter(|&(_, &holder)| holder == view.me && view.tenure().is_some());
         self.port
@@ -71,11 +74,14 @@ impl Door {
         now: Instant,
     ) -> Option<Inbound<'a>> {
         let inbound = self.port.receive(frame, now);
-        let peer = peer(&inbound)?;
+        let peer = self.note(&inbound, frame, now)?;
         if owner(peer, view) == view.me {
             return Some(inbound);
         }
-        self.hand_on(frame, peer, view);
+        match view.config.steering.mode {
+            Mode::Link => self.porter.hand_on(frame, peer),
+            Mode::Routed => self.carry(frame, peer, view),
+        }
         None
     }
 
@@ -87,17 +93,48 @@ impl Door {
         now: Instant,
     ) -> Option<Inbound<'a>> {
         let inbound = self.port.receive_carried(frame, now);
-        (owner(peer(&inbound)?, view) == view.me).then_some(inbound)
+        (owner(self.note(&inbound, frame, now)?, view) == view.me).then_some(inbound)
     }
 
-    fn hand_on(&mut self, frame: &[u8], peer: IpAddr, view: &View) {
-        let owner = owner(peer, view);
-        match view.config.steering.mode {
-            Mode::Link => self.porter.hand_on(frame, peer),
-            Mode::Routed if view.map.tenure(owner).is_some() => {
-                (self.carried).push_back((owner, Bytes::copy_from_slice(frame)));
+    /// Like [`Door::receive`], for a frame that came in before its slot moved.
+    pub(crate) fn receive_straggler<'a>(
+        &mut self,
+        frame: &'a [u8],
+        view: &View,
+        now: Instant,
+    ) -> Option<Inbound<'a>> {
+        let inbound = self.port.receive_carried(frame, now);
+        let peer = self.note(&inbound, frame, now)?;
+        if owner(peer, view) == view.me {
+            return Some(inbound);
+        }
+        self.carry(frame, peer, view);
+        None
+    }
+
+    /// The frames that came for a slot before we could serve it.
+    pub(crate) fn take_stragglers(&mut self, slot: SlotId, now: Instant) -> Vec<Bytes> {
+        self.porter.stragglers.take(slot, now)
+    }
+
+    /// Keeps the frame if it has data, and returns the peer that it concerns.
+    fn note(&mut self, inbound: &Inbound<'_>, frame: &[u8], now: Instant) -> Option<IpAddr> {
+        match inbound {
+            Inbound::Tcp(Packet { segment, .. }) => {
+                if !segment.payload.is_empty() {
+                    self.porter.stragglers.note(segment.src.ip(), frame, now);
+                }
+                Some(segment.src.ip())
             }
-            Mode::Routed => {}
+            Inbound::TooBig { peer, .. } => Some(*peer),
+            Inbound::Other => None,
+        }
+    }
+
+    fn carry(&mut self, frame: &[u8], peer: IpAddr, view: &View) {
+        let owner = owner(peer, view);
+        if view.map.tenure(owner).is_some() {
+            (self.carried).push_back((owner, Bytes::copy_from_slice(frame)));
         }
     }
 
@@ -143,14 +180,6 @@ impl Door {
 
     pub(crate) fn deadline(&self) -> Option<Instant> {
         self.port.deadline()
-    }
-}
-
-fn peer(inbound: &Inbound<'_>) -> Option<IpAddr> {
-    match inbound {
-        Inbound::Tcp(packet) => Some(packet.segment.src.ip()),
-        Inbound::TooBig { peer, .. } => Some(*peer),
-        Inbound::Other => None,
     }
 }
 

@@ -29,6 +29,7 @@ mod refusals;
 mod session;
 mod slot;
 mod storm;
+mod stragglers;
 mod view;
 mod worker;
 

@@ -5,11 +5,14 @@
 //! those frames.
 
 use std::net::IpAddr;
+use std::time::Instant;
 
-use cluster::{SlotId, slot_of};
+use bytes::Bytes;
+use cluster::{Index, SlotId, slot_of};
 use config::Mode;
 use wire::{Bundler, Frame, Mac};
 
+use crate::stragglers::Stragglers;
 use crate::view::{self, View};
 
 /// All that a [`Porter`] needs to know of one map.
@@ -19,6 +22,7 @@ pub struct Signposts {
     nodes: Vec<Mac>,
     /// The owner of each slot that another node serves.
     owners: Vec<Option<Mac>>,
+    epochs: Vec<Index>,
 }
 
 impl Signposts {
@@ -33,6 +37,7 @@ impl Signposts {
             addresses: view.config.router.addresses.clone(),
             nodes: view.map.nodes.values().map(|node| Mac(node.mac)).collect(),
             owners: view::all_slots().map(owner_of).collect(),
+            epochs: view.map.slots.iter().map(|slot| slot.epoch).collect(),
         }
     }
 
@@ -55,6 +60,7 @@ impl Signposts {
 pub struct Porter {
     mac: Mac,
     pub(crate) signposts: Signposts,
+    pub(crate) stragglers: Stragglers,
     bundler: Bundler,
 }
 
@@ -64,21 +70,32 @@ impl Porter {
         Porter {
             mac,
             signposts: Signposts::default(),
+            stragglers: Stragglers::new(),
             bundler: Bundler::new(mac, mtu),
         }
     }
 
-    /// Follows a new map.
-    pub fn follow(&mut self, signposts: Signposts) {
-        self.signposts = signposts;
+    /// Follows a new map. Returns the last frames of the slots that it moves, for
+    /// [`Worker::handle_straggler`](crate::Worker::handle_straggler).
+    pub fn follow(&mut self, signposts: Signposts, now: Instant) -> Vec<Bytes> {
+        let old = std::mem::replace(&mut self.signposts, signposts);
+        let epochs = old.epochs.iter().zip(&self.signposts.epochs);
+        let slots = view::all_slots().zip(epochs);
+        let moved = slots.filter(|(_, (old, new))| old != new);
+        moved
+            .flat_map(|(slot, _)| self.stragglers.take(slot, now))
+            .collect()
     }
 
     /// Takes a TCP segment. It is dropped unless it is for a service address and another node.
-    pub fn handle_segment(&mut self, frame: &[u8]) {
-        if let Some((peer, address)) = wire::addresses(frame, self.mac)
-            && self.signposts.addresses.contains(&address)
+    pub fn handle_segment(&mut self, frame: &[u8], now: Instant) {
+        if let Some(segment) = wire::glance(frame, self.mac)
+            && self.signposts.addresses.contains(&segment.dst)
         {
-            self.hand_on(frame, peer);
+            if segment.has_data {
+                self.stragglers.note(segment.src, frame, now);
+            }
+            self.hand_on(frame, segment.src);
         }
     }
 

@@ -215,6 +215,17 @@ impl Worker {
         }
     }
 
+    /// Takes in a frame that another thread's [`Porter`](crate::Porter) has given back.
+    pub fn handle_straggler(&mut self, frame: &[u8], now: Instant) {
+        if let Some(Pipeline {
+            door, slots, view, ..
+        }) = &mut self.pipeline
+            && let Some(inbound) = door.receive_straggler(frame, view, now)
+        {
+            slots.handle_packet(inbound, view, door.mtu, now);
+        }
+    }
+
     fn handle_carried(&mut self, frame: &[u8], now: Instant) {
         if let Some(Pipeline {
             door, slots, view, ..

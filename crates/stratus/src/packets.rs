@@ -77,10 +77,10 @@ impl PacketSocket {
         })
     }
 
-    /// From now on the frames that are handed on go to the porter, and all others to the worker.
-    pub(crate) fn sort_by(&self, signposts: &Signposts) -> io::Result<()> {
-        let is_handed_on = |slot| signposts.owner(slot).is_some();
-        self.sort(signposts.nodes(), is_handed_on)
+    /// From now on a frame is the porter's if all of these hand it on, and otherwise the worker's.
+    pub(crate) fn sort_by(&self, all: &[Signposts]) -> io::Result<()> {
+        let is_handed_on = |slot| all.iter().all(|it| it.owner(slot).is_some());
+        self.sort(all.last().map_or(&[], Signposts::nodes), is_handed_on)
     }
 
     fn sort(&self, nodes: &[Mac], is_handed_on: impl Fn(SlotId) -> bool) -> io::Result<()> {

@@ -74,10 +74,10 @@ fn start(
         .with_context(|| format!("cannot listen on {}, this node's `address`", node.address))?;
     let open = |reader| PacketSocket::open(&node.interface, reader, node.address.ip());
     let packets = open(Reader::Worker)?;
-    let porter = porter::start(open(Reader::Porter)?)?;
 
     let (control, worker) = (Reactor::new("control")?, Reactor::new("worker")?);
     let admin = Reactor::new("admin")?;
+    let porter = porter::start(open(Reader::Porter)?, worker.mailbox())?;
     let handle = Handle {
         name: node.name.as_str().into(),
         control: control.mailbox(),

@@ -96,10 +96,29 @@ pub(crate) fn checksum(parts: &[&[u8]]) -> [u8; 2] {
     sum.ones_complement().to_ne_bytes()
 }
 
-/// The source and the destination of the IP packet in a frame, if that was sent to `mac`.
-pub fn addresses(frame: &[u8], mac: Mac) -> Option<(IpAddr, IpAddr)> {
+/// As much of a TCP segment as it takes to hand it on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Glance {
+    /// Who sent it.
+    pub src: IpAddr,
+    /// Whom it is for.
+    pub dst: IpAddr,
+    /// Whether anything follows its header.
+    pub has_data: bool,
+}
+
+/// Looks at the segment in a frame, if that was sent to `mac`.
+pub fn glance(frame: &[u8], mac: Mac) -> Option<Glance> {
     let arrival = Arrival::parse(frame).filter(|arrival| arrival.hop.to == mac)?;
-    Datagram::parse(&arrival).map(|datagram| (datagram.header.src, datagram.header.dst))
+    let Datagram {
+        header, payload, ..
+    } = Datagram::parse(&arrival)?;
+    let tcp = etherparse::TcpSlice::from_slice(payload);
+    Some(Glance {
+        src: header.src,
+        dst: header.dst,
+        has_data: tcp.is_ok_and(|tcp| !tcp.payload().is_empty()),
+    })
 }
 
 /// A whole IP packet that arrived.

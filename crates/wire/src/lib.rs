@@ -23,6 +23,6 @@ mod segment;
 
 pub use bundle::{Bundler, unbundle};
 pub use frame::{Frame, Mac, source_mac};
-pub use ip::addresses;
+pub use ip::{Glance, glance};
 pub use port::{Inbound, Layout, Port};
 pub use segment::Packet;

@@ -385,7 +385,7 @@ proptest! {
         bundler.push(&frame, OTHER_NODE);
         bundler.poll_frame();
         stratus_wire::unbundle(&frame).map(Iterator::count);
-        stratus_wire::addresses(&frame, NODE);
+        stratus_wire::glance(&frame, NODE);
         drain(&mut node, now);
     }
 }

@@ -229,7 +229,7 @@ impl Judge {
     }
 }
 
-/// Whether no node in service is close to being found silent.
+/// Whether every node in service has answered the last heartbeat but one.
 fn all_answer(view: &View) -> bool {
     let local = view.local;
     view.state.map.in_service().all(|node| {

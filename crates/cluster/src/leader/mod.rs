@@ -10,12 +10,13 @@ mod inbox;
 mod joins;
 mod judge;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
 
 use crate::clock::{BEAT, Moment, Pace};
-use crate::election::succession;
+use crate::election::{Election, succession};
 use crate::ids::{Incarnation, Index, NodeId};
 use crate::local::Local;
 use crate::log::Log;
@@ -35,9 +36,8 @@ const BETWEEN_TRANSFERS: Duration = Duration::from_secs(1);
 const IDLE_AFTER: Duration = Duration::from_secs(10);
 /// The log counts as busy for this long after a round of decisions.
 const BUSY_FOR: Duration = Duration::from_millis(100);
-/// A predecessor that answers this soon after the election was only slow.
-const WAS_ALIVE_WITHIN: Duration = Duration::from_secs(1);
-/// There is then no haste for this long, since much of what a leader does takes a while in office.
+/// Much of what a leader does takes a while in office. So if its predecessor did not last this long,
+/// nobody is to be hasty with it for as long.
 const STEADY_FOR: Duration = Duration::from_secs(60);
 
 /// All that the leader knows, to be read only.
@@ -69,13 +69,15 @@ pub(crate) struct Leader {
     followers: Followers,
     inbox: Inbox,
     duties: Duties,
-    next_beat: Moment,
+    last_beat: Moment,
+    /// The nodes in service that have not answered it.
+    awaited: BTreeSet<NodeId>,
+    /// When the next is due, if that is sooner than the pace says.
+    beat_at: Option<Moment>,
     last_append: Moment,
     pace: Pace,
     busy_until: Moment,
     steady_until: Moment,
-    /// The last leader, and until when an answer from it shows that it never failed.
-    predecessor: Option<(NodeId, Moment)>,
     /// Something happened that may call for a command.
     stirred: bool,
     last_command: Index,
@@ -84,18 +86,13 @@ pub(crate) struct Leader {
 }
 
 impl Leader {
-    /// `predecessor` is the last leader and its jitter. Its silence so far counts against it, so
-    /// that its successor takes it out of service first thing.
-    pub(crate) fn new(
-        log: &Log,
-        state: &State,
-        predecessor: Option<(NodeId, Duration)>,
-        local: &Local,
-    ) -> Leader {
+    /// The last leader's silence so far counts against it, so that it is taken out of service as
+    /// soon as any other node would be.
+    pub(crate) fn new(log: &Log, state: &State, election: &Election, local: &Local) -> Leader {
         let now = local.now();
         let mut followers = Followers::default();
         followers.follow_roster(state, now);
-        if let Some((node, jitter)) = predecessor
+        if let Some((node, jitter)) = election.last_leader()
             && let Some(neighbour) = local.neighbours.get(node)
         {
             followers.backdate(node, neighbour.heard, jitter);
@@ -106,12 +103,16 @@ impl Leader {
             followers,
             inbox: Inbox::default(),
             duties: Duties::new(now),
-            next_beat: now,
+            last_beat: now,
+            awaited: BTreeSet::new(),
+            beat_at: Some(now),
             last_append: now,
             pace: Pace::Usual,
             busy_until: now,
-            steady_until: now,
-            predecessor: predecessor.map(|(node, _)| (node, now + WAS_ALIVE_WITHIN)),
+            steady_until: match election.replaced_at() {
+                Some(then) if now.since(then) < STEADY_FOR => now + STEADY_FOR,
+                _ => now,
+            },
             stirred: true,
             last_command: Index(0),
             transfer_ends: None,
@@ -123,8 +124,13 @@ impl Leader {
         self.stirred = true;
     }
 
+    /// A rest begins only once everybody has answered.
     pub(crate) fn next_beat(&self) -> Moment {
-        self.next_beat
+        let due = match self.awaited.is_empty() {
+            true => self.last_beat + self.pace.rest() + BEAT,
+            false => self.last_beat + BEAT,
+        };
+        self.beat_at.map_or(due, |sooner| sooner.min(due))
     }
 
     pub(crate) fn pace(&self) -> Pace {
@@ -139,9 +145,7 @@ impl Leader {
         log: &mut Log,
         now: Moment,
     ) {
-        if (self.predecessor).is_some_and(|(last, until)| last == node && now < until) {
-            self.steady_until = now + STEADY_FOR;
-        }
+        self.awaited.remove(&node);
         self.followers.handle_ack(node, from, ack, log, now);
     }
 
@@ -173,7 +177,7 @@ impl Leader {
         state: &State,
     ) -> Option<Grant> {
         let now = local.now();
-        self.pace = if self.may_rest(state, now) {
+        self.pace = if self.may_rest(now) {
             Pace::Resting
         } else if (self.steady_until..self.busy_until).contains(&now) {
             Pace::Busy
@@ -181,7 +185,9 @@ impl Leader {
             Pace::Usual
         };
         self.followers.rest_until = now + self.pace.rest();
-        self.next_beat = self.followers.rest_until + BEAT;
+        (self.last_beat, self.beat_at) = (now, None);
+        let others = state.map.in_service().filter(|&node| node != local.node);
+        self.awaited = others.collect();
         self.stirred = true;
         self.followers.follow_roster(state, now);
         self.followers
@@ -217,14 +223,10 @@ impl Leader {
     }
 
     /// Any doubt about a node brings the quick beat back.
-    fn may_rest(&self, state: &State, now: Moment) -> bool {
-        let has_answered = |node| {
-            let follower = self.followers.get(node);
-            follower.is_some_and(|follower| now.since(follower.heard) < BEAT * 2)
-        };
+    fn may_rest(&self, now: Moment) -> bool {
         now.since(self.last_append) >= IDLE_AFTER
             && !self.duties.judge.has_doubts()
-            && state.map.in_service().all(has_answered)
+            && self.awaited.is_empty()
     }
 
     /// Appends what is due, and returns whether there was anything. The log must be applied as far
@@ -255,7 +257,7 @@ impl Leader {
             let command = self.duties.next(&view, &mut self.inbox);
             let heir = self.heir(&view);
             if self.duties.judge.has_doubts() && !had_doubts {
-                self.next_beat = local.now();
+                self.beat_at = Some(local.now());
             }
             if let Some(command) = command {
                 self.last_command = log.append([(command, Bytes::new())]);
@@ -269,7 +271,7 @@ impl Leader {
         let appended = log.last() != before;
         if appended {
             self.last_append = local.now();
-            self.next_beat = self.next_beat.min(local.now() + BEAT);
+            self.beat_at.get_or_insert(local.now() + BEAT);
         }
         appended
     }

@@ -94,6 +94,15 @@ impl Life {
         self.election.leader(local).is_some()
     }
 
+    /// The pace of the leader, as far as it bears on this member's own timers.
+    pub(crate) fn pace(&self, now: Moment) -> Pace {
+        match &self.leader {
+            Some(leader) => leader.pace(),
+            None if self.election.is_resting(now) => Pace::Resting,
+            None => Pace::Usual,
+        }
+    }
+
     /// Why this member must start afresh, if it must.
     pub(crate) fn why_over(&self, local: &Local) -> Option<&'static str> {
         let leaderless = self.election.leaderless_for(local.now());
@@ -324,7 +333,7 @@ impl Life {
         }
     }
 
-    /// The leader's word runs out before it would be taken out for its silence.
+    /// The leader's word runs out as soon as it misses a heartbeat.
     fn take_trust(&mut self, map: Option<Index>, jitter: Duration, pace: Pace, local: &Local) {
         let clock = &local.clock;
         let lasts = clock.unease(jitter) + pace.rest();
@@ -339,12 +348,7 @@ impl Life {
             .take_if(|leader| !is_leader || leader.term != term);
         if let (true, None, Some(state)) = (is_leader, &self.leader, &self.state) {
             tracing::info!(term, "leading the cluster");
-            self.leader = Some(Leader::new(
-                &self.log,
-                state,
-                self.election.last_leader(),
-                local,
-            ));
+            self.leader = Some(Leader::new(&self.log, state, &self.election, local));
             self.election.hear_leader(
                 (local.node, local.incarnation),
                 term,

@@ -407,9 +407,9 @@ fn decisions_flow_again_within_80_ms_of_a_busy_leaders_death() {
 }
 
 #[test]
-fn a_leader_that_stalls_stays_in_service_and_the_next_is_given_more_time() {
+fn a_leader_that_stalls_stays_in_service_and_the_third_is_given_more_time() {
     let mut world = World::running(5, 8);
-    for is_replaced in [true, false] {
+    for is_replaced in [true, true, false] {
         world.run(ms(15_000));
         let leader = world.leader();
         world.process(leader).paused = true;
@@ -419,4 +419,36 @@ fn a_leader_that_stalls_stays_in_service_and_the_next_is_given_more_time() {
         assert_eq!(world.leader() != leader, is_replaced);
     }
     assert_eq!(world.checker.tenures_ended, 0);
+}
+
+/// TCP takes longer to repeat a lost heartbeat than the leader waits, so the briefest cut can count.
+#[test]
+fn no_node_says_settled_once_a_heartbeat_is_missed() {
+    for (seed, rests) in (0..40).zip([false, true].into_iter().cycle()) {
+        let mut world = World::running(5, seed);
+        world.load = world.load.filter(|_| !rests);
+        world.run(ms(if rests { 12_000 } else { 100 } + 3 * seed));
+        world.cut(world.followers()[0], world.leader());
+        world.run(ms(if rests { 122 } else { 42 }));
+        assert!(world.alive().all(|node| !world.status(node).settled));
+    }
+}
+
+#[test]
+fn a_resting_cluster_says_little_and_still_finds_a_cut_link() {
+    let mut world = World::running(16, 9);
+    world.load = None;
+    world.run(ms(12_000));
+    let before = world.messages;
+    for _ in 0..6000 {
+        world.run(ms(1));
+        assert!(world.alive().all(|node| world.status(node).settled));
+    }
+    let each_second = (world.messages - before) / 6;
+    assert!(each_second < 750, "{each_second} messages a second");
+    let (a, b) = (world.followers()[0], world.followers()[2]);
+    world.cut(a, b);
+    world.wait("one end", ms(1200), |world| {
+        is_out(world, a) || is_out(world, b)
+    });
 }

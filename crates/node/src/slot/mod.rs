@@ -241,11 +241,18 @@ impl Slots {
         let heirs = self
             .copies
             .extract_if(.., |_, copy| copy.inherit(links, &mut self.scrap));
+        let mut stragglers = Vec::new();
         for (id, copy) in heirs {
             let mut owner = Owner::take_over(copy, view, door.mtu, now);
             (owner.sessions.iter_mut()).for_each(|session| diary.note_takeover(session, now));
             self.owned.insert(id, owner);
+            stragglers.extend(door.take_stragglers(id, now));
             any = true;
+        }
+        for frame in stragglers {
+            if let Some(inbound) = door.receive_carried(&frame, view, now) {
+                self.handle_packet(inbound, view, door.mtu, now);
+            }
         }
         for owner in self.owned.values_mut() {
             any |= owner.commit(links, door, view, &mut self.scrap, diary, now);

@@ -37,7 +37,7 @@ pub(super) async fn watch(api: Api) {
     let (mut in_touch, mut serving) = (false, None);
     loop {
         sleep(WATCH_INTERVAL).await;
-        let now = api.view().await.ok().map(|view| Sight {
+        let mut now = api.view().await.ok().map(|view| Sight {
             map: view.map,
             leader: view.status.leader,
             settled: view.status.settled,
@@ -49,7 +49,9 @@ pub(super) async fn watch(api: Api) {
             (false, Some(_)) => news.push(format!("{me} is in touch with a majority")),
             _ => {}
         }
-        if let (Some(before), Some(now)) = (&before, &now) {
+        if let (Some(before), Some(now)) = (&before, &mut now) {
+            // A doubt that passes without any change is no news.
+            now.settled |= before.settled && before.map.version == now.map.version;
             news.extend(differences(before, now));
         }
         let tenure = now.as_ref().and_then(|now| now.map.tenure(NodeId::of(me)));

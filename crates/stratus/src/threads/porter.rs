@@ -13,6 +13,7 @@ use mio::Token;
 use node::{Porter, Signposts};
 use wire::Mac;
 
+use super::worker;
 use crate::{
     packets::PacketSocket,
     reactor::{Mailbox, Reactor},
@@ -26,7 +27,10 @@ const IDLE_WAIT: Duration = Duration::from_secs(60);
 const BETWEEN_ROUNDS: Duration = Duration::from_micros(300);
 
 /// Returns where to send each new map's signposts.
-pub(crate) fn start(mut packets: PacketSocket) -> io::Result<Mailbox<Signposts>> {
+pub(crate) fn start(
+    mut packets: PacketSocket,
+    worker: Mailbox<worker::Letter>,
+) -> io::Result<Mailbox<Signposts>> {
     let mut reactor = Reactor::<Signposts>::new("porter")?;
     let mailbox = reactor.mailbox();
     packets.register(reactor.registry(), Token(0))?;
@@ -36,14 +40,16 @@ pub(crate) fn start(mut packets: PacketSocket) -> io::Result<Mailbox<Signposts>>
         loop {
             let deadline = packets.deadline();
             reactor.wait(deadline.unwrap_or(Instant::now() + IDLE_WAIT), &mut inbox)?;
-            if let Some(signposts) = inbox.drain(..).next_back() {
-                packets.sort_by(&signposts)?;
-                porter.follow(signposts);
+            let now = Instant::now();
+            for signposts in inbox.drain(..) {
+                packets.sort_by(std::slice::from_ref(&signposts))?;
+                let stragglers = porter.follow(signposts, now);
+                worker.send(worker::Letter::PorterFollowed(stragglers));
             }
             let mut count = 0;
             packets.mark_readable();
             packets.receive(|frame| {
-                porter.handle_segment(frame);
+                porter.handle_segment(frame, now);
                 count += 1;
             });
             packets.send(|_| porter.poll_frame());

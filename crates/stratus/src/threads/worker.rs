@@ -5,6 +5,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use bytes::Bytes;
 use cluster::Event;
 use mio::Token;
 use node::{Signposts, Worker};
@@ -29,6 +30,8 @@ pub(crate) enum Letter {
     Link(Established),
     Event(Event),
     Call(Call),
+    /// The porter has gone on to the next signposts, and gives these frames back.
+    PorterFollowed(Vec<Bytes>),
 }
 
 struct Driver {
@@ -39,6 +42,8 @@ struct Driver {
     uplinks: Uplinks,
     control: Mailbox<control::Letter>,
     porter: Mailbox<Signposts>,
+    /// Those that the porter is known to follow, and then those that are on their way to it.
+    signposts: Vec<Signposts>,
     carrier: Option<bool>,
     carrier_due: Instant,
 }
@@ -66,6 +71,7 @@ pub(crate) fn start(
             uplinks: Uplinks::new(UPLINKS),
             control,
             porter,
+            signposts: vec![Signposts::default()],
             carrier: None,
             carrier_due: Instant::now(),
         };
@@ -81,7 +87,7 @@ impl Driver {
             self.reactor.wait(deadline, &mut inbox)?;
             let now = Instant::now();
             self.watch_carrier(now)?;
-            self.take_in(&mut inbox, now);
+            self.take_in(&mut inbox, now)?;
             self.direct_porter()?;
             deadline = self.worker.step(now);
             self.send();
@@ -113,16 +119,17 @@ impl Driver {
         Ok(())
     }
 
-    /// A frame that comes between the changes of the two filters is lost or doubled, as on any link.
+    /// The worker lets go of a slot's frames only once the porter takes them, so that none is lost.
     fn direct_porter(&mut self) -> io::Result<()> {
         if let Some(signposts) = self.worker.poll_signposts() {
-            self.packets.sort_by(&signposts)?;
+            self.signposts.push(signposts.clone());
+            self.packets.sort_by(&self.signposts)?;
             self.porter.send(signposts);
         }
         Ok(())
     }
 
-    fn take_in(&mut self, inbox: &mut Vec<Letter>, now: Instant) {
+    fn take_in(&mut self, inbox: &mut Vec<Letter>, now: Instant) -> io::Result<()> {
         for event in self.reactor.events() {
             match event.token() {
                 PACKETS => self.packets.mark_readable(),
@@ -136,6 +143,11 @@ impl Driver {
                 Letter::Link(link) => self.links.adopt(link, self.reactor.registry()),
                 Letter::Event(event) => worker.handle_event(event, now),
                 Letter::Call(call) => call(worker, now),
+                Letter::PorterFollowed(stragglers) => {
+                    self.signposts.remove(0);
+                    self.packets.sort_by(&self.signposts)?;
+                    (stragglers.iter()).for_each(|frame| worker.handle_straggler(frame, now));
+                }
             }
         }
         self.links.receive(|from, lane, news| match news {
@@ -146,6 +158,7 @@ impl Driver {
         self.uplinks.receive(worker, now);
         self.packets
             .receive(|frame| worker.handle_packet(frame, now));
+        Ok(())
     }
 
     /// Other nodes wait for messages and requests, so those go before the packets.
