@@ -86,7 +86,6 @@ bytes more. It has not been timed on a quiet machine.
 | a joining client's bytes, over perfect packing | 1.00 | 1.02 |
 | peak memory of a node | 436 MiB | 628 MiB |
 
-The price is in export, not in deciding. Each node encodes every pass twenty times, and its standbys get
-twenty chunks where they got one, although most of their bytes are the same. Two things would help, and
-neither is done: sharing the part of a chunk on which all places agree, and placing the clients of one
-place on few nodes.
+The price was in export, not in deciding. Each node encoded every pass twenty times, and its standbys got
+twenty chunks where they had got one, although most of their bytes were the same. Since then, places
+[share what they agree on](update-groups.md).

@@ -35,6 +35,7 @@ crates/sim/teeth/bite.sh                                     # break the rules, 
 | 1000002582 | A sole copy waited two seconds for a new standby, and died meanwhile. | It is copied at once. |
 | 4796, 8823, 16269 | A node that returned to service still waited for a checkpoint of its last tenure, so its standbys parsed no further. | A checkpoint ends with the tenure. |
 | 600009537 | After a takeover, a lost connection's own End-of-RIB was parsed again and ended its graceful restart, so a saved route went. | That input counts as handled. |
+| 700000034, 700000041, 700000092 | A signed peer was disabled while its owner died. The successor looked its password up in the configuration, found none, and sent the NOTIFICATION unsigned, so the peer never read it. It would also have taken unsigned segments. | The password belongs to the connection, and is in the journal. |
 
 For a while the script steered around two of these: it left out such an old disk, and waited 300 ms after
 each repair. Both detours are gone.
@@ -72,9 +73,30 @@ Failures in seeds 0 to 299 at commit 50ccd56, which has none unpatched.
 The first try missed the stale copy altogether. It killed a node as soon as *any* slot had a joiner, and
 only about six slots of 251 hold a peer. It now waits for one that does.
 
+## A range of seeds for each new thing
+
+One more throw of the dice would change every old seed's story, so new behaviour gets a new range. From
+700,000,000 most sessions run over IPv6, behind a router that holds neighbour discovery to the rules of
+RFC 4861. Each such run ends with one peer being disabled, cleared, or left deaf past its send hold time,
+while a node dies. From 800,000,000 there are up to 28 peers with four export policies, so that
+[update groups share chunks](update-groups.md).
+
+Of the first 200 seeds from 700,000,000, eight failed, all by the lost password above. With that fixed, the
+first 3,000 passed. With one rule broken on purpose:
+
+| patch | failed | by |
+| --- | --- | --- |
+| announce a door without the override flag | 2 of 60 | P1 |
+| an IPv6 next hop to anybody | 37 of 60 | P1 |
+| KEEPALIVEs hold off the send hold timer | 14 of 60 | send hold timer |
+| it runs out five seconds early | 5 of 60 | send hold timer |
+| a shutdown without its message | 23 of 60 | shutdown message |
+| share a chunk across places that differ | 13 of 30 | P4 12, P3 1 |
+| share it whatever each group held before | 19 of 30 | P3 |
+
 ## What it cannot see
 
 A step takes no virtual time and tables are small, so overload and the byte budgets of I9 are the lab's
-to test; here I9 means only that no routes or sessions are left over. Sessions run over IPv4, and a peer
+to test; here I9 means only that no routes or sessions are left over. A peer
 either dials or listens, so both never open at once. The program's own threads, links and sockets are
 modelled, not run.

@@ -9,6 +9,8 @@ use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 use rig::Rig;
 use serde_json::Value;
 
@@ -25,6 +27,16 @@ impl Process {
         command.stdout(log.try_clone()?).stderr(log);
         Ok(Self(rig.peers().spawn(command)?))
     }
+
+    /// While it is frozen its kernel goes on answering, until the socket's buffer is full.
+    pub(crate) fn set_frozen(&self, frozen: bool) -> Result<()> {
+        let signal = if frozen {
+            Signal::SIGSTOP
+        } else {
+            Signal::SIGCONT
+        };
+        Ok(kill(Pid::from_raw(self.0.id() as i32), signal)?)
+    }
 }
 
 impl Drop for Process {
@@ -38,7 +50,7 @@ impl Drop for Process {
 pub(crate) struct Bird<'a> {
     rig: &'a Rig,
     folder: PathBuf,
-    _process: Process,
+    pub(crate) process: Process,
 }
 
 impl<'a> Bird<'a> {
@@ -52,11 +64,11 @@ impl<'a> Bird<'a> {
         let mut command = rig::tool("bird", "bird2")?;
         command.args(["-f", "-c", "bird.conf", "-s", "bird.ctl"]);
         command.args(options).current_dir(&folder);
-        let _process = Process::spawn(rig, &folder, command)?;
+        let process = Process::spawn(rig, &folder, command)?;
         let bird = Self {
             rig,
             folder,
-            _process,
+            process,
         };
         eventually(|| bird.ask("show status"))?;
         Ok(bird)
@@ -78,7 +90,7 @@ impl<'a> Bird<'a> {
 /// FRR, driven through its own socket: `vtysh` needs files that only root may read.
 pub(crate) struct Frr {
     socket: PathBuf,
-    _process: Process,
+    pub(crate) process: Process,
 }
 
 impl Frr {
@@ -92,7 +104,7 @@ impl Frr {
         let mut command = rig::frr_command(&folder.join("bgpd.conf"), folder)?;
         command.args(addresses.iter().map(|own| format!("--listenon={own}")));
         Ok(Self {
-            _process: Process::spawn(rig, folder, command)?,
+            process: Process::spawn(rig, folder, command)?,
             socket: folder.join("bgpd.vty"),
         })
     }

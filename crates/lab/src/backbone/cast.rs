@@ -79,6 +79,15 @@ pub(super) fn members() -> Vec<Member> {
     all.into_iter().zip(1..).map(member).collect()
 }
 
+/// Two more clients, which come last. They have no hold timer, and a short send hold time.
+pub(super) fn sleepers() -> [Member; 2] {
+    [(Software::Bird, 10), (Software::Frr, 11)].map(|(software, number)| Member {
+        software,
+        kind: Kind::Client,
+        number,
+    })
+}
+
 impl Member {
     pub(super) fn is_real(&self) -> bool {
         self.software != Software::Lab
@@ -193,13 +202,14 @@ pub(super) fn configuration(members: &[Member]) -> String {
          router_id = '{SERVICE_V4}'\naddresses = ['{SERVICE_V4}', '{SERVICE_V6}']\n"
     );
     let guarded = format!("password = '{PASSWORD}'\nttl_security = 1\n");
+    let impatient = format!("hold_time = 0\nsend_hold_time = {SEND_HOLD_TIME_S}\n");
     let external =
         |role| format!("role = 'ebgp'\nimport = 'all'\nexport = 'all'\nlocal_role = '{role}'\n");
     let mut add = |name: &str, address: IpAddr, keys: String| {
         text +=
             &format!("[group.{name}]\n{keys}[[peer]]\naddress = '{address}'\ngroup = '{name}'\n");
     };
-    for member in members {
+    for member in members.iter().chain(&sleepers()) {
         let mut keys = match member.kind {
             Kind::Client => "role = 'client'\n".to_owned(),
             Kind::Customer => external("provider"),
@@ -207,8 +217,11 @@ pub(super) fn configuration(members: &[Member]) -> String {
             Kind::Provider => external("customer"),
         };
         let passive = !member.listens();
-        keys +=
-            &format!("hold_time = {HOLD_TIME_S}\npassive = {passive}\ngraceful_restart = true\n");
+        keys += &format!("passive = {passive}\ngraceful_restart = true\n");
+        keys += &match sleepers().contains(member) {
+            true => impatient.clone(),
+            false => format!("hold_time = {HOLD_TIME_S}\n"),
+        };
         if member.is_real() {
             keys += &format!("{guarded}require_role = {}\n", !member.is_client());
         }
@@ -221,10 +234,6 @@ pub(super) fn configuration(members: &[Member]) -> String {
         NAMELESS.into(),
         external("peer") + "passive = true\nrequire_role = true\n",
     );
-    add(
-        "impatient",
-        DEAF.into(),
-        format!("{client}hold_time = 0\nsend_hold_time = {SEND_HOLD_TIME_S}\n"),
-    );
+    add("impatient", DEAF.into(), format!("{client}{impatient}"));
     text
 }

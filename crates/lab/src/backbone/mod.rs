@@ -110,7 +110,8 @@ impl<'a> Run<'a> {
         self.unnoticed("restart", Self::restart)?;
         self.unnoticed("new-connection", Self::new_connection)?;
         self.phase("expiry", Self::expiry)?;
-        self.phase("farewells", Self::farewells)
+        self.phase("farewells", Self::farewells)?;
+        self.phase("sleepers", Self::sleepers)
     }
 
     fn phase(&mut self, name: &str, work: impl FnOnce(&mut Self) -> Result<()>) -> Result<()> {
@@ -346,6 +347,36 @@ impl<'a> Run<'a> {
         );
         self.restore(node)?;
         gone.into_iter().try_for_each(|at| self.start(at, 0))
+    }
+
+    /// BIRD and FRR stop reading, and one loses its owner. The send hold timer must take their
+    /// routes away, and once they wake they must find their way back.
+    fn sleepers(&mut self) -> Result<()> {
+        let both = [0, 1].map(|n| self.players.len() + n);
+        for (member, at) in cast::sleepers().into_iter().zip(both) {
+            self.rounds.push((member, None));
+            self.players.push(Player::Away);
+            self.start(at, 0)?;
+        }
+        eventually(|| self.check_routes())?;
+        both.iter()
+            .try_for_each(|&at| self.real(at)?.set_frozen(true))?;
+        let (start, node) = (Instant::now(), self.kill_owner(both[0])?);
+        let theirs = both.map(|at| self.address(at));
+        let is_theirs = |route: &cast::Route| theirs.contains(&route.next_hop);
+        while played::routes(self.played(WITNESS)?)?.iter().any(is_theirs) {
+            ensure!(start.elapsed() < PATIENCE, "a frozen router's routes stay");
+            let version = start.elapsed().as_millis() as u32;
+            played::chatter(self.played(LAB_CLIENT)?, &self.member(LAB_CLIENT), version)?;
+        }
+        for at in both {
+            refusals::logged(self.rig, self.address(at), "send hold timer expired")?;
+            self.real(at)?.set_frozen(false)?;
+        }
+        self.restore(node)?;
+        eventually(|| self.check_routes())?;
+        self.capture.excuse_closes(|peer| theirs.contains(&peer));
+        Ok(())
     }
 
     /// A NOTIFICATION from either side takes the routes at once, and its text arrives.

@@ -1,6 +1,8 @@
 //! The members that the lab plays itself, for what a real router cannot be made to do or to tell.
 
 use std::collections::BTreeSet;
+use std::thread::sleep;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use rig::Rig;
@@ -64,6 +66,23 @@ pub(super) fn announce(peer: &Peer, member: &Member, round: u8) -> Result<()> {
         bgp::announce(&mut bytes, &attributes, [prefix(&route)?].into_iter());
     }
     peer.send(&bytes)
+}
+
+/// Makes everybody else read about 3 KB, by changing a route that is withdrawn again at once.
+pub(super) fn chatter(peer: &Peer, member: &Member, version: u32) -> Result<()> {
+    let prefix = [Prefix::of("17.0.0.0".parse()?, 8)];
+    let attributes = Attributes {
+        next_hop: member.id().into(),
+        local_pref: Some(version),
+        communities: (1 << 16..).take(750).collect(),
+        ..Attributes::default()
+    };
+    let (mut coming, mut going) = (Vec::new(), Vec::new());
+    bgp::announce(&mut coming, &attributes, prefix.into_iter());
+    bgp::withdraw(&mut going, prefix.into_iter());
+    peer.send(&coming)?;
+    sleep(Duration::from_millis(10));
+    peer.send(&going)
 }
 
 /// Announces the routes of `round` instead of those of `old`.

@@ -83,6 +83,13 @@ impl<'a> Router<'a> {
         }
     }
 
+    pub(super) fn set_frozen(&self, frozen: bool) -> Result<()> {
+        match self {
+            Self::Bird(bird) => bird.process.set_frozen(frozen),
+            Self::Frr(frr) => frr.process.set_frozen(frozen),
+        }
+    }
+
     /// The routes that it has from the reflector.
     pub(super) fn routes(&self) -> Result<BTreeSet<Route>> {
         match self {
