@@ -8,7 +8,7 @@
 
 use std::collections::VecDeque;
 use std::net::IpAddr;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use cluster::{NodeId, SlotId};
@@ -21,6 +21,9 @@ use crate::view::View;
 /// Always the largest, so that a peer may demand GTSM (RFC 5082) without telling us.
 const TTL: u8 = 255;
 
+/// For this long after a new map, announcements and questions come in quick succession.
+const SETTLING: Duration = Duration::from_secs(1);
+
 pub(crate) struct Door {
     pub(crate) mtu: u16,
     mac: Mac,
@@ -28,6 +31,7 @@ pub(crate) struct Door {
     wake_peers: bool,
     gateways: Vec<IpAddr>,
     porter: Porter,
+    settled_at: Option<Instant>,
     /// Emptied after every step, which bounds what is put in.
     outgoing: VecDeque<Frame>,
     /// Likewise.
@@ -43,6 +47,7 @@ impl Door {
             wake_peers: false,
             gateways: Vec::new(),
             porter: Porter::new(mac, mtu),
+            settled_at: None,
             carried: VecDeque::new(),
             outgoing: VecDeque::new(),
         }
@@ -60,6 +65,7 @@ impl Door {
             // If the slot is ours now, the frame is kept until we have taken it over.
             self.receive_straggler(&frame, view, now);
         }
+        self.settled_at = Some(now + SETTLING);
         let doors = view.config.doors().into_iter().zip(&view.map.doors);
         let held = doors.filter(|&(_, &holder)| holder == view.me && view.tenure().is_some());
         self.port
@@ -178,8 +184,11 @@ impl Door {
         self.port.hears_gateway()
     }
 
+    /// Routine announcements and questions are left to the next tick, and wake nobody.
     pub(crate) fn deadline(&self) -> Option<Instant> {
-        self.port.deadline()
+        self.port
+            .deadline()
+            .filter(|&at| Some(at) < self.settled_at)
     }
 }
 

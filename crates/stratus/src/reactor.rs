@@ -50,12 +50,21 @@ impl<T> Clone for Mailbox<T> {
 impl<T> Mailbox<T> {
     /// Leaves a letter. None may be lost, so a full mailbox ends the process, which the cluster survives.
     pub(crate) fn send(&self, letter: T) {
+        self.deliver(letter, true);
+    }
+
+    /// Like [`Mailbox::send`], for a letter that can wait until the reader wakes for something else.
+    pub(crate) fn send_quietly(&self, letter: T) {
+        self.deliver(letter, false);
+    }
+
+    fn deliver(&self, letter: T, wake: bool) {
         let mut letters = self.0.letters();
         if letters.queue.len() >= MAX_LETTERS {
             crate::die(format_args!("the {} thread is stuck", self.0.reader));
         }
         letters.queue.push(letter);
-        let asleep = mem::take(&mut letters.reader_asleep);
+        let asleep = wake && mem::take(&mut letters.reader_asleep);
         drop(letters);
         if asleep && let Err(error) = self.0.waker.wake() {
             crate::die(format_args!("cannot wake {}: {error}", self.0.reader));

@@ -73,6 +73,8 @@ pub(crate) struct Slots {
     budget: tcp::Budget,
     unparsed_bytes: u64,
     next_notice: Option<Instant>,
+    /// The peers to which we open a connection ourselves.
+    active_peers: Vec<IpAddr>,
     pub(crate) refusals: Refusals,
     pub(crate) stopwatch: Stopwatch,
 }
@@ -91,6 +93,7 @@ impl Slots {
             budget: tcp::Budget::default(),
             unparsed_bytes: 0,
             next_notice: None,
+            active_peers: Vec::new(),
             refusals: Refusals::default(),
             stopwatch: Stopwatch::default(),
         }
@@ -140,6 +143,7 @@ impl Slots {
 
     /// Brings every slot in line with the map.
     pub(crate) fn follow(&mut self, view: &View, links: &mut Links) {
+        self.active_peers = view.config.active_peers().map(|(peer, _)| peer).collect();
         for id in view::all_slots() {
             let placement = view.slot(id);
             let mine = placement.owner == view.me && view.tenure().is_some();
@@ -318,12 +322,13 @@ impl Slots {
                 owner.followers.tell_commit(&owner.journal, links);
             }
         }
-        for (remote, peer) in view.config.active_peers() {
+        for &remote in &self.active_peers {
             let mut addresses = view.config.router.addresses.iter();
             if let Some(owner) = self.owned.get_mut(&slot_of(remote))
                 && owner
                     .sessions_of(remote)
                     .all(|session| session.disconnected)
+                && let Some(peer) = view.config.peer(remote)
                 && let Some(&local) = addresses.find(|local| local.is_ipv4() == remote.is_ipv4())
             {
                 owner

@@ -19,10 +19,11 @@ use super::chronicle::{Record, Report};
 use super::model::{Event, EventQuery};
 use super::questions::Question;
 use super::routes::{json_lines, streamed};
-use super::{Api, Failure, WATCH_INTERVAL, lock, name_of, unix_time};
+use super::{Api, Failure, lock, name_of, unix_time};
 
 /// How many of the sessions' events are listed at first.
 const RECENT: usize = 100;
+const WATCH_INTERVAL: Duration = Duration::from_millis(200);
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(250);
 
 /// What events are made from. There is none without a majority.

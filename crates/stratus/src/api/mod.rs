@@ -34,7 +34,6 @@ pub(crate) use server::Server;
 use crate::handle::{Handle, NoAnswer};
 use crate::threads::admin::Question;
 
-const WATCH_INTERVAL: Duration = Duration::from_millis(100);
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(10);
 
 /// What every request can reach.

@@ -18,7 +18,7 @@ use tracing::warn;
 use super::history::History;
 use super::model::{ConfigQuery, ConfigText, Farewell, Outcome, Proposal, Revision, Source};
 use super::questions::Question;
-use super::{Api, Failure, Reply, WATCH_INTERVAL, lock, name_of, unix_time};
+use super::{Api, Failure, Reply, lock, name_of, unix_time};
 
 const LONGEST_COMMENT: usize = 200;
 /// The version of the file that a cluster starts from.
@@ -254,7 +254,7 @@ pub(super) async fn roll_back_when_due(api: Api) {
         api.replace(&running, &config, comment, None).await.err()
     };
     loop {
-        tokio::time::sleep(WATCH_INTERVAL).await;
+        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
         if let Some(error) = attempt().await {
             warn!(%error, "cannot roll the configuration back yet");
         }

@@ -6,7 +6,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use cluster::Event;
+use cluster::{Event, Request};
 use mio::Token;
 use node::{Signposts, Worker};
 use tracing::{info, warn};
@@ -164,7 +164,13 @@ impl Driver {
     /// Other nodes wait for messages and requests, so those go before the packets.
     fn send(&mut self) {
         while let Some(request) = self.worker.poll_request() {
-            self.control.send(control::Letter::Request(request));
+            // Progress is only passed on in answer to a heartbeat, which wakes that thread anyway.
+            match request {
+                Request::Progress(_) => {
+                    self.control.send_quietly(control::Letter::Request(request))
+                }
+                _ => self.control.send(control::Letter::Request(request)),
+            }
         }
         while let Some((to, lane, bytes)) = self.worker.poll_message() {
             self.links.send(to, lane, bytes);
