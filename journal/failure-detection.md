@@ -56,6 +56,14 @@ another node. It takes out one node at a time, waits 2 s longer if it points at 
 if it points at most of them or at a last copy. We first meant to let a node lag one second behind
 the log. We allow two, since the leader already holds proposals back for it.
 
+That was not enough. With Kestrel's sixteen nodes held to three cores, the load deposed three of them for lag, one
+after the other, and each time the rest got more to do. So once two nodes are 300 ms behind at the same time, the
+cluster counts as strained for 5 s. A node that still advances is then not taken out for lag, and slow answers must
+last 10 s. The same run then deposed nobody, nor did one on two cores.
+
+When all nodes are suddenly given a tenth of the time, in turns of up to 270 ms, none is deposed: not in `starved`, and not in
+200 seeds on virtual time. One node that alone stops for that long is taken out, the first time, since it looks dead.
+
 ## Doubt before the verdict
 
 `settled` was once a function of the map alone. So every node said it while the leader was about to act on
@@ -65,7 +73,9 @@ a fault that had just been repaired, and two deaths after that were really three
 Now each heartbeat says whether the leader trusts all the nodes of its map, and without that word, or once the
 next is overdue, no node says `settled`. The leader doubts a node that has left one heartbeat unanswered, or at
 the first weak evidence, and then sends a heartbeat at once. We first allowed 120 ms of silence, but a cut of
-52 ms still cost a tenure long after its repair: TCP had yet to repeat what was lost. Weak evidence must last 80 ms, where 20 did
+52 ms still cost a tenure long after its repair: TCP had yet to repeat what was lost. For the same reason doubt
+is not stretched by jitter, as patience is (seed 496), so a starved cluster says `settled` only now and then. The simulator
+now fails any run in which a node is taken out between `settled` and the next fault. Weak evidence must last 80 ms, where 20 did
 before, so that the report which condemns a node was made after everybody had heard of the doubt.
 
 ## Half-dead nodes

@@ -20,8 +20,9 @@ const PATIENCE: Duration = Duration::from_millis(160);
 /// The silence after which a busy leader is replaced. Every decision waits meanwhile, and a mistake
 /// costs only a vote: the old leader stays in service until [`PATIENCE`] runs out too.
 const HASTE: Duration = Duration::from_millis(48);
-/// One missed heartbeat. TCP may take longer than [`PATIENCE`] to repeat it, however brief the fault.
-const UNEASE: Duration = Duration::from_millis(35);
+/// The silence that puts a node in doubt: one missed heartbeat. TCP may take longer than any patience
+/// to repeat it, however brief the fault, so jitter is no excuse.
+pub(crate) const UNEASE: Duration = Duration::from_millis(35);
 /// Short enough that a new leader can still renew the leases before they lapse.
 const MOST_PATIENCE: Duration = Duration::from_millis(800);
 /// A timer may fire this late without anything being wrong.
@@ -124,17 +125,12 @@ impl Clock {
 
     /// How long a node that reported `their_jitter` may be silent.
     pub(crate) fn patience(&self, their_jitter: Duration) -> Duration {
-        self.unease(their_jitter).max(PATIENCE)
+        self.haste(their_jitter).max(PATIENCE)
     }
 
     /// How long it may be silent and still lead a busy log.
     pub(crate) fn haste(&self, their_jitter: Duration) -> Duration {
-        self.unease(their_jitter).max(HASTE)
-    }
-
-    /// How long it may be silent before it is in doubt.
-    pub(crate) fn unease(&self, their_jitter: Duration) -> Duration {
         let jitter = self.jitter().max(their_jitter);
-        jitter.saturating_mul(4).clamp(UNEASE, MOST_PATIENCE)
+        jitter.saturating_mul(4).clamp(HASTE, MOST_PATIENCE)
     }
 }

@@ -23,6 +23,8 @@ pub(super) struct Follower {
     pub(super) heard: Moment,
     pub(super) jitter: Duration,
     pub(super) ack: Option<Ack>,
+    /// When its worker was last seen to get further in the log.
+    pub(super) advanced: Moment,
     matched: Index,
     matched_at: Moment,
 }
@@ -45,6 +47,7 @@ impl Followers {
                 heard: now,
                 jitter: Duration::ZERO,
                 ack: None,
+                advanced: now,
                 matched: Index(0),
                 matched_at: now,
             });
@@ -69,6 +72,9 @@ impl Followers {
         let Some(follower) = self.all.get_mut(&node).filter(|it| it.incarnation == from) else {
             return;
         };
+        if (follower.ack.as_ref()).is_none_or(|last| last.taken < ack.taken) {
+            follower.advanced = now;
+        }
         (follower.heard, follower.jitter, follower.ack) =
             (now.max(self.rest_until), ack.jitter, Some(ack));
         let matched = log.matched(from);

@@ -3,7 +3,8 @@
 //! Silence and a closed link are *strong* evidence, and are acted on at once, because until then
 //! the dead node's sessions and shards stand still. Everything else is *weak*: a busy node looks
 //! much like a sick one. Weak evidence takes out one node at a time, and has to last longer the
-//! more nodes it points at or the more is at stake. A node that keeps being taken out waits longer
+//! more nodes it points at or the more is at stake. While several nodes are slow the cluster is
+//! *strained*, and one that is only the slowest stays: its work would make the others slower. A node that keeps being taken out waits longer
 //! each time to come back. No safety rests on any of this being right.
 //!
 //! Doubt comes before any verdict, and every node hears of it at once. So no node calls the cluster
@@ -14,7 +15,7 @@ use std::time::Duration;
 
 use super::View;
 use super::followers::Follower;
-use crate::clock::{BEAT, Moment};
+use crate::clock::{BEAT, Moment, UNEASE};
 use crate::ids::{Incarnation, Index, NodeId};
 use crate::map::Map;
 use crate::neighbours::HELLO_EVERY;
@@ -29,6 +30,8 @@ const PATIENCE_FOR_MANY: Duration = Duration::from_millis(750);
 const LAG: Duration = Duration::from_secs(2);
 /// A node must be at most this far behind to enter service.
 const CAUGHT_UP: Duration = Duration::from_millis(300);
+/// The cluster counts as strained for this long after two of its nodes were that far behind at once.
+const STRAIN_LASTS: Duration = Duration::from_secs(5);
 /// Time to spread a doubt, and then to get a report that the worker made after that.
 const NOTICE: Duration = BEAT.saturating_mul(4);
 /// Time for all complaints about a cut link to come in, so that the right end is chosen.
@@ -59,6 +62,7 @@ pub(super) struct Judge {
     history: VecDeque<(Moment, Index)>,
     troubled_since: BTreeMap<NodeId, Moment>,
     next_weak_verdict: Moment,
+    strained_until: Moment,
     /// At the last look, nothing spoke against any node in service.
     trusts_all: bool,
     fit_since: BTreeMap<Incarnation, Moment>,
@@ -186,6 +190,7 @@ impl Judge {
     /// The one node, if any, against which weak evidence has lasted long enough.
     fn troubled(&mut self, view: &View) -> Option<NodeId> {
         let (map, now) = (&view.state.map, view.local.now());
+        self.note_strain(view);
         let troubles = self.troubles(view);
         self.troubled_since
             .retain(|node, _| troubles.contains_key(node));
@@ -211,20 +216,36 @@ impl Judge {
         verdict
     }
 
+    fn note_strain(&mut self, view: &View) {
+        let now = view.local.now();
+        let recent = self.applied_before(CAUGHT_UP, now);
+        let acks = (view.state.map.in_service()).filter_map(|node| view.followers.ack(node));
+        if acks.filter(|ack| ack.taken < recent).count() >= 2 {
+            self.strained_until = now + STRAIN_LASTS;
+        }
+    }
+
     fn troubles(&self, view: &View) -> BTreeMap<NodeId, Trouble> {
-        let overdue = self.applied_before(LAG, view.local.now());
+        let now = view.local.now();
+        let (overdue, is_strained) = (self.applied_before(LAG, now), now < self.strained_until);
+        let is_only_busy = |node| {
+            let follower = view.followers.get(node);
+            is_strained && follower.is_some_and(|it| now.since(it.advanced) < LAG)
+        };
         let mut troubles = BTreeMap::new();
         for node in view.state.map.in_service() {
             let (reason, grace) = match view.followers.ack(node) {
                 Some(ack) if !ack.vouched => ("its worker is stuck", NOTICE),
                 Some(ack) if !ack.peer_link_up => ("its link to the peers is down", NOTICE),
-                Some(ack) if ack.taken < overdue => ("it lags behind the log", NOTICE),
+                Some(ack) if ack.taken < overdue && !is_only_busy(node) => {
+                    ("it lags behind the log", NOTICE)
+                }
                 _ if is_deaf(node, view) => ("its gateway does not answer it", GRACE_FOR_GATEWAY),
                 _ => continue,
             };
             troubles.insert(node, Trouble { reason, grace });
         }
-        blame_for_links(view, &mut troubles);
+        blame_for_links(view, is_strained, &mut troubles);
         troubles
     }
 }
@@ -235,7 +256,7 @@ fn all_answer(view: &View) -> bool {
     view.state.map.in_service().all(|node| {
         view.followers.get(node).is_some_and(|follower| {
             follower.ack.is_some()
-                && local.now().since(follower.heard) < local.clock.unease(follower.jitter)
+                && local.now().since(follower.heard) < UNEASE
                 && !local.neighbours.is_cut_off(node, follower.incarnation)
         })
     })
@@ -318,7 +339,7 @@ fn has_last_copies(map: &Map, nodes: &[NodeId]) -> bool {
 
 /// Adds nodes to `troubles` until no two of the rest complain of each other. The node at the end
 /// of most bad links goes first, which also picks an owner that blames both of its standbys.
-fn blame_for_links(view: &View, troubles: &mut BTreeMap<NodeId, Trouble>) {
+fn blame_for_links(view: &View, is_strained: bool, troubles: &mut BTreeMap<NodeId, Trouble>) {
     let map = &view.state.map;
     // Who complains, of whom, and whether it hears nothing at all.
     let mut complaints: Vec<(NodeId, NodeId, bool)> = Vec::new();
@@ -355,7 +376,10 @@ fn blame_for_links(view: &View, troubles: &mut BTreeMap<NodeId, Trouble>) {
         } else {
             Trouble {
                 reason: "messages between it and another node go unanswered",
-                grace: GRACE_FOR_SLOW_ANSWER,
+                grace: match is_strained {
+                    true => GRACE_FOR_MUCH,
+                    false => GRACE_FOR_SLOW_ANSWER,
+                },
             }
         };
         troubles.insert(node, trouble);

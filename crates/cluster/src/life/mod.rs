@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 
 use crate::api::{Change, Event, Lane, Progress, Request, Status, Ticket};
-use crate::clock::{Moment, Pace};
+use crate::clock::{Moment, Pace, UNEASE};
 use crate::disk::Stamp;
 use crate::election::Election;
 use crate::formation;
@@ -265,7 +265,7 @@ impl Life {
             self.election.expect(beat.pace);
             self.apply(local);
             self.take_lease(beat.grant, local);
-            self.take_trust(beat.trusted_map, beat.jitter, beat.pace, local);
+            self.take_trust(beat.trusted_map, beat.pace, local);
         }
         // A deposed leader learns the new term from this.
         local.send(from, Message::Ack(self.ack(beat.sent, local)), &[]);
@@ -334,9 +334,9 @@ impl Life {
     }
 
     /// The leader's word runs out as soon as it misses a heartbeat.
-    fn take_trust(&mut self, map: Option<Index>, jitter: Duration, pace: Pace, local: &Local) {
+    fn take_trust(&mut self, map: Option<Index>, pace: Pace, local: &Local) {
         let clock = &local.clock;
-        let lasts = clock.unease(jitter) + pace.rest();
+        let lasts = UNEASE + pace.rest();
         self.trusted = map.map(|version| (version, clock.instant_at(clock.uptime()) + lasts));
     }
 
@@ -394,7 +394,7 @@ impl Life {
                 local.now(),
             );
             self.take_lease(grant, local);
-            self.take_trust(trusted_map, Duration::ZERO, pace, local);
+            self.take_trust(trusted_map, pace, local);
         } else {
             tracing::warn!("no longer leading: a majority of the nodes does not answer");
             self.log.stand_down(leader.term);

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use rand::Rng;
+
 use crate::worker::Health;
 use crate::world::{World, id, ms};
 
@@ -223,6 +225,47 @@ fn a_starved_cluster_keeps_its_nodes() {
             world.run(ms(10_000));
         }
         assert_eq!(world.checker.tenures_ended, 0);
+    }
+}
+
+/// As in the lab's `starved`: without warning, each node on its own runs for a tenth of the time.
+#[test]
+fn a_cluster_that_is_suddenly_throttled_keeps_its_nodes() {
+    let deposes = |&seed: &u64| {
+        let nodes = [3, 5, 5, 16][seed as usize % 4];
+        let mut world = World::running(nodes, seed);
+        world.run(ms(200 + seed));
+        let mut turns = vec![(0, 0); nodes];
+        for now in 0..5000 {
+            for (node, (wakes, stops)) in turns.iter_mut().enumerate() {
+                if now == *stops {
+                    let turn = world.rng.random_range(2..30);
+                    (*wakes, *stops) = (now + 9 * turn, now + 10 * turn);
+                }
+                world.process(node).paused = now < *wakes;
+            }
+            world.run(ms(1));
+        }
+        world.checker.tenures_ended > 0
+    };
+    assert_eq!((0..200).filter(deposes).collect::<Vec<_>>(), [0; 0]);
+}
+
+#[test]
+fn the_slowest_node_is_taken_out_only_if_the_others_keep_up() {
+    for (others_delay, is_out) in [(0, true), (500, false)] {
+        let mut world = World::running(5, 3);
+        let slow = world.followers()[0];
+        for step in 1..=30 {
+            (0..5).for_each(|node| world.process(node).worker.health.delay = ms(others_delay));
+            world.process(slow).worker.health.delay = ms(100 * step);
+            world.run(ms(200));
+        }
+        world.run(ms(20_000));
+        assert_eq!(world.checker.tenures_ended, usize::from(is_out));
+        world.process(slow).worker.health.lagging = true;
+        world.run(ms(2300));
+        assert_eq!(world.checker.tenures_ended, 1);
     }
 }
 

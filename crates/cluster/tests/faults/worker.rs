@@ -1,6 +1,6 @@
 //! A stand-in for the worker: it proposes numbered batches, copies tables and catches joiners up.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -20,6 +20,8 @@ pub(crate) struct Health {
     pub(crate) deaf: bool,
     /// It reports, but takes in no decisions.
     pub(crate) lagging: bool,
+    /// It takes in each decision this much later.
+    pub(crate) delay: Duration,
     pub(crate) copies_no_table: bool,
     /// The copies that it begins as an owner never end.
     pub(crate) copies_hang: bool,
@@ -38,6 +40,7 @@ pub(crate) struct Worker {
     pub(crate) snapshot: Index,
     pub(crate) copying_since: Option<Instant>,
     applied: Index,
+    unapplied: VecDeque<(Instant, Index)>,
     tenure: Option<Index>,
     proposed: u64,
     decided: u64,
@@ -108,8 +111,12 @@ impl Worker {
         let may_finish = has_source && !self.health.copies_no_table;
         self.copying_since
             .take_if(|since| may_finish && now >= *since + TABLE_COPY);
-        if !self.health.lagging {
-            self.applied = self.last_decision;
+        self.unapplied.push_back((now, self.last_decision));
+        let is_due = |(came, _): &mut (Instant, Index)| {
+            !self.health.lagging && *came + self.health.delay <= now
+        };
+        while let Some((_, index)) = self.unapplied.pop_front_if(is_due) {
+            self.applied = index;
         }
         let seen = self.map.as_ref().map_or(Index(0), |map| map.version);
         let mut requests = vec![Request::Progress(Progress {

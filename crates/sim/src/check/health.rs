@@ -1,4 +1,5 @@
-//! A cluster in which nothing is wrong takes no node out of service.
+//! A cluster in which nothing is wrong takes no node out of service, nor does one that has said
+//! that it is settled.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -16,6 +17,8 @@ pub(crate) struct Health {
     pub(crate) last_trouble: Time,
     /// When sessions may last have moved.
     pub(crate) last_map: Time,
+    /// Every node has said `settled` since the last fault, which ends its aftermath.
+    pub(crate) settled: bool,
     newest: Option<(u64, Index)>,
     serving: BTreeSet<NodeId>,
 }
@@ -32,7 +35,8 @@ impl Health {
         self.last_map = now;
         let served = std::mem::replace(&mut self.serving, map.in_service().collect());
         for node in served.iter().filter_map(|id| map.nodes.get(id)) {
-            let excused = same_life.is_none() || now < self.last_trouble + AFTERMATH;
+            let is_aftermath = !self.settled && now < self.last_trouble + AFTERMATH;
+            let excused = same_life.is_none() || is_aftermath;
             require!(
                 node.tenure.is_some() || excused,
                 "health",

@@ -193,6 +193,7 @@ impl Script {
                 .restart(source, &[], seconds(900)..seconds(901))?;
             self.wait(millis(1)..seconds(30))?;
             if self.world.plan.nodes >= 3 {
+                self.world.checks.health.settled = false;
                 self.death()?;
             }
             self.wait_until(|world| world.has_expired(source))?;
@@ -262,6 +263,7 @@ impl Script {
             self.world.checks.sessions.may_be_lost = false;
         }
         info!("converged");
+        self.world.checks.health.settled = true;
         let (revision, confirmed) = (revision_in_force(&self.world), self.confirmed);
         require!(
             revision >= confirmed,
