@@ -2,7 +2,7 @@
 
 .PHONY: bench build deb demo test
 
-# Rewrites docs/performance.md, which says what SETS and MINUTES can be. All of it takes under an hour.
+# Rewrites docs/performance.md, which says what SETS and MINUTES can be. All of it takes about an hour.
 bench:
 	@scripts/need.sh bench
 	@$(MAKE) --no-print-directory build

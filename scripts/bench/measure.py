@@ -32,8 +32,6 @@ CURVES = {
     "kestrel": ("burst-wide", "distribution"),
     "kestrel-kill": ("burst-leader", "timeline_max_ms"),
 }
-# A run that takes this many times as long as it should is stuck.
-PATIENCE = 3
 
 
 @dataclass
@@ -62,33 +60,33 @@ def in_turn(scenario, takes_s, *targets):
     return [whole(scenario, takes_s, seed, target) for seed in SEEDS for target in targets]
 
 
-def short(takes_s=25, cores=0, **changes):
+def short(takes_s=35, cores=0, **changes):
     words = [f"{key}={value}" for key, value in changes.items()] + [f"cores={cores}"] * (cores > 0)
     return Run(" ".join(["short", *words]), "kestrel-short", takes_s, changes=changes, cores=cores)
 
 
 SETS = {
-    "main": in_turn("kestrel", 60, "stratus", "first-version", "limit"),
-    "kill": in_turn("kestrel-kill", 60, "stratus", "first-version"),
+    "main": in_turn("kestrel", 70, "stratus", "first-version", "limit"),
+    "kill": in_turn("kestrel-kill", 65, "stratus", "first-version"),
     "hard": [
-        whole("kestrel-midtable", 45),
-        whole("kestrel-slow", 175),
-        whole("kestrel-rolling", 145),
-        whole("eighty-feeds", 150),
+        whole("kestrel-midtable", 55),
+        whole("kestrel-slow", 210),
+        whole("kestrel-rolling", 160),
+        whole("eighty-feeds", 170),
     ],
-    "idle": [whole("kestrel-overload", 80)],
-    "places": [whole("kestrel-places", 100)],
-    "signed": [Run("kestrel signed", "kestrel", 130, signed=True)],
+    "idle": [whole("kestrel-overload", 100)],
+    "places": [whole("kestrel-places", 150)],
+    "signed": [Run("kestrel signed", "kestrel", 150, signed=True)],
     "scaling": [
         *(short(nodes=n) for n in [16, 8, 4, 32]),
-        short(45, nodes=1),
+        short(50, nodes=1),
         *(short(clients=n) for n in [100, 400]),
-        short(45, clients=5000),
-        short(35, update_groups=10),
-        short(60, update_groups=50),
-        *(short(30, nodes=n, cores=n) for n in [3, 4]),
+        short(70, clients=5000),
+        short(update_groups=10),
+        short(50, update_groups=50),
+        *(short(40, nodes=n, cores=n) for n in [3, 4]),
     ],
-    "beyond": [whole("beyond", 180)],
+    "beyond": [whole("beyond", 240)],
     "others": [whole("kestrel", 150, target=target) for target in ["frr", "bird"]],
 }
 
@@ -153,7 +151,7 @@ def command_for(run, folder):
         pinned.write_text(f"#!/bin/sh\nexec taskset -c 0-{run.cores - 1} '{program}' \"$@\"\n")
         pinned.chmod(0o755)
         program, pinning = pinned, ["taskset", "-c", f"{run.cores}-{os.cpu_count() - 1}"]
-    cut_off_s = run.takes_s * (1 if run.target in ["frr", "bird"] else PATIENCE)
+    cut_off_s = run.takes_s if run.target in ["frr", "bird"] else 2 * run.takes_s + 150
     return [
         *["timeout", "--foreground", "--kill-after=10", str(cut_off_s)],
         *["env", f"STRATUS_BIN={program}", f"TMPDIR={folder}", *pinning],
