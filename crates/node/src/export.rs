@@ -63,9 +63,7 @@ impl Exports {
     pub(crate) fn trim(&mut self, slots: &Slots, table: &mut Table, now: Instant) {
         if self.next_trim.is_none_or(|at| at <= now) {
             self.next_trim = Some(now + TRIM_INTERVAL);
-            let established = slots.sessions().filter(|s| s.phase.established().is_some());
-            self.exporter
-                .trim(established.map(|session| &session.cursor));
+            self.exporter.trim(served(slots));
             table.keep_history_for(slots.cursors().filter_map(Cursor::oldest_needed));
         }
     }
@@ -113,6 +111,7 @@ impl Exports {
             self.next_pass = Some(now + SPACING_PER_SESSION * count as u32);
             self.storm.note_pass(now);
         }
+        self.exporter.shed(served(slots));
         more |= self.exporter.work(table);
         self.between_passes = !(full || more);
         self.level_at = (self.between_passes && !waiting).then(|| table.changed());
@@ -121,6 +120,12 @@ impl Exports {
             false => waiting.then(|| held_until.unwrap_or(now + RETRY)),
         }
     }
+}
+
+/// The cursors of the sessions that this node serves.
+fn served(slots: &Slots) -> impl Iterator<Item = &Cursor> {
+    let established = slots.sessions().filter(|s| s.phase.established().is_some());
+    established.map(|session| &session.cursor)
 }
 
 impl Export<'_> {

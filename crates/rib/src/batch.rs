@@ -82,7 +82,13 @@ impl BatchWriter {
     /// Returns the batch, and starts the next.
     pub fn take(&mut self) -> Bytes {
         self.changes.sort_by_key(|change| change.shard);
-        let mut out = Vec::with_capacity(self.size());
+        // The log keeps a batch for long, with whatever room it has to spare.
+        let sections = self.changes.chunk_by(|a, b| a.shard == b.shard).count();
+        let change_bytes = |change: &Change| 6 + usize::from(change.prefix.len().div_ceil(8));
+        let changes: usize = self.changes.iter().map(change_bytes).sum();
+        let len = 4 + self.decisions.len() + 6 * sections + changes;
+        // A prefix is written whole, and then cut to its length.
+        let mut out = Vec::with_capacity(len + size_of::<u128>());
         out.extend_from_slice(&(self.listed.len() as u32).to_be_bytes());
         out.append(&mut self.decisions);
         for section in self.changes.chunk_by(|a, b| a.shard == b.shard) {

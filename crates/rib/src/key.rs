@@ -59,22 +59,27 @@ pub(crate) fn spread(number: u64) -> u64 {
     number.wrapping_mul(0x9e37_79b9_7f4a_7c15)
 }
 
-/// A prefix of at most 56 bits. The low byte holds its family and length.
+/// An IPv4 prefix of at most 31 bits: those bits, a one, and zeros.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
+struct Narrow(u32);
+
+impl Narrow {
+    #[inline]
+    fn prefix(self) -> Prefix {
+        let len = 31 - self.0.trailing_zeros() as u8;
+        Prefix::from_bits(Family::Ipv4, u128::from(self.0) << 96, len).expect("it is short enough")
+    }
+}
+
+/// A prefix of at most 56 bits. The low byte holds its family and length.
+///
+/// It is packed, so that a four-byte value beside it needs no padding.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+#[repr(C, packed(4))]
 struct Short(u64);
 
 impl Short {
     const IPV6: u64 = 0x80;
-
-    #[inline]
-    fn new(prefix: Prefix) -> Option<Short> {
-        let family = match prefix.family() {
-            Family::Ipv4 => 0,
-            Family::Ipv6 => Short::IPV6,
-        };
-        let bits = (prefix.bits() >> 64) as u64;
-        (prefix.len() <= 56).then_some(Short(bits | family | u64::from(prefix.len())))
-    }
 
     #[inline]
     fn prefix(self) -> Prefix {
@@ -87,10 +92,31 @@ impl Short {
     }
 }
 
-/// A hash map whose keys take eight bytes for nearly every prefix in use, where a [`Prefix`] takes
-/// 24. Its order differs from node to node.
+/// A prefix in the least room that it fits.
+enum Key {
+    Narrow(Narrow),
+    Short(Short),
+    Long,
+}
+
+impl Key {
+    #[inline]
+    fn of(prefix: Prefix) -> Key {
+        let (bits, len) = ((prefix.bits() >> 64) as u64, prefix.len());
+        match prefix.family() {
+            Family::Ipv4 if len < 32 => Key::Narrow(Narrow((bits >> 32) as u32 | 1 << (31 - len))),
+            Family::Ipv4 => Key::Short(Short(bits | u64::from(len))),
+            Family::Ipv6 if len <= 56 => Key::Short(Short(bits | Short::IPV6 | u64::from(len))),
+            Family::Ipv6 => Key::Long,
+        }
+    }
+}
+
+/// A hash map whose keys take four or eight bytes for nearly every prefix in use, where a [`Prefix`]
+/// takes 24. Its order differs from node to node.
 #[derive(Clone)]
 pub struct PrefixMap<V> {
+    narrow: HashMap<Narrow, V, SecretHash>,
     short: HashMap<Short, V, SecretHash>,
     long: HashMap<Prefix, V, SecretHash>,
 }
@@ -98,6 +124,7 @@ pub struct PrefixMap<V> {
 impl<V> Default for PrefixMap<V> {
     fn default() -> Self {
         PrefixMap {
+            narrow: HashMap::default(),
             short: HashMap::default(),
             long: HashMap::default(),
         }
@@ -107,7 +134,7 @@ impl<V> Default for PrefixMap<V> {
 impl<V> PrefixMap<V> {
     /// How many prefixes it holds.
     pub fn len(&self) -> usize {
-        self.short.len() + self.long.len()
+        self.narrow.len() + self.short.len() + self.long.len()
     }
 
     /// Whether it holds none.
@@ -118,56 +145,65 @@ impl<V> PrefixMap<V> {
     /// The value of a prefix.
     #[inline]
     pub fn get(&self, prefix: Prefix) -> Option<&V> {
-        match Short::new(prefix) {
-            Some(short) => self.short.get(&short),
-            None => self.long.get(&prefix),
+        match Key::of(prefix) {
+            Key::Narrow(narrow) => self.narrow.get(&narrow),
+            Key::Short(short) => self.short.get(&short),
+            Key::Long => self.long.get(&prefix),
         }
     }
 
     /// The value of a prefix, to change.
     #[inline]
     pub fn get_mut(&mut self, prefix: Prefix) -> Option<&mut V> {
-        match Short::new(prefix) {
-            Some(short) => self.short.get_mut(&short),
-            None => self.long.get_mut(&prefix),
+        match Key::of(prefix) {
+            Key::Narrow(narrow) => self.narrow.get_mut(&narrow),
+            Key::Short(short) => self.short.get_mut(&short),
+            Key::Long => self.long.get_mut(&prefix),
         }
     }
 
     /// The value of a prefix, which is made if there is none.
     #[inline]
     pub fn get_or_insert_with(&mut self, prefix: Prefix, make: impl FnOnce() -> V) -> &mut V {
-        match Short::new(prefix) {
-            Some(short) => self.short.entry(short).or_insert_with(make),
-            None => self.long.entry(prefix).or_insert_with(make),
+        match Key::of(prefix) {
+            Key::Narrow(narrow) => self.narrow.entry(narrow).or_insert_with(make),
+            Key::Short(short) => self.short.entry(short).or_insert_with(make),
+            Key::Long => self.long.entry(prefix).or_insert_with(make),
         }
     }
 
     /// Sets the value of a prefix, and returns the one that it had.
     #[inline]
     pub fn insert(&mut self, prefix: Prefix, value: V) -> Option<V> {
-        match Short::new(prefix) {
-            Some(short) => self.short.insert(short, value),
-            None => self.long.insert(prefix, value),
+        match Key::of(prefix) {
+            Key::Narrow(narrow) => self.narrow.insert(narrow, value),
+            Key::Short(short) => self.short.insert(short, value),
+            Key::Long => self.long.insert(prefix, value),
         }
     }
 
     /// Takes a prefix out, and returns its value.
     #[inline]
     pub fn remove(&mut self, prefix: Prefix) -> Option<V> {
-        match Short::new(prefix) {
-            Some(short) => self.short.remove(&short),
-            None => self.long.remove(&prefix),
+        match Key::of(prefix) {
+            Key::Narrow(narrow) => self.narrow.remove(&narrow),
+            Key::Short(short) => self.short.remove(&short),
+            Key::Long => self.long.remove(&prefix),
         }
     }
 
     /// Every prefix with its value.
     pub fn iter(&self) -> impl Iterator<Item = (Prefix, &V)> {
         let short = self.short.iter().map(|(key, value)| (key.prefix(), value));
-        short.chain(self.long.iter().map(|(&prefix, value)| (prefix, value)))
+        let narrow = self.narrow.iter().map(|(key, value)| (key.prefix(), value));
+        narrow
+            .chain(short)
+            .chain(self.long.iter().map(|(&prefix, value)| (prefix, value)))
     }
 
     /// Keeps only the prefixes for which `keep` says so.
     pub fn retain(&mut self, mut keep: impl FnMut(Prefix, &mut V) -> bool) {
+        self.narrow.retain(|key, value| keep(key.prefix(), value));
         self.short.retain(|key, value| keep(key.prefix(), value));
         self.long.retain(|&prefix, value| keep(prefix, value));
     }
@@ -182,7 +218,12 @@ mod tests {
         let texts = [
             "0.0.0.0/0",
             "::/0",
+            "0.0.0.0/1",
+            "128.0.0.0/1",
+            "32.1.13.184/30",
+            "32.1.13.184/31",
             "32.1.13.184/32",
+            "32.1.13.185/32",
             "2001:db8::/32",
             "2001:db8:0:ff00::/56",
             "2001:db8:0:ff00::/57",

@@ -7,6 +7,7 @@ mod cli;
 mod disk;
 mod filter;
 mod handle;
+mod heap;
 mod init;
 mod links;
 mod logs;

@@ -8,6 +8,7 @@
 //! | admin | the admin lane |
 //! | switchboard | makes connections for the lanes |
 //! | disk | saves the configuration |
+//! | heap | gives freed memory back |
 //! | logs | writes to standard error |
 //! | main | the HTTP API and signals |
 
@@ -29,6 +30,7 @@ use crate::{
     disk::DataDir,
     filter::Reader,
     handle::Handle,
+    heap,
     links::{Directory, Switchboard, Tls},
     logs,
     packets::PacketSocket,
@@ -43,6 +45,7 @@ const DRAIN_POLL: Duration = Duration::from_millis(20);
 pub(crate) fn run(file: &Path, name: &str, data_dir: &Path) -> anyhow::Result<()> {
     exit_on_panic();
     logs::start()?;
+    heap::start()?;
     rib::set_hash_secret(rand::random());
     let config = Config::load(file)?;
     let node = config.nodes.iter().find(|node| node.name == name);

@@ -7,8 +7,8 @@ use raft::{GetEntriesContext, RaftState, Storage, StorageError};
 
 use super::Position;
 
-/// Several times what the leader lets a node in service fall behind, so none needs a snapshot.
-const BUDGET_BYTES: u64 = 32 << 20;
+/// Three times what the leader lets a node in service fall behind, so none needs a snapshot.
+const BUDGET_BYTES: u64 = 12 << 20;
 /// What an entry costs apart from its contents.
 const ENTRY_BYTES: u64 = 256;
 
@@ -55,6 +55,10 @@ impl Store {
                 index: entry.index,
             };
             self.base_total = total;
+        }
+        // A burst replaces very many small entries with a few big ones.
+        if self.entries.len() < self.entries.capacity() / 4 {
+            self.entries.shrink_to(2 * self.entries.len());
         }
     }
 

@@ -20,6 +20,9 @@ use crate::mesh::{self, Mesh};
 /// Up to this size, a piece costs less to send than to name and later forget.
 const INLINE_BYTES: u32 = 64;
 
+/// Unused chunks are looked for at every tick, and whenever so much more has crossed a link.
+const SWEEP_BYTES: usize = 512 << 10;
+
 /// What an owner tells a copy of one slot. `B` is a batch, in whichever form.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Order<B = Batch> {
@@ -99,7 +102,21 @@ struct Chunks {
     /// By address. The weak pointer keeps the address from being used again.
     sent: HashMap<usize, (u64, WeakChunk), FixedState>,
     names_used: u64,
+    unswept_bytes: usize,
     received: HashMap<u64, Chunk, FixedState>,
+}
+
+impl Chunks {
+    fn forget_unused(&mut self, to: NodeId, mesh: &mut Mesh) {
+        self.unswept_bytes = 0;
+        let unused = self.sent.extract_if(|_, (_, chunk)| !chunk.is_alive());
+        let mut names: Vec<u64> = unused.map(|(_, (name, _))| name).collect();
+        if !names.is_empty() {
+            // Addresses differ from run to run, and a simulated run must repeat exactly.
+            names.sort_unstable();
+            mesh.send(to, &Message::Forget(names));
+        }
+    }
 }
 
 pub(crate) struct Links {
@@ -144,8 +161,12 @@ impl Links {
             return Piece::Inline(slice.bytes());
         }
         let chunks = self.chunks.entry(to).or_default();
+        if chunks.unswept_bytes >= SWEEP_BYTES {
+            chunks.forget_unused(to, &mut self.mesh);
+        }
         let (name, _) = chunks.sent.entry(chunk.address()).or_insert_with(|| {
             chunks.names_used += 1;
+            chunks.unswept_bytes += chunk.bytes().len();
             let message = Message::Chunk(chunks.names_used, chunk.bytes().clone());
             self.mesh.send(to, &message);
             (chunks.names_used, chunk.downgrade())
@@ -160,13 +181,7 @@ impl Links {
     /// Tells the other ends which chunks will not be named again.
     pub(crate) fn forget_unused_chunks(&mut self) {
         for (&node, chunks) in &mut self.chunks {
-            let unused = chunks.sent.extract_if(|_, (_, chunk)| !chunk.is_alive());
-            let mut names: Vec<u64> = unused.map(|(_, (name, _))| name).collect();
-            if !names.is_empty() {
-                // Addresses differ from run to run, and a simulated run must repeat exactly.
-                names.sort_unstable();
-                self.mesh.send(node, &Message::Forget(names));
-            }
+            chunks.forget_unused(node, &mut self.mesh);
         }
     }
 

@@ -107,6 +107,8 @@ impl Session {
         }
         // A cursor that moved without any bytes can wait for the next tick to be recorded.
         if !pieces.is_empty() {
+            // A fast peer takes megabytes between two ticks.
+            self.note_acked(BACKLOG_BYTES / 2);
             self.write(pieces, now);
         }
         appetite

@@ -145,13 +145,19 @@ impl Session {
         if acked > before || acked == self.replica.written {
             self.timers.drained = now;
         }
-        if acked > self.noted.acked + UNNOTED_BYTES {
+        self.note_acked(UNNOTED_BYTES);
+        if self.cursor != self.noted.cursor && !self.phase.is_closing() {
+            self.write(Vec::new(), now);
+        }
+    }
+
+    /// Lets the copies free what the peer has acknowledged, if that is more than `least_bytes`.
+    pub(super) fn note_acked(&mut self, least_bytes: u64) {
+        let acked = self.tcp.acked();
+        if acked > self.noted.acked + least_bytes {
             self.noted.acked = acked;
             // A successor needs one old byte: resending it always draws the peer's position.
             self.propose(Record::Acked(acked - 1));
-        }
-        if self.cursor != self.noted.cursor && !self.phase.is_closing() {
-            self.write(Vec::new(), now);
         }
     }
 

@@ -14,7 +14,7 @@ use super::{
 };
 use crate::{
     Index, Table,
-    limits::{CHUNK_BUDGET_BYTES, IDLE_TRIMS, PLAN_BUDGET_BYTES},
+    limits::{CHUNK_BUDGET_BYTES, IDLE_TRIMS, PLAN_BUDGET_BYTES, SHED_BYTES},
 };
 
 /// Counts uses of the cache, which has no clock.
@@ -38,6 +38,8 @@ pub(super) struct Cache {
     passes: BTreeMap<Pass, Begun>,
     plans: BTreeMap<Span, Used<Plan>>,
     chunk_bytes: usize,
+    /// What has been added since cursors were last looked at.
+    unshed_bytes: usize,
     now: Moment,
     /// The moments of the latest trims, oldest first.
     trims: VecDeque<Moment>,
@@ -100,6 +102,7 @@ impl Cache {
             self.drop_oldest_parcels();
         }
         self.chunk_bytes += value.bytes();
+        self.unshed_bytes += value.bytes();
         let Begun { parcels, at, .. } = self.begin(pass, table);
         if parcels.is_empty() {
             parcels.reserve_exact(1);
@@ -184,6 +187,18 @@ impl Cache {
             .then(|| self.trims.pop_front())
             .flatten()
             .unwrap_or(0);
+        self.keep_for(cursors.iter().copied(), idle);
+    }
+
+    pub(super) fn shed<'a>(&mut self, cursors: impl Iterator<Item = &'a Cursor>) {
+        if self.unshed_bytes >= SHED_BYTES {
+            self.keep_for(cursors, 0);
+        }
+    }
+
+    /// Keeps only what some cursor can reach, and has been used since `idle`.
+    fn keep_for<'a>(&mut self, cursors: impl Iterator<Item = &'a Cursor>, idle: Moment) {
+        self.unshed_bytes = 0;
         // Where cursors stand or will come to stand between passes, and where they are inside one.
         let mut stops = BTreeSet::new();
         let mut inside = BTreeMap::new();

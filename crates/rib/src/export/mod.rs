@@ -330,6 +330,12 @@ impl Exporter {
         });
     }
 
+    /// Drops the chunks that all cursors have passed, if many have been made. Call it after every
+    /// round of pulls: between two trims, sessions can get through a whole table.
+    pub fn shed<'a>(&mut self, cursors: impl Iterator<Item = &'a Cursor>) {
+        self.cache.shed(cursors);
+    }
+
     /// Its counters and sizes.
     pub fn stats(&self) -> ExportStats {
         ExportStats {

@@ -187,7 +187,7 @@ impl Plan {
         self.shards_done == SHARDS
     }
 
-    /// About how much memory it takes when ready. Buckets grow by doubling.
+    /// About how much memory it takes when ready, with the room that buckets have to spare.
     pub(super) fn bytes(&self) -> usize {
         self.size * size_of::<Item>() * 3 / 2 + BUCKETS * size_of::<Vec<Item>>()
     }
@@ -230,7 +230,13 @@ impl Plan {
             if entry.index > self.span.to && !is_old_to_some() {
                 self.left_out = self.left_out.max(entry.index);
             } else {
-                self.buckets[usize::from(entry.rank >> (u16::BITS - BUCKETS.ilog2()))].push(item);
+                let bucket =
+                    &mut self.buckets[usize::from(entry.rank >> (u16::BITS - BUCKETS.ilog2()))];
+                if bucket.len() == bucket.capacity() {
+                    // Doubling would leave up to half of a big plan unused.
+                    bucket.reserve_exact((bucket.len() / 4).max(1 + self.size / BUCKETS / 4));
+                }
+                bucket.push(item);
             }
         };
         if self.unread.is_none() {
