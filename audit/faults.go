@@ -14,7 +14,7 @@ func runTrial(p part, seed int64) bool {
 		say("FAILED %v", err)
 		return false
 	}
-	t := &trial{nodes: p.nodes, seed: seed, capture: wire, views: map[*session]*view{}}
+	t := &trial{nodes: p.nodes, seed: seed, pace: 1, capture: wire, views: map[*session]*view{}}
 	for source, sp := range sourceSpeakers {
 		t.addRouter(sp, source)
 	}
@@ -205,7 +205,7 @@ func (t *trial) report() bool {
 		inputs += len(list)
 	}
 	say("%d peers had %d sessions; %d UPDATEs in, %d advertisements out; %d segments, %d of them resent",
-		len(t.witnesses), sessions, inputs, j.advertisements, t.packets.seen, t.packets.resent)
+		len(t.witnesses), sessions, inputs, j.advertisements.Load(), t.packets.seen, t.packets.resent)
 	failures := slices.Concat(t.examples, j.examples)
 	// The forgeries need a clean record that has every kind of span.
 	if len(failures) == 0 && t.noMajority != nil {

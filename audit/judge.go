@@ -13,6 +13,7 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -76,9 +77,9 @@ type judge struct {
 	stories []story
 	due     [][]*route // for each moment of convergence, and each block
 
-	mu             sync.Mutex
 	highest        []map[*input]floor // for each prefix: the highest floor under each advertisement
-	advertisements int
+	highestMu      [prefixes]sync.Mutex
+	advertisements atomic.Int64
 	evidence       string
 	firstFailure   sync.Once
 }
@@ -339,9 +340,9 @@ func earliestWithdrawal(inputs []*input) moment {
 }
 
 func (j *judge) remember(prefix int, in *input, f floor) {
-	j.mu.Lock()
-	defer j.mu.Unlock()
-	j.advertisements++
+	j.highestMu[prefix].Lock()
+	defer j.highestMu[prefix].Unlock()
+	j.advertisements.Add(1)
 	if j.highest[prefix] == nil {
 		j.highest[prefix] = map[*input]floor{}
 	}

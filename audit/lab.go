@@ -35,10 +35,7 @@ func fault(kind string, targets ...any) (nodes []int) {
 		arguments = append(arguments, fmt.Sprint(target))
 	}
 	out, err := lab(arguments...)
-	if err != nil {
-		say("FAILED %v", err)
-		os.Exit(1)
-	}
+	must(err)
 	say("%s %v", strings.TrimSpace(out), targets)
 	for _, word := range strings.Fields(strings.ReplaceAll(out, ",", " ")) {
 		if node, err := strconv.Atoi(word); err == nil {
@@ -50,28 +47,42 @@ func fault(kind string, targets ...any) (nodes []int) {
 
 func ownerOf(sp speaker) string { return "owner-of:" + sp.address.String() }
 
+// showCluster says whether the node calls the cluster settled, and how many nodes it has that are not up.
+func showCluster(node int) (settled bool, missing int) {
+	var answer struct {
+		Cluster struct {
+			Settled bool
+			Nodes   []struct{ State string }
+		}
+	}
+	out, err := stratus(node, "--json", "show", "cluster")
+	if err != nil || json.Unmarshal([]byte(out), &answer) != nil {
+		return false, 0
+	}
+	for _, n := range answer.Cluster.Nodes {
+		if n.State != "up" {
+			missing++
+		}
+	}
+	return answer.Cluster.Settled, missing
+}
+
 // whole waits until the node says that all are up and every session has its copies.
 func whole(node int) bool {
 	time.Sleep(500 * time.Millisecond)
 	return await(60*time.Second, func() bool {
 		time.Sleep(150 * time.Millisecond)
-		var answer struct {
-			Cluster struct {
-				Settled bool
-				Nodes   []struct{ State string }
-			}
-		}
-		out, err := stratus(node, "--json", "show", "cluster")
-		if err != nil || json.Unmarshal([]byte(out), &answer) != nil {
-			return false
-		}
-		for _, n := range answer.Cluster.Nodes {
-			if n.State != "up" {
-				return false
-			}
-		}
-		return answer.Cluster.Settled
+		settled, missing := showCluster(node)
+		return settled && missing == 0
 	})
+}
+
+// must ends the run if a step that only prepares a check has failed.
+func must(err error) {
+	if err != nil {
+		say("FAILED %v", err)
+		os.Exit(1)
+	}
 }
 
 func leader() (node int) {

@@ -1,7 +1,7 @@
 // The audit checks Stratus's promises from outside: it shares nothing with Stratus or with
 // the lab's checker, and knows only the RFCs, the documents and the commands.
 //
-//	audit/run                      every part, each in a lab of its own: about six minutes
+//	audit/run                      every part, each in a lab of its own: about ten minutes
 //	audit/run -seed 2 five storm   some parts, with another table, churn and storm
 //	audit/run "odd: hold time"     the probes whose names begin so
 package main
@@ -40,6 +40,9 @@ var parts = []part{
 	{"storm", 5, nil, []func(*trial){(*trial).dieWhileTablesComeIn, (*trial).tormentOneNode, (*trial).tormentAll, (*trial).peel}},
 	{"half-dead", 3, nil, []func(*trial){(*trial).dieWhileTablesComeIn, (*trial).halfDie}},
 	{"routed", 6, []string{"--racks", "3"}, []func(*trial){(*trial).dieWhileTablesComeIn, (*trial).tormentOneNode, (*trial).peel}},
+	{"door", 8, nil, []func(*trial){(*trial).crowdIn, (*trial).failAtTheDoor, (*trial).peel}},
+	{"settled", 7, nil, []func(*trial){(*trial).dieWhileTablesComeIn, (*trial).trustSettled, (*trial).peel}},
+	{"rivals", 5, nil, []func(*trial){(*trial).dieWhileTablesComeIn, (*trial).raiseThePast, (*trial).peel}},
 }
 
 func partNamed(name string) part {

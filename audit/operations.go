@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -16,6 +17,9 @@ import (
 var operations = []probeCase{
 	{"ops: a policy applies at once, and is rolled back though its node dies", policyAndRollback},
 	{"ops: a refused change leaves everything as it was", refusedChange},
+	{"ops: no change overwrites one that its author has not seen", unseenChange},
+	{"ops: export policies that differ a little", similarPolicies},
+	{"ops: events outlive their node", eventsOutlive},
 	{"ops: clients and non-clients", nonClients},
 	{"ops: export to eBGP", exportOutside},
 	{"ops: a session over IPv6 moves too", overIPv6},
@@ -82,6 +86,76 @@ func refusedChange(p *probe) {
 	_, err = stratus(0, "config", "apply", p.draft("[igp]\ndefault_cost = 1"), "--if-version", "999")
 	p.check(err != nil, "--if-version is ignored")
 	p.check(p.stratus(2, "config", "show") == before, "the configuration changed")
+}
+
+func unseenChange(p *probe) {
+	mine, theirs := p.draft("[igp]\ndefault_cost = 41"), filepath.Join(os.Getenv(filesVariable), "theirs.toml")
+	p.need(os.Rename(mine, theirs))
+	p.draft("[igp]\ndefault_cost = 42")
+	p.stratus(0, "config", "diff", mine)
+	p.stratus(1, "config", "diff", theirs)
+	p.stratus(1, "config", "apply", theirs)
+	_, err := stratus(0, "config", "apply", mine)
+	p.check(err != nil && strings.Contains(p.stratus(0, "config", "show"), "default_cost = 41"), "it was overwritten")
+	p.stratus(0, "config", "diff", mine)
+	p.stratus(0, "config", "apply", mine)
+}
+
+// Each client refuses one community of its own, so all are due nearly the same bytes.
+func similarPolicies(p *probe) {
+	const kinds = 12
+	speakers, text := make([]speaker, kinds), ""
+	for n := range speakers {
+		speakers[n] = newClient()
+		text += fmt.Sprintf("[[peer]]\naddress = %[1]q\ngroup = 'g%[2]d'\n"+
+			"[group.g%[2]d]\nrole = 'client'\npassive = true\nexport = 'p%[2]d'\n[policy.p%[2]d]\ndefault = 'accept'\n"+
+			"term = [{ match = { community = ['7:%[2]d'] }, then = { action = 'reject' } }]\n", speakers[n].address, n)
+	}
+	p.stratus(0, "config", "apply", "--force", p.draft(text))
+	time.Sleep(200 * time.Millisecond)
+	from, all := p.connect(newClient()), make([]netip.Prefix, 3000)
+	for i := range all {
+		all[i] = newPrefix()
+	}
+	kindIn := func(round, i int) int { return (i/7 + round*i) % (kinds + 3) }
+	attrsIn := func(round, i int) attributes {
+		return from.plain(all[i]).with(transitive, attrCommunities, u32(uint32(7<<16|kindIn(round, i))))
+	}
+	var takers []*session
+	for round := range 3 {
+		for i, prefix := range all {
+			from.send(announcement(attrsIn(round, i), prefix))
+		}
+		for _, sp := range speakers[round*kinds/3:][:kinds/3] {
+			takers = append(takers, p.connect(sp))
+		}
+		p.killOwner(takers[round])
+		for n, s := range takers {
+			isRight := func() bool {
+				table, _ := p.table(s)
+				for i, prefix := range all {
+					if refused := kindIn(round, i) == n; refused && table[prefix] != nil ||
+						!refused && !table[prefix].equal(reflect(from.speaker, attrsIn(round, i))) {
+						return false
+					}
+				}
+				return true
+			}
+			p.check(await(patience, isRight), "%v has a wrong table in round %d", s.address, round)
+		}
+	}
+	p.alive(takers...)
+}
+
+func eventsOutlive(p *probe) {
+	s := p.connect(newClient())
+	time.Sleep(time.Second)
+	dead := fault("kill", ownerOf(s.speaker))[0]
+	time.Sleep(time.Second)
+	established := regexp.MustCompile(regexp.QuoteMeta(s.address.String()) + ` .*established`)
+	p.check(established.MatchString(p.stratus((dead+1)%3, "events")), "the start of the session is forgotten")
+	fault("restart", dead)
+	p.check(whole(dead), "the cluster does not settle")
 }
 
 func nonClients(p *probe) {

@@ -25,6 +25,7 @@ const hotBlocks = 45
 type trial struct {
 	nodes   int
 	seed    int64
+	pace    float64   // how many times the usual churn
 	routers []*router // the sources come first
 	views   map[*session]*view
 	capture *capture
@@ -85,7 +86,7 @@ func (t *trial) startChurn() {
 	t.churning.Store(true)
 	t.churners.Add(len(updatesPerSecond) + 1)
 	for source, rate := range updatesPerSecond {
-		go t.churn(t.routers[source], rate)
+		go t.churn(t.routers[source], rate*t.pace)
 	}
 	go t.relay(t.routers[sources-2], t.routers[sources-1])
 }

@@ -29,9 +29,11 @@ pub(super) fn weight_bytes(attrs: &[u8]) -> usize {
 }
 
 impl Part {
-    fn is_crowded_at(&self, Nlri { prefix, path_id }: Nlri) -> bool {
+    fn is_crowded_at(&self, Nlri { prefix, .. }: Nlri) -> bool {
         let [first, last] = [1, u32::MAX].map(|path_id| Nlri { prefix, path_id });
-        path_id != 0 && self.numbered.range(first..=last).count() > MOST_PATH_IDS
+        let plain = || usize::from(self.plain.get(prefix).is_some());
+        self.numbered.len() >= MOST_PATH_IDS
+            && self.numbered.range(first..=last).count() + plain() > MOST_PATH_IDS
     }
 }
 
@@ -83,6 +85,21 @@ mod tests {
         let mut routes = AdjIn::default();
         let last = (0..10_000).find(|&n| announce_huge(&mut routes, route(0, n), n));
         assert_eq!(last, Some(most_shard_bytes(10_000) as u128 / 60_032));
+    }
+
+    #[test]
+    fn path_id_zero_counts_like_any_other() {
+        for place_of_zero in [0, MOST_PATH_IDS] {
+            let mut ids = Vec::from_iter(0..=MOST_PATH_IDS as u32);
+            ids.rotate_right(place_of_zero);
+            let (mut routes, prefix) = (AdjIn::default(), route(0, 0).prefix);
+            let last = ids.into_iter().position(|path_id| {
+                let nlri = [Nlri { prefix, path_id }];
+                routes.announce(&[0], &nlri, |_, _| {});
+                routes.is_past_limits(10_000, &nlri)
+            });
+            assert_eq!(last, Some(MOST_PATH_IDS));
+        }
     }
 
     #[test]
