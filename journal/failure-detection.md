@@ -71,11 +71,12 @@ a fault that had just been repaired, and two deaths after that were really three
 1000004917). We first made the simulator wait 300 ms, which helped no operator.
 
 Now each heartbeat says whether the leader trusts all the nodes of its map, and without that word, or once the
-next is overdue, no node says `settled`. The leader doubts a node that has left one heartbeat unanswered, or at
+next is overdue, no node says `settled`. The leader doubts a node that has left one heartbeat unanswered or misses a greeting, or at
 the first weak evidence, and then sends a heartbeat at once. We first allowed 120 ms of silence, but a cut of
 52 ms still cost a tenure long after its repair: TCP had yet to repeat what was lost. For the same reason doubt
 is not stretched by jitter, as patience is (seed 496), so a starved cluster says `settled` only now and then. The simulator
-now fails any run in which a node is taken out between `settled` and the next fault. Weak evidence must last 80 ms, where 20 did
+now fails any run in which a node is taken out between `settled` and the next fault, unless a link was still
+held up then and nothing on it was 60 ms late yet. Weak evidence must last 80 ms, where 20 did
 before, so that the report which condemns a node was made after everybody had heard of the doubt.
 
 ## Half-dead nodes

@@ -194,7 +194,7 @@ impl Member {
             self.greet(nodes);
         }
         // Never sleeping long is also how a member notices that it was not scheduled.
-        let latest = now + pace.rest() + BEAT * 2;
+        let latest = self.next_hello.min(now + pace.rest() + BEAT * 2);
         self.local
             .clock
             .sleep_until(wake.map_or(latest, |wake| wake.min(latest)))

@@ -108,6 +108,8 @@ pub(crate) struct Ack {
     pub(crate) oldest_cursor: Option<Index>,
     /// Nodes whose hellos do not arrive.
     pub(crate) unheard: Vec<NodeId>,
+    /// Some node's hello is late, though not yet enough to complain of.
+    pub(crate) misses_a_hello: bool,
     pub(crate) waiting_for: Vec<NodeId>,
 }
 

@@ -250,12 +250,12 @@ impl Judge {
     }
 }
 
-/// Whether every node in service has answered the last heartbeat but one.
+/// Whether every node in service has answered the last heartbeat but one, and hears the others.
 fn all_answer(view: &View) -> bool {
     let local = view.local;
     view.state.map.in_service().all(|node| {
         view.followers.get(node).is_some_and(|follower| {
-            follower.ack.is_some()
+            follower.ack.as_ref().is_some_and(|ack| !ack.misses_a_hello)
                 && local.now().since(follower.heard) < UNEASE
                 && !local.neighbours.is_cut_off(node, follower.incarnation)
         })

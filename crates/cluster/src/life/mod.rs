@@ -243,6 +243,7 @@ impl Life {
         status.ready = tenure.is_some() && tenure == self.ready_in && self.lease > Some(now);
         status.settled = status.has_majority
             && (self.trusted).is_some_and(|(version, until)| version == map.version && now < until)
+            && !self.misses_a_hello(local)
             && !state.roster.is_joint()
             && map.nodes.len() == map.settings.seats.len()
             && !map.nodes.iter().any(|(&id, node)| {
@@ -313,8 +314,16 @@ impl Life {
                     node != local.node && local.neighbours.is_overdue(node, patience, now)
                 })
                 .collect(),
+            misses_a_hello: self.misses_a_hello(local),
             waiting_for: progress.waiting_for.clone(),
         }
+    }
+
+    fn misses_a_hello(&self, local: &Local) -> bool {
+        let mut serving = self.state.iter().flat_map(|state| state.map.in_service());
+        serving.any(|node| {
+            node != local.node && local.neighbours.is_overdue(node, UNEASE, local.now())
+        })
     }
 
     /// A lease counts only once the worker has been given the map in which its tenure began.

@@ -16,6 +16,7 @@ use crate::time::{Dice, Time, micros, millis, seconds};
 
 const LANES: [Lane; 4] = [Lane::Heartbeat, Lane::Log, Lane::Journal, Lane::Feed];
 const SILENCE: Duration = seconds(2);
+const MISSED_AFTER: Duration = millis(60);
 
 /// How often [`Links::tend`] is to be called.
 pub(crate) const TEND_INTERVAL: Duration = millis(50);
@@ -129,6 +130,14 @@ impl Links {
 
     pub(crate) fn heal(&mut self) {
         self.cuts.clear();
+    }
+
+    /// Whether heartbeats are still held up somewhere, and none is yet late enough to be missed.
+    pub(crate) fn hides_a_fault(&self, now: Time) -> bool {
+        self.pipes.iter().any(|(way, pipe)| {
+            let is_missed = (pipe.queue.front()).is_some_and(|&(at, _)| at + MISSED_AFTER < now);
+            way.lane == Lane::Heartbeat && pipe.held_since.is_some() && !is_missed
+        })
     }
 
     /// Ends a connection. Some of what is on its way still arrives, and then the far end is told.

@@ -193,7 +193,6 @@ impl Script {
                 .restart(source, &[], seconds(900)..seconds(901))?;
             self.wait(millis(1)..seconds(30))?;
             if self.world.plan.nodes >= 3 {
-                self.world.checks.health.settled = false;
                 self.death()?;
             }
             self.wait_until(|world| world.has_expired(source))?;
@@ -263,7 +262,7 @@ impl Script {
             self.world.checks.sessions.may_be_lost = false;
         }
         info!("converged");
-        self.world.checks.health.settled = true;
+        self.world.checks.health.settled = !self.world.links.hides_a_fault(self.world.now);
         let (revision, confirmed) = (revision_in_force(&self.world), self.confirmed);
         require!(
             revision >= confirmed,
