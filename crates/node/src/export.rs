@@ -1,8 +1,4 @@
-//! When sessions may pull from the decision table.
-//!
-//! A pass costs one packet for every session, however few changes it carries. Passes are therefore
-//! spaced out, by more the more sessions there are. The first change after a quiet moment never
-//! waits.
+//! Gives sessions their turns at the decision table. `spacing` and `storm` say when a pass may begin.
 
 use std::net::IpAddr;
 use std::rc::Rc;
@@ -12,12 +8,10 @@ use bgp::Dialect;
 use config::{Config, Group};
 use rib::{Cursor, Exporter, Pulled, Slice, Table, Treatment};
 
-use crate::session::Appetite;
+use crate::session::{Appetite, Session};
 use crate::slot::Slots;
+use crate::spacing::Spacing;
 use crate::storm::Storm;
-
-/// The least time between two passes, for each session that they go to.
-const SPACING_PER_SESSION: Duration = Duration::from_micros(80);
 
 /// How soon a session that waits for a pass asks again.
 const RETRY: Duration = Duration::from_micros(500);
@@ -29,7 +23,7 @@ pub(crate) struct Exports {
     pub(crate) exporter: Exporter,
     /// By group name and dialect, under the current configuration.
     treatments: Vec<(String, Dialect, Rc<Treatment>)>,
-    next_pass: Option<Instant>,
+    spacing: Spacing,
     storm: Storm,
     /// The last turn left no session inside a pass, so the next turn can wait for the next pass.
     between_passes: bool,
@@ -76,7 +70,7 @@ impl Exports {
         config: &Config,
         now: Instant,
     ) -> Option<Instant> {
-        let spaced_until = self.next_pass.filter(|&at| at > now);
+        let spaced_until = self.spacing.hold(|| are_most_committing(slots), now);
         let held_until = spaced_until.max(self.storm.hold(table.changes(), now));
         // Most steps end here, and touch no session.
         if self.level_at == Some(table.changed()) {
@@ -108,7 +102,7 @@ impl Exports {
             }
         }
         if export.began {
-            self.next_pass = Some(now + SPACING_PER_SESSION * count as u32);
+            self.spacing.note_pass(count, now);
             self.storm.note_pass(now);
         }
         self.exporter.shed(served(slots));
@@ -159,4 +153,10 @@ impl Export<'_> {
         self.began |= may_begin && out.len() > had;
         pulled
     }
+}
+
+/// Those who wait for a dead standby must not hold up the others.
+fn are_most_committing(slots: &Slots) -> bool {
+    let vote = |session: &Session| if session.is_committing() { 1 } else { -1 };
+    slots.sessions().map(vote).sum::<isize>() > 0
 }

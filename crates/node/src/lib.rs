@@ -28,6 +28,7 @@ mod porter;
 mod refusals;
 mod session;
 mod slot;
+mod spacing;
 mod storm;
 mod stragglers;
 mod view;

@@ -52,6 +52,11 @@ impl Session {
         self.written
     }
 
+    /// Whether some of what has been written is still on its way to the standbys.
+    pub(crate) fn is_committing(&self) -> bool {
+        self.written > self.replica.written
+    }
+
     /// What has been written and not yet sent.
     pub(crate) fn backlog_bytes(&self) -> u64 {
         self.written - self.replica.written + self.tcp.unsent()
