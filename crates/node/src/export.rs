@@ -105,7 +105,7 @@ impl Exports {
             self.spacing.note_pass(count, now);
             self.storm.note_pass(now);
         }
-        self.exporter.shed(served(slots));
+        self.exporter.shed(table, served(slots));
         more |= self.exporter.work(table);
         self.between_passes = !(full || more);
         self.level_at = (self.between_passes && !waiting).then(|| table.changed());

@@ -33,6 +33,17 @@ struct Begun {
     parcels: Vec<(Position, Used<Parcel>)>,
 }
 
+impl Begun {
+    /// An old first pass is worth joining only while catching up after it costs little. Those who
+    /// wait for its plan keep to it, or heavy churn would have them begin for ever.
+    fn is_stale(&self, pass: &Pass, table: &Table) -> bool {
+        pass.is_first()
+            && !self.parcels.is_empty()
+            && (pass.to < table.horizon()
+                || table.history().total() - self.changes > table.entries() / 8)
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Cache {
     passes: BTreeMap<Pass, Begun>,
@@ -56,14 +67,7 @@ impl Cache {
         let mut earliest = *wanted;
         earliest.to = least.max(table.forgotten()).min(wanted.to);
         let (pass, begun) = self.passes.range(earliest..=*wanted).next_back()?;
-        // An old first pass is worth joining only while catching up after it costs little. Those
-        // who wait for its plan keep to it, or heavy churn would have them begin for ever.
-        let stale = pass.is_first()
-            && pass.to < wanted.to
-            && !begun.parcels.is_empty()
-            && (pass.to < table.horizon()
-                || table.history().total() - begun.changes > table.entries() / 8);
-        (!stale).then_some(*pass)
+        (pass.to == wanted.to || !begun.is_stale(pass, table)).then_some(*pass)
     }
 
     fn begin(&mut self, pass: &Pass, table: &Table) -> &mut Begun {
@@ -187,17 +191,32 @@ impl Cache {
             .then(|| self.trims.pop_front())
             .flatten()
             .unwrap_or(0);
-        self.keep_for(cursors.iter().copied(), idle);
+        self.keep_for(cursors.iter().copied(), idle, &[]);
     }
 
-    pub(super) fn shed<'a>(&mut self, cursors: impl Iterator<Item = &'a Cursor>) {
+    pub(super) fn shed<'a>(&mut self, cursors: impl Iterator<Item = &'a Cursor>, table: &Table) {
         if self.unshed_bytes >= SHED_BYTES {
-            self.keep_for(cursors, 0);
+            let is_stale = |(pass, begun): &(&Pass, &Begun)| {
+                pass.to < table.changed() && begun.is_stale(pass, table)
+            };
+            let stale: Vec<Pass> = self
+                .passes
+                .iter()
+                .filter(is_stale)
+                .map(|(&pass, _)| pass)
+                .collect();
+            self.keep_for(cursors, 0, &stale);
         }
     }
 
-    /// Keeps only what some cursor can reach, and has been used since `idle`.
-    fn keep_for<'a>(&mut self, cursors: impl Iterator<Item = &'a Cursor>, idle: Moment) {
+    /// Keeps only what some cursor can reach, and has been used since `idle`. No new session
+    /// will join the `stale` passes.
+    fn keep_for<'a>(
+        &mut self,
+        cursors: impl Iterator<Item = &'a Cursor>,
+        idle: Moment,
+        stale: &[Pass],
+    ) {
         self.unshed_bytes = 0;
         // Where cursors stand or will come to stand between passes, and where they are inside one.
         let mut stops = BTreeSet::new();
@@ -214,7 +233,7 @@ impl Cache {
         }
         self.drop_parcels(idle, |pass| {
             // New sessions may come for a first pass, and any may have a new treatment.
-            let open = pass.is_first() || pass.changes_treatment();
+            let open = (pass.is_first() || pass.changes_treatment()) && !stale.contains(pass);
             if !open && !stops.contains(&(pass.from, pass.before)) {
                 return inside.get(pass).copied();
             }

@@ -332,8 +332,8 @@ impl Exporter {
 
     /// Drops the chunks that all cursors have passed, if many have been made. Call it after every
     /// round of pulls: between two trims, sessions can get through a whole table.
-    pub fn shed<'a>(&mut self, cursors: impl Iterator<Item = &'a Cursor>) {
-        self.cache.shed(cursors);
+    pub fn shed<'a>(&mut self, table: &Table, cursors: impl Iterator<Item = &'a Cursor>) {
+        self.cache.shed(cursors, table);
     }
 
     /// Its counters and sizes.

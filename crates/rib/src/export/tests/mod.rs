@@ -155,12 +155,11 @@ fn groups_share_the_bytes_on_which_they_agree_and_no_others() {
 fn chunks_go_as_sessions_pass_them_and_none_is_made_twice() {
     let (mut log, mut node) = loaded(20);
     let mut peers = [0, 3].map(|number| joined(number, Rule::All, &mut node, &log));
-    // As long as the first table is cached, so is all that a late joiner would need after it.
-    (0..=IDLE_TRIMS).for_each(|_| node.exporter.trim(peers.iter().map(|peer| &peer.cursor)));
     change_all(&mut log, &mut node, 100);
     while peers[1].cursor.reached() < node.table.changed() {
         pull_one_chunk(&mut peers[0], &mut node, &log);
-        node.exporter.shed(peers.iter().map(|peer| &peer.cursor));
+        node.exporter
+            .shed(&node.table, peers.iter().map(|peer| &peer.cursor));
         let encoded = node.exporter.stats().chunks_encoded;
         pull_one_chunk(&mut peers[1], &mut node, &log);
         assert_eq!(node.exporter.stats().chunks_encoded, encoded);

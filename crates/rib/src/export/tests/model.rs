@@ -93,7 +93,8 @@ impl Model {
             _ => self.pull(peer),
         }
         let local = self.peers.iter().filter(|(_, owner)| *owner == n);
-        (self.nodes[n].exporter).shed(local.map(|(peer, _)| &peer.cursor));
+        let Node { table, exporter } = &mut self.nodes[n];
+        exporter.shed(table, local.map(|(peer, _)| &peer.cursor));
     }
 
     fn decide(&mut self) {
