@@ -21,7 +21,7 @@ hops of an UPDATE queued behind that work.
 
 Waiting longer made it *faster*. We keep 80 µs for each session. The first change after a quiet moment
 is never delayed. It seemed too long for a node with many sessions, but it is not: with 300 sessions on each of
-4 nodes, 35 µs gave a p99 of 119 ms and 80 µs gave 56. To send at once, set `SPACING_PER_SESSION` to zero.
+4 nodes, 35 µs gave a p99 of 119 ms and 80 µs gave 56. To send at once, make `Spacing::hold` return nothing.
 
 Delays elsewhere did nothing that we could tell from noise, so there are none:
 
@@ -34,7 +34,23 @@ Delays elsewhere did nothing that we could tell from noise, so there are none:
 | the last two together | 10.9 ms | 23 ms |
 
 What remains is the cost of packets. Sending them is over a third of a worker's time, and about half of the
-packets are clients' ACKs that a door hands on. Handing on in the kernel is the next thing to try.
+packets are clients' ACKs that a door hands on. [Bundles](doors.md) have since made those cheap.
+
+## Spacing that follows the load
+
+A fixed spacing suits one machine. With nodes and peers confined to 12 of the 32 vCPUs, the passes took the
+time that input needed. How long a pass takes to commit shows that, as it waits for a standby's step and for our own.
+
+| spacing, at least | p50 and p99 on 12 vCPUs | p99 on 32 |
+| --- | --- | --- |
+| 80 µs for each session | 138, 364 ms | 26, 28 ms |
+| also 4 times the last commit | 103, 233 ms | 99 ms, on a noisy host |
+| also 8 times | 79, 169 ms | |
+| **also 6 times what the quickest of the last three took beyond 2 ms** | 61, 156 ms | 23, 41 ms |
+
+Going by the last commit alone multiplies every hiccup of the host, hence the quickest of three. On 32 vCPUs
+we cannot tell the last row from the first. The runs for the third row also lacked the node's TCP budget, which
+made no difference to the fourth (155 ms).
 
 ## Storms
 
@@ -69,11 +85,13 @@ also cap a peer at four segments for each such delay whenever BBR probes, so we 
   1.7-2.3 s against 1.95 without it, the flap 3.5 and 4.0 s against 3.3 and 3.2, and p99 was 28-50 ms. The
   host was noisy during these runs, but the machine has no idle cores to give such a thread either. It may
   be worth trying again where a node has a machine to itself.
+- **jemalloc.** A twentieth of a worker's time goes to cache misses in mimalloc's free lists, but the total was the same with jemalloc.
 - **Huge pages.** Load 3.2 s against 3.3, the same p99, and 55 MiB more on the fullest node.
 
 ## What is left
 
 A flap is 0.9 s of input, in which the one node that owns the session is the limit, 0.3 s of planning, and
-2 s of sending at nearly the speed of `limit`. The three do not overlap, and that is why the flap misses
-its goal of 1.2 times `limit`. Overlapping them costs packing, unless the source happens to send in the
+2 s of sending at nearly the speed of `limit`. The three do not overlap, and that is one reason why the flap
+misses its goal of 1.2 times `limit`. The other is that the machine is full. A profile showed 59 s of workers'
+time (20 in the kernel, about 14 planning and encoding, 5 in the decision table) and 48 s of the peers', which is 3.3 s of 32 vCPUs. Overlapping them costs packing, unless the source happens to send in the
 order of the attributes that will replace its own.

@@ -68,13 +68,14 @@ def short(takes_s=35, cores=0, **changes):
 SETS = {
     "main": in_turn("kestrel", 70, "stratus", "first-version", "limit"),
     "kill": in_turn("kestrel-kill", 65, "stratus", "first-version"),
+    "worst": in_turn("kestrel-worst", 45, "stratus"),
     "hard": [
         whole("kestrel-midtable", 55),
         whole("kestrel-slow", 210),
         whole("kestrel-rolling", 160),
         whole("eighty-feeds", 170),
     ],
-    "idle": [whole("kestrel-overload", 100)],
+    "idle": [whole("kestrel-overload", 110)],
     "places": [whole("kestrel-places", 150)],
     "signed": [Run("kestrel signed", "kestrel", 150, signed=True)],
     "scaling": [

@@ -74,7 +74,7 @@ burst_cores = ratio(of("burst-wide", "cpu_s"), took("burst-wide"))
 memory, takeover = most("peak_node_rss_mib"), most("takeover_s")
 between_nodes = ratio(of("join", "bytes_between_nodes"), of("join", "bytes_to_peers"), 100)
 slow_memory = ratio(of("burst-slow", "peak_node_rss_mib"), of("burst", "peak_node_rss_mib"))
-idle_percent = of("idle", "cpu_s", 100 / 16 / 10.85)  # 16 nodes; 10 s and the wait for quiet
+IDLE_PERCENT = 100 / 16 / 10.85  # 16 nodes; 10 s and the wait for quiet
 
 # For each scenario: what, unit, figure, must, goal.
 TARGETS = {
@@ -97,6 +97,10 @@ TARGETS = {
         ("p99, the leader dies", " ms", p99("burst-leader"), 1500, 400),
         ("longest takeover", " s", takeover, 1.5, 0.4),
     ],
+    "kestrel-worst": [
+        ("p99, one door", " ms", p99("burst"), 250, 25),
+        ("p99, and the busiest source's owner dies", " ms", p99("burst-source"), 1500, 400),
+    ],
     "kestrel-midtable": [("extra time when a node dies", " s", extra_time, 3, 1)],
     "kestrel-slow": [
         ("others' p99, with slow clients", "×", ratio(p99("burst-slow"), p99("burst")), 1.25, 1.0),
@@ -108,7 +112,10 @@ TARGETS = {
         ("p99, skewed burst", " ms", p99("burst"), None, 250),
         ("p99, even burst", " ms", p99("burst-wide"), None, 250),
     ],
-    "kestrel-overload": [("an idle node's share of a core", "%", idle_percent, 2, None)],
+    "kestrel-overload": [
+        ("an idle node's share of a core, just after the join", "%", of("idle", "cpu_s", IDLE_PERCENT), 2, None),
+        ("the same, ten seconds later", "%", of("idle-longer", "cpu_s", IDLE_PERCENT), 2, None),
+    ],
 }
 
 

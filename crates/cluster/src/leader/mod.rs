@@ -21,7 +21,7 @@ use crate::ids::{Incarnation, Index, NodeId};
 use crate::local::Local;
 use crate::log::Log;
 use crate::message::{Ack, Beat, Grant, Message};
-use crate::state::State;
+use crate::state::{Command, State};
 use duties::Duties;
 use followers::Followers;
 pub(crate) use followers::LEASE;
@@ -74,7 +74,7 @@ pub(crate) struct Leader {
     awaited: BTreeSet<NodeId>,
     /// When the next is due, if that is sooner than the pace says.
     beat_at: Option<Moment>,
-    last_append: Moment,
+    last_news: Moment,
     pace: Pace,
     busy_until: Moment,
     steady_until: Moment,
@@ -106,7 +106,7 @@ impl Leader {
             last_beat: now,
             awaited: BTreeSet::new(),
             beat_at: Some(now),
-            last_append: now,
+            last_news: now,
             pace: Pace::Usual,
             busy_until: now,
             steady_until: match election.replaced_at() {
@@ -224,7 +224,7 @@ impl Leader {
 
     /// Any doubt about a node brings the quick beat back.
     fn may_rest(&self, now: Moment) -> bool {
-        now.since(self.last_append) >= IDLE_AFTER
+        now.since(self.last_news) >= IDLE_AFTER
             && !self.duties.judge.has_doubts()
             && self.awaited.is_empty()
     }
@@ -242,6 +242,7 @@ impl Leader {
             if !round.is_empty() {
                 log.append(round);
                 self.busy_until = local.now() + BUSY_FOR;
+                self.last_news = local.now();
             }
         }
         if self.stirred && log.applied() >= self.last_command {
@@ -260,6 +261,10 @@ impl Leader {
                 self.beat_at = Some(local.now());
             }
             if let Some(command) = command {
+                // The horizon goes on rising for half a minute after the last decision.
+                if !matches!(command, Command::Horizon(_)) {
+                    self.last_news = local.now();
+                }
                 self.last_command = log.append([(command, Bytes::new())]);
             }
             if let Some(heir) = heir {
@@ -270,7 +275,6 @@ impl Leader {
         }
         let appended = log.last() != before;
         if appended {
-            self.last_append = local.now();
             self.beat_at.get_or_insert(local.now() + BEAT);
         }
         appended
