@@ -146,6 +146,7 @@ impl Leader {
         now: Moment,
     ) {
         self.awaited.remove(&node);
+        self.stirred |= ack.misses_a_hello && !self.duties.judge.has_doubts();
         self.followers.handle_ack(node, from, ack, log, now);
     }
 

@@ -478,6 +478,17 @@ fn no_node_says_settled_once_a_heartbeat_is_missed() {
 }
 
 #[test]
+fn no_node_says_settled_once_a_greeting_is_missed() {
+    for seed in 0..20 {
+        let mut world = World::running(5, seed);
+        world.run(ms(100 + 10 * seed));
+        world.cut(world.followers()[0], world.followers()[1]);
+        world.run(ms(265));
+        assert!(world.alive().all(|node| !world.status(node).settled));
+    }
+}
+
+#[test]
 fn a_resting_cluster_says_little_and_still_finds_a_cut_link() {
     let mut world = World::running(16, 9);
     world.load = None;

@@ -199,6 +199,15 @@ fn a_silent_router_is_given_up_reported_and_called_again() {
 }
 
 #[test]
+fn a_node_that_has_slept_through_the_hold_time_calls_again() {
+    let mut rack = Rack::new();
+    rack.open(65200, 3).now += HOLD_TIME;
+    rack.hear(UplinkNews::Received(bgp::KEEPALIVE));
+    assert!(!rack.pass(0).connected);
+    assert!(rack.pass(250).connected && rack.announcer.hears_routers(rack.now));
+}
+
+#[test]
 fn nonsense_and_a_missing_hold_timer_are_refused() {
     assert_eq!(Rack::new().open(65200, 0).notifications, [(2, 6)]);
     let mut rack = Rack::new();

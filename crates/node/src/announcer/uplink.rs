@@ -185,6 +185,12 @@ impl Uplink {
             }
             (Phase::Connect, true) => self.close("it does not answer", out, now),
             (_, true) => self.fail(&Notification::hold_timer_expired(), out, now),
+            // What we have just read from it may be as old as our own silence.
+            (Phase::Established(_), _)
+                if now + KEEPALIVE_INTERVAL >= self.keepalive_at + HOLD_TIME =>
+            {
+                self.close("this node was silent for the hold time", out, now);
+            }
             (Phase::Established(held), _) if held != bid => {
                 debug!(router = %self.terms.router, ?bid, "updating the service address's route");
                 self.phase = Phase::Established(bid);
