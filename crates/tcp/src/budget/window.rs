@@ -97,12 +97,14 @@ impl Window {
         if is_lossy && round.lost == 1 {
             (self.round.lost, self.round.arrived) = (round.lost, round.arrived);
         }
-        self.queue = Duration::ZERO;
+        let earlier_delay = std::mem::take(&mut self.queue);
         // A window that was hardly used is neither to blame, nor proven.
         if round.most_used < self.bytes / 2 {
             return false;
         }
-        if delay > TARGET && self.bytes == LEAST_BYTES {
+        // One late round may be a pause of ours or of a peer. A queue is still there in the next.
+        let is_queue = delay.min(earlier_delay) > TARGET;
+        if is_queue && self.bytes == LEAST_BYTES {
             return true;
         }
         self.queue = delay;
@@ -110,10 +112,10 @@ impl Window {
             let arrived = f64::from(round.arrived) / f64::from(round.arrived + round.lost);
             self.cut((0.7 * arrived).max(0.3));
             self.cut_at = Some(now);
-        } else if delay > TARGET {
+        } else if is_queue {
             let fitting = (path + TARGET).div_duration_f64(path + delay);
             self.cut(fitting.clamp(0.6, 0.95));
-        } else if round.most_used >= self.bytes && !is_lossy {
+        } else if round.most_used >= self.bytes && !is_lossy && delay < TARGET {
             self.grow(lasted, delay, now);
         }
         false
