@@ -10,6 +10,9 @@ Every machine is started with the same command, and finds its part in its own co
 but would make each machine a server that does as it is told. All sources sit with the judge. So no
 other machine builds the table, and the due and acknowledged times that decide P2 and I8 are on one clock.
 
+The figures below are from before a node's sessions shared one window. [Newer ones](../docs/performance.md#on-separate-machines)
+have twice the machines for clients, and there the long tail of the join is much shorter even without that window.
+
 ## The machines
 
 33 virtual machines on shared AMD EPYC hosts, Linux 7.3: 16 for nodes and 16 for clients with 4 cores
@@ -75,9 +78,9 @@ nodes: each sent its last segment within 1.4 s of the cut, and none until the he
   sum. The four machines that served 300 sessions each dropped 50,000 to 88,000 packets from their own send queues. A client
   went without a message for up to 5.4 s, of a hold time of 9. We suspect that this is also the long tail of the
   join. Frames of 60 KB make it worse, as they are the least that a window can be, but at MTU 1450 the silence
-  still reached 2.7 s. **Not fixed.** Pacing, or one budget for all of a node's sessions, is the next thing to try.
+  still reached 2.7 s. This led to [one window](one-window.md) for all of a node's sessions.
 - **False suspicion.** Heartbeats share that uplink. In five joins, a live node was taken out of service 10
   times with 4 nodes, 3 times with 8, and never with 16, though it happened in other runs with 16. At MTU 1450
   it happened 7 times, 4 of them because the gateway, the judge's machine, did not answer in time. It cost
-  moves and never a session. Give the traffic between nodes an interface or a queue of its own.
+  moves and never a session.
 - A namespace inherits `arp_ignore` from its machine, which hid the lab's peers from the nodes. The lab now sets it.

@@ -316,6 +316,7 @@ impl Partner {
         }
         let totals = &mut self.totals;
         totals.cpu_s += (now.cpu_s - then.cpu_s).max(0.0);
+        totals.depositions += now.depositions.saturating_sub(then.depositions);
         totals.bytes_between_nodes += now.bytes_between_nodes - then.bytes_between_nodes;
         if self.node.is_none() {
             totals.bytes_to_peers = now.bytes_to_peers;

@@ -1,0 +1,70 @@
+# One window for a node
+
+## The problem
+
+Each session had its own Reno window, and nothing bounded their sum. On
+[separate machines](separate-machines.md) a join filled a node's link. Clients heard nothing for seconds,
+and heartbeats waited in the same queue, so live nodes were deposed.
+
+`narrow` shows the same on one machine. Each of four nodes sends everything through one link of
+200 Mbit/s, whose queue holds 1 s or 10 ms, and 240 clients join. One run each, on a busy machine:
+
+| | before | after |
+| --- | --- | --- |
+| join with the deep queue: median and last client, s | 5.8, 7.5 | 4.1, 4.2 |
+| with the shallow one | 3.4, 4.2 | 4.1, 4.3 |
+| join in the midst of churn: p99, ms | 9,052 | 384 |
+| more churn than the links carry: p99, ms | 5,673 | 1,388 |
+| longest silence, s, where a KEEPALIVE is due after 1 | 6.8 | 1.2 |
+| live nodes deposed | 6 | 0 |
+
+The links alone need 3.8 s for a join.
+
+## The choice
+
+All of a node's sessions take turns at one window (`tcp::Budget`). Whoever has lately sent least goes
+first. The window shrinks when even the *quickest* frame of a round was 8 ms late, twice in a row, or
+when several sessions lose frames. There is nothing to configure.
+
+Three other ways were weighed on paper, and not built.
+
+- **A rate instead of a window.** Short bursts never build a queue, so they would raise the rate without
+  limit, and the next join would start far too fast. A window is clocked by ACKs, and can never queue
+  more than its size.
+- **A plain count of bytes in flight.** Far, stalled and dead peers would hold it all. So a frame's weight
+  fades within about 32 ms, which also turns the window into a pace for far peers.
+- **Priority for heartbeats.** It works only where the queue honours it, and does nothing for silent clients.
+
+A tail-loss probe came with it, since a session now often has a single frame out. It is one old byte,
+after two round trips or 20 ms. And frames for which the card has no room now wait in one queue, of
+at most 4,096 frames and 20 ms.
+
+## Far peers
+
+A namespace here cannot delay packets, so `crates/tcp/tests/budget.rs` has 60 connections behind
+200 Mbit/s on virtual time.
+
+| | link used | longest queue, ms | lost |
+| --- | --- | --- | --- |
+| all 1 ms away | 99.8% | 15 | 0 |
+| the same, with a queue of 4 ms | 99.4% | 4 | 2.7% |
+| all 150 ms away | 86% | 51 | 0 |
+| the same, with a queue of 10 ms | 64% | 10 | 2.8% |
+| half near, half far | 97% | 23 | 0 |
+| half of them dead | 98% | 12 | 0 |
+
+## Wrong guesses
+
+- We first halved the window for any long delay, and let it grow by a quarter a round. Far peers then got
+  59% of the link, and a queue of 100 ms. Now a cut is in proportion to the path, and a long round grows less.
+- We took two losses in a round as the sign of a shallow queue. That put up with 10% loss.
+- A lone segment's delay is not trusted, since the peer may hold its ACK back. At an MTU of 60 KB every
+  frame is one, and the window went blind for 0.8 s. A frame of 32 KB now counts whatever the MTU.
+- One late round was enough for a cut, but a virtual machine's pauses look just the same. With 16 machines
+  the last client took 5.3 to 5.9 s, and 4.7 to 5.0 s once two rounds were needed. Machines drift by as much.
+
+## What it does not do
+
+It sees only BGP's frames. What nodes send each other is kernel TCP, which can still fill a queue by
+itself. When only slow or jittery peers are left to serve, their delay is taken for our own queue, and
+they are served more slowly than they could be.
