@@ -67,9 +67,11 @@ impl Flight {
         matches!(self.repair, Some(Repair::Fast { .. }))
     }
 
-    /// Whether nothing is out for which an ACK could come.
+    /// Whether all that is unacknowledged will be sent at the next turn. What was SACKed will not,
+    /// and the peer may have dropped it since.
     pub(super) fn is_waiting_for_turn(&self) -> bool {
         (self.resend_from, self.lost_below) == (self.acked, self.sent)
+            && self.sacked.end().is_none()
     }
 
     /// The bytes that are presumed to be in the network.
