@@ -40,7 +40,6 @@ to the table, then. Our guess is that churn gives prefixes attribute sets of the
 
 So the test compares a burst with a steady state; at the end of the churn the two runs stood at 1.02 and 1.03
 times. We first dropped the `peel` steps from `soak`, but that also dropped its check of the losing paths, so
-they are back and **`soak` still fails its memory check**. It needs one limit for the churn and one for the burst.
+they are back. The second `chaos` failed in the same way: flat through the faults, and 31 MiB more in the closing `peel`.
 
-The second `chaos` failed in the same way: flat through the faults, and 31 MiB more in the closing `peel`. Its
-check is unchanged, so it can fail again, until it compares like with like or that burst needs less memory.
+Both checks are unchanged. [The burst now needs less memory](memory.md).

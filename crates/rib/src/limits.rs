@@ -31,7 +31,7 @@ pub(crate) const LEAST_COMPANY: usize = sized(3, 2);
 /// The most that cached chunks may take.
 pub(crate) const CHUNK_BUDGET_BYTES: usize = sized(64 << 20, 24_000);
 /// The chunks that every session has passed are dropped whenever so much more has been encoded.
-pub(crate) const SHED_BYTES: usize = sized(512 << 10, 2_000);
+pub(crate) const SHED_BYTES: usize = sized(128 << 10, 2_000);
 /// The most that the plans of big passes may take: seven full tables. Sessions that were taken over
 /// bring passes of their own, and stand still until there is room to plan them.
 pub(crate) const PLAN_BUDGET_BYTES: usize = sized(96 << 20, 200_000);

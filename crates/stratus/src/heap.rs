@@ -3,9 +3,17 @@
 //! The allocator keeps freed pages for four seconds, because touching a fresh page is dear. But it
 //! does not always use the kept ones first, so in a burst the process grows by far more than it
 //! needs. They are therefore given back whenever the process would otherwise reach a new height,
-//! and at no other time.
+//! and a small process keeps none at all for a moment after that.
 
-use std::{fs::File, io, os::unix::fs::FileExt, thread, time::Duration};
+use std::{
+    fs::File,
+    io,
+    os::unix::fs::FileExt,
+    thread,
+    time::{Duration, Instant},
+};
+
+use mimalloc::sys::mi_option_purge_delay;
 
 /// How often the size is read while it changes, and while it does not.
 const BUSY_INTERVAL: Duration = Duration::from_millis(10);
@@ -14,35 +22,50 @@ const QUIET_INTERVAL: Duration = Duration::from_millis(50);
 /// Freed pages may take one part in so many of the most that the process has needed.
 const SLACK_PARTS: u64 = 48;
 
+/// A kept page that is used again for a few small blocks stays resident as a whole, and can no
+/// longer be given back. So for this long after a new height, none is kept.
+const THRIFT: Duration = Duration::from_secs(1);
+/// That saves a few MiB however big the process is, and its price in page faults grows with the
+/// work. So only a process below this size does it.
+const SMALL_KIB: u64 = 160 << 10;
+
 pub(crate) fn start() -> io::Result<()> {
     crate::spawn("heap", || {
         let Err(error) = watch();
-        tracing::warn!("cannot read /proc/self/statm, so bursts take more memory: {error}");
+        tracing::warn!("cannot read /proc/self/status, so bursts take more memory: {error}");
         Ok(())
     })
 }
 
 fn watch() -> io::Result<std::convert::Infallible> {
-    let statm = File::open("/proc/self/statm")?;
-    let (mut allowed_pages, mut last_pages) = (0, 0);
+    let status = File::open("/proc/self/status")?;
+    let (mut allowed_kib, mut last_kib) = (0, 0);
+    let usual_delay = mimalloc::option_get(mi_option_purge_delay);
+    let mut thrifty_until = None;
     loop {
-        let pages = resident_pages(&statm)?;
-        if pages > allowed_pages {
+        let kib = resident_kib(&status)?;
+        if kib > allowed_kib {
+            thrifty_until = (kib < SMALL_KIB).then(|| Instant::now() + THRIFT);
+            let delay = thrifty_until.map_or(usual_delay, |_| 0);
+            mimalloc::option_set(mi_option_purge_delay, delay);
             mimalloc::collect(true);
-            let needed = resident_pages(&statm)?;
-            allowed_pages = allowed_pages.max(needed + needed / SLACK_PARTS);
+            let needed = resident_kib(&status)?;
+            allowed_kib = allowed_kib.max(needed + needed / SLACK_PARTS);
+        } else if thrifty_until.take_if(|at| *at <= Instant::now()).is_some() {
+            mimalloc::option_set(mi_option_purge_delay, usual_delay);
         }
-        thread::sleep(match pages == std::mem::replace(&mut last_pages, pages) {
+        thread::sleep(match kib == std::mem::replace(&mut last_kib, kib) {
             true => QUIET_INTERVAL,
             false => BUSY_INTERVAL,
         });
     }
 }
 
-fn resident_pages(statm: &File) -> io::Result<u64> {
-    let mut text = [0; 128];
-    let len = statm.read_at(&mut text, 0)?;
+fn resident_kib(status: &File) -> io::Result<u64> {
+    let mut text = [0; 4096];
+    let len = status.read_at(&mut text, 0)?;
     let text = String::from_utf8_lossy(&text[..len]);
-    let second = text.split(' ').nth(1).and_then(|it| it.parse().ok());
-    second.ok_or_else(|| io::ErrorKind::InvalidData.into())
+    let line = text.lines().find_map(|line| line.strip_prefix("VmRSS:"));
+    let kib = line.and_then(|line| line.split_whitespace().next()?.parse().ok());
+    kib.ok_or_else(|| io::ErrorKind::InvalidData.into())
 }

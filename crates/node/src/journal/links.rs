@@ -21,7 +21,7 @@ use crate::mesh::{self, Mesh};
 const INLINE_BYTES: u32 = 64;
 
 /// Unused chunks are looked for at every tick, and whenever so much more has crossed a link.
-const SWEEP_BYTES: usize = 512 << 10;
+const SWEEP_BYTES: usize = 128 << 10;
 
 /// What an owner tells a copy of one slot. `B` is a batch, in whichever form.
 #[derive(Serialize, Deserialize)]
