@@ -118,6 +118,19 @@ func (t *trial) failWhileQuiet() {
 	t.quiet = append(t.quiet, span{from, now()})
 }
 
+// A cluster that has been idle for long says less, to itself and to its standbys.
+func (t *trial) failAtRest() {
+	const idle = 13 * time.Second
+	from := now()
+	time.Sleep(idle)
+	t.mend("restart", fault("kill", "leader", ownerOf(sourceSpeakers[0]))...)
+	time.Sleep(idle)
+	t.mend("resume", fault("pause", doorHolder())...)
+	time.Sleep(idle)
+	t.cutOffFor(3*time.Second, fault("partition", ownerOf(sourceSpeakers[1]))...)
+	t.quiet = append(t.quiet, span{from, now()})
+}
+
 // docs/deployment.md: five nodes or more survive two failures at once, with every session.
 func (t *trial) dieTwoAtOnce() {
 	if t.nodes < 5 {

@@ -1,7 +1,7 @@
 // The audit checks Stratus's promises from outside: it shares nothing with Stratus or with
 // the lab's checker, and knows only the RFCs, the documents and the commands.
 //
-//	audit/run                      every part, each in a lab of its own: about ten minutes
+//	audit/run                      every part, each in a lab of its own: about eight minutes
 //	audit/run -seed 2 five storm   some parts, with another table, churn and storm
 //	audit/run "odd: hold time"     the probes whose names begin so
 package main
@@ -42,6 +42,7 @@ var parts = []part{
 	{"routed", 6, []string{"--racks", "3"}, []func(*trial){(*trial).dieWhileTablesComeIn, (*trial).tormentOneNode, (*trial).peel}},
 	{"door", 8, nil, []func(*trial){(*trial).crowdIn, (*trial).failAtTheDoor, (*trial).peel}},
 	{"settled", 7, nil, []func(*trial){(*trial).dieWhileTablesComeIn, (*trial).trustSettled, (*trial).peel}},
+	{"rest", 5, nil, []func(*trial){(*trial).dieWhileTablesComeIn, (*trial).failAtRest, (*trial).peel}},
 	{"rivals", 5, nil, []func(*trial){(*trial).dieWhileTablesComeIn, (*trial).raiseThePast, (*trial).peel}},
 }
 
