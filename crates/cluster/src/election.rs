@@ -49,6 +49,8 @@ struct Canvass {
     /// This node's turn.
     begins: Moment,
     next: Moment,
+    /// Set once, when this node could have won and has nominated another.
+    defers_until: Option<Moment>,
     answers: BTreeMap<Incarnation, (Answer, Moment)>,
 }
 
@@ -155,6 +157,7 @@ impl Election {
             Canvass {
                 begins,
                 next: begins,
+                defers_until: None,
                 answers: BTreeMap::new(),
             }
         });
@@ -173,6 +176,17 @@ impl Election {
             .map(|(answer, _)| answer.term)
             .fold(0, u64::max);
         if canvass.would_win(own.last, state) {
+            // One late answer completes every canvass at once, so an earlier heir gets a head start.
+            if canvass.defers_until.is_none()
+                && let Some(heir) = canvass.nominee(state, self.last_leader)
+                && heir != local.incarnation
+            {
+                local.send(heir, Message::Nominate { term }, &[]);
+                canvass.defers_until = Some(now + STAGGER);
+            }
+            if let Some(until) = canvass.defers_until.filter(|&until| now < until) {
+                return until;
+            }
             log.campaign(term);
             return now + EAGER;
         }

@@ -423,6 +423,8 @@ impl Peer {
 
     fn send_table(&mut self, at: &mut Surroundings) {
         info!("p{} is established", self.number);
+        // Its first table is yet to come, also if the routes that it has kept are right.
+        at.checks.quiet.last_update = at.now;
         // A version stands for a path that has been there ever since.
         let resumes = self.session.as_ref().is_some_and(|s| s.markers.resumes);
         match resumes && !at.checks.sessions.may_be_lost {
