@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use crate::api::Lane;
-use crate::clock::{Moment, Pace};
+use crate::clock::{Moment, Pace, UNEASE};
 use crate::ids::{Incarnation, NodeId};
 use crate::message::{Envelope, Hello, Message};
 
@@ -98,6 +98,11 @@ impl Neighbours {
     pub(crate) fn is_overdue(&self, node: NodeId, patience: Duration, now: Moment) -> bool {
         self.get(node)
             .is_none_or(|known| known.hello_within(patience, now).is_none())
+    }
+
+    /// Whether its next hello is at all late, or has no connection to come by.
+    pub(crate) fn is_missed(&self, node: NodeId, now: Moment) -> bool {
+        self.closed.contains(&(node, Lane::Heartbeat)) || self.is_overdue(node, UNEASE, now)
     }
 
     pub(crate) fn present_seats(&self, now: Moment) -> impl Iterator<Item = NodeId> {

@@ -321,9 +321,7 @@ impl Life {
 
     fn misses_a_hello(&self, local: &Local) -> bool {
         let mut serving = self.state.iter().flat_map(|state| state.map.in_service());
-        serving.any(|node| {
-            node != local.node && local.neighbours.is_overdue(node, UNEASE, local.now())
-        })
+        serving.any(|node| node != local.node && local.neighbours.is_missed(node, local.now()))
     }
 
     /// A lease counts only once the worker has been given the map in which its tenure began.
