@@ -75,10 +75,13 @@ impl Neighbours {
         }
     }
 
+    fn is_closed(&self, node: NodeId) -> bool {
+        self.closed.contains(&(node, Lane::Heartbeat)) || self.closed.contains(&(node, Lane::Log))
+    }
+
     /// Whether there is proof that this incarnation cannot be reached just now.
     pub(crate) fn is_cut_off(&self, node: NodeId, incarnation: Incarnation) -> bool {
-        self.closed.contains(&(node, Lane::Heartbeat))
-            || self.closed.contains(&(node, Lane::Log))
+        self.is_closed(node)
             || self
                 .get(node)
                 .is_some_and(|known| known.incarnation != incarnation)
@@ -100,9 +103,9 @@ impl Neighbours {
             .is_none_or(|known| known.hello_within(patience, now).is_none())
     }
 
-    /// Whether its next hello is at all late, or has no connection to come by.
+    /// Whether its next hello is at all late, or as a leader we would find its link closed.
     pub(crate) fn is_missed(&self, node: NodeId, now: Moment) -> bool {
-        self.closed.contains(&(node, Lane::Heartbeat)) || self.is_overdue(node, UNEASE, now)
+        self.is_closed(node) || self.is_overdue(node, UNEASE, now)
     }
 
     pub(crate) fn present_seats(&self, now: Moment) -> impl Iterator<Item = NodeId> {
