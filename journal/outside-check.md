@@ -13,7 +13,10 @@ The hold time is 9 s.
 
 ## What is promised, and the result
 
-The whole check was repeated after the last fix, at commit `5623545`, in one run. **Everything that it checks held.**
+The tables below are from one run of the whole check at commit `5623545`. **Everything that it checks held.**
+After three more fixes, to the election and to `settled`, it was run once more at `81bb41e`, one part after another,
+on a virtual machine with 8 cores and 32 GiB. All 16 parts passed, and the slowest of the 95 comparisons of tables
+took 7.9 s.
 
 | promise | how it was tried | part |
 | --- | --- | --- |
