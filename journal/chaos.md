@@ -42,4 +42,5 @@ So the test compares a burst with a steady state; at the end of the churn the tw
 times. We first dropped the `peel` steps from `soak`, but that also dropped its check of the losing paths, so
 they are back. The second `chaos` failed in the same way: flat through the faults, and 31 MiB more in the closing `peel`.
 
-Both checks are unchanged. [The burst now needs less memory](memory.md).
+Both checks are unchanged. [The burst now needs less memory](memory.md), and at commit 5623545 `soak` passed, on a quiet machine
+with 8 cores: 103 MiB half-way, 108 at the end of the churn and 121 after the last `peel`. That is 1.17 times, so there is little slack.

@@ -32,6 +32,18 @@ With 16 doors the thread gains nothing that we can measure. It stays for the sin
 ACKs takes about 40% of a core (1.9 µs each in the profile), and the worker is busy already. The kernel
 sorts the frames: both packet sockets have a filter that computes the peer's slot.
 
+## Old against new
+
+`kestrel-worst` has one door, and in its second burst the owner of the busiest source dies. Commits 222ac96 and 635a9fe
+took turns on that machine, with the same lab and three new seeds. More than the bundles lies between them.
+
+| | before | after |
+| --- | --- | --- |
+| p99, ms | 8,757; 6,783; 8,962 | 23; 24; 27 |
+| p99 with the death, ms | 16,589; 9,404; 16,597 | 126; 95; 129 |
+| full table to all, s | 4.8; 3.6; 3.8 | 1.9; 1.8; 1.9 |
+| live nodes taken out of service | 2; 3; 3 | 0; 0; 0 |
+
 ## Not tried
 
 - **Handing on in the kernel**, with tc or XDP. It needs more than `CAP_NET_RAW`, and still sends one frame for each ACK.

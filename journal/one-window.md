@@ -62,6 +62,13 @@ A namespace here cannot delay packets, so `crates/tcp/tests/budget.rs` has 60 co
   frame is one, and the window went blind for 0.8 s. A frame of 32 KB now counts whatever the MTU.
 - One late round was enough for a cut, but a virtual machine's pauses look just the same. With 16 machines
   the last client took 5.3 to 5.9 s, and 4.7 to 5.0 s once two rounds were needed. Machines drift by as much.
+- A connection that only waits for its turn must not time out. But we counted one as waiting also when all that it had
+  left was SACKed, and if the peer had dropped those bytes it stalled for ever. A property test found that, and keeps the case.
+
+## What it costs
+
+On one machine, nothing that we can tell from noise. With the window switched off and on, Kestrel's join took 2.03 and
+2.02-2.17 s. Burst p99 was 42 and 23-41 ms on a noisy host, and 155 and 156 ms with everything confined to 12 vCPUs.
 
 ## What it does not do
 

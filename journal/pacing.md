@@ -50,7 +50,8 @@ time that input needed. How long a pass takes to commit shows that, as it waits 
 
 Going by the last commit alone multiplies every hiccup of the host, hence the quickest of three. On 32 vCPUs
 we cannot tell the last row from the first. The runs for the third row also lacked the node's TCP budget, which
-made no difference to the fourth (155 ms).
+made no difference to the fourth (155 ms). With every session signed, which is another way to run short of processors, p99
+had been 3.8 s. With this and the node's TCP budget and bundles it was 180 ms, in one run each.
 
 ## Storms
 
