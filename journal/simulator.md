@@ -36,7 +36,7 @@ crates/sim/teeth/bite.sh                                     # break the rules, 
 | 4796, 8823, 16269 | A node that returned to service still waited for a checkpoint of its last tenure, so its standbys parsed no further. | A checkpoint ends with the tenure. |
 | 600009537 | After a takeover, a lost connection's own End-of-RIB was parsed again and ended its graceful restart, so a saved route went. | That input counts as handled. |
 | 700000034, 700000041, 700000092 | A signed peer was disabled while its owner died. The successor looked its password up in the configuration, found none, and sent the NOTIFICATION unsigned, so the peer never read it. It would also have taken unsigned segments. | The password belongs to the connection, and is in the journal. |
-| 33291 | With three of five left, two nodes got the last answer to their canvass at once, and split the vote three terms running. | A node that could win first nominates any earlier heir that could. |
+| 33291 | With three of five left, two nodes got the last answer to their canvass at once, and split the vote three terms running. | A node that could win first nominates any earlier heir that could. It does so only once: our first fix did it every term, and so elected nobody if that heir had a cut link. |
 | 1000007362, 6441 | Nodes said `settled` while they knew that a link between them was closed. In 6441 two others then died, the new leader was at one end of that link, and a session was lost with the other end. | No node says so with a closed link. |
 
 For a while the script steered around two of these: it left out such an old disk, and waited 300 ms after

@@ -37,6 +37,8 @@ pub(crate) struct Election {
     last_leader: Option<NodeId>,
     /// When one leader last followed another.
     replaced_at: Option<Moment>,
+    /// Set once between two leaders, when this node could have won and has nominated another.
+    deferred_until: Option<Moment>,
     leader_jitter: Duration,
     pace: Pace,
     last_led: Moment,
@@ -49,8 +51,6 @@ struct Canvass {
     /// This node's turn.
     begins: Moment,
     next: Moment,
-    /// Set once, when this node could have won and has nominated another.
-    defers_until: Option<Moment>,
     answers: BTreeMap<Incarnation, (Answer, Moment)>,
 }
 
@@ -157,7 +157,6 @@ impl Election {
             Canvass {
                 begins,
                 next: begins,
-                defers_until: None,
                 answers: BTreeMap::new(),
             }
         });
@@ -177,14 +176,15 @@ impl Election {
             .fold(0, u64::max);
         if canvass.would_win(own.last, state) {
             // One late answer completes every canvass at once, so an earlier heir gets a head start.
-            if canvass.defers_until.is_none()
+            // It gets only one, as it may be unable to reach the voters that we can.
+            if self.deferred_until.is_none()
                 && let Some(heir) = canvass.nominee(state, self.last_leader)
                 && heir != local.incarnation
             {
                 local.send(heir, Message::Nominate { term }, &[]);
-                canvass.defers_until = Some(now + STAGGER);
+                self.deferred_until = Some(now + STAGGER);
             }
-            if let Some(until) = canvass.defers_until.filter(|&until| now < until) {
+            if let Some(until) = self.deferred_until.filter(|&until| now < until) {
                 return until;
             }
             log.campaign(term);

@@ -68,6 +68,24 @@ fn a_silent_leader_is_out_within_280_ms() {
 }
 
 #[test]
+fn the_only_heir_that_reaches_a_majority_does_not_defer_for_ever() {
+    for (one, other) in [(0, 1), (0, 2), (1, 2)] {
+        let mut world = World::running(4, 1);
+        // With a shorter log than one of its voters, Raft would not let it win at all.
+        world.load = None;
+        world.run(ms(300));
+        let (leader, followers) = (world.leader(), world.followers());
+        world.kill(leader);
+        world.cut(followers[one], followers[other]);
+        world.cut(followers[other], followers[one]);
+        let hub = followers[3 - one - other];
+        world.wait("a new leader", ms(1000), |world| {
+            world.status(hub).leader == Some(id(hub))
+        });
+    }
+}
+
+#[test]
 fn a_successor_with_a_short_log_costs_no_second_election() {
     sweep("short log", ms(280), |world| {
         let (leader, successor) = (
