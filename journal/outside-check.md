@@ -16,7 +16,8 @@ The hold time is 9 s.
 The tables below are from one run of the whole check at commit `5623545`. **Everything that it checks held.**
 After three more fixes, to the election and to `settled`, it was run once more at `81bb41e`, one part after another,
 on a virtual machine with 8 cores and 32 GiB. All 16 parts passed, and the slowest of the 95 comparisons of tables
-took 7.9 s.
+took 7.9 s. One of those fixes could leave a cluster with no leader if a link was cut as well, which this check had not caught.
+After that was mended it was run once at `e64eac4`, in the same way: all 16 parts passed, and the slowest comparison took 7.8 s.
 
 | promise | how it was tried | part |
 | --- | --- | --- |
