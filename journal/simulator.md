@@ -58,7 +58,11 @@ took 45 minutes on 16 to 24 busy cores. **One failed**, 600009537 above. With on
 that commit, it passes. An earlier attempt, at 1451795, was given up after about 17,000 seeds and the three failures
 of the checkpoint.
 
-The whole run was not repeated after the fix. At b98437c, 8,000 seeds that were not in it, 2,000 of each kind, all passed.
+Later we ran 102,000 four times: seeds 0 to 59,999, and the first 8,400 of each of the five other ranges. That is 19 days of
+cluster time, and takes a quarter of an hour on 48 cores. Three failed at 5623545, and another at 635a9fe; they are named
+above. **None failed at 81bb41e, nor at e64eac4.** Any change of timing gives every seed a new story, so about one in
+50,000 finding something new is what to expect. Nor is a clean run a proof: 81bb41e could elect nobody with a dead leader
+and a cut link among four nodes, which only reading found.
 
 ## Teeth
 
