@@ -44,3 +44,7 @@ they are back. The second `chaos` failed in the same way: flat through the fault
 
 Both checks are unchanged. [The burst now needs less memory](memory.md), and at commit 5623545 `soak` passed, on a quiet machine
 with 8 cores: 103 MiB half-way, 108 at the end of the churn and 121 after the last `peel`. That is 1.17 times, so there is little slack.
+
+`chaos` passed at that commit too, on such a machine: 598 faults in the hour, 834 million advertisements checked, and no session
+lost. Each minute's longest takeover was 0.51 s in the median and 0.95 s at worst, and the latest route took 1.57 s. Memory
+peaked at 89 MiB half-way, 92 after the faults and 106 after the last `peel`, which only just passes.

@@ -15,3 +15,9 @@ So ratios are now to its fastest run, and only within one sitting.
 
 **Figures written into prose go stale.** The page had a paragraph of remarks under each table, and each was
 true of a different commit. Now every figure on it comes from the results file, with its commit beside it.
+
+**Taking turns does not cure drift.** In the sitting at commit 5623545 the machine became about a third faster after the third
+`kestrel` of ours, as `limit`'s processor time showed, though it never waited for its host. Our skewed p99 was 30.5, 24.8 and
+25.4 ms. The first version's was 93.3, 40.9 and, just after the change, 12.8. Our load took 5.5, 3.5 and 5.3 s, and about 3 s in
+most later runs. A small build also ran beside some of these. So compare rows of the page only within one table, and
+even there a third may be the machine.
