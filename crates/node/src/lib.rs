@@ -4,7 +4,7 @@
 //! log, and gives back packets, messages and proposals. A route passes through the modules in
 //! this order:
 //!
-//! 1. `door` takes the packet in, or has the `porter` hand it on to the peer's owner.
+//! 1. `door` takes the packet in, or hands it on to the peer's owner.
 //! 2. `slot` finds the `session`, and has its bytes committed in the `journal`.
 //! 3. `session` parses them, and `feed` carries the changes to their shards' owners.
 //! 4. `decider` chooses best paths, and proposes them to the cluster log.
@@ -24,17 +24,15 @@ pub mod inspect;
 mod journal;
 mod mesh;
 mod pipeline;
-mod porter;
 mod refusals;
 mod session;
 mod slot;
 mod spacing;
 mod storm;
-mod stragglers;
 mod view;
 mod worker;
 
 pub use announcer::{UplinkNews, UplinkOrder};
-pub use porter::{Porter, Signposts};
+pub use door::{Porter, Signposts};
 pub use view::settings;
 pub use worker::{Setup, Worker};

@@ -11,12 +11,12 @@ use config::Config;
 
 use crate::announcer::{Announcer, UplinkNews, UplinkOrder};
 use crate::decisions::{Decisions, Entry};
+use crate::door::{Signposts, Via};
 use crate::feed::Feeder;
 use crate::inspect::Diary;
 use crate::journal::Links;
 use crate::mesh::FRAME_TAG;
 use crate::pipeline::Pipeline;
-use crate::porter::Signposts;
 use crate::view::View;
 
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(25);
@@ -202,35 +202,23 @@ impl Worker {
         if let Some(bundled) = wire::unbundle(frame) {
             let door = self.pipeline.as_ref().map(|pipeline| &pipeline.door);
             if door.is_some_and(|door| door.signposts().is_from_a_node(frame)) {
-                bundled.for_each(|frame| self.handle_carried(frame, now));
+                bundled.for_each(|frame| self.handle_frame(frame, Via::Node, now));
             }
-            return;
-        }
-        if let Some(Pipeline {
-            door, slots, view, ..
-        }) = &mut self.pipeline
-            && let Some(inbound) = door.receive(frame, view, now)
-        {
-            slots.handle_packet(inbound, view, door.mtu, now);
+        } else {
+            self.handle_frame(frame, Via::Link, now);
         }
     }
 
     /// Takes in a frame that another thread's [`Porter`](crate::Porter) has given back.
     pub fn handle_straggler(&mut self, frame: &[u8], now: Instant) {
-        if let Some(Pipeline {
-            door, slots, view, ..
-        }) = &mut self.pipeline
-            && let Some(inbound) = door.receive_straggler(frame, view, now)
-        {
-            slots.handle_packet(inbound, view, door.mtu, now);
-        }
+        self.handle_frame(frame, Via::Stragglers, now);
     }
 
-    fn handle_carried(&mut self, frame: &[u8], now: Instant) {
+    fn handle_frame(&mut self, frame: &[u8], via: Via, now: Instant) {
         if let Some(Pipeline {
             door, slots, view, ..
         }) = &mut self.pipeline
-            && let Some(inbound) = door.receive_carried(frame, view, now)
+            && let Some(inbound) = door.receive(frame, via, view, now)
         {
             slots.handle_packet(inbound, view, door.mtu, now);
         }
@@ -258,7 +246,7 @@ impl Worker {
     /// Takes in a message from another worker.
     pub fn handle_message(&mut self, from: NodeId, lane: Lane, bytes: Bytes, now: Instant) {
         match (lane, bytes.first(), &self.pipeline) {
-            (Lane::Packets, ..) => self.handle_carried(&bytes, now),
+            (Lane::Packets, ..) => self.handle_frame(&bytes, Via::Node, now),
             (Lane::Journal, ..) => self.ends.links.mesh.handle_frame(from, bytes),
             (Lane::Feed, Some(&FRAME_TAG), _) => self.ends.feeder.mesh.handle_frame(from, bytes),
             (Lane::Feed, _, Some(pipeline)) => {

@@ -253,7 +253,7 @@ impl Connection {
 
     /// Takes an ICMP "too big" that quotes one of our segments. It counts only if that segment is
     /// in flight (RFC 5927), and never lowers the MTU below what every path must carry.
-    pub fn handle_too_big(&mut self, quoted_seq: u32, mtu: u16, _now: Instant) {
+    pub fn handle_too_big(&mut self, quoted_seq: u32, mtu: u16) {
         let least_mtu = if self.opened.remote.is_ipv4() {
             576
         } else {

@@ -243,15 +243,15 @@ fn rfc1191_a_smaller_path_is_believed_only_for_a_segment_in_flight() {
     let mut script = Script::open();
     script.connection.send(vec![0; 5_000].into());
     assert_eq!(script.wait(0)[0].mss, 1460);
-    script.connection.handle_too_big(5_000, 1400, script.now);
+    script.connection.handle_too_big(5_000, 1400);
     assert_eq!(script.wait(0), []);
-    script.connection.handle_too_big(1460, 1400, script.now);
+    script.connection.handle_too_big(1460, 1400);
     let again = script.wait(0);
     assert_eq!(
         (again[0].seq, again[0].payload_len(), again[0].mss),
         (0, 5_000, 1360)
     );
-    script.connection.handle_too_big(0, 68, script.now);
+    script.connection.handle_too_big(0, 68);
     assert_eq!(script.connection.stats().mss, 536);
 }
 

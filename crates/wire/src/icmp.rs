@@ -20,11 +20,16 @@ const V6_ECHO: u8 = 128;
 const V6_ECHO_REPLY: u8 = 129;
 
 /// A router's report that one of our segments did not fit its next link.
-pub(crate) struct TooBig {
-    pub(crate) local: SocketAddr,
-    pub(crate) remote: SocketAddr,
-    pub(crate) seq: u32,
-    pub(crate) mtu: u16,
+#[derive(Clone, Copy, Debug)]
+pub struct TooBig {
+    /// Our end of the connection.
+    pub local: SocketAddr,
+    /// The peer's end.
+    pub remote: SocketAddr,
+    /// The sequence number of the segment.
+    pub quoted_seq: u32,
+    /// The largest packet that the router can forward.
+    pub mtu: u16,
 }
 
 /// The protocol number of the ICMP that goes with `address`.
@@ -87,7 +92,7 @@ pub(crate) fn parse_too_big(report: &Datagram) -> Option<TooBig> {
     (protocol == ip::TCP && src == report.header.dst).then_some(TooBig {
         local: SocketAddr::new(src, port(0)?),
         remote: SocketAddr::new(dst, port(2)?),
-        seq: u32::from_be_bytes(field(quoted, tcp_at + 4)?),
+        quoted_seq: u32::from_be_bytes(field(quoted, tcp_at + 4)?),
         mtu,
     })
 }

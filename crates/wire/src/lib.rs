@@ -23,6 +23,7 @@ mod segment;
 
 pub use bundle::{Bundler, unbundle};
 pub use frame::{Frame, Mac, source_mac};
+pub use icmp::TooBig;
 pub use ip::{Glance, glance};
 pub use port::{Inbound, Layout, Port};
 pub use segment::Packet;

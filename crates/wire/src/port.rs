@@ -11,10 +11,11 @@ use tcp::Transmit;
 
 use crate::doors::Doors;
 use crate::frame::{Arrival, ETHER_TYPE_ARP, Frame, Hop, Mac};
+use crate::icmp::{self, TooBig};
 use crate::ip::{self, Datagram};
 use crate::neighbours::{Discovery, Neighbours};
 use crate::segment::{self, Packet};
-use crate::{arp, icmp, ndp};
+use crate::{arp, ndp};
 
 const MAX_ANSWERS: usize = 512;
 /// Pings get only a part of the queue, so that a flood of them cannot crowd out ARP.
@@ -35,26 +36,23 @@ pub struct Layout {
     pub on_link: Vec<IpNet>,
 }
 
-/// What a frame turned out to be.
+/// A frame that a peer's owner must see.
 #[derive(Clone, Debug)]
 pub enum Inbound<'a> {
     /// A segment for a service address.
     Tcp(Packet<'a>),
     /// A router could not forward one of our segments.
-    TooBig {
-        /// The peer that it was for, whose owner needs to know.
-        peer: IpAddr,
-        /// Our end of the connection.
-        local: SocketAddr,
-        /// The peer's end.
-        remote: SocketAddr,
-        /// The sequence number of the segment.
-        quoted_seq: u32,
-        /// The largest packet that the router can forward.
-        mtu: u16,
-    },
-    /// Dealt with already, or not for us.
-    Other,
+    TooBig(TooBig),
+}
+
+impl Inbound<'_> {
+    /// The peer that it concerns.
+    pub fn peer(&self) -> IpAddr {
+        match self {
+            Inbound::Tcp(packet) => packet.segment.src.ip(),
+            Inbound::TooBig(report) => report.remote.ip(),
+        }
+    }
 }
 
 /// One node's attachment to the link.
@@ -107,21 +105,20 @@ impl Port {
         self.in_doubt = in_doubt;
     }
 
-    /// Sorts a frame, which starts with its `virtio_net_hdr`.
-    pub fn receive<'a>(&mut self, frame: &'a [u8], now: Instant) -> Inbound<'a> {
-        let sorted = Arrival::parse(frame).and_then(|arrival| self.sort(&arrival, now));
-        sorted.unwrap_or(Inbound::Other)
+    /// Sorts a frame, which starts with its `virtio_net_hdr`. Returns `None` if it has been dealt
+    /// with, or is not for us.
+    pub fn receive<'a>(&mut self, frame: &'a [u8], now: Instant) -> Option<Inbound<'a>> {
+        self.sort(&Arrival::parse(frame)?, now)
     }
 
     /// Sorts a frame that arrived on another node's link, and was carried here whole.
-    pub fn receive_carried<'a>(&mut self, frame: &'a [u8], now: Instant) -> Inbound<'a> {
-        let hop = Hop {
+    pub fn receive_carried<'a>(&mut self, frame: &'a [u8], now: Instant) -> Option<Inbound<'a>> {
+        let mut arrival = Arrival::parse(frame)?;
+        arrival.hop = Hop {
             from: Mac::default(),
             to: self.mac,
         };
-        let sorted =
-            Arrival::parse(frame).and_then(|arrival| self.sort(&Arrival { hop, ..arrival }, now));
-        sorted.unwrap_or(Inbound::Other)
+        self.sort(&arrival, now)
     }
 
     fn sort<'a>(&mut self, arrival: &Arrival<'a>, now: Instant) -> Option<Inbound<'a>> {
@@ -145,19 +142,7 @@ impl Port {
         if let Some(discovery) = ndp::parse(&datagram, from) {
             self.handle_discovery(discovery, now);
         } else if for_us && let Some(report) = icmp::parse_too_big(&datagram) {
-            let icmp::TooBig {
-                local,
-                remote,
-                seq,
-                mtu,
-            } = report;
-            return Some(Inbound::TooBig {
-                peer: remote.ip(),
-                local,
-                remote,
-                quoted_seq: seq,
-                mtu,
-            });
+            return Some(Inbound::TooBig(report));
         } else if (for_us || self.doors.holds(dst)) && self.answers.len() < MAX_ANSWERS_FOR_ECHO {
             self.answers
                 .extend(icmp::echo_reply(&datagram, self.hop_to(from)));

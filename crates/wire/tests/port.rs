@@ -81,7 +81,7 @@ fn send(port: &mut Port, transmit: Transmit, key: Option<&[u8]>, now: Instant) -
 
 fn packet<'a>(port: &mut Port, frame: &'a [u8]) -> Option<Packet<'a>> {
     match port.receive(frame, Instant::now()) {
-        Inbound::Tcp(packet) => Some(packet),
+        Some(Inbound::Tcp(packet)) => Some(packet),
         _ => None,
     }
 }
@@ -199,7 +199,7 @@ fn a_carried_frame_keeps_its_ttl_signature_and_unfinished_checksum() {
         for (len, key) in [(65_000, None), (900, Some(&b"key"[..]))] {
             let sent = transmit(peer, service, len);
             let frame = send(&mut informed_router(now), sent.clone(), key, now).remove(0);
-            let Inbound::Tcp(packet) = node(OTHER_NODE).receive_carried(&frame, now) else {
+            let Some(Inbound::Tcp(packet)) = node(OTHER_NODE).receive_carried(&frame, now) else {
                 panic!("the frame was refused");
             };
             assert_eq!(packet.segment, sent.as_segment(&sent.payload.concat()));
@@ -327,18 +327,19 @@ fn pings_are_answered_but_a_flood_is_not_queued() {
 #[test]
 fn too_big_names_the_connection_and_the_segment() {
     for (report, theirs) in too_big_reports().iter().zip(gateways()) {
-        let Inbound::TooBig {
-            peer,
-            local,
-            remote,
-            quoted_seq,
-            mtu,
-        } = node(NODE).receive(report, Instant::now())
-        else {
+        let inbound = node(NODE).receive(report, Instant::now()).unwrap();
+        let Inbound::TooBig(report) = inbound else {
             panic!("not recognised");
         };
+        let (peer, local, remote) = (inbound.peer(), report.local, report.remote);
         assert_eq!(
-            (peer, local.port(), remote.port(), quoted_seq, mtu),
+            (
+                peer,
+                local.port(),
+                remote.port(),
+                report.quoted_seq,
+                report.mtu
+            ),
             (theirs, 179, 4000, u32::MAX - 5, 1400)
         );
     }
@@ -378,7 +379,7 @@ proptest! {
         frame.truncate(keep);
         let (mut node, now) = (node(NODE), Instant::now());
         node.hold_doors(service(), now);
-        if let Inbound::Tcp(packet) = node.receive(&frame, now) {
+        if let Some(Inbound::Tcp(packet)) = node.receive(&frame, now) {
             packet.verify(Some(b"key"));
         }
         let mut bundler = stratus_wire::Bundler::new(NODE, 1500);

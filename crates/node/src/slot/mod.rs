@@ -33,7 +33,7 @@ use rand::rngs::StdRng;
 use rib::{Cursor, SessionId, ShardId, Table};
 use wire::Inbound;
 
-use crate::door::Door;
+use crate::door::{Door, Via};
 use crate::feed::Feeder;
 use crate::inspect::{Diary, Stopwatch};
 use crate::journal::Links;
@@ -188,35 +188,22 @@ impl Slots {
         mtu: u16,
         now: Instant,
     ) {
+        let peer = inbound.peer();
+        let Some(owner) = self.owned.get_mut(&slot_of(peer)) else {
+            return;
+        };
         match inbound {
             Inbound::Tcp(packet) => {
-                let peer = packet.segment.src.ip();
-                if let Some(owner) = self.owned.get_mut(&slot_of(peer))
-                    && let Err(why) = owner.handle_packet(
-                        &packet,
-                        view,
-                        mtu,
-                        &mut self.rng,
-                        &mut self.stopwatch,
-                        now,
-                    )
-                {
+                let (rng, stopwatch) = (&mut self.rng, &mut self.stopwatch);
+                if let Err(why) = owner.handle_packet(&packet, view, mtu, rng, stopwatch, now) {
                     self.refusals.count(why, peer, now);
                 }
             }
-            Inbound::TooBig {
-                peer,
-                local,
-                remote,
-                quoted_seq,
-                mtu,
-            } => {
-                let owner = self.owned.get_mut(&slot_of(peer));
-                if let Some(session) = owner.and_then(|owner| owner.session(local, remote)) {
-                    session.tcp.handle_too_big(quoted_seq, mtu, now);
+            Inbound::TooBig(report) => {
+                if let Some(session) = owner.session(report.local, report.remote) {
+                    session.tcp.handle_too_big(report.quoted_seq, report.mtu);
                 }
             }
-            Inbound::Other => {}
         }
     }
 
@@ -254,7 +241,7 @@ impl Slots {
             any = true;
         }
         for frame in stragglers {
-            if let Some(inbound) = door.receive_carried(&frame, view, now) {
+            if let Some(inbound) = door.receive(&frame, Via::Node, view, now) {
                 self.handle_packet(inbound, view, door.mtu, now);
             }
         }

@@ -233,7 +233,7 @@ impl Speaker {
 
     fn receive(&mut self, frame: &[u8]) {
         let now = Instant::now();
-        let Inbound::Tcp(packet) = self.port.receive(frame, now) else {
+        let Some(Inbound::Tcp(packet)) = self.port.receive(frame, now) else {
             return;
         };
         self.frames_in += 1;

@@ -20,15 +20,15 @@ const LONGEST_FRAME_BYTES: usize = 2048;
 const KEPT_FOR: Duration = Duration::from_secs(1);
 
 /// For each slot, the oldest first.
-pub(crate) struct Stragglers(Vec<VecDeque<(Instant, Bytes)>>);
+pub(super) struct Stragglers(Vec<VecDeque<(Instant, Bytes)>>);
 
 impl Stragglers {
-    pub(crate) fn new() -> Stragglers {
+    pub(super) fn new() -> Stragglers {
         Stragglers(vec![VecDeque::new(); SLOTS])
     }
 
     /// Keeps a frame that has data from `peer`.
-    pub(crate) fn note(&mut self, peer: IpAddr, frame: &[u8], now: Instant) {
+    pub(super) fn note(&mut self, peer: IpAddr, frame: &[u8], now: Instant) {
         let kept = &mut self.0[usize::from(slot_of(peer).0)];
         if frame.len() <= LONGEST_FRAME_BYTES {
             kept.retain(|(_, other)| other != frame);
@@ -39,7 +39,7 @@ impl Stragglers {
         }
     }
 
-    pub(crate) fn take(&mut self, slot: SlotId, now: Instant) -> Vec<Bytes> {
+    pub(super) fn take(&mut self, slot: SlotId, now: Instant) -> Vec<Bytes> {
         let kept = self.0[usize::from(slot.0)].drain(..);
         let recent = kept.filter(|&(seen, _)| now < seen + KEPT_FOR);
         recent.map(|(_, frame)| frame).collect()

@@ -6,6 +6,9 @@
 //! those are authenticated, so nobody else can pass off a packet as coming from near by, and they
 //! carry a frame of any size without a thought for the fabric's MTU.
 
+mod porter;
+mod stragglers;
+
 use std::collections::VecDeque;
 use std::net::IpAddr;
 use std::time::{Duration, Instant};
@@ -13,16 +16,27 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use cluster::{NodeId, SlotId};
 use config::{Mode, Peer};
-use wire::{Frame, Inbound, Layout, Mac, Packet, Port};
+use wire::{Frame, Inbound, Layout, Mac, Port};
 
-use crate::porter::{Porter, Signposts};
 use crate::view::View;
+pub use porter::{Porter, Signposts};
 
 /// Always the largest, so that a peer may demand GTSM (RFC 5082) without telling us.
 const TTL: u8 = 255;
 
 /// For this long after a new map, announcements and questions come in quick succession.
 const SETTLING: Duration = Duration::from_secs(1);
+
+/// How a frame came to this node, which decides what happens if its slot is another node's.
+#[derive(Clone, Copy)]
+pub(crate) enum Via {
+    /// The peer-facing link. It is handed on.
+    Link,
+    /// Another node's message or bundle. It goes no further.
+    Node,
+    /// It came in before its slot moved, and was kept. It is carried to the new owner.
+    Stragglers,
+}
 
 pub(crate) struct Door {
     pub(crate) mtu: u16,
@@ -63,7 +77,7 @@ impl Door {
         self.wake_peers = view.config.steering.wake_peers;
         for frame in self.porter.follow(Signposts::new(view), now) {
             // If the slot is ours now, the frame is kept until we have taken it over.
-            self.receive_straggler(&frame, view, now);
+            self.receive(&frame, Via::Stragglers, view, now);
         }
         self.settled_at = Some(now + SETTLING);
         let doors = view.config.doors().into_iter().zip(&view.map.doors);
@@ -76,45 +90,27 @@ impl Door {
     pub(crate) fn receive<'a>(
         &mut self,
         frame: &'a [u8],
+        via: Via,
         view: &View,
         now: Instant,
     ) -> Option<Inbound<'a>> {
-        let inbound = self.port.receive(frame, now);
-        let peer = self.note(&inbound, frame, now)?;
-        if owner(peer, view) == view.me {
+        let inbound = match via {
+            Via::Link => self.port.receive(frame, now),
+            Via::Node | Via::Stragglers => self.port.receive_carried(frame, now),
+        }?;
+        let peer = inbound.peer();
+        if matches!(&inbound, Inbound::Tcp(packet) if !packet.segment.payload.is_empty()) {
+            self.porter.stragglers.note(peer, frame, now);
+        }
+        let owner = view.slot(cluster::slot_of(peer)).owner;
+        if owner == view.me {
             return Some(inbound);
         }
-        match view.config.steering.mode {
-            Mode::Link => self.porter.hand_on(frame, peer),
-            Mode::Routed => self.carry(frame, peer, view),
+        match (via, view.config.steering.mode) {
+            (Via::Node, _) => {}
+            (Via::Link, Mode::Link) => self.porter.hand_on(frame, peer),
+            (Via::Link, Mode::Routed) | (Via::Stragglers, _) => self.carry(frame, owner, view),
         }
-        None
-    }
-
-    /// Like [`Door::receive`], for a frame that came in another node's message or bundle. It goes no further.
-    pub(crate) fn receive_carried<'a>(
-        &mut self,
-        frame: &'a [u8],
-        view: &View,
-        now: Instant,
-    ) -> Option<Inbound<'a>> {
-        let inbound = self.port.receive_carried(frame, now);
-        (owner(self.note(&inbound, frame, now)?, view) == view.me).then_some(inbound)
-    }
-
-    /// Like [`Door::receive`], for a frame that came in before its slot moved.
-    pub(crate) fn receive_straggler<'a>(
-        &mut self,
-        frame: &'a [u8],
-        view: &View,
-        now: Instant,
-    ) -> Option<Inbound<'a>> {
-        let inbound = self.port.receive_carried(frame, now);
-        let peer = self.note(&inbound, frame, now)?;
-        if owner(peer, view) == view.me {
-            return Some(inbound);
-        }
-        self.carry(frame, peer, view);
         None
     }
 
@@ -123,22 +119,7 @@ impl Door {
         self.porter.stragglers.take(slot, now)
     }
 
-    /// Keeps the frame if it has data, and returns the peer that it concerns.
-    fn note(&mut self, inbound: &Inbound<'_>, frame: &[u8], now: Instant) -> Option<IpAddr> {
-        match inbound {
-            Inbound::Tcp(Packet { segment, .. }) => {
-                if !segment.payload.is_empty() {
-                    self.porter.stragglers.note(segment.src.ip(), frame, now);
-                }
-                Some(segment.src.ip())
-            }
-            Inbound::TooBig { peer, .. } => Some(*peer),
-            Inbound::Other => None,
-        }
-    }
-
-    fn carry(&mut self, frame: &[u8], peer: IpAddr, view: &View) {
-        let owner = owner(peer, view);
+    fn carry(&mut self, frame: &[u8], owner: NodeId, view: &View) {
         if view.map.tenure(owner).is_some() {
             (self.carried).push_back((owner, Bytes::copy_from_slice(frame)));
         }
@@ -190,10 +171,6 @@ impl Door {
             .deadline()
             .filter(|&at| Some(at) < self.settled_at)
     }
-}
-
-fn owner(peer: IpAddr, view: &View) -> NodeId {
-    view.slot(cluster::slot_of(peer)).owner
 }
 
 pub(crate) fn password(peer: &Peer) -> Option<&[u8]> {

@@ -12,7 +12,7 @@ use cluster::{Index, SlotId, slot_of};
 use config::Mode;
 use wire::{Bundler, Frame, Mac};
 
-use crate::stragglers::Stragglers;
+use super::stragglers::Stragglers;
 use crate::view::{self, View};
 
 /// All that a [`Porter`] needs to know of one map.
@@ -26,7 +26,7 @@ pub struct Signposts {
 }
 
 impl Signposts {
-    pub(crate) fn new(view: &View) -> Signposts {
+    pub(super) fn new(view: &View) -> Signposts {
         let owner_of = |slot| {
             let owner = view.slot(slot).owner;
             let is_other = owner != view.me && view.config.steering.mode == Mode::Link;
@@ -59,8 +59,8 @@ impl Signposts {
 /// Readdresses frames. The more it is given before it is polled, the fewer it sends.
 pub struct Porter {
     mac: Mac,
-    pub(crate) signposts: Signposts,
-    pub(crate) stragglers: Stragglers,
+    pub(super) signposts: Signposts,
+    pub(super) stragglers: Stragglers,
     bundler: Bundler,
 }
 
@@ -100,7 +100,7 @@ impl Porter {
     }
 
     /// Two nodes whose maps differ must not play ping-pong, so a frame is handed on only once.
-    pub(crate) fn hand_on(&mut self, frame: &[u8], peer: IpAddr) {
+    pub(super) fn hand_on(&mut self, frame: &[u8], peer: IpAddr) {
         if let Some(owner) = self.signposts.owner(slot_of(peer))
             && !self.signposts.is_from_a_node(frame)
         {
