@@ -36,8 +36,6 @@ const BYTES_PER_TURN: usize = 2 << 20;
 const MAX_WAIT: Duration = Duration::from_millis(20);
 const MAX_UNSENT: usize = 4096;
 const RETRY: Duration = Duration::from_micros(200);
-/// The kernel's limit on the parts of one frame.
-const MAX_PARTS: usize = 1024;
 
 /// The socket on the peer-facing interface.
 pub(crate) struct PacketSocket {
@@ -150,15 +148,23 @@ impl PacketSocket {
 
     /// Takes all that `next` yields, so that nothing piles up behind it, and sends what the card has
     /// room for.
-    pub(crate) fn send(&mut self, mut next: impl FnMut(Instant) -> Option<Frame>) {
-        let mut has_room = self.flush();
+    pub(crate) fn send(&mut self, next: impl FnMut(Instant) -> Option<Frame>) {
+        self.send_by(&Instant::now, next);
+    }
+
+    fn send_by(
+        &mut self,
+        clock: &impl Fn() -> Instant,
+        mut next: impl FnMut(Instant) -> Option<Frame>,
+    ) {
+        let mut has_room = self.flush(clock);
         loop {
-            let (now, had) = (Instant::now(), self.unsent.len());
+            let (now, had) = (clock(), self.unsent.len());
             let frames = std::iter::from_fn(|| next(now)).take(BATCH);
-            self.unsent.extend(frames.map(|it| (now, compact(it))));
+            self.unsent.extend(frames.map(|it| (now, it)));
             let more = self.unsent.len() == had + BATCH;
             self.unsent.truncate(MAX_UNSENT);
-            has_room = has_room && self.flush();
+            has_room = has_room && self.flush(clock);
             if !more {
                 return;
             }
@@ -166,9 +172,9 @@ impl PacketSocket {
     }
 
     /// Returns whether the card had room for all.
-    fn flush(&mut self) -> bool {
+    fn flush(&mut self, clock: &impl Fn() -> Instant) -> bool {
         loop {
-            let now = Instant::now();
+            let now = clock();
             let stale = (self.unsent).partition_point(|(since, _)| now > *since + MAX_WAIT);
             self.unsent.drain(..stale);
             if self.unsent.is_empty() {
@@ -188,14 +194,6 @@ impl PacketSocket {
             }
         }
     }
-}
-
-fn compact(mut frame: Frame) -> Frame {
-    if frame.payload.len() >= MAX_PARTS {
-        let whole = frame.payload.concat();
-        frame.payload = std::iter::once(whole.into()).collect();
-    }
-    frame
 }
 
 fn send_batch(socket: &Socket, unsent: &VecDeque<(Instant, Frame)>) -> io::Result<usize> {
@@ -244,7 +242,7 @@ fn enlarge_buffers(socket: &Socket) -> io::Result<()> {
 
 #[cfg(test)]
 mod tests {
-    use std::process::Command;
+    use std::{cell::Cell, process::Command};
 
     use super::*;
 
@@ -264,12 +262,31 @@ mod tests {
         }
     }
 
+    /// Sends on a clock that stands still. On the real one, a test that is kept from its processor
+    /// for `MAX_WAIT` rightly loses a batch.
+    fn send(socket: &mut PacketSocket, mut frames: impl Iterator<Item = Frame>) {
+        let now = Instant::now();
+        socket.send_by(&|| now, |_| frames.next());
+    }
+
     /// The last bytes of the frames that have come, but for the kernel's own chatter.
     fn marks(socket: &mut PacketSocket) -> Vec<u8> {
         let mut marks = Vec::new();
         socket.mark_readable();
         socket.receive(|frame| marks.extend(frame.last().filter(|_| frame[16..22] == [2; 6])));
         marks
+    }
+
+    fn a_frame_that_a_pause_made_stale_is_dropped(a: &mut PacketSocket, b: &mut PacketSocket) {
+        for (mark, pause) in [(1, MAX_WAIT + Duration::from_nanos(1)), (2, MAX_WAIT)] {
+            let clock = Cell::new(Instant::now());
+            let mut frame = Some(frame(b.mac(), [192, 0, 2, 2], mark, 40));
+            a.send_by(&|| clock.get(), |now| {
+                clock.set(now + pause);
+                frame.take()
+            });
+        }
+        assert_eq!(marks(b), [2]);
     }
 
     fn segments_are_sorted_by_slot(a: &mut PacketSocket, worker: &mut PacketSocket, own: IpAddr) {
@@ -306,8 +323,7 @@ mod tests {
         let from_a_node = frame([0xff; 6], [192, 0, 2, 2], 255, 40);
         let others = (100..110).map(|mark| packet(mark, icmp));
         let segments = (0..100).map(|mark| packet(mark, tcp));
-        let mut frames = segments.chain(others).chain([from_a_node]);
-        a.send(|_| frames.next());
+        send(a, segments.chain(others).chain([from_a_node]));
         let (handed_on, ours): (Vec<u8>, Vec<u8>) =
             (0..110).partition(|&mark| mark < 100 && is_handed_on(cluster::slot_of(source(mark))));
         assert_eq!((marks(&mut porter), marks(worker)), (handed_on, ours));
@@ -353,10 +369,9 @@ mod tests {
         await_first_frame(&mut a, &mut b);
 
         let unwanted = [frame([4; 6], service, 1, 40), frame(b.mac(), own, 2, 40)];
-        let mut wanted = vec![frame([0xff; 6], service, 3, MAX_PARTS + 1)];
+        let mut wanted = vec![frame([0xff; 6], service, 3, tcp::Transmit::MAX_PIECES)];
         wanted.extend((4..200).map(|mark| frame(b.mac(), service, mark, 40)));
-        let mut frames = unwanted.into_iter().chain(wanted.clone());
-        a.send(|_| frames.next());
+        send(&mut a, unwanted.into_iter().chain(wanted.clone()));
         let mut heard = Vec::new();
         b.receive(|frame| heard.push(frame[10..].to_vec()));
         heard.retain(|frame| frame[12..14] == [8, 0]);
@@ -366,6 +381,7 @@ mod tests {
                 .eq(wanted.iter().map(|f| f.to_vec()[10..].to_vec()))
         );
 
+        a_frame_that_a_pause_made_stale_is_dropped(&mut a, &mut b);
         segments_are_sorted_by_slot(&mut a, &mut b, own.into());
 
         ip("link set vb down");
