@@ -162,6 +162,14 @@ a_rollback_outlives_the_node_that_promised_it() {
     await '^best +198.19.0.2' stratus explain 203.0.113.0/24
 }
 
+a_confirmed_change_is_rolled_back() {
+    stratus config apply risky.toml --force --confirm-within 1m
+    stratus config confirm
+    await '^best +198.19.0.1' stratus explain 203.0.113.0/24
+    stratus config rollback
+    await '^best +198.19.0.2' stratus explain 203.0.113.0/24
+}
+
 a_refused_path_is_explained() {
     stratus events --follow >followed &
     local follower=$!
@@ -289,6 +297,7 @@ steps=(
     a_change_of_policy_sends_only_what_differs
     a_path_is_explained_from_a_peers_place
     a_rollback_outlives_the_node_that_promised_it
+    a_confirmed_change_is_rolled_back
     a_refused_path_is_explained
     an_api_off_loopback_needs_a_token
     certificates_are_replaced

@@ -73,13 +73,22 @@ impl History {
             .collect()
     }
 
-    /// An earlier version and its text; without a number, the last.
-    pub(super) fn find(&self, version: Option<u64>) -> Option<(u64, &str)> {
-        let mut all = self
-            .earlier
-            .iter()
-            .map(|(r, text)| (r.version, text.as_str()));
-        all.find(|(own, _)| version.is_none_or(|wanted| wanted == *own))
+    fn texts(&self) -> impl Iterator<Item = (u64, &str)> {
+        (self.earlier.iter()).map(|(revision, text)| (revision.version, text.as_str()))
+    }
+
+    /// The text of an earlier version.
+    pub(super) fn text(&self, version: u64) -> Option<&str> {
+        self.texts()
+            .find_map(|(own, text)| (own == version).then_some(text))
+    }
+
+    /// The version that undoes the last change. A confirmation is a version but no change, so this
+    /// looks past those that have the text `in_force`.
+    pub(super) fn before_last_change(&self, in_force: &str) -> Option<u64> {
+        let pending = self.confirm_within_s.is_some();
+        self.texts()
+            .find_map(|(version, text)| (pending || text != in_force).then_some(version))
     }
 }
 
@@ -94,12 +103,21 @@ mod tests {
             history = History::decode(&history.after(version, "a", 0, String::new()).encode());
         }
         assert_eq!(history.revisions(31).len(), KEPT_VERSIONS + 1);
-        assert_eq!(history.find(Some(11)), Some((11, "a")));
-        assert_eq!(history.find(Some(10)), None);
+        assert_eq!(history.text(11), Some("a"));
+        assert_eq!(history.text(10), None);
 
         let huge = "b".repeat(KEPT_BYTES + 1);
         let history = history.after(31, &huge, 0, String::new());
         assert_eq!(history.revisions(32).len(), 2);
-        assert_eq!(history.find(None).map(|found| found.0), Some(31));
+        assert_eq!(history.before_last_change("c"), Some(31));
+    }
+
+    #[test]
+    fn a_rollback_looks_past_a_confirmation_unless_one_is_awaited() {
+        let applied = History::decode("").after(1, "old", 0, String::new());
+        let mut confirmed = applied.after(2, "new", 0, String::new());
+        assert_eq!(confirmed.before_last_change("new"), Some(1));
+        confirmed.confirm_within_s = Some(5);
+        assert_eq!(confirmed.before_last_change("new"), Some(2));
     }
 }

@@ -253,7 +253,7 @@ pub(crate) struct Proposal {
 pub(crate) enum Source {
     /// TOML that names no other file.
     Text(String),
-    /// A version in the history, or null for the one before that in force.
+    /// A version in the history, or null for the one before the last change.
     Version(Option<u64>),
 }
 

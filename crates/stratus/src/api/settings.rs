@@ -41,20 +41,19 @@ impl Running {
         Some(allowed.saturating_sub(self.first_seen.elapsed()))
     }
 
+    /// Without a number, the version that undoes the last change.
     fn earlier(&self, version: Option<u64>) -> Result<(u64, Config), Failure> {
         let missing = "the history has no such earlier version; see `stratus config history`";
-        let (version, text) = self
-            .history
-            .find(version)
-            .ok_or(Failure::not_found(missing))?;
+        let version = version.or_else(|| self.history.before_last_change(self.config.text()));
+        let found = version.and_then(|version| Some((version, self.history.text(version)?)));
+        let (version, text) = found.ok_or(Failure::not_found(missing))?;
         Ok((version, Config::parse(text)?))
     }
 
     /// What has changed since `seen`, the newest first. A confirmation changes nothing, nor does a
     /// change that was rolled back.
     fn changes_since(&self, seen: u64) -> Vec<Revision> {
-        let then = self.history.find(Some(seen)).map(|(_, text)| text);
-        if then == Some(self.config.text()) {
+        if self.history.text(seen) == Some(self.config.text()) {
             return Vec::new();
         }
         let all = self.history.revisions(self.version).into_iter();
@@ -254,7 +253,7 @@ pub(super) async fn roll_back_when_due(api: Api) {
         api.replace(&running, &config, comment, None).await.err()
     };
     loop {
-        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+        tokio::time::sleep(Duration::from_secs(1)).await;
         if let Some(error) = attempt().await {
             warn!(%error, "cannot roll the configuration back yet");
         }

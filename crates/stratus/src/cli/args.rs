@@ -148,7 +148,7 @@ pub(super) enum Configure {
     Confirm,
     /// Go back to an earlier version
     Rollback {
-        /// A number from `config history`. Default: the version before this one
+        /// A number from `config history`. Default: the version before the last change
         version: Option<u64>,
         #[command(flatten)]
         options: ChangeOptions,
