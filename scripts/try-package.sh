@@ -53,6 +53,7 @@ configure() {
     stratus init --config stratus.toml
     sed -i -E 's/^address = "192.0.2.1(.):7179"/address = "127.0.0.1\1:7179"\ninterface = "eth\1"/' stratus.toml
     sed -i -E 's/^name = "n([12])"/&\napi = "127.0.0.1\1:7180"/' stratus.toml
+    stratus init --config stratus.toml
     install -m 640 -g stratus stratus.toml /etc/stratus/
     install -m 640 -g stratus certs/ca.pem certs/n?.* /etc/stratus/certs/
     install -d -m 700 -o stratus /var/lib/stratus

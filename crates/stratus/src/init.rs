@@ -31,7 +31,9 @@ const SECRET: u32 = 0o600;
 pub(crate) fn init(path: &Path) -> anyhow::Result<()> {
     if !path.exists() {
         create(path, FIRST_CONFIGURATION, PUBLIC)?;
-        println!("Edit it, then run this again to make certificates for any nodes that you add.");
+        // A certificate made now would name the example's addresses, and never be replaced.
+        println!("Edit it, then run this again to make the certificates.");
+        return Ok(());
     }
     let config = Config::load(path)?;
     let folder = &config.certificates;
@@ -129,9 +131,11 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_first_configuration_is_valid_and_a_second_run_adds_only_what_is_missing() {
+    fn the_first_configuration_is_valid_and_a_later_run_adds_only_what_is_missing() {
         let folder = tempfile::tempdir().unwrap();
         let (path, certs) = (folder.path().join("a.toml"), folder.path().join("certs"));
+        init(&path).unwrap();
+        assert!(!certs.exists(), "the file has not been edited yet");
         init(&path).unwrap();
         let before = fs::read(certs.join("n0.pem")).unwrap();
         let more = "\n[[node]]\nname = \"n3\"\naddress = \"192.0.2.13:7179\"\n";

@@ -48,7 +48,7 @@ pub(super) enum Command {
         #[arg(long, value_name = "DIR")]
         data_dir: PathBuf,
     },
-    /// Make the certificates and tokens that are missing, and a first configuration if there is none
+    /// Write a first configuration if there is none, or else the certificates and tokens that it lacks
     Init {
         /// The cluster's configuration
         #[arg(long, value_name = "FILE")]
