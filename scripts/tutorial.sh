@@ -152,6 +152,13 @@ a_path_is_explained_from_a_peers_place() {
     stratus config rollback
 }
 
+a_saved_configuration_that_may_not_be_read_is_not_overwritten() {
+    chmod 000 n1/state
+    start n1
+    await 'cannot read n1/state.*give it to the user' cat n1.log
+    chmod 600 n1/state
+}
+
 a_rollback_outlives_the_node_that_promised_it() {
     start n1
     await '3 of 3 nodes up, .*, settled' stratus show cluster
@@ -296,6 +303,7 @@ steps=(
     of_two_changes_at_once_one_is_refused
     a_change_of_policy_sends_only_what_differs
     a_path_is_explained_from_a_peers_place
+    a_saved_configuration_that_may_not_be_read_is_not_overwritten
     a_rollback_outlives_the_node_that_promised_it
     a_confirmed_change_is_rolled_back
     a_refused_path_is_explained

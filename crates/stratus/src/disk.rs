@@ -38,15 +38,20 @@ impl DataDir {
         Ok(Self { path, folder })
     }
 
-    /// What was last saved. A file that cannot be read counts as none: other nodes have copies.
-    pub(crate) fn load(&self) -> Option<Vec<u8>> {
+    /// What was last saved. A file that the disk has lost counts as none: other nodes have copies.
+    /// But wrong permissions tend to be wrong on every node, and all copies would be overwritten.
+    pub(crate) fn load(&self) -> anyhow::Result<Option<Vec<u8>>> {
         let path = self.path.join(STATE);
-        let read = fs::read(&path).inspect_err(|error| {
-            if error.kind() != io::ErrorKind::NotFound {
-                warn!(%error, "cannot read {}; starting without it", path.display());
+        let name = path.display();
+        match fs::read(&path) {
+            Ok(bytes) => return Ok(Some(bytes)),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
+                bail!("cannot read {name}: {error}; give it to the user that runs the node")
             }
-        });
-        read.ok()
+            Err(error) => warn!(%error, "cannot read {name}; starting without it"),
+        }
+        Ok(None)
     }
 
     /// Replaces the file so that a power cut leaves either the old one or the new.
@@ -81,12 +86,12 @@ mod tests {
     fn the_last_save_is_found_by_the_next_user_and_there_is_one_user_at_a_time() {
         let folder = tempfile::tempdir().unwrap();
         let first = DataDir::open(folder.path()).unwrap();
-        assert_eq!(first.load(), None);
+        assert_eq!(first.load().unwrap(), None);
         first.save(b"a long first version").unwrap();
         first.save(b"second").unwrap();
         assert!(DataDir::open(folder.path()).is_err());
         drop(first);
         let second = DataDir::open(folder.path()).unwrap();
-        assert_eq!(second.load().unwrap(), b"second");
+        assert_eq!(second.load().unwrap().unwrap(), b"second");
     }
 }

@@ -92,7 +92,7 @@ fn start(
         mac: packets.mac(),
         seed: rand::random(),
         settings: node::settings(config),
-        disk: disk.load().map(Into::into),
+        disk: disk.load()?.map(Into::into),
     };
     let (publish, settings) = watch::channel(Arc::new(setup.settings.clone()));
     control::start(setup, control, worker.mailbox(), disk, publish)?;
