@@ -63,6 +63,7 @@ look_at_routes_and_metrics() {
     await '^No route' stratus show route --to 198.19.0.2
     await '"local_pref":200' stratus show route 203.0.0.0/8 --match within --json
     stratus dump mrt all.mrt
+    refused 'cannot reach' stratus --api 127.0.0.1:1 dump mrt all.mrt
     bgpdump -m all.mrt >all.txt
     await '198.19.0.2\|65000\|203.0.113.0/24\|\|.*\|200\|.*65000:2' sed -n 1p all.txt
     await '198.19.0.1\|65000\|203.0.113.0/24\|\|.*\|100\|.*65000:1' sed -n 2p all.txt

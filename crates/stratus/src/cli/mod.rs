@@ -5,6 +5,7 @@ mod change;
 mod client;
 mod text;
 
+use std::fs::File;
 use std::io::{ErrorKind, Write};
 use std::path::Path;
 use std::time::{Duration, Instant};
@@ -239,9 +240,15 @@ async fn await_state(
 
 async fn dump(api: &Connection, path: &Path) -> anyhow::Result<()> {
     let name = path.display();
-    let mut file = std::fs::File::create(path).with_context(|| format!("cannot write {name}"))?;
-    let mut bytes = 0;
+    let (mut file, mut bytes) = (None, 0);
     let write = |piece: &[u8]| {
+        // An earlier dump stays until a node has answered.
+        let file = match &mut file {
+            Some(file) => file,
+            None => {
+                file.insert(File::create(path).with_context(|| format!("cannot write {name}"))?)
+            }
+        };
         bytes += piece.len();
         Ok(file.write_all(piece)?)
     };
