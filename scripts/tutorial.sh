@@ -265,11 +265,22 @@ only_the_named_peer_is_reset() {
     await '198.19.0.1 .* established' stratus show summary
 }
 
+each_of_a_peers_several_paths_is_explained() {
+    sed 's/^hold_time.*/&\nadd_path.receive = true/' strict.toml >several.toml
+    stratus config apply several.toml --force
+    sed 's/import all;/& add paths tx;/; s/bgp_community.add((65000, 2));//' bird2.conf >several.conf
+    echo 'protocol static { ipv4; route 203.0.113.0/24 unreachable { bgp_community.add((65000, 2)); }; }' >>several.conf
+    birdc -s bird2.ctl configure '"several.conf"'
+    birdc -s bird2.ctl restart stratus
+    await '^(best|lost: higher router id) +198.19.0.2' stratus explain 203.0.113.0/24
+    await 'refused on import.* 198.19.0.2 .*65000:2' stratus explain 203.0.113.0/24
+}
+
 a_peer_over_its_limit_is_cut_off() {
     sed 's/^hold_time.*/&\nmax_prefixes = 1/' stratus.toml >limit.toml
     stratus config apply limit.toml --force
     sed -i 's|route 203.0.113.0/24 unreachable;|& route 192.0.2.0/24 unreachable;|' bird2.conf
-    birdc -s bird2.ctl configure
+    birdc -s bird2.ctl configure '"bird2.conf"'
     birdc -s bird2.ctl restart stratus
     await 'Maximum number of prefixes' grep Received bird2.log
     await 'Last error +sent .*prefixes' stratus show peer 198.19.0.2
@@ -314,6 +325,7 @@ steps=(
     idle_connections_shut_nobody_out
     sessions_never_fell
     only_the_named_peer_is_reset
+    each_of_a_peers_several_paths_is_explained
     a_peer_over_its_limit_is_cut_off
     a_password_is_never_shown
     a_removed_node_says_why_it_cannot_join

@@ -140,13 +140,13 @@ impl Worker {
         Some(routes.take())
     }
 
-    /// What this node's peers have announced for `prefix`, before policy.
-    pub fn offers(&self, prefix: Prefix) -> Vec<RawRoute> {
-        let offer = |session: &Session| {
-            let attrs = session.replica.routes.get(prefix.into())?;
-            Some(RawRoute::new(prefix, session.address(), attrs))
-        };
-        self.routing().filter_map(offer).collect()
+    /// What this node's peers have announced for `prefix`, before policy, with each path's id.
+    pub fn offers(&self, prefix: Prefix) -> Vec<(u32, RawRoute)> {
+        let offers = self.routing().flat_map(|session| {
+            let paths = session.replica.routes.paths(prefix);
+            paths.map(|(id, attrs)| (id, RawRoute::new(prefix, session.address(), attrs)))
+        });
+        offers.collect()
     }
 
     fn deciding(&self, shard: ShardId) -> Option<&Shards> {

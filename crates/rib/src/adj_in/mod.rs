@@ -8,7 +8,7 @@ mod eras;
 
 use std::{collections::BTreeMap, hash::BuildHasher};
 
-use bgp::Nlri;
+use bgp::{Nlri, Prefix};
 
 use self::allowance::weight_bytes;
 pub use self::eras::{Era, Floors};
@@ -135,6 +135,15 @@ impl AdjIn {
         let set = routes.parts[shard_of(nlri.prefix).place()].get(nlri)?;
         let dead = eras::is_below(*routes.sets.extra(*set), nlri, self.floors);
         (!dead).then(|| routes.sets.bytes(*set))
+    }
+
+    /// The id and attribute set of each live route to `prefix`.
+    pub fn paths(&self, prefix: Prefix) -> impl Iterator<Item = (u32, &[u8])> {
+        let [first, last] = [1, u32::MAX].map(|path_id| Nlri { prefix, path_id });
+        let parts = (self.routes.iter()).map(move |all| &all.parts[shard_of(prefix).place()]);
+        let numbered = parts.flat_map(move |part| part.numbered.range(first..=last));
+        let all = std::iter::once(prefix.into()).chain(numbered.map(|(&nlri, _)| nlri));
+        all.filter_map(|nlri: Nlri| Some((nlri.path_id, self.get(nlri)?)))
     }
 
     /// How many routes it holds, dead ones included.

@@ -218,7 +218,7 @@ pub(super) async fn explain(
     let place = query.to.map(|peer| place_of(&running.config, peer));
     let question = Question::Explain(prefix, place.unwrap_or(Ok(PlaceId::OWN))?);
     let (owner, fates) = api.ask_decider(&map, shard_of(prefix), question).await?;
-    let offers = api.ask_all::<Vec<RawRoute>>(&map, |_| Question::Offers(prefix));
+    let offers = api.ask_all::<Vec<(u32, RawRoute)>>(&map, |_| Question::Offers(prefix));
     let offers = offers.await.answers.into_iter().flat_map(|(_, all)| all);
 
     let accepted = fates.iter().filter_map(|fate| {
@@ -228,8 +228,9 @@ pub(super) async fn explain(
             route: readable(&fate.route)?,
         })
     });
-    let refused = offers.filter(|offer| fates.iter().all(|fate| fate.route.from != offer.from));
-    let refused = refused.filter_map(|offer| {
+    let passed = BTreeSet::from_iter(fates.iter().map(|fate| (fate.route.from, fate.path_id)));
+    let refused = offers.filter(|(id, offer)| !passed.contains(&(offer.from, *id)));
+    let refused = refused.filter_map(|(_, offer)| {
         Some(Candidate {
             lost_at: Some(REFUSED.to_owned()),
             igp_cost: None,
