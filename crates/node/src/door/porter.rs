@@ -87,16 +87,19 @@ impl Porter {
             .collect()
     }
 
-    /// Takes a TCP segment. It is dropped unless it is for a service address and another node.
-    pub fn handle_segment(&mut self, frame: &[u8], now: Instant) {
-        if let Some(segment) = wire::glance(frame, self.mac)
-            && self.signposts.addresses.contains(&segment.dst)
-        {
-            if segment.has_data {
-                self.stragglers.note(segment.src, frame, now);
-            }
-            self.hand_on(frame, segment.src);
+    /// Takes a TCP segment for a service address, and drops anything else. One that waited in a
+    /// queue while its slot became this node's is a straggler too, and is returned.
+    pub fn handle_segment(&mut self, frame: &[u8], now: Instant) -> Option<Bytes> {
+        let segment = wire::glance(frame, self.mac)
+            .filter(|segment| self.signposts.addresses.contains(&segment.dst))?;
+        if self.signposts.owner(slot_of(segment.src)).is_none() {
+            return Some(Bytes::copy_from_slice(frame));
         }
+        if segment.has_data {
+            self.stragglers.note(segment.src, frame, now);
+        }
+        self.hand_on(frame, segment.src);
+        None
     }
 
     /// Two nodes whose maps differ must not play ping-pong, so a frame is handed on only once.
@@ -111,5 +114,44 @@ impl Porter {
     /// The next frame for the link.
     pub fn poll_frame(&mut self) -> Option<Frame> {
         self.bundler.poll_frame()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const OURS: Mac = Mac([2; 6]);
+    const OTHER: Mac = Mac([4; 6]);
+
+    /// One byte of data from 192.0.2.1 to 192.0.2.2.
+    fn segment() -> Vec<u8> {
+        let ethernet = [&OURS.0[..], &[6; 6], &[8, 0]].concat();
+        let ip = [0x45, 0, 0, 41, 0, 0, 0, 0, 64, 6, 0xf6, 0xcb];
+        let addresses = [192, 0, 2, 1, 192, 0, 2, 2];
+        let mut tcp = [0; 21];
+        tcp[12] = 5 << 4;
+        [&[0; 10][..], &ethernet, &ip, &addresses, &tcp].concat()
+    }
+
+    fn signposts(owner: Option<Mac>, epoch: u64) -> Signposts {
+        Signposts {
+            addresses: vec![[192, 0, 2, 2].into()],
+            nodes: vec![OURS, OTHER],
+            owners: vec![owner; cluster::SLOTS],
+            epochs: vec![Index(epoch); cluster::SLOTS],
+        }
+    }
+
+    #[test]
+    fn a_segment_is_given_back_whether_it_is_read_before_or_after_its_slot_becomes_ours() {
+        let (mut porter, now) = (Porter::new(OURS, 1500), Instant::now());
+        porter.follow(signposts(Some(OTHER), 1), now);
+        assert_eq!(porter.handle_segment(&segment(), now), None);
+        assert!(porter.poll_frame().is_some());
+
+        assert_eq!(porter.follow(signposts(None, 2), now), [segment()]);
+        assert_eq!(porter.handle_segment(&segment(), now).unwrap(), segment());
+        assert!(porter.poll_frame().is_none());
     }
 }

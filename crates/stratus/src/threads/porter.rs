@@ -44,14 +44,18 @@ pub(crate) fn start(
             for signposts in inbox.drain(..) {
                 packets.sort_by(std::slice::from_ref(&signposts))?;
                 let stragglers = porter.follow(signposts, now);
-                worker.send(worker::Letter::PorterFollowed(stragglers));
+                worker.send(worker::Letter::Stragglers(stragglers));
+                worker.send(worker::Letter::PorterFollowed);
             }
-            let mut count = 0;
+            let (mut count, mut stragglers) = (0, Vec::new());
             packets.mark_readable();
             packets.receive(|frame| {
-                porter.handle_segment(frame, now);
+                stragglers.extend(porter.handle_segment(frame, now));
                 count += 1;
             });
+            if !stragglers.is_empty() {
+                worker.send(worker::Letter::Stragglers(stragglers));
+            }
             packets.send(|_| porter.poll_frame());
             // What the card had no room for is lost, as in a switch.
             while porter.poll_frame().is_some() {}

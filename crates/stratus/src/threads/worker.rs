@@ -30,8 +30,10 @@ pub(crate) enum Letter {
     Link(Established),
     Event(Event),
     Call(Call),
-    /// The porter has gone on to the next signposts, and gives these frames back.
-    PorterFollowed(Vec<Bytes>),
+    /// The porter has gone on to the next signposts.
+    PorterFollowed,
+    /// The porter gives these frames back, as their slots have moved.
+    Stragglers(Vec<Bytes>),
 }
 
 struct Driver {
@@ -143,10 +145,12 @@ impl Driver {
                 Letter::Link(link) => self.links.adopt(link, self.reactor.registry()),
                 Letter::Event(event) => worker.handle_event(event, now),
                 Letter::Call(call) => call(worker, now),
-                Letter::PorterFollowed(stragglers) => {
+                Letter::PorterFollowed => {
                     self.signposts.remove(0);
                     self.packets.sort_by(&self.signposts)?;
-                    (stragglers.iter()).for_each(|frame| worker.handle_straggler(frame, now));
+                }
+                Letter::Stragglers(frames) => {
+                    (frames.iter()).for_each(|frame| worker.handle_straggler(frame, now));
                 }
             }
         }
