@@ -19,9 +19,15 @@ guess closes a link, which the failure detector reads as a death. The node with 
 That leaves two holes: the caller does not know that a silently restarted node needs calling, and a
 caller with an old configuration does not know a new node at all. A *knock* from the other side closes both.
 
-**The kernel times links out.** With `TCP_USER_TIMEOUT` and keepalives, a connection that gets no
-answer for two seconds ends, and a new SYN goes out every 100 ms. A paused process keeps its
+**The kernel times links out.** With `TCP_USER_TIMEOUT`, a heartbeat connection that gets no answer for
+two seconds ends. All lanes are then called anew, with a SYN every 100 ms. A paused process keeps its
 connections, as its kernel still answers; noticing that is the heartbeats' job.
+
+At first every lane had those two seconds. But the others can be idle, the kernel's keepalive probes are at
+least a second apart, and so a single lost probe ended a connection. If that was the log's, a live node was
+taken out of service. A veth loses nothing, so this showed only on [separate machines](separate-machines.md).
+Those lanes now have five seconds, which is four probes. Messages of our own would be repeated sooner, but
+would wake an idle node for every lane.
 
 **Short waits.** `epoll_wait` rounds up to a millisecond, and passes are spaced by tens of
 microseconds. Waits under 5 ms use `ppoll` on the epoll descriptor, at the price of a second call.

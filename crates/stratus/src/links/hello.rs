@@ -18,9 +18,12 @@ use tokio_rustls::TlsStream;
 use super::protocol::{PROTOCOL, Protocol};
 use super::tls::{self, Tls};
 
-/// The kernel ends a connection that has had no answer for this long. A new one is then made as
-/// soon as the network allows, where the old one would wait out its ever longer timeouts.
-const SILENCE: Duration = Duration::from_secs(2);
+/// The kernel ends a heartbeat connection that has had no answer for this long. All lanes are then
+/// made anew as soon as the network allows, where the old ones would wait out ever longer timeouts.
+const HEARTBEAT_SILENCE: Duration = Duration::from_secs(2);
+/// The other lanes can be idle. The kernel then probes them once a second, and does not repeat a
+/// lost probe any sooner, so this must leave time for several.
+const OTHER_SILENCE: Duration = Duration::from_secs(5);
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(super) type Stream = TlsStream<TcpStream>;
@@ -48,7 +51,7 @@ pub(super) async fn call(
     protocol: Protocol,
     hello: &Hello,
 ) -> anyhow::Result<(Stream, Boot)> {
-    tune(&socket)?;
+    tune(&socket, hello.lane)?;
     let name = tls::certificate_name(name)?;
     let mut stream = Stream::from(tls.connector.connect(name, socket).await?);
     let mut hello = serde_json::to_value(hello)?;
@@ -65,13 +68,15 @@ pub(super) async fn answer(
     socket: TcpStream,
     boot: Boot,
 ) -> anyhow::Result<(Stream, Hello)> {
-    tune(&socket)?;
+    socket.set_nodelay(true)?;
     let mut stream = Stream::from(tls.acceptor.accept(socket).await?);
     let (version, hello) = read(&mut stream).await?;
     let verdict = judge(&stream, version, hello);
     let answer: Answer = verdict.as_ref().map(|_| boot).map_err(|e| e.to_string());
     write(&mut stream, &answer).await?;
-    Ok((stream, verdict?))
+    let hello = verdict?;
+    tune(stream.get_ref().0, hello.lane)?;
+    Ok((stream, hello))
 }
 
 fn judge(stream: &Stream, version: u32, hello: serde_json::Value) -> anyhow::Result<Hello> {
@@ -88,14 +93,18 @@ fn judge(stream: &Stream, version: u32, hello: serde_json::Value) -> anyhow::Res
     Ok(hello)
 }
 
-fn tune(socket: &TcpStream) -> std::io::Result<()> {
+fn tune(socket: &TcpStream, lane: Option<Lane>) -> std::io::Result<()> {
+    let silence = match lane {
+        Some(Lane::Heartbeat) => HEARTBEAT_SILENCE,
+        _ => OTHER_SILENCE,
+    };
     let socket = SockRef::from(socket);
     let probes = TcpKeepalive::new()
         .with_time(PROBE_INTERVAL)
         .with_interval(PROBE_INTERVAL);
     socket.set_tcp_nodelay(true)?;
     socket.set_tcp_keepalive(&probes)?;
-    socket.set_tcp_user_timeout(Some(SILENCE))
+    socket.set_tcp_user_timeout(Some(silence))
 }
 
 async fn write(stream: &mut Stream, value: &impl Serialize) -> anyhow::Result<()> {

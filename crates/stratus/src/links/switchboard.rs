@@ -64,7 +64,8 @@ pub(crate) struct Switchboard {
 /// The tasks that keep up the links to one node. Dropping it ends them, and leaves the links.
 struct Contact {
     address: SocketAddr,
-    /// Which start of it knocked last.
+    /// Which start of it knocked last, or `None` since its heartbeat connection was lost. Either
+    /// may tell a lane that its connection is dead.
     knocked: watch::Sender<Option<Boot>>,
     /// While its heartbeat connection lasts, this stays open.
     called: watch::Sender<Option<oneshot::Receiver<()>>>,
@@ -160,7 +161,7 @@ impl Switchboard {
         };
         if self.calls(name) {
             for lane in LANES {
-                let knocked = contact.knocked.subscribe();
+                let knocked = contact.knocked.clone();
                 contact.tasks.spawn(callee().keep_up(lane, knocked));
             }
         } else {
@@ -251,7 +252,8 @@ struct Callee {
 }
 
 impl Callee {
-    async fn keep_up(mut self, lane: Lane, mut knocked: watch::Receiver<Option<Boot>>) {
+    async fn keep_up(mut self, lane: Lane, knocks: watch::Sender<Option<Boot>>) {
+        let mut knocked = knocks.subscribe();
         loop {
             let next_call = Instant::now() + CALL_INTERVAL;
             if let Some((stream, boot)) = self.call(Some(lane)).await {
@@ -259,7 +261,12 @@ impl Callee {
                 knocked.mark_unchanged();
                 loop {
                     tokio::select! {
-                        _ = &mut lasts => break,
+                        _ = &mut lasts => {
+                            if lane == Lane::Heartbeat {
+                                knocks.send_replace(None);
+                            }
+                            break;
+                        }
                         _ = knocked.changed() => if *knocked.borrow() != Some(boot) { break },
                     }
                 }

@@ -7,6 +7,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use socket2::{SockFilter, SockRef};
 use tokio::{runtime::Runtime, sync::watch};
 
 use super::{
@@ -69,6 +70,19 @@ impl End {
         self.links
             .receive(|_, lane, news| self.heard.push((lane, news)));
         self.links.flush();
+    }
+
+    /// Makes the kernel drop all that arrives on these lanes' present connections.
+    fn deafen(&self, lanes: &[Lane]) {
+        const RETURN: u16 = 0x06;
+        let keep_nothing = [SockFilter::new(RETURN, 0, 0, 0)];
+        (self.sockets(lanes)).for_each(|socket| socket.attach_filter(&keep_nothing).unwrap());
+    }
+
+    fn sockets(&self, lanes: &[Lane]) -> impl Iterator<Item = SockRef<'_>> {
+        let places = (self.links.places.iter()).filter(|place| lanes.contains(&place.lane));
+        let connections = places.flat_map(|place| &place.connection);
+        connections.map(|connection| SockRef::from(&connection.link.socket))
     }
 
     fn count(&self, wanted: &News) -> usize {
@@ -160,6 +174,34 @@ fn a_node_that_reads_nothing_loses_its_connection_and_gets_a_new_one() {
             .iter()
             .all(|end| end.count(&News::Up) == LANES.len() + 1)
     });
+}
+
+#[test]
+fn an_idle_link_outlives_a_lost_probe() {
+    let (folder, names) = cluster();
+    let [mut a, mut b] = names.map(|name| End::start(folder.path(), name));
+    a.knows(names[1], &b);
+    link(&mut a, &mut b);
+    let start = Instant::now();
+    let after = |ms| move |_: &End, _: &End| start.elapsed() > Duration::from_millis(ms);
+    turn_until(&mut a, &mut b, after(300));
+    b.deafen(&[Lane::Log]);
+    turn_until(&mut a, &mut b, after(1500));
+    (b.sockets(&[Lane::Log])).for_each(|socket| socket.detach_filter().unwrap());
+    turn_until(&mut a, &mut b, after(3000));
+    assert_eq!([a.count(&News::Down), b.count(&News::Down)], [0, 0]);
+}
+
+#[test]
+fn all_lanes_are_made_anew_when_the_heartbeats_find_no_way() {
+    let (folder, names) = cluster();
+    let [mut a, mut b] = names.map(|name| End::start(folder.path(), name));
+    a.knows(names[1], &b);
+    link(&mut a, &mut b);
+    b.deafen(&[Lane::Heartbeat]);
+    a.heard.clear();
+    b.heard.clear();
+    link(&mut a, &mut b);
 }
 
 #[test]
