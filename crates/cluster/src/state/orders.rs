@@ -101,6 +101,10 @@ fn check(map: &Map, settings: &Settings, replaces_version: u64) -> Result<(), Re
         (false, true) => return Err(Refusal::Unsafe(CANNOT_SHRINK.into())),
         _ => {}
     }
+    // The configuration may itself be what keeps most nodes out of service, and must be mendable.
+    if seats == map.settings.nodes().collect() {
+        return Ok(());
+    }
     // Otherwise the others could found a generation of their own, and no lease would be granted.
     let serving = map.in_service().filter(|node| seats.contains(node)).count();
     if serving * 2 < seats.len() {

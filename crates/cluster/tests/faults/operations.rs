@@ -203,6 +203,24 @@ fn a_cluster_grows_and_shrinks_without_losing_a_session() {
     );
 }
 
+/// A wrong gateway in the configuration does this, and only another change can mend it.
+#[test]
+fn the_configuration_can_be_changed_while_most_nodes_are_out_of_service() {
+    let mut world = World::running(3, 7);
+    let leader = world.leader();
+    for node in world.followers() {
+        world.process(node).worker.health.deaf = true;
+    }
+    world.wait("two verdicts", ms(30_000), |world| {
+        world.map(leader).in_service().count() == 1
+    });
+    assert!(matches!(
+        world.configure(leader, settings(0..4, "one more")),
+        Err(Refusal::Unsafe(_))
+    ));
+    world.configure(leader, settings(0..3, "mended")).unwrap();
+}
+
 #[test]
 fn a_new_import_policy_restarts_every_shard() {
     let mut world = World::running(3, 6);
