@@ -36,7 +36,7 @@ fn receive(frame: &[u8]) {
     });
     let now = Instant::now();
     port.hold_doors(both(1), now);
-    if let Inbound::Tcp(packet) = port.receive(frame, now) {
+    if let Some(Inbound::Tcp(packet)) = port.receive(frame, now) {
         packet.verify(None);
         packet.verify(Some(b"key"));
     }
