@@ -20,6 +20,7 @@ mod ndp;
 mod neighbours;
 mod port;
 mod segment;
+mod signature;
 
 pub use bundle::{Bundler, unbundle};
 pub use frame::{Frame, Mac, source_mac};

@@ -1,0 +1,30 @@
+# What a signature costs
+
+## The problem
+
+With TCP-MD5 on every session, Kestrel's join took 16.7 s and 266 s of processor time, against 1.3 s and 22 s
+unsigned. A signature covers one segment, so the card cannot cut a frame of 64 KB for us.
+
+We profiled a smaller join: 4 nodes, 120 signed clients and 1.29 GB, on a busy 32-vCPU Xeon. Of the nodes' time,
+about a fifth went into our own MD5, and about half into `sendmmsg`. But 84% of the latter came after the frame had
+left us. Over veth the sender also runs the bridge and the peer's TCP, whose check of the signature cost as much as our
+signing did. That is the lab's cost, which a node with a real card does not pay.
+
+## The choice
+
+The segments of one transmit are equally long, so vector lanes can hash them side by side. `md5-many` does that:
+0.29 µs a segment with AVX2, in batches of 22, and 1.7 µs with SSE alone.
+
+| three runs each, in turn | one by one | side by side |
+| --- | --- | --- |
+| the nodes' processor time, s | 11.7; 11.9; 12.4 | 8.9; 9.5; 9.6 |
+
+Our MD5 fell to about a tenth of what it was. The library is young, so its version is pinned, and it hashes only
+what we send. What peers send is still checked with `md-5`, and a property test holds the two against each other. It adds
+about half a minute of one core to a clean build.
+
+## Not tried
+
+- **Fewer system calls.** Frames already leave 64 at a time, and all of `sendmmsg` before the frame left was 8% of the
+  nodes' time. A transmit ring could win only a part of that.
+- **Hashing a chunk once for all clients.** The addresses come first in what is signed, so no two hashes share a beginning.
