@@ -5,8 +5,6 @@ package main
 import (
 	"math/rand"
 	"net/netip"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -138,16 +136,6 @@ func resetFor(p *probe, f fatal) {
 	p.holds(to, prefix, nil)
 }
 
-func logged(words ...string) bool {
-	files, _ := filepath.Glob(filepath.Join(os.Getenv(filesVariable), "*.log"))
-	return slices.ContainsFunc(files, func(file string) bool {
-		text, _ := os.ReadFile(file)
-		return slices.ContainsFunc(strings.Split(string(text), "\n"), func(line string) bool {
-			return !slices.ContainsFunc(words, func(word string) bool { return !strings.Contains(line, word) })
-		})
-	})
-}
-
 func logNamesPeer(p *probe) {
 	time.Sleep(2 * time.Second) // the log holds back lines that repeat
 	withdrawnFor(p, treatedAsWithdrawal["ORIGIN 3"])
@@ -174,5 +162,4 @@ func randomDamage(p *probe) {
 	}
 	p.killOwner(p.sessions[len(p.sessions)-1])
 	p.passes(modern, old, newPrefix())
-	p.check(!logged("panicked"), "a node panicked")
 }

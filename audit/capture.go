@@ -5,23 +5,27 @@ package main
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"net"
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
 
 const flagFIN, flagSYN, flagRST = 1, 2, 4
 
+const classCS6 = 0xc0
+
 type segment struct {
 	at            moment
 	node          int
 	to            netip.AddrPort
 	sequence, ack uint32
-	flags         byte
+	flags, class  byte
 	payload       []byte
 }
 
@@ -35,6 +39,7 @@ type packets struct {
 	seen, resent int
 	differing    []segment
 	closing      []segment
+	unmarked     int
 	fromMinority []strayed
 }
 
@@ -47,6 +52,8 @@ type flow struct {
 type capture struct {
 	mu sync.Mutex
 	packets
+	stopped  atomic.Bool
+	socket   int
 	flows    map[netip.AddrPort]*flow
 	minority []int
 	cut      moment
@@ -65,39 +72,59 @@ func startCapture() (*capture, error) {
 	if syscall.SetsockoptInt(fd, syscall.SOL_SOCKET, syscall.SO_RCVBUFFORCE, 256<<20) != nil {
 		syscall.SetsockoptInt(fd, syscall.SOL_SOCKET, syscall.SO_RCVBUF, 256<<20)
 	}
-	c := &capture{flows: map[netip.AddrPort]*flow{}}
+	c := &capture{socket: fd, flows: map[netip.AddrPort]*flow{}}
 	go func() {
-		for frame := make([]byte, 1<<17); ; {
+		defer syscall.Close(fd)
+		for frame := make([]byte, 1<<17); !c.stopped.Load(); {
 			if n, err := syscall.Read(fd, frame); err == nil {
-				c.take(frame[:n])
+				if s, ours := parseFrame(frame[:n]); ours {
+					c.take(s)
+				}
 			}
 		}
 	}()
 	return c, syscall.Bind(fd, &syscall.SockaddrLinklayer{Protocol: everyProtocol, Ifindex: link.Index})
 }
 
-func parseFrame(frame []byte) (s segment, ours bool) {
-	const ethernet = 14
-	if len(frame) < ethernet+40 || be.Uint16(frame[12:]) != syscall.ETH_P_IP {
-		return s, false
-	}
-	ip := frame[ethernet:]
-	if ip[9] != syscall.IPPROTO_TCP || netip.AddrFrom4([4]byte(ip[12:])) != service4 {
-		return s, false
-	}
-	tcp := ip[ip[0]&15*4 : be.Uint16(ip[2:])]
-	to := netip.AddrPortFrom(netip.AddrFrom4([4]byte(ip[16:])), be.Uint16(tcp[2:]))
-	return segment{now(), int(frame[11]), to, be.Uint32(tcp[4:]), be.Uint32(tcp[8:]), tcp[13], tcp[tcp[12]>>4*4:]}, true
+func (c *capture) stop() { c.stopped.Store(true) }
+
+// missed counts the frames that the kernel dropped because the capture was too slow.
+func (c *capture) missed() uint32 {
+	const packetStatistics = 6
+	// No call returns that pair of counters, but this one's answer has their size.
+	counters, err := syscall.GetsockoptIPMreq(c.socket, syscall.SOL_PACKET, packetStatistics)
+	must(err)
+	return binary.NativeEndian.Uint32(counters.Interface[:])
 }
 
-func (c *capture) take(frame []byte) {
-	s, ours := parseFrame(frame)
-	if !ours {
-		return
+// parseFrame takes only TCP from the service addresses.
+func parseFrame(frame []byte) (s segment, ours bool) {
+	const ethernet = 14
+	if len(frame) < ethernet+40 {
+		return s, false
 	}
+	var to netip.Addr
+	var tcp []byte
+	switch ip, kind := frame[ethernet:], be.Uint16(frame[12:]); {
+	case kind == syscall.ETH_P_IP && ip[9] == syscall.IPPROTO_TCP && netip.AddrFrom4([4]byte(ip[12:])) == service4:
+		to, s.class, tcp = netip.AddrFrom4([4]byte(ip[16:])), ip[1], ip[ip[0]&15*4:be.Uint16(ip[2:])]
+	case kind == syscall.ETH_P_IPV6 && ip[6] == syscall.IPPROTO_TCP && netip.AddrFrom16([16]byte(ip[8:])) == service6:
+		to, s.class, tcp = netip.AddrFrom16([16]byte(ip[24:])), byte(be.Uint16(ip)>>4), ip[40:][:be.Uint16(ip[4:])]
+	default:
+		return s, false
+	}
+	s.at, s.node, s.to = now(), int(frame[11]), netip.AddrPortFrom(to, be.Uint16(tcp[2:]))
+	s.sequence, s.ack, s.flags, s.payload = be.Uint32(tcp[4:]), be.Uint32(tcp[8:]), tcp[13], tcp[tcp[12]>>4*4:]
+	return s, true
+}
+
+func (c *capture) take(s segment) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.seen++
+	if s.class != classCS6 {
+		c.unmarked++
+	}
 	if f := c.flows[s.to]; s.flags&flagSYN != 0 && (f == nil || len(f.bytes) == 0 || f.peersFirst != s.ack) {
 		c.flows[s.to] = &flow{first: s.sequence + 1, peersFirst: s.ack}
 	}
@@ -134,6 +161,13 @@ func (c *capture) overlay(f *flow, s segment) {
 	}
 }
 
+// nextSequence is that of the first byte that has not been sent to the peer.
+func (c *capture) nextSequence(to netip.AddrPort) uint32 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.flows[to].first + uint32(len(c.flows[to].bytes))
+}
+
 func (c *capture) watchMinority(nodes ...int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -147,6 +181,9 @@ func (c *capture) soFar() packets {
 }
 
 func (j *judge) checkPackets() {
+	if j.packets.unmarked > 0 {
+		j.add("RFC 4594", "%d segments were not sent as CS6", j.packets.unmarked)
+	}
 	for _, s := range j.packets.differing {
 		j.add("P1", "node %d at %v sent %v other bytes at sequence number %d", s.node, s.at, s.to, s.sequence)
 	}
@@ -157,8 +194,8 @@ func (j *judge) checkPackets() {
 	}
 	tagStart := join([]byte{transitive, attrLarge, 12}, u32(tagAuthority))
 	for _, s := range j.packets.fromMinority {
-		if s.at > s.cut+2*time.Second && hasUpdateBytes(s.payload) {
-			j.add("P5", "node %d sent %v an UPDATE %v after it was cut off", s.node, s.to, s.at-s.cut)
+		if s.at > s.cut+2*time.Second {
+			j.add("P5", "node %d sent %v %d bytes %v after it was cut off", s.node, s.to, len(s.payload), s.at-s.cut)
 		}
 		for _, rest := range bytes.Split(s.payload, tagStart)[1:] {
 			if in := j.tagged(join(u32(tagAuthority), rest)); in != nil && in.written > s.cut {
@@ -173,12 +210,5 @@ func (r *record) wasEstablished(local netip.AddrPort, at moment) bool {
 		return slices.ContainsFunc(w.transcripts, func(t transcript) bool {
 			return t.local == local && t.from <= at && at <= t.to
 		})
-	})
-}
-
-func hasUpdateBytes(payload []byte) bool {
-	pieces := bytes.Split(payload, marker)
-	return len(pieces[0]) > headerSize || slices.ContainsFunc(pieces[1:], func(piece []byte) bool {
-		return len(piece) > 2 && piece[2] == typeUpdate
 	})
 }

@@ -15,6 +15,9 @@ var extensions = []probeCase{
 	{"ext: graceful restart, and the peer returns (RFC 4724)", restartAndReturn},
 	{"ext: graceful restart, and the peer stays away", restartAndStayAway},
 	{"ext: ADD-PATH (RFC 7911)", addPath},
+	{"ext: IPv6 next hops for IPv4 (RFC 8950)", longNextHops},
+	{"ext: roles are agreed on (RFC 9234)", agreedRoles},
+	{"ext: roles stop leaks", leaks},
 }
 
 func longMessages(p *probe) {
@@ -99,21 +102,16 @@ func restartAndStayAway(p *probe) {
 	p.check(now()-closed >= 6*time.Second, "the route went after %v", now()-closed)
 }
 
-// pathsAt replays a session on which IPv4 prefixes of 24 bits have path ids, and returns the LOCAL_PREFs.
+// pathsAt replays the session, and returns the LOCAL_PREFs of its paths.
 func pathsAt(s *session, prefix netip.Prefix) []uint32 {
-	paths, wanted := map[uint32]uint32{}, encodePrefixes([]netip.Prefix{prefix})
+	paths := map[uint32]uint32{}
 	for _, a := range s.soFar().arrivals {
-		withdrawn, rest, _ := take(a.msg[headerSize:], 2)
-		rawAttrs, announced, _ := take(rest, 2)
-		attrs, _ := parseAttributes(rawAttrs)
-		for entry := range slices.Chunk(withdrawn, 8) {
-			if slices.Equal(entry[4:], wanted) {
-				delete(paths, be.Uint32(entry))
-			}
-		}
-		for entry := range slices.Chunk(announced, 8) {
-			if slices.Equal(entry[4:], wanted) {
-				paths[be.Uint32(entry)] = be.Uint32(attrs.get(attrLocalPref))
+		u, _ := parseUpdateWith(a.msg, s.takesPathIDs)
+		for _, c := range u.changes {
+			if c.prefix == prefix && c.withdrawn {
+				delete(paths, c.id)
+			} else if c.prefix == prefix {
+				paths[c.id] = be.Uint32(u.attrs.get(attrLocalPref))
 			}
 		}
 	}
@@ -123,7 +121,7 @@ func pathsAt(s *session, prefix netip.Prefix) []uint32 {
 func addPath(p *probe) {
 	a, b, prefix := newClient(), newClient(), newPrefix()
 	a.offers = []byte{capAddPath, 4, 0, 1, 1, 3}
-	b.offers = a.offers
+	b.takesPathIDs = true
 	p.group("role = 'client'\nadd_path = { receive = true, send = 2 }", a, b)
 	from, several, single := p.connect(a), p.connect(b), p.connect(newClient())
 	nlri := func(id uint32) []byte { return join(u32(id), encodePrefixes([]netip.Prefix{prefix})) }
@@ -145,4 +143,37 @@ func addPath(p *probe) {
 	p.killOwner(several)
 	from.send(rawUpdate(nlri(0), nil, nil))
 	expect(20)
+}
+
+// reachOf gives the last MP_REACH_NLRI that the session was sent.
+func reachOf(s *session) (reach []byte) {
+	for _, a := range s.soFar().arrivals {
+		_, rest, _ := take(a.msg[headerSize:], 2)
+		raw, _, _ := take(rest, 2)
+		if attrs, _ := parseAttributes(raw); attrs.get(attrReach) != nil {
+			reach = attrs.get(attrReach)
+		}
+	}
+	return reach
+}
+
+func longNextHops(p *probe) {
+	a, b, c := newClient(), newClient(), newClient()
+	a.offers = []byte{capLongNextHops, 6, 0, 1, 0, 1, 0, 2}
+	b.offers = a.offers
+	p.group("role = 'client'\nnext_hop = 'self'", c)
+	from, able, unable, replaced := p.connect(a), p.connect(b), p.connect(newClient()), p.connect(c)
+	for _, victim := range []*session{from, able} {
+		prefix := newPrefix()
+		from.send(announcement(a.plain(prefix), prefix))
+		p.holds(unable, prefix, reflect(a, a.plain(prefix)))
+		p.killOwner(victim)
+		reach := join([]byte{0, 1, 1, 16}, nextHop(a, true), []byte{0}, encodePrefixes([]netip.Prefix{prefix}))
+		changed := a.plain(prefix).with(optional, attrMED, u32(1))
+		from.send(rawUpdate(nil, changed.without(attrNextHop).with(optional, attrReach, reach).encode(), nil))
+		p.check(await(patience, func() bool { return slices.Equal(reachOf(able), reach) }), "it got %x, not %x", reachOf(able), reach)
+		p.holds(unable, prefix, nil)
+		p.holds(replaced, prefix, reflect(a, changed).with(wellKnown, attrNextHop, service4.AsSlice()))
+	}
+	p.alive(from, able)
 }

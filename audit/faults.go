@@ -1,49 +1,9 @@
-// A trial: the faults, in order, and what each allows. After each, the cluster is made
-// whole again, so that every fault counts as a single one unless its step says otherwise.
+// The plain faults, and what each allows. After each, the cluster is made whole again,
+// so that every fault counts as a single one unless its step says otherwise.
 
 package main
 
-import (
-	"slices"
-	"time"
-)
-
-func runTrial(p part, seed int64) bool {
-	wire, err := startCapture()
-	if err != nil {
-		say("FAILED %v", err)
-		return false
-	}
-	t := &trial{nodes: p.nodes, seed: seed, pace: 1, capture: wire, views: map[*session]*view{}}
-	for source, sp := range sourceSpeakers {
-		t.addRouter(sp, source)
-	}
-	for range 12 + 2*p.nodes {
-		t.addListener(0, 0)
-	}
-	if !await(30*time.Second, t.allEstablished) {
-		say("FAILED the sessions did not come up")
-		return false
-	}
-	for _, step := range p.steps {
-		step(t)
-	}
-	return t.report()
-}
-
-func (t *trial) mend(kind string, nodes ...int) {
-	time.Sleep(time.Second)
-	for _, node := range nodes {
-		fault(kind, node)
-	}
-	t.awaitWhole(nodes[0])
-}
-
-func (t *trial) awaitWhole(node int) {
-	if !whole(node) {
-		t.add("recovery", "at %v, node %d has waited a minute for the cluster to settle", now(), node)
-	}
-}
+import "time"
 
 func (t *trial) dieWhileTablesComeIn() {
 	var dead []int
@@ -102,7 +62,9 @@ func (t *trial) dieInMidMessage(r *router) (dead []int) {
 			s.writing.Lock()
 			defer s.writing.Unlock()
 			half := s.write(msg[:len(msg)/2])
-			await(9*time.Second, func() bool { return s.acknowledged() >= half })
+			if !await(9*time.Second, func() bool { return s.acknowledged() >= half }) {
+				t.add("P2", "at %v, half a message has not been acknowledged", now())
+			}
 			dead = fault("kill", ownerOf(r.speaker))
 			return s.write(msg[len(msg)/2:])
 		})
@@ -158,11 +120,15 @@ func (t *trial) others(first, size int) (group []any) {
 	return group
 }
 
+// A session has three copies, so only a minority of three or more can take one along.
 func (t *trial) cutOffMinority() {
-	defer t.allowDrops()()
+	size := (t.nodes - 1) / 2
+	if size >= 3 {
+		defer t.allowDrops()()
+	}
 	t.startChurn()
 	time.Sleep(500 * time.Millisecond)
-	minority := fault("partition", t.others(leader(), (t.nodes-1)/2)...)
+	minority := fault("partition", t.others(leader(), size)...)
 	t.capture.watchMinority(minority...)
 	time.Sleep(5 * time.Second)
 	t.stopChurn()
@@ -207,28 +173,34 @@ func (t *trial) peel() {
 	}
 }
 
-func (t *trial) report() bool {
-	t.gather()
-	j := verdict(&t.record)
-	sessions, inputs := 0, 0
-	for _, w := range t.witnesses {
-		sessions += len(w.transcripts)
+// docs/guarantees.md: a node that is only half dead is taken out of service, and P1 holds.
+func (t *trial) halfDie() {
+	t.startChurn()
+	for _, kind := range []string{"cut", "cut-one-way", "cut-peer-link", "down-peer-link"} {
+		targets := []any{ownerOf(sourceSpeakers[0])}
+		if kind == "cut" || kind == "cut-one-way" {
+			targets = t.others(leader(), 2)
+		}
+		hit := fault(kind, targets...)
+		time.Sleep(2 * time.Second)
+		t.stopChurn()
+		t.converge()
+		t.startChurn()
+		fault("heal")
+		t.awaitWhole(hit[0])
 	}
-	for _, list := range t.inputs {
-		inputs += len(list)
-	}
-	say("%d peers had %d sessions; %d UPDATEs in, %d advertisements out; %d segments, %d of them resent",
-		len(t.witnesses), sessions, inputs, j.advertisements.Load(), t.packets.seen, t.packets.resent)
-	failures := slices.Concat(t.examples, j.examples)
-	// The forgeries need a clean record that has every kind of span.
-	if len(failures) == 0 && t.noMajority != nil {
-		failures = t.missedForgeries()
-	}
-	for _, failure := range failures {
-		say("FAILED %s", failure)
-	}
-	if len(j.count) > 0 {
-		say("in all: %v\n%s", j.count, j.evidence)
-	}
-	return len(failures) == 0
+	t.stopChurn()
+	t.converge()
+}
+
+// docs/routed.md: a rack of two nodes is two faults at once, and takes its router along.
+func (t *trial) loseRack() {
+	t.startChurn()
+	time.Sleep(500 * time.Millisecond)
+	dead := fault("kill-rack", ownerOf(sourceSpeakers[0]))
+	time.Sleep(5 * time.Second)
+	t.stopChurn()
+	t.converge()
+	fault("heal")
+	t.mend("restart", dead...)
 }

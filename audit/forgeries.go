@@ -5,6 +5,8 @@ package main
 
 import (
 	"io"
+	"math/rand"
+	"net/netip"
 	"slices"
 	"time"
 )
@@ -45,7 +47,40 @@ func insert(t *transcript, at moment, msg []byte) {
 	t.arrivals = slices.Insert(t.arrivals, i, arrival{at, msg})
 }
 
-var forgeries = []forgery{
+// Two sources each announce a prefix and withdraw it. Each client's order is possible, but not both.
+func disagree(r *record, t *transcript) {
+	var announcements [][]byte
+	for _, source := range []int{1, 3} {
+		note := func() *input {
+			in := &input{source: source, version: len(r.inputs[source]) + 1, written: now(), noted: now()}
+			in.acknowledged.Store(int64(never))
+			r.inputs[source] = append(slices.Clip(r.inputs[source]), in)
+			return in
+		}
+		in := note()
+		in.route = inventRoute(rand.New(rand.NewSource(1)), sourceSpeakers[source], 0, in.tag())
+		announcements = append(announcements, announcement(in.route.reflected, prefixOf(0)))
+		note()
+	}
+	at := now()
+	inOrder := func(first, second []byte) []arrival {
+		return []arrival{{at, first}, {at, withdrawal(prefixOf(0))}, {at, second}}
+	}
+	t.arrivals = append(t.arrivals, inOrder(announcements[0], announcements[1])...)
+	other := transcript{from: at, to: never, arrivals: inOrder(announcements[1], announcements[0])}
+	r.witnesses = append(r.witnesses, witness{name: "another", source: -1, transcripts: []transcript{other}})
+}
+
+func resendOtherBytes(r *record, t *transcript) {
+	c := capture{flows: map[netip.AddrPort]*flow{}}
+	c.take(segment{to: t.local, class: classCS6, flags: flagSYN})
+	c.take(segment{to: t.local, class: classCS6, sequence: 1, payload: []byte{1, 2}})
+	c.take(segment{to: t.local, class: classCS6, sequence: 2, payload: []byte{3}})
+	r.packets = c.packets
+}
+
+// These need a record with every kind of span, that ends with an empty table.
+var plainForgeries = []forgery{
 	{"a lost advertisement", "P3", func(r *record, t *transcript) {
 		i := lastUpdateBefore(t, r.converged[0])
 		t.arrivals = slices.Delete(t.arrivals, i, i+1)
@@ -63,6 +98,8 @@ var forgeries = []forgery{
 		older, newer := superseded(r, t)
 		t.arrivals[older].msg, t.arrivals[newer].msg = t.arrivals[newer].msg, t.arrivals[older].msg
 	}},
+	{"clients that disagree", "P4", disagree},
+	{"other bytes resent", "P1", resendOtherBytes},
 	{"a duplicate", "P1", func(r *record, t *transcript) {
 		insert(t, r.quiet[0].from+1, t.arrivals[lastUpdateBefore(t, r.quiet[0].from)].msg)
 	}},
@@ -84,17 +121,70 @@ var forgeries = []forgery{
 	}},
 }
 
+// These need a record in which the rules changed, and whose last witness has ADD-PATH and an export policy.
+var ruleForgeries = []forgery{
+	{"the paths of another audience", "P3", func(r *record, t *transcript) { r.witnesses[0].audience-- }},
+	{"costs that are not heeded", "P3", func(r *record, t *transcript) {
+		free := *r.rules[1]
+		free.costs = [places][sources]int{}
+		r.rules = slices.Concat(r.rules[:1], []*rules{&free}, r.rules[2:])
+	}},
+	{"a step back to the rules before", "P4", func(r *record, t *transcript) {
+		older, at := reexported(r, t)
+		insert(t, at+1, older)
+	}},
+	{"a gap among several paths", "P2", func(r *record, t *transcript) {
+		unpoliced := prefixOf(45_000)
+		var ids []byte
+		for _, a := range t.arrivals {
+			u, _ := parseUpdateWith(a.msg, true)
+			for _, c := range u.changes {
+				if c.prefix == unpoliced {
+					ids = join(ids, u32(c.id), encodePrefixes([]netip.Prefix{c.prefix}))
+				}
+			}
+		}
+		insert(t, r.converged[1], rawUpdate(ids, nil, nil))
+	}},
+}
+
+// reexported finds an input that was sent again with other attributes, soon after the rules changed.
+func reexported(r *record, t *transcript) (older []byte, at moment) {
+	type key struct {
+		*input
+		netip.Prefix
+	}
+	seen := map[key]arrival{}
+	for _, a := range t.arrivals {
+		if u, _ := parseUpdateWith(a.msg, true); len(u.announced) > 0 {
+			k := key{r.pathIn(u).input, u.announced[0]}
+			if earlier, found := seen[k]; found {
+				if before, _ := parseUpdateWith(earlier.msg, true); !before.attrs.equal(u.attrs) {
+					return earlier.msg, a.at
+				}
+			}
+			seen[k] = a
+		}
+	}
+	return keepalive, 0
+}
+
+// missedForgeries forges the first session of the first listener, or if there are audiences, of the last.
 func (t *trial) missedForgeries() (missed []string) {
 	listener := t.witnesses[sources]
-	for _, f := range forgeries {
-		forged, first := t.record, listener.transcripts[0]
-		first.arrivals = slices.Clone(first.arrivals)
-		f.forge(&forged, &first)
-		forged.witnesses = []witness{{listener.name, listener.source, []transcript{first}}}
+	if last := t.witnesses[len(t.witnesses)-1]; last.audience > 0 {
+		listener = last
+	}
+	for _, f := range t.forgeries {
+		forged, w := t.record, listener
+		w.transcripts = slices.Clone(w.transcripts[:1])
+		w.transcripts[0].arrivals = slices.Clone(w.transcripts[0].arrivals)
+		forged.witnesses = []witness{w}
+		f.forge(&forged, &w.transcripts[0])
 		if verdict(&forged).count[f.promise] == 0 {
 			missed = append(missed, "the judge misses "+f.name)
 		}
 	}
-	say("the judge finds %d of %d forgeries", len(forgeries)-len(missed), len(forgeries))
+	say("the judge finds %d of %d forgeries", len(t.forgeries)-len(missed), len(t.forgeries))
 	return missed
 }

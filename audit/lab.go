@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -46,6 +48,31 @@ func fault(kind string, targets ...any) (nodes []int) {
 }
 
 func ownerOf(sp speaker) string { return "owner-of:" + sp.address.String() }
+
+// copiesOf gives the session's standbys, and then its owner.
+func copiesOf(sp speaker) (nodes []int) {
+	var peer struct {
+		Owner    string
+		Standbys []string
+	}
+	var out string
+	whole := await(patience, func() bool {
+		out, _ = stratus(0, "--json", "show", "peer", sp.address.String())
+		return json.Unmarshal([]byte(out), &peer) == nil && len(peer.Standbys) == 2
+	})
+	if !whole {
+		must(fmt.Errorf("the session does not have three copies: %s", out))
+	}
+	for _, name := range append(peer.Standbys, peer.Owner) {
+		var node int
+		_, err := fmt.Sscanf(name, "n%d", &node)
+		must(err)
+		nodes = append(nodes, node)
+	}
+	return nodes
+}
+
+func ownerAt(sp speaker) int { return copiesOf(sp)[2] }
 
 // showCluster says whether the node calls the cluster settled, and how many nodes it has that are not up.
 func showCluster(node int) (settled bool, missing int) {
@@ -108,4 +135,34 @@ func keepLogs() {
 	if err == nil && exec.Command("cp", "-r", os.Getenv(filesVariable)+"/.", folder).Run() == nil {
 		fmt.Println("the nodes' logs are in", folder)
 	}
+}
+
+func inLab(name string) string { return filepath.Join(os.Getenv(filesVariable), name) }
+
+func diskOf(node int) string { return inLab(fmt.Sprint("n", node)) }
+
+// draft writes the lab's configuration with more sections, and returns the file's name.
+func draft(more string) string {
+	base, err := os.ReadFile(inLab("stratus.toml"))
+	must(err)
+	must(os.WriteFile(inLab("draft.toml"), []byte(string(base)+"\n"+more+"\n"), 0o644))
+	return inLab("draft.toml")
+}
+
+// reconfigure applies a draft, and gives all nodes time to hear of it.
+func reconfigure(more string) {
+	_, err := stratus(0, "config", "apply", "--force", draft(more))
+	must(err)
+	time.Sleep(200 * time.Millisecond)
+}
+
+// logged says whether some line in the nodes' logs has all the words.
+func logged(words ...string) bool {
+	files, _ := filepath.Glob(inLab("*.log"))
+	return slices.ContainsFunc(files, func(file string) bool {
+		text, _ := os.ReadFile(file)
+		return slices.ContainsFunc(strings.Split(string(text), "\n"), func(line string) bool {
+			return !slices.ContainsFunc(words, func(word string) bool { return !strings.Contains(line, word) })
+		})
+	})
 }

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"net/netip"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -235,17 +234,15 @@ func neverOlder(p *probe) {
 func crowd(p *probe) {
 	const size = 600
 	peers, errs, all := make([]*session, size), make([]error, size), make([]netip.Prefix, size)
-	var connecting sync.WaitGroup
+	var connecting crew
 	for i := range peers {
 		sp := newClient()
 		all[i] = newPrefix()
-		connecting.Add(1)
-		go func() {
-			defer connecting.Done()
+		connecting.start(func() {
 			if peers[i], errs[i] = sp.connect(); errs[i] == nil {
 				peers[i].send(announcement(sp.plain(all[i]), all[i]))
 			}
-		}()
+		})
 	}
 	connecting.Wait()
 	p.need(errors.Join(errs...))

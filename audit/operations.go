@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"net/netip"
 	"os"
-	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -19,6 +18,8 @@ var operations = []probeCase{
 	{"ops: a refused change leaves everything as it was", refusedChange},
 	{"ops: no change overwrites one that its author has not seen", unseenChange},
 	{"ops: export policies that differ a little", similarPolicies},
+	{"ops: which changes reset a session", resettingChanges},
+	{"ops: a KEEPALIVE comes every ninth of the hold time", keepalivePace},
 	{"ops: events outlive their node", eventsOutlive},
 	{"ops: clients and non-clients", nonClients},
 	{"ops: export to eBGP", exportOutside},
@@ -40,20 +41,9 @@ func (p *probe) stratus(node int, arguments ...string) string {
 	return out
 }
 
-// draft writes the lab's configuration with more sections, and returns the file's name.
-func (p *probe) draft(more string) string {
-	folder := os.Getenv(filesVariable)
-	base, err := os.ReadFile(filepath.Join(folder, "stratus.toml"))
-	p.need(err)
-	file := filepath.Join(folder, "draft.toml")
-	p.need(os.WriteFile(file, []byte(string(base)+"\n"+more+"\n"), 0o644))
-	return file
-}
-
 // group puts the peers in a group of their own, from the cluster's next moment on.
 func (p *probe) group(settings string, peers ...speaker) {
-	p.stratus(0, "config", "apply", "--force", p.draft(groupText(settings, peers...)))
-	time.Sleep(200 * time.Millisecond)
+	reconfigure(groupText(settings, peers...))
 }
 
 func groupText(settings string, peers ...speaker) (text string) {
@@ -67,31 +57,30 @@ func policyAndRollback(p *probe) {
 	from, to := p.connect(newClient()), p.connect(newClient())
 	prefix := p.passes(from, to, newPrefix())
 	before := p.held(to, prefix)
-	file := p.draft(groupText("role = 'client'\nimport = 'raise'\n[policy.raise]\n"+
+	file := draft(groupText("role = 'client'\nimport = 'raise'\n[policy.raise]\n"+
 		"[[policy.raise.term]]\nname = 'all'\nthen = { local_pref = 300, action = 'accept' }", from.speaker))
 	p.stratus(1, "config", "apply", "--force", file, "--confirm-within", "3s")
 	p.holds(to, prefix, before.with(wellKnown, attrLocalPref, u32(300)))
 	fault("kill", 1)
 	p.holds(to, prefix, before)
-	fault("restart", 1)
-	p.check(whole(1), "the cluster does not settle")
+	p.revive("restart", 1)
 	p.alive(from)
 	p.check(!slices.ContainsFunc(from.soFar().arrivals, func(a arrival) bool { return kindOf(a.msg) == typeRefresh }), "a ROUTE-REFRESH came")
 }
 
 func refusedChange(p *probe) {
 	before := p.stratus(0, "config", "show")
-	out, err := stratus(0, "config", "apply", "--force", p.draft("[group.tried]\nrole = 'client'\nhold_time = 2"))
+	out, err := stratus(0, "config", "apply", "--force", draft("[group.tried]\nrole = 'client'\nhold_time = 2"))
 	p.check(err != nil && strings.Contains(out, "draft.toml:") && strings.Contains(out, "remedy"), "it said %q", out)
-	_, err = stratus(0, "config", "apply", p.draft("[igp]\ndefault_cost = 1"), "--if-version", "999")
+	_, err = stratus(0, "config", "apply", draft("[igp]\ndefault_cost = 1"), "--if-version", "999")
 	p.check(err != nil, "--if-version is ignored")
 	p.check(p.stratus(2, "config", "show") == before, "the configuration changed")
 }
 
 func unseenChange(p *probe) {
-	mine, theirs := p.draft("[igp]\ndefault_cost = 41"), filepath.Join(os.Getenv(filesVariable), "theirs.toml")
+	mine, theirs := draft("[igp]\ndefault_cost = 41"), inLab("theirs.toml")
 	p.need(os.Rename(mine, theirs))
-	p.draft("[igp]\ndefault_cost = 42")
+	draft("[igp]\ndefault_cost = 42")
 	p.stratus(0, "config", "diff", mine)
 	p.stratus(1, "config", "diff", theirs)
 	p.stratus(1, "config", "apply", theirs)
@@ -111,8 +100,7 @@ func similarPolicies(p *probe) {
 			"[group.g%[2]d]\nrole = 'client'\npassive = true\nexport = 'p%[2]d'\n[policy.p%[2]d]\ndefault = 'accept'\n"+
 			"term = [{ match = { community = ['7:%[2]d'] }, then = { action = 'reject' } }]\n", speakers[n].address, n)
 	}
-	p.stratus(0, "config", "apply", "--force", p.draft(text))
-	time.Sleep(200 * time.Millisecond)
+	reconfigure(text)
 	from, all := p.connect(newClient()), make([]netip.Prefix, 3000)
 	for i := range all {
 		all[i] = newPrefix()
@@ -147,6 +135,35 @@ func similarPolicies(p *probe) {
 	p.alive(takers...)
 }
 
+func resettingChanges(p *probe) {
+	const base = "role = 'client'\n"
+	other := p.connect(newClient())
+	for _, resets := range []string{"role = 'non-client'", base + "families = ['ipv4']", base + "add_path = { send = 2 }"} {
+		sp := newClient()
+		p.group(base, sp)
+		s := p.connect(sp)
+		p.group(base+"hold_time = 3\ngraceful_restart = true\nmax_prefixes = 9\nsend_hold_time = 99", sp)
+		prefix := p.passes(s, other, newPrefix())
+		diff := p.stratus(1, "config", "diff", draft(groupText(resets, sp)))
+		p.check(strings.Contains(diff, "Resets the session with "+sp.address.String()), "diff does not warn: %s", diff)
+		p.group(resets, sp)
+		p.endsWith(s, notification{6, 6})
+		p.holds(other, prefix, nil)
+	}
+}
+
+func keepalivePace(p *probe) {
+	s := p.connect(newClient())
+	time.Sleep(6500 * time.Millisecond)
+	count := 0
+	for _, a := range s.soFar().arrivals {
+		if kindOf(a.msg) == typeKeepalive {
+			count++
+		}
+	}
+	p.check(5 <= count && count <= 7, "%d came in 6.5 s", count)
+}
+
 func eventsOutlive(p *probe) {
 	s := p.connect(newClient())
 	time.Sleep(time.Second)
@@ -154,8 +171,7 @@ func eventsOutlive(p *probe) {
 	time.Sleep(time.Second)
 	established := regexp.MustCompile(regexp.QuoteMeta(s.address.String()) + ` .*established`)
 	p.check(established.MatchString(p.stratus((dead+1)%3, "events")), "the start of the session is forgotten")
-	fault("restart", dead)
-	p.check(whole(dead), "the cluster does not settle")
+	p.revive("restart", dead)
 }
 
 func nonClients(p *probe) {
@@ -203,7 +219,7 @@ func igpCosts(p *probe) {
 	near, far, to, prefix := p.connect(newClient()), p.connect(newClient()), p.connect(newClient()), newPrefix()
 	p.passes(far, to, prefix)
 	p.passes(near, to, prefix)
-	p.stratus(0, "config", "apply", "--force", p.draft(fmt.Sprintf("[igp]\ncosts = { %q = 5 }", near.id)))
+	reconfigure(fmt.Sprintf("[igp]\ncosts = { %q = 5 }", near.id))
 	p.holds(to, prefix, reflect(far.speaker, far.plain(prefix)))
 	p.holds(near, prefix, reflect(far.speaker, far.plain(prefix)))
 	p.holds(far, prefix, nil)
@@ -230,8 +246,11 @@ func sendHoldTime(p *probe) {
 	go deaf.keepAlive()
 	prefix := p.passes(deaf, other, newPrefix())
 	sendTable(other, 2000)
-	p.killOwner(deaf)
+	stalled := now()
+	dead := fault("kill", ownerOf(sp))[0]
 	p.holds(other, prefix, nil)
+	p.check(now()-stalled > 5*time.Second, "the session ended after %v", now()-stalled)
+	p.revive("restart", dead)
 }
 
 func strangers(p *probe) {
@@ -278,7 +297,7 @@ func inspection(p *probe) {
 		p.check(strings.Count(out, "\n") == len(all), "show route %v has %d lines", which, strings.Count(out, "\n"))
 	}
 	p.check(strings.Contains(p.stratus(1, "explain", all[0].String()), from.address.String()), "explain does not name the source")
-	file := filepath.Join(os.Getenv(filesVariable), "dump.mrt")
+	file := inLab("dump.mrt")
 	p.stratus(2, "dump", "mrt", file)
 	dump, _ := os.ReadFile(file)
 	p.check(!slices.ContainsFunc(all, func(prefix netip.Prefix) bool {
@@ -289,7 +308,7 @@ func inspection(p *probe) {
 func refusesQuestions(p *probe) {
 	fault("partition", 1)
 	time.Sleep(2 * time.Second)
-	for _, command := range [][]string{{"show", "route"}, {"show", "summary"}, {"config", "apply", "--force", p.draft("[igp]\ndefault_cost = 77")}} {
+	for _, command := range [][]string{{"show", "route"}, {"show", "summary"}, {"config", "apply", "--force", draft("[igp]\ndefault_cost = 77")}} {
 		out, err := stratus(1, command...)
 		p.check(err != nil, "%v said %q", command, out)
 	}

@@ -29,7 +29,7 @@ type probeCase struct {
 // runProbes runs the probes whose names begin with the word.
 func runProbes(word string) bool {
 	ran, failed := 0, 0
-	for _, c := range slices.Concat(oddPeers, oddRoutes, extensions, transport, badInput(), operations, limits) {
+	for _, c := range slices.Concat(oddPeers, oddRoutes, extensions, transport, badInput(), operations, policies, placeChanges, disks, limits, timings) {
 		if !strings.HasPrefix(c.name, word) {
 			continue
 		}
@@ -191,8 +191,12 @@ func (p *probe) endsWith(s *session, allowed ...notification) {
 func (p *probe) killOwner(s *session) {
 	dead := fault("kill", ownerOf(s.speaker))[0]
 	time.Sleep(time.Second)
-	fault("restart", dead)
-	p.check(whole(dead), "the cluster does not settle")
+	p.revive("restart", dead)
+}
+
+func (p *probe) revive(kind string, node int) {
+	fault(kind, node)
+	p.check(whole(node), "the cluster does not settle")
 }
 
 // sendTable announces so many prefixes, each in an UPDATE of its own.

@@ -101,42 +101,60 @@ func reflect(from speaker, sent attributes) attributes {
 	return sent.with(optional, attrClusterList, join(service4.AsSlice(), sent.get(attrClusterList)))
 }
 
-// In these two comparisons the lesser route is the better.
-func beforeMED(a, b *route) int {
-	return cmp.Or(cmp.Compare(b.localPref, a.localPref), len(a.path)-len(b.path), int(a.origin)-int(b.origin))
+// A candidate is an input after import policy, as seen from one place.
+type candidate struct {
+	input     *input
+	localPref uint32
+	cost      int
 }
 
-func afterMED(a, b *route) int {
-	if a.from.external() != b.from.external() {
-		if a.from.external() {
+// In these two comparisons the lesser candidate is the better.
+func beforeMED(a, b candidate) int {
+	ra, rb := a.input.route, b.input.route
+	return cmp.Or(cmp.Compare(b.localPref, a.localPref), len(ra.path)-len(rb.path), int(ra.origin)-int(rb.origin))
+}
+
+func afterMED(a, b candidate) int {
+	ra, rb := a.input.route, b.input.route
+	if ra.from.external() != rb.from.external() {
+		if ra.from.external() {
 			return -1
 		}
 		return 1
 	}
-	return cmp.Or(a.originator.Compare(b.originator), a.clusters-b.clusters, a.from.address.Compare(b.from.address))
+	return cmp.Or(a.cost-b.cost, ra.originator.Compare(rb.originator), ra.clusters-rb.clusters, ra.from.address.Compare(rb.from.address))
 }
 
-// best returns nil if there is no route.
-func best(routes []*route) (winner *route) {
-	for _, r := range routes {
-		out := slices.ContainsFunc(routes, func(other *route) bool {
-			order := beforeMED(other, r)
-			return order < 0 || order == 0 && other.path[0] == r.path[0] && other.med < r.med
+// byMED compares only paths from the same neighbouring AS.
+func byMED(a, b candidate) (order int, comparable bool) {
+	ra, rb := a.input.route, b.input.route
+	return cmp.Compare(ra.med, rb.med), ra.path[0] == rb.path[0]
+}
+
+// best gives the index of the winner. There must be a candidate.
+func best(all []candidate) int {
+	winner := -1
+	for i, c := range all {
+		out := slices.ContainsFunc(all, func(other candidate) bool {
+			order := beforeMED(other, c)
+			med, comparable := byMED(other, c)
+			return order < 0 || order == 0 && comparable && med < 0
 		})
-		if !out && (winner == nil || afterMED(r, winner) < 0) {
-			winner = r
+		if !out && (winner < 0 || afterMED(c, all[winner]) < 0) {
+			winner = i
 		}
 	}
 	return winner
 }
 
 // excludes says that b cannot be best while a is there, whatever other routes there are.
-func excludes(prefix int, a, b *route) bool {
+func excludes(a, b candidate) bool {
 	if order := beforeMED(a, b); order != 0 {
 		return order < 0
 	}
-	if hasMED(prefix) {
-		return a.path[0] == b.path[0] && cmp.Or(cmp.Compare(a.med, b.med), afterMED(a, b)) < 0
+	if hasMED(a.input.block * blockSize) {
+		med, comparable := byMED(a, b)
+		return comparable && cmp.Or(med, afterMED(a, b)) < 0
 	}
 	return afterMED(a, b) < 0
 }

@@ -7,7 +7,6 @@ package main
 import (
 	"fmt"
 	"os"
-	"path/filepath"
 	"strings"
 	"time"
 )
@@ -68,9 +67,6 @@ func (t *trial) growTo(p past, newcomers ...int) {
 	must(err)
 	t.mend("wipe-restart", newcomers...)
 }
-
-func inLab(name string) string { return filepath.Join(os.Getenv(filesVariable), name) }
-func diskOf(node int) string   { return inLab(fmt.Sprint("n", node)) }
 
 func (p past) file() string         { return string(p) + ".toml" }
 func (p past) disk(node int) string { return fmt.Sprint(p, "-n", node) }

@@ -25,10 +25,13 @@ type input struct {
 	endsAt                 int64
 }
 
+func (in *input) tag() []byte { return u32(tagAuthority, uint32(in.source), uint32(in.version)) }
+
 type router struct {
 	speaker
 	source  int // -1 for one that only listens
 	current atomic.Pointer[session]
+	hungUp  atomic.Int64 // when it last closed a session itself
 
 	mu       sync.Mutex
 	sessions []*session
@@ -60,7 +63,20 @@ func (r *router) keepConnected(faultBegan *atomic.Int64) {
 			}
 		}()
 		r.watch(s)
-		r.lose(moment(faultBegan.Load()))
+		r.lose(moment(max(faultBegan.Load(), r.hungUp.Load())))
+	}
+}
+
+// hangUp ends the session, which is then no fault of the cluster's.
+func (r *router) hangUp() {
+	if s := r.current.Load(); s != nil {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if s.to == never {
+			s.to = now()
+			r.hungUp.Store(int64(s.to))
+			s.close()
+		}
 	}
 }
 
@@ -91,7 +107,7 @@ func (r *router) noteAcknowledgements() bool {
 
 // lose records the end of a session as a withdrawal of all that the cluster may have had from it.
 // The cluster may have given it up long before this end found out, but not before its last ACK,
-// nor before the fault that allowed it to.
+// nor before the fault or the hanging up that allowed it to.
 func (r *router) lose(faultBegan moment) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -138,7 +154,7 @@ func (r *router) changeWith(block int, announce bool, send func(*session, []byte
 	delete(r.holds, block)
 	if announce {
 		r.holds[block] = true
-		in.route = inventRoute(r.random, r.speaker, block*blockSize, u32(tagAuthority, uint32(in.source), uint32(in.version)))
+		in.route = inventRoute(r.random, r.speaker, block*blockSize, in.tag())
 		msg = announcement(in.route.sent, list...)
 	}
 	in.endsAt = send(s, msg)

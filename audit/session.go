@@ -23,25 +23,7 @@ const ourAS = 65000
 var (
 	service4 = netip.MustParseAddr("198.18.0.1")
 	service6 = netip.MustParseAddr("2001:db8::1")
-	began    = time.Now()
 )
-
-// A moment is a time since the program began. All peers share this one clock.
-type moment = time.Duration
-
-const never = moment(1 << 62)
-
-func now() moment { return time.Since(began) }
-
-// await polls until the condition holds, and says whether it did in time.
-func await(limit time.Duration, condition func() bool) bool {
-	for end := now() + limit; !condition(); time.Sleep(20 * time.Millisecond) {
-		if now() > end {
-			return false
-		}
-	}
-	return true
-}
 
 // A speaker says who a peer is, and how it is odd.
 type speaker struct {
@@ -55,6 +37,8 @@ type speaker struct {
 	port          int
 	offers        []byte // further capabilities
 	longMessages  bool
+	takesPathIDs  bool // ADD-PATH, towards the peer
+	audience      int
 	prepare       func(socket int)
 	nap           *atomic.Int64 // before each message, for a peer that is slow on purpose; `never` stalls it
 }
@@ -81,6 +65,9 @@ func (sp speaker) openMessage() []byte {
 	}
 	if sp.longMessages {
 		caps = append(caps, capLongMessages, 0)
+	}
+	if sp.takesPathIDs {
+		caps = append(caps, capAddPath, 8, 0, 1, 1, 1, 0, 2, 1, 1)
 	}
 	if caps = append(caps, sp.offers...); caps != nil {
 		parameters = join([]byte{2, byte(len(caps))}, caps)
@@ -212,7 +199,7 @@ func (s *session) listen() {
 		msg, err := s.read(s.hold)
 		s.mu.Lock()
 		if err != nil {
-			if s.to = now(); !s.closed.Load() {
+			if s.to = min(s.to, now()); !s.closed.Load() {
 				s.end = err
 			}
 			s.mu.Unlock()

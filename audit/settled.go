@@ -4,8 +4,6 @@
 package main
 
 import (
-	"encoding/json"
-	"fmt"
 	"math/rand"
 	"time"
 )
@@ -57,27 +55,4 @@ func firstSettled(node int) bool {
 		}
 	}
 	return false
-}
-
-// copiesOf gives the session's owner and its standbys.
-func copiesOf(sp speaker) (nodes []int) {
-	var peer struct {
-		Owner    string
-		Standbys []string
-	}
-	var out string
-	whole := await(patience, func() bool {
-		out, _ = stratus(0, "--json", "show", "peer", sp.address.String())
-		return json.Unmarshal([]byte(out), &peer) == nil && len(peer.Standbys) == 2
-	})
-	if !whole {
-		must(fmt.Errorf("the session does not have three copies: %s", out))
-	}
-	for _, name := range append(peer.Standbys, peer.Owner) {
-		var node int
-		_, err := fmt.Sscanf(name, "n%d", &node)
-		must(err)
-		nodes = append(nodes, node)
-	}
-	return nodes
 }

@@ -8,7 +8,18 @@ import (
 	"time"
 )
 
-var troubles = []struct{ do, undo string }{
+// A trouble is a fault, and the lab's command that ends it.
+type trouble struct{ do, undo string }
+
+func (tr trouble) mend(node int) {
+	if tr.undo == "heal" {
+		fault(tr.undo)
+	} else {
+		fault(tr.undo, node)
+	}
+}
+
+var troubles = []trouble{
 	{"kill", "restart"}, {"crash", "stale-restart"}, {"kill", "wipe-restart"}, {"pause", "resume"}, {"pause", "resume"},
 }
 
@@ -70,28 +81,6 @@ func (t *trial) tormentAll() {
 func (t *trial) comeAndGo() {
 	random := rand.New(rand.NewSource(t.seed))
 	for listeners := t.routers[sources:]; t.churning.Load(); nap(random, 100) {
-		if s := listeners[random.Intn(len(listeners)/2)].current.Load(); s != nil {
-			s.close()
-		}
+		listeners[random.Intn(len(listeners)/2)].hangUp()
 	}
-}
-
-// docs/guarantees.md: a node that is only half dead is taken out of service, and P1 holds.
-func (t *trial) halfDie() {
-	t.startChurn()
-	for _, kind := range []string{"cut", "cut-one-way", "cut-peer-link", "down-peer-link"} {
-		targets := []any{ownerOf(sourceSpeakers[0])}
-		if kind == "cut" || kind == "cut-one-way" {
-			targets = t.others(leader(), 2)
-		}
-		hit := fault(kind, targets...)
-		time.Sleep(2 * time.Second)
-		t.stopChurn()
-		t.converge()
-		t.startChurn()
-		fault("heal")
-		t.awaitWhole(hit[0])
-	}
-	t.stopChurn()
-	t.converge()
 }

@@ -18,6 +18,7 @@ var transport = []probeCase{
 	{"tcp: a password (RFC 2385)", password},
 	{"tcp: GTSM (RFC 5082)", ttlSecurity},
 	{"tcp: Stratus connects, and a collision keeps the right connection", collisions},
+	{"tcp: path MTU (RFC 1191 and 5927)", pathMTU},
 	{"tcp: blind resets (RFC 5961)", blindResets},
 	{"tcp: a flood of SYNs from the clients' range", synFlood},
 }
@@ -89,7 +90,7 @@ func collisions(p *probe) {
 		listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: sp.address.AsSlice(), Port: 179})
 		p.need(err)
 		defer listener.Close()
-		p.stratus(0, "config", "apply", "--force", p.draft(fmt.Sprintf("[[peer]]\naddress = %q\ngroup = 'clients'", sp.address)))
+		reconfigure(fmt.Sprintf("[[peer]]\naddress = %q\ngroup = 'clients'", sp.address))
 		listener.SetDeadline(time.Now().Add(patience))
 		conn, err := listener.Accept()
 		p.need(err)
@@ -109,6 +110,14 @@ func collisions(p *probe) {
 	}
 }
 
+func checksum(words []byte) []byte {
+	sum := 0
+	for ; len(words) > 0; words = words[2:] {
+		sum = (sum + int(be.Uint16(words))) % 0xffff
+	}
+	return u16(0xffff - sum)
+}
+
 // forge returns a way to send bare segments to the service address, from any address.
 func (p *probe) forge() func(from netip.AddrPort, sequence uint32, flags byte) {
 	socket, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_RAW|syscall.SOCK_CLOEXEC, syscall.IPPROTO_RAW)
@@ -117,11 +126,7 @@ func (p *probe) forge() func(from netip.AddrPort, sequence uint32, flags byte) {
 	return func(from netip.AddrPort, sequence uint32, flags byte) {
 		addresses := join(from.Addr().AsSlice(), service4.AsSlice())
 		tcp := join(u16(int(from.Port())), u16(179), u32(sequence, 0), []byte{0x50, flags}, u16(1000), u32(0))
-		sum := syscall.IPPROTO_TCP + len(tcp)
-		for words := join(addresses, tcp); len(words) > 0; words = words[2:] {
-			sum = (sum + int(be.Uint16(words))) % 0xffff
-		}
-		copy(tcp[16:], u16(0xffff-sum))
+		copy(tcp[16:], checksum(join(addresses, u16(syscall.IPPROTO_TCP), u16(len(tcp)), tcp)))
 		header := []byte{0x45, 0, 0, 40, 0, 0, 0, 0, 64, syscall.IPPROTO_TCP, 0, 0}
 		p.need(syscall.Sendto(socket, join(header, addresses, tcp), 0, &syscall.SockaddrInet4{Addr: service4.As4()}))
 		if sent++; sent%50 == 0 {

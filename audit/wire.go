@@ -28,31 +28,34 @@ const (
 	partial    = 0x20
 	longLength = 0x10
 
-	attrOrigin        = 1
-	attrPath          = 2
-	attrNextHop       = 3
-	attrMED           = 4
-	attrLocalPref     = 5
-	attrAtomic        = 6
-	attrAggregator    = 7
-	attrCommunities   = 8
-	attrOriginator    = 9
-	attrClusterList   = 10
-	attrReach         = 14
-	attrUnreach       = 15
-	attrExtended      = 16
-	attrPath4         = 17
-	attrAggregator4   = 18
-	attrLarge         = 32
-	attrUnknown       = 222
-	asTrans           = 23456
-	capMultiprotocol  = 1
-	capLongMessages   = 6
-	capRestart        = 64
-	capAddPath        = 69
-	capMarkedRefresh  = 70
-	capRefresh        = 2
-	capFourByteNumber = 65
+	attrOrigin         = 1
+	attrPath           = 2
+	attrNextHop        = 3
+	attrMED            = 4
+	attrLocalPref      = 5
+	attrAtomic         = 6
+	attrAggregator     = 7
+	attrCommunities    = 8
+	attrOriginator     = 9
+	attrClusterList    = 10
+	attrReach          = 14
+	attrUnreach        = 15
+	attrExtended       = 16
+	attrPath4          = 17
+	attrAggregator4    = 18
+	attrLarge          = 32
+	attrOnlyToCustomer = 35
+	attrUnknown        = 222
+	asTrans            = 23456
+	capMultiprotocol   = 1
+	capLongNextHops    = 5
+	capRole            = 9
+	capLongMessages    = 6
+	capRestart         = 64
+	capAddPath         = 69
+	capMarkedRefresh   = 70
+	capRefresh         = 2
+	capFourByteNumber  = 65
 )
 
 var (
@@ -172,7 +175,19 @@ func withdrawal(prefixes ...netip.Prefix) []byte {
 // An update with no prefixes at all is an End-of-RIB marker.
 type update struct {
 	withdrawn, announced []netip.Prefix
+	changes              []change // the same prefixes in the order in which they count
 	attrs                attributes
+	hasPathIDs           bool
+}
+
+type change struct {
+	prefix    netip.Prefix
+	id        uint32
+	withdrawn bool
+}
+
+func (u update) String() string {
+	return fmt.Sprintf("withdrawn %v, announced %v with %v", u.withdrawn, u.announced, u.attrs)
 }
 
 var errShort = errors.New("a length runs past its container")
@@ -192,8 +207,15 @@ func take(data []byte, width int) (field, rest []byte, err error) {
 	return data[width : width+n], data[width+n:], nil
 }
 
-func parsePrefixes(into *[]netip.Prefix, data []byte, addressSize int) error {
+func (u *update) parsePrefixes(data []byte, addressSize int, withdrawn bool) error {
 	for len(data) > 0 {
+		c := change{withdrawn: withdrawn}
+		if u.hasPathIDs {
+			if len(data) < 5 {
+				return errShort
+			}
+			c.id, data = be.Uint32(data), data[4:]
+		}
 		bits := int(data[0])
 		size := (bits + 7) / 8
 		if size > addressSize || len(data) < 1+size {
@@ -202,8 +224,12 @@ func parsePrefixes(into *[]netip.Prefix, data []byte, addressSize int) error {
 		var full [16]byte
 		copy(full[:], data[1:1+size])
 		address, _ := netip.AddrFromSlice(full[:addressSize])
-		*into = append(*into, netip.PrefixFrom(address, bits))
-		data = data[1+size:]
+		c.prefix, data = netip.PrefixFrom(address, bits), data[1+size:]
+		if withdrawn {
+			u.changes, u.withdrawn = slices.Insert(u.changes, len(u.withdrawn), c), append(u.withdrawn, c.prefix)
+		} else {
+			u.changes, u.announced = append(u.changes, c), append(u.announced, c.prefix)
+		}
 	}
 	return nil
 }
@@ -226,7 +252,10 @@ func parseAttributes(data []byte) (as attributes, err error) {
 	return as, nil
 }
 
-func parseUpdate(msg []byte) (u update, err error) {
+func parseUpdate(msg []byte) (update, error) { return parseUpdateWith(msg, false) }
+
+func parseUpdateWith(msg []byte, pathIDs bool) (u update, err error) {
+	u.hasPathIDs = pathIDs
 	withdrawn, rest, err := take(msg[headerSize:], 2)
 	if err != nil {
 		return u, err
@@ -236,7 +265,7 @@ func parseUpdate(msg []byte) (u update, err error) {
 		return u, err
 	}
 	u.attrs, err = parseAttributes(attrs)
-	err = errors.Join(err, parsePrefixes(&u.withdrawn, withdrawn, 4), parsePrefixes(&u.announced, announced, 4))
+	err = errors.Join(err, u.parsePrefixes(withdrawn, 4, true), u.parsePrefixes(announced, 4, false))
 	return u, errors.Join(err, u.unpackIPv6())
 }
 
@@ -251,15 +280,14 @@ func (u *update) unpackIPv6() error {
 			return errors.New("a multiprotocol attribute is not IPv6 unicast")
 		}
 		u.attrs = u.attrs.without(code)
-		into := &u.withdrawn
 		if code == attrReach {
 			hop, rest, err := take(value, 1)
 			if err != nil || len(rest) == 0 {
 				return errShort
 			}
-			u.attrs, into, value = u.attrs.with(wellKnown, attrNextHop, hop), &u.announced, rest[1:]
+			u.attrs, value = u.attrs.with(wellKnown, attrNextHop, hop), rest[1:]
 		}
-		if err := parsePrefixes(into, value, 16); err != nil {
+		if err := u.parsePrefixes(value, 16, code == attrUnreach); err != nil {
 			return err
 		}
 	}

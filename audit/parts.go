@@ -1,0 +1,78 @@
+// The parts of the check. Each gets a lab of its own.
+
+package main
+
+import (
+	"net/netip"
+	"slices"
+)
+
+// A part with no steps is a set of probes.
+type part struct {
+	name      string
+	nodes     int
+	options   []string // for `stratus-lab up`
+	config    string   // added to examples/open-lab.toml
+	ipv6      bool     // all sessions run over it
+	hold      int      // instead of 9 s
+	steps     []step
+	forgeries []forgery
+}
+
+type step func(*trial)
+
+var (
+	start = (*trial).dieWhileTablesComeIn
+	peel  = (*trial).peel
+
+	everyFault = []step{
+		start, (*trial).dieWhileTablesGoOut, (*trial).failUnderChurn, (*trial).failWhileQuiet,
+		(*trial).dieTwoAtOnce, (*trial).cutOffMinority, (*trial).loseMajority, peel,
+	}
+)
+
+var parts = []part{
+	{name: "three", nodes: 3, steps: everyFault, forgeries: plainForgeries},
+	{name: "five", nodes: 5, options: []string{"--doors", "5"}, steps: everyFault, forgeries: plainForgeries},
+	{name: "sixteen", nodes: 16, steps: everyFault, forgeries: plainForgeries},
+	{name: "six", nodes: 6, ipv6: true, config: ipv6Ranges, steps: everyFault, forgeries: plainForgeries},
+	{name: "hasty", nodes: 5, hold: 3, steps: []step{start, (*trial).failUnderChurn, (*trial).dieTwoAtOnce, (*trial).cutOffMinority, peel}},
+	{name: "storm", nodes: 5, steps: []step{start, (*trial).tormentOneNode, (*trial).tormentAll, peel}},
+	{name: "half-dead", nodes: 3, steps: []step{start, (*trial).halfDie}},
+	{name: "routed", nodes: 6, options: []string{"--racks", "3"}, steps: []step{start, (*trial).tormentOneNode, (*trial).loseRack, peel}},
+	{name: "door", nodes: 8, steps: []step{(*trial).crowdIn, (*trial).failAtTheDoor, peel}},
+	{name: "settled", nodes: 7, steps: []step{start, (*trial).trustSettled, peel}},
+	{name: "rest", nodes: 5, steps: []step{start, (*trial).failAtRest, peel}},
+	{name: "rivals", nodes: 5, steps: []step{start, (*trial).raiseThePast, peel}},
+	{name: "rules", nodes: 5, steps: []step{(*trial).seatAudiences, start, (*trial).changeRulesAsNodesFail, peel}, forgeries: ruleForgeries},
+	{name: "paths", nodes: 5, steps: []step{
+		(*trial).seatAudiences, start, (*trial).failUnderChurn, (*trial).failWhileQuiet, (*trial).dieTwoAtOnce, (*trial).cutOffMinority, peel,
+	}},
+	{name: "flaps", nodes: 5, steps: []step{start, (*trial).flapSources, (*trial).peelAmongFlappers}},
+}
+
+func partNamed(name string) part {
+	if i := slices.IndexFunc(parts, func(p part) bool { return p.name == name }); i >= 0 {
+		return parts[i]
+	}
+	return part{name: name, nodes: 3}
+}
+
+const ipv6Ranges = `
+[[peer]]
+address = '2001:db8:1::c613:0/112'
+group = 'clients'
+[[peer]]
+address = '2001:db8:1::c612:100/120'
+group = 'outside'`
+
+// vary makes an ordinary peer into one of this part.
+func (p part) vary(sp speaker) speaker {
+	if p.ipv6 {
+		sp.address, _ = netip.AddrFromSlice(nextHop(sp, true))
+	}
+	if p.hold > 0 {
+		sp.hold = p.hold
+	}
+	return sp
+}
