@@ -67,3 +67,8 @@ session lost, and the third was refused by a cluster of the first.
 
 That change of import policy had a cost that the set's size has no part in. Every shard is read again, and
 decides nothing meanwhile: routes waited up to 3.0 s, and up to 2.3 s when the set was taken out again.
+
+**Two ways in which a rollback failed,** both found by trying it by hand. After a `confirm`, a plain
+`config rollback` went to the version before, which has the same text, so it now looks for one that differs.
+And the rule that half of the nodes must be in service held for every change. A wrong gateway on two nodes of
+three took them out of service, and then nothing could undo it. The rule now guards only a change of the seats.

@@ -28,3 +28,12 @@ about half a minute of one core to a clean build.
 - **Fewer system calls.** Frames already leave 64 at a time, and all of `sendmmsg` before the frame left was 8% of the
   nodes' time. A transmit ring could win only a part of that.
 - **Hashing a chunk once for all clients.** The addresses come first in what is signed, so no two hashes share a beginning.
+
+As it stands, in two runs each of `smoke --clients 200`, without and with `--signed`, on three nodes of a busy machine:
+
+| | unsigned | signed |
+| --- | --- | --- |
+| 82 MB of tables to clients: time | 0.06 s | 0.38-0.48 s |
+| and the nodes' CPU | 0.2 s | 1.1-1.2 s |
+| a burst of two seconds: the nodes' CPU | 3.3-3.8 s | 3.5-4.1 s |
+| and its p99 | 11-13 ms | 15-28 ms |

@@ -1,0 +1,31 @@
+# The journal
+
+Why each part is as it is: what was tried, what was measured, and what we guessed wrong. Its figures
+are those of the day. The ones to quote are in [the performance page](../docs/performance.md).
+
+| | question | file |
+| --- | --- | --- |
+| **Sessions** | Why a TCP of our own, and how does a connection move? | [movable-tcp](movable-tcp.md) |
+| | Why do a node's sessions share one window? | [one-window](one-window.md) |
+| | What does TCP-MD5 cost, and why? | [signing](signing.md) |
+| | How do standbys stay exact copies? | [session-journal](session-journal.md) |
+| | How does a packet reach its owner, on one segment and across racks? | [doors](doors.md), [routed-steering](routed-steering.md) |
+| | Why our own codec, and what where the RFCs leave a choice? | [bgp-codec](bgp-codec.md) |
+| | How are a restarting peer's routes kept? | [graceful-restart](graceful-restart.md) |
+| **Routes** | How do changes get from sessions to shards? | [feed](feed.md) |
+| | How are paths stored, filtered and chosen? | [rib-layout](rib-layout.md), [policy](policy.md) |
+| | How is a client served without a copy of what it holds? | [export](export.md), [update-groups](update-groups.md) |
+| | How do ADD-PATH and places fit in? | [several-paths](several-paths.md) |
+| | When is a change sent, and when held back? | [pacing](pacing.md) |
+| **Cluster** | What does a decision cost in Raft, and who gets which work? | [cluster-log](cluster-log.md) |
+| | How is a dead node told from a busy one, and how soon? | [failure-detection](failure-detection.md), [detection-time](detection-time.md) |
+| | What survives a loss of power, and why can no rival cluster form? | [generations](generations.md) |
+| **Program** | Which thread does what? | [threads-and-links](threads-and-links.md) |
+| | Where do the memory and an idle node's time go? | [memory](memory.md), [idle](idle.md) |
+| | How do rollbacks, listings, events and upgrades work? | [operating](operating.md) |
+| | What does the page's propagation time measure? | [propagation-time](propagation-time.md) |
+| **Evidence** | What do the checks see, and what not? | [simulator](simulator.md), [lab-checker](lab-checker.md), [outside-check](outside-check.md) |
+| | How does one machine play a network, and what did real ones show? | [rig](rig.md), [separate-machines](separate-machines.md) |
+| | What does an hour of faults do? | [chaos](chaos.md) |
+| | How are the figures taken, and against what? | [measuring](measuring.md), [first-version](first-version.md) |
+| | Which designs lost? | [trade-offs](trade-offs.md) |
