@@ -37,3 +37,14 @@ slots of an owner have the next two nodes as standbys. Spreading each slot's sta
 would share out a dead node's load better. But every chunk of exported routes would then cross 15
 links and not two, and one death would stall sessions on every node. With the ring, two nodes carry
 half as much again until the load is evened out, five seconds later.
+
+## When all copies go at once
+
+One entry can take out all three copies of a slot. At first the slot then stayed with the one that had been
+heard last. But that is a guess: if it was the dead one, the sessions were given up ten seconds later, while a whole
+copy had long been back in service.
+
+No guess is needed. Nothing commits while all copies are out of service, so all stay whole. The map keeps the others
+as *reserves*, and the first to return gets the slot under a new epoch, just as if it had been chosen at the start.
+A reserve that restarts is forgotten. A copy that left in an earlier entry is no reserve, since the owner may have
+gone on without it.

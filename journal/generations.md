@@ -64,7 +64,7 @@ Both run the real code that applies entries, under a leader that may commit anyt
 
 | model | bounds | states |
 | --- | --- | --- |
-| takeover | three nodes, one slot, four changes of the map, two records | 1,327,770 |
+| takeover | three nodes, one slot, four changes of the map, two records | 1,523,585 |
 | generations | three seats, three restarts, two generations | 260,497 |
 
 Each of eight rules, broken on purpose, gives a counter-example of at most nine steps. The first

@@ -108,7 +108,7 @@ pub enum NodeState {
 pub struct Slot {
     /// Changes when the slot's sessions are given up: all copies then start empty.
     pub born: Index,
-    /// It may be out of service, if no other copy is left.
+    /// It is out of service only if all whole copies are.
     pub owner: NodeId,
     /// Changes exactly when the owner, the owner's tenure, or `born` does.
     pub epoch: Index,
@@ -116,12 +116,18 @@ pub struct Slot {
     pub standbys: Vec<Holder>,
     /// Copies being caught up. They are never promoted, and are dropped when the epoch changes.
     pub joiners: Vec<Holder>,
+    /// Whole copies that left service in the same entry as the owner, with none left to take over.
+    /// Whichever of them or the owner returns first has the slot.
+    pub reserves: Vec<NodeId>,
 }
 
 impl Slot {
-    /// The nodes with a whole copy: the owner, then the standbys.
+    /// The nodes with a whole copy: the owner, then the standbys or the reserves.
     pub fn copies(&self) -> impl Iterator<Item = NodeId> + '_ {
-        std::iter::once(self.owner).chain(self.standbys.iter().map(|standby| standby.node))
+        let standbys = self.standbys.iter().map(|standby| standby.node);
+        std::iter::once(self.owner)
+            .chain(standbys)
+            .chain(self.reserves.iter().copied())
     }
 
     /// Whether `node` has, or is getting, a copy.

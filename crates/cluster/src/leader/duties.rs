@@ -15,9 +15,9 @@ use crate::clock::Moment;
 use crate::ids::{Index, NodeId};
 use crate::map::Node;
 use crate::plan::{self, Balance};
-use crate::state::{Command, Newcomer};
+use crate::state::{Command, Newcomer, Tenant};
 
-/// Sessions whose only copy is out of service are given up after this long.
+/// Sessions whose copies are all out of service are given up after this long.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(10);
 /// The same for a generation in which nobody who answers has a whole table.
 const DISSOLVE_AFTER: Duration = Duration::from_secs(10);
@@ -34,8 +34,9 @@ pub(super) struct Duties {
     joins: Joins,
     gathering_since: Option<Moment>,
     table_seen_at: Moment,
-    /// When each absence, named by its node and the entry that began it, was first seen.
-    absences: BTreeMap<(NodeId, Index), Moment>,
+    /// When each absence of an owner, named by the entry that began it, was first seen. A reserve
+    /// that is named in its place left in the same entry, so the wait does not begin again.
+    absences: BTreeMap<Index, Moment>,
     move_at: Moment,
     even_out_at: Moment,
     /// The map, and the balance, for which there was nothing to move.
@@ -166,20 +167,20 @@ impl Duties {
         let (map, now) = (&view.state.map, view.local.now());
         let before = std::mem::take(&mut self.absences);
         map.in_service().next()?;
-        for (&node, tenant) in &view.state.tenants {
+        let mut overdue = None;
+        for (&node, &Tenant { down_at, .. }) in &view.state.tenants {
             if map.tenure(node).is_none() && map.slots.iter().any(|slot| slot.owner == node) {
-                let absence = (node, tenant.down_at);
-                self.absences
-                    .insert(absence, before.get(&absence).copied().unwrap_or(now));
+                let since = before.get(&down_at).copied().unwrap_or(now);
+                self.absences.insert(down_at, since);
+                if now.since(since) >= GIVE_UP_AFTER {
+                    overdue = Some((node, down_at));
+                }
             }
         }
-        let (&(node, down_at), _) = self
-            .absences
-            .iter()
-            .find(|&(_, &since)| now.since(since) >= GIVE_UP_AFTER)?;
+        let (node, down_at) = overdue?;
         tracing::warn!(
             node = view.name(node),
-            "giving up the sessions of which only this node has a copy"
+            "giving up this node's sessions, of which no node in service has a copy"
         );
         Some(Command::GiveUp { node, down_at })
     }

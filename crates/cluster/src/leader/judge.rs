@@ -170,7 +170,7 @@ impl Judge {
     fn probation(&self, node: NodeId, voter: Incarnation, map: &Map) -> Duration {
         match self.strikes.get(&node) {
             // Sessions are waiting for it.
-            _ if map.slots.iter().any(|slot| slot.owner == node) => Duration::ZERO,
+            _ if map.slots.iter().any(|slot| slot.involves(node)) => Duration::ZERO,
             Some(&(struck, strikes, _)) if struck == voter => {
                 PROBATION * (1 << (strikes - 1).min(MOST_DOUBLINGS))
             }
@@ -262,7 +262,7 @@ fn all_answer(view: &View) -> bool {
     })
 }
 
-/// The nodes in service that are surely gone, the surest first.
+/// The nodes in service that are surely gone.
 fn silent(view: &View) -> Vec<NodeId> {
     let (local, now) = (view.local, view.local.now());
     // For each: whether its link is closed, and by how long its silence exceeds our patience.
@@ -282,7 +282,6 @@ fn silent(view: &View) -> Vec<NodeId> {
             ));
         }
     }
-    quiet.sort_by(|a, b| b.cmp(a));
     let nodes: Vec<NodeId> = quiet.iter().map(|&(.., node)| node).collect();
     // A verdict that cannot commit now would otherwise commit later, when it is no longer true.
     let answers = |node, voter| {

@@ -72,6 +72,8 @@ enum Action {
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Entry {
     Down(usize),
+    /// All whole copies at once.
+    CopiesDown,
     Up(usize),
     GiveUp(usize),
     Plan(Step, usize),
@@ -172,6 +174,10 @@ impl Takeover {
     fn lead(&self, world: &mut World, entry: Entry) -> Option<()> {
         let command = match entry {
             Entry::Down(seat) => Command::Down(vec![(id(seat), world.state.map.tenure(id(seat))?)]),
+            Entry::CopiesDown => {
+                let tenure = |copy| Some((copy, world.state.map.tenure(copy)?));
+                Command::Down(world.slot().copies().filter_map(tenure).collect())
+            }
             Entry::Up(seat) => Command::Up(vec![(
                 id(seat),
                 process(seat, world.nodes[seat].restarts).incarnation,
@@ -320,6 +326,7 @@ impl Model for Takeover {
                     [Step::Join, Step::HandOver, Step::Drop].map(|step| Entry::Plan(step, seat));
                 let entries = [
                     Entry::Down(seat),
+                    Entry::CopiesDown,
                     Entry::Up(seat),
                     Entry::GiveUp(seat),
                     Entry::Synced,

@@ -13,11 +13,11 @@ use crate::map::{Holder, Map};
 pub(crate) enum Command {
     /// The entry's batch holds the decisions.
     Decide(Proposal),
-    /// Ends these tenures, the most surely dead first, and moves everything that they held.
+    /// Ends these tenures, and moves everything that they held.
     Down(Vec<(NodeId, Index)>),
     /// Begins a tenure for each of these voters.
     Up(Vec<(NodeId, Incarnation)>),
-    /// Gives up the sessions whose only copy has been out of service since `down_at`.
+    /// Gives up the sessions whose owner has been out of service since `down_at`.
     GiveUp {
         node: NodeId,
         down_at: Index,

@@ -76,6 +76,7 @@ impl State {
             epoch: first,
             standbys: Vec::new(),
             joiners: Vec::new(),
+            reserves: Vec::new(),
         };
         let mut map = Map {
             generation,
@@ -247,8 +248,8 @@ impl State {
         let doomed: Vec<NodeId> = current.map(|&(node, _)| node).collect();
         for &node in &doomed {
             self.tenants.entry(node).or_default().down_at = index;
-            placement::take_out(map, node, &doomed, index);
         }
+        placement::take_out(map, &doomed, index);
         placement::rehome(map, |map, node| map.tenure(node).is_none(), index);
     }
 
@@ -266,7 +267,7 @@ impl State {
         }
     }
 
-    /// Gives up the slots of a node that is out of service. It has their only copy.
+    /// Gives up the slots of an owner that is out of service, as their other copies then are too.
     fn give_up(&mut self, map: &mut Map, node: NodeId, index: Index) {
         let owned = map
             .slots
@@ -295,6 +296,7 @@ impl State {
         if let Some(tenure) = map.tenure(node) {
             self.down(map, &[(node, tenure)], index);
         }
+        placement::forget_copies(map, node, index);
         self.give_up(map, node, index);
         if let Some((seat, tenant)) = map.nodes.get_mut(&node).zip(self.tenants.get_mut(&node)) {
             (seat.incarnation, seat.mac, seat.joining) = (Some(incarnation), mac, true);

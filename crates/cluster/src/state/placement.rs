@@ -3,7 +3,8 @@
 //! They keep one rule: the owner and every standby of a slot hold all that its journal has
 //! committed since the slot was born. So a node becomes a standby only when the owner says that it
 //! has caught up, when it was the owner itself, or when the slot is empty; and only a standby
-//! becomes the owner.
+//! becomes the owner. While all copies are out of service nothing can commit, so those that left
+//! together stay whole, as *reserves*, until one of them returns.
 
 use std::collections::BTreeMap;
 
@@ -12,8 +13,19 @@ use crate::ids::{Index, NodeId, SlotId};
 use crate::map::{Holder, Map, Shard, Slot};
 use crate::plan::{Balance, Layout};
 
-/// Ends a node's tenure. `doomed` are about to follow, and inherit only what nobody else can.
-pub(super) fn take_out(map: &mut Map, node: NodeId, doomed: &[NodeId], index: Index) {
+/// Ends the tenures of these nodes.
+pub(super) fn take_out(map: &mut Map, doomed: &[NodeId], index: Index) {
+    let is_orphaned = |slot: &&mut Slot| slot.copies().all(|copy| doomed.contains(&copy));
+    for slot in map.slots.iter_mut().filter(is_orphaned) {
+        slot.reserves = slot.standbys.drain(..).map(|it| it.node).collect();
+    }
+    for &node in doomed {
+        end_tenure(map, node, doomed, index);
+    }
+}
+
+/// The other `doomed` are about to follow, and inherit nothing.
+fn end_tenure(map: &mut Map, node: NodeId, doomed: &[NodeId], index: Index) {
     if let Some(seat) = map.nodes.get_mut(&node)
         && seat.tenure.take().is_some()
     {
@@ -33,7 +45,7 @@ pub(super) fn take_out(map: &mut Map, node: NodeId, doomed: &[NodeId], index: In
                 let draining = map.nodes.get(heir).is_none_or(|heir| heir.draining);
                 (doomed.contains(heir), draining, owned.get(heir).copied())
             });
-        // With no other copy the slot stays where it is: the node may be alive, and return.
+        // With no standby the slot stays where it is: the node may be alive, and return.
         let heir = heir.unwrap_or(node);
         *owned.entry(heir).or_default() += 1;
         begin_epoch(slot, heir, index);
@@ -49,8 +61,22 @@ pub(super) fn bring_in(map: &mut Map, node: NodeId, index: Index) {
         seat.tenure = Some(index);
         seat.joining = false;
     }
-    for slot in map.slots.iter_mut().filter(|slot| slot.owner == node) {
+    for slot in map.slots.iter_mut().filter(|slot| slot.involves(node)) {
+        slot.reserves.clear();
         begin_epoch(slot, node, index);
+    }
+}
+
+/// Forgets the copies of a node that is out of service and has restarted. It is still named as the
+/// owner of the slots that have no other.
+pub(super) fn forget_copies(map: &mut Map, node: NodeId, index: Index) {
+    for slot in &mut map.slots {
+        slot.reserves.retain(|&reserve| reserve != node);
+        if slot.owner == node
+            && let Some(reserve) = slot.reserves.pop()
+        {
+            begin_epoch(slot, reserve, index);
+        }
     }
 }
 
@@ -106,6 +132,7 @@ pub(super) fn rebirth(map: &mut Map, lost: impl Fn(SlotId) -> bool, index: Index
                 epoch: index,
                 standbys,
                 joiners: Vec::new(),
+                reserves: Vec::new(),
             };
         }
     }

@@ -143,6 +143,8 @@ fn check_map(map: &Map) {
             map.tenure(slot.owner).is_some() || others.is_empty(),
             "a standby was not promoted"
         );
+        let is_out = |node| map.tenure(node).is_none();
+        assert!(slot.reserves.is_empty() || slot.copies().all(is_out));
     }
     let mut holders = map
         .shards
@@ -199,6 +201,13 @@ fn check_slot_change(old: &Map, before: &Slot, new: &Map, after: &Slot) {
         assert!(
             !old.nodes[&after.owner].joining,
             "a new process inherited its predecessor's slot"
+        );
+    }
+    for reserve in &after.reserves {
+        assert!(
+            before.copies().any(|copy| copy == *reserve)
+                && old.nodes[reserve].incarnation == new.nodes[reserve].incarnation,
+            "a reserve from nowhere"
         );
     }
     for standby in &after.standbys {

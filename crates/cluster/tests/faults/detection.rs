@@ -366,6 +366,48 @@ fn last_copies_are_waited_for_ten_seconds() {
     }
 }
 
+/// Three neighbours in the ring, so that they are all the copies of the first one's slots.
+fn pause_all_copies(world: &mut World) -> [usize; 3] {
+    let copies = [1, 2, 3].map(|step| (world.leader() + step) % 7);
+    for node in copies {
+        world.process(node).paused = true;
+    }
+    world.wait("the verdict", ms(1500), |world| {
+        world.checker.tenures_ended == 3
+    });
+    copies
+}
+
+#[test]
+fn whichever_of_the_last_copies_returns_carries_on() {
+    for (survivor, others_restart) in (0..3).flat_map(|nth| [(nth, false), (nth, true)]) {
+        let mut world = World::running(7, 6);
+        let copies = pause_all_copies(&mut world);
+        for node in copies.into_iter().filter(|&node| node != copies[survivor]) {
+            match others_restart {
+                true => world.start(node),
+                false => world.kill(node),
+            }
+        }
+        world.run(ms(3000));
+        world.process(copies[survivor]).paused = false;
+        world.settle();
+        assert_eq!(world.checker.rebirths, 0);
+    }
+}
+
+#[test]
+fn a_restart_of_one_of_the_last_copies_does_not_prolong_the_wait() {
+    let mut world = World::running(7, 6);
+    let [owner, ..] = pause_all_copies(&mut world);
+    world.run(ms(8000));
+    world.start(owner);
+    world.run(ms(1500));
+    assert_eq!(world.checker.rebirths, 0);
+    world.run(ms(1000));
+    assert!(world.checker.rebirths > 0);
+}
+
 #[test]
 fn a_copy_that_hangs_is_begun_again() {
     let mut world = World::running(4, 7);

@@ -35,6 +35,7 @@ fn lone_node(now: Instant) -> Worker {
         epoch,
         standbys: Vec::new(),
         joiners: Vec::new(),
+        reserves: Vec::new(),
     };
     let map = Map {
         generation: 1,
