@@ -96,6 +96,11 @@ cost a sending peer about twice its length.
 A cut between two followers shows only in their greetings, five a second. We first waited a whole second
 for one, which stopped routes for 1.33 s. With one greeting and the usual patience it was 0.80 s, in one run.
 
+A leader can be half dead too: its heartbeats arrive and its appends do not, as when only small packets get
+through. Nobody missed it, and no node seemed to lag, since nothing committed. On virtual time decisions then simply
+stopped. So a leader makes way once its entries have waited 5 s without any committing. A shorter time
+would depose one leader after another on a network that is merely slow.
+
 ## What it costs
 
 An idle node should use under 2% of a core. With a beat every 20 ms, the leader of 16 used 4.2% and the

@@ -39,6 +39,8 @@ const BUSY_FOR: Duration = Duration::from_millis(100);
 /// Much of what a leader does takes a while in office. So if its predecessor did not last this long,
 /// nobody is to be hasty with it for as long.
 const STEADY_FOR: Duration = Duration::from_secs(60);
+/// A leader whose entries do not commit for this long makes way. Even a slow link carries an append sooner.
+const STUCK_AFTER: Duration = Duration::from_secs(5);
 
 /// All that the leader knows, to be read only.
 struct View<'a> {
@@ -81,6 +83,8 @@ pub(crate) struct Leader {
     /// Something happened that may call for a command.
     stirred: bool,
     last_command: Index,
+    /// How far the log had committed, and when it last got further or had nothing left to commit.
+    committed: (Index, Moment),
     transfer_ends: Option<Moment>,
     next_transfer: Moment,
 }
@@ -115,6 +119,7 @@ impl Leader {
             },
             stirred: true,
             last_command: Index(0),
+            committed: (log.applied(), now),
             transfer_ends: None,
             next_transfer: now,
         }
@@ -160,13 +165,15 @@ impl Leader {
         self.stir();
     }
 
-    /// Whether a quorum still answers. A leader that can talk but not hear must fall silent, or
-    /// nobody would replace it.
-    pub(crate) fn is_followed(&self, state: &State, local: &Local) -> bool {
-        let span = local.clock.patience(Duration::ZERO) * 2;
-        state
-            .roster
-            .has_quorum(|node, voter| self.followers.heard_within(node, voter, span, local.now()))
+    /// Why this leader must fall silent, if it must. While its heartbeats arrive, nobody replaces it.
+    pub(crate) fn why_resign(&self, state: &State, local: &Local) -> Option<&'static str> {
+        let (span, now) = (local.clock.patience(Duration::ZERO) * 2, local.now());
+        let answers = |node, voter| self.followers.heard_within(node, voter, span, now);
+        if !state.roster.has_quorum(answers) {
+            return Some("a majority of the nodes does not answer");
+        }
+        (now.since(self.committed.1) >= STUCK_AFTER)
+            .then_some("a majority of the nodes answers, but does not get the log")
     }
 
     /// Sends everybody a heartbeat, and returns this node's own lease.
@@ -190,6 +197,9 @@ impl Leader {
         let others = state.map.in_service().filter(|&node| node != local.node);
         self.awaited = others.collect();
         self.stirred = true;
+        if log.applied() > self.committed.0 || log.applied().0 == log.last().index {
+            self.committed = (log.applied(), now);
+        }
         self.followers.follow_roster(state, now);
         self.followers
             .handle_ack(local.node, local.incarnation, own, log, now);

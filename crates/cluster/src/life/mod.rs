@@ -393,7 +393,12 @@ impl Life {
         };
         let grant = leader.beat(own, local, &mut self.log, state);
         let (trusted_map, pace) = (leader.trusted_map(state), leader.pace());
-        if leader.is_followed(state, local) {
+        if let Some(reason) = leader.why_resign(state, local) {
+            tracing::warn!("no longer leading: {reason}");
+            self.log.stand_down(leader.term);
+            self.election.resign();
+            self.leader = None;
+        } else {
             self.election.hear_leader(
                 (local.node, local.incarnation),
                 leader.term,
@@ -402,11 +407,6 @@ impl Life {
             );
             self.take_lease(grant, local);
             self.take_trust(trusted_map, pace, local);
-        } else {
-            tracing::warn!("no longer leading: a majority of the nodes does not answer");
-            self.log.stand_down(leader.term);
-            self.election.resign();
-            self.leader = None;
         }
     }
 

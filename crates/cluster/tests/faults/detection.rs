@@ -144,6 +144,24 @@ fn a_leader_that_cannot_hear_is_replaced() {
 }
 
 #[test]
+fn a_leader_whose_heartbeats_arrive_but_not_its_log_is_replaced() {
+    for (nodes, seed) in [3, 5, 16]
+        .into_iter()
+        .flat_map(|n| (0..4).map(move |s| (n, s)))
+    {
+        let mut world = World::running(nodes, seed);
+        let (leader, followers) = (world.leader(), world.followers());
+        world.black_hole = Some(leader);
+        world.run(ms(100));
+        let stuck_at = world.worker(followers[0]).last_decision;
+        world.wait("new decisions", ms(5500), |world| {
+            world.worker(followers[0]).last_decision > stuck_at
+        });
+        assert!(followers.iter().all(|&node| world.has_lease(node)));
+    }
+}
+
+#[test]
 fn a_gateway_that_nobody_hears_is_no_evidence() {
     let mut world = World::running(5, 2);
     let mut nodes = world.followers();

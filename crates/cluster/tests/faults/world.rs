@@ -94,6 +94,8 @@ pub(crate) struct World {
     /// The longest that a process waits for a processor after each turn.
     pub(crate) starvation: Duration,
     pub(crate) messages: usize,
+    /// All that this node sends on the log's lane is lost, as if only small packets got through.
+    pub(crate) black_hole: Option<usize>,
     ids: Vec<NodeId>,
     pipes: BTreeMap<(usize, usize, Lane), Pipe>,
     cuts: BTreeSet<(usize, usize)>,
@@ -114,6 +116,7 @@ impl World {
             load: Some(64),
             starvation: Duration::ZERO,
             messages: 0,
+            black_hole: None,
             ids: (0..nodes).map(id).collect(),
             pipes: BTreeMap::new(),
             cuts: BTreeSet::new(),
@@ -462,7 +465,7 @@ impl World {
         let pipe = self.pipes.entry((from, to, lane)).or_default();
         if self.cuts.contains(&(from, to)) {
             pipe.held.push(bytes);
-        } else {
+        } else if lane != Lane::Log || self.black_hole != Some(from) {
             let connection = pipe.connection;
             self.deliver(
                 from,
