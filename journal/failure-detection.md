@@ -16,21 +16,25 @@ too short to win, and then the next in line has to time out as well. So the succ
 instead. Answers say where each log ends, and it nominates a node that will win. The new leader
 counts its predecessor's silence from before the election, and takes it out first thing.
 
-On virtual time, 16 nodes under load, 20 seeds each, until every node has applied the entry. These
-were taken when the silence allowed was 240 ms; it is 160 ms now.
+One late answer can complete several canvasses at once, and those nodes then split the vote. So a node that
+could win first nominates an earlier heir, and gives it 50 ms. It does so only once between two leaders: our first
+version did it in every term, and an heir that could not reach a majority then held up the election for ever.
+The vote can therefore still split, which costs another 160 ms.
+
+On virtual time, 16 nodes under load, 20 seeds each, until every node has applied the entry:
 
 | fault | median | worst |
 | --- | --- | --- |
-| a follower dies silently | 243 ms | 253 ms |
-| the leader dies silently | 241 ms | 255 ms |
-| the same, and its successor's log is short | 249 ms | 262 ms |
-| the leader crashes, and its links close | 9 ms | 16 ms |
-| an owner and its standby die together | 345 ms | 354 ms |
-| the leader and its successor die together | 540 ms | 560 ms |
+| a follower dies silently | 177 ms | 184 ms |
+| the leader dies silently | 168 ms | 182 ms |
+| the same, and its successor's log is short | 167 ms | 182 ms |
+| the leader crashes, and its links close | 8 ms | 9 ms |
+| an owner and its standby die together | 278 ms | 284 ms |
+| the leader and its successor die together | 257 ms | 272 ms |
 
-The last is two timeouts in a row, because followers do not watch each other closely. With 16 real,
-idle processes on a busy machine, the verdict was logged 226 to 249 ms after the start of the command
-that killed a node (three runs, two of them the leader), and 22 ms after one that crashed the leader.
+With 16 real, idle processes on a busy machine, and 240 ms of silence allowed where it is now 160, the verdict
+was logged 226 to 249 ms after the start of the command that killed a node (three runs, two of them the
+leader), and 22 ms after one that crashed the leader.
 
 ## A busy leader is replaced before it is given up
 
@@ -41,8 +45,7 @@ out only after 160 ms, and if it was merely slow it goes on as a follower. Verdi
 that lasts, so after two changes within a minute there is no haste for the next. (At first one false alarm was
 enough for that, until a join on a machine with twice as much work as cores raised one.)
 
-On virtual time (16 nodes, 20 seeds) decisions flow again after 49 ms at the median and 63 at worst. The leader
-and its successor, dying together, are both out after 257 ms.
+On virtual time (16 nodes, 20 seeds) decisions flow again after 49 ms at the median and 63 at worst.
 
 ## Busy is not dead
 

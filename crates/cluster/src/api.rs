@@ -106,8 +106,6 @@ pub enum Request {
 /// How a worker is doing.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Progress {
-    /// The version of its map.
-    pub map_version: Index,
     /// The last decisions or snapshot that its table has taken in.
     pub applied: Index,
     /// Whether its table is whole.

@@ -5,7 +5,7 @@
 //! lost the leader too, so one that is merely cut off disturbs nobody. That much is Raft's pre-vote.
 //! But a leader that dies in mid-burst leaves logs of different lengths, and the successor's may be
 //! too short to win. So answers say where each log ends, and the canvasser then nominates a node
-//! that will win. Only one node campaigns, and the vote is not split.
+//! that will win. So the vote is seldom split, and when it is, all this begins again.
 //!
 //! While decisions flow, all this begins well before the leader would be given up for dead.
 
@@ -147,19 +147,14 @@ impl Election {
         if !state.roster.votes(local.incarnation) {
             return now + RELAXED;
         }
-        let canvass = self.canvass.get_or_insert_with(|| {
-            let heirs = succession(state, self.last_leader);
-            let rank = heirs
-                .iter()
-                .take_while(|&&heir| heir != local.incarnation)
-                .count();
-            let begins = now + STAGGER * rank as u32;
-            Canvass {
-                begins,
-                next: begins,
-                answers: BTreeMap::new(),
-            }
-        });
+        self.seek_leader(local, log, state)
+    }
+
+    /// Canvasses, nominates or campaigns, as the answers so far allow.
+    fn seek_leader(&mut self, local: &mut Local, log: &mut Log, state: &State) -> Moment {
+        let now = local.now();
+        let canvass =
+            (self.canvass).get_or_insert_with(|| Canvass::new(state, self.last_leader, local));
         canvass
             .answers
             .retain(|_, (_, heard)| now.since(*heard) < ANSWER_LASTS);
@@ -229,6 +224,17 @@ impl Election {
 }
 
 impl Canvass {
+    fn new(state: &State, last_leader: Option<NodeId>, local: &Local) -> Canvass {
+        let heirs = succession(state, last_leader);
+        let earlier = heirs.iter().take_while(|&&heir| heir != local.incarnation);
+        let begins = local.now() + STAGGER * earlier.count() as u32;
+        Canvass {
+            begins,
+            next: begins,
+            answers: BTreeMap::new(),
+        }
+    }
+
     fn would_win(&self, last: Position, state: &State) -> bool {
         state.roster.has_quorum(|_, voter| {
             self.answers

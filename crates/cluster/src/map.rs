@@ -172,6 +172,11 @@ impl Map {
         self.slots.get(usize::from(slot.0))
     }
 
+    /// Whether `node` is to hold nothing. That goes for one that has been removed, too.
+    pub(crate) fn is_draining(&self, node: NodeId) -> bool {
+        self.nodes.get(&node).is_none_or(|node| node.draining)
+    }
+
     /// Whether `node` owns or copies anything.
     pub fn holds_anything(&self, node: NodeId) -> bool {
         self.slots.iter().any(|slot| slot.involves(node))

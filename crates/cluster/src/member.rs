@@ -177,22 +177,7 @@ impl Member {
         self.complain_if_waiting();
         self.local.output.extend(self.local.disk.poll_save(now));
         let pace = self.pace();
-        self.next_hello = self.next_hello.min(now + hello_interval(pace));
-        if now >= self.next_hello {
-            self.next_hello = now + hello_interval(pace);
-            let mut nodes: BTreeSet<NodeId> = self.local.disk.known().settings.nodes().collect();
-            nodes.extend(
-                self.life
-                    .iter()
-                    .filter_map(Life::state)
-                    .flat_map(|state| state.map.nodes.keys()),
-            );
-            // A fresh node's file may lack those who have the newer configuration.
-            if self.life.is_none() {
-                nodes.extend(self.local.neighbours.present_seats(now));
-            }
-            self.greet(nodes);
-        }
+        self.greet_if_due(pace);
         // Never sleeping long is also how a member notices that it was not scheduled.
         let latest = self.next_hello.min(now + pace.rest() + BEAT * 2);
         self.local
@@ -245,6 +230,26 @@ impl Member {
                 formation::founders_needed(seats.len()),
                 seats.len()
             );
+        }
+    }
+
+    fn greet_if_due(&mut self, pace: Pace) {
+        let now = self.local.now();
+        self.next_hello = self.next_hello.min(now + hello_interval(pace));
+        if now >= self.next_hello {
+            self.next_hello = now + hello_interval(pace);
+            let mut nodes: BTreeSet<NodeId> = self.local.disk.known().settings.nodes().collect();
+            nodes.extend(
+                self.life
+                    .iter()
+                    .filter_map(Life::state)
+                    .flat_map(|state| state.map.nodes.keys()),
+            );
+            // A fresh node's file may lack those who have the newer configuration.
+            if self.life.is_none() {
+                nodes.extend(self.local.neighbours.present_seats(now));
+            }
+            self.greet(nodes);
         }
     }
 

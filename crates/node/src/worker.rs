@@ -301,7 +301,6 @@ impl Worker {
         waiting_for.sort_unstable();
         waiting_for.dedup();
         Progress {
-            map_version: pipeline.map(|p| p.view.map.version).unwrap_or_default(),
             applied: decisions.applied,
             table_complete: decisions.is_complete(),
             snapshot: decisions.snapshot,

@@ -4,8 +4,9 @@
 //! the dead node's sessions and shards stand still. Everything else is *weak*: a busy node looks
 //! much like a sick one. Weak evidence takes out one node at a time, and has to last longer the
 //! more nodes it points at or the more is at stake. While several nodes are slow the cluster is
-//! *strained*, and one that is only the slowest stays: its work would make the others slower. A node that keeps being taken out waits longer
-//! each time to come back. No safety rests on any of this being right.
+//! *strained*, and one that is only the slowest stays: its work would make the others slower. A
+//! node that keeps being taken out waits longer each time to come back. No safety rests on any of
+//! this being right.
 //!
 //! Doubt comes before any verdict, and every node hears of it at once. So no node calls the cluster
 //! settled while a fault that is already over may still cost a tenure.

@@ -317,8 +317,7 @@ impl Leader {
     /// Whom to hand the lead to, if this node is draining.
     fn heir(&self, view: &View) -> Option<Incarnation> {
         let (state, local) = (view.state, view.local);
-        let is_draining = |node| state.map.nodes.get(&node).is_none_or(|node| node.draining);
-        if !is_draining(local.node) || local.now() < self.next_transfer {
+        if !state.map.is_draining(local.node) || local.now() < self.next_transfer {
             return None;
         }
         succession(state, Some(local.node))
@@ -329,7 +328,7 @@ impl Leader {
                     .seat_of(heir)
                     .filter(|&node| state.map.tenure(node).is_some());
                 seat.is_some_and(|node| {
-                    !is_draining(node) && self.duties.judge.has_caught_up(node, view)
+                    !state.map.is_draining(node) && self.duties.judge.has_caught_up(node, view)
                 })
             })
     }

@@ -1,30 +1,27 @@
 //! One incarnation's life in its generation: it feeds the log, applies it, and tells the worker.
 
 mod apply;
+mod heartbeat;
 
 use std::cell::OnceCell;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 
-use crate::api::{Change, Event, Lane, Progress, Request, Status, Ticket};
-use crate::clock::{Moment, Pace, UNEASE};
+use crate::api::{Change, Lane, Progress, Request, Status, Ticket};
+use crate::clock::{Moment, Pace};
 use crate::disk::Stamp;
 use crate::election::Election;
 use crate::formation;
 use crate::ids::{Incarnation, Index, NodeId};
-use crate::leader::{LEASE, Leader};
+use crate::leader::Leader;
 use crate::local::Local;
 use crate::log::{GENESIS, Log, Outgoing};
-use crate::message::{Ack, Answer, Beat, Grant, Message};
+use crate::message::{Answer, Message};
 use crate::plan;
 use crate::requests::Requests;
 use crate::state::{State, Synced};
 
-/// A worker that has not reported for this long is stuck.
-const VOUCH_LASTS: Duration = Duration::from_secs(1);
-/// The worker is not woken for a lease that is only this much longer than the last.
-const LEASE_STEP: Duration = Duration::from_millis(90);
 /// A lone node commits as it appends. This bounds how often it does so in one step.
 const APPENDS_PER_STEP: usize = 8;
 
@@ -250,101 +247,12 @@ impl Life {
                 node.joining && local.neighbours.present(id, local.now()).is_some()
             })
             && *self.settled.get_or_init(|| plan::is_settled(map));
-        let is_draining = |node| map.nodes.get(&node).is_none_or(|node| node.draining);
-        let has_heirs = map.in_service().any(|node| !is_draining(node));
+        let has_heirs = map.in_service().any(|node| !map.is_draining(node));
         let is_idle = self.leader.is_none() && !map.holds_anything(local.node);
         if tenure.is_some() {
-            status.drained = is_draining(local.node) && (is_idle || !has_heirs);
+            status.drained = map.is_draining(local.node) && (is_idle || !has_heirs);
         }
         status.map = Some(map.clone());
-    }
-
-    fn handle_beat(&mut self, node: NodeId, from: Incarnation, beat: &Beat, local: &mut Local) {
-        if self.log.follow(from, beat.term, beat.commit) {
-            self.election
-                .hear_leader((node, from), beat.term, beat.jitter, local.now());
-            self.election.expect(beat.pace);
-            self.apply(local);
-            self.take_lease(beat.grant, local);
-            self.take_trust(beat.trusted_map, beat.pace, local);
-        }
-        // A deposed leader learns the new term from this.
-        local.send(from, Message::Ack(self.ack(beat.sent, local)), &[]);
-    }
-
-    fn ack(&self, echo: Duration, local: &Local) -> Ack {
-        let now = local.now();
-        let unreported = Progress::default();
-        let progress = self
-            .progress
-            .as_ref()
-            .map_or(&unreported, |(progress, _)| progress);
-        let lasts = VOUCH_LASTS + local.clock.jitter() * 4;
-        let vouched = self
-            .progress
-            .as_ref()
-            .is_some_and(|&(_, at)| now.since(at) < lasts);
-        let is_level = self
-            .state()
-            .is_some_and(|state| progress.applied >= state.last_decision);
-        let nodes = self
-            .state()
-            .into_iter()
-            .flat_map(|state| state.map.nodes.keys().copied());
-        let patience = local.clock.patience(Duration::ZERO);
-        Ack {
-            term: self.log.term(),
-            echo,
-            sent: local.clock.uptime(),
-            jitter: local.clock.jitter(),
-            taken: if is_level {
-                self.applied()
-            } else {
-                progress.applied.max(self.level_until)
-            },
-            vouched,
-            table_complete: self.state.is_some()
-                && progress.table_complete
-                && progress.snapshot == self.snapshot,
-            peer_link_up: progress.peer_link_up,
-            hears_gateway: progress.hears_gateway,
-            oldest_cursor: progress.oldest_cursor,
-            unheard: nodes
-                .filter(|&node| {
-                    node != local.node && local.neighbours.is_overdue(node, patience, now)
-                })
-                .collect(),
-            misses_a_hello: self.misses_a_hello(local),
-            waiting_for: progress.waiting_for.clone(),
-        }
-    }
-
-    fn misses_a_hello(&self, local: &Local) -> bool {
-        let mut serving = self.state.iter().flat_map(|state| state.map.in_service());
-        serving.any(|node| node != local.node && local.neighbours.is_missed(node, local.now()))
-    }
-
-    /// A lease counts only once the worker has been given the map in which its tenure began.
-    fn take_lease(&mut self, grant: Option<Grant>, local: &mut Local) {
-        let tenure = self.state().and_then(|state| state.map.tenure(local.node));
-        let Some(grant) = grant.filter(|grant| Some(grant.tenure) == tenure) else {
-            return;
-        };
-        let until = local
-            .clock
-            .instant_at(grant.asked.min(local.clock.uptime()))
-            + LEASE;
-        if self.lease.is_none_or(|last| until >= last + LEASE_STEP) {
-            self.lease = Some(until);
-            local.emit(Event::Lease { until });
-        }
-    }
-
-    /// The leader's word runs out as soon as it misses a heartbeat.
-    fn take_trust(&mut self, map: Option<Index>, pace: Pace, local: &Local) {
-        let clock = &local.clock;
-        let lasts = UNEASE + pace.rest();
-        self.trusted = map.map(|version| (version, clock.instant_at(clock.uptime()) + lasts));
     }
 
     /// Follows Raft into and out of the lead.
@@ -384,30 +292,6 @@ impl Life {
             self.apply(local);
         }
         now
-    }
-
-    fn beat(&mut self, local: &mut Local) {
-        let own = self.ack(local.clock.uptime(), local);
-        let Some((leader, state)) = self.leader.as_mut().zip(self.state.as_ref()) else {
-            return;
-        };
-        let grant = leader.beat(own, local, &mut self.log, state);
-        let (trusted_map, pace) = (leader.trusted_map(state), leader.pace());
-        if let Some(reason) = leader.why_resign(state, local) {
-            tracing::warn!("no longer leading: {reason}");
-            self.log.stand_down(leader.term);
-            self.election.resign();
-            self.leader = None;
-        } else {
-            self.election.hear_leader(
-                (local.node, local.incarnation),
-                leader.term,
-                Duration::ZERO,
-                local.now(),
-            );
-            self.take_lease(grant, local);
-            self.take_trust(trusted_map, pace, local);
-        }
     }
 
     fn send_requests(&mut self, local: &mut Local) {

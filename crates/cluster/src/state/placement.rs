@@ -2,7 +2,7 @@
 //!
 //! They keep one rule: the owner and every standby of a slot hold all that its journal has
 //! committed since the slot was born. So a node becomes a standby only when the owner says that it
-//! has caught up, when it was the owner itself, or when the slot is empty; and only a standby
+//! has caught up, when it was the owner itself, or when the slot is empty; and only a whole copy
 //! becomes the owner. While all copies are out of service nothing can commit, so those that left
 //! together stay whole, as *reserves*, until one of them returns.
 

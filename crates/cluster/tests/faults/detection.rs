@@ -371,80 +371,6 @@ fn a_minority_is_silent_within_two_seconds() {
 }
 
 #[test]
-fn last_copies_are_waited_for_ten_seconds() {
-    for (absence, is_reborn) in [(8000, false), (12_000, true)] {
-        let mut world = World::running(7, 6);
-        let side: Vec<usize> = (1..4).map(|step| (world.leader() + step) % 7).collect();
-        world.isolate(&side);
-        world.run(ms(absence));
-        assert_eq!(world.checker.tenures_ended, 3);
-        world.heal();
-        world.settle();
-        assert_eq!(world.checker.rebirths > 0, is_reborn);
-    }
-}
-
-/// Three neighbours in the ring, so that they are all the copies of the first one's slots.
-fn pause_all_copies(world: &mut World) -> [usize; 3] {
-    let copies = [1, 2, 3].map(|step| (world.leader() + step) % 7);
-    for node in copies {
-        world.process(node).paused = true;
-    }
-    world.wait("the verdict", ms(1500), |world| {
-        world.checker.tenures_ended == 3
-    });
-    copies
-}
-
-#[test]
-fn whichever_of_the_last_copies_returns_carries_on() {
-    for (survivor, others_restart) in (0..3).flat_map(|nth| [(nth, false), (nth, true)]) {
-        let mut world = World::running(7, 6);
-        let copies = pause_all_copies(&mut world);
-        for node in copies.into_iter().filter(|&node| node != copies[survivor]) {
-            match others_restart {
-                true => world.start(node),
-                false => world.kill(node),
-            }
-        }
-        world.run(ms(3000));
-        world.process(copies[survivor]).paused = false;
-        world.settle();
-        assert_eq!(world.checker.rebirths, 0);
-    }
-}
-
-#[test]
-fn a_restart_of_one_of_the_last_copies_does_not_prolong_the_wait() {
-    let mut world = World::running(7, 6);
-    let [owner, ..] = pause_all_copies(&mut world);
-    world.run(ms(8000));
-    world.start(owner);
-    world.run(ms(1500));
-    assert_eq!(world.checker.rebirths, 0);
-    world.run(ms(1000));
-    assert!(world.checker.rebirths > 0);
-}
-
-#[test]
-fn a_copy_that_hangs_is_begun_again() {
-    let mut world = World::running(4, 7);
-    let victim = world.followers()[0];
-    let hang = |world: &mut World, hangs| {
-        for node in (0..4).filter(|&node| node != victim) {
-            world.process(node).worker.health.copies_hang = hangs;
-        }
-    };
-    hang(&mut world, true);
-    world.crash(victim);
-    world.run(ms(5000));
-    hang(&mut world, false);
-    world.run(ms(100_000));
-    assert!(!world.status(world.leader()).settled);
-    world.settle();
-}
-
-#[test]
 fn a_death_in_a_resting_cluster_is_found_within_280_ms() {
     for (seed, is_leader) in (0..10).zip([false, true].into_iter().cycle()) {
         let mut world = World::running(5, seed);
@@ -458,51 +384,6 @@ fn a_death_in_a_resting_cluster_is_found_within_280_ms() {
         };
         let victims = kill(&mut world, &[node]);
         time_to_take_out(&mut world, &victims, ms(280));
-    }
-}
-
-/// Each fault lasts just about as long as it takes to be judged. Some runs must end each way.
-#[test]
-fn no_node_says_settled_between_a_repair_and_its_verdict() {
-    type Fault = fn(&mut World, usize, bool);
-    let cases: [(Fault, u64); 4] = [
-        (|world, node, on| world.process(node).paused = on, 100),
-        (
-            |world, node, on| world.process(node).worker.health.stuck = on,
-            980,
-        ),
-        (
-            |world, node, on| world.process(node).worker.health.peer_link_down = on,
-            20,
-        ),
-        (
-            |world, node, on| world.process(node).worker.health.deaf = on,
-            220,
-        ),
-    ];
-    for (case, (fault, shortest)) in cases.into_iter().enumerate() {
-        let mut verdicts = 0;
-        for seed in 0..80 {
-            let mut world = World::running(5, seed);
-            let node = [world.leader(), world.followers()[0]][seed as usize % 2];
-            world.run(ms(100 + seed));
-            fault(&mut world, node, true);
-            world.run(ms(shortest + 2 * seed));
-            fault(&mut world, node, false);
-            let mut promised = false;
-            for _ in 0..500 {
-                world.run(ms(1));
-                let says_so =
-                    |node| world.status(node).settled && world.map(node).in_service().count() == 5;
-                promised |= world.alive().any(says_so);
-                if world.checker.tenures_ended > 0 {
-                    assert!(!promised, "case {case}, seed {seed}");
-                    verdicts += 1;
-                    break;
-                }
-            }
-        }
-        assert!((1..80).contains(&verdicts), "case {case}: {verdicts}");
     }
 }
 
@@ -540,30 +421,6 @@ fn a_leader_that_stalls_stays_in_service_and_the_third_is_given_more_time() {
         assert_eq!(world.leader() != leader, is_replaced);
     }
     assert_eq!(world.checker.tenures_ended, 0);
-}
-
-/// TCP takes longer to repeat a lost heartbeat than the leader waits, so the briefest cut can count.
-#[test]
-fn no_node_says_settled_once_a_heartbeat_is_missed() {
-    for (seed, rests) in (0..40).zip([false, true].into_iter().cycle()) {
-        let mut world = World::running(5, seed);
-        world.load = world.load.filter(|_| !rests);
-        world.run(ms(if rests { 12_000 } else { 100 } + 3 * seed));
-        world.cut(world.followers()[0], world.leader());
-        world.run(ms(if rests { 122 } else { 42 }));
-        assert!(world.alive().all(|node| !world.status(node).settled));
-    }
-}
-
-#[test]
-fn no_node_says_settled_once_a_greeting_is_missed() {
-    for seed in 0..20 {
-        let mut world = World::running(5, seed);
-        world.run(ms(100 + 10 * seed));
-        world.cut(world.followers()[0], world.followers()[1]);
-        world.run(ms(265));
-        assert!(world.alive().all(|node| !world.status(node).settled));
-    }
 }
 
 #[test]

@@ -1,7 +1,9 @@
 //! Whole clusters of members on virtual time. The checker watches every event of every test.
 
 mod checker;
+mod copies;
 mod detection;
+mod doubt;
 mod generations;
 mod operations;
 mod storm;

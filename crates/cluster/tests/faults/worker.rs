@@ -120,7 +120,6 @@ impl Worker {
         }
         let seen = self.map.as_ref().map_or(Index(0), |map| map.version);
         let mut requests = vec![Request::Progress(Progress {
-            map_version: seen,
             applied: self.applied,
             table_complete: self.copying_since.is_none() && !self.health.disowns_table,
             snapshot: self.snapshot,

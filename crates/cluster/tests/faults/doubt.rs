@@ -1,0 +1,72 @@
+//! No node calls the cluster settled while a verdict may be on its way.
+
+use crate::world::{World, ms};
+
+/// Each fault lasts just about as long as it takes to be judged. Some runs must end each way.
+#[test]
+fn no_node_says_settled_between_a_repair_and_its_verdict() {
+    type Fault = fn(&mut World, usize, bool);
+    let cases: [(Fault, u64); 4] = [
+        (|world, node, on| world.process(node).paused = on, 100),
+        (
+            |world, node, on| world.process(node).worker.health.stuck = on,
+            980,
+        ),
+        (
+            |world, node, on| world.process(node).worker.health.peer_link_down = on,
+            20,
+        ),
+        (
+            |world, node, on| world.process(node).worker.health.deaf = on,
+            220,
+        ),
+    ];
+    for (case, (fault, shortest)) in cases.into_iter().enumerate() {
+        let mut verdicts = 0;
+        for seed in 0..80 {
+            let mut world = World::running(5, seed);
+            let node = [world.leader(), world.followers()[0]][seed as usize % 2];
+            world.run(ms(100 + seed));
+            fault(&mut world, node, true);
+            world.run(ms(shortest + 2 * seed));
+            fault(&mut world, node, false);
+            let mut promised = false;
+            for _ in 0..500 {
+                world.run(ms(1));
+                let says_so =
+                    |node| world.status(node).settled && world.map(node).in_service().count() == 5;
+                promised |= world.alive().any(says_so);
+                if world.checker.tenures_ended > 0 {
+                    assert!(!promised, "case {case}, seed {seed}");
+                    verdicts += 1;
+                    break;
+                }
+            }
+        }
+        assert!((1..80).contains(&verdicts), "case {case}: {verdicts}");
+    }
+}
+
+/// TCP takes longer to repeat a lost heartbeat than the leader waits, so the briefest cut can count.
+#[test]
+fn no_node_says_settled_once_a_heartbeat_is_missed() {
+    for (seed, rests) in (0..40).zip([false, true].into_iter().cycle()) {
+        let mut world = World::running(5, seed);
+        world.load = world.load.filter(|_| !rests);
+        world.run(ms(if rests { 12_000 } else { 100 } + 3 * seed));
+        world.cut(world.followers()[0], world.leader());
+        world.run(ms(if rests { 122 } else { 42 }));
+        assert!(world.alive().all(|node| !world.status(node).settled));
+    }
+}
+
+#[test]
+fn no_node_says_settled_once_a_greeting_is_missed() {
+    for seed in 0..20 {
+        let mut world = World::running(5, seed);
+        world.run(ms(100 + 10 * seed));
+        world.cut(world.followers()[0], world.followers()[1]);
+        world.run(ms(265));
+        assert!(world.alive().all(|node| !world.status(node).settled));
+    }
+}
