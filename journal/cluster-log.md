@@ -48,3 +48,7 @@ No guess is needed. Nothing commits while all copies are out of service, so all 
 as *reserves*, and the first to return gets the slot under a new epoch, just as if it had been chosen at the start.
 A reserve that restarts is forgotten. A copy that left in an earlier entry is no reserve, since the owner may have
 gone on without it.
+
+We tried it once on whole simulated nodes: seven of them, a session's three copies paused, two of those killed and
+the third resumed. Of 300 seeds, 294 lost nothing. In the other six the three had been taken out in separate
+entries, because the greetings of one were missed before the silence of all had lasted long enough.
