@@ -49,7 +49,7 @@ frame, no replication. On veth the sender also pays for the receiver's input.
 | --- | --- |
 | 64 KB frames | 4.2 and 5.4 GB/s |
 | 100-byte segments | 77,000 and 67,000 a second |
-| signed with TCP-MD5, so one segment a frame | 0.09 GB/s both times |
+| signed with TCP-MD5, so one segment a frame, before [hashing side by side](signing.md) | 0.09 GB/s both times |
 
 A small frame costs nearly as much as a full one. So the sender waits for a quarter of the window
 to be free before it sends more of a backlog, and never holds back the end of what is queued.

@@ -67,32 +67,32 @@ pub struct Connection {
 }
 
 impl Connection {
-    /// Answers a SYN. `iss` must be unpredictable.
-    pub fn accept(syn: &Segment, iss: u32, settings: Settings, now: Instant) -> Self {
-        let mut connection = Self::connect(syn.dst, syn.src, iss, settings, now);
+    /// Answers a SYN. `isn` must be unpredictable.
+    pub fn accept(syn: &Segment, isn: u32, settings: Settings, now: Instant) -> Self {
+        let mut connection = Self::connect(syn.dst, syn.src, isn, settings, now);
         connection.handle_segment(syn, now);
         connection
     }
 
-    /// Sends a SYN. `iss` must be unpredictable.
+    /// Sends a SYN. `isn` must be unpredictable.
     pub fn connect(
         local: SocketAddr,
         remote: SocketAddr,
-        iss: u32,
+        isn: u32,
         settings: Settings,
         now: Instant,
     ) -> Self {
         let unsettled = Opened {
             local,
             remote,
-            local_isn: iss,
+            local_isn: isn,
             remote_isn: 0,
             remote_mss: 0,
             local_scale: 0,
             remote_scale: 0,
             sack: false,
         };
-        let handshake = Box::new(Handshake::new(local, remote, iss, now));
+        let handshake = Box::new(Handshake::new(local, remote, isn, now));
         Self::new(unsettled, Phase::Opening(handshake), settings, now)
     }
 

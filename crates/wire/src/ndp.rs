@@ -50,25 +50,8 @@ fn find_mac(mut options: &[u8], wanted: u8) -> Option<Mac> {
 
 /// This node's own address on the link (RFC 4291, appendix A).
 pub(crate) fn link_local(Mac([a, b, c, d, e, f]): Mac) -> Ipv6Addr {
-    [
-        0xfe,
-        0x80,
-        0,
-        0,
-        0,
-        0,
-        0,
-        0,
-        a ^ 2,
-        b,
-        c,
-        0xff,
-        0xfe,
-        d,
-        e,
-        f,
-    ]
-    .into()
+    let interface = u64::from_be_bytes([a ^ 2, b, c, 0xff, 0xfe, d, e, f]);
+    Ipv6Addr::from_bits(0xfe80 << 112 | u128::from(interface))
 }
 
 /// Asks for `target` from our link-local address, which no other node shares.
