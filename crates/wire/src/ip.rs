@@ -103,8 +103,8 @@ pub struct Glance {
     pub src: IpAddr,
     /// Whom it is for.
     pub dst: IpAddr,
-    /// Whether anything follows its header.
-    pub has_data: bool,
+    /// Its sequence number, if anything follows its header.
+    pub data_from: Option<u32>,
 }
 
 /// Looks at the segment in a frame, if that was sent to `mac`.
@@ -117,7 +117,8 @@ pub fn glance(frame: &[u8], mac: Mac) -> Option<Glance> {
     Some(Glance {
         src: header.src,
         dst: header.dst,
-        has_data: tcp.is_ok_and(|tcp| !tcp.payload().is_empty()),
+        data_from: (tcp.ok().filter(|tcp| !tcp.payload().is_empty()))
+            .map(|it| it.sequence_number()),
     })
 }
 

@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use cluster::{NodeId, SlotId};
 use config::{Mode, Peer};
-use wire::{Frame, Inbound, Layout, Mac, Port};
+use wire::{Frame, Inbound, Layout, Mac, Packet, Port};
 
 use crate::view::View;
 pub use porter::{Porter, Signposts};
@@ -99,8 +99,10 @@ impl Door {
             Via::Node | Via::Stragglers => self.port.receive_carried(frame, now),
         }?;
         let peer = inbound.peer();
-        if matches!(&inbound, Inbound::Tcp(packet) if !packet.segment.payload.is_empty()) {
-            self.porter.stragglers.note(peer, frame, now);
+        if let Inbound::Tcp(Packet { segment, .. }) = &inbound
+            && !segment.payload.is_empty()
+        {
+            self.porter.stragglers.note(peer, segment.seq, frame, now);
         }
         let owner = view.slot(cluster::slot_of(peer)).owner;
         if owner == view.me {

@@ -95,8 +95,8 @@ impl Porter {
         if self.signposts.owner(slot_of(segment.src)).is_none() {
             return Some(Bytes::copy_from_slice(frame));
         }
-        if segment.has_data {
-            self.stragglers.note(segment.src, frame, now);
+        if let Some(sequence) = segment.data_from {
+            self.stragglers.note(segment.src, sequence, frame, now);
         }
         self.hand_on(frame, segment.src);
         None

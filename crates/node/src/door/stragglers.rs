@@ -13,54 +13,100 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use cluster::{SLOTS, SlotId, slot_of};
 
-const FRAMES_PER_SLOT: usize = 4;
+/// A busy peer must not push out the one segment of a quiet peer in the same slot.
+const FRAMES_PER_PEER: usize = 3;
+const FRAMES_PER_SLOT: usize = 12;
 /// A longer frame holds several segments, or is one of many, and a peer soon probes for those.
 const LONGEST_FRAME_BYTES: usize = 2048;
 /// Long enough to span a death and its takeover.
 const KEPT_FOR: Duration = Duration::from_secs(1);
 
-/// For each slot, the oldest first.
-pub(super) struct Stragglers(Vec<VecDeque<(Instant, Bytes)>>);
+/// For each slot, in the order in which they were seen.
+pub(super) struct Stragglers(Vec<VecDeque<Kept>>);
+
+#[derive(Clone)]
+struct Kept {
+    peer: IpAddr,
+    sequence: u32,
+    seen: Instant,
+    frame: Bytes,
+}
 
 impl Stragglers {
     pub(super) fn new() -> Stragglers {
         Stragglers(vec![VecDeque::new(); SLOTS])
     }
 
-    /// Keeps a frame that has data from `peer`.
-    pub(super) fn note(&mut self, peer: IpAddr, frame: &[u8], now: Instant) {
+    /// Keeps a frame in which `peer` sends data from `sequence` on. Other nodes' stragglers come
+    /// late, so it is the sequence number that tells which of a peer's frames are its last.
+    pub(super) fn note(&mut self, peer: IpAddr, sequence: u32, frame: &[u8], now: Instant) {
+        if frame.len() > LONGEST_FRAME_BYTES {
+            return;
+        }
         let kept = &mut self.0[usize::from(slot_of(peer).0)];
-        if frame.len() <= LONGEST_FRAME_BYTES {
-            kept.retain(|(_, other)| other != frame);
-            if kept.len() == FRAMES_PER_SLOT {
-                kept.pop_front();
-            }
-            kept.push_back((now, Bytes::copy_from_slice(frame)));
+        kept.retain(|it| it.is_recent(now) && (it.peer, it.sequence) != (peer, sequence));
+        kept.push_back(Kept {
+            peer,
+            sequence,
+            seen: now,
+            frame: Bytes::copy_from_slice(frame),
+        });
+        let of_peer = || kept.iter().enumerate().filter(|(_, it)| it.peer == peer);
+        if of_peer().count() > FRAMES_PER_PEER
+            && let Some((first, _)) =
+                of_peer().min_by_key(|(_, it)| it.sequence.wrapping_sub(sequence) as i32)
+        {
+            kept.remove(first);
+        } else if kept.len() > FRAMES_PER_SLOT {
+            kept.pop_front();
         }
     }
 
     pub(super) fn take(&mut self, slot: SlotId, now: Instant) -> Vec<Bytes> {
         let kept = self.0[usize::from(slot.0)].drain(..);
-        let recent = kept.filter(|&(seen, _)| now < seen + KEPT_FOR);
-        recent.map(|(_, frame)| frame).collect()
+        let recent = kept.filter(|it| it.is_recent(now));
+        recent.map(|it| it.frame).collect()
+    }
+}
+
+impl Kept {
+    fn is_recent(&self, now: Instant) -> bool {
+        now < self.seen + KEPT_FOR
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::net::Ipv4Addr;
+
     use super::*;
 
+    /// They are all in one slot.
+    fn peer(number: u8) -> IpAddr {
+        Ipv4Addr::from_bits(u32::from(number) * SLOTS as u32).into()
+    }
+
     #[test]
-    fn only_a_slots_last_short_frames_are_kept_and_each_once() {
-        let (peer, other) = (IpAddr::from([192, 0, 2, 1]), IpAddr::from([192, 0, 2, 2]));
+    fn a_peers_last_short_frames_are_kept_each_once_in_whatever_order_they_come() {
         let (mut stragglers, now) = (Stragglers::new(), Instant::now());
-        for byte in [1, 2, 3, 4, 5, 3] {
-            stragglers.note(peer, &[byte], now);
+        stragglers.note(peer(1), 0, &[0], now);
+        for byte in [6, 2, 3, 4, 5, 1, 4] {
+            let sequence = (u32::MAX - 4).wrapping_add(byte.into());
+            stragglers.note(peer(2), sequence, &[byte], now);
         }
-        stragglers.note(peer, &[6; LONGEST_FRAME_BYTES + 1], now);
-        stragglers.note(other, &[7], now);
-        assert_eq!(stragglers.take(slot_of(peer), now).concat(), [2, 4, 5, 3]);
-        assert!(stragglers.take(slot_of(peer), now).is_empty());
-        assert!(stragglers.take(slot_of(other), now + KEPT_FOR).is_empty());
+        stragglers.note(peer(2), 9, &[9; LONGEST_FRAME_BYTES + 1], now);
+        let slot = slot_of(peer(1));
+        assert_eq!(stragglers.take(slot, now).concat(), [0, 6, 5, 4]);
+        assert!(stragglers.take(slot, now).is_empty());
+    }
+
+    #[test]
+    fn a_slot_keeps_few_frames_and_not_for_long() {
+        let (mut stragglers, now) = (Stragglers::new(), Instant::now());
+        (1..=20).for_each(|number| stragglers.note(peer(number), 0, &[number], now));
+        let slot = slot_of(peer(1));
+        assert_eq!(stragglers.take(slot, now).concat(), Vec::from_iter(9..=20));
+        stragglers.note(peer(1), 0, &[1], now);
+        assert!(stragglers.take(slot, now + KEPT_FOR).is_empty());
     }
 }
