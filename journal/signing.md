@@ -19,9 +19,9 @@ The segments of one transmit are equally long, so vector lanes can hash them sid
 | --- | --- | --- |
 | the nodes' processor time, s | 11.7; 11.9; 12.4 | 8.9; 9.5; 9.6 |
 
-Our MD5 fell to about a tenth of what it was. The library is young, so its version is pinned, and it hashes only
-what we send. What peers send is still checked with `md-5`, and a property test holds the two against each other. It adds
-about half a minute of one core to a clean build.
+Our MD5 fell to about a tenth of what it was, and yet **we sign one by one**. The only library that we found for it
+is an alpha, much of it `unsafe`, with paths for processors that we cannot test, and one wrong signature stalls a
+session. That is too much risk for a fifth. [The patch](../experiments/side-by-side-md5.patch) is kept for when it has matured.
 
 ## Not tried
 

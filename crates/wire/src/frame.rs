@@ -125,12 +125,6 @@ impl Frame {
         // Packet sockets use the legacy header, which is in the host's byte order.
         self.head[2..VNET_BYTES].copy_from_slice(fields.map(u16::to_ne_bytes).as_flattened());
     }
-
-    /// The header that was given to [`Self::offload_tcp`].
-    pub(crate) fn tcp_header_mut(&mut self) -> &mut [u8] {
-        let checksum_start = u16::from_ne_bytes([self.head[6], self.head[7]]);
-        &mut self.head[VNET_BYTES + usize::from(checksum_start)..]
-    }
 }
 
 /// A frame that arrived.

@@ -20,7 +20,6 @@ mod ndp;
 mod neighbours;
 mod port;
 mod segment;
-mod signature;
 
 pub use bundle::{Bundler, unbundle};
 pub use frame::{Frame, Mac, source_mac};

@@ -1,4 +1,4 @@
-//! TCP headers: their options and checksums, and the place of the signature.
+//! TCP headers: options, checksums, and MD5 signatures (RFC 2385).
 //!
 //! An unsigned transmit becomes one frame, which the device cuts and checksums, so its payload is
 //! never read here. A signature covers one segment, so a signed transmit is cut here instead.
@@ -8,16 +8,16 @@ use std::net::SocketAddr;
 
 use bytes::Bytes;
 use etherparse::TcpSlice;
+use md5::{Digest, Md5};
 use smallvec::SmallVec;
 use tcp::{Flags, Options, Segment, Transmit};
 
 use crate::frame::{Frame, Hop, TCP_CHECKSUM_AT, field};
 use crate::ip::{self, Datagram, Header};
-use crate::signature::{self, SIGNATURE_BYTES, Signature, Signer};
 
+const FIXED_BYTES: usize = 20;
 const MAX_HEADER_BYTES: usize = 60;
-/// Our signature is the first option, and follows two pads, its kind and its length.
-const SIGNATURE_AT: usize = 24;
+const SIGNATURE_BYTES: usize = 16;
 
 const END: u8 = 0;
 const PAD: u8 = 1;
@@ -26,6 +26,8 @@ const WINDOW_SCALE: u8 = 3;
 const SACK_PERMITTED: u8 = 4;
 const SACK: u8 = 5;
 const SIGNATURE: u8 = 19;
+
+type Signature = [u8; SIGNATURE_BYTES];
 
 /// A TCP segment for the service address. It has not been checked: a node that only hands it on
 /// need not pay for that, and the owner calls [`Packet::verify`].
@@ -73,9 +75,19 @@ impl<'a> Packet<'a> {
         let signature_holds = match (md5_key, self.signature) {
             (None, None) => true,
             (Some(key), Some(given)) => {
-                let (tcp, payload) = (self.datagram.payload, self.segment.payload);
-                let pseudo_header = self.datagram.header.pseudo_header(tcp.len());
-                signature::holds(given, &pseudo_header, tcp, payload, key)
+                let Datagram {
+                    header,
+                    payload: tcp,
+                    ..
+                } = self.datagram;
+                let right = sign(
+                    &header.pseudo_header(tcp.len()),
+                    tcp,
+                    &[self.segment.payload],
+                    key,
+                );
+                // One wide comparison, so that its time does not tell how many bytes matched.
+                u128::from_ne_bytes(right) == u128::from_ne_bytes(given)
             }
             _ => false,
         };
@@ -111,6 +123,16 @@ fn parse_options(mut bytes: &[u8]) -> Option<(Options, Option<Signature>)> {
     }
 }
 
+/// `tcp` starts with the fixed header, whose checksum counts as zero.
+fn sign(pseudo_header: &[u8], tcp: &[u8], payload: &[impl AsRef<[u8]>], key: &[u8]) -> Signature {
+    let mut md5 = Md5::new_with_prefix(pseudo_header);
+    md5.update(&tcp[..TCP_CHECKSUM_AT]);
+    md5.update([0, 0]);
+    md5.update(&tcp[TCP_CHECKSUM_AT + 2..FIXED_BYTES]);
+    payload.iter().for_each(|piece| md5.update(piece));
+    md5.chain_update(key).finalize().into()
+}
+
 /// Appends the frames that carry `transmit`.
 pub(crate) fn encode(
     mut transmit: Transmit,
@@ -119,26 +141,18 @@ pub(crate) fn encode(
     key: Option<&[u8]>,
     out: &mut VecDeque<Frame>,
 ) {
-    let Some(key) = key else {
-        return out.push_back(encode_one(transmit, hop, ttl, None));
-    };
-    let (mss, len) = (usize::from(transmit.mss).max(1), transmit.payload_len());
-    let segments = len.div_ceil(mss).max(1);
-    let (mut signer, first) = (Signer::new(key, segments, len), out.len());
-    for _ in 1..segments {
-        let front = Transmit {
+    let mss = usize::from(transmit.mss).max(1);
+    while key.is_some() && transmit.payload_len() > mss {
+        let first = Transmit {
             payload: take_front(&mut transmit.payload, mss),
             flags: transmit.flags - Flags::FIN - Flags::PSH,
             options: transmit.options.clone(),
             ..transmit
         };
-        out.push_back(encode_one(front, hop, ttl, Some(&mut signer)));
+        out.push_back(encode_one(first, hop, ttl, key));
         transmit.seq = transmit.seq.wrapping_add(mss as u32);
     }
-    out.push_back(encode_one(transmit, hop, ttl, Some(&mut signer)));
-    for (frame, signature) in out.range_mut(first..).zip(signer.finish()) {
-        frame.tcp_header_mut()[SIGNATURE_AT..][..SIGNATURE_BYTES].copy_from_slice(&signature);
-    }
+    out.push_back(encode_one(transmit, hop, ttl, key));
 }
 
 /// `pieces` must hold more than `len` bytes.
@@ -156,9 +170,8 @@ fn take_front(pieces: &mut SmallVec<[Bytes; 4]>, mut len: usize) -> SmallVec<[By
     front
 }
 
-/// With a signer, the frame has a blank for its signature.
-fn encode_one(transmit: Transmit, hop: Hop, ttl: u8, signer: Option<&mut Signer>) -> Frame {
-    let mut tcp = encode_header(&transmit, signer.is_some());
+fn encode_one(transmit: Transmit, hop: Hop, ttl: u8, key: Option<&[u8]>) -> Frame {
+    let mut tcp = encode_header(&transmit, key.is_some());
     let payload_len = transmit.payload_len();
     let header = Header {
         src: transmit.src.ip(),
@@ -167,8 +180,9 @@ fn encode_one(transmit: Transmit, hop: Hop, ttl: u8, signer: Option<&mut Signer>
         ttl,
     };
     let pseudo_header = header.pseudo_header(tcp.len() + payload_len);
-    if let Some(signer) = signer {
-        signer.push(&pseudo_header, &tcp, &transmit.payload);
+    if let Some(key) = key {
+        let signature = sign(&pseudo_header, &tcp, &transmit.payload, key);
+        tcp[FIXED_BYTES + 4..][..SIGNATURE_BYTES].copy_from_slice(&signature);
     }
     // The device adds the rest to the plain sum of the pseudo-header, and complements it.
     let partial = ip::checksum(&[&pseudo_header]).map(|byte| !byte);
@@ -183,7 +197,7 @@ fn encode_one(transmit: Transmit, hop: Hop, ttl: u8, signer: Option<&mut Signer>
     frame
 }
 
-/// The header with its checksum and signature left blank.
+/// The header with its checksum and signature left blank. The signature is the first option.
 fn encode_header(transmit: &Transmit, signed: bool) -> SmallVec<[u8; MAX_HEADER_BYTES]> {
     let mut out = SmallVec::new();
     out.extend_from_slice(&transmit.src.port().to_be_bytes());

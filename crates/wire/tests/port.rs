@@ -390,21 +390,3 @@ proptest! {
         drain(&mut node, now);
     }
 }
-
-proptest! {
-    /// One library signs and another checks, and the signer's way depends on how many segments there are.
-    #[test]
-    fn any_number_of_segments_is_signed_rightly(
-        (family, len, mss) in (0..2usize, prop_oneof![0..6_000usize, 0..=Transmit::MAX_BYTES], 68..9_000u16),
-        key in prop::collection::vec(any::<u8>(), 1..=80),
-    ) {
-        let now = Instant::now();
-        let sent = Transmit { mss, ..transmit(gateways()[family], service()[family], len) };
-        let frames = send(&mut informed_router(now), sent, Some(&key), now);
-        prop_assert_eq!(frames.len(), len.div_ceil(mss.into()).max(1));
-        let mut node = node(NODE);
-        for frame in &frames {
-            prop_assert!(packet(&mut node, frame).unwrap().verify(Some(&key)));
-        }
-    }
-}
