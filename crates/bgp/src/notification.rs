@@ -125,11 +125,6 @@ impl Notification {
         Notification::new(HOLD_TIMER_EXPIRED, 0, &[])
     }
 
-    /// The peer's OPEN proposes a hold time that we cannot work with.
-    pub fn unacceptable_hold_time() -> Notification {
-        OpenError::HoldTime.with(&[])
-    }
-
     /// The peer has read nothing for the send hold time (RFC 9687).
     pub fn send_hold_timer_expired() -> Notification {
         Notification::new(SEND_HOLD_TIMER_EXPIRED, 0, &[])

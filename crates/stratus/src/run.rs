@@ -48,9 +48,8 @@ pub(crate) fn run(file: &Path, name: &str, data_dir: &Path) -> anyhow::Result<()
     heap::start()?;
     rib::set_hash_secret(rand::random());
     let config = Config::load(file)?;
-    let node = config.nodes.iter().find(|node| node.name == name);
-    let node =
-        node.with_context(|| format!("{} has no [[node]] named {name:?}", file.display()))?;
+    let unknown = || format!("{} has no [[node]] named {name:?}", file.display());
+    let node = config.node(name).with_context(unknown)?;
     let server = api::Server::bind(node.api, &config.certificates, name)?;
     let (handle, questions) = start(&config, node, DataDir::open(data_dir)?)?;
     info!(

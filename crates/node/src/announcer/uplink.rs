@@ -169,7 +169,7 @@ impl Uplink {
         let agreement = bgp::negotiate(&self.open(), theirs, expected)?;
         // Without a hold timer the router would keep a dead node's route for ever.
         if agreement.hold_time == 0 {
-            return Err(Notification::unacceptable_hold_time());
+            return Err(bgp::OpenError::HoldTime.with(&[]));
         }
         (self.phase, self.dialect) = (Phase::OpenConfirm, agreement.dialect);
         self.send_keepalive(out, now);

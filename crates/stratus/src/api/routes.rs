@@ -262,7 +262,7 @@ fn readable(route: &RawRoute) -> Option<Route> {
         from: route.from,
         next_hop: attrs.next_hop,
         as_path: attrs.as_path.to_string(),
-        origin: format!("{:?}", attrs.origin).to_lowercase(),
+        origin: attrs.origin.to_string(),
         local_pref: attrs.local_pref,
         med: attrs.med,
         communities: standard.chain(large).chain(extended).collect(),

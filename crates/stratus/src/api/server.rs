@@ -13,7 +13,6 @@ use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use rustls::ServerConfig;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinHandle;
@@ -22,6 +21,7 @@ use tokio_rustls::TlsAcceptor;
 use tracing::{debug, warn};
 
 use super::access::{Access, guard};
+use crate::links;
 
 /// A further connection pushes the oldest out. This leaves file descriptors for the links.
 const MOST_CONNECTIONS: usize = 128;
@@ -91,17 +91,13 @@ impl Server {
 }
 
 fn tls(folder: &Path, node: &str) -> anyhow::Result<TlsAcceptor> {
-    let load = || {
-        let certificate = CertificateDer::from_pem_file(folder.join(format!("{node}.pem")))?;
-        let key = PrivateKeyDer::from_pem_file(folder.join(format!("{node}.key")))?;
-        let config = ServerConfig::builder_with_provider(crate::links::provider());
-        let config = config
-            .with_safe_default_protocol_versions()?
-            .with_no_client_auth();
-        anyhow::Ok(Arc::new(config.with_single_cert(vec![certificate], key)?).into())
-    };
-    let folder = folder.display();
-    load().with_context(|| format!("cannot use {node}.pem and {node}.key in {folder}"))
+    let (certificate, key) = links::identity(folder, node)?;
+    let config = ServerConfig::builder_with_provider(links::provider())
+        .with_safe_default_protocol_versions()?
+        .with_no_client_auth()
+        .with_single_cert(vec![certificate], key)
+        .with_context(|| format!("{node}.key does not fit {node}.pem"))?;
+    Ok(Arc::new(config).into())
 }
 
 async fn connection(

@@ -1,4 +1,4 @@
-//! The command line. All but `run`, `init` and `config check` is a thin client of the HTTP API.
+//! The command line. `run` starts a node, and most other commands are thin clients of its HTTP API.
 
 mod args;
 mod change;

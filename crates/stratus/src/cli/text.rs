@@ -259,21 +259,13 @@ pub(super) fn history(revisions: &[Revision]) -> String {
     table([heading("VERSION, TIME, COMMENT")].into_iter().chain(rows))
 }
 
-pub(super) fn outcome(
-    Outcome {
-        version,
-        applied,
-        diff,
-        overwrites,
-    }: &Outcome,
-) -> String {
-    let unseen = overwrites.iter().rev().map(
-        |Revision {
-             version, comment, ..
-         }| { format!("This file may lack version {version}: {comment}\n") },
-    );
-    let diff = format!("{diff}{}", unseen.collect::<String>());
-    match applied {
+pub(super) fn outcome(outcome: &Outcome) -> String {
+    let (version, mut diff) = (outcome.version, outcome.diff.to_string());
+    for unseen in outcome.overwrites.iter().rev() {
+        let (version, comment) = (unseen.version, &unseen.comment);
+        diff += &format!("This file may lack version {version}: {comment}\n");
+    }
+    match outcome.applied {
         true => format!("{diff}Version {version} is in force, and on a majority of the disks.\n"),
         false => format!("{diff}Compared with version {version}, which stays in force.\n"),
     }

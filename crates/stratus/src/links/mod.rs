@@ -23,7 +23,7 @@ use tracing::{debug, info};
 
 use connection::{BYTES_PER_TURN, Connection};
 pub(crate) use switchboard::{Directory, Switchboard};
-pub(crate) use tls::{Tls, authorities, certificate_name, provider};
+pub(crate) use tls::{Tls, authorities, certificate_name, identity, provider};
 
 /// An authenticated connection on its way to the thread that will use it.
 pub(crate) struct Established {

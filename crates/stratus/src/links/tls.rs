@@ -54,6 +54,19 @@ pub(crate) fn authorities(folder: &Path) -> anyhow::Result<RootCertStore> {
     load().with_context(|| format!("cannot read {}; `stratus init` makes it", path.display()))
 }
 
+/// A node's own certificate and key.
+pub(crate) fn identity(
+    folder: &Path,
+    node: &str,
+) -> anyhow::Result<(CertificateDer<'static>, PrivateKeyDer<'static>)> {
+    let certificate = read(folder, &format!("{node}.pem"))?;
+    anyhow::ensure!(
+        names(&certificate, node),
+        "{node}.pem is another node's certificate; delete it and its key, and run `stratus init`"
+    );
+    Ok((certificate, read(folder, &format!("{node}.key"))?))
+}
+
 /// A node's credentials, ready for both ends of a connection.
 pub(crate) struct Tls {
     pub(super) connector: TlsConnector,
@@ -63,13 +76,7 @@ pub(crate) struct Tls {
 impl Tls {
     pub(crate) fn load(folder: &Path, node: &str) -> anyhow::Result<Self> {
         let roots = Arc::new(authorities(folder)?);
-        let certificate: CertificateDer = read(folder, &format!("{node}.pem"))?;
-        let key: PrivateKeyDer = read(folder, &format!("{node}.key"))?;
-        anyhow::ensure!(
-            names(&certificate, node),
-            "{node}.pem is another node's certificate; delete it and its key, and run `stratus init`"
-        );
-
+        let (certificate, key) = identity(folder, node)?;
         let provider = provider();
         let mut client = ClientConfig::builder_with_provider(provider.clone())
             .with_safe_default_protocol_versions()?
