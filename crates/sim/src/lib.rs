@@ -13,6 +13,7 @@ mod machine;
 mod network;
 mod peer;
 mod plan;
+mod postmortem;
 mod script;
 mod sieve;
 mod time;
@@ -84,7 +85,7 @@ pub fn run(seed: u64) -> Run {
         ))
     });
     if verdict.is_err() {
-        script.describe();
+        postmortem::describe(&script.world);
     }
     Run {
         seed,

@@ -4,12 +4,15 @@
 
 use std::{
     net::{IpAddr, Ipv4Addr},
+    sync::Arc,
     time::{Duration, Instant},
 };
 
 use bgp::Family;
 use bytes::Bytes;
-use cluster::{Change, Event, Lane, Member, NodeId, Output, Request, Settings, Status, Ticket};
+use cluster::{
+    Change, Event, Lane, Map, Member, NodeId, Output, Request, Settings, Status, Ticket,
+};
 use node::{UplinkNews, UplinkOrder, Worker};
 
 use crate::{
@@ -31,13 +34,6 @@ pub(crate) enum Thread {
 
 impl Thread {
     pub(crate) const BOTH: [Thread; 2] = [Thread::Control, Thread::Worker];
-
-    pub(crate) fn of(lane: Lane) -> Thread {
-        match lane {
-            Lane::Heartbeat | Lane::Log => Thread::Control,
-            _ => Thread::Worker,
-        }
-    }
 }
 
 pub(crate) enum Input {
@@ -51,6 +47,15 @@ pub(crate) enum Input {
 }
 
 impl Input {
+    pub(crate) fn thread(&self) -> Thread {
+        match self {
+            Input::Link(_, Lane::Heartbeat | Lane::Log, _)
+            | Input::Request(_)
+            | Input::Saved(..) => Thread::Control,
+            _ => Thread::Worker,
+        }
+    }
+
     /// Inputs of one source stay in order. Those of different sources need not.
     fn source(&self) -> u64 {
         match self {
@@ -156,7 +161,7 @@ impl Machine {
             threads: Default::default(),
             seed,
         });
-        self.post(Thread::Worker, Input::Carrier(self.carrier));
+        self.post(Input::Carrier(self.carrier));
     }
 
     pub(crate) fn schedule(&mut self, thread: Thread) -> Option<&mut Schedule> {
@@ -176,8 +181,8 @@ impl Machine {
             && self.slowest_turn == Self::USUAL_TURN
     }
 
-    pub(crate) fn post(&mut self, thread: Thread, input: Input) {
-        if let Some(Schedule { inbox, .. }) = self.schedule(thread)
+    pub(crate) fn post(&mut self, input: Input) {
+        if let Some(Schedule { inbox, .. }) = self.schedule(input.thread())
             && (inbox.len() < QUEUED_FRAMES || !matches!(input, Input::Frame(_)))
         {
             inbox.push(input);
@@ -186,6 +191,10 @@ impl Machine {
 
     pub(crate) fn status(&self, now: Time) -> Option<Status> {
         Some(self.process.as_ref()?.member.status(self.instant(now)))
+    }
+
+    pub(crate) fn map(&self, now: Time) -> Option<Arc<Map>> {
+        self.status(now)?.map
     }
 
     pub(crate) fn submit(&mut self, change: Change, now: Time) -> Option<Ticket> {
@@ -212,49 +221,31 @@ impl Machine {
         let mut inbox = std::mem::take(&mut process.threads[thread as usize].inbox);
         let shuffle = dice.any() | 1;
         inbox.sort_by_key(|input| input.source().wrapping_mul(shuffle));
+        for input in inbox {
+            process.take_in(input, now);
+        }
         let deadline = match thread {
-            Thread::Control => control_turn(&mut process.member, inbox, now, effects),
-            Thread::Worker => worker_turn(&mut process.worker, inbox, now, effects),
+            Thread::Control => process.step_member(now, effects),
+            Thread::Worker => process.step_worker(now, effects),
         };
         deadline.saturating_duration_since(now)
     }
 }
 
-fn control_turn(
-    member: &mut Member,
-    inbox: Vec<Input>,
-    now: Instant,
-    effects: &mut Vec<Effect>,
-) -> Instant {
-    for input in inbox {
+impl Process {
+    fn take_in(&mut self, input: Input, now: Instant) {
+        let (Self { member, worker, .. }, thread) = (self, input.thread());
         match input {
-            Input::Link(from, lane, News::Message(m)) => member.handle_message(from, lane, m, now),
-            Input::Link(to, lane, news) => {
-                member.handle_link(to, lane, matches!(news, News::Up), now)
-            }
+            Input::Link(other, lane, news) => match (thread, news) {
+                (Thread::Control, News::Message(m)) => member.handle_message(other, lane, m, now),
+                (Thread::Control, News::Up) => member.handle_link(other, lane, true, now),
+                (Thread::Control, News::Down) => member.handle_link(other, lane, false, now),
+                (Thread::Worker, News::Message(m)) => worker.handle_message(other, lane, m, now),
+                (Thread::Worker, News::Up) => worker.handle_link_up(other, lane),
+                (Thread::Worker, News::Down) => {}
+            },
             Input::Request(request) => member.handle_request(request, now),
             Input::Saved(ticket, ok) => member.handle_saved(ticket, ok, now),
-            Input::Event(_) | Input::Frame(_) | Input::Carrier(_) | Input::Uplink(..) => {
-                unreachable!("the worker's")
-            }
-        }
-    }
-    let deadline = member.step(now);
-    effects.extend(std::iter::from_fn(|| member.poll_output()).map(Effect::Member));
-    deadline
-}
-
-fn worker_turn(
-    worker: &mut Worker,
-    inbox: Vec<Input>,
-    now: Instant,
-    effects: &mut Vec<Effect>,
-) -> Instant {
-    for input in inbox {
-        match input {
-            Input::Link(from, lane, News::Message(m)) => worker.handle_message(from, lane, m, now),
-            Input::Link(to, lane, News::Up) => worker.handle_link_up(to, lane),
-            Input::Link(_, _, News::Down) => {}
             Input::Event(event) => worker.handle_event(event, now),
             Input::Frame(frame) => worker.handle_packet(&frame, now),
             Input::Carrier(up) => worker.handle_peer_link(up),
@@ -265,19 +256,28 @@ fn worker_turn(
                 };
                 worker.handle_uplink(in_family(router::ADDRESS, family), news, now);
             }
-            Input::Request(_) | Input::Saved(..) => unreachable!("the member's"),
         }
     }
-    let deadline = worker.step(now);
-    effects.extend(std::iter::from_fn(|| worker.poll_request()).map(Effect::Request));
-    while let Some((to, lane, bytes)) = worker.poll_message() {
-        effects.push(Effect::Message(to, lane, bytes));
+
+    fn step_member(&mut self, now: Instant, effects: &mut Vec<Effect>) -> Instant {
+        let deadline = self.member.step(now);
+        effects.extend(std::iter::from_fn(|| self.member.poll_output()).map(Effect::Member));
+        deadline
     }
-    while let Some((router, order)) = worker.poll_uplink() {
-        effects.push(Effect::Uplink(Family::of(router), order));
+
+    fn step_worker(&mut self, now: Instant, effects: &mut Vec<Effect>) -> Instant {
+        let worker = &mut self.worker;
+        let deadline = worker.step(now);
+        effects.extend(std::iter::from_fn(|| worker.poll_request()).map(Effect::Request));
+        while let Some((to, lane, bytes)) = worker.poll_message() {
+            effects.push(Effect::Message(to, lane, bytes));
+        }
+        while let Some((router, order)) = worker.poll_uplink() {
+            effects.push(Effect::Uplink(Family::of(router), order));
+        }
+        while let Some(frame) = worker.poll_packet(now) {
+            effects.push(Effect::Frame(frame.to_vec().into()));
+        }
+        deadline
     }
-    while let Some(frame) = worker.poll_packet(now) {
-        effects.push(Effect::Frame(frame.to_vec().into()));
-    }
-    deadline
 }

@@ -16,7 +16,8 @@ struct Options {
     /// packets, or a list such as `info,stratus_node=debug`.
     #[arg(long, default_value = "info")]
     log: Targets,
-    /// The first seed to run. From 600000000 up, peers sign and restart gracefully.
+    /// The first seed to run. From 500000000 up, peers have places and several paths.
+    /// From 600000000 up, they sign and restart gracefully instead.
     /// From 700000000 up, they also use IPv6 and are dismissed.
     /// From 800000000 up, many clients have filters.
     /// From 1000000000 up, the steering is `routed`.

@@ -155,7 +155,7 @@ impl World {
             Event::Link(way) => {
                 while let Some(news) = self.links.arrive(way, self.now) {
                     let input = Input::Link(self.machines[way.from].id, way.lane, news);
-                    self.post(way.to, Thread::of(way.lane), input);
+                    self.post(way.to, input);
                 }
             }
             Event::TendLinks => {
@@ -173,7 +173,7 @@ impl World {
                 bytes,
             } => self.finish_save(node, process, ticket, bytes),
             Event::FrameToNode(node, frame) if self.machines[node].carrier => {
-                self.post(node, Thread::Worker, Input::Frame(frame));
+                self.post(node, Input::Frame(frame));
             }
             Event::FrameToNode(..) => {}
             Event::PacketToRouter(peer, packet) if self.plan.routed => {
@@ -231,8 +231,9 @@ impl World {
         Ok(())
     }
 
-    pub(crate) fn post(&mut self, node: usize, thread: Thread, input: Input) {
-        self.machines[node].post(thread, input);
+    pub(crate) fn post(&mut self, node: usize, input: Input) {
+        let thread = input.thread();
+        self.machines[node].post(input);
         self.wake(node, thread, Duration::ZERO);
     }
 
@@ -360,18 +361,16 @@ impl World {
                     self.links.send(way, bytes, self.now, &mut self.dice);
                 }
             }
-            Effect::Member(Output::Event(event)) => {
-                self.post(node, Thread::Worker, Input::Event(event))
-            }
+            Effect::Member(Output::Event(event)) => self.post(node, Input::Event(event)),
             Effect::Member(Output::Save { ticket, bytes }) => self.begin_save(node, ticket, bytes),
             Effect::Member(Output::Done { ticket, result }) => {
                 _ = self.outcomes.insert((node, ticket), result)
             }
-            Effect::Request(request) => self.post(node, Thread::Control, Input::Request(request)),
+            Effect::Request(request) => self.post(node, Input::Request(request)),
             Effect::Frame(frame) if self.machines[node].carrier => self.switch(Some(node), frame),
             Effect::Uplink(family, order) if self.machines[node].carrier => {
                 if let Some(answer) = self.fabric.handle((node, family), order, self.now) {
-                    self.post(node, Thread::Worker, Input::Uplink(family, answer));
+                    self.post(node, Input::Uplink(family, answer));
                 }
             }
             Effect::Frame(_) | Effect::Uplink(..) => {}
@@ -404,7 +403,7 @@ impl World {
             if ok {
                 disk.older.extend(disk.file.replace(bytes));
             }
-            self.post(node, Thread::Control, Input::Saved(ticket, ok));
+            self.post(node, Input::Saved(ticket, ok));
         }
     }
 

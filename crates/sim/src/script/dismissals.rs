@@ -59,7 +59,7 @@ impl Script {
 
     fn owner(&self, peer: usize) -> Option<usize> {
         let world = &self.world;
-        let map = world.machines[0].status(world.now)?.map?;
+        let map = world.machines[0].map(world.now)?;
         let slot = map.slot(cluster::slot_of(world.plan.peers[peer].end()))?;
         world.node_of(slot.owner)
     }

@@ -179,7 +179,7 @@ impl Script {
     /// The owner of a peer whose slot has a joiner, once `returned` is in service again.
     fn owner_that_is_copying(&self, returned: usize) -> Option<usize> {
         let (world, machine) = (&self.world, &self.world.machines[returned]);
-        let map = machine.status(world.now)?.map?;
+        let map = machine.map(world.now)?;
         map.tenure(machine.id)?;
         let addresses = world.peers.iter().map(|peer| peer.profile.end());
         let mut slots = addresses.filter_map(|address| map.slot(cluster::slot_of(address)));

@@ -119,7 +119,7 @@ impl Script {
         self.world.machines[node].carrier = up;
         self.world.checks.health.last_trouble = self.world.now;
         self.wait(millis(1)..millis(50))?;
-        self.world.post(node, Thread::Worker, Input::Carrier(up));
+        self.world.post(node, Input::Carrier(up));
         Ok(())
     }
 

@@ -10,14 +10,12 @@ mod levers;
 mod operations;
 mod upheavals;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::time::Duration;
 
-use cluster::{Holder, Status};
-use tracing::{debug, info};
+use tracing::info;
 
 use crate::{
     check::{Verdict, Violation, bounds, require, tables},
-    peer::Peer,
     plan::Plan,
     time::{Dice, Time, millis, seconds},
     world::World,
@@ -74,63 +72,6 @@ impl Script {
             self.converge()?;
         }
         self.wait_until(bounds::nothing_left)
-    }
-
-    /// Logs what each node makes of the cluster, and where each peer's session is placed.
-    pub(crate) fn describe(&self) {
-        let World {
-            machines,
-            peers,
-            now,
-            ..
-        } = &self.world;
-        let name = |id| {
-            self.world
-                .node_of(id)
-                .map_or("?", |node| &machines[node].name)
-        };
-        for machine in machines {
-            let Some(Status {
-                map: Some(map),
-                leader,
-                ready,
-                settled,
-                ..
-            }) = machine.status(*now)
-            else {
-                info!("{} is in no cluster", machine.name);
-                continue;
-            };
-            let states = map.nodes.keys().map(|&id| (name(id), map.state(id)));
-            let states: BTreeMap<_, _> = states.collect();
-            let (leader, version) = (leader.map(name), map.version);
-            info!(
-                ?leader,
-                ready,
-                settled,
-                ?version,
-                "{} sees {states:?}",
-                machine.name
-            );
-            for (number, slot) in map.slots.iter().enumerate() {
-                let slot_of = |peer: &Peer| cluster::slot_of(peer.profile.end());
-                let peer = peers
-                    .iter()
-                    .position(|peer| usize::from(slot_of(peer).0) == number);
-                if peer.is_some() || !slot.joiners.is_empty() {
-                    let names =
-                        |all: &[Holder]| all.iter().map(|h| name(h.node)).collect::<Vec<_>>();
-                    let (standbys, joiners) = (names(&slot.standbys), names(&slot.joiners));
-                    debug!(
-                        ?peer,
-                        ?standbys,
-                        ?joiners,
-                        "  slot {number} is on {}",
-                        name(slot.owner)
-                    );
-                }
-            }
-        }
     }
 
     fn round(&mut self) -> Verdict {
@@ -275,10 +216,7 @@ impl Script {
 
 /// The oldest revision of the configuration that any node works by.
 fn revision_in_force(world: &World) -> usize {
-    let maps = world
-        .machines
-        .iter()
-        .filter_map(|m| m.status(world.now)?.map);
+    let maps = world.machines.iter().filter_map(|m| m.map(world.now));
     let revisions = maps.filter_map(|map| Plan::revision(&map.settings.text));
     revisions.min().unwrap_or(0)
 }

@@ -47,7 +47,7 @@ impl Script {
         let id = self.world.machines[node].id;
         self.order(asked, Change::Drain(id))?;
         self.wait_until(|world| {
-            let map = world.machines[asked].status(world.now).and_then(|s| s.map);
+            let map = world.machines[asked].map(world.now);
             let state = map.map(|map| map.state(id));
             require!(
                 state == Some(NodeState::Drained),
@@ -86,8 +86,7 @@ impl Script {
         let number = self.world.plan.revisions.len();
         info!("* n{node} submits number {number}: {revision:?}");
         self.world.plan.revisions.push(revision);
-        let status = self.world.machines[node].status(self.world.now);
-        let map = status.and_then(|status| status.map);
+        let map = self.world.machines[node].map(self.world.now);
         Change::Configure {
             settings: self.settings(number),
             replaces_version: map.map_or(0, |map| map.settings_version),
