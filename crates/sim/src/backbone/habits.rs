@@ -34,7 +34,8 @@ impl World {
             return self.refresh(source, &[]);
         }
         self.restart(source, &[], millis(1)..seconds(6))?;
-        self.checks.quiet.restarted = Some(source);
+        // Any other has not restarted, and so has no table to get.
+        self.checks.quiet.restarted = self.plan.peers[source].extras.graceful.then_some(source);
         Ok(())
     }
 

@@ -17,8 +17,9 @@ pub(crate) struct Health {
     pub(crate) last_trouble: Time,
     /// When sessions may last have moved.
     pub(crate) last_map: Time,
-    /// Every node has said `settled` since the last fault, which ends its aftermath.
-    pub(crate) settled: bool,
+    /// Every node has said `settled` since the last fault, which ends its aftermath. But not for
+    /// these nodes, whose link was still held up then, too briefly for anybody to know.
+    pub(crate) settled: Option<BTreeSet<NodeId>>,
     newest: Option<(u64, Index)>,
     serving: BTreeSet<NodeId>,
 }
@@ -34,8 +35,9 @@ impl Health {
         self.newest = Some((map.generation, map.version));
         self.last_map = now;
         let served = std::mem::replace(&mut self.serving, map.in_service().collect());
-        for node in served.iter().filter_map(|id| map.nodes.get(id)) {
-            let is_aftermath = !self.settled && now < self.last_trouble + AFTERMATH;
+        for (id, node) in served.iter().filter_map(|id| map.nodes.get_key_value(id)) {
+            let is_at_risk = self.settled.as_ref().is_none_or(|but| but.contains(id));
+            let is_aftermath = is_at_risk && now < self.last_trouble + AFTERMATH;
             let excused = same_life.is_none() || is_aftermath;
             require!(
                 node.tenure.is_some() || excused,

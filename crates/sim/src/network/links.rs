@@ -132,12 +132,13 @@ impl Links {
         self.cuts.clear();
     }
 
-    /// Whether heartbeats are still held up somewhere, and none is yet late enough to be missed.
-    pub(crate) fn hides_a_fault(&self, now: Time) -> bool {
-        self.pipes.iter().any(|(way, pipe)| {
+    /// The nodes between which heartbeats are still held up, with none yet late enough to be missed.
+    pub(crate) fn ends_of_hidden_faults(&self, now: Time) -> impl Iterator<Item = usize> {
+        let hidden = self.pipes.iter().filter(move |(way, pipe)| {
             let is_missed = (pipe.queue.front()).is_some_and(|&(at, _)| at + MISSED_AFTER < now);
             way.lane == Lane::Heartbeat && pipe.held_since.is_some() && !is_missed
-        })
+        });
+        hidden.flat_map(|(way, _)| [way.from, way.to])
     }
 
     /// Ends a connection. Some of what is on its way still arrives, and then the far end is told.

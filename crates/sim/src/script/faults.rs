@@ -48,7 +48,7 @@ const FAULTS: [(Fault, usize, usize); 21] = [
 impl Script {
     pub(super) fn fault(&mut self) -> Verdict {
         let world = &mut self.world;
-        world.checks.health.settled = false;
+        world.checks.health.settled = None;
         if self.dice.percent(20) {
             world.router.weather = Weather {
                 loss_percent: self.dice.pick(&[0, 1, 5]),

@@ -63,7 +63,7 @@ impl Script {
             if silent { "dies silently" } else { "crashes" }
         );
         world.machines[node].process = None;
-        world.checks.health.settled = false;
+        world.checks.health.settled = None;
         world.checks.health.last_trouble = world.now;
         if !silent {
             world.fabric.disconnect(node);

@@ -203,7 +203,9 @@ impl Script {
             self.world.checks.sessions.may_be_lost = false;
         }
         info!("converged");
-        self.world.checks.health.settled = !self.world.links.hides_a_fault(self.world.now);
+        let world = &mut self.world;
+        let at_risk = world.links.ends_of_hidden_faults(world.now);
+        world.checks.health.settled = Some(at_risk.map(|node| world.machines[node].id).collect());
         let (revision, confirmed) = (revision_in_force(&self.world), self.confirmed);
         require!(
             revision >= confirmed,
