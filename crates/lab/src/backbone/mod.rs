@@ -107,6 +107,7 @@ impl<'a> Run<'a> {
         let lost = Vec::from_iter(before.difference(&connections(self.rig)?).cloned());
         self.report.sessions_lost = lost.len();
         ensure!(lost.is_empty(), "the connections {lost:?} are gone");
+        self.capture.blame_closes();
         self.unnoticed("restart", Self::restart)?;
         self.unnoticed("new-connection", Self::new_connection)?;
         self.phase("expiry", Self::expiry)?;

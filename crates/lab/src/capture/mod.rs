@@ -91,13 +91,12 @@ impl Capture {
 
     /// Takes it as right that the reflector has so far closed any connections of these peers.
     pub(crate) fn excuse_closes(&self, excused: impl Fn(IpAddr) -> bool) {
-        let observer = &mut *lock(&self.observer);
-        let current = observer.connections.iter_mut().map(|(key, c)| (key.0, c));
-        for (peer, connection) in current.chain(observer.earlier.iter_mut().map(|(p, c)| (*p, c))) {
-            if connection.close.is_some() && excused(peer.ip()) {
-                connection.close = Some(Close::Expected);
-            }
-        }
+        lock(&self.observer).excuse_closes(excused);
+    }
+
+    /// Holds the closes so far against the reflector, whatever is excused later.
+    pub(crate) fn blame_closes(&self) {
+        lock(&self.observer).blame_closes();
     }
 
     /// Ends the capture, and returns what it found.
@@ -165,6 +164,8 @@ enum Close {
     Expected,
     /// By the reflector, with this flag.
     Unprovoked(&'static str),
+    /// The same, and past excusing.
+    Blamed(&'static str),
 }
 
 type Observe = fn(&mut Observer, &[u8]);
@@ -256,6 +257,28 @@ impl Observer {
         }
     }
 
+    fn closes(&mut self) -> impl Iterator<Item = (SocketAddr, &mut Close)> {
+        let current = self.connections.iter_mut().map(|(key, c)| (key.0, c));
+        let all = current.chain(self.earlier.iter_mut().map(|(peer, c)| (*peer, c)));
+        all.filter_map(|(peer, connection)| Some((peer, connection.close.as_mut()?)))
+    }
+
+    fn excuse_closes(&mut self, excused: impl Fn(IpAddr) -> bool) {
+        for (peer, close) in self.closes() {
+            if matches!(close, Close::Unprovoked(_)) && excused(peer.ip()) {
+                *close = Close::Expected;
+            }
+        }
+    }
+
+    fn blame_closes(&mut self) {
+        for (_, close) in self.closes() {
+            if let Close::Unprovoked(flag) = *close {
+                *close = Close::Blamed(flag);
+            }
+        }
+    }
+
     fn violations(&self) -> Vec<Violation> {
         let current = self.connections.iter().map(|(key, c)| (&key.0, c));
         let mut details = Vec::new();
@@ -265,7 +288,7 @@ impl Observer {
                     "{peer} was sent two different bytes at offset {offset}"
                 ));
             }
-            if let Some(Close::Unprovoked(flag)) = connection.close {
+            if let Some(Close::Unprovoked(flag) | Close::Blamed(flag)) = connection.close {
                 details.push(format!("{peer} was sent a {flag}"));
             }
         }
@@ -347,5 +370,19 @@ mod tests {
         assert_eq!(verdict(&[data(7, b"abc"), fin(true), fin(false)]).len(), 1);
         let reset = segment(true, 10, Step::rst, b"");
         assert_eq!(verdict(&[data(7, b"abc"), reset]).len(), 1);
+    }
+
+    #[test]
+    fn a_close_that_has_been_blamed_cannot_be_excused() {
+        for is_blamed in [false, true] {
+            let mut observer = Observer::default();
+            observer.observe(&data(7, b"abc"));
+            observer.observe(&segment(true, 10, Step::rst, b""));
+            if is_blamed {
+                observer.blame_closes();
+            }
+            observer.excuse_closes(|_| true);
+            assert_eq!(observer.violations().len(), usize::from(is_blamed));
+        }
     }
 }

@@ -140,8 +140,10 @@ impl Run {
         let phases = scenario.phases.iter().enumerate();
         for (index, phase) in phases.flat_map(|(index, phase)| vec![(index, phase); phase.repeat]) {
             let converged = self.run_phase(index, phase)?;
-            if let Some(capture) = &self.faults.capture {
-                capture.excuse_closes(|_| phase.may_drop);
+            match &self.faults.capture {
+                Some(capture) if phase.may_drop => capture.excuse_closes(|_| true),
+                Some(capture) => capture.blame_closes(),
+                None => {}
             }
             // The next phase would start from a table that the peers do not hold.
             if !converged {
