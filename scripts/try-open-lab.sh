@@ -42,6 +42,7 @@ for name in outside client; do
 done
 expect_local_pref 80
 before=$(connections)
+[ "$(wc -w <<<"$before")" = 2 ]
 
 stratus-lab exec -- stratus-lab fault kill owner-of:198.18.1.7
 configure outside 198.18.1.7 64500 65000,120

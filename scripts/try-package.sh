@@ -131,5 +131,6 @@ grep -h WARN n?.log || true
 mount -o remount,bind,rw /
 umount -l /var/lib/stratus
 dpkg --purge stratus
-[ ! -e /var/lib/stratus ] && [ -e /etc/stratus/stratus.toml ]
+[ ! -e /var/lib/stratus ]
+[ -e /etc/stratus/stratus.toml ]
 echo "the package works"

@@ -36,8 +36,8 @@ pub(crate) enum Command {
     /// Break something in the running cluster, or mend it
     Fault {
         /// kill (silent, like a power cut), crash, pause, resume, restart, wipe-restart,
-        /// stale-restart, corrupt-restart, term-restart, drain, undrain, partition, cut,
-        /// cut-one-way, cut-peer-link, down-peer-link, kill-rack, loss:PERCENT or heal
+        /// stale-restart, corrupt-restart, term-restart, fill-disk, drain, undrain, partition,
+        /// cut, cut-one-way, cut-peer-link, down-peer-link, kill-rack, loss:PERCENT or heal
         kind: String,
         /// A number from 0, `leader`, or `owner-of:ADDRESS`
         nodes: Vec<String>,

@@ -70,8 +70,8 @@ impl Faults {
     /// Names a fault's victims by number, so that injecting it takes no time.
     pub(super) fn aim(&self, rig: &Rig, what: &str) -> Result<Fault> {
         let mut words = what.split_whitespace();
-        let kind = words.next().context("a fault is empty")?.parse()?;
-        let mut nodes = Vec::new();
+        let kind = words.next().unwrap_or_default();
+        let mut nodes: Vec<usize> = Vec::new();
         for word in words {
             if word == "same" {
                 nodes.extend(&self.last_victims);
@@ -80,10 +80,9 @@ impl Faults {
                 nodes.push((named + word.matches("not-").count()) % rig.nodes());
             }
         }
-        Ok(Fault {
-            kind,
-            nodes: nodes.into_iter().map(NodeRef::Number).collect(),
-        })
+        // Parsing refuses a fault that lacks its victims, and so would do nothing.
+        let numbers = String::from_iter(nodes.iter().map(|node| format!(" {node}")));
+        format!("{kind}{numbers}").parse()
     }
 
     pub(super) fn inject(&mut self, rig: &Rig, fault: &Fault) -> Result<()> {
