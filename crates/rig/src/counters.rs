@@ -12,6 +12,7 @@ use crate::network::{UPLINK, mesh_port, segment_port};
 /// The unit of times in `/proc`, the same on every Linux that Rust supports.
 const TICKS_PER_S: f64 = 100.0;
 
+/// If the nodes ever word it otherwise, the phases that say `deposes` fail.
 const DEPOSITION: &str = "taking a node out of service";
 
 /// Totals since the rig started. Subtract two readings for a phase.

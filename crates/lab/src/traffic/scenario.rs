@@ -52,6 +52,9 @@ pub(super) struct Phase {
     /// Whether sessions may end, as in a partition. Their peers reconnect and announce again.
     #[serde(default)]
     pub(super) may_drop: bool,
+    /// Whether a node must be taken out of service. That shows that the lab can count depositions.
+    #[serde(default)]
+    pub(super) deposes: bool,
     #[serde(default = "once")]
     pub(super) repeat: usize,
 }

@@ -3,6 +3,7 @@
 use super::phase::{Act, CONVERGENCE_LIMIT_US};
 use super::scenario::Action;
 use super::{Run, ideal};
+use crate::Target;
 use crate::judge::{Case, Ledger, Verdict};
 use crate::peers::Trace;
 use crate::report::{PhaseReport, Violation};
@@ -57,6 +58,10 @@ impl Run {
             figures.converged_s
         );
         let report = &mut self.report;
+        if act.phase.deposes && self.target == Target::Stratus && figures.depositions == 0 {
+            let detail = format!("in `{}`, the logs show no deposition", act.phase.name);
+            report.violations.push(Violation::new("run", detail));
+        }
         report.advertisements_checked += verdict.advertisements;
         report.longest_silence_s = report.longest_silence_s.max(figures.longest_silence_s);
         report.longest_takeover_s = report
