@@ -5,8 +5,8 @@
 //!
 //! Most scenarios are run by `traffic`: a `world` makes up routes, simulated `peers` send and record
 //! them, and the `judge` holds the recordings against the `reference`. Those with a `kind` have a
-//! module of that name, and play `puppet` peers and real routers step by step. `open` leaves a
-//! cluster running for anybody's software.
+//! module of that name, and play `puppet` peers and real routers (`daemon`, `stepwise`). `open`
+//! leaves a cluster running for anybody's software.
 
 mod add_path;
 mod backbone;
@@ -23,13 +23,14 @@ mod peers;
 mod puppet;
 mod reference;
 mod report;
+mod stepwise;
 mod traffic;
 mod world;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Parser, Subcommand, ValueEnum};
 use serde::Deserialize;
 
@@ -114,12 +115,6 @@ impl Target {
     }
 }
 
-/// The one key that all scenario files share.
-#[derive(Deserialize)]
-struct Heading {
-    kind: Option<String>,
-}
-
 fn main() -> ExitCode {
     let outcome = match Cli::parse().command {
         Command::Run(args) => run(&args),
@@ -164,17 +159,19 @@ fn run(args: &RunArgs) -> Result<ExitCode> {
 }
 
 fn run_kind(args: &RunArgs, text: &str) -> Result<Report> {
-    match toml::from_str::<Heading>(text)?.kind.as_deref() {
-        Some(kind)
-            if args.steering == Some(Steering::Routed) || args.machines.nodes().is_some() =>
-        {
-            bail!("scenarios of kind `{kind}` need their peers next to the nodes")
-        }
-        Some("add-path") => add_path::run(args, text),
-        Some("backbone") => backbone::run(args, text),
-        Some("hostile") => hostile::run(args, text),
-        Some("interop") => interop::run(args, text),
-        Some(kind) => bail!("unknown kind of scenario `{kind}`"),
-        None => traffic::run(args, text),
+    let mut keys: toml::Table = text.parse()?;
+    let Some(kind) = keys.remove("kind") else {
+        return traffic::run(args, text);
+    };
+    ensure!(
+        args.steering != Some(Steering::Routed) && args.machines.nodes().is_none(),
+        "scenarios of kind {kind} need their peers next to the nodes"
+    );
+    match kind.as_str() {
+        Some("add-path") => add_path::run(args, &keys.try_into()?),
+        Some("backbone") => backbone::run(args, &keys.try_into()?),
+        Some("hostile") => hostile::run(args, &keys.try_into()?),
+        Some("interop") => interop::run(args, &keys.try_into()?),
+        _ => bail!("unknown kind of scenario {kind}"),
     }
 }

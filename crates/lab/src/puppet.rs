@@ -77,11 +77,10 @@ impl Peer {
 
     /// Likewise.
     pub(crate) fn call(rig: &Rig, call: Call) -> Result<Self> {
-        let open = match call.add_path {
-            true => bgp::open_with_add_path,
-            false => bgp::open,
-        };
-        let open = open(call.asn, HOLD_TIME.as_secs() as u16, call.from.to_bits());
+        let mut open = bgp::open(call.asn, HOLD_TIME.as_secs() as u16, call.from.to_bits());
+        if call.add_path {
+            open = bgp::offering(&open, &bgp::ADD_PATH);
+        }
         Self::open(rig, call, &open)
     }
 

@@ -7,8 +7,9 @@ use anyhow::{Result, ensure};
 use rig::Rig;
 
 use super::model::{Lane, Model, Seat};
-use super::router::{self, Router};
+use super::router;
 use crate::bgp::{Prefix, Update};
+use crate::daemon::Process;
 use crate::patience::eventually;
 use crate::puppet::{Call, Peer};
 use crate::report::Violation;
@@ -27,7 +28,7 @@ enum Expecting {
 pub(super) struct Member {
     /// With the reflector, or with the real router that has this seat.
     pub(super) session: Rc<Peer>,
-    router: Option<Router>,
+    router: Option<Process>,
     table: Table,
     newest: HashMap<(Prefix, Lane), usize>,
     expecting: Expecting,
@@ -38,7 +39,7 @@ pub(super) struct Member {
 
 impl Member {
     pub(super) fn start(rig: &Rig, seat: &Seat) -> Result<Self> {
-        let start = |software| Router::start(rig, software, &seat.peer);
+        let start = |software| router::start(rig, software, &seat.peer);
         let router = seat.router.map(start).transpose()?;
         let mut call = Call {
             add_path: seat.send.is_some(),

@@ -14,11 +14,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use rand::prelude::*;
-use rig::{Fault, FaultKind, NodeRef, Plan, Rig, Role};
+use rig::{NodeRef, Plan, Rig, Role};
 use serde::Deserialize;
 
-use crate::patience::{PATIENCE, eventually};
-use crate::report::{PhaseReport, Report, Violation};
+use crate::patience::eventually;
+use crate::report::{Report, Violation};
+use crate::stepwise::{Stepwise, connections};
 use crate::world::{self, CastShape, Feed};
 use crate::{RunArgs, Target, bgp};
 use member::Member;
@@ -33,9 +34,7 @@ const SENDS: [Option<usize>; 6] = [Some(2), None, Some(3), Some(64), Some(1), So
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-struct Scenario {
-    #[serde(rename = "kind")]
-    _kind: String,
+pub(crate) struct Scenario {
     nodes: usize,
     prefixes: usize,
 }
@@ -46,17 +45,14 @@ struct Run<'a> {
     /// One for each of the model's seats.
     members: Vec<Member>,
     rng: StdRng,
-    /// The node that was killed last.
-    killed: usize,
     report: Report,
 }
 
-pub(crate) fn run(args: &RunArgs, text: &str) -> Result<Report> {
+pub(crate) fn run(args: &RunArgs, scenario: &Scenario) -> Result<Report> {
     ensure!(
         args.target == Target::Stratus,
         "it needs `--target stratus`"
     );
-    let scenario: Scenario = toml::from_str(text)?;
     let model = Model::new(seats()?, scenario.prefixes);
     let rig = Rig::start(Plan {
         target: rig::Target::Stratus(model.speaker()),
@@ -70,12 +66,9 @@ pub(crate) fn run(args: &RunArgs, text: &str) -> Result<Report> {
         members: members.collect::<Result<_>>()?,
         model,
         rng: StdRng::seed_from_u64(args.seed),
-        killed: 0,
         report: Report::default(),
     };
-    let failure = run.phases().err().map(|error| format!("{error:#}"));
-    let mut report = run.report;
-    (report.violations).extend(failure.map(|failure| Violation::new("P3", failure)));
+    let mut report = run.play();
     report.note_end_of(&rig)?;
     Ok(report)
 }
@@ -107,62 +100,65 @@ fn seats() -> Result<Vec<Seat>> {
     Ok(peers.into_iter().zip(sends).map(seat).collect())
 }
 
-impl Run<'_> {
+impl<'a> Stepwise<'a> for Run<'a> {
+    fn rig(&self) -> &'a Rig {
+        self.rig
+    }
+
+    fn report(&mut self) -> &mut Report {
+        &mut self.report
+    }
+
+    fn check_routes(&mut self) -> Result<()> {
+        let mut all = self.members.iter_mut().zip(&self.model.seats);
+        all.try_for_each(|(member, seat)| member.check(seat, &self.model))
+    }
+
     fn phases(&mut self) -> Result<()> {
         // Once these paths are saved, no prefix may ever be missing.
-        self.phase("first-paths", |run| run.change(true))?;
-        self.phase("load", |run| (0..20).try_for_each(|_| run.change(true)))?;
-        let sessions = router::connections(self.rig)?;
-        self.phase("kill-in-churn", |run| {
+        self.judged("first-paths", |run| run.change(true))?;
+        self.judged("load", |run| (0..20).try_for_each(|_| run.change(true)))?;
+        let sessions = connections(self.rig)?;
+        let mut killed = 0;
+        self.judged("kill-in-churn", |run| {
             run.churn(Duration::from_millis(300))?;
-            run.kill(run.owner_of(0)?)?;
+            killed = run.kill_owner(0)?;
             run.churn(Duration::from_millis(700))
         })?;
-        self.restore()?;
+        self.restore(killed)?;
         for node in 0..self.rig.nodes() {
             self.kill_in_quiet(node)?;
             self.step()?;
-            self.restore()?;
+            self.restore(node)?;
         }
-        self.phase("stall", Self::stall)?;
-        self.phase("new-costs", |run| {
+        self.judged("stall", Self::stall)?;
+        self.judged("new-costs", |run| {
             run.reconfigure(|seat| seat.peer.place += usize::from(seat.peer.place > 0))
         })?;
-        self.phase("fewer-paths", |run| {
-            run.kill(run.owner_of(3)?)?;
+        self.judged("fewer-paths", |run| {
+            run.kill_owner(3)?;
             run.reconfigure(|seat| seat.send = seat.send.map(|send| 1 + send % 3))?;
             run.change(true)
         })?;
-        let now = router::connections(self.rig)?;
+        let now = connections(self.rig)?;
         self.report.sessions_lost = sessions.difference(&now).count();
         ensure!(sessions == now, "the sessions {sessions:?} became {now:?}");
         Ok(())
     }
+}
 
-    fn phase(&mut self, name: &str, work: impl FnOnce(&mut Self) -> Result<()>) -> Result<()> {
-        let (rig, failed) = (self.rig, format!("in `{name}`"));
-        let phase = PhaseReport::measure(name, rig, || {
-            work(self)?;
-            eventually(|| self.check_tables())
-        });
-        self.report.phases.push(phase.context(failed.clone())?);
+impl Run<'_> {
+    /// A phase, after which the members hand in what they have against the reflector.
+    fn judged(&mut self, name: &str, work: impl FnOnce(&mut Self) -> Result<()>) -> Result<()> {
+        self.phase(name, work)?;
         for member in &mut self.members {
             self.report.advertisements_checked += std::mem::take(&mut member.advertisements);
-            let violation = member
-                .violation
-                .take()
-                .map(|Violation { promise, detail }| {
-                    let detail = format!("{failed}, {detail}");
-                    Violation { promise, detail }
-                });
-            self.report.violations.extend(violation);
+            if let Some(Violation { promise, detail }) = member.violation.take() {
+                let detail = format!("in `{name}`, {detail}");
+                self.report.violations.push(Violation { promise, detail });
+            }
         }
         Ok(())
-    }
-
-    fn check_tables(&mut self) -> Result<()> {
-        let mut all = self.members.iter_mut().zip(&self.model.seats);
-        all.try_for_each(|(member, seat)| member.check(seat, &self.model))
     }
 
     /// Changes one path of every prefix. A real router may take its time, and so can be left out.
@@ -183,11 +179,11 @@ impl Run<'_> {
 
     /// Shards and sessions move. If any path id did not stay, somebody would have to be told.
     fn kill_in_quiet(&mut self, node: usize) -> Result<()> {
-        self.phase(&format!("quiet-kill-{node}"), |run| {
+        self.judged(&format!("quiet-kill-{node}"), |run| {
             sleep(CALM / 4);
-            run.check_tables()?;
+            run.check_routes()?;
             run.members.iter_mut().for_each(Member::expect_silence);
-            run.kill(node)?;
+            run.kill(NodeRef::Number(node))?;
             sleep(CALM);
             Ok(())
         })
@@ -195,7 +191,7 @@ impl Run<'_> {
 
     /// After a single change, each peer must be told the difference and nothing else.
     fn step(&mut self) -> Result<()> {
-        self.phase("step", |run| {
+        self.judged("step", |run| {
             run.members.iter_mut().for_each(Member::expect_difference);
             run.change(false)
         })?;
@@ -221,23 +217,7 @@ impl Run<'_> {
         eventually(|| self.rig.configure(&self.model.speaker()))
     }
 
-    fn owner_of(&self, seat: usize) -> Result<usize> {
-        let address = self.model.seats[seat].peer.address;
-        self.rig.resolve(NodeRef::OwnerOf(address.into()))
-    }
-
-    fn kill(&mut self, node: usize) -> Result<()> {
-        self.killed = node;
-        self.inject(FaultKind::Kill)
-    }
-
-    fn inject(&self, kind: FaultKind) -> Result<()> {
-        let nodes = vec![NodeRef::Number(self.killed)];
-        self.rig.inject(&Fault { kind, nodes }).map(drop)
-    }
-
-    fn restore(&self) -> Result<()> {
-        self.inject(FaultKind::Restart)?;
-        self.rig.wait_settled(PATIENCE)
+    fn kill_owner(&self, seat: usize) -> Result<usize> {
+        self.kill(NodeRef::OwnerOf(self.model.seats[seat].peer.address.into()))
     }
 }

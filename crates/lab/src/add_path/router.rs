@@ -3,14 +3,13 @@
 //! Each has an eBGP neighbour, played by the lab, and passes all paths between it and the reflector.
 //! What the neighbour hears is therefore what the router made of the reflector's UPDATEs.
 
-use std::collections::BTreeSet;
-use std::fs::{self, File};
+use std::fs;
 use std::net::Ipv4Addr;
-use std::process::{Child, Stdio};
 
 use anyhow::Result;
 use rig::{Rig, SERVICE_V4};
 
+use crate::daemon::{Bird, Frr, Process};
 use crate::reference::ASN;
 use crate::world::Peer;
 
@@ -22,9 +21,6 @@ pub(super) enum Software {
     Frr,
 }
 
-/// A daemon's process, ended when dropped.
-pub(super) struct Router(Child);
-
 pub(super) fn neighbour(router: &Peer) -> Ipv4Addr {
     Ipv4Addr::new(198, 19, 200, router.id as u8)
 }
@@ -33,40 +29,13 @@ pub(super) fn neighbour_as(router: &Peer) -> u32 {
     64_900 + u32::from(router.id)
 }
 
-impl Router {
-    pub(super) fn start(rig: &Rig, software: Software, peer: &Peer) -> Result<Self> {
-        let name = format!("{software:?}").to_lowercase();
-        let (folder, file) = (
-            rig.dir().join(&name),
-            rig.dir().join(format!("{name}.conf")),
-        );
-        fs::create_dir(&folder)?;
-        let mut command;
-        match software {
-            Software::Bird => {
-                fs::write(&file, for_bird(peer))?;
-                command = rig::tool("bird", "bird2")?;
-                command.args(["-f", "-c"]).arg(&file);
-                command.arg("-s").arg(folder.join("bird.ctl"));
-            }
-            Software::Frr => {
-                fs::write(&file, for_frr(peer))?;
-                command = rig::frr_command(&file, &folder)?;
-                command.arg(format!("--listenon={}", peer.address));
-            }
-        }
-        let log = File::create(file.with_extension("log"))?;
-        command.stdin(Stdio::null());
-        command.stdout(log.try_clone()?).stderr(log);
-        Ok(Self(rig.peers().spawn(command)?))
-    }
-}
-
-impl Drop for Router {
-    fn drop(&mut self) {
-        let _ = self.0.kill();
-        let _ = self.0.wait();
-    }
+pub(super) fn start(rig: &Rig, software: Software, peer: &Peer) -> Result<Process> {
+    let folder = rig.dir().join(format!("{software:?}").to_lowercase());
+    fs::create_dir(&folder)?;
+    Ok(match software {
+        Software::Bird => Bird::start(rig, folder, &for_bird(peer), &[])?.process,
+        Software::Frr => Frr::start(rig, &folder, &for_frr(peer), &[peer.address.into()])?.process,
+    })
 }
 
 fn for_bird(peer: &Peer) -> String {
@@ -108,14 +77,4 @@ fn for_frr(peer: &Peer) -> String {
         }
     }
     text + &format!(" neighbor {outside} passive\n")
-}
-
-/// The connections with the reflector, as the peers' kernel lists them.
-pub(super) fn connections(rig: &Rig) -> Result<BTreeSet<String>> {
-    let mut list = rig::tool("ss", "iproute2")?;
-    list.args(["-Htn", "state", "established", "dst"]);
-    list.arg(SERVICE_V4.to_string());
-    let rows = rig.peers().output(list, "")?;
-    let ends = rows.lines().filter_map(|row| row.split_whitespace().nth(2));
-    Ok(ends.map(String::from).collect())
 }

@@ -16,14 +16,14 @@ use std::time::{Duration, Instant};
 use std::{env, fs, process};
 
 use anyhow::{Context, Result, bail, ensure};
-use rig::{Fault, FaultKind, NodeRef, Plan, Rig};
+use rig::{NodeRef, Plan, Rig};
 use serde::Deserialize;
 
 use crate::capture::Capture;
-use crate::interop::connections;
 use crate::patience::{PATIENCE, eventually};
 use crate::puppet::Peer;
-use crate::report::{PhaseReport, Report, Violation};
+use crate::report::Report;
+use crate::stepwise::{Stepwise, connections};
 use crate::{RunArgs, Target};
 use cast::{BIRD_CLIENT, BIRD_PROVIDER, FRR_CLIENT, FRR_CUSTOMER, LAB_CLIENT, Member, WITNESS};
 use routers::Router;
@@ -33,9 +33,7 @@ const CALM: Duration = Duration::from_millis(700);
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-struct Scenario {
-    #[serde(rename = "kind")]
-    _kind: String,
+pub(crate) struct Scenario {
     nodes: usize,
     doors: usize,
 }
@@ -55,12 +53,11 @@ struct Run<'a> {
     report: Report,
 }
 
-pub(crate) fn run(args: &RunArgs, text: &str) -> Result<Report> {
+pub(crate) fn run(args: &RunArgs, scenario: &Scenario) -> Result<Report> {
     ensure!(
         args.target == Target::Stratus,
         "it needs `--target stratus`"
     );
-    let scenario: Scenario = toml::from_str(text)?;
     let members = cast::members();
     let file = env::temp_dir().join(format!("stratus-backbone-{}.toml", process::id()));
     fs::write(&file, cast::configuration(&members))?;
@@ -80,16 +77,43 @@ pub(crate) fn run(args: &RunArgs, text: &str) -> Result<Report> {
         rounds: members.into_iter().map(|member| (member, None)).collect(),
         report: Report::default(),
     };
-    let failure = run.phases().err().map(|error| format!("{error:#}"));
-    let mut report = std::mem::take(&mut run.report);
+    let mut report = run.play();
     drop(run);
-    (report.violations).extend(failure.map(|failure| Violation::new("P3", failure)));
     report.violations.extend(capture.finish()?);
     report.note_end_of(&rig)?;
     Ok(report)
 }
 
-impl<'a> Run<'a> {
+impl<'a> Stepwise<'a> for Run<'a> {
+    fn rig(&self) -> &'a Rig {
+        self.rig
+    }
+
+    fn report(&mut self) -> &mut Report {
+        &mut self.report
+    }
+
+    fn check_routes(&mut self) -> Result<()> {
+        let mut checked = 0;
+        for ((member, _), player) in self.rounds.iter().zip(&self.players) {
+            let held = match player {
+                Player::Real(router) => router.routes()?,
+                Player::Played(peer) => played::routes(peer)?,
+                Player::Away => continue,
+            };
+            let expected = member.expected(&self.rounds);
+            ensure!(
+                held == expected,
+                "{member:?} lacks {:?} and has {:?}",
+                Vec::from_iter(expected.difference(&held).take(3)),
+                Vec::from_iter(held.difference(&expected).take(3)),
+            );
+            checked += held.len() as u64;
+        }
+        self.report.advertisements_checked += checked;
+        Ok(())
+    }
+
     fn phases(&mut self) -> Result<()> {
         self.phase("join", |run| {
             (0..run.players.len()).try_for_each(|at| run.start(at, 0))
@@ -98,7 +122,7 @@ impl<'a> Run<'a> {
         self.phase("refusals", Self::refusals)?;
         for node in 0..self.rig.nodes() {
             self.phase(&format!("kill-{node}"), |run| {
-                run.inject(FaultKind::Kill, NodeRef::Number(node))?;
+                run.kill(NodeRef::Number(node))?;
                 run.change_routes()
             })?;
             self.restore(node)?;
@@ -114,19 +138,9 @@ impl<'a> Run<'a> {
         self.phase("farewells", Self::farewells)?;
         self.phase("sleepers", Self::sleepers)
     }
+}
 
-    fn phase(&mut self, name: &str, work: impl FnOnce(&mut Self) -> Result<()>) -> Result<()> {
-        let rig = self.rig;
-        let phase = PhaseReport::measure(name, rig, || {
-            work(self)?;
-            eventually(|| self.check_routes())
-        });
-        self.report
-            .phases
-            .push(phase.with_context(|| format!("in `{name}`"))?);
-        Ok(())
-    }
-
+impl<'a> Run<'a> {
     /// A phase in which the witness must hear once of each route that comes or goes, and of no
     /// other. A route that it cannot be sent reaches it as a withdrawal.
     fn unnoticed(&mut self, name: &str, work: impl FnOnce(&mut Self) -> Result<()>) -> Result<()> {
@@ -151,27 +165,6 @@ impl<'a> Run<'a> {
             .iter()
             .filter_map(|(member, round)| Some(member.routes((*round)?)));
         rounds.flatten().map(|route| route.prefix).collect()
-    }
-
-    fn check_routes(&mut self) -> Result<()> {
-        let mut checked = 0;
-        for ((member, _), player) in self.rounds.iter().zip(&self.players) {
-            let held = match player {
-                Player::Real(router) => router.routes()?,
-                Player::Played(peer) => played::routes(peer)?,
-                Player::Away => continue,
-            };
-            let expected = member.expected(&self.rounds);
-            ensure!(
-                held == expected,
-                "{member:?} lacks {:?} and has {:?}",
-                Vec::from_iter(expected.difference(&held).take(3)),
-                Vec::from_iter(held.difference(&expected).take(3)),
-            );
-            checked += held.len() as u64;
-        }
-        self.report.advertisements_checked += checked;
-        Ok(())
     }
 
     fn member(&self, at: usize) -> Member {
@@ -223,20 +216,8 @@ impl<'a> Run<'a> {
         Ok(())
     }
 
-    fn inject(&self, kind: FaultKind, node: NodeRef) -> Result<usize> {
-        let number = self.rig.resolve(node)?;
-        let nodes = vec![NodeRef::Number(number)];
-        self.rig.inject(&Fault { kind, nodes })?;
-        Ok(number)
-    }
-
     fn kill_owner(&self, at: usize) -> Result<usize> {
-        self.inject(FaultKind::Kill, NodeRef::OwnerOf(self.address(at)))
-    }
-
-    fn restore(&self, node: usize) -> Result<()> {
-        self.inject(FaultKind::Restart, NodeRef::Number(node))?;
-        self.rig.wait_settled(PATIENCE)
+        self.kill(NodeRef::OwnerOf(self.address(at)))
     }
 
     fn refusals(&mut self) -> Result<()> {
@@ -298,7 +279,7 @@ impl<'a> Run<'a> {
             refusals::logged(self.rig, self.address(at), "its routes stay")?;
         }
         for node in 0..self.rig.nodes() {
-            self.restore(self.inject(FaultKind::Kill, NodeRef::Number(node))?)?;
+            self.restore(self.kill(NodeRef::Number(node))?)?;
         }
         self.check_routes()?;
         [BIRD_CLIENT, FRR_CLIENT]

@@ -23,22 +23,13 @@ pub(super) const END_REFRESH: u8 = 2;
 /// Connects, and sends the routes of `round` as its whole table.
 pub(super) fn connect(rig: &Rig, member: &Member, round: u8) -> Result<Peer> {
     let open = bgp::open(member.asn(), HOLD_TIME_S, member.id().to_bits());
-    let open = offering(&open, &[&ENHANCED_REFRESH[..], &GRACEFUL_RESTART].concat());
+    let open = bgp::offering(&open, &[&ENHANCED_REFRESH[..], &GRACEFUL_RESTART].concat());
     let peer = Peer::open(rig, Call::new(member.id(), member.asn()), &open)?;
     announce(&peer, member, round)?;
     for body in END_OF_RIB {
         peer.send(&bgp::message(Kind::Update, body))?;
     }
     Ok(peer)
-}
-
-/// The same OPEN with one more parameter of capabilities.
-pub(super) fn offering(open: &[u8], capabilities: &[u8]) -> Vec<u8> {
-    const PARAMETERS_LENGTH_AT: usize = 9;
-    let length = capabilities.len() as u8;
-    let mut body = [&open[bgp::HEADER..], &[2, length], capabilities].concat();
-    body[PARAMETERS_LENGTH_AT] += 2 + length;
-    bgp::message(Kind::Open, &body)
 }
 
 /// A ROUTE-REFRESH of this subtype for each family.

@@ -151,7 +151,7 @@ pub(super) fn mismatches(rig: &Rig) -> Result<()> {
             "remove `require_role` from [group.strict]",
         ),
         (
-            played::offering(&open(64_900), &CUSTOMER),
+            bgp::offering(&open(64_900), &CUSTOMER),
             [2, 11],
             "its role is customer and ours is peer",
         ),
@@ -164,7 +164,7 @@ pub(super) fn mismatches(rig: &Rig) -> Result<()> {
         );
         logged(rig, NAMELESS.into(), words)?;
     }
-    let right = played::offering(&open(64_900), &[UNHEARD_OF, PEER].concat());
+    let right = bgp::offering(&open(64_900), &[UNHEARD_OF, PEER].concat());
     Peer::open(rig, call, &right).map(drop)
 }
 

@@ -16,6 +16,9 @@ const IPV4_UNICAST: [u8; 3] = [0, 1, 1];
 const IPV6_UNICAST: [u8; 3] = [0, 2, 1];
 const AS_TRANS: u16 = 23456;
 
+/// The capability to send and receive several paths in both families (RFC 7911 section 4).
+pub(crate) const ADD_PATH: [u8; 10] = [69, 8, 0, 1, 1, 3, 0, 2, 1, 3];
+
 pub(crate) const KEEPALIVE: [u8; HEADER] = {
     let mut message = [0xff; HEADER];
     (message[16], message[17], message[18]) = (0, HEADER as u8, Kind::Keepalive as u8);
@@ -68,56 +71,33 @@ pub(crate) fn message(kind: Kind, body: &[u8]) -> Vec<u8> {
 
 /// An OPEN that offers both families, route refresh and 4-byte AS numbers.
 pub(crate) fn open(asn: u32, hold_time_s: u16, router_id: u32) -> Vec<u8> {
-    let capabilities = [
-        20 + 2,
-        2,
-        20,
-        1,
-        4,
-        0,
-        1,
-        0,
-        1,
-        1,
-        4,
-        0,
-        2,
-        0,
-        1,
-        2,
-        0,
-        65,
-        4,
-    ];
+    const ROUTE_REFRESH: [u8; 2] = [2, 0];
+    let multiprotocol = |afi| [1, 4, 0, afi, 0, 1];
     let short_asn = u16::try_from(asn).unwrap_or(AS_TRANS);
-    let mut out = Vec::new();
-    let parts: [&[u8]; 6] = [
+    let body: [&[u8]; 5] = [
         &[4],
         &short_asn.to_be_bytes(),
         &hold_time_s.to_be_bytes(),
         &router_id.to_be_bytes(),
-        &capabilities,
+        &[0],
+    ];
+    let capabilities: [&[u8]; 5] = [
+        &multiprotocol(1),
+        &multiprotocol(2),
+        &ROUTE_REFRESH,
+        &[65, 4],
         &asn.to_be_bytes(),
     ];
-    write(&mut out, Kind::Open, &parts);
-    out
+    offering(&message(Kind::Open, &body.concat()), &capabilities.concat())
 }
 
-/// One that also offers to send and receive several paths in both (RFC 7911 section 4).
-pub(crate) fn open_with_add_path(asn: u32, hold_time_s: u16, router_id: u32) -> Vec<u8> {
-    let parameter = [
-        &[2, 10, 69, 8][..],
-        &IPV4_UNICAST,
-        &[3],
-        &IPV6_UNICAST,
-        &[3],
-    ]
-    .concat();
-    let mut body = open(asn, hold_time_s, router_id).split_off(HEADER);
-    body[9] += parameter.len() as u8;
-    let mut out = Vec::new();
-    write(&mut out, Kind::Open, &[&body, &parameter]);
-    out
+/// The same OPEN with one more parameter of capabilities.
+pub(crate) fn offering(open: &[u8], capabilities: &[u8]) -> Vec<u8> {
+    const PARAMETERS_LENGTH_AT: usize = 9;
+    let length = capabilities.len() as u8;
+    let mut body = [&open[HEADER..], &[2, length], capabilities].concat();
+    body[PARAMETERS_LENGTH_AT] += 2 + length;
+    message(Kind::Open, &body)
 }
 
 /// The hold time, in seconds, that an OPEN offers.

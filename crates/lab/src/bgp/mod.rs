@@ -9,8 +9,8 @@ mod prefix;
 
 pub(crate) use attributes::{Attributes, OPTIONAL, Other, PARTIAL, Segment, TRANSITIVE};
 pub(crate) use message::{
-    HEADER, KEEPALIVE, Kind, Update, announce, frame, hold_time_in, message, open,
-    open_with_add_path, withdraw,
+    ADD_PATH, HEADER, KEEPALIVE, Kind, Update, announce, frame, hold_time_in, message, offering,
+    open, withdraw,
 };
 pub(crate) use prefix::{Nlri, Prefix};
 

@@ -40,9 +40,7 @@ const ATTACKS: [(&str, Attack, bool); 5] = [
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-struct Scenario {
-    #[serde(rename = "kind")]
-    _kind: String,
+pub(crate) struct Scenario {
     nodes: usize,
     attack_s: u64,
     packets_per_s: u32,
@@ -58,8 +56,7 @@ struct Run<'a> {
     report: Report,
 }
 
-pub(crate) fn run(args: &RunArgs, text: &str) -> Result<Report> {
-    let scenario: Scenario = toml::from_str(text)?;
+pub(crate) fn run(args: &RunArgs, scenario: &Scenario) -> Result<Report> {
     let rig = Rig::start(Plan {
         target: args.target.playing(reflector()),
         nodes: args.nodes.unwrap_or(scenario.nodes),

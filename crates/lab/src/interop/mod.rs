@@ -15,21 +15,20 @@ use std::time::Duration;
 use std::{fs, thread};
 
 use anyhow::{Context, Result, bail, ensure};
-use rig::{Fault, FaultKind, NodeRef, Plan, Rig};
+use rig::{NodeRef, Plan, Rig};
 use serde::Deserialize;
 use serde_json::Value;
 
 use crate::RunArgs;
 use crate::capture::Capture;
-use crate::patience::{PATIENCE, eventually};
-use crate::report::{PhaseReport, Report, Violation};
+use crate::patience::eventually;
+use crate::report::{Report, Violation};
+use crate::stepwise::{Stepwise, connections};
 use router::{Daemon, Router};
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-struct Scenario {
-    #[serde(rename = "kind")]
-    _kind: String,
+pub(crate) struct Scenario {
     nodes: usize,
     doors: usize,
 }
@@ -42,8 +41,7 @@ struct Run<'a> {
     report: Report,
 }
 
-pub(crate) fn run(args: &RunArgs, text: &str) -> Result<Report> {
-    let scenario: Scenario = toml::from_str(text)?;
+pub(crate) fn run(args: &RunArgs, scenario: &Scenario) -> Result<Report> {
     let routers = Router::all();
     let rig = Rig::start(Plan {
         target: args.target.playing(router::reflector(&routers)),
@@ -59,82 +57,19 @@ pub(crate) fn run(args: &RunArgs, text: &str) -> Result<Report> {
         round: 0,
         report: Report::default(),
     };
-    let outcome = run.phases();
-    let mut report = run.report;
-    let failure = outcome.err().map(|error| format!("{error:#}"));
-    report
-        .violations
-        .extend(failure.map(|f| Violation::new("P3", f)));
+    let mut report = run.play();
     report.violations.extend(capture.finish()?);
     report.note_end_of(&rig)?;
     Ok(report)
 }
 
-impl Run<'_> {
-    fn phases(&mut self) -> Result<()> {
-        self.phase("join", Self::change_routes)?;
-        let sessions = eventually(|| self.connections_once_all_are_up())?;
-        let outcome = self.later_phases();
-        let now = connections(self.rig)?;
-        for lost in sessions.difference(&now) {
-            self.report.sessions_lost += 1;
-            let detail = format!("the connection {lost} is gone");
-            self.report.violations.push(Violation::new("P1", detail));
-        }
-        outcome
+impl<'a> Stepwise<'a> for Run<'a> {
+    fn rig(&self) -> &'a Rig {
+        self.rig
     }
 
-    fn later_phases(&mut self) -> Result<()> {
-        self.phase("change", Self::change_routes)?;
-        self.phase("refresh", Self::refresh)?;
-        if self.rig.nodes() < 3 {
-            return Ok(());
-        }
-        let rig = self.rig;
-        for node in 0..rig.nodes() {
-            let nodes = vec![NodeRef::Number(node)];
-            let inject = |kind| {
-                rig.inject(&Fault {
-                    kind,
-                    nodes: nodes.clone(),
-                })
-            };
-            self.phase(&format!("kill-{node}"), |run| {
-                inject(FaultKind::Kill)?;
-                run.change_routes()
-            })?;
-            inject(FaultKind::Restart)?;
-            rig.wait_settled(PATIENCE)?;
-        }
-        // A session whose KEEPALIVEs stopped with a takeover would end now.
-        thread::sleep(Duration::from_secs(u64::from(router::HOLD_TIME_S) + 1));
-        self.phase("after", Self::change_routes)
-    }
-
-    fn phase(&mut self, name: &str, work: impl FnOnce(&mut Self) -> Result<()>) -> Result<()> {
-        let rig = self.rig;
-        let phase = PhaseReport::measure(name, rig, || {
-            work(self)?;
-            eventually(|| self.check_routes())
-        })?;
-        self.report.phases.push(phase);
-        Ok(())
-    }
-
-    fn change_routes(&mut self) -> Result<()> {
-        self.round += 1;
-        for (router, daemon) in &mut self.daemons {
-            let (old, new) = (router.prefixes(self.round - 1), router.prefixes(self.round));
-            daemon.originate(&old, &new).context(*router)?;
-        }
-        Ok(())
-    }
-
-    fn refresh(&mut self) -> Result<()> {
-        for (router, daemon) in &self.daemons {
-            daemon.refresh().context(*router)?;
-        }
-        Ok(())
+    fn report(&mut self) -> &mut Report {
+        &mut self.report
     }
 
     fn check_routes(&mut self) -> Result<()> {
@@ -162,6 +97,55 @@ impl Run<'_> {
         Ok(())
     }
 
+    fn phases(&mut self) -> Result<()> {
+        self.phase("join", Self::change_routes)?;
+        let sessions = eventually(|| self.connections_once_all_are_up())?;
+        let outcome = self.later_phases();
+        let now = connections(self.rig)?;
+        for lost in sessions.difference(&now) {
+            self.report.sessions_lost += 1;
+            let detail = format!("the connection {lost} is gone");
+            self.report.violations.push(Violation::new("P1", detail));
+        }
+        outcome
+    }
+}
+
+impl Run<'_> {
+    fn later_phases(&mut self) -> Result<()> {
+        self.phase("change", Self::change_routes)?;
+        self.phase("refresh", Self::refresh)?;
+        if self.rig.nodes() < 3 {
+            return Ok(());
+        }
+        for node in 0..self.rig.nodes() {
+            self.phase(&format!("kill-{node}"), |run| {
+                run.kill(NodeRef::Number(node))?;
+                run.change_routes()
+            })?;
+            self.restore(node)?;
+        }
+        // A session whose KEEPALIVEs stopped with a takeover would end now.
+        thread::sleep(Duration::from_secs(u64::from(router::HOLD_TIME_S) + 1));
+        self.phase("after", Self::change_routes)
+    }
+
+    fn change_routes(&mut self) -> Result<()> {
+        self.round += 1;
+        for (router, daemon) in &mut self.daemons {
+            let (old, new) = (router.prefixes(self.round - 1), router.prefixes(self.round));
+            daemon.originate(&old, &new).context(*router)?;
+        }
+        Ok(())
+    }
+
+    fn refresh(&mut self) -> Result<()> {
+        for (router, daemon) in &self.daemons {
+            daemon.refresh().context(*router)?;
+        }
+        Ok(())
+    }
+
     fn connections_once_all_are_up(&self) -> Result<BTreeSet<String>> {
         let connections = connections(self.rig)?;
         let called = connections.iter().filter(|c| c.contains(":179 to")).count();
@@ -171,20 +155,6 @@ impl Run<'_> {
         );
         Ok(connections)
     }
-}
-
-/// The established BGP connections, as the routers' kernel lists them.
-pub(crate) fn connections(rig: &Rig) -> Result<BTreeSet<String>> {
-    let mut list = rig::tool("ss", "iproute2")?;
-    list.args([
-        "-Htn",
-        "state",
-        "established",
-        "( sport = :179 or dport = :179 )",
-    ]);
-    let rows = rig.peers().output(list, "")?;
-    let ends = |row: &str| Vec::from_iter(row.split_whitespace().skip(2)).join(" to ");
-    Ok(rows.lines().map(ends).collect())
 }
 
 /// A string, a number or a list of them as plain words, and nothing as none.
