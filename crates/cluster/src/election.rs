@@ -31,6 +31,7 @@ const ANSWER_LASTS: Duration = Duration::from_millis(250);
 #[derive(Default)]
 pub(crate) struct Election {
     term: u64,
+    term_began: Moment,
     /// The leader of this term, once it has been heard.
     leader: Option<(NodeId, Incarnation)>,
     /// The leader of this or an earlier term.
@@ -93,9 +94,11 @@ impl Election {
         now: Moment,
     ) {
         let is_new = self.last_leader.is_some_and(|last| last != leader.0);
+        self.note_term(term, now);
         *self = Election {
             replaced_at: is_new.then_some(now).or(self.replaced_at),
             term,
+            term_began: self.term_began,
             leader: Some(leader),
             last_leader: Some(leader.0),
             leader_jitter: jitter,
@@ -112,8 +115,12 @@ impl Election {
     pub(crate) fn note_term(&mut self, term: u64, now: Moment) {
         if term != self.term {
             (self.term, self.leader, self.quiet_since, self.canvass) = (term, None, now, None);
-            self.pace = Pace::Usual;
+            (self.term_began, self.pace) = (now, Pace::Usual);
         }
+    }
+
+    pub(crate) fn term_began(&self) -> Moment {
+        self.term_began
     }
 
     pub(crate) fn resign(&mut self) {

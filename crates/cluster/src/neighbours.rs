@@ -103,9 +103,12 @@ impl Neighbours {
             .is_none_or(|known| known.hello_within(patience, now).is_none())
     }
 
-    /// Whether its next hello is at all late, or as a leader we would find its link closed.
-    pub(crate) fn is_missed(&self, node: NodeId, now: Moment) -> bool {
-        self.is_closed(node) || self.is_overdue(node, UNEASE, now)
+    /// Whether its next hello is at all late, or as a leader we would find its link closed. It must
+    /// also have been heard in this term: nobody else looks out for what the last one left unanswered.
+    pub(crate) fn is_missed(&self, node: NodeId, term_began: Moment, now: Moment) -> bool {
+        self.is_closed(node)
+            || self.is_overdue(node, UNEASE, now)
+            || self.get(node).is_some_and(|known| known.heard < term_began)
     }
 
     pub(crate) fn present_seats(&self, now: Moment) -> impl Iterator<Item = NodeId> {

@@ -86,8 +86,9 @@ impl Life {
     }
 
     pub(super) fn misses_a_hello(&self, local: &Local) -> bool {
+        let (since, now) = (self.election.term_began(), local.now());
         let mut serving = self.state.iter().flat_map(|state| state.map.in_service());
-        serving.any(|node| node != local.node && local.neighbours.is_missed(node, local.now()))
+        serving.any(|node| node != local.node && local.neighbours.is_missed(node, since, now))
     }
 
     /// A lease counts only once the worker has been given the map in which its tenure began.

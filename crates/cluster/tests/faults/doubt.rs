@@ -61,6 +61,27 @@ fn no_node_says_settled_once_a_heartbeat_is_missed() {
 }
 
 #[test]
+fn a_heartbeat_stays_missed_when_its_sender_has_been_replaced() {
+    let mut replaced = 0;
+    for seed in 0..40 {
+        let mut world = World::running(5, seed);
+        world.run(ms(3000 + 5 * seed));
+        let old = world.leader();
+        world.cut(old, world.followers()[seed as usize % 4]);
+        world.process(old).paused = true;
+        world.run(ms(80));
+        world.process(old).paused = false;
+        for _ in 0..150 {
+            world.run(ms(1));
+            let says_so = |node| world.status(node).settled;
+            assert!(world.checker.tenures_ended > 0 || !world.alive().any(says_so));
+        }
+        replaced += u32::from(world.leader() != old);
+    }
+    assert!(replaced > 20, "{replaced}");
+}
+
+#[test]
 fn no_node_says_settled_once_a_greeting_is_missed() {
     for seed in 0..20 {
         let mut world = World::running(5, seed);
