@@ -38,5 +38,5 @@ pub use inject::Applied;
 pub use namespace::{Namespace, become_privileged, join, tool};
 pub use rig::{Plan, Rig};
 pub use site::{Credentials, Site};
-pub use speaker::{Action, Group, Peer, Policy, PrefixRange, Relation, Role, Speaker, Term};
+pub use speaker::{Action, Group, Peer, Policy, Relation, Role, Speaker, Term};
 pub use target::{Target, frr_command};

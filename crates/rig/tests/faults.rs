@@ -11,9 +11,7 @@ use std::{env, fs, thread};
 
 use anyhow::Result;
 use stratus_rig as rig;
-use stratus_rig::{
-    Action, Group, Peer, Plan, Policy, PrefixRange, Rig, Role, Speaker, Target, Term,
-};
+use stratus_rig::{Action, Group, Peer, Plan, Policy, Rig, Role, Speaker, Target, Term};
 
 /// How long nothing must happen to count as silence.
 const SILENCE: Duration = Duration::from_millis(300);
@@ -80,15 +78,9 @@ fn start(target: Target) -> Result<Rig> {
 }
 
 fn speaker() -> Speaker {
-    let range = PrefixRange {
-        net: "16.0.0.0/8".parse().unwrap(),
-        min_len: 16,
-        max_len: 24,
-    };
     let mut outside = Group::new("outside", Role::Ebgp);
     outside.import = Some(Policy {
         terms: vec![Term {
-            prefixes: vec![range],
             communities: vec![(65000, 80)],
             local_pref: Some(80),
             action: None,

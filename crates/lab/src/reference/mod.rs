@@ -46,7 +46,6 @@ pub(crate) fn speaker(peers: &[Peer], hold_time: u16) -> Speaker {
         communities: vec![(ASN as u16, value)],
         local_pref,
         action: Some(Action::Accept),
-        ..Term::default()
     };
     let terms = PREFERENCES
         .map(|value| term(value, Some(value.into())))

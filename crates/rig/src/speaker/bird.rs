@@ -5,7 +5,7 @@
 
 use std::net::IpAddr;
 
-use super::{Group, Policy, PrefixRange, Role, Speaker, Term};
+use super::{Group, Policy, Role, Speaker, Term};
 use crate::{SERVICE_V4, SERVICE_V6};
 
 const FAMILIES: [(u8, &str); 2] = [(4, "0.0.0.0/0"), (6, "::/0")];
@@ -67,7 +67,7 @@ fn template(index: usize, group: &Group) -> String {
     for (version, _) in FAMILIES {
         text += &format!("  ipv{version} {{\n    igp table igp{version}; next hop {next_hop};\n");
         for (direction, policy) in group.policies() {
-            text += &format!("    {direction} {};\n", filter(&policy, version == 4));
+            text += &format!("    {direction} {};\n", filter(&policy));
         }
         text += "  };\n";
     }
@@ -78,25 +78,21 @@ fn switch(on: bool) -> &'static str {
     if on { "on" } else { "off" }
 }
 
-fn filter(policy: &Policy, ipv4: bool) -> String {
+fn filter(policy: &Policy) -> String {
     if policy.terms.is_empty() {
         let all = policy.default == super::Action::Accept;
         return if all { "all" } else { "none" }.into();
     }
-    let terms: String = policy.terms.iter().flat_map(|t| term(t, ipv4)).collect();
+    let terms: String = policy.terms.iter().map(term).collect();
     format!("filter {{ {terms}{}; }}", policy.default.word())
 }
 
-fn term(term: &Term, ipv4: bool) -> Option<String> {
-    let pattern = |p: &PrefixRange| format!("{}{{{},{}}}", p.net, p.min_len, p.max_len);
-    let prefixes: Vec<_> = term.prefixes_in(ipv4)?.iter().map(pattern).collect();
+fn term(term: &Term) -> String {
     let communities = term.communities.iter();
     let communities: Vec<_> = communities.map(|(a, b)| format!("({a},{b})")).collect();
     let mut text = String::from("if true");
-    for (subject, set) in [("net", prefixes), ("bgp_community", communities)] {
-        if !set.is_empty() {
-            text += &format!(" && ({subject} ~ [{}])", set.join(", "));
-        }
+    if !communities.is_empty() {
+        text += &format!(" && (bgp_community ~ [{}])", communities.join(", "));
     }
     text += " then { ";
     if let Some(local_pref) = term.local_pref {
@@ -105,5 +101,5 @@ fn term(term: &Term, ipv4: bool) -> Option<String> {
     if let Some(action) = term.action {
         text += &format!("{}; ", action.word());
     }
-    Some(text + "} ")
+    text + "} "
 }

@@ -9,7 +9,6 @@ use ipnet::IpNet;
 use super::{Action, Group, Policy, Role, Speaker};
 use crate::SERVICE_V4;
 
-const FAMILIES: [(&str, &str); 2] = [("ipv4", "ip"), ("ipv6", "ipv6")];
 /// Each peer that may join adds a little to the wait for others, up to this.
 const MAX_COALESCE_MS: usize = 3000;
 
@@ -19,10 +18,7 @@ impl Speaker {
         let mut text = String::from("bgp route-map delay-timer 0\n");
         for group in &self.groups {
             for (direction, policy) in group.policies() {
-                for (family, keyword) in FAMILIES {
-                    let name = format!("{}-{direction}-{family}", group.name);
-                    text += &route_map(&name, &policy, keyword);
-                }
+                text += &route_map(&format!("{}-{direction}", group.name), &policy);
             }
         }
         text += &format!(
@@ -36,10 +32,10 @@ impl Speaker {
         for group in &self.groups {
             text += &self.peer_group(group);
         }
-        for (family, _) in FAMILIES {
+        for family in ["ipv4", "ipv6"] {
             text += &format!(" address-family {family} unicast\n");
             for group in &self.groups {
-                text += &family_settings(group, family);
+                text += &family_settings(group);
             }
             text += " exit-address-family\n";
         }
@@ -70,13 +66,13 @@ impl Speaker {
     }
 }
 
-fn family_settings(group: &Group, family: &str) -> String {
+fn family_settings(group: &Group) -> String {
     let name = &group.name;
     let mut settings = vec!["activate".to_owned()];
     // Even a route map that permits everything costs time for each route.
     for ((direction, policy), word) in group.policies().into_iter().zip(["in", "out"]) {
         if !policy.terms.is_empty() || policy.default == Action::Reject {
-            settings.push(format!("route-map {name}-{direction}-{family} {word}"));
+            settings.push(format!("route-map {name}-{direction} {word}"));
         }
     }
     settings.extend((group.role == Role::Client).then(|| "route-reflector-client".into()));
@@ -92,24 +88,15 @@ fn neighbor_lines(name: &str, settings: &[String]) -> String {
     settings.iter().map(line).collect()
 }
 
-fn route_map(name: &str, policy: &Policy, ip: &str) -> String {
+fn route_map(name: &str, policy: &Policy) -> String {
     let verdict = |action| match action {
         Some(Action::Reject) => "deny",
         _ => "permit",
     };
     let (mut lists, mut map) = (String::new(), String::new());
     for (term, number) in policy.terms.iter().zip(1..) {
-        let Some(prefixes) = term.prefixes_in(ip == "ip") else {
-            continue;
-        };
         let list = format!("{name}-{number}");
         map += &format!("route-map {name} {} {number}\n", verdict(term.action));
-        for range in &prefixes {
-            lists += &format!("{ip} prefix-list {list} permit {}\n", range.with_bounds());
-        }
-        if !prefixes.is_empty() {
-            map += &format!(" match {ip} address prefix-list {list}\n");
-        }
         for (asn, value) in &term.communities {
             lists += &format!("bgp community-list standard {list} permit {asn}:{value}\n");
         }

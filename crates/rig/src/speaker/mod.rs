@@ -9,8 +9,6 @@ mod stratus;
 
 use std::net::IpAddr;
 
-use ipnet::IpNet;
-
 /// A route reflector at [`crate::SERVICE_V4`] and [`crate::SERVICE_V6`].
 #[derive(Clone, Debug)]
 pub struct Speaker {
@@ -96,8 +94,6 @@ pub struct Policy {
 /// A condition and its consequences. An empty list is no condition.
 #[derive(Clone, Debug, Default)]
 pub struct Term {
-    /// The route's prefix is in one of these.
-    pub prefixes: Vec<PrefixRange>,
     /// The route has one of these.
     pub communities: Vec<(u16, u16)>,
     /// The LOCAL_PREF to set.
@@ -113,17 +109,6 @@ pub enum Action {
     Accept,
     /// The route is dropped.
     Reject,
-}
-
-/// The prefixes within `net` whose length lies between two bounds.
-#[derive(Clone, Copy, Debug)]
-pub struct PrefixRange {
-    /// The covering prefix.
-    pub net: IpNet,
-    /// The shortest length, at least that of `net`.
-    pub min_len: u8,
-    /// The longest length.
-    pub max_len: u8,
 }
 
 impl Speaker {
@@ -174,15 +159,6 @@ impl Policy {
     }
 }
 
-impl Term {
-    /// The term's prefixes in one family, or nothing if no route of that family can match it.
-    fn prefixes_in(&self, ipv4: bool) -> Option<Vec<PrefixRange>> {
-        let of_family = |range: &PrefixRange| range.net.addr().is_ipv4() == ipv4;
-        let ranges: Vec<_> = self.prefixes.iter().copied().filter(of_family).collect();
-        (self.prefixes.is_empty() || !ranges.is_empty()).then_some(ranges)
-    }
-}
-
 impl Relation {
     /// Its name in the configuration of all three programs.
     pub fn word(self) -> &'static str {
@@ -200,19 +176,5 @@ impl Action {
             Self::Accept => "accept",
             Self::Reject => "reject",
         }
-    }
-}
-
-impl PrefixRange {
-    /// The notation of prefix lists, which Stratus and FRR share.
-    fn with_bounds(&self) -> String {
-        let mut text = self.net.to_string();
-        if self.min_len > self.net.prefix_len() {
-            text += &format!(" ge {}", self.min_len);
-        }
-        if self.max_len > self.net.prefix_len() {
-            text += &format!(" le {}", self.max_len);
-        }
-        text
     }
 }

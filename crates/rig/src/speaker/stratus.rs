@@ -79,14 +79,11 @@ fn policy_sections(name: &str, policy: &Policy) -> String {
 }
 
 fn term_keys(term: &Term) -> String {
-    let prefixes: Vec<_> = term.prefixes.iter().map(|p| p.with_bounds()).collect();
     let communities = term.communities.iter();
     let communities: Vec<_> = communities.map(|(a, b)| format!("{a}:{b}")).collect();
     let mut text = String::new();
-    for (key, list) in [("prefix", prefixes), ("community", communities)] {
-        if !list.is_empty() {
-            text += &format!("match.{key} = {list:?}\n");
-        }
+    if !communities.is_empty() {
+        text += &format!("match.community = {communities:?}\n");
     }
     if let Some(local_pref) = term.local_pref {
         text += &format!("then.local_pref = {local_pref}\n");
