@@ -5,6 +5,7 @@
 
 use std::io::{ErrorKind, Read, Write};
 use std::net::{IpAddr, TcpListener, TcpStream, UdpSocket};
+use std::path::Path;
 use std::process::{Command, ExitCode};
 use std::time::Duration;
 use std::{env, fs, thread};
@@ -21,7 +22,7 @@ fn main() -> Result<ExitCode> {
     let arguments: Vec<_> = env::args().collect();
     match arguments.get(1).map(String::as_str) {
         Some("init") => {}
-        Some("run") => stand_in()?,
+        Some("run") => stand_in(arguments.last().unwrap().as_ref())?,
         Some("check") => check()?,
         _ => {
             let me = env::current_exe()?;
@@ -33,8 +34,10 @@ fn main() -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-/// Claims to be settled, and echoes on the mesh.
-fn stand_in() -> Result<()> {
+/// Counts its starts on its disk, claims to be settled, and echoes on the mesh.
+fn stand_in(disk: &Path) -> Result<()> {
+    let starts = fs::read_to_string(disk.join("starts")).unwrap_or_default();
+    fs::write(disk.join("starts"), starts + "a")?;
     let mesh = TcpListener::bind("0.0.0.0:7179")?;
     thread::spawn(move || {
         for stream in mesh.incoming().flatten() {
@@ -181,18 +184,17 @@ fn cuts_hit_only_their_links(rig: &Rig) -> Result<()> {
 }
 
 fn disks_come_back_as_asked(rig: &Rig) -> Result<()> {
-    let file = rig.dir().join("n0/state");
-    for (fault, expected) in [
-        ("restart 0", Some("new")),
-        ("corrupt-restart 0", Some("ndw")),
-        ("stale-restart 0", None),
-        ("wipe-restart 0", None),
+    for (fault, starts) in [
+        ("restart 0", "aa"),
+        ("corrupt-restart 0", "a`a"),
+        ("stale-restart 0", "aa"),
+        ("wipe-restart 0", "a"),
     ] {
-        fs::write(&file, "new")?;
         inject(rig, fault)?;
-        assert_eq!(fs::read_to_string(&file).ok().as_deref(), expected);
+        rig.wait_settled(PATIENCE)?;
+        assert_eq!(fs::read_to_string(rig.dir().join("n0/starts"))?, starts);
     }
-    rig.wait_settled(PATIENCE)
+    Ok(())
 }
 
 fn any_peer_address_reaches_a_daemon(rig: &Rig) -> Result<()> {
