@@ -78,9 +78,13 @@ next is overdue, no node says `settled`. The leader doubts a node that has left 
 the first weak evidence, and then sends a heartbeat at once. We first allowed 120 ms of silence, but a cut of
 52 ms still cost a tenure long after its repair: TCP had yet to repeat what was lost. For the same reason doubt
 is not stretched by jitter, as patience is (seed 496), so a starved cluster says `settled` only now and then. The simulator
-now fails any run in which a node is taken out between `settled` and the next fault, unless a link was still
-held up then and nothing on it was 60 ms late yet. Weak evidence must last 80 ms, where 20 did
+now fails any run in which a node is taken out between `settled` and the next fault, unless one of its own links
+was still held up then and nothing on it was 60 ms late yet ([why](simulator.md#what-settled-can-promise)). Weak evidence must last 80 ms, where 20 did
 before, so that the report which condemns a node was made after everybody had heard of the doubt.
+
+An election used to end a doubt. A follower that had missed the old leader's heartbeats now expected only its
+greeting, and the new leader had missed nothing. So after a change of term a node counts as missed until it has been
+heard again, which holds `settled` back for up to one greeting.
 
 ## Half-dead nodes
 

@@ -104,9 +104,21 @@ first 3,000 passed. With one rule broken on purpose:
 | share a chunk across places that differ | 13 of 30 | P4 12, P3 1 |
 | share it whatever each group held before | 19 of 30 | P3 |
 
+## What `settled` can promise
+
+After every node has said `settled`, no node may be taken out until the next fault. There is one waiver: a healed
+link may still be held up, as TCP backs off, with nothing on it 60 ms late yet. To see whether it is needed, we ran a
+scratch copy whose every fault was a cut of 20 to 600 ms, and which stood still for 800 ms after each `settled`.
+
+Without the waiver, 26 of about 3,900 such cuts ended in a failure. Each time a link of that node was held with nothing
+on it, or with something too young to be missed, so no node could have known. The waiver stays, but now covers
+only the two ends of that link, where it had covered all nodes. Of 19,990 cuts, 995 then used it, and two failed
+without it: [an election had ended a doubt](failure-detection.md#doubt-before-the-verdict).
+
 ## What it cannot see
 
 A step takes no virtual time and tables are small, so overload and the byte budgets of I9 are the lab's
 to test; here I9 means only that no routes or sessions are left over. A peer
 either dials or listens, so both never open at once. The program's own threads, links and sockets are
-modelled, not run.
+modelled, not run. While any node is down or any link is out of order, and for 1.5 s after unless all have said
+`settled`, a healthy node may be taken out without complaint.
