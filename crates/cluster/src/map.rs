@@ -20,7 +20,7 @@ pub struct Settings {
     pub seats: Vec<Seat>,
     /// How many doors there are.
     pub doors: usize,
-    /// A change of this raises every shard's epoch.
+    /// When this changes, the shards' owners read their paths again.
     pub import_fingerprint: u64,
     /// Earlier configurations and a pending rollback, opaque here. Empty if read from a file.
     pub history: String,
@@ -151,7 +151,7 @@ pub struct Holder {
 pub struct Shard {
     /// Out of service only while no node at all is in service.
     pub owner: NodeId,
-    /// Changes with the owner, its tenure, or the import fingerprint.
+    /// Changes with the owner or its tenure.
     pub epoch: Index,
 }
 

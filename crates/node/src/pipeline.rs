@@ -84,7 +84,12 @@ impl Pipeline {
             self.slots.stopwatch = Stopwatch::default();
         }
         if view.map.settings_version != old.map.settings_version {
-            self.decider.shards.set_config(view.config.clone());
+            let (shards, config) = (&mut self.decider.shards, view.config.clone());
+            if view.map.settings.import_fingerprint == old.map.settings.import_fingerprint {
+                shards.amend_config(config);
+            } else {
+                shards.renew_config(config);
+            }
             self.exports.forget_treatments();
             self.slots
                 .sessions_mut()

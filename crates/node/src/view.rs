@@ -68,3 +68,43 @@ pub(crate) fn all_slots() -> impl Iterator<Item = SlotId> {
 pub(crate) fn all_shards() -> impl Iterator<Item = ShardId> {
     (0..rib::SHARDS as u16).map(ShardId)
 }
+
+#[cfg(test)]
+impl View {
+    /// That of node `a`, which is in service and owns everything.
+    pub(crate) fn lone(config: Config) -> View {
+        let (owner, epoch) = (NodeId::of("a"), Index(1));
+        let node = cluster::Node {
+            name: "a".into(),
+            mac: [2; 6],
+            tenure: Some(epoch),
+            draining: false,
+            incarnation: None,
+            joining: false,
+        };
+        let slot = cluster::Slot {
+            born: epoch,
+            owner,
+            epoch,
+            standbys: Vec::new(),
+            joiners: Vec::new(),
+            reserves: Vec::new(),
+        };
+        let map = Map {
+            generation: 1,
+            version: epoch,
+            nodes: [(owner, node)].into(),
+            slots: vec![slot; cluster::SLOTS],
+            shards: vec![cluster::Shard { owner, epoch }; cluster::SHARDS],
+            doors: Vec::new(),
+            departures: 0,
+            settings: Arc::new(settings(&config)),
+            settings_version: 1,
+        };
+        View {
+            me: owner,
+            map: Arc::new(map),
+            config: Arc::new(config),
+        }
+    }
+}

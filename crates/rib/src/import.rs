@@ -48,10 +48,10 @@ pub(crate) struct Imported<'a> {
 
 /// The rules for the routes of one source.
 pub(crate) struct Import<'a> {
-    pub(crate) config: &'a Config,
-    pub(crate) source: &'a Source,
+    config: &'a Config,
+    source: &'a Source,
     pub(crate) policy: &'a Policy,
-    pub(crate) local_role: Option<Relation>,
+    local_role: Option<Relation>,
 }
 
 /// Where an [`Imported`] is built.
@@ -61,7 +61,18 @@ pub(crate) struct Buffers {
     decision: DecisionWriter,
 }
 
-impl Import<'_> {
+impl<'a> Import<'a> {
+    /// None if `config` has no such peer, or has it in another role.
+    pub(crate) fn of(source: &'a Source, config: &'a Config) -> Option<Import<'a>> {
+        let group = &config.peer(source.address)?.group;
+        (group.role == source.role).then_some(Import {
+            config,
+            source,
+            policy: &group.import,
+            local_role: group.local_role,
+        })
+    }
+
     /// Imports `attrs` for `prefix`, and so for every prefix of its class. `None` if it is refused.
     pub(crate) fn run<'b>(
         &self,

@@ -53,9 +53,6 @@ impl State {
     }
 
     fn configure(&mut self, map: &mut Map, settings: Settings, index: Index) {
-        if settings.import_fingerprint != map.settings.import_fingerprint {
-            map.shards.iter_mut().for_each(|shard| shard.epoch = index);
-        }
         map.settings = Arc::new(settings);
         map.settings_version += 1;
         self.stamp.edits += 1;

@@ -164,18 +164,10 @@ fn check_change(old: &Map, new: &Map) {
     for (before, after) in old.slots.iter().zip(&new.slots) {
         check_slot_change(old, before, new, after);
     }
-    let reimported = old.settings.import_fingerprint != new.settings.import_fingerprint;
     for (before, after) in old.shards.iter().zip(&new.shards) {
         let moved =
             before.owner != after.owner || old.tenure(before.owner) != new.tenure(after.owner);
-        assert_eq!(
-            after.epoch,
-            if moved || reimported {
-                new.version
-            } else {
-                before.epoch
-            }
-        );
+        assert_eq!(after.epoch, if moved { new.version } else { before.epoch });
     }
 }
 

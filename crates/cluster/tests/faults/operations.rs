@@ -222,7 +222,7 @@ fn the_configuration_can_be_changed_while_most_nodes_are_out_of_service() {
 }
 
 #[test]
-fn a_new_import_policy_restarts_every_shard() {
+fn a_new_import_policy_fences_no_shard() {
     let mut world = World::running(3, 6);
     let changed = stratus_cluster::Settings {
         import_fingerprint: 1,
@@ -231,7 +231,8 @@ fn a_new_import_policy_restarts_every_shard() {
     };
     world.configure(0, changed).unwrap();
     let map = world.map(0);
-    assert!(map.shards.iter().all(|shard| shard.epoch == map.version));
+    assert!(map.shards.iter().all(|shard| shard.epoch < map.version));
+    assert_eq!(map.settings.import_fingerprint, 1);
 }
 
 #[test]

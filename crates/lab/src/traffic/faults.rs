@@ -155,8 +155,21 @@ impl Faults {
     }
 
     pub(super) fn configure(&mut self, rig: &Rig) -> Result<()> {
-        let old = rig.configurations()?.pop().context("no node is running")?;
-        let new = old + "# changed\n";
+        self.revise(rig, |old| old + "# changed\n")
+    }
+
+    pub(super) fn reimport(&mut self, rig: &Rig) -> Result<()> {
+        self.revise(rig, |old| {
+            let unused = format!(
+                "[igp.costs]\n\"2001:db8:ffff::{:x}\" = 1\n",
+                old.lines().count()
+            );
+            old.replace("[igp.costs]\n", &unused)
+        })
+    }
+
+    fn revise(&mut self, rig: &Rig, edit: impl FnOnce(String) -> String) -> Result<()> {
+        let new = edit(rig.configurations()?.pop().context("no node is running")?);
         rig.apply_configuration(&new)?;
         self.confirmed = Some(new);
         Ok(())

@@ -148,6 +148,7 @@ impl Run {
                     .stick_worker(rig, node, Duration::from_secs_f64(*seconds))
             }
             Action::Configure => self.faults.configure(rig),
+            Action::Reimport => self.faults.reimport(rig),
             Action::Settle => match &mut self.stage.partners {
                 Some(partners) => partners.settle(),
                 None => self.faults.settle(rig),

@@ -130,6 +130,8 @@ pub(super) enum Action {
     },
     /// Adds a comment to the configuration. Every later `settle` fails if a node lacks it.
     Configure,
+    /// Does so with the cost of a next hop that no route has, so that every path is imported again.
+    Reimport,
     /// Waits until the cluster has restored all copies.
     Settle,
     /// Drains and restarts every node in turn.

@@ -150,8 +150,8 @@ impl Worker {
     }
 
     fn deciding(&self, shard: ShardId) -> Option<&Shards> {
-        let decider = &self.pipeline.as_ref()?.decider;
-        decider.is_deciding(shard).then_some(&decider.shards)
+        let shards = &self.pipeline.as_ref()?.decider.shards;
+        shards.is_deciding(shard).then_some(shards)
     }
 
     /// Every accepted path to `prefix`, the best from `place` first, if this node decides its shard.

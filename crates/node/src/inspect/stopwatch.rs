@@ -174,7 +174,7 @@ impl Probe {
         }
         let left = self.prefixes_ahead.saturating_sub(headway.decided);
         self.prefixes_ahead = left.min(decider.shards.backlog());
-        if self.prefixes_ahead > 0 || !decider.is_deciding(self.shard) {
+        if self.prefixes_ahead > 0 || !decider.shards.is_deciding(self.shard) {
             return None;
         }
         self.proposals_ahead = Some(decider.in_flight);

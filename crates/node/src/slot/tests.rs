@@ -1,55 +1,28 @@
 //! A lone node's slots, with sessions put straight into them.
 
 use std::net::IpAddr;
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bgp::{Attributes, Prefix};
-use cluster::{Event, Index, Map, NodeId, SlotId};
+use cluster::{Event, SlotId};
 use config::Config;
 
 use crate::journal::Record;
 use crate::session::Session;
 use crate::session::tests::{CONFIG, dialect, taken_over};
+use crate::view::View;
 use crate::{Setup, Worker};
 
 fn lone_node(now: Instant) -> Worker {
-    let (owner, epoch) = (NodeId::of("a"), Index(1));
-    let node = cluster::Node {
+    let setup = Setup {
         name: "a".into(),
         mac: [2; 6],
-        tenure: Some(epoch),
-        draining: false,
-        incarnation: None,
-        joining: false,
-    };
-    let setup = Setup {
-        name: node.name.clone(),
-        mac: node.mac,
         mtu: 1500,
         seed: 1,
     };
-    let slot = cluster::Slot {
-        born: epoch,
-        owner,
-        epoch,
-        standbys: Vec::new(),
-        joiners: Vec::new(),
-        reserves: Vec::new(),
-    };
-    let map = Map {
-        generation: 1,
-        version: epoch,
-        nodes: [(owner, node)].into(),
-        slots: vec![slot; cluster::SLOTS],
-        shards: vec![cluster::Shard { owner, epoch }; cluster::SHARDS],
-        doors: Vec::new(),
-        departures: 0,
-        settings: Arc::new(crate::settings(&Config::parse(CONFIG).unwrap())),
-        settings_version: 1,
-    };
     let mut worker = Worker::new(setup, now);
-    worker.handle_event(Event::Map(Arc::new(map)), now);
+    let map = View::lone(Config::parse(CONFIG).unwrap()).map;
+    worker.handle_event(Event::Map(map), now);
     worker.step(now);
     worker
 }

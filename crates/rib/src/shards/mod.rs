@@ -5,6 +5,8 @@
 //! state is derived from the sessions' Adj-RIBs-In, and a new owner builds it again from them.
 
 mod agenda;
+mod editions;
+mod intake;
 mod path_ids;
 mod ranker;
 mod shard;
@@ -14,30 +16,30 @@ mod tests;
 
 use std::{collections::VecDeque, sync::Arc};
 
-use bgp::{AttrView, Nlri, Prefix};
+use bgp::{AttrView, Prefix};
 use bytes::Bytes;
 use config::{Config, PlaceId};
 use serde::{Deserialize, Serialize};
 
 use self::{
     agenda::Agenda,
+    editions::Editions,
     ranker::Ranker,
     shard::{Review, Shard},
-    store::{Candidate, Set, Store},
+    store::{Candidate, Store},
 };
 use crate::{
-    BatchWriter, Malformed, SessionId, ShardId, Source, Step, Table, best,
-    import::{Buffers, Import},
+    BatchWriter, SessionId, ShardId, Source, Step, Table, best,
+    import::Buffers,
     limits::{BATCH_BYTES, DROPPED_PATHS, WEIGHED_PATHS},
-    read_routes, shard_of,
+    shard_of,
 };
 
 /// The paths of the shards that this node owns.
 pub struct Shards {
-    config: Arc<Config>,
+    editions: Editions,
     shards: Vec<Option<Shard>>,
     store: Store,
-    ranker: Option<Ranker>,
     agenda: Agenda,
     /// Shards that have been activated, or hold paths of a source that has ended.
     to_review: VecDeque<ShardId>,
@@ -67,8 +69,7 @@ impl Shards {
     /// Holds no shard.
     pub fn new(config: Arc<Config>) -> Shards {
         Shards {
-            ranker: Ranker::new(&config),
-            config,
+            editions: Editions::new(config),
             shards: ShardId::all().map(|_| None).collect(),
             store: Store::default(),
             agenda: Agenda::default(),
@@ -80,30 +81,60 @@ impl Shards {
         }
     }
 
-    /// Imports later routes by `config`. To have it apply to earlier ones, acquire their shards again.
-    pub fn set_config(&mut self, config: Arc<Config>) {
-        self.ranker = Ranker::new(&config);
-        self.config = config;
+    /// Follows a change of configuration that leaves [`Config::import_fingerprint`] as it was.
+    pub fn amend_config(&mut self, config: Arc<Config>) {
+        self.editions.amend(config);
     }
 
-    /// Starts a shard afresh. It takes routes, but decides nothing until it is activated.
+    /// Follows one that does not. Each shard that is held is outdated until it is acquired again.
+    pub fn renew_config(&mut self, config: Arc<Config>) {
+        self.editions.push(config);
+        self.forget_editions();
+    }
+
+    fn forget_editions(&mut self) {
+        let held = || self.shards.iter().flatten();
+        (self.editions).keep_older(|id| held().any(|held| held.edition() == id));
+    }
+
+    /// The outdated shard that should be acquired again first: one that has halted, or else one
+    /// that is furthest behind.
+    pub fn most_outdated(&self) -> Option<ShardId> {
+        self.editions.has_older().then_some(())?;
+        let outdated = ShardId::all().filter_map(|shard| {
+            let held = self.shards[shard.place()].as_ref()?;
+            let turn = (!held.has_halted(), held.edition(), shard);
+            (held.edition() != self.editions.newest.id).then_some(turn)
+        });
+        outdated.min().map(|(.., shard)| shard)
+    }
+
+    /// Starts a shard afresh, under the newest configuration. It takes routes, but decides nothing
+    /// until it is activated.
     pub fn acquire(&mut self, shard: ShardId) {
         self.release(shard);
-        self.shards[shard.place()] = Some(Shard::default());
+        self.shards[shard.place()] = Some(Shard::new(self.editions.newest.id));
     }
 
     /// Forgets a shard.
     pub fn release(&mut self, shard: ShardId) {
         if let Some(held) = self.shards[shard.place()].take() {
             held.retire(&mut self.retired);
+            self.forget_editions();
         }
+    }
+
+    /// Whether a shard has all its paths, and so decides.
+    pub fn is_deciding(&self, shard: ShardId) -> bool {
+        (self.shards[shard.place()].as_ref()).is_some_and(Shard::is_deciding)
     }
 
     /// Says that an acquired shard's inputs are complete. What `table` holds counts as last
     /// proposed, and everything that differs from it will be decided.
     pub fn activate(&mut self, shard: ShardId, table: &Table) {
         if let Some(held) = &mut self.shards[shard.place()]
-            && held.activate(table.shard(shard), self.ranker.as_ref())
+            && let ranker = self.editions.get(held.edition()).ranker.as_ref()
+            && held.activate(table.shard(shard), ranker)
         {
             // Clients may have been waiting since the last owner died.
             self.to_review.retain(|&other| other != shard);
@@ -139,55 +170,6 @@ impl Shards {
         }
     }
 
-    /// Takes in what a [`RouteWriter`](crate::RouteWriter) wrote. Routes are ignored if their
-    /// session was not added, or their shard is not held or is one that `accept` refuses.
-    pub fn apply(
-        &mut self,
-        session: SessionId,
-        routes: &[u8],
-        accept: impl Fn(ShardId) -> bool,
-    ) -> Result<(), Malformed> {
-        let Shards {
-            config,
-            shards,
-            store,
-            agenda,
-            buffers,
-            ..
-        } = self;
-        let Some(id) = store.find_source(session) else {
-            return Ok(());
-        };
-        let source = &store.source(id).clone();
-        // A peer that has left the configuration is about to be closed. Until then it gets nothing in.
-        let import = config.peer(source.address).map(|peer| Import {
-            config,
-            source,
-            policy: &peer.group.import,
-            local_role: peer.group.local_role,
-        });
-        let mut classes = Classes::default();
-        read_routes(routes, |attrs, nlri| {
-            for &nlri in nlri {
-                let shard = shard_of(nlri.prefix);
-                let Some(held) = shards[shard.place()].as_mut().filter(|_| accept(shard)) else {
-                    continue;
-                };
-                let run = import.as_ref().zip(attrs);
-                match run.and_then(|(import, attrs)| {
-                    classes.set_for(nlri, attrs, import, buffers, store)
-                }) {
-                    Some(set) => {
-                        let path = store.new_path(id, nlri.path_id, set, shard);
-                        held.insert(nlri.prefix, path, store, agenda);
-                    }
-                    None => held.remove(nlri, id, store, agenda),
-                }
-            }
-            classes.clear(store);
-        })
-    }
-
     /// How many changed prefixes wait to be decided.
     pub fn backlog(&self) -> usize {
         self.agenda.changed.len()
@@ -210,7 +192,7 @@ impl Shards {
         let Shards {
             shards,
             store,
-            ranker,
+            editions,
             agenda,
             batch,
             ..
@@ -231,10 +213,12 @@ impl Shards {
             && batch.size() < BATCH_BYTES
             && let Some(prefix) = agenda.changed.pop_front()
         {
-            let held = shards[shard_of(prefix).place()].as_mut();
-            let paths = held.map_or(0, |held| {
-                held.decide(prefix, store, ranker.as_mut(), agenda, batch)
-            });
+            let Some(held) = &mut shards[shard_of(prefix).place()] else {
+                weighed += 1;
+                continue;
+            };
+            let ranker = &mut editions.get_mut(held.edition()).ranker;
+            let paths = held.decide(prefix, store, ranker.as_mut(), agenda, batch);
             // Prefixes that came and went take no room, or a peer could list them faster than this.
             room -= paths.min(1);
             weighed += paths.max(1) + ranker.as_mut().map_or(0, Ranker::take_effort);
@@ -247,7 +231,8 @@ impl Shards {
         if let Some(shard) = shard.or_else(|| self.to_review.pop_front())
             && let Some(held) = &mut self.shards[shard.place()]
         {
-            let mut review = begun.unwrap_or_else(|| held.begin_review(self.ranker.is_some()));
+            let ranked = self.editions.get(held.edition()).ranker.is_some();
+            let mut review = begun.unwrap_or_else(|| held.begin_review(ranked));
             held.review(&mut review, &mut self.store, &mut self.agenda);
             self.review = (!review.is_done()).then_some((shard, review));
         }
@@ -284,10 +269,12 @@ impl Shards {
     /// Every accepted path to a prefix, as weighed from `place`: the best first, then the others
     /// from the last to lose.
     pub fn explain(&self, prefix: Prefix, place: PlaceId) -> Vec<Explained> {
-        let mut named = self.config.places.iter().skip(1);
-        let elsewhere = named.find(|named| named.id == place);
-        let held = self.shards[shard_of(prefix).place()].as_ref();
-        let paths = held.map_or(&[][..], |held| held.paths(prefix));
+        let Some(held) = &self.shards[shard_of(prefix).place()] else {
+            return Vec::new();
+        };
+        let places = &self.editions.get(held.edition()).config.places;
+        let elsewhere = places.iter().skip(1).find(|named| named.id == place);
+        let paths = held.paths(prefix);
         let live = paths
             .iter()
             .enumerate()
@@ -326,41 +313,5 @@ impl Shards {
     /// How many distinct attribute sets its paths have.
     pub fn set_count(&self) -> usize {
         self.store.set_count()
-    }
-}
-
-/// What import made of one run's attribute set, for each class of prefix that has come up in it.
-#[derive(Default)]
-struct Classes(Vec<(u64, Option<Set>)>);
-
-impl Classes {
-    #[inline]
-    fn set_for(
-        &mut self,
-        nlri: Nlri,
-        attrs: &[u8],
-        import: &Import<'_>,
-        buffers: &mut Buffers,
-        store: &mut Store,
-    ) -> Option<&Set> {
-        let class = import.policy.prefix_class(nlri.prefix);
-        let place = self
-            .0
-            .iter()
-            .position(|&(known, _)| known == class)
-            .unwrap_or_else(|| {
-                let imported = import.run(nlri.prefix, attrs, buffers);
-                self.0
-                    .push((class, imported.map(|imported| store.hold_set(imported))));
-                self.0.len() - 1
-            });
-        self.0[place].1.as_ref()
-    }
-
-    fn clear(&mut self, store: &mut Store) {
-        self.0
-            .drain(..)
-            .filter_map(|(_, set)| set)
-            .for_each(|set| store.release_set(set));
     }
 }

@@ -6,6 +6,7 @@ use bgp::{Nlri, Prefix};
 
 use super::{
     agenda::{Agenda, Round},
+    editions::EditionId,
     path_ids::PathIds,
     ranker::{Last, Ranker},
     store::{Candidate, SourceId, Store},
@@ -18,6 +19,7 @@ use crate::{
 
 #[derive(Default)]
 pub(super) struct Shard {
+    edition: EditionId,
     entries: PrefixMap<Entry>,
     /// The round that each prefix without a path waits for.
     emptied: PrefixMap<Round>,
@@ -39,6 +41,8 @@ enum Phase {
     Unreviewed,
     /// It decides.
     Steady,
+    /// It lacks a route that its edition could not import, and never decides again.
+    Halted,
 }
 
 /// A walk over a shard's prefixes, which is done in slices.
@@ -130,6 +134,31 @@ fn wait_for_round(prefix: Prefix, emptied: &mut PrefixMap<Round>, agenda: &mut A
 }
 
 impl Shard {
+    pub(super) fn new(edition: EditionId) -> Shard {
+        Shard {
+            edition,
+            ..Shard::default()
+        }
+    }
+
+    #[inline]
+    pub(super) fn edition(&self) -> EditionId {
+        self.edition
+    }
+
+    #[inline]
+    pub(super) fn is_deciding(&self) -> bool {
+        matches!(self.phase, Phase::Unreviewed | Phase::Steady)
+    }
+
+    pub(super) fn halt(&mut self) {
+        self.phase = Phase::Halted;
+    }
+
+    pub(super) fn has_halted(&self) -> bool {
+        self.phase == Phase::Halted
+    }
+
     #[inline]
     pub(super) fn insert(
         &mut self,
@@ -138,6 +167,7 @@ impl Shard {
         store: &mut Store,
         agenda: &mut Agenda,
     ) {
+        let is_deciding = self.is_deciding();
         let entry = self.entries.get_or_insert_with(prefix, Entry::default);
         let mut merit = path.merit;
         if let Some(place) = entry.place_of(path.source, path.path_id) {
@@ -150,7 +180,7 @@ impl Shard {
             }
             entry.paths.push(path);
         }
-        if self.phase != Phase::Filling && !entry.outranks(merit, self.depth) {
+        if is_deciding && !entry.outranks(merit, self.depth) {
             entry.queue(prefix, agenda);
         }
     }
@@ -163,6 +193,7 @@ impl Shard {
         store: &mut Store,
         agenda: &mut Agenda,
     ) {
+        let is_deciding = self.is_deciding();
         let Some(entry) = self.entries.get_mut(nlri.prefix) else {
             return;
         };
@@ -177,14 +208,13 @@ impl Shard {
             // Also if we never saw the path: its announcement may have merged with this withdrawal,
             // and whatever replaced it may have come after the running round was answered.
             wait_for_round(nlri.prefix, &mut self.emptied, agenda);
-        } else if self.phase != Phase::Filling
-            && removed.is_some_and(|path| !entry.outranks(path.merit, self.depth))
+        } else if is_deciding && removed.is_some_and(|path| !entry.outranks(path.merit, self.depth))
         {
             entry.queue(nlri.prefix, agenda);
         }
     }
 
-    /// Starts deciding, from what the cluster has decided so far. Returns false if it already had.
+    /// Starts deciding, from what the cluster has decided so far. Returns false if it was not filling.
     pub(super) fn activate<'a>(
         &mut self,
         decided: impl Iterator<Item = (Prefix, Decision<'a>)>,
@@ -236,7 +266,7 @@ impl Shard {
     /// differs from what was last proposed. The last slice puts that on the agenda, with the
     /// prefixes of one decision side by side, so that they share a batch.
     pub(super) fn review(&mut self, review: &mut Review, store: &mut Store, agenda: &mut Agenda) {
-        let mut reviewed = 0;
+        let (mut reviewed, is_deciding) = (0, self.is_deciding());
         while reviewed < REVIEWED_PATHS
             && let Some(prefix) = review.left.pop()
         {
@@ -245,7 +275,7 @@ impl Shard {
             };
             reviewed += 1 + entry.paths.len();
             let may_differ = store.drop_ended(&mut entry.paths) || review.thorough;
-            if may_differ && self.phase != Phase::Filling {
+            if may_differ && is_deciding {
                 match store.choose(&entry.paths).map(Fingerprint::of) {
                     best if best == entry.proposed && !(review.ranked && best.is_some()) => {}
                     None => wait_for_round(prefix, &mut self.emptied, agenda),
@@ -278,7 +308,9 @@ impl Shard {
         agenda: &mut Agenda,
         batch: &mut BatchWriter,
     ) -> usize {
-        let Some(entry) = self.entries.get_mut(prefix).filter(|entry| entry.queued) else {
+        let is_deciding = self.is_deciding();
+        let entry = self.entries.get_mut(prefix);
+        let Some(entry) = entry.filter(|entry| entry.queued && is_deciding) else {
             return 0;
         };
         entry.queued = false;
@@ -310,7 +342,7 @@ impl Shard {
         agenda: &mut Agenda,
         batch: &mut BatchWriter,
     ) {
-        let Some(round) = self.emptied.remove(prefix) else {
+        let Some(round) = self.emptied.remove(prefix).filter(|_| self.is_deciding()) else {
             return;
         };
         let Some(entry) = self

@@ -160,7 +160,8 @@ pub(super) fn check(args: &RunArgs, scenario: &Scenario) -> Result<()> {
             | Action::Cap { .. }
             | Action::Starve { .. }
             | Action::StickWorker { .. }
-            | Action::Configure => {
+            | Action::Configure
+            | Action::Reimport => {
                 bail!("{:?} cannot be done across machines", step.action)
             }
             _ => {}

@@ -2,6 +2,7 @@
 
 mod adj_in;
 mod best_path;
+mod editions;
 mod floods;
 mod model;
 mod ranking;
@@ -62,6 +63,11 @@ match = { community = ["65000:120"] }
 then = { local_pref = 120 }
 "#;
 
+/// With `more` at its end.
+fn config(more: &str) -> Arc<Config> {
+    Arc::new(Config::parse(&format!("{CONFIG}{more}")).unwrap())
+}
+
 fn source(role: Role, host: u8) -> Source {
     let (net, asn) = match role {
         Role::Client => (0, OWN_AS),
@@ -99,11 +105,9 @@ impl Owner {
         Owner::with("")
     }
 
-    /// With `more` at the end of its configuration.
     fn with(more: &str) -> Owner {
-        let config = Arc::new(Config::parse(&format!("{CONFIG}{more}")).unwrap());
         let mut owner = Owner {
-            shards: Shards::new(config),
+            shards: Shards::new(config(more)),
             table: Table::default(),
         };
         for shard in ShardId::all() {

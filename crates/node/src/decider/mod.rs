@@ -3,6 +3,12 @@
 //! A shard has no standby. Its new owner reads it from every slot, waits until all have reported
 //! (I7) and until its own decision table has everything that the last owner got into the log, and
 //! then proposes only what differs from that table.
+//!
+//! New import rules need the same read. Shards take it one at a time, and the others go on deciding
+//! by the old rules meanwhile.
+
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
@@ -23,12 +29,24 @@ const FULL_BATCHES_IN_FLIGHT: usize = 3;
 /// A round costs a message to and from every node, so they are not run back to back.
 const ROUND_SPACING: Duration = Duration::from_millis(4);
 
+/// An outdated shard is read again once decisions have caught up with the last, or after this long.
+const RENEWAL_PATIENCE: Duration = Duration::from_millis(100);
+
+/// What a shard waits for before it decides.
+struct Reading {
+    /// The slots that have not reported.
+    missing: BTreeSet<SlotId>,
+    /// Our own proposals that may hold decisions of it, and are not in the table yet.
+    proposals: usize,
+}
+
 pub(crate) struct Decider {
     pub(crate) shards: Shards,
     /// Each shard that is held, with its epoch.
     epochs: BTreeMap<ShardId, Index>,
-    /// Each shard that decides nothing yet, with the slots that have not reported.
-    reading: BTreeMap<ShardId, BTreeSet<SlotId>>,
+    reading: BTreeMap<ShardId, Reading>,
+    /// When the next outdated shard is read again, however busy the others are.
+    next_renewal: Option<Instant>,
     sources: BTreeMap<SlotId, Vec<SessionId>>,
     /// The owners that have not answered the round, while there is one.
     unanswered: BTreeSet<NodeId>,
@@ -47,6 +65,7 @@ impl Decider {
             shards: Shards::new(view.config.clone()),
             epochs: BTreeMap::new(),
             reading: BTreeMap::new(),
+            next_renewal: None,
             sources: BTreeMap::new(),
             unanswered: BTreeSet::new(),
             round: view.tenure().unwrap_or_default().0 << 32,
@@ -57,15 +76,8 @@ impl Decider {
         }
     }
 
-    /// Whether the paths of `shard` are all here.
-    pub(crate) fn is_deciding(&self, shard: ShardId) -> bool {
-        self.epochs.contains_key(&shard) && !self.reading.contains_key(&shard)
-    }
-
     /// Follows the map, which has given `moved` slots new epochs.
     pub(crate) fn follow(&mut self, view: &View, moved: &[SlotId], feeder: &mut Feeder) {
-        let mut read =
-            |slot, shard| feeder.send(view.slot(slot).owner, &Feed::Read { slot, shard });
         for shard in view::all_shards() {
             let placement = view.shard(shard);
             if placement.owner != view.me || view.tenure().is_none() {
@@ -74,18 +86,24 @@ impl Decider {
                     self.shards.release(shard);
                 }
             } else if self.epochs.insert(shard, placement.epoch) != Some(placement.epoch) {
-                self.shards.acquire(shard);
-                self.reading.insert(shard, view::all_slots().collect());
-                view::all_slots().for_each(|slot| read(slot, shard));
-            } else if let Some(missing) = self.reading.get(&shard) {
+                // The new epoch has fenced off whatever we still have under way for it.
+                self.read(shard, 0, view, feeder);
+            } else if let Some(Reading { missing, .. }) = self.reading.get(&shard) {
                 let orphaned = moved.iter().filter(|slot| missing.contains(slot));
-                orphaned.for_each(|&slot| read(slot, shard));
+                orphaned.for_each(|&slot| ask_to_read(slot, shard, view, feeder));
             }
         }
         // The new owner may have acknowledged input that the old one never saw.
         if !moved.is_empty() {
             self.unanswered.clear();
         }
+    }
+
+    fn read(&mut self, shard: ShardId, proposals: usize, view: &View, feeder: &mut Feeder) {
+        self.shards.acquire(shard);
+        let missing = view::all_slots().collect();
+        self.reading.insert(shard, Reading { missing, proposals });
+        view::all_slots().for_each(|slot| ask_to_read(slot, shard, view, feeder));
     }
 
     pub(crate) fn handle_sources(&mut self, slot: SlotId, sources: Vec<Source>) {
@@ -115,8 +133,8 @@ impl Decider {
     }
 
     pub(crate) fn handle_read_done(&mut self, slot: SlotId, shard: ShardId) {
-        if let Some(missing) = self.reading.get_mut(&shard) {
-            missing.remove(&slot);
+        if let Some(reading) = self.reading.get_mut(&shard) {
+            reading.missing.remove(&slot);
         }
     }
 
@@ -129,6 +147,9 @@ impl Decider {
     /// So many of our proposals have come back through the log.
     pub(crate) fn handle_applied(&mut self, proposals: usize) {
         self.in_flight -= proposals;
+        for reading in self.reading.values_mut() {
+            reading.proposals = reading.proposals.saturating_sub(proposals);
+        }
     }
 
     /// Keeps new prefixes out of the shards that have no room for them (I9).
@@ -164,6 +185,7 @@ impl Decider {
                 batch,
             });
         }
+        self.renew_one(view, feeder, now);
         let next_round = self.begin_round(feeder, view, now);
         (activated || self.may_propose())
             .then_some(now)
@@ -183,13 +205,28 @@ impl Decider {
         let caught_up =
             |shard: &ShardId| table.is_ready() && table.applied().0 >= self.epochs[shard].0;
         let mut reading = self.reading.iter();
-        let ready = reading.find(|(shard, missing)| missing.is_empty() && caught_up(shard));
+        let ready = reading.find(|(shard, Reading { missing, proposals })| {
+            missing.is_empty() && *proposals == 0 && caught_up(shard)
+        });
         let Some((&shard, _)) = ready else {
             return false;
         };
         self.reading.remove(&shard);
         self.shards.activate(shard, table);
         true
+    }
+
+    /// Begins to read an outdated shard again. No other read is under way, so no slot's report of an
+    /// earlier one can be taken for this one's.
+    fn renew_one(&mut self, view: &View, feeder: &mut Feeder, now: Instant) {
+        let is_busy = self.shards.backlog() >= BATCH_PREFIXES;
+        if self.reading.is_empty()
+            && !(is_busy && self.next_renewal.is_some_and(|at| now < at))
+            && let Some(shard) = self.shards.most_outdated()
+        {
+            self.next_renewal = Some(now + RENEWAL_PATIENCE);
+            self.read(shard, self.in_flight, view, feeder);
+        }
     }
 
     /// Begins a round if one is wanted. Returns when to try again, if it is only too early.
@@ -210,4 +247,8 @@ impl Decider {
         }
         None
     }
+}
+
+fn ask_to_read(slot: SlotId, shard: ShardId, view: &View, feeder: &mut Feeder) {
+    feeder.send(view.slot(slot).owner, &Feed::Read { slot, shard });
 }

@@ -1,0 +1,189 @@
+//! A lone node's decider. The test plays the slots and the log, and so can hold either back.
+
+use std::net::IpAddr;
+use std::sync::Arc;
+
+use bgp::{Attributes, Prefix};
+use config::{Config, Role};
+use rib::{RouteWriter, shard_of};
+
+use super::*;
+use crate::mesh;
+
+fn config(local_pref: u32) -> Config {
+    let text = format!(
+        "router = {{ asn = 65000, router_id = '198.18.0.1', addresses = ['198.18.0.1'] }}
+         group.all = {{ role = 'client', import = 'in' }}
+         peer = [{{ address = '10.0.0.0/24', group = 'all' }}]
+         policy.in.default = 'accept'
+         policy.in.term = [{{ name = 'all', then = {{ local_pref = {local_pref} }} }}]"
+    );
+    Config::parse(&text).unwrap()
+}
+
+fn source(number: u64) -> Source {
+    Source {
+        session: SessionId(number),
+        address: [10, 0, 0, 1].into(),
+        router_id: [10, 0, 0, 1].into(),
+        asn: 65000,
+        role: Role::Client,
+    }
+}
+
+/// They lie in many shards.
+fn prefixes() -> impl Iterator<Item = Prefix> {
+    (1..100).map(|net| Prefix::from(IpAddr::from([20, net, 0, 0])))
+}
+
+struct Lone {
+    decider: Decider,
+    view: View,
+    feeder: Feeder,
+    table: Table,
+    now: Instant,
+    /// The MED of each route of session 1, which is in slot 0.
+    routes: BTreeMap<Prefix, u32>,
+    proposals: VecDeque<Request>,
+    questions: Vec<Feed>,
+}
+
+impl Lone {
+    /// It has decided a route to each of the prefixes, with LOCAL_PREF 100 and MED 1.
+    fn new() -> Lone {
+        let view = View::lone(config(100));
+        let mut lone = Lone {
+            decider: Decider::new(&view),
+            feeder: Feeder::new(view.me),
+            table: Table::skipping_to(rib::Index(view.map.version.0)),
+            view,
+            now: Instant::now(),
+            routes: prefixes().map(|prefix| (prefix, 1)).collect(),
+            proposals: VecDeque::new(),
+            questions: Vec::new(),
+        };
+        lone.table.mark_complete();
+        lone.feeder.set_map(&lone.view.map);
+        lone.decider.follow(&lone.view, &[], &mut lone.feeder);
+        lone.decider.handle_sources(SlotId(0), vec![source(1)]);
+        lone.settle();
+        lone
+    }
+
+    fn renew(&mut self, local_pref: u32) {
+        (self.decider.shards).renew_config(Arc::new(config(local_pref)));
+    }
+
+    fn send(&mut self, prefix: Prefix, med: Option<u32>) {
+        let (mut writer, mut attrs) = (RouteWriter::default(), Attributes::new(source(1).address));
+        attrs.med = med;
+        match med {
+            Some(med) => {
+                self.routes.insert(prefix, med);
+                writer.announce(&attrs.to_bytes(), prefix.into());
+            }
+            None => {
+                self.routes.remove(&prefix);
+                writer.withdraw(prefix.into());
+            }
+        }
+        let seen = self.view.map.version;
+        (self.decider).handle_routes(SessionId(1), &writer.take(), seen, &self.view);
+    }
+
+    fn step(&mut self) {
+        self.now += ROUND_SPACING;
+        let (feeder, now) = (&mut self.feeder, self.now);
+        (self.decider).step(&self.table, feeder, &self.view, &mut self.proposals, now);
+        feeder.mesh.flush(now);
+        while let Some(delivery) = feeder.mesh.receive(now) {
+            self.questions
+                .extend(mesh::messages::<Feed>(&delivery.body));
+        }
+    }
+
+    fn answer(&mut self) {
+        for question in std::mem::take(&mut self.questions) {
+            match question {
+                Feed::Read { slot, shard } => {
+                    let wanted = |prefix: Prefix| slot == SlotId(0) && shard_of(prefix) == shard;
+                    for prefix in prefixes().filter(|&prefix| wanted(prefix)) {
+                        self.send(prefix, self.routes.get(&prefix).copied());
+                    }
+                    self.decider.handle_read_done(slot, shard);
+                }
+                Feed::Ask(round) => self.decider.handle_answer(self.view.me, round),
+                _ => unreachable!("a decider says nothing else"),
+            }
+        }
+    }
+
+    fn commit(&mut self) {
+        while let Some(Request::Propose { batch, .. }) = self.proposals.pop_front() {
+            let index = rib::Index(self.table.applied().0 + 1);
+            self.table.apply(index, &batch, |_| true).unwrap();
+            self.decider.handle_applied(1);
+        }
+    }
+
+    fn turn(&mut self) {
+        self.step();
+        self.answer();
+        self.commit();
+    }
+
+    fn settle(&mut self) {
+        (0..2 * rib::SHARDS).for_each(|_| self.turn());
+    }
+
+    /// The LOCAL_PREF and the MED in the table.
+    fn decided(&self, prefix: Prefix) -> Option<(u32, u32)> {
+        let attrs = Attributes::parse(self.table.get(prefix)?.0.best()?.attrs).unwrap();
+        attrs.local_pref.zip(attrs.med)
+    }
+
+    fn is_deciding(&self, prefix: Prefix) -> bool {
+        self.decider.shards.is_deciding(shard_of(prefix))
+    }
+}
+
+#[test]
+fn while_one_shard_is_read_again_the_others_decide_by_their_own_rules() {
+    let mut lone = Lone::new();
+    lone.renew(200);
+    (0..rib::SHARDS / 2).for_each(|_| lone.turn());
+    lone.renew(300);
+    prefixes().for_each(|prefix| lone.send(prefix, Some(2)));
+    for _ in 0..50 {
+        lone.step();
+        lone.commit();
+    }
+    let stopped = ShardId::all().filter(|&shard| !lone.decider.shards.is_deciding(shard));
+    assert_eq!(stopped.count(), 1);
+    let deciding = prefixes().filter(|&prefix| lone.is_deciding(prefix));
+    let decided = BTreeSet::from_iter(deciding.map(|prefix| lone.decided(prefix).unwrap()));
+    assert_eq!(decided, [(100, 2), (200, 2)].into());
+
+    lone.settle();
+    assert!(prefixes().all(|prefix| lone.decided(prefix) == Some((300, 2))));
+    assert_eq!(lone.decider.shards.most_outdated(), None);
+}
+
+#[test]
+fn a_shard_that_is_read_again_waits_for_its_own_proposals() {
+    let mut lone = Lone::new();
+    let prefix = prefixes().min_by_key(|&prefix| shard_of(prefix)).unwrap();
+    lone.renew(100);
+    while lone.decider.shards.most_outdated() != Some(shard_of(prefix)) {
+        lone.turn();
+    }
+    lone.send(prefix, Some(2));
+    lone.step();
+    assert!(!lone.is_deciding(prefix) && lone.proposals.len() == 1);
+    // This is what the table still has, so a comparison with it would find nothing to propose.
+    lone.send(prefix, Some(1));
+    lone.answer();
+    lone.step();
+    lone.settle();
+    assert_eq!(lone.decided(prefix), Some((100, 1)));
+}

@@ -1,0 +1,53 @@
+//! Shards that have not been read again since the import rules changed.
+
+use crate::shard_of;
+
+use super::*;
+
+#[test]
+fn an_outdated_shard_that_hears_from_a_new_peer_stops_and_is_first_in_line() {
+    let (mut owner, old, to) = (Owner::new(), source(Role::Client, 1), prefix("20.0.0.0/24"));
+    owner.send(&old, to, Some(&through(&[1])));
+    owner.settle();
+    let added = "[[peer]]\naddress = '10.0.3.1'\ngroup = 'upstreams'";
+    owner.shards.renew_config(config(added));
+    assert_ne!(owner.shards.most_outdated(), Some(shard_of(to)));
+
+    let new = Source {
+        address: [10, 0, 3, 1].into(),
+        ..source(Role::Ebgp, 1)
+    };
+    owner.send(&new, to, Some(&through(&[2])));
+    owner.send(&old, to, None);
+    owner.shards.begin_round();
+    owner.shards.finish_round();
+    owner.shards.activate(shard_of(to), &owner.table);
+    assert_eq!(owner.settle(), 0, "there is a gap");
+    assert_eq!(owner.shards.most_outdated(), Some(shard_of(to)));
+
+    owner.shards.acquire(shard_of(to));
+    owner.send(&new, to, Some(&through(&[2])));
+    owner.shards.activate(shard_of(to), &owner.table);
+    assert_eq!(owner.settle(), 1);
+    assert_eq!(owner.best(to).unwrap().0, new.address);
+}
+
+#[test]
+fn one_run_of_routes_is_imported_by_each_shards_own_rules() {
+    let (mut owner, from) = (Owner::new(), source(Role::Ebgp, 1));
+    let [behind, ahead] = ["20.0.0.0/24", "21.0.0.0/24"].map(prefix);
+    let added = "[[policy.in.term]]\nname = 'all'\nthen = { local_pref = 7 }";
+    owner.shards.renew_config(config(added));
+    owner.shards.acquire(shard_of(ahead));
+    owner.shards.activate(shard_of(ahead), &owner.table);
+
+    let mut routes = RouteWriter::default();
+    for to in [behind, ahead] {
+        routes.announce(&through(&[1]).to_bytes(), to.into());
+    }
+    owner.shards.add_source(from.clone());
+    (owner.shards.apply(from.session, &routes.take(), |_| true)).unwrap();
+    owner.settle();
+    let local_pref = |to| owner.best(to).unwrap().1.local_pref;
+    assert_eq!([behind, ahead].map(local_pref), [Some(100), Some(7)]);
+}
