@@ -111,8 +111,6 @@ impl Decider {
         let before = self.sources.insert(slot, now.clone()).unwrap_or_default();
         for &ended in before.iter().filter(|session| !now.contains(session)) {
             self.shards.remove_source(ended);
-            // It may have taken unparsed routes with it, whose replacements the round has missed.
-            self.unanswered.clear();
         }
         for source in sources.into_iter().filter(|s| !before.contains(&s.session)) {
             self.shards.add_source(source);

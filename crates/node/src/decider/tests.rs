@@ -187,3 +187,18 @@ fn a_shard_that_is_read_again_waits_for_its_own_proposals() {
     lone.settle();
     assert_eq!(lone.decided(prefix), Some((100, 1)));
 }
+
+#[test]
+fn sessions_that_end_in_every_round_hold_a_withdrawal_up_for_eight_rounds() {
+    let (mut lone, prefix) = (Lone::new(), prefixes().next().unwrap());
+    lone.decider.handle_sources(SlotId(1), vec![source(2)]);
+    lone.send(prefix, None);
+    let rounds = (0..100).position(|flap| {
+        lone.step();
+        (lone.decider).handle_sources(SlotId(1), vec![source(3 + flap)]);
+        lone.answer();
+        lone.commit();
+        lone.decided(prefix).is_none()
+    });
+    assert_eq!(rounds, Some(8));
+}

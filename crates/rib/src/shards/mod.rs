@@ -163,6 +163,7 @@ impl Shards {
 
     /// Ends a session. None of its paths is chosen from now on, and [`Shards::decide`] sweeps them out.
     pub fn remove_source(&mut self, session: SessionId) {
+        self.agenda.doubt_round();
         for shard in self.store.end_source(session) {
             if !self.to_review.contains(&shard) {
                 self.to_review.push_back(shard);

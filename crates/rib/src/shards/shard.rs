@@ -5,7 +5,7 @@ use std::num::NonZeroU64;
 use bgp::{Nlri, Prefix};
 
 use super::{
-    agenda::{Agenda, Round},
+    agenda::{Agenda, Emptied},
     editions::EditionId,
     path_ids::PathIds,
     ranker::{Last, Ranker},
@@ -21,8 +21,7 @@ use crate::{
 pub(super) struct Shard {
     edition: EditionId,
     entries: PrefixMap<Entry>,
-    /// The round that each prefix without a path waits for.
-    emptied: PrefixMap<Round>,
+    emptied: Emptied,
     /// The ids in what was last proposed. Empty unless some peers are sent several paths.
     path_ids: PrefixMap<PathIds>,
     /// The most paths to a prefix that are chosen for one place. It is set on activation.
@@ -126,13 +125,6 @@ impl Entry {
     }
 }
 
-/// Makes a prefix wait for a round that begins from now on.
-fn wait_for_round(prefix: Prefix, emptied: &mut PrefixMap<Round>, agenda: &mut Agenda) {
-    if emptied.insert(prefix, agenda.next_round()).is_none() {
-        agenda.wait_for_round(prefix);
-    }
-}
-
 impl Shard {
     pub(super) fn new(edition: EditionId) -> Shard {
         Shard {
@@ -205,9 +197,10 @@ impl Shard {
         if !entry.is_needed() {
             self.entries.remove(nlri.prefix);
         } else if entry.paths.is_empty() && entry.proposed.is_some() {
-            // Also if we never saw the path: its announcement may have merged with this withdrawal,
-            // and whatever replaced it may have come after the running round was answered.
-            wait_for_round(nlri.prefix, &mut self.emptied, agenda);
+            match removed {
+                Some(_) => self.emptied.wait(nlri.prefix, agenda),
+                None => self.emptied.doubt(nlri.prefix, agenda),
+            }
         } else if is_deciding && removed.is_some_and(|path| !entry.outranks(path.merit, self.depth))
         {
             entry.queue(nlri.prefix, agenda);
@@ -278,7 +271,7 @@ impl Shard {
             if may_differ && is_deciding {
                 match store.choose(&entry.paths).map(Fingerprint::of) {
                     best if best == entry.proposed && !(review.ranked && best.is_some()) => {}
-                    None => wait_for_round(prefix, &mut self.emptied, agenda),
+                    None => self.emptied.wait(prefix, agenda),
                     Some(_) if entry.queued => {}
                     Some(best) => {
                         entry.queued = true;
@@ -330,7 +323,7 @@ impl Shard {
         } else if !entry.is_needed() {
             self.entries.remove(prefix);
         } else if lost_a_path && entry.proposed.is_some() {
-            wait_for_round(prefix, &mut self.emptied, agenda);
+            self.emptied.wait(prefix, agenda);
         }
         weighed
     }
@@ -342,18 +335,13 @@ impl Shard {
         agenda: &mut Agenda,
         batch: &mut BatchWriter,
     ) {
-        let Some(round) = self.emptied.remove(prefix).filter(|_| self.is_deciding()) else {
-            return;
+        let is_deciding = self.is_deciding();
+        let entry = self.entries.get_mut(prefix);
+        let Some(entry) = entry.filter(|entry| entry.paths.is_empty() && is_deciding) else {
+            return self.emptied.forget(prefix);
         };
-        let Some(entry) = self
-            .entries
-            .get_mut(prefix)
-            .filter(|entry| entry.paths.is_empty())
-        else {
+        if !self.emptied.end_wait(prefix, agenda) {
             return;
-        };
-        if !agenda.is_finished(round) {
-            return wait_for_round(prefix, &mut self.emptied, agenda);
         }
         if entry.proposed.take().is_some() {
             self.path_ids.remove(prefix);
