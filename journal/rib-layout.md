@@ -54,5 +54,12 @@ them, against 9 ms for the /64 next to it. In the lab, three nodes took 200,000 
 with these stopped taking the peer's input for over 9 s. No policy helps, as an Adj-RIB-In comes before it.
 
 The program now gives the hash a secret, and the lab took those 200,000 in 0.5 s too. The simulator sets
-none. A decision's hash must be the same on every node, so it has no secret either: a peer could still craft
-attribute sets that collide, but only for routes that policy has accepted. We have not tried that.
+none.
+
+A decision's hash must be the same on every node, so it was plain XXH3. That too multiplies by zero, if eight
+bytes of an AS path are right, and then ignores the next eight. Owners know the last decision only by its hash,
+so in a test the second of two such routes never replaced the first. Any number of them would also have shared
+one chain in every node's table. The hash is now SipHash-1-3, keyed with the generation's name, which is random and
+which all nodes have anyway. Seeding XXH3 would have been enough for this trick, but it makes no promise
+against others. In five alternating runs of `input_bench 4` on a busy machine, the best time to take the paths
+in went from 63 to 60 ms, and with scattered sets from 205 to 191 ms: the cost is below the noise.

@@ -51,6 +51,7 @@ pub struct Seat {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Map {
     /// Names this life of the cluster. Indexes of different generations cannot be compared.
+    /// It is also the key of the decisions' hashes, so it is shown to nobody.
     pub generation: u64,
     /// The last entry that changed the map.
     pub version: Index,

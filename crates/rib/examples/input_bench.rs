@@ -180,7 +180,7 @@ fn time_adj_in(feed: &Feed) -> AdjIn {
 }
 
 fn time_shards(inputs: &[bytes::Bytes], config: Config) -> Outcome<()> {
-    let mut shards = Shards::new(Arc::new(config));
+    let mut shards = Shards::new(Arc::new(config), 0);
     let (mut calls, memory) = (Calls::default(), heap_bytes());
     for shard in owned() {
         shards.acquire(shard);

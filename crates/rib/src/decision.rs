@@ -2,7 +2,8 @@
 //!
 //! A decision is written once, by the node that proposes it, and then stored by all nodes as it
 //! is. So whatever can be done once is done there: the attributes are already reflected, and the
-//! hash that every table needs comes with them.
+//! hash that every table needs comes with them. Owners know a decision by its hash alone, so that is
+//! keyed with a secret of the cluster: a peer that could make two collide could keep a dead route alive.
 //!
 //! Most decisions are *single*: one path, the same for everyone. The others are *ranked*. They hold
 //! each path once, and lists that rank some of them, the best first, each under its path id. The
@@ -19,7 +20,7 @@ use std::net::IpAddr;
 
 use bgp::Reader;
 use config::{PlaceId, Role};
-use xxhash_rust::xxh3::xxh3_64;
+use siphasher::sip::SipHasher13;
 
 use crate::Malformed;
 
@@ -105,7 +106,7 @@ impl<'a> Decision<'a> {
         self.0
     }
 
-    /// A hash of its paths, the same on every node.
+    /// A hash of its paths, the same on every node of a generation.
     #[inline]
     pub fn hash(self) -> u64 {
         self.0.first_chunk().copied().map_or(0, u64::from_be_bytes)
@@ -198,18 +199,27 @@ pub struct Ranking {
 /// Makes decisions, one after another in the same buffer.
 #[derive(Default)]
 pub struct DecisionWriter {
+    hasher: SipHasher13,
     out: Vec<u8>,
     /// The paths that have been written, and their offsets.
     written: Vec<(usize, u32)>,
 }
 
 impl DecisionWriter {
+    /// All who write decisions for one table must have the same `secret`.
+    pub fn new(secret: u64) -> DecisionWriter {
+        DecisionWriter {
+            hasher: SipHasher13::new_with_keys(secret, 0),
+            ..DecisionWriter::default()
+        }
+    }
+
     /// The decision for one path.
     pub fn single(&mut self, path: Path<'_>) -> Decision<'_> {
         self.out.clear();
         self.out.resize(HEADER_LEN, SINGLE);
         path.write(&mut self.out);
-        self.seal(xxh3_64(&self.out[HEADER_LEN..]))
+        self.seal(self.hasher.hash(&self.out[HEADER_LEN..]))
     }
 
     /// The decision that gives each place its ranking. The first is the reflector's own, which is
@@ -237,7 +247,7 @@ impl DecisionWriter {
                 self.write_list(alike.map(|other| other.place), picks);
             }
         }
-        let hash = xxh3_64(&self.out[HASH_LEN..]);
+        let hash = self.hasher.hash(&self.out[HASH_LEN..]);
         self.seal(best_hash & RANK_BITS | hash & !RANK_BITS)
     }
 
@@ -259,7 +269,7 @@ impl DecisionWriter {
             if self.written.iter().all(|&(known, _)| known != pick.path) {
                 (self.written).push((pick.path, (self.out.len() - start) as u32));
                 path(pick.path).write(&mut self.out);
-                first_hash.get_or_insert_with(|| xxh3_64(&self.out[start..]));
+                first_hash.get_or_insert_with(|| self.hasher.hash(&self.out[start..]));
             }
         }
         let len = (self.out.len() - start) as u32;

@@ -55,10 +55,18 @@ pub(crate) struct Import<'a> {
 }
 
 /// Where an [`Imported`] is built.
-#[derive(Default)]
 pub(crate) struct Buffers {
     attrs: Vec<u8>,
     decision: DecisionWriter,
+}
+
+impl Buffers {
+    pub(crate) fn new(secret: u64) -> Buffers {
+        Buffers {
+            attrs: Vec::new(),
+            decision: DecisionWriter::new(secret),
+        }
+    }
 }
 
 impl<'a> Import<'a> {

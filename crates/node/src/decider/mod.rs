@@ -62,7 +62,8 @@ impl Decider {
     /// A decider lasts for one tenure.
     pub(crate) fn new(view: &View) -> Decider {
         Decider {
-            shards: Shards::new(view.config.clone()),
+            // A generation's name is random, and never leaves the links between nodes.
+            shards: Shards::new(view.config.clone(), view.map.generation),
             epochs: BTreeMap::new(),
             reading: BTreeMap::new(),
             next_renewal: None,

@@ -17,7 +17,9 @@ use super::{
     plan::Row,
 };
 use crate::{
-    Index, Path, Table, shard_of,
+    Index, Path, Table,
+    secret::SecretHash,
+    shard_of,
     table::{DecisionId, Entry, Since},
 };
 
@@ -97,7 +99,7 @@ pub(super) struct Encoder<'a> {
     /// Each decision is rendered once for each class of prefix, family and treatment.
     rendered: HashMap<(u64, u64), Option<RouteNumber>, FixedState>,
     /// And each path once, for the decisions that have several and may have some in common.
-    rendered_paths: HashMap<(Path<'a>, Manner), Option<RouteNumber>, FixedState>,
+    rendered_paths: HashMap<(Path<'a>, Manner), Option<RouteNumber>, SecretHash>,
     sources: Vec<IpAddr>,
     source_numbers: HashMap<IpAddr, SourceNumber, FixedState>,
     /// What a prefix held and is to hold under each path id.

@@ -21,8 +21,8 @@ pub(super) struct Edition {
 }
 
 impl Edition {
-    fn new(id: EditionId, config: Arc<Config>) -> Edition {
-        let ranker = Ranker::new(&config);
+    fn new(id: EditionId, config: Arc<Config>, secret: u64) -> Edition {
+        let ranker = Ranker::new(&config, secret);
         Edition { id, config, ranker }
     }
 }
@@ -31,22 +31,24 @@ pub(super) struct Editions {
     pub(super) newest: Edition,
     /// Those that some shard still decides by.
     older: Vec<Edition>,
+    secret: u64,
 }
 
 impl Editions {
-    pub(super) fn new(config: Arc<Config>) -> Editions {
+    pub(super) fn new(config: Arc<Config>, secret: u64) -> Editions {
         Editions {
-            newest: Edition::new(EditionId::default(), config),
+            newest: Edition::new(EditionId::default(), config, secret),
             older: Vec::new(),
+            secret,
         }
     }
 
     pub(super) fn amend(&mut self, config: Arc<Config>) {
-        self.newest = Edition::new(self.newest.id, config);
+        self.newest = Edition::new(self.newest.id, config, self.secret);
     }
 
     pub(super) fn push(&mut self, config: Arc<Config>) {
-        let next = Edition::new(EditionId(self.newest.id.0 + 1), config);
+        let next = Edition::new(EditionId(self.newest.id.0 + 1), config, self.secret);
         self.older.push(std::mem::replace(&mut self.newest, next));
     }
 

@@ -66,17 +66,18 @@ pub struct Explained {
 }
 
 impl Shards {
-    /// Holds no shard.
-    pub fn new(config: Arc<Config>) -> Shards {
+    /// Holds no shard. `secret` keys the hashes of decisions: all owners must share it, and no peer
+    /// may know it.
+    pub fn new(config: Arc<Config>, secret: u64) -> Shards {
         Shards {
-            editions: Editions::new(config),
+            editions: Editions::new(config, secret),
             shards: ShardId::all().map(|_| None).collect(),
             store: Store::default(),
             agenda: Agenda::default(),
             to_review: VecDeque::new(),
             review: None,
             retired: Vec::new(),
-            buffers: Buffers::default(),
+            buffers: Buffers::new(secret),
             batch: BatchWriter::default(),
         }
     }

@@ -8,7 +8,6 @@ use std::{net::IpAddr, sync::Arc};
 
 use bgp::AttrView;
 use config::Config;
-use foldhash::fast::FixedState;
 use hashbrown::HashMap;
 
 use super::{
@@ -20,6 +19,7 @@ use crate::{
     best::{self, Contender},
     decision::RANK_BITS,
     limits::KNOWN_NEXT_HOPS,
+    secret::SecretHash,
 };
 
 /// What is remembered of a prefix's last decision.
@@ -34,7 +34,7 @@ pub(super) struct Ranker {
     /// The greatest depth of any place.
     depth: usize,
     /// The costs of the next hops that have come up, from each place in turn.
-    known_costs: HashMap<IpAddr, Box<[u32]>, FixedState>,
+    known_costs: HashMap<IpAddr, Box<[u32]>, SecretHash>,
     /// The paths that some place may choose, the greatest merit first, and their costs.
     field: Vec<Contender>,
     costs: Vec<u32>,
@@ -48,7 +48,7 @@ pub(super) struct Ranker {
 
 impl Ranker {
     /// None if every peer is to get the one best path.
-    pub(super) fn new(config: &Arc<Config>) -> Option<Ranker> {
+    pub(super) fn new(config: &Arc<Config>, secret: u64) -> Option<Ranker> {
         let depth = config.places.iter().map(|place| place.depth).max()?;
         let rankings = config.places.iter().map(|place| Ranking {
             place: place.id,
@@ -63,7 +63,7 @@ impl Ranker {
             left: Vec::new(),
             running: Vec::new(),
             rankings: rankings.collect(),
-            writer: DecisionWriter::default(),
+            writer: DecisionWriter::new(secret),
             effort: 0,
         })
     }

@@ -2,6 +2,7 @@
 
 mod adj_in;
 mod best_path;
+mod collisions;
 mod editions;
 mod floods;
 mod model;
@@ -106,8 +107,12 @@ impl Owner {
     }
 
     fn with(more: &str) -> Owner {
+        Owner::with_secret(more, 1)
+    }
+
+    fn with_secret(more: &str, secret: u64) -> Owner {
         let mut owner = Owner {
-            shards: Shards::new(config(more)),
+            shards: Shards::new(config(more), secret),
             table: Table::default(),
         };
         for shard in ShardId::all() {
