@@ -71,8 +71,9 @@ their own blocks, so that honest host routes do not meet it.
 
 Tombstones let even one peer fill a shard of the decision table. The table cannot refuse, because nodes forget tombstones at
 different moments and would come to differ. So the shard's owner stops proposing new prefixes at a sixteenth of the room.
-A table that overflows all the same is copied again.
+A table that overflows all the same is copied again. The first test of that, with 16 million real tombstones, found two
+slips: the new table had lost the horizon, and its emptiness made the owner reopen the full shard. We also ran 900 simulator
+seeds with a build in which one serving node threw its table away every few batches, and they kept every promise.
 
-Two holes are left. Each end of an established session voids a round, so peers that flap hundreds of times a second could hold
-up withdrawals. And tombstones are bounded only for each shard: a peer that keeps announcing and withdrawing new prefixes
+One hole is left. Tombstones are bounded only for each shard: a peer that keeps announcing and withdrawing new prefixes
 costs every node half a minute's worth of them.

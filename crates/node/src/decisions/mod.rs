@@ -4,6 +4,8 @@
 //! keeps the map that was in force at its own place in the log, and is judged by that.
 
 mod copy;
+#[cfg(test)]
+mod tests;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -58,7 +60,7 @@ impl Decisions {
     /// Gives up the table, and copies it from the other nodes as of now or later.
     pub(crate) fn copy_afresh(&mut self) {
         tracing::warn!("the decision table ran out of room for tombstones, and is copied again");
-        self.table = Table::skipping_to(self.table.applied());
+        self.table.start_over();
         self.copying = Some(Copying::new(self.applied));
     }
 

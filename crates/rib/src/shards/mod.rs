@@ -149,7 +149,8 @@ impl Shards {
         let mut full = 0;
         for (shard, held) in ShardId::all().zip(&mut self.shards) {
             let Some(held) = held else { continue };
-            if held.note_entries(table.slab(shard).len()) && !self.to_review.contains(&shard) {
+            let has_room_again = held.note_entries(table.slab(shard).len(), table.is_ready());
+            if has_room_again && !self.to_review.contains(&shard) {
                 self.to_review.push_back(shard);
             }
             full += usize::from(held.is_full());

@@ -227,10 +227,10 @@ impl Shard {
         true
     }
 
-    /// Takes the number of its entries in the decision table. Returns whether it has room again,
-    /// and must be reviewed for the prefixes that were kept out.
-    pub(super) fn note_entries(&mut self, entries: usize) -> bool {
-        let reopens = self.is_full && entries < FULL_SHARD - FULL_SHARD / 8;
+    /// Takes the number of its entries in the decision table, which is too low unless that `is_whole`.
+    /// Returns whether it has room again, and must be reviewed for the prefixes that were kept out.
+    pub(super) fn note_entries(&mut self, entries: usize, is_whole: bool) -> bool {
+        let reopens = self.is_full && is_whole && entries < FULL_SHARD - FULL_SHARD / 8;
         self.is_full = entries >= FULL_SHARD || self.is_full && !reopens;
         if reopens && self.phase == Phase::Steady {
             self.phase = Phase::Unreviewed;

@@ -24,6 +24,14 @@ impl Table {
         }
     }
 
+    /// Forgets every entry, to be filled again in the same way. The log brings no horizon twice.
+    pub fn start_over(&mut self) {
+        *self = Table {
+            horizon: self.horizon,
+            ..Table::skipping_to(self.applied)
+        };
+    }
+
     /// One shard, for [`Table::merge_shard`].
     pub fn write_shard(&self, shard: ShardId) -> Bytes {
         let slab = self.slab(shard);

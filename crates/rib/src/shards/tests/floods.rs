@@ -66,3 +66,11 @@ fn prefixes_that_come_and_go_undecided_leave_nothing_behind() {
     assert!(!owner.decide(10));
     assert!(!owner.shards.has_work() && !owner.shards.wants_round());
 }
+
+#[test]
+fn a_full_shard_stays_full_while_the_table_is_copied_again() {
+    let mut owner = Owner::new();
+    send(&mut owner, 0..FULL_SHARD, Some(&through(&[1])));
+    let copy = Table::skipping_to(owner.table.applied());
+    assert_eq!(owner.shards.watch_room(&copy), 1);
+}
