@@ -81,6 +81,11 @@ impl<'a> Import<'a> {
         })
     }
 
+    /// What the configuration says of this source in particular.
+    pub(crate) fn rules(&self) -> (u64, Option<Relation>) {
+        (self.policy.fingerprint(), self.local_role)
+    }
+
     /// Imports `attrs` for `prefix`, and so for every prefix of its class. `None` if it is refused.
     pub(crate) fn run<'b>(
         &self,

@@ -48,8 +48,11 @@ impl Shards {
                     newest.as_ref()
                 } else {
                     *older = Import::of(source, &editions.get(edition).config);
-                    // That edition has no rules for this peer, and may not decide without it (I8).
-                    if older.is_none() && newest.is_some() {
+                    // A session never gets a policy that was replaced before it began. But the
+                    // shard may not decide without its routes either (I8).
+                    let rules = |import: &Option<Import<'_>>| import.as_ref().map(Import::rules);
+                    let is_new = edition < store.since(id) || older.is_none();
+                    if is_new && rules(older) != rules(&newest) {
                         held.halt();
                     }
                     older.as_ref()

@@ -160,7 +160,7 @@ impl Shards {
 
     /// Lets a session's routes in. Adding it again changes nothing.
     pub fn add_source(&mut self, source: Source) {
-        self.store.add_source(source);
+        self.store.add_source(source, self.editions.newest.id);
     }
 
     /// Ends a session. None of its paths is chosen from now on, and [`Shards::decide`] sweeps them out.

@@ -40,7 +40,7 @@ enum Phase {
     Unreviewed,
     /// It decides.
     Steady,
-    /// It lacks a route that its edition could not import, and never decides again.
+    /// It has had a route that its edition must not judge, and never decides again.
     Halted,
 }
 

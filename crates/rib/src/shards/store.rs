@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 
+use super::editions::EditionId;
 use crate::{
     Decision, Path, SHARDS, SessionId, ShardId, Source,
     best::{self, Contender, Merit, Ties},
@@ -33,6 +34,8 @@ pub(super) struct Set {
 
 struct Known {
     source: Source,
+    /// The newest edition when it was added.
+    since: EditionId,
     ended: bool,
     paths: usize,
     /// A bit for each shard in which it has had a path.
@@ -50,7 +53,7 @@ pub(super) struct Store {
 }
 
 impl Store {
-    pub(super) fn add_source(&mut self, source: Source) {
+    pub(super) fn add_source(&mut self, source: Source, since: EditionId) {
         if self.by_session.contains_key(&source.session) {
             return;
         }
@@ -61,6 +64,7 @@ impl Store {
         self.by_session.insert(source.session, id);
         let known = Known {
             source,
+            since,
             ended: false,
             paths: 0,
             shards: Default::default(),
@@ -93,6 +97,10 @@ impl Store {
 
     pub(super) fn source(&self, id: SourceId) -> &Source {
         &self.sources[id.0 as usize].source
+    }
+
+    pub(super) fn since(&self, id: SourceId) -> EditionId {
+        self.sources[id.0 as usize].since
     }
 
     #[inline]

@@ -4,6 +4,8 @@ use crate::shard_of;
 
 use super::*;
 
+const LOWERED: &str = "[[policy.in.term]]\nname = 'all'\nthen = { local_pref = 7 }";
+
 #[test]
 fn an_outdated_shard_that_hears_from_a_new_peer_stops_and_is_first_in_line() {
     let (mut owner, old, to) = (Owner::new(), source(Role::Client, 1), prefix("20.0.0.0/24"));
@@ -36,8 +38,8 @@ fn an_outdated_shard_that_hears_from_a_new_peer_stops_and_is_first_in_line() {
 fn one_run_of_routes_is_imported_by_each_shards_own_rules() {
     let (mut owner, from) = (Owner::new(), source(Role::Ebgp, 1));
     let [behind, ahead] = ["20.0.0.0/24", "21.0.0.0/24"].map(prefix);
-    let added = "[[policy.in.term]]\nname = 'all'\nthen = { local_pref = 7 }";
-    owner.shards.renew_config(config(added));
+    owner.shards.add_source(from.clone());
+    owner.shards.renew_config(config(LOWERED));
     owner.shards.acquire(shard_of(ahead));
     owner.shards.activate(shard_of(ahead), &owner.table);
 
@@ -45,9 +47,19 @@ fn one_run_of_routes_is_imported_by_each_shards_own_rules() {
     for to in [behind, ahead] {
         routes.announce(&through(&[1]).to_bytes(), to.into());
     }
-    owner.shards.add_source(from.clone());
     (owner.shards.apply(from.session, &routes.take(), |_| true)).unwrap();
     owner.settle();
     let local_pref = |to| owner.best(to).unwrap().1.local_pref;
     assert_eq!([behind, ahead].map(local_pref), [Some(100), Some(7)]);
+}
+
+#[test]
+fn a_session_never_gets_a_policy_that_was_replaced_before_it_began() {
+    let (mut owner, to) = (Owner::new(), prefix("20.0.0.0/24"));
+    owner.shards.renew_config(config(LOWERED));
+    owner.send(&source(Role::Client, 1), to, Some(&through(&[1, 2])));
+    assert_eq!(owner.settle(), 1, "the clients' policy has not changed");
+    owner.send(&source(Role::Ebgp, 1), to, Some(&through(&[1])));
+    assert_eq!(owner.settle(), 0);
+    assert_eq!(owner.shards.most_outdated(), Some(shard_of(to)));
 }
