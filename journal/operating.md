@@ -65,8 +65,9 @@ session lost, and the third was refused by a cluster of the first.
 | a bgpq4 set of 100,000 entries in every import policy, same load | `apply` took 1.2 s; the nodes then used 18.9 s of processor in 15 s, against 19.9 and 20.3 s before |
 | Prometheus scraping three nodes through a death, stalled clients and a partition | the five alerts for those fired and cleared, no other did, and every query of the dashboard had data. Grafana itself was not run |
 
-That change of import policy had a cost that the set's size has no part in. Every shard is read again, and
-decides nothing meanwhile: routes waited up to 3.0 s, and up to 2.3 s when the set was taken out again.
+That change of import policy had a cost that the set's size has no part in. Every shard was read again, and
+decided nothing meanwhile: routes waited up to 3.0 s, and up to 2.3 s when the set was taken out again.
+Since then, shards [take turns](reimport.md).
 
 **Two ways in which a rollback failed,** both found by trying it by hand. After a `confirm`, a plain
 `config rollback` went to the version before, which has the same text, so it now looks for one that differs.
