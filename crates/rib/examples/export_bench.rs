@@ -4,10 +4,11 @@
 //!
 //! With `-- 50`, the clients are in fifty update groups. Each refuses another hundredth of the routes.
 
+mod timing;
+
 use std::{
     net::{IpAddr, Ipv4Addr},
     rc::Rc,
-    time::{Duration, Instant},
 };
 
 use bgp::{AsPath, Attributes, Dialect, Families, Family, Prefix};
@@ -16,6 +17,7 @@ use rand::{Rng, SeedableRng, rngs::StdRng, seq::SliceRandom};
 use stratus_rib::{
     BatchWriter, Cursor, DecisionWriter, Exporter, Index, Path, ShardId, Table, Treatment,
 };
+use timing::Calls;
 
 const PREFIXES: usize = 1_100_000;
 const PREFIXES_PER_SET: usize = 7;
@@ -30,30 +32,6 @@ const CONFIG: &str = r#"
     peer = [{ address = "198.19.0.0/16", group = "clients" },
             { address = "198.18.1.0/24", group = "transit" }]
 "#;
-
-/// The times of the calls of one kind.
-#[derive(Default)]
-struct Calls(Vec<Duration>);
-
-impl Calls {
-    fn time<T>(&mut self, call: impl FnOnce() -> T) -> T {
-        let start = Instant::now();
-        let result = call();
-        self.0.push(start.elapsed());
-        result
-    }
-
-    fn report(mut self, what: &str, prefixes: usize) {
-        self.0.sort();
-        let total: Duration = self.0.iter().sum();
-        let [median, p99, most] = [50, 99, 100].map(|p| self.0[(self.0.len() - 1) * p / 100]);
-        let each = total.as_nanos() / prefixes as u128;
-        println!(
-            "{what:<24} {total:>8.1?} {each:>5} ns/prefix   \
-             calls: median {median:>8.1?}  p99 {p99:>8.1?}  max {most:>8.1?}"
-        );
-    }
-}
 
 struct Bench {
     /// Neighbours in this list share attributes, and are nowhere near each other as addresses.

@@ -6,16 +6,15 @@
 //! neighbours, or scattered over the whole table, which leaves a node almost nothing to share.
 //! The shards choose so many paths for each of so many places: by default one, and none.
 
-use std::{
-    error::Error,
-    sync::Arc,
-    time::{Duration, Instant},
-};
+mod timing;
+
+use std::{error::Error, sync::Arc, time::Instant};
 
 use bgp::{AsPath, Attributes, Decoder, Dialect, Families, Family, Message, Nlri, Prefix};
 use config::{Config, Role};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::SliceRandom};
 use stratus_rib::{AdjIn, RouteWriter, SessionId, ShardId, Shards, Source, Table};
+use timing::Calls;
 
 const PREFIXES: u32 = 1_100_000;
 const OWNED_SHARDS: usize = stratus_rib::SHARDS / 16;
@@ -167,7 +166,7 @@ fn time_adj_in(feed: &Feed) -> AdjIn {
                 .for_each(|(attrs, nlri)| adj_in.announce(attrs, nlri, |_, _| {}))
         });
     }
-    calls.report("Adj-RIB-In, 100 sets a call");
+    calls.report("Adj-RIB-In, 100 sets a call", adj_in.len());
     println!(
         "  {} bytes a path",
         heap_bytes().saturating_sub(memory) / adj_in.len()
@@ -175,7 +174,7 @@ fn time_adj_in(feed: &Feed) -> AdjIn {
     for shard in ShardId::all() {
         calls.time(|| adj_in.write_shard(shard, &mut RouteWriter::default()));
     }
-    calls.report("write_shard");
+    calls.report("write_shard", adj_in.len());
     adj_in
 }
 
@@ -197,51 +196,27 @@ fn time_shards(inputs: &[bytes::Bytes], config: Config) -> Outcome<()> {
             role: Role::Ebgp,
         });
         calls.time(|| shards.apply(session, routes, |_| true))?;
-        deciding.settle(&mut shards);
+        settle(&mut shards, &mut deciding);
     }
-    calls.report("apply, a feed a call");
-    deciding.report("decide, after each feed");
     let (paths, sets) = (shards.path_count(), shards.set_count());
+    calls.report("apply, a feed a call", paths);
+    deciding.report("decide, after each feed", paths);
     println!(
         "  {paths} paths, {sets} sets, {} bytes a path",
         heap_bytes().saturating_sub(memory) / paths.max(1)
     );
     shards.remove_source(SessionId(0));
-    calls.settle(&mut shards);
-    calls.report("decide, after a session ends");
+    settle(&mut shards, &mut calls);
+    calls.report("decide, after a session ends", paths);
     owned().for_each(|shard| calls.time(|| shards.release(shard)));
-    calls.settle(&mut shards);
-    calls.report("release");
+    settle(&mut shards, &mut calls);
+    calls.report("release", paths);
     Ok(())
 }
 
-#[derive(Default)]
-struct Calls(Vec<Duration>);
-
-impl Calls {
-    fn time<T>(&mut self, call: impl FnOnce() -> T) -> T {
-        let start = Instant::now();
-        let result = call();
-        self.0.push(start.elapsed());
-        result
-    }
-
-    fn settle(&mut self, shards: &mut Shards) {
-        while shards.has_work() {
-            self.time(|| shards.decide(BATCH));
-        }
-    }
-
-    fn report(&mut self, what: &str) {
-        let (total, longest) = (
-            self.0.iter().sum::<Duration>(),
-            self.0.iter().max().copied().unwrap_or_default(),
-        );
-        println!(
-            "{what}: {total:.1?} in {} calls, the longest {longest:.1?}",
-            self.0.len()
-        );
-        self.0.clear();
+fn settle(shards: &mut Shards, calls: &mut Calls) {
+    while shards.has_work() {
+        calls.time(|| shards.decide(BATCH));
     }
 }
 
