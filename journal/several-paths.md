@@ -44,6 +44,18 @@ If it leaves one out of a pass, the cursor says so, and no node trusts its own d
 until a pass ends cleanly. Peers that take several paths get no such help: an inexact pass sends them
 all paths of each changed prefix.
 
+## A place that decisions do not know yet
+
+A decision leaves out the places that agree with the reflector's own, so export cannot tell those from a place that
+did not exist when it was made. A check from outside moved a group to a new place with the very same costs, and the client
+was sent the reflector's own choice for 41,343 of 100,000 prefixes, until the shards had decided again.
+
+Naming every place in every decision would cost bytes everywhere. Keeping a group on its old place for each shard
+would put two treatments into one pass. So the log says instead, for each shard, which places all its decisions are ranked for and how
+deep. The owner lowers that in the batch with its first decisions under new rules, and raises it with the last of the old ones.
+A group waits until every shard has what it needs. Only groups that moved wait, and a cluster without places or ADD-PATH
+never writes such a statement.
+
 ## How it is checked
 
 The model of the shards caught a shortcut that skipped any path beaten by one other, which is right

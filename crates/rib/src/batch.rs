@@ -3,7 +3,8 @@
 //! It opens with each distinct decision, once. Then comes a section for each shard that has
 //! changes, so that a shard whose owner has been fenced off can be skipped whole, and so that a
 //! table is touched one shard at a time. A change is a prefix and the number of its decision,
-//! counted from one; zero withdraws it.
+//! counted from one; zero withdraws it. A section of another kind states a shard's [`Depths`], as they
+//! are once the batch has been applied.
 
 use std::ops::Range;
 
@@ -11,7 +12,10 @@ use bgp::{Family, Prefix, Reader};
 use bytes::Bytes;
 use hashbrown::HashTable;
 
-use crate::{Decision, Malformed, SHARDS, ShardId, shard_of};
+use crate::{Decision, Malformed, SHARDS, ShardId, depths::Depths, shard_of};
+
+/// Set in the shard of a section that holds its depths.
+const DEPTHS: u16 = 1 << 15;
 
 /// A prefix's new state.
 pub(crate) struct Change {
@@ -44,6 +48,7 @@ pub struct BatchWriter {
     decisions: Vec<u8>,
     listed: HashTable<Listed>,
     changes: Vec<Change>,
+    depths: Vec<u8>,
 }
 
 struct Listed {
@@ -64,14 +69,23 @@ impl BatchWriter {
         self.changes.push(Change::new(prefix, 0));
     }
 
+    /// Says that all decisions of a shard are ranked at least so deep.
+    pub(crate) fn state_depths(&mut self, ShardId(shard): ShardId, depths: &Depths) {
+        let mut body = Vec::new();
+        depths.write(&mut body);
+        self.depths.extend((shard | DEPTHS).to_be_bytes());
+        self.depths.extend((body.len() as u32).to_be_bytes());
+        self.depths.extend(body);
+    }
+
     /// How many changes it holds.
     pub fn len(&self) -> usize {
         self.changes.len()
     }
 
-    /// Whether it holds none.
+    /// Whether it says nothing.
     pub fn is_empty(&self) -> bool {
-        self.changes.is_empty()
+        self.changes.is_empty() && self.depths.is_empty()
     }
 
     /// About how many bytes the batch would take.
@@ -86,11 +100,12 @@ impl BatchWriter {
         let sections = self.changes.chunk_by(|a, b| a.shard == b.shard).count();
         let change_bytes = |change: &Change| 6 + usize::from(change.prefix.len().div_ceil(8));
         let changes: usize = self.changes.iter().map(change_bytes).sum();
-        let len = 4 + self.decisions.len() + 6 * sections + changes;
+        let len = 4 + self.decisions.len() + 6 * sections + changes + self.depths.len();
         // A prefix is written whole, and then cut to its length.
         let mut out = Vec::with_capacity(len + size_of::<u128>());
         out.extend_from_slice(&(self.listed.len() as u32).to_be_bytes());
         out.append(&mut self.decisions);
+        out.append(&mut self.depths);
         for section in self.changes.chunk_by(|a, b| a.shard == b.shard) {
             let ShardId(shard) = section[0].shard;
             out.extend_from_slice(&shard.to_be_bytes());
@@ -140,17 +155,33 @@ pub(crate) fn read_decisions<'a>(reader: &mut Reader<'a>) -> Result<Vec<Decision
     Ok(decisions)
 }
 
-/// Reads the changes that follow the decisions, but for the shards that `accept` refuses.
-pub(crate) fn read_changes(
+/// What follows the decisions.
+pub(crate) struct Sections {
+    pub(crate) changes: Vec<Change>,
+    pub(crate) depths: Vec<(ShardId, Depths)>,
+}
+
+/// Reads the sections, but for the shards that `accept` refuses.
+pub(crate) fn read_sections(
     mut reader: Reader<'_>,
     accept: impl Fn(ShardId) -> bool,
-) -> Option<Vec<Change>> {
+) -> Option<Sections> {
+    let mut depths = Vec::new();
     let mut changes = Vec::with_capacity(reader.rest().len() / 9);
     while !reader.is_empty() {
-        let shard = ShardId(reader.u16().filter(|&shard| usize::from(shard) < SHARDS)?);
+        let head = reader
+            .u16()
+            .filter(|&head| usize::from(head & !DEPTHS) < SHARDS)?;
+        let shard = ShardId(head & !DEPTHS);
         let mut section = Reader::new(read_counted(&mut reader)?);
-        let accepted = accept(shard);
-        while accepted && !section.is_empty() {
+        if !accept(shard) {
+            continue;
+        }
+        if head & DEPTHS != 0 {
+            depths.push((shard, Depths::read(&mut section)?));
+            continue;
+        }
+        while !section.is_empty() {
             let number = section.u32()?;
             let family = *Family::ALL.get(usize::from(section.u8()?))?;
             let prefix = Prefix::read(family, &mut section)?;
@@ -161,7 +192,7 @@ pub(crate) fn read_changes(
             });
         }
     }
-    Some(changes)
+    Some(Sections { changes, depths })
 }
 
 #[inline]

@@ -11,6 +11,7 @@ mod adj_in;
 mod batch;
 mod best;
 mod decision;
+mod depths;
 mod export;
 mod import;
 mod key;

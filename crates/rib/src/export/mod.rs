@@ -50,7 +50,7 @@ pub enum Pulled {
     Slices,
     /// The peer has been sent all that there is.
     UpToDate,
-    /// A pass is being prepared or may not begin yet, or the table is behind the cursor.
+    /// A pass is being prepared or may not begin yet, or the table is behind the cursor or the group.
     Later,
     /// Withdrawals that the peer needs have been forgotten, so its session must end.
     BehindHorizon,
@@ -107,7 +107,7 @@ impl Exporter {
         may_begin: bool,
         out: &mut Vec<Slice>,
     ) -> Pulled {
-        if !table.is_ready() || table.changed() < cursor.seen() {
+        if !table.is_ready() || table.changed() < cursor.seen() || !treatment.is_ranked_in(table) {
             return Pulled::Later;
         }
         let mut moved = *cursor;
@@ -212,6 +212,7 @@ impl Exporter {
     /// The kin that are going to ask for the same parcel.
     fn companions(
         &self,
+        table: &Table,
         treatment: &Treatment,
         pass: &Pass,
         start: Position,
@@ -221,7 +222,8 @@ impl Exporter {
             None => start == Position::START && group.is_extended_by(pass),
         };
         let kin = self.kin(treatment, pass).filter(will_ask);
-        kin.take(LARGEST_COMPANY - 1)
+        kin.filter(|(_, group)| group.treatment.is_ranked_in(table))
+            .take(LARGEST_COMPANY - 1)
             .map(|(_, group)| Rc::clone(&group.treatment))
             .collect()
     }
@@ -265,7 +267,7 @@ impl Exporter {
         share: &Share,
     ) {
         let rows = share.rows(table);
-        let mut groups = self.companions(treatment, pass, start);
+        let mut groups = self.companions(table, treatment, pass, start);
         if groups.len() + 1 < LEAST_COMPANY {
             let before = pass.before.and_then(|known| self.groups.get(&known));
             let before = before.map(|group| &*group.treatment);

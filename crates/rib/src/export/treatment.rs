@@ -16,7 +16,7 @@ use serde::Serialize;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
-    Decision, Index, Path,
+    Decision, Index, Path, Table,
     table::{Entry, Since},
 };
 
@@ -122,6 +122,12 @@ impl Treatment {
 
     pub(super) fn dialect(&self) -> &Dialect {
         &self.dialect
+    }
+
+    /// Whether every decision in the table has been made with its place and its number of paths in mind.
+    #[inline]
+    pub(super) fn is_ranked_in(&self, table: &Table) -> bool {
+        table.depths().reach(self.place, self.depth)
     }
 
     /// The paths that it takes of a decision, the best first, each with the id that goes on the wire.

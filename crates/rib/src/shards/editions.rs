@@ -9,6 +9,7 @@ use std::sync::Arc;
 use config::Config;
 
 use super::ranker::Ranker;
+use crate::depths::Depths;
 
 /// Later editions are higher.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -18,12 +19,17 @@ pub(super) struct Edition {
     pub(super) id: EditionId,
     pub(super) config: Arc<Config>,
     pub(super) ranker: Option<Ranker>,
+    pub(super) depths: Depths,
 }
 
 impl Edition {
     fn new(id: EditionId, config: Arc<Config>, secret: u64) -> Edition {
-        let ranker = Ranker::new(&config, secret);
-        Edition { id, config, ranker }
+        Edition {
+            id,
+            ranker: Ranker::new(&config, secret),
+            depths: Depths::of(&config),
+            config,
+        }
     }
 }
 

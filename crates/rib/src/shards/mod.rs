@@ -44,6 +44,8 @@ pub struct Shards {
     /// Shards that have been activated, or hold paths of a source that has ended.
     to_review: VecDeque<ShardId>,
     review: Option<(ShardId, Review)>,
+    /// Shards that have been activated, and whose depths in the log may yet have to change.
+    to_restate: Vec<ShardId>,
     /// The paths of shards that have been released.
     retired: Vec<Vec<Candidate>>,
     buffers: Buffers,
@@ -76,6 +78,7 @@ impl Shards {
             agenda: Agenda::default(),
             to_review: VecDeque::new(),
             review: None,
+            to_restate: Vec::new(),
             retired: Vec::new(),
             buffers: Buffers::new(secret),
             batch: BatchWriter::default(),
@@ -122,6 +125,7 @@ impl Shards {
         if let Some(held) = self.shards[shard.place()].take() {
             held.retire(&mut self.retired);
             self.forget_editions();
+            self.to_restate.retain(|&other| other != shard);
         }
     }
 
@@ -134,9 +138,10 @@ impl Shards {
     /// proposed, and everything that differs from it will be decided.
     pub fn activate(&mut self, shard: ShardId, table: &Table) {
         if let Some(held) = &mut self.shards[shard.place()]
-            && let ranker = self.editions.get(held.edition()).ranker.as_ref()
-            && held.activate(table.shard(shard), ranker)
+            && let edition = self.editions.get(held.edition())
+            && held.activate(table.shard(shard), table.depths_of(shard), edition)
         {
+            self.to_restate.push(shard);
             // Clients may have been waiting since the last owner died.
             self.to_review.retain(|&other| other != shard);
             self.to_review.push_front(shard);
@@ -226,7 +231,22 @@ impl Shards {
             room -= paths.min(1);
             weighed += paths.max(1) + ranker.as_mut().map_or(0, Ranker::take_effort);
         }
-        (!batch.is_empty()).then(|| batch.take())
+        self.restate();
+        (!self.batch.is_empty()).then(|| self.batch.take())
+    }
+
+    /// A shard's depths fall in the batch that has its first decisions, and rise with the last that
+    /// was shallow. An activated shard is always reviewed, so this runs even for an empty one.
+    fn restate(&mut self) {
+        self.to_restate.retain(|&shard| {
+            let Some(held) = &mut self.shards[shard.place()] else {
+                return false;
+            };
+            if let Some(depths) = held.restate(&self.editions.get(held.edition()).depths) {
+                self.batch.state_depths(shard, depths);
+            }
+            held.has_shallow()
+        });
     }
 
     fn review(&mut self) {

@@ -6,7 +6,7 @@ use bgp::{Nlri, Prefix};
 
 use super::{
     agenda::{Agenda, Emptied},
-    editions::EditionId,
+    editions::{Edition, EditionId},
     path_ids::PathIds,
     ranker::{Last, Ranker},
     store::{Candidate, SourceId, Store},
@@ -14,6 +14,7 @@ use super::{
 use crate::{
     BatchWriter, Decision, PrefixMap,
     best::Merit,
+    depths::Depths,
     limits::{FULL_SHARD, REVIEWED_PATHS},
 };
 
@@ -27,6 +28,10 @@ pub(super) struct Shard {
     /// The most paths to a prefix that are chosen for one place. It is set on activation.
     depth: usize,
     phase: Phase,
+    /// What the log says that its decisions are ranked for, or will once its proposals are through.
+    stated: Depths,
+    /// How many of its entries are shallow.
+    shallow: usize,
     /// The decision table has no room, so a prefix that has no decision is not given one.
     is_full: bool,
 }
@@ -66,6 +71,8 @@ struct Entry {
     paths: Vec<Candidate>,
     proposed: Option<Fingerprint>,
     is_ranked: bool,
+    /// What was last proposed may lack a place, or some paths, that the shard's edition ranks.
+    is_shallow: bool,
     /// It is on the agenda's list of changed prefixes, and stays at least until its turn.
     queued: bool,
 }
@@ -211,13 +218,20 @@ impl Shard {
     pub(super) fn activate<'a>(
         &mut self,
         decided: impl Iterator<Item = (Prefix, Decision<'a>)>,
-        ranker: Option<&Ranker>,
+        stated: &Depths,
+        edition: &Edition,
     ) -> bool {
         if self.phase != Phase::Filling {
             return false;
         }
+        let ranker = edition.ranker.as_ref();
+        let are_shallow = edition.depths.common(stated) != edition.depths;
+        self.stated = stated.clone();
         for (prefix, decision) in decided {
-            (self.entries.get_or_insert_with(prefix, Entry::default)).propose(decision);
+            let entry = self.entries.get_or_insert_with(prefix, Entry::default);
+            entry.propose(decision);
+            entry.is_shallow = are_shallow;
+            self.shallow += usize::from(are_shallow);
             if let Some(ids) = ranker.and_then(|ranker| ranker.path_ids(decision)) {
                 self.path_ids.insert(prefix, ids);
             }
@@ -225,6 +239,19 @@ impl Shard {
         self.depth = ranker.map_or(1, Ranker::depth);
         self.phase = Phase::Unreviewed;
         true
+    }
+
+    /// The depths that hold with all that it has decided so far, if the log says otherwise.
+    pub(super) fn restate(&mut self, wanted: &Depths) -> Option<&Depths> {
+        let depths = match self.shallow {
+            0 => wanted.clone(),
+            _ => wanted.common(&self.stated),
+        };
+        (std::mem::replace(&mut self.stated, depths) != self.stated).then_some(&self.stated)
+    }
+
+    pub(super) fn has_shallow(&self) -> bool {
+        self.shallow > 0
     }
 
     /// Takes the number of its entries in the decision table, which is too low unless that `is_whole`.
@@ -317,6 +344,7 @@ impl Shard {
             })),
         };
         if let Some(decision) = chosen {
+            self.shallow -= usize::from(std::mem::take(&mut entry.is_shallow));
             if entry.propose(decision) {
                 batch.announce(prefix, decision);
             }
@@ -344,6 +372,7 @@ impl Shard {
             return;
         }
         if entry.proposed.take().is_some() {
+            self.shallow -= usize::from(std::mem::take(&mut entry.is_shallow));
             self.path_ids.remove(prefix);
             batch.withdraw(prefix);
         }

@@ -5,7 +5,7 @@
 //! wins. Tombstones are copied too: the new node may inherit a cursor from before them.
 //!
 //! A shard is sent as the sender's `changed` and `forgotten`, its highest path id, each [`Since`]
-//! that it has, the indexes of its entries, and a batch that names those entries in the same order.
+//! that it has, the indexes of its depths and its entries, and a batch that has those in the same order.
 
 use bgp::{Prefix, Reader};
 use bytes::Bytes;
@@ -44,9 +44,11 @@ impl Table {
             (entry.prefix(), entry.index, since)
         });
         out = postcard::to_extend(&Vec::from_iter(since), out).expect("plain values serialise");
-        out.extend((slab.len() as u32).to_be_bytes());
+        out.extend((1 + slab.len() as u32).to_be_bytes());
         self.warm(slab.entries.iter().filter_map(|entry| entry.decision));
-        let mut batch = BatchWriter::default();
+        let (mut batch, (depths, stated)) = (BatchWriter::default(), &slab.depths);
+        out.extend(stated.0.to_be_bytes());
+        batch.state_depths(shard, depths);
         for entry in slab.entries.iter().filter(|entry| !entry.is_vacant()) {
             out.extend(entry.index.0.to_be_bytes());
             match entry.decision {

@@ -24,6 +24,7 @@ pub(crate) use self::{
 use self::{history::Undo, store::Store};
 use crate::{
     Decision, Index, Malformed, SHARDS, ShardId, batch,
+    depths::Depths,
     limits::{IDLE_TRIMS, SLICE},
     shard_of,
 };
@@ -43,6 +44,8 @@ pub struct Table {
     slabs: Vec<Slab>,
     store: Store,
     history: History,
+    /// What the decisions of all shards are ranked for.
+    depths: Depths,
     applied: Index,
     /// The latest index that changed an entry. A copied shard can put it ahead of `applied`.
     changed: Index,
@@ -68,6 +71,7 @@ impl Default for Table {
             slabs: (0..SHARDS).map(|_| Slab::default()).collect(),
             store: Store::default(),
             history: History::default(),
+            depths: Depths::default(),
             applied: Index(0),
             changed: Index(0),
             horizon: Index(0),
@@ -108,7 +112,11 @@ impl Table {
     ) -> Result<(), Malformed> {
         let mut reader = Reader::new(batch);
         let listed = batch::read_decisions(&mut reader)?;
-        let changes = batch::read_changes(reader, accept).ok_or(Malformed)?;
+        let batch::Sections { changes, depths } =
+            batch::read_sections(reader, accept).ok_or(Malformed)?;
+        if !depths.is_empty() {
+            self.set_depths(depths, indexes().ok_or(Malformed)?);
+        }
         let mut ids = vec![None; listed.len()];
         warm(
             listed
@@ -127,6 +135,17 @@ impl Table {
             }
         }
         Ok(())
+    }
+
+    fn set_depths(&mut self, stated: Vec<(ShardId, Depths)>, index: Index) {
+        for (shard, depths) in stated {
+            let slab = &mut self.slabs[shard.place()];
+            if slab.depths.1 <= index {
+                slab.depths = (depths, index);
+            }
+        }
+        let first = self.depths_of(ShardId(0)).clone();
+        self.depths = (self.slabs.iter()).fold(first, |all, slab| all.common(&slab.depths.0));
     }
 
     /// A decision comes with a note of its id, so that each is looked up once in a batch.
@@ -327,6 +346,16 @@ impl Table {
     #[inline]
     pub(crate) fn warm(&self, ids: impl Iterator<Item = DecisionId>) {
         warm(ids.map(|id| self.store.touch(id)));
+    }
+
+    /// What all its decisions are ranked for.
+    #[inline]
+    pub(crate) fn depths(&self) -> &Depths {
+        &self.depths
+    }
+
+    pub(crate) fn depths_of(&self, shard: ShardId) -> &Depths {
+        &self.slab(shard).depths.0
     }
 
     pub(crate) fn history(&self) -> &History {

@@ -10,7 +10,7 @@ use foldhash::fast::FixedState;
 use hashbrown::{HashMap, HashTable};
 
 use super::{DecisionId, Since};
-use crate::{Index, ShardId, limits::MOST_ENTRIES, secret::SecretHash};
+use crate::{Index, ShardId, depths::Depths, limits::MOST_ENTRIES, secret::SecretHash};
 
 const PLACE_BITS: u32 = 24;
 const _: () = assert!(MOST_ENTRIES <= 1 << PLACE_BITS);
@@ -101,6 +101,8 @@ pub(crate) struct Slab {
     pub(crate) changed: Index,
     /// The highest path id in any ranked decision that it has ever held, or zero.
     pub(crate) highest_id: u8,
+    /// What all its decisions are ranked for, and the index at which its owner said so.
+    pub(super) depths: (Depths, Index),
     /// By the entry's place, for those that are older to some peers than their index says.
     pub(super) since: HashMap<u32, Since, FixedState>,
     places: HashTable<u32>,

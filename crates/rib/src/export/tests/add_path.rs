@@ -152,3 +152,24 @@ fn a_copy_does_not_take_a_path_that_came_back_for_one_that_stayed() {
     peer.drain(&mut copy, &log);
     assert_eq!(peer.sent, 1);
 }
+
+#[test]
+fn a_group_waits_while_decisions_are_not_ranked_for_its_place() {
+    let (mut log, mut node) = loaded(20);
+    let [mut home, mut east] = [0, 3].map(|number| joined(number, Rule::All, &mut node, &log));
+    east.set_outlook(Outlook { place: 1, send: 1 });
+    east.drain(&mut node, &log);
+    log.rank_for(&PLACES[..1]);
+    node.follow(&log, 1);
+    change(&mut log, &mut node, 1, Some(Route::plain(2, 50)));
+
+    let encoded = node.exporter.stats().chunks_encoded;
+    home.drain(&mut node, &log);
+    let encoded = node.exporter.stats().chunks_encoded - encoded;
+    assert_eq!(encoded, 1, "its kin have encoded for it");
+    assert_eq!(east.pull(&mut node, &log, true), Pulled::Later);
+
+    log.rank_for(&PLACES);
+    node.follow(&log, 1);
+    east.drain(&mut node, &log);
+}

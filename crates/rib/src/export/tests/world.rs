@@ -162,6 +162,9 @@ impl Log {
     pub(super) fn append_ranked(&mut self, changes: impl IntoIterator<Item = (usize, State)>) {
         let index = Index(self.last().0 + 2);
         let mut batch = BatchWriter::default();
+        if self.batches.is_empty() {
+            state_depths(&mut batch, &PLACES);
+        }
         for (n, state) in changes {
             let prefix = prefix(n);
             match state[0].is_empty() {
@@ -182,6 +185,13 @@ impl Log {
         self.batches.push((index, batch.take()));
     }
 
+    /// Says that from now on decisions are ranked for these places only.
+    pub(super) fn rank_for(&mut self, places: &[Option<&str>]) {
+        let mut batch = BatchWriter::default();
+        state_depths(&mut batch, places);
+        self.batches.push((Index(self.last().0 + 2), batch.take()));
+    }
+
     /// The state that a prefix had `back` changes ago.
     pub(super) fn earlier_state(&self, n: usize, back: usize) -> Option<&State> {
         Some(&self.states.get(&prefix(n))?.iter().nth_back(back)?.1)
@@ -191,6 +201,12 @@ impl Log {
     pub(super) fn earlier(&self, n: usize, back: usize) -> Option<Route> {
         Some(self.earlier_state(n, back)?[0].first()?.1)
     }
+}
+
+fn state_depths(batch: &mut BatchWriter, places: &[Option<&str>]) {
+    let id = |name: &Option<&str>| name.map_or(PlaceId::OWN, PlaceId::named);
+    let depths = places.iter().map(|name| (id(name), u8::MAX)).collect();
+    crate::ShardId::all().for_each(|shard| batch.state_depths(shard, &depths));
 }
 
 fn write(writer: &mut DecisionWriter, prefix: Prefix, state: &State) -> u64 {

@@ -3,6 +3,7 @@
 mod adj_in;
 mod best_path;
 mod collisions;
+mod depths;
 mod editions;
 mod floods;
 mod model;
@@ -135,14 +136,15 @@ impl Owner {
             .unwrap();
     }
 
-    /// Returns whether there was a batch.
+    /// Returns whether any prefix changed.
     fn decide(&mut self, max_prefixes: usize) -> bool {
         let Some(batch) = self.shards.decide(max_prefixes) else {
             return false;
         };
         let index = Index(self.table.applied().0 + 1);
+        let changes = self.table.changes();
         self.table.apply(index, &batch, |_| true).unwrap();
-        true
+        self.table.changes() > changes
     }
 
     /// Returns how many batches it took.
