@@ -6,7 +6,7 @@ PATH=$PATH:/usr/sbin:/sbin:/usr/lib/frr
 # Each is a program, and the Debian package that has it.
 needs="cc:build-essential ip:iproute2 nft:nftables"
 if [ "$1" = test ]; then
-    needs="$needs bgpdump:bgpdump curl:curl promtool:prometheus socat:socat sysctl:procps"
+    needs="$needs bgpdump:bgpdump curl:curl patch:patch promtool:prometheus socat:socat sysctl:procps"
     needs="$needs chromium:chromium"
     needs="$needs bird:bird2 bgpd:frr gobgpd:gobgpd"
 elif [ "$1" = bench ]; then

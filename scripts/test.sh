@@ -44,6 +44,14 @@ no_long_files() {
         awk -v max=$max_lines '$1 > max && $2 != "total" { print; long = 1 } END { exit long }'
 }
 
+# Planting them takes too long to do here, so they would go stale unnoticed.
+planted_bugs_apply() {
+    local file
+    for file in crates/sim/teeth/*.patch; do
+        patch --dry-run --force --fuzz 0 -p1 <"$file" || { echo "$file needs updating"; return 1; }
+    done
+}
+
 run_scenarios() {
     local at_once=$(($(nproc) / cores_per_scenario)) scenario name options
     for scenario in "${scenarios[@]}"; do
@@ -63,6 +71,7 @@ cargo_tests() {
 
 check rustfmt cargo fmt --all --check
 check "file lengths" no_long_files
+check "planted bugs" planted_bugs_apply
 check clippy cargo clippy --locked --workspace --all-targets -- -D warnings
 check tests cargo test --locked --workspace --no-fail-fast
 if check build make --no-print-directory build; then
