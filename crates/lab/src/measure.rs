@@ -54,8 +54,11 @@ fn keep_logs(folder: &Path) -> Result<()> {
     fs::create_dir_all(&kept)?;
     for entry in fs::read_dir(folder)? {
         let entry = entry?;
+        let (copy, routers_log) = (kept.join(entry.file_name()), entry.path().join("log"));
         if entry.file_type()?.is_file() {
-            fs::copy(entry.path(), kept.join(entry.file_name()))?;
+            fs::copy(entry.path(), copy)?;
+        } else if routers_log.is_file() {
+            fs::copy(routers_log, copy.with_extension("log"))?;
         }
     }
     eprintln!(
