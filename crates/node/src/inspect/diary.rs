@@ -150,7 +150,8 @@ impl Diary {
         let held = session.cursor.reached();
         let missed = self.marks.partition_point(|&(index, _)| index <= held);
         let mark = self.marks.get(missed);
-        let since = mark.filter(|_| session.replica.phase.established().is_some());
+        let is_served = session.replica.phase.established().is_some() && !session.is_sent_nothing();
+        let since = mark.filter(|_| is_served);
         // What was decided before the session came here is not yet its lag.
         since.map_or(0.0, |&(_, at)| {
             let at = at.max(session.owned_since());
@@ -164,4 +165,26 @@ fn push<T>(queue: &mut VecDeque<T>, item: T, limit: usize) {
         queue.pop_front();
     }
     queue.push_back(item);
+}
+
+#[cfg(test)]
+mod tests {
+    use config::Config;
+
+    use super::*;
+    use crate::session::tests::{CONFIG, taken_over};
+
+    #[test]
+    fn a_peer_that_is_sent_nothing_does_not_lag() {
+        let now = Instant::now();
+        let (mut diary, mut session) = (Diary::default(), taken_over(Vec::new(), now));
+        diary.marks.push_back((Index(5), now));
+        let later = now + Duration::from_secs(60);
+        assert_eq!(diary.lag_s(&session, later), 60.0);
+
+        let text = CONFIG.replace("role = 'client'", "role = 'client', export = 'shut'");
+        let config = Config::parse(&format!("{text}\npolicy.shut.default = 'reject'")).unwrap();
+        session.reconfigure(&config, now);
+        assert_eq!(diary.lag_s(&session, later), 0.0);
+    }
 }

@@ -4,6 +4,7 @@ use std::time::Instant;
 
 use bgp::{Cease, Notification};
 use bytes::Bytes;
+use config::{Peer, Verdict};
 use rib::{Chunk, Index, Pulled, Slice};
 
 use super::Session;
@@ -60,6 +61,12 @@ impl Session {
     /// What has been written and not yet sent.
     pub(crate) fn backlog_bytes(&self) -> u64 {
         self.written - self.replica.written + self.tcp.unsent()
+    }
+
+    /// Whether the peer holds no route and may have none. Its cursor then rests at the start.
+    pub(crate) fn is_sent_nothing(&self) -> bool {
+        let rejects_all = |peer: &Peer| peer.group.export.constant() == Some(Verdict::Reject);
+        self.cursor.oldest_needed().is_none() && self.peer.as_ref().is_some_and(rejects_all)
     }
 
     /// Takes what the peer lacks from the decision table, as far as there is room. Its first table
