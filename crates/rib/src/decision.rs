@@ -114,7 +114,7 @@ impl<'a> Decision<'a> {
 
     /// Whether it is one path with id 1, for every place.
     #[inline]
-    pub fn is_single(self) -> bool {
+    pub(crate) fn is_single(self) -> bool {
         self.0[HASH_LEN] == SINGLE
     }
 
@@ -180,20 +180,20 @@ fn read_arrays<'a, const N: usize>(reader: &mut Reader<'a>) -> Option<&'a [[u8; 
 
 /// A path in a ranking that is to be written.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Pick {
+pub(crate) struct Pick {
     /// Its path id, from one.
-    pub id: u8,
+    pub(crate) id: u8,
     /// What the caller knows the path by.
-    pub path: usize,
+    pub(crate) path: usize,
 }
 
 /// What was chosen for one place.
 #[derive(Clone, Debug)]
-pub struct Ranking {
+pub(crate) struct Ranking {
     /// The place.
-    pub place: PlaceId,
+    pub(crate) place: PlaceId,
     /// The best first.
-    pub picks: Vec<Pick>,
+    pub(crate) picks: Vec<Pick>,
 }
 
 /// Makes decisions, one after another in the same buffer.
@@ -224,7 +224,7 @@ impl DecisionWriter {
 
     /// The decision that gives each place its ranking. The first is the reflector's own, which is
     /// also what a place gets that has none. There are at most 256, of at most 255 paths each.
-    pub fn ranked<'p>(
+    pub(crate) fn ranked<'p>(
         &mut self,
         rankings: &[Ranking],
         path: impl Fn(usize) -> Path<'p>,
@@ -252,7 +252,7 @@ impl DecisionWriter {
     }
 
     /// The decision that was written last, moved to where one with `hash` lies in big passes.
-    pub fn moved_to(&mut self, hash: u64) -> Decision<'_> {
+    pub(crate) fn moved_to(&mut self, hash: u64) -> Decision<'_> {
         self.seal(hash & RANK_BITS | Decision(&self.out).hash() & !RANK_BITS)
     }
 

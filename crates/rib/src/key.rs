@@ -114,8 +114,7 @@ impl Key {
 
 /// A hash map whose keys take four or eight bytes for nearly every prefix in use, where a [`Prefix`]
 /// takes 24. Its order differs from node to node.
-#[derive(Clone)]
-pub struct PrefixMap<V> {
+pub(crate) struct PrefixMap<V> {
     narrow: HashMap<Narrow, V, SecretHash>,
     short: HashMap<Short, V, SecretHash>,
     long: HashMap<Prefix, V, SecretHash>,
@@ -132,19 +131,9 @@ impl<V> Default for PrefixMap<V> {
 }
 
 impl<V> PrefixMap<V> {
-    /// How many prefixes it holds.
-    pub fn len(&self) -> usize {
-        self.narrow.len() + self.short.len() + self.long.len()
-    }
-
-    /// Whether it holds none.
-    pub fn is_empty(&self) -> bool {
-        self.len() == 0
-    }
-
     /// The value of a prefix.
     #[inline]
-    pub fn get(&self, prefix: Prefix) -> Option<&V> {
+    pub(crate) fn get(&self, prefix: Prefix) -> Option<&V> {
         match Key::of(prefix) {
             Key::Narrow(narrow) => self.narrow.get(&narrow),
             Key::Short(short) => self.short.get(&short),
@@ -154,7 +143,7 @@ impl<V> PrefixMap<V> {
 
     /// The value of a prefix, to change.
     #[inline]
-    pub fn get_mut(&mut self, prefix: Prefix) -> Option<&mut V> {
+    pub(crate) fn get_mut(&mut self, prefix: Prefix) -> Option<&mut V> {
         match Key::of(prefix) {
             Key::Narrow(narrow) => self.narrow.get_mut(&narrow),
             Key::Short(short) => self.short.get_mut(&short),
@@ -164,7 +153,11 @@ impl<V> PrefixMap<V> {
 
     /// The value of a prefix, which is made if there is none.
     #[inline]
-    pub fn get_or_insert_with(&mut self, prefix: Prefix, make: impl FnOnce() -> V) -> &mut V {
+    pub(crate) fn get_or_insert_with(
+        &mut self,
+        prefix: Prefix,
+        make: impl FnOnce() -> V,
+    ) -> &mut V {
         match Key::of(prefix) {
             Key::Narrow(narrow) => self.narrow.entry(narrow).or_insert_with(make),
             Key::Short(short) => self.short.entry(short).or_insert_with(make),
@@ -174,7 +167,7 @@ impl<V> PrefixMap<V> {
 
     /// Sets the value of a prefix, and returns the one that it had.
     #[inline]
-    pub fn insert(&mut self, prefix: Prefix, value: V) -> Option<V> {
+    pub(crate) fn insert(&mut self, prefix: Prefix, value: V) -> Option<V> {
         match Key::of(prefix) {
             Key::Narrow(narrow) => self.narrow.insert(narrow, value),
             Key::Short(short) => self.short.insert(short, value),
@@ -184,7 +177,7 @@ impl<V> PrefixMap<V> {
 
     /// Takes a prefix out, and returns its value.
     #[inline]
-    pub fn remove(&mut self, prefix: Prefix) -> Option<V> {
+    pub(crate) fn remove(&mut self, prefix: Prefix) -> Option<V> {
         match Key::of(prefix) {
             Key::Narrow(narrow) => self.narrow.remove(&narrow),
             Key::Short(short) => self.short.remove(&short),
@@ -193,7 +186,7 @@ impl<V> PrefixMap<V> {
     }
 
     /// Every prefix with its value.
-    pub fn iter(&self) -> impl Iterator<Item = (Prefix, &V)> {
+    pub(crate) fn iter(&self) -> impl Iterator<Item = (Prefix, &V)> {
         let short = self.short.iter().map(|(key, value)| (key.prefix(), value));
         let narrow = self.narrow.iter().map(|(key, value)| (key.prefix(), value));
         narrow
@@ -201,11 +194,10 @@ impl<V> PrefixMap<V> {
             .chain(self.long.iter().map(|(&prefix, value)| (prefix, value)))
     }
 
-    /// Keeps only the prefixes for which `keep` says so.
-    pub fn retain(&mut self, mut keep: impl FnMut(Prefix, &mut V) -> bool) {
-        self.narrow.retain(|key, value| keep(key.prefix(), value));
-        self.short.retain(|key, value| keep(key.prefix(), value));
-        self.long.retain(|&prefix, value| keep(prefix, value));
+    /// Every value.
+    pub(crate) fn into_values(self) -> impl Iterator<Item = V> {
+        let short = self.narrow.into_values().chain(self.short.into_values());
+        short.chain(self.long.into_values())
     }
 }
 

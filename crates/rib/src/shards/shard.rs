@@ -386,10 +386,7 @@ impl Shard {
     }
 
     /// Gives up all paths, for the caller to drop at leisure.
-    pub(super) fn retire(mut self, retired: &mut Vec<Vec<Candidate>>) {
-        self.entries.retain(|_, entry| {
-            retired.push(std::mem::take(&mut entry.paths));
-            true
-        });
+    pub(super) fn retire(self, retired: &mut Vec<Vec<Candidate>>) {
+        retired.extend(self.entries.into_values().map(|entry| entry.paths));
     }
 }
