@@ -27,3 +27,15 @@ them if it takes the slot over itself. That left three rolling restarts of six w
 rest was lost between the worker's socket and the porter's, whose filters changed one after the other.
 With those overlapping it was one of six, and the others' longest pauses were 31 to 143 ms, on a machine with
 more work than cores.
+
+That sixth was two more holes. A capture showed a lone segment sent a few milliseconds before the new owner's first
+probe, and a log of each frame's way showed where it went.
+
+- **It waited in the porter's socket** while its slot became that node's own. The porter read it after it had given
+  back what it had kept, and dropped it. Now it gives such a frame back too.
+- **It was pushed out.** The new owner had it, and then got the four before it from the old owner and from the door.
+  So "last" now goes by sequence number, three for each peer.
+
+Runs of 25 restarts each, on five nodes and a machine with more work than cores: before, 4 such pauses in 60 restarts;
+with the first fix, 2 in 100; with both, none in 75, and the longest pauses were 39, 43 and 100 ms. A few more runs
+ended early and gave no figure, where we looked because the restarts had outlasted the churn.

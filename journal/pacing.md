@@ -23,6 +23,10 @@ Waiting longer made it *faster*. We keep 80 µs for each session. The first chan
 is never delayed. It seemed too long for a node with many sessions, but it is not: with 300 sessions on each of
 4 nodes, 35 µs gave a p99 of 119 ms and 80 µs gave 56. To send at once, make `Spacing::hold` return nothing.
 
+Once [bundles](doors.md) had made ACKs cheap, we guessed that less would do. It did not. In four runs each, taking
+turns on an otherwise idle machine, the even burst's p99 was 19.4-22.1 ms with 80 µs and 22.4-38.5 ms with 50, and the
+skewed one's 16.6-25.4 and 18.4-23.6.
+
 Delays elsewhere did nothing that we could tell from noise, so there are none:
 
 | also tried | p50 | p99 |
