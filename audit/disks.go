@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"strings"
 	"syscall"
 	"time"
 )
@@ -48,12 +47,6 @@ func protect(p *probe, node int) (undo func()) {
 	remount := func(flags uintptr) { p.need(syscall.Mount("", diskOf(node), "", syscall.MS_REMOUNT|flags, "")) }
 	remount(syscall.MS_RDONLY)
 	return func() { remount(0) }
-}
-
-func costOf(number int) string { return fmt.Sprint("[igp]\ndefault_cost = ", number) }
-
-func (p *probe) inForce(node, number int) bool {
-	return strings.Contains(p.stratus(node, "config", "show"), fmt.Sprint("default_cost = ", number))
 }
 
 func oneBadDisk(p *probe, spoil func(*probe, int) func(), number int) {

@@ -12,8 +12,10 @@ import (
 var extensions = []probeCase{
 	{"ext: long messages (RFC 8654)", longMessages},
 	{"ext: enhanced route refresh (RFC 7313)", markedRefresh},
+	{"ext: what a peer leaves out of its refresh is withdrawn", peersRefresh},
 	{"ext: graceful restart, and the peer returns (RFC 4724)", restartAndReturn},
 	{"ext: graceful restart, and the peer stays away", restartAndStayAway},
+	{"ext: graceful restart does not follow a NOTIFICATION", restartAfterNotification},
 	{"ext: ADD-PATH (RFC 7911)", addPath},
 	{"ext: IPv6 next hops for IPv4 (RFC 8950)", longNextHops},
 	{"ext: roles are agreed on (RFC 9234)", agreedRoles},
@@ -66,6 +68,20 @@ func markedRefresh(p *probe) {
 	}
 }
 
+func peersRefresh(p *probe) {
+	sp := newClient()
+	sp.offers = []byte{capMarkedRefresh, 0}
+	from, to := p.connect(sp), p.connect(newClient())
+	kept, omitted, otherFamily := p.passes(from, to, newPrefix()), p.passes(from, to, newPrefix()), p.passes(from, to, newPrefix6())
+	from.send(join(rawUpdate(nil, nil, nil), message(typeRefresh, []byte{0, 1, 1, 1}), announcement(sp.plain(kept), kept)))
+	p.killOwner(from)
+	p.check(p.held(to, omitted) != nil, "a route went before the refresh ended")
+	from.send(message(typeRefresh, []byte{0, 1, 2, 1}))
+	p.holds(to, omitted, nil)
+	p.passes(from, to, newPrefix())
+	p.check(p.held(to, kept) != nil && p.held(to, otherFamily) != nil, "other routes went with it")
+}
+
 func restarting(p *probe, seconds int) (*session, *session) {
 	sp := newClient()
 	sp.offers = join([]byte{capRestart, 6}, u16(seconds), []byte{0, 1, 1, 0x80})
@@ -100,6 +116,14 @@ func restartAndStayAway(p *probe) {
 	p.killOwner(gone)
 	p.holds(to, prefix, nil)
 	p.check(now()-closed >= 6*time.Second, "the route went after %v", now()-closed)
+}
+
+func restartAfterNotification(p *probe) {
+	gone, to := restarting(p, 600)
+	prefix := p.passes(gone, to, newPrefix())
+	p.killOwner(gone)
+	gone.send(message(typeNotification, []byte{6, 2}))
+	p.holds(to, prefix, nil)
 }
 
 // pathsAt replays the session, and returns the LOCAL_PREFs of its paths.

@@ -29,7 +29,7 @@ type probeCase struct {
 // runProbes runs the probes whose names begin with the word.
 func runProbes(word string) bool {
 	ran, failed := 0, 0
-	for _, c := range slices.Concat(oddPeers, oddRoutes, extensions, transport, badInput(), operations, policies, placeChanges, disks, limits, timings) {
+	for _, c := range slices.Concat(oddPeers, oddRoutes, extensions, transport, badInput(), settings, commands, policies, placeChanges, disks, keys, limits, timings) {
 		if !strings.HasPrefix(c.name, word) {
 			continue
 		}
@@ -218,4 +218,28 @@ func (p *probe) holdsAll(s *session, all []netip.Prefix) {
 	})
 	p.alive(s)
 	p.check(complete, "%v lacks some of %d prefixes", s.address, len(all))
+}
+
+func (p *probe) stratus(node int, arguments ...string) string {
+	out, err := stratus(node, arguments...)
+	p.need(err)
+	return out
+}
+
+// group puts the peers in a group of their own, from the cluster's next moment on.
+func (p *probe) group(text string, peers ...speaker) {
+	reconfigure(groupText(text, peers...))
+}
+
+func groupText(more string, peers ...speaker) (text string) {
+	for _, sp := range peers {
+		text += fmt.Sprintf("[[peer]]\naddress = %q\ngroup = 'tried'\n", sp.address)
+	}
+	return text + "[group.tried]\npassive = true\n" + more
+}
+
+func costOf(number int) string { return fmt.Sprint("[igp]\ndefault_cost = ", number) }
+
+func (p *probe) inForce(node, number int) bool {
+	return strings.Contains(p.stratus(node, "config", "show"), fmt.Sprint("default_cost = ", number))
 }

@@ -3,41 +3,60 @@
 The lab and the simulator were written by those who wrote Stratus, and can share its blind spots. So
 [`audit/`](../audit) was written from the RFCs, the requirements and `docs/` alone, without sight of any
 source. It has its own peers on kernel TCP, its own best-path reference and its own judge, and uses only
-`stratus-lab up`, `exec`, `fault` and `down`, and `stratus` commands. `audit/run` takes eight minutes, and over 10 GB
-of memory for `door`. That part, `settled`, `rivals` and `limit` came later, with sight of the rig and of the
-tests but not of the reflector; `rest` came after a reading of its changes.
+`stratus-lab up`, `exec`, `fault` and `down`, and `stratus` commands. [Its README](../audit/README.md) says how to run it.
+`door`, `settled`, `rivals` and `limit` came later, with sight of the rig and of the tests but not of the reflector, and
+`rest` after a reading of its changes. Then a second reader, who had seen no source either, listed the promises afresh and
+added `six`, `hasty`, `rules`, `paths`, `flaps`, `policy`, `place`, `disk`, `keys` and `time`.
 
 Its peers record each message, when each UPDATE was TCP-ACKed, and every segment with the node that sent it.
 Eight sources, client and eBGP, keep 50,000 prefixes of both families changing unevenly, about 2,000 a second.
-The hold time is 9 s.
+The hold time is 9 s, and in `hasty` 3 s.
 
-## What is promised, and the result
+## The promises
 
-The tables below are from one run of the whole check at commit `5623545`. **Everything that it checks held.**
-After three more fixes, to the election and to `settled`, it was run once more at `81bb41e`, one part after another,
-on a virtual machine with 8 cores and 32 GiB. All 16 parts passed, and the slowest of the 95 comparisons of tables
-took 7.9 s. One of those fixes could leave a cluster with no leader if a link was cut as well, which this check had not caught.
-After that was mended it was run once at `e64eac4`, in the same way: all 16 parts passed, and the slowest comparison took 7.8 s.
-
-| promise | how it was tried | part |
+| from [the guarantees](../docs/guarantees.md) | how it is tried | part |
 | --- | --- | --- |
-| P1: no session ends; one unbroken stream; resent bytes are the same; no UPDATE with quiet input | Owners and the leader killed, crashed, paused for 0.25, 0.4 and 10 s, and restarted plainly, wiped, stale and by SIGTERM: under churn, with tables flowing both ways, with a stalled and a trickling client, and with no input | `three`, `five`, `sixteen` |
-| P1 for two deaths at once, on five nodes or more | The leader and an owner together | `five`, `sixteen` |
+| P1: no session ends; one unbroken stream; resent bytes are the same; no UPDATE with quiet input | Owners and the leader killed, crashed, paused for 0.25, 0.4 and 10 s, and restarted plainly, wiped, stale and by SIGTERM: under churn, with tables flowing both ways, with a stalled and a trickling client, and with no input | `three`, `five`, `sixteen`; over IPv6, `six` |
+| P1 for two deaths at once, on five nodes or more | The leader and an owner together; a rack of two | `five`, `six`, `sixteen`; `routed` |
 | P1 for a half-dead node, one that fails again before it has recovered, and `routed` steering | Four kinds of cut link; faults at random times | `half-dead`, `storm`, `routed` |
-| P1 to P5 with one door | 150 listeners and eight times the churn. The door's holder, the leader and the busiest source's owner are each killed, paused and cut off; then the holder and the leader die together, and return with corrupt disks | `door` |
+| P1 with the shortest hold time | The faults under churn, two deaths at once, and a cut | `hasty` |
 | P1 after a long silence | Deaths, a pause and a cut, each after 13 s with no input | `rest` |
 | `settled` can be trusted | Twelve times, one copy of the busiest session is paused, cut off, unplugged or killed. The other two die at the first `settled`, about 0.1 s later | `settled` |
+| P2: what was ACKed is kept, and leaves no gap (I8) | A kill after the ACK of half a message; a withdrawal the instant that another source's route is ACKed; winners withdrawn until none is left | every trial has some, `three` to `sixteen` all |
+| P3: the right tables within 30 s | Every client, prefix and attribute, at each quiet moment | every trial |
+| P4: nothing steps back, and one order explains all clients | Every advertisement, also from one session to the next, and while majorities die | every trial |
+| P5: a minority says nothing new, and after 2 s nothing; the majority converges; all is well after the heal | 1\|2, 2\|3, 2\|4 and 7\|9 with the leader cut off, and cuts that leave no majority | `three` to `sixteen` |
+| P1 to P5 with one door | 150 listeners and eight times the churn. The door's holder, the leader and the busiest source's owner are each killed, paused and cut off; then the holder and the leader die together, and return with corrupt disks | `door` |
+| P1 to P4 while import and export policies, IGP costs, places and numbers of paths change; no step back to older rules | Fourteen changes in mid-churn, some back to back, within 0.2 s of a kill, crash, pause or cut | `rules` |
+| P1 to P5 with places, ADD-PATH and export policies; paths keep their ids; new ones come before the old go | Five such groups, through the faults of `five` | `paths` |
+| P2 to P4 while sessions flap | Three sources hang up again and again, two withdraw and announce, and nodes fail. Then withdrawals among 40 peers that keep connecting | `flaps` |
 | Too few nodes found no rival; adding and removing nodes ends no session | Five shrink to two, are refused one, and grow again. Three of five, two of three and one of two wake with the files and disks of those times, cut off for 12 s | `rivals` |
-| P2: what was ACKed is kept, and leaves no gap (I8) | A kill after the ACK of half a message; a withdrawal the instant that another source's route is ACKed; winners withdrawn until none is left | `three`, `five`, `sixteen` |
-| P3: the right tables within 30 s | Every client, prefix and attribute, at 95 quiet moments; the slowest took 9.0 s | all of the above |
-| P4: nothing steps back, and one order explains all clients | Every advertisement, also from one session to the next, and while majorities die | all of the above |
-| P5: a minority says nothing new; the majority converges; all is well after the heal | 1\|2, 2\|3 and 7\|9 with the leader cut off, and cuts that leave no majority | `three`, `five`, `sixteen` |
-| RFC 4271, 4456, 4760, 6793 and 1997, with odd peers and routes | 2-byte AS, no capabilities, hold times 0 and 3, single bytes, tiny buffers, reboots, full and outgrown messages, refresh in mid-table, 600 peers at once | `odd`: 23 probes |
-| Long messages, enhanced refresh, graceful restart, ADD-PATH | Each through its owner's death | `ext`: 5 |
-| TCP-MD5, GTSM, active open and collisions, bare TCP, blind resets, a SYN flood | Likewise, but for the resets | `tcp`: 6 |
-| RFC 7606 and bad OPENs; a log line names the peer; no panic | Each verdict, and 3,000 damaged UPDATEs | `bad`: 51 |
-| The limits on a peer's paths to one prefix, attribute sets and weight in one shard; what it has replaced does not count | Each is approached, kept through the owner's death, and passed | `limit`: 4 |
-| Changes apply at once or not at all, overwrite nothing unseen, and roll back though their node dies; non-clients, eBGP export, IPv6 sessions, IGP costs, `max_prefixes`, `send_hold_time`; drain, clear, disable; twelve similar export policies; listings and MRT; events outlive their node; no answers without a majority; the configuration outlasts all nodes | Under live sessions | `ops`: 17 |
+| The configuration outlasts a loss of power, with one disk empty, full or read-only. A bad disk costs no session, and `apply` does not claim what is on no disk | All nodes killed at once | `ops`, `disk` |
+
+| from the other documents | how it is tried | part |
+| --- | --- | --- |
+| RFC 4271, 4456, 4760, 6793 and 1997, with odd peers and routes | 2-byte AS, no capabilities, hold times 0 and 3, single bytes, tiny buffers, reboots, full and outgrown messages, refresh in mid-table, 600 peers at once | `odd` |
+| Long messages, enhanced refresh both ways, graceful restart, ADD-PATH, IPv6 next hops for IPv4, roles | Each through its owner's death | `ext` |
+| TCP-MD5, GTSM, active open and collisions, bare TCP, path MTU, blind resets and ICMP, a SYN flood | Likewise, but for the blind attacks | `tcp` |
+| Everything is sent as CS6 | Every segment | every trial |
+| RFC 7606 and bad OPENs; a log line names the peer | Each verdict, and 3,000 damaged UPDATEs | `bad` |
+| No panic | The nodes' logs | every part |
+| The limits on a peer's paths to one prefix, attribute sets and weight in one shard; what it has replaced does not count | Each is approached, kept through the owner's death, and passed | `limit` |
+| Each condition and change of the policy language, and the order of terms | A route that hits and one that just misses, on import and on export | `policy` |
+| When places change, peers are sent only what differs for them | Places added and removed, and groups moved, over 100,000 prefixes | `place` |
+| Changes apply at once or not at all, overwrite nothing unseen, roll back though their node dies or stay if confirmed, and reset a session for its role, families or ADD-PATH but not for its timers; non-clients, eBGP export, RFC 8212, IGP costs, `max_prefixes`, `send_hold_time`, the pace of KEEPALIVEs; drain, clear, disable; twelve similar export policies; listings and MRT; events outlive their node; no answers without a majority | Under live sessions | `ops` |
+| A new authority ends no session; the API off loopback wants TLS, and a reader cannot change anything | The three rounds; three tokens | `keys` |
+| Propagation time, also while a node dies | 5,000 changes a second to 24 clients. The figures are printed, and only a change that never arrives fails | `time` |
+
+**Not checked:** anything at Kestrel's size, and so speed, memory and the rest of [performance](../docs/performance.md), which only the lab
+measures; a full shard; a client that is closed for keeping four million withdrawals; a narrow link; a stuck worker thread; zones; upgrades
+between releases; the text of shutdown messages; metrics, alerts, the page and the package. The order of two paths that differ only from MED on is judged
+loosely under P4, though exactly under P3. So is which of several paths should have been sent, and so is all that differs between
+versions of the rules while more than one may be in force. A withdrawal to a source is not judged for a prefix that it ever announced.
+
+## The result
+
+RESULT
 
 | part | nodes | peers | sessions | UPDATEs in | advertisements judged | resent segments compared |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -65,7 +84,7 @@ from MED on is judged loosely under P4, though exactly under P3.
 
 ## What it found
 
-All four were fixed before the last run, and each is now a probe.
+Each is now a probe.
 
 1. **A peer that reconnected stepped back (P4).** A new session was sent a shared table over a second old, and
    so got routes that it had already seen replaced. No fault was needed. Ten of ten runs in which clients came
@@ -74,6 +93,10 @@ All four were fixed before the last run, and each is now a probe.
    old one, which nothing probed.
 3. **A route whose next hop was the service address was reflected,** against RFC 4271, section 6.3.
 4. **A peer could have 1,025 paths to a prefix,** one more than the documents say, as path id 0 was not counted.
+5. **A group that changed its place was briefly sent paths that were not ranked for it.** Export used the new place at once,
+   before the shards had decided for it. Moved to a new place with the same costs as its old one, a client got the
+   reflector's own choice for 41,343 of 100,000 prefixes, and then its old paths again. An ADD-PATH client that moved to a place
+   with no such group lost its second path for 47,104. `rules` found it, and `place` showed that no fault was needed.
 
 ## Where the checker was wrong
 
@@ -83,6 +106,12 @@ comparisons of tables; and it took the first withdrawal in order for the earlies
 found the corrected judge too lenient, as a loss could be dated before its fault, and that was tightened.
 The capture also mistook a reused port for one connection, and two forgeries were sometimes no forgery.
 The first `rivals` counted a `[[node]]` in a comment as a sixth node.
+
+The second reader found it too lenient in six ways, none of which had hidden anything. Sessions were allowed to end when a
+minority of one or two was cut off, which cannot take all three copies. A minority was only forbidden UPDATEs, where the
+guarantees promise silence. Nothing showed that the comparisons of resent bytes, and of one client's order with another's, could
+fail, or that the capture had seen anything. The death in mid-message did not insist on its ACK. The probe of `send_hold_time`
+would have passed had the takeover lost the session. And only one probe looked for a panic.
 
 **One doubt remains.** One `storm` with seed 7, before the first fix above and before the third correction of
 the judge, reported 116 steps back, the first of them at the very start of a session. The judge printed no

@@ -1,26 +1,24 @@
-// What docs/configuration.md and docs/commands.md tell an operator, tried under live sessions.
+// What docs/configuration.md tells an operator, tried under live sessions.
 
 package main
 
 import (
-	"bytes"
 	"fmt"
 	"net/netip"
 	"os"
-	"regexp"
 	"slices"
 	"strings"
 	"time"
 )
 
-var operations = []probeCase{
+var settings = []probeCase{
 	{"ops: a policy applies at once, and is rolled back though its node dies", policyAndRollback},
+	{"ops: a change that is confirmed stays, and until then bars others", confirmedChange},
 	{"ops: a refused change leaves everything as it was", refusedChange},
 	{"ops: no change overwrites one that its author has not seen", unseenChange},
 	{"ops: export policies that differ a little", similarPolicies},
 	{"ops: which changes reset a session", resettingChanges},
 	{"ops: a KEEPALIVE comes every ninth of the hold time", keepalivePace},
-	{"ops: events outlive their node", eventsOutlive},
 	{"ops: clients and non-clients", nonClients},
 	{"ops: export to eBGP", exportOutside},
 	{"ops: a session over IPv6 moves too", overIPv6},
@@ -28,29 +26,6 @@ var operations = []probeCase{
 	{"ops: max_prefixes", maxPrefixes},
 	{"ops: send_hold_time", sendHoldTime},
 	{"ops: strangers get no answer", strangers},
-	{"ops: peer clear, disable and enable", clearAndDisable},
-	{"ops: a drain ends no session, and outlasts a restart", drain},
-	{"ops: show route, explain and dump mrt agree with the wire", inspection},
-	{"ops: without a majority a node refuses questions", refusesQuestions},
-	{"ops: the configuration outlasts the death of all nodes", allDie},
-}
-
-func (p *probe) stratus(node int, arguments ...string) string {
-	out, err := stratus(node, arguments...)
-	p.need(err)
-	return out
-}
-
-// group puts the peers in a group of their own, from the cluster's next moment on.
-func (p *probe) group(settings string, peers ...speaker) {
-	reconfigure(groupText(settings, peers...))
-}
-
-func groupText(settings string, peers ...speaker) (text string) {
-	for _, sp := range peers {
-		text += fmt.Sprintf("[[peer]]\naddress = %q\ngroup = 'tried'\n", sp.address)
-	}
-	return text + "[group.tried]\npassive = true\n" + settings
 }
 
 func policyAndRollback(p *probe) {
@@ -66,6 +41,18 @@ func policyAndRollback(p *probe) {
 	p.revive("restart", 1)
 	p.alive(from)
 	p.check(!slices.ContainsFunc(from.soFar().arrivals, func(a arrival) bool { return kindOf(a.msg) == typeRefresh }), "a ROUTE-REFRESH came")
+}
+
+func confirmedChange(p *probe) {
+	reconfigure(costOf(31))
+	p.stratus(0, "config", "apply", "--force", draft(costOf(32)), "--confirm-within", "4s")
+	_, err := stratus(1, "config", "apply", "--force", draft(costOf(33)))
+	p.check(err != nil, "another change is let in")
+	p.stratus(2, "config", "confirm")
+	time.Sleep(5 * time.Second)
+	p.check(p.inForce(0, 32), "it was rolled back all the same")
+	p.stratus(1, "config", "rollback")
+	p.check(p.inForce(1, 31), "rollback does not undo it")
 }
 
 func refusedChange(p *probe) {
@@ -164,16 +151,6 @@ func keepalivePace(p *probe) {
 	p.check(5 <= count && count <= 7, "%d came in 6.5 s", count)
 }
 
-func eventsOutlive(p *probe) {
-	s := p.connect(newClient())
-	time.Sleep(time.Second)
-	dead := fault("kill", ownerOf(s.speaker))[0]
-	time.Sleep(time.Second)
-	established := regexp.MustCompile(regexp.QuoteMeta(s.address.String()) + ` .*established`)
-	p.check(established.MatchString(p.stratus((dead+1)%3, "events")), "the start of the session is forgotten")
-	p.revive("restart", dead)
-}
-
 func nonClients(p *probe) {
 	a, b := newClient(), newClient()
 	p.group("role = 'non-client'", a, b)
@@ -258,74 +235,4 @@ func strangers(p *probe) {
 	sp.address = netip.MustParseAddr("2001:db8:1::dead")
 	_, err := sp.dial()
 	p.check(os.IsTimeout(err), "it got %v", err)
-}
-
-func clearAndDisable(p *probe) {
-	s, other := p.connect(newClient()), p.connect(newClient())
-	p.stratus(1, "peer", "clear", s.address.String(), "--message", "sorry")
-	p.endsWith(s, notification{6, 4})
-	s = p.reconnect(s.speaker)
-	prefix := p.passes(s, other, newPrefix())
-	p.stratus(2, "peer", "disable", s.address.String())
-	p.endsWith(s, notification{6, 2})
-	p.holds(other, prefix, nil)
-	_, err := s.speaker.connect()
-	p.check(err != nil, "a disabled peer came up")
-	p.stratus(0, "peer", "enable", s.address.String())
-	p.passes(p.reconnect(s.speaker), other, prefix)
-}
-
-func drain(p *probe) {
-	from, to := p.connect(newClient()), p.connect(newClient())
-	all := sendTable(from, 5000)
-	p.stratus(0, "node", "drain", "n1")
-	fault("restart", 1)
-	time.Sleep(3 * time.Second)
-	p.check(strings.Contains(p.stratus(0, "show", "cluster"), "drained"), "it is no longer drained")
-	p.stratus(2, "node", "undrain", "n1")
-	p.check(whole(1), "the cluster does not settle")
-	p.holdsAll(to, all)
-	p.passes(to, from, newPrefix())
-}
-
-func inspection(p *probe) {
-	from, to := p.connect(newClient()), p.connect(newClient())
-	all := sendTable(from, 500)
-	p.holdsAll(to, all)
-	for node, which := range [][]string{{}, {"--from", from.address.String()}, {"--to", to.address.String()}} {
-		out := p.stratus(node, append([]string{"--json", "show", "route"}, which...)...)
-		p.check(strings.Count(out, "\n") == len(all), "show route %v has %d lines", which, strings.Count(out, "\n"))
-	}
-	p.check(strings.Contains(p.stratus(1, "explain", all[0].String()), from.address.String()), "explain does not name the source")
-	file := inLab("dump.mrt")
-	p.stratus(2, "dump", "mrt", file)
-	dump, _ := os.ReadFile(file)
-	p.check(!slices.ContainsFunc(all, func(prefix netip.Prefix) bool {
-		return !bytes.Contains(dump, join(encodePrefixes([]netip.Prefix{prefix}), u16(1)))
-	}), "the dump lacks a prefix")
-}
-
-func refusesQuestions(p *probe) {
-	fault("partition", 1)
-	time.Sleep(2 * time.Second)
-	for _, command := range [][]string{{"show", "route"}, {"show", "summary"}, {"config", "apply", "--force", draft("[igp]\ndefault_cost = 77")}} {
-		out, err := stratus(1, command...)
-		p.check(err != nil, "%v said %q", command, out)
-	}
-	fault("heal")
-	p.check(whole(1), "the cluster does not settle")
-	p.check(!strings.Contains(p.stratus(1, "config", "show"), "default_cost = 77"), "the refused change took effect")
-}
-
-func allDie(p *probe) {
-	sp := newClient()
-	p.group("role = 'client'\nmax_prefixes = 4242", sp)
-	before := p.connect(sp)
-	stale := p.passes(before, p.connect(newClient()), newPrefix())
-	fault("kill", 0, 1, 2)
-	fault("wipe-restart", 0)
-	fault("restart", 1, 2)
-	p.check(whole(0), "the cluster does not form again")
-	p.check(strings.Contains(p.stratus(0, "config", "show"), "4242"), "the change is gone")
-	p.lacks(p.reconnect(sp), p.reconnect(newClient()), stale)
 }
