@@ -64,7 +64,7 @@ func (t *trial) changeRules(node int, random *rand.Rand, changes ...ruleChange) 
 		change(&next, random)
 	}
 	file := draft(next.text())
-	next.written = now()
+	next.written, next.applied = now(), never
 	t.rules = append(t.rules, &next)
 	var err error
 	await(patience, func() bool {
@@ -72,6 +72,7 @@ func (t *trial) changeRules(node int, random *rand.Rand, changes ...ruleChange) 
 		return err == nil
 	})
 	must(err)
+	next.applied = now()
 	say("rules %d are applied", next.version)
 }
 
@@ -121,6 +122,35 @@ func (t *trial) changeRulesAsNodesFail() {
 		t.awaitWhole(victim)
 		t.stopChurn()
 		slow.nap.Store(0)
+		t.converge()
+	}
+}
+
+// A session that begins after a change never gets the old policy, and leaves no gap by waiting for the new.
+// So sources, relays too, and a client of each audience come anew while the shards are at work.
+func (t *trial) changeRulesAsPeersReturn() {
+	random := rand.New(rand.NewSource(t.seed + 2))
+	for round := range 4 {
+		t.startChurn()
+		time.Sleep(500 * time.Millisecond)
+		asked := leader()
+		victim := (asked + 1 + round) % t.nodes
+		if round%2 == 1 {
+			fault("pause", victim)
+		}
+		t.changeRules(asked, random, everyChange...)
+		for _, source := range []int{2, 3, sources - 1 - round/2} {
+			t.routers[source].hangUp()
+		}
+		for _, r := range t.routers {
+			if r.audience > 0 && r.address == client(audienceBlock(r.audience), 0).address {
+				r.hangUp()
+			}
+		}
+		if time.Sleep(time.Second); round%2 == 1 {
+			t.mend("resume", victim)
+		}
+		t.stopChurn()
 		t.converge()
 	}
 }

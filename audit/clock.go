@@ -36,3 +36,17 @@ func (c *crew) start(work func()) {
 		work()
 	}()
 }
+
+// sideBySide does so many jobs, but only so many at once.
+func sideBySide(jobs, atOnce int, do func(job int)) {
+	var all crew
+	turns := make(chan struct{}, atOnce)
+	for job := range jobs {
+		turns <- struct{}{}
+		all.start(func() {
+			do(job)
+			<-turns
+		})
+	}
+	all.Wait()
+}

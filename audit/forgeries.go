@@ -133,6 +133,11 @@ var ruleForgeries = []forgery{
 		older, at := reexported(r, t)
 		insert(t, at+1, older)
 	}},
+	{"an old policy for a new session", "old policy", func(r *record, t *transcript) {
+		early := *r.rules[2]
+		early.applied = 0
+		r.rules = slices.Concat(r.rules[:2], []*rules{&early}, r.rules[3:])
+	}},
 	{"a gap among several paths", "P2", func(r *record, t *transcript) {
 		unpoliced := prefixOf(45_000)
 		var ids []byte
@@ -175,13 +180,17 @@ func (t *trial) missedForgeries() (missed []string) {
 	if last := t.witnesses[len(t.witnesses)-1]; last.audience > 0 {
 		listener = last
 	}
-	for _, f := range t.forgeries {
+	found := make([]bool, len(t.forgeries))
+	sideBySide(len(t.forgeries), 4, func(i int) {
 		forged, w := t.record, listener
 		w.transcripts = slices.Clone(w.transcripts[:1])
 		w.transcripts[0].arrivals = slices.Clone(w.transcripts[0].arrivals)
 		forged.witnesses = []witness{w}
-		f.forge(&forged, &w.transcripts[0])
-		if verdict(&forged).count[f.promise] == 0 {
+		t.forgeries[i].forge(&forged, &w.transcripts[0])
+		found[i] = verdict(&forged).count[t.forgeries[i].promise] > 0
+	})
+	for i, f := range t.forgeries {
+		if !found[i] {
 			missed = append(missed, "the judge misses "+f.name)
 		}
 	}

@@ -84,6 +84,9 @@ func (h *hearing) take(a arrival) {
 		h.add("P3", "%s at %v got attributes that it is not due: %v", h.name, a.at, u)
 		return
 	}
+	if len(u.announced) > 0 && !slices.ContainsFunc(fitting, func(r ruling) bool { return !h.replacedBy(r.decided, sent.input.dialled) }) {
+		h.add("old policy", "%s at %v got %v under rules that were replaced before its session began", h.name, a.at, sent)
+	}
 	if cut, ok := h.noMajority.find(a.at); ok && (a.at > cut.from+2*time.Second || sent.input != nil && sent.input.written > cut.from) {
 		h.add("P5", "%s got an UPDATE %v after the majority was lost: %v", h.name, a.at-cut.from, u)
 	}

@@ -65,6 +65,10 @@ func (r *record) newestRules(at moment) int {
 	return sort.Search(len(r.rules), func(i int) bool { return r.rules[i].written > at }) - 1
 }
 
+func (r *record) replacedBy(old *rules, at moment) bool {
+	return old.version+1 < len(r.rules) && r.rules[old.version+1].applied < at
+}
+
 // tagged finds the input that a large community names.
 func (r *record) tagged(tag []byte) *input {
 	if len(tag) < 12 {
@@ -113,16 +117,7 @@ func newJudge(r *record) *judge {
 
 func verdict(r *record) *judge {
 	j := newJudge(r)
-	var all crew
-	turns := make(chan struct{}, 8)
-	for _, w := range r.witnesses {
-		turns <- struct{}{}
-		all.start(func() {
-			j.hear(w)
-			<-turns
-		})
-	}
-	all.Wait()
+	sideBySide(len(r.witnesses), 8, func(i int) { j.hear(r.witnesses[i]) })
 	for prefix := range j.highest {
 		j.checkOneOrder(prefix)
 	}

@@ -44,7 +44,9 @@ var parts = []part{
 	{name: "settled", nodes: 7, steps: []step{start, (*trial).trustSettled, peel}},
 	{name: "rest", nodes: 5, steps: []step{start, (*trial).failAtRest, peel}},
 	{name: "rivals", nodes: 5, steps: []step{start, (*trial).raiseThePast, peel}},
-	{name: "rules", nodes: 5, steps: []step{(*trial).seatAudiences, start, (*trial).changeRulesAsNodesFail, peel}, forgeries: ruleForgeries},
+	{name: "rules", nodes: 5, steps: []step{
+		(*trial).seatAudiences, start, (*trial).changeRulesAsNodesFail, (*trial).changeRulesAsPeersReturn, peel,
+	}, forgeries: ruleForgeries},
 	{name: "paths", nodes: 5, steps: []step{
 		(*trial).seatAudiences, start, (*trial).failUnderChurn, (*trial).failWhileQuiet, (*trial).dieTwoAtOnce, (*trial).cutOffMinority, peel,
 	}},

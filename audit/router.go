@@ -21,6 +21,7 @@ type input struct {
 	route                  *route // nil for a withdrawal
 	written                moment // the cluster cannot have known of it earlier
 	noted                  moment // the same, but for a lost session: when this end found out
+	dialled                moment // its session began no earlier
 	acknowledged           atomic.Int64
 	endsAt                 int64
 }
@@ -154,6 +155,7 @@ func (r *router) changeWith(block int, announce bool, send func(*session, []byte
 	delete(r.holds, block)
 	if announce {
 		r.holds[block] = true
+		in.dialled = s.dialled
 		in.route = inventRoute(r.random, r.speaker, block*blockSize, in.tag())
 		msg = announcement(in.route.sent, list...)
 	}

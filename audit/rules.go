@@ -34,6 +34,7 @@ type audience struct {
 type rules struct {
 	version int
 	written moment // the cluster cannot have known of them earlier
+	applied moment // the command had returned
 
 	costs             [places][sources]int
 	sparePlace        bool // one that nobody uses, but that sorts before the others

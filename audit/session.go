@@ -95,6 +95,7 @@ type transcript struct {
 type session struct {
 	speaker
 	conn    *net.TCPConn
+	dialled moment
 	reader  *bufio.Reader
 	written atomic.Int64
 	closed  atomic.Bool
@@ -121,11 +122,14 @@ func (sp speaker) dial() (*session, error) {
 	if sp.address.Is6() {
 		service = service6
 	}
+	dialled := now()
 	conn, err := dialer.Dial("tcp", netip.AddrPortFrom(service, 179).String())
 	if err != nil {
 		return nil, err
 	}
-	return sp.over(conn), nil
+	s := sp.over(conn)
+	s.dialled = dialled
+	return s, nil
 }
 
 func (sp speaker) over(conn net.Conn) *session {

@@ -6,7 +6,7 @@ source. It has its own peers on kernel TCP, its own best-path reference and its 
 `stratus-lab up`, `exec`, `fault` and `down`, and `stratus` commands. [Its README](../audit/README.md) says how to run it.
 `door`, `settled`, `rivals` and `limit` came later, with sight of the rig and of the tests but not of the reflector, and
 `rest` after a reading of its changes. Then a second reader, who had seen no source either, listed the promises afresh and
-added `six`, `hasty`, `rules`, `paths`, `flaps`, `policy`, `place`, `disk`, `keys` and `time`.
+added `six`, `hasty`, `rules`, `paths`, `flaps`, `policy`, `place`, `gap`, `disk`, `keys` and `time`.
 
 Its peers record each message, when each UPDATE was TCP-ACKed, and every segment with the node that sent it.
 Eight sources, client and eBGP, keep 50,000 prefixes of both families changing unevenly, about 2,000 a second.
@@ -23,11 +23,12 @@ The hold time is 9 s, and in `hasty` 3 s.
 | P1 after a long silence | Deaths, a pause and a cut, each after 13 s with no input | `rest` |
 | `settled` can be trusted | Twelve times, one copy of the busiest session is paused, cut off, unplugged or killed. The other two die at the first `settled`, about 0.1 s later | `settled` |
 | P2: what was ACKed is kept, and leaves no gap (I8) | A kill after the ACK of half a message; a withdrawal the instant that another source's route is ACKed; winners withdrawn until none is left | every trial has some, `three` to `sixteen` all |
+| I8 at its hardest | One prefix changes hands as fast as TCP acknowledges, while each node dies in turn. No gap is excused, not even within the limit that P2 states | `gap` |
 | P3: the right tables within 30 s | Every client, prefix and attribute, at each quiet moment | every trial |
 | P4: nothing steps back, and one order explains all clients | Every advertisement, also from one session to the next, and while majorities die | every trial |
 | P5: a minority says nothing new, and after 2 s nothing; the majority converges; all is well after the heal | 1\|2, 2\|3, 2\|4 and 7\|9 with the leader cut off, and cuts that leave no majority | `three` to `sixteen` |
 | P1 to P5 with one door | 150 listeners and eight times the churn. The door's holder, the leader and the busiest source's owner are each killed, paused and cut off; then the holder and the leader die together, and return with corrupt disks | `door` |
-| P1 to P4 while import and export policies, IGP costs, places and numbers of paths change; no step back to older rules | Fourteen changes in mid-churn, some back to back, within 0.2 s of a kill, crash, pause or cut | `rules` |
+| P1 to P4 while import and export policies, IGP costs, places and numbers of paths change; no step back to older rules; a new session never gets the old policy | Fourteen changes in mid-churn, some back to back, within 0.2 s of a kill, crash, pause or cut. After four more, sources and clients connect anew | `rules` |
 | P1 to P5 with places, ADD-PATH and export policies; paths keep their ids; new ones come before the old go | Five such groups, through the faults of `five` | `paths` |
 | P2 to P4 while sessions flap | Three sources hang up again and again, two withdraw and announce, and nodes fail. Then withdrawals among 40 peers that keep connecting | `flaps` |
 | Too few nodes found no rival; adding and removing nodes ends no session | Five shrink to two, are refused one, and grow again. Three of five, two of three and one of two wake with the files and disks of those times, cut off for 12 s | `rivals` |
@@ -56,7 +57,7 @@ versions of the rules while more than one may be in force. A withdrawal to a sou
 
 ## The result
 
-RESULT
+The last run of the whole check is to be recorded here.
 
 | part | nodes | peers | sessions | UPDATEs in | advertisements judged | resent segments compared |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -97,6 +98,7 @@ Each is now a probe.
    before the shards had decided for it. Moved to a new place with the same costs as its old one, a client got the
    reflector's own choice for 41,343 of 100,000 prefixes, and then its old paths again. An ADD-PATH client that moved to a place
    with no such group lost its second path for 47,104. `rules` found it, and `place` showed that no fault was needed.
+   Such a group now waits until every shard has been ranked for it.
 
 ## Where the checker was wrong
 
