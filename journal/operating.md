@@ -59,7 +59,7 @@ session lost, and the third was refused by a cluster of the first.
 
 | | result |
 | --- | --- |
-| 16 nodes to 3 and back, one at a time but without waiting for `settled`; 222 sessions, 3,000 changes a second | 19 s, no session lost; p99 454 ms, but the latest route took 5.6 s, and we do not know why. In a second run, at a later commit, it took 1.0 s |
+| 16 nodes to 3 and back, one at a time but without waiting for `settled`; 222 sessions, 3,000 changes a second | 19 s, no session lost; p99 454 ms, but the latest route took 5.6 s (see below). In a second run, at a later commit, it took 1.0 s |
 | 5,022 peers on 5 nodes | the whole peer list in 29 ms, a search in 22 ms, a scrape in 10 ms |
 | `dump mrt` of 4 million paths, at 10,000 changes a second | 15 s and 375 MB; p99 26 ms, against 30 ms before |
 | a bgpq4 set of 100,000 entries in every import policy, same load | `apply` took 1.2 s; the nodes then used 18.9 s of processor in 15 s, against 19.9 and 20.3 s before |
@@ -68,6 +68,16 @@ session lost, and the third was refused by a cluster of the first.
 That change of import policy had a cost that the set's size has no part in. Every shard was read again, and
 decided nothing meanwhile: routes waited up to 3.0 s, and up to 2.3 s when the set was taken out again.
 Since then, shards [take turns](reimport.md).
+
+**The route that took 5.6 s** did not come again, so we timed what waits while the cluster changes its size: the same
+steps, with 100,000 prefixes and all 16 nodes on four busy cores. The latest route took 1.4 s, and 2.7 s on two cores.
+We found no timer behind it, but two waits that grow with the load:
+
+- A shard's home is its number around the ring of seats, so one seat more or less moves nearly every shard and slot. A
+  shard decides nothing while it is read, which took up to 1.1 s, and the next change of size can move it again before that
+  is over. This remains. Draining the same nodes moves only their share, and on four cores the latest route took 0.24 s.
+- Every slot that moved made the rounds for withdrawals begin again, up to 40 times in a row, for 0.66 s. Now only the
+  slots that moved are asked again. The reads take longer, so that did not help the latest route: 1.7 s in one more run.
 
 **Two ways in which a rollback failed,** both found by trying it by hand. After a `confirm`, a plain
 `config rollback` went to the version before, which has the same text, so it now looks for one that differs.

@@ -7,6 +7,7 @@
 //! New import rules need the same read. Shards take it one at a time, and the others go on deciding
 //! by the old rules meanwhile.
 
+mod round;
 #[cfg(test)]
 mod tests;
 
@@ -18,6 +19,7 @@ use rib::{SessionId, ShardId, Shards, Source, Table};
 
 use crate::feed::{Feed, Feeder};
 use crate::view::{self, View};
+use round::Round;
 
 /// The most that goes into one proposal.
 const BATCH_PREFIXES: usize = 4096;
@@ -48,10 +50,7 @@ pub(crate) struct Decider {
     /// When the next outdated shard is read again, however busy the others are.
     next_renewal: Option<Instant>,
     sources: BTreeMap<SlotId, Vec<SessionId>>,
-    /// The owners that have not answered the round, while there is one.
-    unanswered: BTreeSet<NodeId>,
-    /// Names the round. It starts at the tenure, shifted, so that no answer is ever a former one's.
-    round: u64,
+    round: Round,
     next_round: Option<Instant>,
     pub(crate) in_flight: usize,
     batches_are_full: bool,
@@ -68,8 +67,7 @@ impl Decider {
             reading: BTreeMap::new(),
             next_renewal: None,
             sources: BTreeMap::new(),
-            unanswered: BTreeSet::new(),
-            round: view.tenure().unwrap_or_default().0 << 32,
+            round: Round::new(view),
             next_round: None,
             in_flight: 0,
             batches_are_full: false,
@@ -94,10 +92,7 @@ impl Decider {
                 orphaned.for_each(|&slot| ask_to_read(slot, shard, view, feeder));
             }
         }
-        // The new owner may have acknowledged input that the old one never saw.
-        if !moved.is_empty() {
-            self.unanswered.clear();
-        }
+        self.round.follow(view, moved);
     }
 
     fn read(&mut self, shard: ShardId, proposals: usize, view: &View, feeder: &mut Feeder) {
@@ -138,7 +133,7 @@ impl Decider {
     }
 
     pub(crate) fn handle_answer(&mut self, from: NodeId, round: u64) {
-        if round == self.round && self.unanswered.remove(&from) && self.unanswered.is_empty() {
+        if self.round.handle_answer(from, round) {
             self.shards.finish_round();
         }
     }
@@ -185,7 +180,8 @@ impl Decider {
             });
         }
         self.renew_one(view, feeder, now);
-        let next_round = self.begin_round(feeder, view, now);
+        let next_round = self.begin_round(now);
+        self.round.ask(feeder, view);
         (activated || self.may_propose())
             .then_some(now)
             .or(next_round)
@@ -229,21 +225,16 @@ impl Decider {
     }
 
     /// Begins a round if one is wanted. Returns when to try again, if it is only too early.
-    fn begin_round(&mut self, feeder: &mut Feeder, view: &View, now: Instant) -> Option<Instant> {
-        if !self.unanswered.is_empty() || !self.shards.wants_round() {
+    fn begin_round(&mut self, now: Instant) -> Option<Instant> {
+        if self.round.is_running() || !self.shards.wants_round() {
             return None;
         }
         if let Some(at) = self.next_round.filter(|&at| now < at) {
             return Some(at);
         }
-        // An owner that is out of service never answers, and its slot's next epoch voids the round.
-        self.unanswered = view.map.slots.iter().map(|slot| slot.owner).collect();
-        self.round += 1;
         self.next_round = Some(now + ROUND_SPACING);
         self.shards.begin_round();
-        for &owner in &self.unanswered {
-            feeder.send(owner, &Feed::Ask(self.round));
-        }
+        self.round.begin();
         None
     }
 }

@@ -202,3 +202,41 @@ fn sessions_that_end_in_every_round_hold_a_withdrawal_up_for_eight_rounds() {
     });
     assert_eq!(rounds, Some(8));
 }
+
+/// How many questions a withdrawal waits for, if `moving` says which slot moves during each.
+fn questions_until_withdrawn(moving: impl Fn(u16) -> u16) -> Option<usize> {
+    let (mut lone, prefix) = (Lone::new(), prefixes().next().unwrap());
+    lone.send(prefix, None);
+    (0..100).position(|question| {
+        lone.step();
+        (lone.decider).follow(&lone.view, &[SlotId(moving(question))], &mut lone.feeder);
+        lone.answer();
+        lone.commit();
+        lone.decided(prefix).is_none()
+    })
+}
+
+#[test]
+fn slots_that_move_one_after_another_hold_a_withdrawal_up_for_one_more_question() {
+    assert_eq!(questions_until_withdrawn(|question| question), Some(2));
+}
+
+#[test]
+fn a_withdrawal_waits_until_a_slot_that_moves_has_been_answered_for() {
+    assert_eq!(questions_until_withdrawn(|_| 7), None);
+    assert_eq!(questions_until_withdrawn(|n| n / 10), Some(11));
+}
+
+#[test]
+fn a_round_does_not_wait_for_a_node_that_has_left_service() {
+    let mut lone = Lone::new();
+    let (mut round, view) = (Round::new(&lone.view), &mut lone.view);
+    round.begin();
+    round.ask(&mut lone.feeder, view);
+    round.follow(view, &[]);
+    assert!(round.is_running());
+    let node = Arc::make_mut(&mut view.map).nodes.get_mut(&view.me);
+    node.unwrap().tenure = None;
+    round.follow(view, &[]);
+    assert!(!round.is_running());
+}

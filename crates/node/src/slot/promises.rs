@@ -37,7 +37,7 @@ impl Slots {
         self.promises.asked.insert(from, round);
     }
 
-    /// A slot that changes hands meanwhile does no harm: the asker then voids its round.
+    /// A slot that changes hands meanwhile does no harm: the asker then asks its new owner.
     pub(super) fn answer_rounds(&mut self, feeder: &mut Feeder) {
         while !(self.promises.asked.is_empty() && self.promises.answering.is_empty())
             && self.all_serving()

@@ -1,0 +1,84 @@
+//! Asking every slot's owner whether it has fed all the input that it had acknowledged (I8).
+//!
+//! An answer does not count for a slot that has moved, as its new owner may have acknowledged input
+//! that the old one never saw. Answers never come from the future, so once all are in, our map has
+//! every move that any of those nodes knew of. Only the slots that moved by then are asked again.
+//! To begin afresh at each move would hold withdrawals up for as long as the cluster rebalances.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cluster::{Index, NodeId, SlotId};
+
+use crate::feed::{Feed, Feeder};
+use crate::view::{self, View};
+
+pub(super) struct Round {
+    /// Names the question. It starts at the tenure, shifted, so that no answer is ever a former one's.
+    question: u64,
+    /// The slots that are not answered for yet. None between rounds.
+    open: BTreeSet<SlotId>,
+    /// Those of them that have moved since the question.
+    moved: BTreeSet<SlotId>,
+    /// The owners that have not answered it, with the tenures in which they were asked.
+    unanswered: BTreeMap<NodeId, Option<Index>>,
+}
+
+impl Round {
+    pub(super) fn new(view: &View) -> Round {
+        Round {
+            question: view.tenure().unwrap_or_default().0 << 32,
+            open: BTreeSet::new(),
+            moved: BTreeSet::new(),
+            unanswered: BTreeMap::new(),
+        }
+    }
+
+    pub(super) fn is_running(&self) -> bool {
+        !self.open.is_empty()
+    }
+
+    pub(super) fn begin(&mut self) {
+        self.open = view::all_slots().collect();
+    }
+
+    /// Asks the owners of the open slots, unless answers are still to come.
+    pub(super) fn ask(&mut self, feeder: &mut Feeder, view: &View) {
+        if !self.is_running() || !self.unanswered.is_empty() {
+            return;
+        }
+        self.question += 1;
+        self.moved.clear();
+        for &slot in &self.open {
+            let owner = view.slot(slot).owner;
+            (self.unanswered.entry(owner)).or_insert_with(|| view.map.tenure(owner));
+        }
+        for &owner in self.unanswered.keys() {
+            feeder.send(owner, &Feed::Ask(self.question));
+        }
+    }
+
+    /// Follows the map, which has given `moved` slots new epochs.
+    pub(super) fn follow(&mut self, view: &View, moved: &[SlotId]) {
+        let open = moved.iter().filter(|slot| self.open.contains(slot));
+        self.moved.extend(open);
+        // An owner that is out of service never answers. Its slots' next epochs end the wait.
+        let is_lost = |(&node, &asked_in): (&NodeId, &Option<Index>)| match asked_in {
+            Some(_) => view.map.tenure(node) != asked_in,
+            None => !moved.is_empty(),
+        };
+        if self.unanswered.iter().any(is_lost) {
+            self.open.clear();
+            self.unanswered.clear();
+        }
+    }
+
+    /// Returns whether that answer has finished the round.
+    pub(super) fn handle_answer(&mut self, from: NodeId, question: u64) -> bool {
+        let was_awaited = question == self.question && self.unanswered.remove(&from).is_some();
+        if !was_awaited || !self.unanswered.is_empty() {
+            return false;
+        }
+        self.open = std::mem::take(&mut self.moved);
+        !self.is_running()
+    }
+}
