@@ -53,6 +53,10 @@ as cores:
 The price is that nodes change their bid at slightly different moments, and for those milliseconds the
 first to improve it, or the last to fall back, draws all the packets.
 
+A spine that takes longer than those 4 s to notice a dead rack uses its route again. Falling back later would only move
+the harm. With three values, the third departure within that time has nothing left to bid, and a node that has just
+started bids INCOMPLETE, so a rolling restart would leave the last node with all the packets.
+
 Nodes cannot see when the route goes, and a peer that has backed off waits for its own timer. So after
 every departure they probe all sessions five times a second for four seconds, and each answer that shows
 a gap starts the usual ICMP nudge.
