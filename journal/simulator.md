@@ -104,6 +104,14 @@ first 3,000 passed. With one rule broken on purpose:
 | share a chunk across places that differ | 13 of 30 | P4 12, P3 1 |
 | share it whatever each group held before | 19 of 30 | P3 |
 
+From 900,000,000, up to three changes of rules come just before a fault: the import policy, the costs, a peer's
+place and its number of paths. Of the first 600 seeds, 49 failed the check that a path keeps its id. The check
+asked too much: no id is higher than the most paths that its place is sent, and a path is known again by its
+attributes, so new rules may renumber it. In this range that check ends with the first such change, and the first
+1,500 seeds pass. If outdated shards are never read again, 59 of 100 fail P3. Two other planted bugs passed all 100,
+and are left to unit tests: stating a place before all decisions have it, and activating a shard that was read again
+before its own proposals are through.
+
 ## What `settled` can promise
 
 After every node has said `settled`, no node may be taken out until the next fault. There is one waiver: a healed

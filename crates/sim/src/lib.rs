@@ -34,6 +34,7 @@ use std::{
 pub use backbone::{BACKBONE_SEEDS, DUAL_STACK_SEEDS};
 pub use check::Violation;
 pub use plan::{FIRST_ROUTED_SEED, SEEDS_WITH_PLACES};
+pub use script::SEEDS_WITH_NEW_RULES;
 pub use sieve::SEEDS_WITH_SIEVES;
 pub use trace::print_trace;
 

@@ -20,6 +20,7 @@ struct Options {
     /// From 600000000 up, they sign and restart gracefully instead.
     /// From 700000000 up, they also use IPv6 and are dismissed.
     /// From 800000000 up, many clients have filters.
+    /// From 900000000 up, import rules, places and numbers of paths change.
     /// From 1000000000 up, the steering is `routed`.
     #[arg(long, default_value_t = 0)]
     first: u64,

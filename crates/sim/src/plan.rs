@@ -2,6 +2,7 @@
 //! the configuration.
 
 use std::{
+    collections::BTreeMap,
     fmt::Write,
     net::{IpAddr, Ipv4Addr, Ipv6Addr},
     ops::Range,
@@ -13,6 +14,7 @@ use bgp::{Family, Prefix};
 use crate::{
     backbone::{BACKBONE_SEEDS, DUAL_STACK_SEEDS, Extras},
     network::router,
+    script::SEEDS_WITH_NEW_RULES,
     sieve::{SEEDS_WITH_SIEVES, Sieve},
     time::{Dice, micros},
 };
@@ -150,9 +152,20 @@ pub(crate) struct Revision {
     pub(crate) unused_cost: u32,
     /// A peer that is shut down, and what it is told.
     pub(crate) disabled: Option<(usize, String)>,
+    /// The place and the number of paths of each peer that no longer has its first.
+    pub(crate) moved: BTreeMap<usize, (usize, Option<usize>)>,
+    /// The LOCAL_PREF that import gives to external routes.
+    pub(crate) external_preference: Option<u32>,
 }
 
 impl Revision {
+    pub(crate) fn profile(&self, number: usize, mut peer: Profile) -> Profile {
+        if let Some(&outlook) = self.moved.get(&number) {
+            (peer.place, peer.add_path) = outlook;
+        }
+        peer
+    }
+
     pub(crate) fn cost(&self, peer: &Profile, place: usize) -> u32 {
         match self.costs_reversed {
             true => 100 - peer.igp_costs[place],
@@ -167,6 +180,7 @@ pub(crate) struct Plan {
     pub(crate) routed: bool,
     pub(crate) backbone: bool,
     pub(crate) dual_stack: bool,
+    pub(crate) new_rules: bool,
     /// The router's next hops.
     pub(crate) doors: Vec<Ipv4Addr>,
     wake_peers: bool,
@@ -207,6 +221,7 @@ impl Plan {
             routed,
             backbone: BACKBONE_SEEDS.contains(&seed) || dual_stack,
             dual_stack,
+            new_rules: SEEDS_WITH_NEW_RULES.contains(&seed),
             doors,
             wake_peers: dice.percent(80),
             latency: micros(dice.pick(&[30, 100, 1000])),
@@ -228,6 +243,7 @@ impl Plan {
         if SEEDS_WITH_PLACES.contains(&seed)
             || (plan.backbone && dice.percent(25))
             || (sieves && dice.percent(50))
+            || (plan.new_rules && dice.percent(70))
         {
             plan.scatter(dice);
         }
@@ -266,10 +282,14 @@ impl Plan {
             format!(", disabled_peers = ['{peer}'], shutdown_messages.'{peer}' = '{message}'")
         });
         let mode = if self.routed { "routed" } else { "link" };
+        let import = (revision.external_preference).map_or(String::new(), |preference| {
+            format!("policy.in.term = [{{ then.local_pref = {preference} }}]\n")
+        });
+        let peers = Vec::from_iter((0..).zip(&self.peers).map(|(n, &p)| revision.profile(n, p)));
         let mut text = format!(
             "# {number}\n\
              router = {{ asn = {ASN}, router_id = '{SERVICE}', addresses = {addresses}{disabled} }}\n\
-             policy.in.default = 'accept'\n\
+             policy.in.default = 'accept'\n{import}\
              [steering]\nmode = '{mode}'\ninterface = 'peer0'\n\
              gateways = {gateways}\ndoors = {doors}\nwake_peers = {}\n",
             self.wake_peers,
@@ -291,12 +311,12 @@ impl Plan {
                 line(format!("zone = 'z{}'", n % zones));
             }
         }
-        for (number, peer) in self.peers.iter().enumerate() {
+        for (number, peer) in peers.iter().enumerate() {
             line(format!("[[peer]]\naddress = '{}'", peer.end()));
             line(format!("group = 'p{number}'\n[group.p{number}]"));
             line(peer.group_keys());
         }
-        for place in (0..PLACES).filter(|&n| n == 0 || self.peers.iter().any(|p| p.place == n)) {
+        for place in (0..PLACES).filter(|&n| n == 0 || peers.iter().any(|p| p.place == n)) {
             line(match place {
                 0 => format!(
                     "[igp]\ndefault_cost = {}\n[igp.costs]",

@@ -1,8 +1,8 @@
 //! The seeds that every change must pass.
 
 use stratus_sim::{
-    BACKBONE_SEEDS, DUAL_STACK_SEEDS, FIRST_ROUTED_SEED, SEEDS_WITH_PLACES, SEEDS_WITH_SIEVES,
-    processors, run, run_all,
+    BACKBONE_SEEDS, DUAL_STACK_SEEDS, FIRST_ROUTED_SEED, SEEDS_WITH_NEW_RULES, SEEDS_WITH_PLACES,
+    SEEDS_WITH_SIEVES, processors, run, run_all,
 };
 
 fn assert_all_pass(seeds: &[u64]) {
@@ -40,6 +40,11 @@ fn ipv6_sessions_and_dismissals_keep_every_promise() {
 #[test]
 fn update_groups_that_share_chunks_keep_every_promise() {
     assert_all_pass(&SEEDS_WITH_SIEVES.take(100).collect::<Vec<_>>());
+}
+
+#[test]
+fn changes_of_import_rules_and_places_keep_every_promise() {
+    assert_all_pass(&SEEDS_WITH_NEW_RULES.take(200).collect::<Vec<_>>());
 }
 
 #[test]

@@ -93,7 +93,7 @@ pub(crate) struct Checks {
     pub(crate) gap: gap::Gaps,
     pub(crate) health: health::Health,
     log: log::Log,
-    order: order::Order,
+    pub(crate) order: order::Order,
     pub(crate) minority: minority::Minority,
 }
 

@@ -19,8 +19,10 @@ use crate::{
 /// For each place, the paths in a decision with their ids, the best first.
 pub(super) type Chosen = [Vec<(u32, Version)>; PLACES];
 
-pub(super) struct Order {
+pub(crate) struct Order {
     peers: Vec<Profile>,
+    /// The other places and numbers of paths that peers have been given.
+    moved: BTreeMap<usize, Vec<Profile>>,
     decisions: BTreeMap<Prefix, Vec<Chosen>>,
     newest: BTreeMap<(Prefix, usize, u32), Version>,
     /// The earliest decision that explains what a peer last read, on this session or an earlier one.
@@ -31,10 +33,16 @@ impl Order {
     pub(super) fn new(peers: Vec<Profile>) -> Self {
         Self {
             peers,
+            moved: BTreeMap::new(),
             decisions: BTreeMap::new(),
             newest: BTreeMap::new(),
             positions: BTreeMap::new(),
         }
+    }
+
+    /// From now on, what `peer` reads may also be explained by this profile.
+    pub(crate) fn allow(&mut self, peer: usize, profile: Profile) {
+        self.moved.entry(peer).or_default().push(profile);
     }
 
     /// Whether every best path goes to this peer.
@@ -65,7 +73,9 @@ impl Order {
                 path.1
             );
         }
-        for peer in self.peers.iter().filter(|peer| peer.add_path > Some(1)) {
+        // New rules may renumber paths: no id is higher than the most that its place is sent.
+        let keeps_ids = |peer: &&Profile| peer.add_path > Some(1) && self.moved.is_empty();
+        for peer in self.peers.iter().filter(keeps_ids) {
             let [old, new] = [before, &chosen].map(|chosen| taken(chosen, peer));
             let moved = |was: &(_, _)| new.iter().any(|is| is.1 == was.1 && is.0 != was.0);
             require!(
@@ -91,15 +101,16 @@ impl Order {
             let path = &ledger[*version];
             is_sent(&self.peers, path.source, prefix, &path.attributes, peer)
         };
-        let profile = &self.peers[peer];
-        let sent = |chosen| {
+        let moved = self.moved.get(&peer).into_iter().flatten();
+        let profiles = moved.chain([&self.peers[peer]]);
+        let sent = |chosen, profile| {
             let mut paths = taken(chosen, profile).iter();
             let found = paths.find(|&&(id, _)| profile.add_path.is_none() || id == path_id);
             found.map(|&(_, version)| version).filter(visible)
         };
         let mut later = decisions[*position..].iter();
         *position += later
-            .position(|chosen| sent(chosen) == read)
+            .position(|chosen| profiles.clone().any(|profile| sent(chosen, profile) == read))
             .ok_or_else(|| {
                 let since = &decisions[*position..];
                 Violation::new(

@@ -36,13 +36,18 @@ pub(super) fn is_sent(
             .any(|&p| peers[p].role != Role::NonClient)
 }
 
+fn preference(path: &Path, revision: &Revision) -> u32 {
+    let imported = path.attributes.local_pref.or(revision.external_preference);
+    imported.unwrap_or(100)
+}
+
 /// RFC 4271, section 9.1.2.2.
 fn best<'a>(mut paths: Vec<Path<'a>>, place: usize, revision: &Revision) -> Option<Path<'a>> {
     fn keep_least<K: Ord>(paths: &mut Vec<Path>, key: impl Fn(&Path) -> K) {
         let least = paths.iter().map(&key).min();
         paths.retain(|path| Some(key(path)) == least);
     }
-    let preference = |path: &Path| path.attributes.local_pref.unwrap_or(100);
+    let preference = |path: &Path| preference(path, revision);
     keep_least(&mut paths, |path| std::cmp::Reverse(preference(path)));
     keep_least(&mut paths, |path| path.attributes.as_path.asns().count());
     keep_least(&mut paths, |path| path.attributes.origin as u8);
@@ -89,7 +94,7 @@ fn as_sent(path: &Path, to: &Profile, revision: &Revision) -> Attributes {
             attributes.as_path.prepend(ASN);
             (attributes.local_pref, attributes.med) = (None, None);
         }
-        (Role::External, _) => attributes.local_pref = Some(100),
+        (Role::External, _) => attributes.local_pref = Some(preference(path, revision)),
         _ => {
             attributes.originator_id = Some(path.from.address);
             attributes.cluster_list = vec![SERVICE];
@@ -104,7 +109,9 @@ pub(crate) fn compare(
     revision: &Revision,
     ledger: &Ledger,
 ) -> Verdict {
-    let profiles: Vec<Profile> = peers.iter().map(|peer| peer.profile).collect();
+    let profiles: Vec<Profile> = (peers.iter().enumerate())
+        .map(|(number, peer)| revision.profile(number, peer.profile))
+        .collect();
     for &prefix in prefixes {
         let paths = peers.iter().enumerate().flat_map(|(source, peer)| {
             paths_to(prefix, &peer.routes).map(move |(path_id, &version)| Path {
@@ -117,7 +124,7 @@ pub(crate) fn compare(
         let paths = paths.filter(|path| !reference::is_leak(path.attributes, path.from));
         let paths: Vec<Path> = paths.collect();
         for (number, peer) in peers.iter().enumerate() {
-            let sent = ranking(paths.clone(), &peer.profile, revision)
+            let sent = ranking(paths.clone(), &profiles[number], revision)
                 .filter(|path| is_sent(&profiles, path.source, prefix, path.attributes, number));
             let expected: Vec<_> = sent
                 .map(|path| as_sent(&path, &peer.profile, revision))

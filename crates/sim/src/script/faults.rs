@@ -18,7 +18,7 @@ use crate::{
 /// From a blip that nobody notices to far past the hold time.
 const OUTAGE: Range<Duration> = millis(50)..seconds(14);
 
-type Fault = fn(&mut Script) -> Verdict;
+pub(super) type Fault = fn(&mut Script) -> Verdict;
 
 /// Each with how often it is drawn, and the fewest nodes that can survive it.
 const FAULTS: [(Fault, usize, usize); 21] = [
@@ -74,7 +74,7 @@ impl Script {
         self.start_all()
     }
 
-    fn pause(&mut self) -> Verdict {
+    pub(super) fn pause(&mut self) -> Verdict {
         let node = self.aim()?;
         if self.dice.percent(50) {
             info!("* n{node} will stop with output unsent");
@@ -135,7 +135,7 @@ impl Script {
         Ok(())
     }
 
-    fn reset_links(&mut self) -> Verdict {
+    pub(super) fn reset_links(&mut self) -> Verdict {
         let node = self.aim()?;
         for _ in 0..self.dice.within(1..4) {
             self.reset_some_links(node);

@@ -8,12 +8,14 @@ mod dismissals;
 mod faults;
 mod levers;
 mod operations;
+mod rules;
 mod upheavals;
 
 use std::time::Duration;
 
 use tracing::info;
 
+pub use self::rules::SEEDS_WITH_NEW_RULES;
 use crate::{
     check::{Verdict, Violation, bounds, require, tables},
     plan::Plan,
@@ -87,8 +89,10 @@ impl Script {
             self.world.workload.pace = Some(millis(self.dice.pick(&[15, 50, 200])));
             self.wait(millis(10)..millis(500))?;
         }
-        match self.world.workload.pace.is_some() && self.dice.percent(12) {
+        let is_busy = self.world.workload.pace.is_some();
+        match is_busy && self.dice.percent(12) {
             true => self.fault_with_a_client_behind()?,
+            false if is_busy && self.world.plan.new_rules => self.fault_under_new_rules()?,
             false => self.fault()?,
         }
         self.wait(millis(10)..seconds(1))?;
