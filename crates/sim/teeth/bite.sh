@@ -28,10 +28,10 @@ done
 
 missed=0
 for patch in "${patches[@]}"; do
-    patch -s -p1 -d "$scratch" <"$patch"
+    patch -s --fuzz 0 -p1 -d "$scratch" <"$patch"
     simulate "$(basename "$patch" .patch)" "$(first_seed "$patch")"
     [ $passed = no ] || missed=$((missed + 1))
-    patch -s -R -p1 -d "$scratch" <"$patch"
+    patch -s --fuzz 0 -R -p1 -d "$scratch" <"$patch"
 done
 echo "$missed of ${#patches[@]} faults were missed"
 [ $missed = 0 ]
