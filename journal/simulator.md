@@ -83,6 +83,10 @@ Failures in seeds 0 to 299 at commit 50ccd56, which has none unpatched.
 The first try missed the stale copy altogether. It killed a node as soon as *any* slot had a joiner, and
 only about six slots of 251 hold a peer. It now waits for one that does.
 
+At commit 1ebfb0e, 19 of the 20 patches were caught within 100 seeds. The other, `inherit-unsettled`, failed none of its
+first 1,000 seeds and four of the next 4,000, which pass without it. So `bite.sh` reports it as missed unless it is given
+some thousands, and that corner is guarded by the long runs alone. `make test` checks only that every patch still applies.
+
 ## A range of seeds for each new thing
 
 One more throw of the dice would change every old seed's story, so new behaviour gets a new range. From
