@@ -70,6 +70,28 @@ A namespace here cannot delay packets, so `crates/tcp/tests/budget.rs` has 60 co
 On one machine, nothing that we can tell from noise. With the window switched off and on, Kestrel's join took 2.03 and
 2.02-2.17 s. Burst p99 was 42 and 23-41 ms on a noisy host, and 155 and 156 ms with everything confined to 12 vCPUs.
 
+## On a machine that is short of processors
+
+Single runs on virtual machines suggested that the window delays bursts: p99 went from 110 to 191 ms, and from 200 to
+1,151 ms with far peers. [Alternating runs](../docs/performance.md#bursts) showed that one build varies by as much as the
+first, and did not repeat the second. A log of the window showed that in a burst it is mostly 5 to 20 MB, and that sessions
+wait in less than a tenth of the samples.
+
+But in two runs of six they waited in 41 and 43% of them, on one node. Its frames were 8 to 25 ms late however few were
+out, probably because its host took the processors away. That looks like a queue, so the window fell to 0.4 to 1 MB, and
+throughput with it. Those two runs had the worst p99. We tried two cures. On virtual time, with spells of 14 ms of lateness,
+both raised the use of a link of 2 Gbit/s from 58%.
+
+| | link used | `narrow`: p99 of the flood, ms | runs that deposed a node |
+| --- | --- | --- | --- |
+| as it is | 58% | 1,457-1,607 | 0 of 3 |
+| a short delay never cuts below what the link has lately carried in 4 ms | 97% | 1,576-6,263 | 3 of 4 |
+| a delay of under 32 ms must last half a second | 88% | 2,288-3,318 | 2 of 3 |
+
+Neither was kept. On a link that is really full, giving way at the first short delay seems to be what leaves room for the nodes'
+own traffic. On the virtual machines the first gave 152, 123 and 213 ms, which is within the spread of the others.
+Letting small passes go round the window was not tried: a burst is nothing but small passes, 150 MB/s of them from each node.
+
 ## What it does not do
 
 It sees only BGP's frames. What nodes send each other is kernel TCP, which can still fill a queue by

@@ -11,7 +11,7 @@ but would make each machine a server that does as it is told. All sources sit wi
 other machine builds the table, and the due and acknowledged times that decide P2 and I8 are on one clock.
 
 The figures below are from before a node's sessions shared one window. [Newer ones](../docs/performance.md#on-separate-machines)
-have twice the machines for clients, and there the long tail of the join is much shorter even without that window.
+have more machines for clients, and there the long tail of the join is much shorter even without that window.
 
 ## The machines
 
@@ -84,3 +84,18 @@ nodes: each sent its last segment within 1.4 s of the cut, and none until the he
   it happened 7 times, 4 of them because the gateway, the judge's machine, did not answer in time. It cost
   moves and never a session.
 - A namespace inherits `arp_ignore` from its machine, which hid the lab's peers from the nodes. The lab now sets it.
+
+## Why live nodes were deposed
+
+With the window in place, a run at MTU 1450 still deposed three live nodes, two of them because a link closed. We ran it
+again with every lane's end in the log ([figures](../docs/performance.md#ordinary-packets)), and found three causes.
+
+- **One lost keepalive probe ended an idle link.** That was ours, and had nothing to do with the MTU: it also happened at
+  59,950, and with no load. It is [fixed](threads-and-links.md), and links timed out 0 times in three runs, where they had 32 times.
+- **The gateway really did not answer.** It is the judge's machine, which cannot keep up with its own small packets while it
+  sends the table. Handshakes from there to the nodes took 0.5 to 1.6 s, in the same seconds as the verdicts. A node has 0.75 s.
+  The leader spares everybody when no node hears the gateway, but here some always did. We left that: more patience would
+  make a real half-dead node cost more. A router that is slow to answer ARP will cause moves too.
+- **Nodes fell silent for longer than we allow.** This network drops packets, and the kernel may need 200 ms to repeat a
+  heartbeat, where a node has 160. That is our guess for most of them. In the one case that we traced, the node ran on, but nothing
+  that it sent was acknowledged for 0.8 s. This is not solved. It cost moves, and no session.
