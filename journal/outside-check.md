@@ -57,24 +57,31 @@ versions of the rules while more than one may be in force. A withdrawal to a sou
 
 ## The result
 
-The last run of the whole check is to be recorded here.
+One run of the whole check at commit `ab280fb`, on a busy machine with 32 cores. **All 27 parts passed**, with their 139 probes.
+The slowest of the 162 comparisons of tables took 6.9 s. In `time`, p99 was 3.4 ms with no fault, 128 ms when the source's
+owner died, and 120 ms when the leader did. In `gap` the prefix changed hands 11,300 times.
 
 | part | nodes | peers | sessions | UPDATEs in | advertisements judged | resent segments compared |
 | --- | --- | --- | --- | --- | --- | --- |
-| `three` | 3 | 30 | 30 | 128,937 | 5,225,672 | 838 |
-| `five`, with five doors | 5 | 34 | 34 | 127,714 | 6,332,284 | 1,118 |
-| `sixteen` | 16 | 56 | 73 | 150,383 | 14,414,408 | 783 |
-| `storm` | 5 | 33 | 319 | 227,835 | 18,296,800 | 404 |
-| `settled` | 7 | 34 | 34 | 98,814 | 5,131,352 | 532 |
-| `door` | 8 | 158 | 158 | 186,911 | 53,164,364 | 3,192 |
-| `half-dead` | 3 | 26 | 26 | 43,110 | 2,104,488 | 274 |
-| `routed` | 6 | 35 | 35 | 78,160 | 4,029,908 | 3,836 |
-| `rest` | 5 | 30 | 30 | 70,226 | 2,959,876 | 224 |
-| `rivals` | 5 | 30 | 30 | 102,418 | 4,552,624 | 455 |
+| `three` | 3 | 30 | 30 | 129,122 | 5,508,480 | 795 |
+| `five` | 5 | 34 | 34 | 127,635 | 6,223,504 | 1,103 |
+| `six` | 6 | 36 | 36 | 126,470 | 6,644,288 | 821 |
+| `sixteen` | 16 | 56 | 73 | 150,248 | 13,621,808 | 627 |
+| `storm` | 5 | 33 | 350 | 227,948 | 18,238,980 | 382 |
+| `settled` | 7 | 34 | 34 | 98,527 | 5,116,704 | 541 |
+| `rules` | 5 | 45 | 77 | 197,276 | 27,803,859 | 857 |
+| `flaps` | 5 | 30 | 225 | 294,886 | 16,504,706 | 2,070 |
+| `door` | 8 | 158 | 158 | 186,464 | 54,243,252 | 3,049 |
+| `half-dead` | 3 | 26 | 26 | 43,098 | 1,934,208 | 237 |
+| `routed` | 6 | 35 | 35 | 80,530 | 4,159,612 | 4,646 |
+| `hasty` | 5 | 30 | 30 | 89,947 | 4,268,888 | 370 |
+| `paths` | 5 | 45 | 45 | 89,970 | 5,412,444 | 986 |
+| `rest` | 5 | 30 | 30 | 70,226 | 3,254,048 | 230 |
+| `rivals` | 5 | 30 | 30 | 102,249 | 4,720,788 | 460 |
 
-Sessions ended only where they may: in the partitions of `sixteen`, and in the part of `storm` in which
-majorities die and clients leave on purpose. "UPDATEs in" also counts a lost session's routes as withdrawals.
-The judge can fail: each of the first three records is forged in eleven ways, and it found all eleven.
+Sessions ended only where they may: in the partitions of `sixteen`, in the part of `storm` in which majorities die,
+and where peers hang up on purpose. "UPDATEs in" also counts a lost session's routes as withdrawals. The capture missed no frame.
+The judge can fail: each of the first four records is forged in thirteen ways and that of `rules` in five, and it found them all.
 `settled` was once run without waiting for the word, and `rivals` once with both nodes of the old two, which the
 guarantees say is a rival. Both failed, as they should.
 
