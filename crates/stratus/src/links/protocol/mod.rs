@@ -14,8 +14,8 @@ pub(super) struct Protocol {
 }
 
 pub(super) const PROTOCOL: Protocol = Protocol {
-    version: 2,
-    oldest: 2,
+    version: 3,
+    oldest: 3,
 };
 
 impl Protocol {
