@@ -37,5 +37,6 @@ probe, and a log of each frame's way showed where it went.
   So "last" now goes by sequence number, three for each peer.
 
 Runs of 25 restarts each, on five nodes and a machine with more work than cores: before, 4 such pauses in 60 restarts;
-with the first fix, 2 in 100; with both, none in 75, and the longest pauses were 39, 43 and 100 ms. A few more runs
-ended early and gave no figure, where we looked because the restarts had outlasted the churn.
+with the first fix, 2 in 100; with both, none in 75, and the longest pauses were 39, 43 and 100 ms. Four more runs, under a
+still heavier load, failed and their output was lost. Repeated under such a load, one failed because its restarts outlasted
+the churn, and broke no promise.

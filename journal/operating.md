@@ -79,6 +79,11 @@ We found no timer behind it, but two waits that grow with the load:
 - Every slot that moved made the rounds for withdrawals begin again, up to 40 times in a row, for 0.66 s. Now only the
   slots that moved are asked again. The reads take longer, so that did not help the latest route: 1.7 s in one more run.
 
+**An election looked like a lost majority.** One run of `power` failed because a node answered 503 in the moment between
+its vote and the new leader's first heartbeat. Asking four survivors without pause while their leader was killed, each
+did so once, in both of two tries; a SIGTERM just then would have skipped the drain. A node now waits for up to a
+second after it last had a leader, and in two more tries none of 49,000 answers was a 503.
+
 **Two ways in which a rollback failed,** both found by trying it by hand. After a `confirm`, a plain
 `config rollback` went to the version before, which has the same text, so it now looks for one that differs.
 And the rule that half of the nodes must be in service held for every change. A wrong gateway on two nodes of

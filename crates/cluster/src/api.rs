@@ -205,6 +205,8 @@ pub struct Status {
     pub ready: bool,
     /// A leader with a majority was heard from lately.
     pub has_majority: bool,
+    /// There is no leader, but was one a moment ago. It is too early to say that the majority is lost.
+    pub is_electing: bool,
     /// All copies are restored, no move is pending, and the leader doubts no node in service.
     pub settled: bool,
     /// This node was asked to drain, and can now stop without anybody noticing.

@@ -196,6 +196,7 @@ impl Member {
             leader: None,
             ready: false,
             has_majority: false,
+            is_electing: false,
             settled: false,
             drained: self.leaving,
             map: None,

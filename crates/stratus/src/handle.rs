@@ -21,6 +21,7 @@ use crate::{
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
 /// The member answers every change by itself, sooner than this, unless it is stuck.
 const CHANGE_TIMEOUT: Duration = Duration::from_secs(60);
+const ELECTION_POLL: Duration = Duration::from_millis(10);
 
 /// A thread, or another node, is stuck or out of reach.
 #[derive(Debug, thiserror::Error)]
@@ -63,6 +64,17 @@ impl Handle {
     /// The cluster as this node sees it.
     pub(crate) async fn status(&self) -> Result<Status, NoAnswer> {
         self.on_member(|member, now| member.status(now)).await
+    }
+
+    /// The same, but a change of leader is waited out. That takes a second at most.
+    pub(crate) async fn status_after_election(&self) -> Result<Status, NoAnswer> {
+        loop {
+            let status = self.status().await?;
+            if !status.is_electing {
+                return Ok(status);
+            }
+            tokio::time::sleep(ELECTION_POLL).await;
+        }
     }
 
     /// Asks the cluster for a change, and waits for its outcome.

@@ -188,7 +188,8 @@ async fn leave_on_signal(handle: &Handle) -> anyhow::Result<()> {
 }
 
 async fn drain(handle: &Handle) -> anyhow::Result<()> {
-    anyhow::ensure!(handle.status().await?.has_majority, "there is no majority");
+    let status = handle.status_after_election().await?;
+    anyhow::ensure!(status.has_majority, "there is no majority");
     handle.submit(Change::Leave).await??;
     while !handle.status().await?.drained {
         sleep(DRAIN_POLL).await;

@@ -25,6 +25,9 @@ use crate::state::{State, Synced};
 /// A lone node commits as it appends. This bounds how often it does so in one step.
 const APPENDS_PER_STEP: usize = 8;
 
+/// From a leader's last heartbeat until its successor's first, with room for a split vote.
+const LONGEST_ELECTION: Duration = Duration::from_secs(1);
+
 pub(crate) struct Life {
     log: Log,
     /// None until the leader's snapshot has come.
@@ -237,6 +240,8 @@ impl Life {
         let tenure = map.tenure(local.node);
         status.leader = self.election.leader(local).map(|(node, _)| node);
         status.has_majority = status.leader.is_some();
+        status.is_electing =
+            !status.has_majority && self.election.leaderless_for(local.now()) < LONGEST_ELECTION;
         status.ready = tenure.is_some() && tenure == self.ready_in && self.lease > Some(now);
         status.settled = status.has_majority
             && (self.trusted).is_some_and(|(version, until)| version == map.version && now < until)

@@ -132,6 +132,27 @@ fn an_owner_and_its_standby_may_die_together() {
 }
 
 #[test]
+fn an_election_is_not_taken_for_the_loss_of_the_majority() {
+    let mut world = World::running(5, 1);
+    let survivors = world.followers();
+    world.kill(world.leader());
+    let mut has_seen_it = false;
+    for _ in 0..500 {
+        world.run(ms(1));
+        for status in survivors.iter().map(|&node| world.status(node)) {
+            assert_ne!(status.has_majority, status.is_electing);
+            has_seen_it |= status.is_electing;
+        }
+    }
+    assert!(has_seen_it);
+
+    survivors[1..].iter().for_each(|&node| world.kill(node));
+    world.run(ms(2000));
+    let status = world.status(survivors[0]);
+    assert!(!status.has_majority && !status.is_electing);
+}
+
+#[test]
 fn a_leader_that_cannot_hear_is_replaced() {
     let mut world = World::running(5, 1);
     let leader = world.leader();

@@ -92,7 +92,7 @@ async fn keep_time(handle: Handle) {
 
 impl Api {
     async fn view(&self) -> Result<View, Failure> {
-        let status = self.handle.status().await?;
+        let status = self.handle.status_after_election().await?;
         match status.map.clone() {
             Some(map) if status.has_majority => Ok(View { status, map }),
             _ => Err(Failure::unavailable(why_out_of_touch(
