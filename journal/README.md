@@ -14,6 +14,7 @@ are those of the day. The ones to quote are in [the performance page](../docs/pe
 | | How are a restarting peer's routes kept? | [graceful-restart](graceful-restart.md) |
 | **Routes** | How do changes get from sessions to shards? | [feed](feed.md) |
 | | How are paths stored, filtered and chosen? | [rib-layout](rib-layout.md), [policy](policy.md) |
+| | How does a new import policy reach four million paths? | [reimport](reimport.md) |
 | | How is a client served without a copy of what it holds? | [export](export.md), [update-groups](update-groups.md) |
 | | How do ADD-PATH and places fit in? | [several-paths](several-paths.md) |
 | | When is a change sent, and when held back? | [pacing](pacing.md) |
@@ -25,7 +26,7 @@ are those of the day. The ones to quote are in [the performance page](../docs/pe
 | | How do rollbacks, listings, events and upgrades work? | [operating](operating.md) |
 | | What does the page's propagation time measure? | [propagation-time](propagation-time.md) |
 | **Evidence** | What do the checks see, and what not? | [simulator](simulator.md), [lab-checker](lab-checker.md), [outside-check](outside-check.md) |
-| | How does one machine play a network, and what did real ones show? | [rig](rig.md), [separate-machines](separate-machines.md) |
+| | How does one machine play a network, and what did real ones show? | [rig](rig.md), [separate-machines](separate-machines.md), [their figures](figures-from-separate-machines.md) |
 | | What does an hour of faults do? | [chaos](chaos.md) |
 | | How are the figures taken, and against what? | [measuring](measuring.md), [first-version](first-version.md) |
 | | Which designs lost? | [trade-offs](trade-offs.md) |

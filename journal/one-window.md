@@ -73,7 +73,7 @@ On one machine, nothing that we can tell from noise. With the window switched of
 ## On a machine that is short of processors
 
 Single runs on virtual machines suggested that the window delays bursts: p99 went from 110 to 191 ms, and from 200 to
-1,151 ms with far peers. [Alternating runs](../docs/performance.md#bursts) showed that one build varies by as much as the
+1,151 ms with far peers. [Alternating runs](figures-from-separate-machines.md#bursts) showed that one build varies by as much as the
 first, and did not repeat the second. A log of the window showed that in a burst it is mostly 5 to 20 MB, and that sessions
 wait in less than a tenth of the samples.
 

@@ -10,7 +10,7 @@ Every machine is started with the same command, and finds its part in its own co
 but would make each machine a server that does as it is told. All sources sit with the judge. So no
 other machine builds the table, and the due and acknowledged times that decide P2 and I8 are on one clock.
 
-The figures below are from before a node's sessions shared one window. [Newer ones](../docs/performance.md#on-separate-machines)
+The figures below are from before a node's sessions shared one window. [Newer ones](figures-from-separate-machines.md)
 have more machines for clients, and there the long tail of the join is much shorter even without that window.
 
 ## The machines
@@ -88,7 +88,7 @@ nodes: each sent its last segment within 1.4 s of the cut, and none until the he
 ## Why live nodes were deposed
 
 With the window in place, a run at MTU 1450 still deposed three live nodes, two of them because a link closed. We ran it
-again with every lane's end in the log ([figures](../docs/performance.md#ordinary-packets)), and found three causes.
+again with every lane's end in the log ([figures](figures-from-separate-machines.md#ordinary-packets)), and found three causes.
 
 - **One lost keepalive probe ended an idle link.** That was ours, and had nothing to do with the MTU: it also happened at
   59,950, and with no load. It is [fixed](threads-and-links.md), and links timed out 0 times in three runs, where they had 32 times.
