@@ -6,7 +6,8 @@ source. It has its own peers on kernel TCP, its own best-path reference and its 
 `stratus-lab up`, `exec`, `fault` and `down`, and `stratus` commands. [Its README](../audit/README.md) says how to run it.
 `door`, `settled`, `rivals` and `limit` came later, with sight of the rig and of the tests but not of the reflector, and
 `rest` after a reading of its changes. Then a second reader, who had seen no source either, listed the promises afresh and
-added `six`, `hasty`, `rules`, `paths`, `flaps`, `policy`, `place`, `gap`, `disk`, `keys` and `time`.
+added `six`, `hasty`, `rules`, `paths`, `flaps`, `policy`, `place`, `gap`, `disk`, `keys` and `time`. A third, who had seen none
+either, held the list against the documents and the checks, and made the runs below.
 
 Its peers record each message, when each UPDATE was TCP-ACKed, and every segment with the node that sent it.
 Eight sources, client and eBGP, keep 50,000 prefixes of both families changing unevenly, about 2,000 a second.
@@ -16,7 +17,7 @@ The hold time is 9 s, and in `hasty` 3 s.
 
 | from [the guarantees](../docs/guarantees.md) | how it is tried | part |
 | --- | --- | --- |
-| P1: no session ends; one unbroken stream; resent bytes are the same; no UPDATE with quiet input | Owners and the leader killed, crashed, paused for 0.25, 0.4 and 10 s, and restarted plainly, wiped, stale and by SIGTERM: under churn, with tables flowing both ways, with a stalled and a trickling client, and with no input | `three`, `five`, `sixteen`; over IPv6, `six` |
+| P1: no session ends or is asked to refresh; one unbroken stream; resent bytes are the same; no UPDATE with quiet input | Owners and the leader killed, crashed, paused for 0.25, 0.4 and 10 s, and restarted plainly, wiped, stale and by SIGTERM: under churn, with tables flowing both ways, with a stalled and a trickling client, and with no input | `three`, `five`, `sixteen`; over IPv6, `six` |
 | P1 for two deaths at once, on five nodes or more | The leader and an owner together; a rack of two | `five`, `six`, `sixteen`; `routed` |
 | P1 for a half-dead node, one that fails again before it has recovered, and `routed` steering | Four kinds of cut link; faults at random times | `half-dead`, `storm`, `routed` |
 | P1 with the shortest hold time | The faults under churn, two deaths at once, and a cut | `hasty` |
@@ -26,10 +27,10 @@ The hold time is 9 s, and in `hasty` 3 s.
 | I8 at its hardest | One prefix changes hands as fast as TCP acknowledges, while each node dies in turn. No gap is excused, not even within the limit that P2 states | `gap` |
 | P3: the right tables within 30 s | Every client, prefix and attribute, at each quiet moment | every trial |
 | P4: nothing steps back, and one order explains all clients | Every advertisement, also from one session to the next, and while majorities die | every trial |
-| P5: a minority says nothing new, and after 2 s nothing; the majority converges; all is well after the heal | 1\|2, 2\|3, 2\|4 and 7\|9 with the leader cut off, and cuts that leave no majority | `three` to `sixteen` |
+| P5: a minority says nothing new, and after 2 s nothing; the majority converges; all is well after the heal | 1\|2, 2\|3, 2\|4 and 7\|9 with the leader cut off, and cuts that leave no majority. In those only UPDATEs are forbidden; from a minority, any data, but not bare ACKs | `three` to `sixteen` |
 | P1 to P5 with one door | 150 listeners and eight times the churn. The door's holder, the leader and the busiest source's owner are each killed, paused and cut off; then the holder and the leader die together, and return with corrupt disks | `door` |
 | P1 to P4 while import and export policies, IGP costs, places and numbers of paths change; no step back to older rules; a new session never gets the old policy | Fourteen changes in mid-churn, some back to back, within 0.2 s of a kill, crash, pause or cut. After four more, sources and clients connect anew | `rules` |
-| P1 to P5 with places, ADD-PATH and export policies; paths keep their ids; new ones come before the old go | Five such groups, through the faults of `five` | `paths` |
+| P1 to P5 with places, ADD-PATH and export policies; paths keep their ids through a fault with no input; no prefix is left without a path while ids change | Five such groups, through the faults of `five` but for the death while tables go out and the loss of the majority | `paths` |
 | P2 to P4 while sessions flap | Three sources hang up again and again, two withdraw and announce, and nodes fail. Then withdrawals among 40 peers that keep connecting | `flaps` |
 | Too few nodes found no rival; adding and removing nodes ends no session | Five shrink to two, are refused one, and grow again. Three of five, two of three and one of two wake with the files and disks of those times, cut off for 12 s | `rivals` |
 | The configuration outlasts a loss of power, with one disk empty, full or read-only. A bad disk costs no session, and `apply` does not claim what is on no disk | All nodes killed at once | `ops`, `disk` |
@@ -51,33 +52,40 @@ The hold time is 9 s, and in `hasty` 3 s.
 
 **Not checked:** anything at Kestrel's size, and so speed, memory and the rest of [performance](../docs/performance.md), which only the lab
 measures; a full shard; a client that is closed for keeping four million withdrawals; a narrow link; a stuck worker thread; zones; upgrades
-between releases; the text of shutdown messages; metrics, alerts, the page and the package. The order of two paths that differ only from MED on is judged
+between releases; the text of shutdown messages; metrics, alerts, the page and the package. Nor these: how soon a half-dead node is
+taken out, or a session with no copy given up; that sessions go on if a lost majority returns in time (they did, but are allowed to end);
+a leader whose log alone is lost; a clock that stands still; a first start, and a file with one node; a loss of power with an old or
+corrupt disk, or one that loses unsynced writes; `routed` or TCP-MD5 over IPv6; ADD-PATH over eBGP; the 360 s limits on stale routes;
+resets for a new AS, router id, password or `local_role`; and in policy, prefix files and matching `no-advertise`.
+Whether an ADD-PATH id is kept under churn is not judged. The order of two paths that differ only from MED on is judged
 loosely under P4, though exactly under P3. So is which of several paths should have been sent, and so is all that differs between
 versions of the rules while more than one may be in force. A withdrawal to a source is not judged for a prefix that it ever announced.
 
 ## The result
 
-One run of the whole check at commit `ab280fb`, on a busy machine with 32 cores. **All 27 parts passed**, with their 137 probes.
-The slowest of the 162 comparisons of tables took 6.9 s. In `time`, p99 was 3.4 ms with no fault, 128 ms when the source's
-owner died, and 120 ms when the leader did. In `gap` the prefix changed hands 11,300 times.
+The whole check was run once at commit `7db4d62`, and after one more fix once at `30cd978`, on a shared machine with 32 cores.
+**Both times all 27 parts passed**, with their 137 probes. The figures are those of `30cd978`.
+The slowest of the 162 comparisons of tables took 7.5 s. In `time`, p99 was 3.3 ms with no fault, 119 ms when the source's
+owner died, and 122 ms when the leader did. (In the first run, with the machine overloaded by other work, they were 18, 145 and 115 ms.)
+In `gap` the prefix changed hands 1,717 times with no fault, and 10,411 times while nodes died.
 
 | part | nodes | peers | sessions | UPDATEs in | advertisements judged | resent segments compared |
 | --- | --- | --- | --- | --- | --- | --- |
-| `three` | 3 | 30 | 30 | 129,122 | 5,508,480 | 795 |
-| `five` | 5 | 34 | 34 | 127,635 | 6,223,504 | 1,103 |
-| `six` | 6 | 36 | 36 | 126,470 | 6,644,288 | 821 |
-| `sixteen` | 16 | 56 | 73 | 150,248 | 13,621,808 | 627 |
-| `storm` | 5 | 33 | 350 | 227,948 | 18,238,980 | 382 |
-| `settled` | 7 | 34 | 34 | 98,527 | 5,116,704 | 541 |
-| `rules` | 5 | 45 | 77 | 197,276 | 27,803,859 | 857 |
-| `flaps` | 5 | 30 | 225 | 294,886 | 16,504,706 | 2,070 |
-| `door` | 8 | 158 | 158 | 186,464 | 54,243,252 | 3,049 |
-| `half-dead` | 3 | 26 | 26 | 43,098 | 1,934,208 | 237 |
-| `routed` | 6 | 35 | 35 | 80,530 | 4,159,612 | 4,646 |
-| `hasty` | 5 | 30 | 30 | 89,947 | 4,268,888 | 370 |
-| `paths` | 5 | 45 | 45 | 89,970 | 5,412,444 | 986 |
-| `rest` | 5 | 30 | 30 | 70,226 | 3,254,048 | 230 |
-| `rivals` | 5 | 30 | 30 | 102,249 | 4,720,788 | 460 |
+| `three` | 3 | 30 | 30 | 129,030 | 5,480,312 | 813 |
+| `five` | 5 | 34 | 34 | 127,754 | 6,404,864 | 1,067 |
+| `six` | 6 | 36 | 36 | 127,071 | 6,660,432 | 923 |
+| `sixteen` | 16 | 56 | 73 | 149,984 | 13,673,320 | 550 |
+| `storm` | 5 | 33 | 351 | 252,334 | 18,551,896 | 405 |
+| `settled` | 7 | 34 | 34 | 98,637 | 5,094,232 | 543 |
+| `rules` | 5 | 45 | 77 | 197,669 | 27,472,640 | 821 |
+| `flaps` | 5 | 30 | 214 | 317,635 | 16,683,318 | 1,915 |
+| `door` | 8 | 158 | 158 | 185,839 | 54,654,724 | 2,681 |
+| `half-dead` | 3 | 26 | 26 | 43,077 | 1,857,312 | 246 |
+| `routed` | 6 | 35 | 35 | 80,482 | 4,149,456 | 4,594 |
+| `hasty` | 5 | 30 | 30 | 89,752 | 3,989,760 | 382 |
+| `paths` | 5 | 45 | 45 | 89,763 | 5,335,658 | 957 |
+| `rest` | 5 | 30 | 30 | 70,226 | 2,980,568 | 231 |
+| `rivals` | 5 | 30 | 30 | 102,284 | 4,650,232 | 417 |
 
 Sessions ended only where they may: in the partitions of `sixteen`, in the part of `storm` in which majorities die,
 and where peers hang up on purpose. "UPDATEs in" also counts a lost session's routes as withdrawals. The capture missed no frame.
@@ -116,6 +124,11 @@ minority of one or two was cut off, which cannot take all three copies. A minori
 guarantees promise silence. Nothing showed that the comparisons of resent bytes, and of one client's order with another's, could
 fail, or that the capture had seen anything. The death in mid-message did not insist on its ACK. The probe of `send_hold_time`
 would have passed had the takeover lost the session. And only one probe looked for a panic.
+
+The third reader compared the checks before and after the judge was split up to learn rules and ADD-PATH. With one version of the rules
+and one path it gives the same verdicts, and the old trials have the same rates, times and seeds. Three probes did change. Those for
+collisions and IGP costs now wait 0.2 s after a change of configuration before their 30 s begin; each takes under 10 s in all.
+The ADD-PATH probe's listener now offers only to receive, where it offered both ways.
 
 **One doubt remains.** One `storm` with seed 7, before the first fix above and before the third correction of
 the judge, reported 116 steps back, the first of them at the very start of a session. The judge printed no
