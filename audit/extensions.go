@@ -145,7 +145,7 @@ func pathsAt(s *session, prefix netip.Prefix) []uint32 {
 func addPath(p *probe) {
 	a, b, prefix := newClient(), newClient(), newPrefix()
 	a.offers = []byte{capAddPath, 4, 0, 1, 1, 3}
-	b.takesPathIDs = true
+	b.offers, b.takesPathIDs = a.offers, true
 	p.group("role = 'client'\nadd_path = { receive = true, send = 2 }", a, b)
 	from, several, single := p.connect(a), p.connect(b), p.connect(newClient())
 	nlri := func(id uint32) []byte { return join(u32(id), encodePrefixes([]netip.Prefix{prefix})) }

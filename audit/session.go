@@ -37,7 +37,7 @@ type speaker struct {
 	port          int
 	offers        []byte // further capabilities
 	longMessages  bool
-	takesPathIDs  bool // ADD-PATH, towards the peer
+	takesPathIDs  bool // ADD-PATH, towards the peer. Offered for both families, unless it has offers of its own
 	audience      int
 	prepare       func(socket int)
 	nap           *atomic.Int64 // before each message, for a peer that is slow on purpose; `never` stalls it
@@ -66,7 +66,7 @@ func (sp speaker) openMessage() []byte {
 	if sp.longMessages {
 		caps = append(caps, capLongMessages, 0)
 	}
-	if sp.takesPathIDs {
+	if sp.takesPathIDs && sp.offers == nil {
 		caps = append(caps, capAddPath, 8, 0, 1, 1, 1, 0, 2, 1, 1)
 	}
 	if caps = append(caps, sp.offers...); caps != nil {

@@ -48,3 +48,7 @@ with 8 cores: 103 MiB half-way, 108 at the end of the churn and 121 after the la
 `chaos` passed at that commit too, on such a machine: 598 faults in the hour, 834 million advertisements checked, and no session
 lost. Each minute's longest takeover was 0.51 s in the median and 0.95 s at worst, and the latest route took 1.57 s. Memory
 peaked at 89 MiB half-way, 92 after the faults and 106 after the last `peel`, which only just passes.
+
+Both passed again at 30cd978. `soak` held 104 MiB half-way and 119 at the end, and `chaos` 88 and 105, again just inside
+its limit. It had 597 faults and lost no session. Each minute's longest takeover was 0.51 s in the median, but **1.59 s at worst**,
+and over 1.45 s in at least six minutes. The worst, which is the one that we looked at, followed the cut of a link to the peers. The latest route took 1.60 s.

@@ -27,3 +27,6 @@ Halfway through that list, and near its end, on a busy 32-vCPU Intel virtual mac
 What is left is mostly the peers' own KEEPALIVEs. Each wakes a porter, the owner, two standbys and the owner
 again, because it must be held by all of them before it is acknowledged. [The present figure](../docs/performance.md)
 depends on the machine, and is close to the limit.
+
+There is no slack in this. On one Xeon machine a node idled at 1.8% at commit 5623545, and at 1.9 and 2.1% at 30cd978, each in
+one run. We have not told the code from the machine's drift.

@@ -128,7 +128,7 @@ would have passed had the takeover lost the session. And only one probe looked f
 The third reader compared the checks before and after the judge was split up to learn rules and ADD-PATH. With one version of the rules
 and one path it gives the same verdicts, and the old trials have the same rates, times and seeds. Three probes did change. Those for
 collisions and IGP costs now wait 0.2 s after a change of configuration before their 30 s begin; each takes under 10 s in all.
-The ADD-PATH probe's listener now offers only to receive, where it offered both ways.
+The ADD-PATH probe's listener had come to offer only to receive. It offers both ways again, and `ext` and `place` were run once more and passed.
 
 **One doubt remains.** One `storm` with seed 7, before the first fix above and before the third correction of
 the judge, reported 116 steps back, the first of them at the very start of a session. The judge printed no

@@ -64,6 +64,10 @@ above. **None failed at 81bb41e, nor at e64eac4.** Any change of timing gives ev
 50,000 finding something new is what to expect. Nor is a clean run a proof: 81bb41e could elect nobody with a dead leader
 and a cut link among four nodes, which only reading found.
 
+At 7db4d62 we ran 102,000 new seeds, from all seven ranges, and at 30cd978 another 85,000, from all but those at 700 and
+800 million. None failed. But the seeds say little about I8 while slots move: with rounds that ignored moves altogether,
+1,000 of them passed. That rests on the argument in `decider/round.rs`, and on its unit tests.
+
 ## Teeth
 
 Failures in seeds 0 to 299 at commit 50ccd56, which has none unpatched.
