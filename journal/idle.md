@@ -29,4 +29,5 @@ again, because it must be held by all of them before it is acknowledged. [The pr
 depends on the machine, and is close to the limit.
 
 There is no slack in this. On one Xeon machine a node idled at 1.8% at commit 5623545, and at 1.9 and 2.1% at 30cd978, each in
-one run. We have not told the code from the machine's drift.
+one run. That rise is probably drift: taking turns on an EPYC machine, three runs each, the code of e64eac4 idled at 2.2 to 2.7%
+and that of 30cd978 at 2.2 to 2.5%. So on that machine the 2% is missed by both.
