@@ -196,7 +196,7 @@ func igpCosts(p *probe) {
 	near, far, to, prefix := p.connect(newClient()), p.connect(newClient()), p.connect(newClient()), newPrefix()
 	p.passes(far, to, prefix)
 	p.passes(near, to, prefix)
-	reconfigure(fmt.Sprintf("[igp]\ncosts = { %q = 5 }", near.id))
+	p.stratus(0, "config", "apply", "--force", draft(fmt.Sprintf("[igp]\ncosts = { %q = 5 }", near.id)))
 	p.holds(to, prefix, reflect(far.speaker, far.plain(prefix)))
 	p.holds(near, prefix, reflect(far.speaker, far.plain(prefix)))
 	p.holds(far, prefix, nil)

@@ -90,7 +90,7 @@ func collisions(p *probe) {
 		listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: sp.address.AsSlice(), Port: 179})
 		p.need(err)
 		defer listener.Close()
-		reconfigure(fmt.Sprintf("[[peer]]\naddress = %q\ngroup = 'clients'", sp.address))
+		p.stratus(0, "config", "apply", "--force", draft(fmt.Sprintf("[[peer]]\naddress = %q\ngroup = 'clients'", sp.address)))
 		listener.SetDeadline(time.Now().Add(patience))
 		conn, err := listener.Accept()
 		p.need(err)

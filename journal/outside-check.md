@@ -127,8 +127,8 @@ would have passed had the takeover lost the session. And only one probe looked f
 
 The third reader compared the checks before and after the judge was split up to learn rules and ADD-PATH. With one version of the rules
 and one path it gives the same verdicts, and the old trials have the same rates, times and seeds. Three probes did change. Those for
-collisions and IGP costs now wait 0.2 s after a change of configuration before their 30 s begin; each takes under 10 s in all.
-The ADD-PATH probe's listener had come to offer only to receive. It offers both ways again, and `ext` and `place` were run once more and passed.
+collisions and IGP costs had come to wait 0.2 s before their 30 s began, and the ADD-PATH probe's listener to offer only to receive.
+All three are as they were again, and `tcp`, `ops`, `ext` and `place` were then run once more at 30cd978, and passed.
 
 **One doubt remains.** One `storm` with seed 7, before the first fix above and before the third correction of
 the judge, reported 116 steps back, the first of them at the very start of a session. The judge printed no
