@@ -1,6 +1,6 @@
 # All that a Debian machine with Rust needs. Missing packages are installed, or named.
 
-.PHONY: audit bench build deb demo fuzz test
+.PHONY: audit bench build cases deb demo fuzz test
 
 # The outside check, as root. PARTS names some of its parts; all of them take about 25 minutes.
 audit:
@@ -16,6 +16,13 @@ bench:
 
 build:
 	cargo build --release --locked -p stratus -p stratus-lab
+
+# The bugs' cases on real processes, as root. CASES names some of them; testing/cases/README.md has more.
+cases:
+	@scripts/need.sh cases
+	@$(MAKE) --no-print-directory build
+	cargo build --locked -p stratus --features planted
+	testing/cases/run $(CASES)
 
 # A small cluster with peers loses a node under load, and no peer notices.
 demo:
