@@ -9,6 +9,8 @@ use crate::packet::{Diagnostic, Packet, State};
 
 /// A session that is not up sends no more often (section 6.8.3).
 const SLOW_INTERVAL: Duration = Duration::from_secs(1);
+/// Some routers count their discriminators up from a round number, which sets few bits.
+const LEAST_BITS_IF_RANDOM: u32 = 8;
 
 /// What this end asks for. In each direction, the slower of the two ends' intervals is used.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -64,7 +66,8 @@ impl Session {
 
     /// Takes in a packet from the other end's address (section 6.8.6).
     pub fn handle_packet(&mut self, packet: Packet, now: Instant) {
-        if ![0, self.discriminator].contains(&packet.your_discriminator) {
+        // A session that may be dropped for its failure must not bring the other end up again first.
+        if self.has_failed || !self.believes(&packet) {
             return;
         }
         self.heard = Some((packet, now));
@@ -83,6 +86,17 @@ impl Session {
         }
     }
 
+    /// Anybody on the link can send a packet, so once the session is up one must show a number that
+    /// cannot be guessed. If the other end has none left to show, the detection time ends the session.
+    fn believes(&self, packet: &Packet) -> bool {
+        let theirs = self.heard.map(|(last, _)| last.my_discriminator);
+        let theirs = theirs.filter(|it| it.count_ones() >= LEAST_BITS_IF_RANDOM);
+        match packet.your_discriminator {
+            0 => self.state != State::Up || theirs == Some(packet.my_discriminator),
+            named => named == self.discriminator,
+        }
+    }
+
     fn enter(&mut self, state: State, diagnostic: Diagnostic) {
         (self.state, self.diagnostic, self.sent) = (state, diagnostic, None);
         self.is_polling = state == State::Up && self.timers.interval < SLOW_INTERVAL;
@@ -94,7 +108,8 @@ impl Session {
     }
 
     /// Whether the path has failed since the last call. It has not if the session never came up, or
-    /// if the other end was shut down on purpose (RFC 5882 section 3.2).
+    /// if the other end was shut down on purpose (RFC 5882 section 3.2). Until this has told of a
+    /// failure, packets are ignored.
     pub fn poll_failure(&mut self) -> bool {
         std::mem::take(&mut self.has_failed)
     }

@@ -173,3 +173,32 @@ fn packets_are_laid_out_and_checked_as_the_standard_says() {
     }
     assert!((0..up.len()).all(|len| Packet::parse(&up[..len]).is_none()));
 }
+
+#[test]
+fn a_packet_that_names_no_session_does_not_end_one_that_is_up() {
+    for (state, counts_from_one) in [
+        (State::Down, false),
+        (State::AdminDown, false),
+        (State::Down, true),
+    ] {
+        let mut pair = Pair::new([100, 50]);
+        let mut forged = *pair.pass(100).sent[1].last().unwrap();
+        forged.my_discriminator = 1;
+        if counts_from_one {
+            pair.ends[0].handle_packet(forged, pair.now);
+        }
+        (forged.state, forged.your_discriminator) = (state, 0);
+        pair.ends[0].handle_packet(forged, pair.now);
+        assert_eq!(pair.states(), [State::Up; 2]);
+        assert_eq!(pair.failures(), [false; 2]);
+    }
+}
+
+#[test]
+fn a_session_that_has_failed_does_not_begin_anew_on_the_packets_that_waited() {
+    let mut pair = Pair::new([100, 50]);
+    let down = pair.ends[1].clone().abort();
+    (0..2).for_each(|_| pair.ends[0].handle_packet(down, pair.now));
+    let last = pair.ends[0].poll_transmit(pair.now).unwrap();
+    assert_eq!((last.state, pair.failures()[0]), (State::Down, true));
+}
