@@ -5,7 +5,9 @@
 //! A datagram is a number and a sealed message. It is taken only if its number is higher than all
 //! before, so the lane may lose messages, but never repeats or reorders them.
 //!
-//! Each link has a connected socket of its own, so that strangers cannot fill its buffer.
+//! Each link has a connected socket of its own, so that strangers cannot fill its buffer. It sends
+//! through another, which is not connected: on a connected one any ICMP error fails the next send,
+//! and anybody can forge those.
 
 use std::{
     io::{self, ErrorKind},
@@ -15,7 +17,7 @@ use std::{
 
 use bytes::Bytes;
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
-use socket2::{Domain, Socket, Type};
+use socket2::{Domain, SockFilter, Socket, Type};
 use tracing::{error, info};
 
 use super::hello::HEARTBEAT_SILENCE;
@@ -81,6 +83,7 @@ fn nonce(number: u64) -> Nonce {
 
 pub(super) struct Datagrams {
     pub(super) socket: mio::net::UdpSocket,
+    sender: Socket,
     pub(super) readable: bool,
     name: String,
     ends: [SocketAddr; 2],
@@ -93,19 +96,24 @@ pub(super) struct Datagrams {
 impl Datagrams {
     pub(super) fn open(link: &super::Established) -> io::Result<Datagrams> {
         let [own, other] = link.ends;
-        let socket = Socket::new(Domain::for_address(own), Type::DGRAM, None)?;
-        socket.set_nonblocking(true)?;
-        socket.set_reuse_port(true)?;
-        match own {
-            SocketAddr::V4(_) => socket.set_tos_v4(NETWORK_CONTROL)?,
-            SocketAddr::V6(_) => socket.set_tclass_v6(NETWORK_CONTROL)?,
-        }
-        socket.set_priority(QUEUE_PRIORITY)?;
-        socket.bind(&own.into())?;
+        let bound = || {
+            let socket = Socket::new(Domain::for_address(own), Type::DGRAM.nonblocking(), None)?;
+            socket.set_reuse_port(true)?;
+            socket.bind(&own.into()).map(|()| socket)
+        };
+        let (socket, sender) = (bound()?, bound()?);
         socket.connect(&other.into())?;
+        // What no link's socket takes comes to one of these.
+        sender.attach_filter(&[SockFilter::new(libc::BPF_RET as u16, 0, 0, 0)])?;
+        match own {
+            SocketAddr::V4(_) => sender.set_tos_v4(NETWORK_CONTROL)?,
+            SocketAddr::V6(_) => sender.set_tclass_v6(NETWORK_CONTROL)?,
+        }
+        sender.set_priority(QUEUE_PRIORITY)?;
         let is_caller = matches!(*link.tls, rustls::Connection::Client(_));
         Ok(Datagrams {
             socket: mio::net::UdpSocket::from_std(socket.into()),
+            sender,
             readable: true,
             name: link.name.clone(),
             ends: link.ends,
@@ -119,7 +127,7 @@ impl Datagrams {
     /// Returns whether the kernel took it.
     pub(super) fn send(&mut self, message: &[u8]) -> bool {
         let datagram = self.outgoing.seal(message);
-        datagram.is_some_and(|it| self.socket.send(&it).is_ok())
+        datagram.is_some_and(|it| self.sender.send_to(&it, &self.ends[1].into()).is_ok())
     }
 
     /// Errors are ignored. They come from ICMP, which anybody can forge.

@@ -12,7 +12,7 @@ mod dialer;
 mod hello;
 mod protocol;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 mod tls;
 
 use std::{io, net::SocketAddr, time::Instant};

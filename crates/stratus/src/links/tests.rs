@@ -251,6 +251,37 @@ fn heartbeats_do_not_wait_for_their_connection_and_its_end_is_noticed() {
 }
 
 #[test]
+fn a_forged_icmp_error_costs_no_heartbeat() {
+    if crate::packets::tests::run_in_namespace("a_forged_icmp_error_costs_no_heartbeat") {
+        return;
+    }
+    crate::packets::tests::ip("link set lo up");
+    let (folder, names) = cluster();
+    let [mut a, mut b] = names.map(|name| End::start(folder.path(), name));
+    a.knows(names[1], &b);
+    link(&mut a, &mut b);
+    for _ in 0..20 {
+        forge_port_unreachable(a.address, b.address);
+        forge_port_unreachable(b.address, a.address);
+        assert!(a.links.send(b.id, Lane::Heartbeat, "beat".into()));
+    }
+    let beat = News::Message(Bytes::from("beat"));
+    turn_until(&mut a, &mut b, |_, b| b.count(&beat) == 20);
+}
+
+/// Tells `from` that a datagram of its own has found nobody at `to`. Both are on 127.0.0.1.
+pub(crate) fn forge_port_unreachable(from: SocketAddr, to: SocketAddr) {
+    let ip = [0x4500, 28, 0, 0, 0x4011, 0, 0x7f00, 1, 0x7f00, 1];
+    let mut words = [&[0x0303, 0, 0, 0][..], &ip, &[from.port(), to.port(), 8, 0]].concat();
+    let sum: u32 = words.iter().map(|&it| u32::from(it)).sum();
+    words[1] = !((sum % 0xffff) as u16);
+    let message = Vec::from_iter(words.into_iter().flat_map(u16::to_be_bytes));
+    let (domain, icmp) = (socket2::Domain::IPV4, Some(socket2::Protocol::ICMPV4));
+    let socket = socket2::Socket::new(domain, socket2::Type::RAW, icmp).unwrap();
+    socket.send_to(&message, &from.into()).unwrap();
+}
+
+#[test]
 fn the_end_that_gets_tcp_but_no_udp_knows_it() {
     fn datagrams(end: &End) -> &Datagrams {
         let mut connections = end.links.places.iter().flat_map(|it| &it.connection);

@@ -125,12 +125,13 @@ impl Sockets {
         (self.sender).send_to(&packet.encode(), (router, bfd::SINGLE_HOP_PORT))
     }
 
-    /// Returns whether more may be waiting.
+    /// Returns whether more may be waiting. It may behind an error, which comes from anybody's ICMP.
     fn receive(&self, mut take: impl FnMut(&[u8])) -> bool {
         let mut buffer = [0; u8::MAX as usize];
         (0..DATAGRAMS_PER_TURN).all(|_| {
             let received = self.receiver.recv(&mut buffer);
-            received.map(|len| take(&buffer[..len])).is_ok()
+            let received = received.map(|len| take(&buffer[..len]));
+            !received.is_err_and(|it| it.kind() == ErrorKind::WouldBlock)
         })
     }
 }
@@ -144,4 +145,29 @@ fn only_from_neighbours(router: IpAddr) -> [SockFilter; 4] {
         SockFilter::new(BPF_RET as u16, 0, 0, u32::MAX),
         SockFilter::new(BPF_RET as u16, 0, 0, 0),
     ]
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{
+        links::tests::forge_port_unreachable,
+        packets::tests::{ip, run_in_namespace},
+    };
+
+    #[test]
+    fn a_forged_icmp_error_hides_no_bfd_packet() {
+        if run_in_namespace("a_forged_icmp_error_hides_no_bfd_packet") {
+            return;
+        }
+        ip("link set lo up");
+        let (router, reactor) = ([127, 0, 0, 1].into(), Reactor::<()>::new("test").unwrap());
+        let sockets = Sockets::open(router, reactor.registry()).unwrap();
+        let own = SocketAddr::new(router, bfd::SINGLE_HOP_PORT);
+        sockets.sender.send_to(b"up", own).unwrap();
+        forge_port_unreachable(own, own);
+        let mut count = 0;
+        while sockets.receive(|_| count += 1) {}
+        assert_eq!(count, 1);
+    }
 }
