@@ -75,6 +75,10 @@ impl PacketSocket {
         self.socket.try_clone()
     }
 
+    pub(crate) fn index(&self) -> i32 {
+        self.interface.index
+    }
+
     pub(crate) fn mac(&self) -> [u8; 6] {
         self.interface.mac
     }

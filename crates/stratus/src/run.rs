@@ -7,6 +7,7 @@
 //! | filter | renews the program by which the kernel sorts packets |
 //! | forwarder | sends packets that are for other nodes on to them |
 //! | bfd | BFD with the rack's routers |
+//! | pins | keeps pinned gateways in the kernel's neighbour table |
 //! | admin | the admin lane |
 //! | dialer | makes connections for the lanes |
 //! | disk | saves the configuration |
@@ -37,7 +38,7 @@ use crate::{
     packets::PacketSocket,
     reactor::Reactor,
     spawn,
-    threads::{admin, control, filter, forwarder, worker},
+    threads::{admin, control, filter, forwarder, pins, worker},
 };
 
 /// No session waits for the main thread, so a hang there can be found at leisure.
@@ -148,6 +149,7 @@ fn start_workers(
         .collect::<Result<_, _>>()?;
     let filter = filter::start(trusted, apart.len())?;
     let forwarder = forwarder::start(handed_on, handle.workers[threads.of_steering()].clone())?;
+    let pins = pins::start(packets.index())?;
     let setup = node::Setup {
         name: node.name.clone(),
         mac: packets.mac(),
@@ -157,7 +159,7 @@ fn start_workers(
     let mut sockets = BTreeMap::from_iter(apart.into_iter().zip(of_groups));
     sockets.insert(threads.of_steering(), packets);
     let bfd = crate::threads::bfd::start(handle.workers[threads.of_steering()].clone())?;
-    let mut steering = Some(worker::Steering::new(forwarder, filter, bfd));
+    let mut steering = Some(worker::Steering::new(forwarder, filter, bfd, pins));
     for (number, reactor) in reactors.into_iter().enumerate() {
         let driver = worker::Driver {
             reactor,

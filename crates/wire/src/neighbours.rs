@@ -57,7 +57,8 @@ pub struct GatewayState {
     pub address: IpAddr,
     /// Its MAC, once that is known.
     pub mac: Option<Mac>,
-    is_silent: bool,
+    /// Whether it has stopped answering, or never did.
+    pub is_silent: bool,
     is_avoided: bool,
 }
 

@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use bgp::Dialect;
 use bytes::Bytes;
-use cluster::{Epoch, Lane, LogIndex, MapVersion, NodeId, PeerPaths, SlotId};
+use cluster::{Epoch, Lane, LogIndex, MapVersion, NodeId, PeerPaths, SlotId, Tenure};
 use rib::{Chunk, Cursor, SessionId, ShardId, Slice, Weight};
 use wire::{GatewayState, Mac};
 
@@ -24,8 +24,8 @@ pub(crate) const IDLE_BYTES: u64 = 32 << 10;
 pub(crate) enum ToSteering {
     /// A frame that no group of sessions has claimed.
     Frame(Bytes, Via),
-    /// A frame of a stalled session, for this standby to send.
-    Detour(NodeId, Bytes),
+    /// A frame of a stalled session, for this standby to send, with the tenure in which it was made.
+    Detour(NodeId, Tenure, Bytes),
     /// The session of this peer has stalled.
     Stalled(IpAddr),
     Listing(Listed),
@@ -251,7 +251,7 @@ impl ToSteering {
     /// The bytes that a message holds beyond itself, and whether it must wake its reader.
     pub(super) fn weight(&self) -> (usize, bool) {
         match self {
-            ToSteering::Frame(frame, _) | ToSteering::Detour(_, frame) => (frame.len(), true),
+            ToSteering::Frame(frame, _) | ToSteering::Detour(.., frame) => (frame.len(), true),
             ToSteering::Stalled(_)
             | ToSteering::Listing(..)
             | ToSteering::Allowance(_)

@@ -81,11 +81,12 @@ impl Outlet {
             _ => None,
         };
         let standby = standby.filter(|_| bus.has_room(Address::Steering));
+        let standby = standby.zip(view.tenure());
         let (port, frames) = (&mut self.port, &mut self.frames);
         match outbound {
-            Outbound::Detour(_, transmit, password) if let Some(standby) = standby => {
+            Outbound::Detour(_, transmit, password) if let Some((standby, tenure)) = standby => {
                 for frame in port.frames_to_relay(transmit, TTL, password.as_deref()) {
-                    bus.tell_steering(ToSteering::Detour(standby, frame.to_vec().into()));
+                    bus.tell_steering(ToSteering::Detour(standby, tenure, frame.to_vec().into()));
                 }
             }
             Outbound::Segment(transmit, password) | Outbound::Detour(_, transmit, password) => {

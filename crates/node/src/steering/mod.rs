@@ -11,10 +11,12 @@ mod paths;
 mod probes;
 pub(crate) mod relay;
 
+use std::net::IpAddr;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use cluster::{NodeId, PeerPath, PeerPaths, slot_of};
+use config::Mode;
 use wire::{Frame, Mac};
 
 use crate::bus::messages::{Listed, ToApplying, ToSessions, ToSteering, Ways};
@@ -95,9 +97,14 @@ impl Steering {
     ) {
         match (message, &mut self.door) {
             (Relayed::Inbound(frame), _) => self.handle_frame(frame, Via::Node, bus, now),
-            (Relayed::Outbound(frame), Some((door, _))) => door.send_for_owner(frame, now),
+            // It may have waited for any time, in a thread that stood still or on a link that was cut.
+            (Relayed::Outbound(tenure, frame), Some((door, view))) => {
+                if view.map.tenure(from) == Some(tenure) {
+                    door.send_for_owner(frame, now);
+                }
+            }
             (Relayed::Stalled(peer), Some((door, _))) => door.handle_stalled(peer, now),
-            (Relayed::Outbound(_) | Relayed::Stalled(_), None) => {}
+            (Relayed::Outbound(..) | Relayed::Stalled(_), None) => {}
             (Relayed::Notice(notice), _) => self.prober.handle_notice(from, notice, now),
             (Relayed::Report(report), _) => self.prober.handle_report(from, report),
         }
@@ -142,6 +149,20 @@ impl Steering {
         let (door, view) = self.door.as_mut()?;
         std::mem::take(&mut self.is_filter_spec_due)
             .then(|| door.take_filter_spec(view, self.prober.mark()))
+    }
+
+    /// The pinned gateways that the kernel speaks with too. One that has stopped answering at that
+    /// MAC is left out, so that a wrong pin does not cut the node off from those who could mend it.
+    pub(crate) fn kernel_pins(&self) -> Vec<(IpAddr, Mac)> {
+        let is_routed = |(_, view): &&(Door, View)| view.config.steering.mode == Mode::Routed;
+        let Some((door, view)) = self.door.as_ref().filter(is_routed) else {
+            return Vec::new();
+        };
+        let pinned = &view.config.steering.gateway_macs;
+        let answering = door.gateways().filter(|it| !it.is_silent);
+        answering
+            .filter_map(|it| Some((it.address, Mac(*pinned.get(&it.address)?))))
+            .collect()
     }
 
     pub(crate) fn poll_carried(&mut self) -> Option<(NodeId, Bytes)> {
@@ -194,9 +215,10 @@ impl Stage for Steering {
     fn handle(&mut self, message: ToSteering, bus: &mut Bus, now: Instant) {
         match message {
             ToSteering::Frame(frame, via) => self.handle_frame(&frame, via, bus, now),
-            ToSteering::Detour(standby, frame) => {
-                if let Some((door, _)) = &mut self.door {
-                    door.relay(standby, Relayed::Outbound(&frame));
+            ToSteering::Detour(standby, tenure, frame) => {
+                // It leaves under the standby's lease, so ours is checked here.
+                if let Some((door, _)) = self.door.as_mut().filter(|_| self.lease.holds(now)) {
+                    door.relay(standby, Relayed::Outbound(tenure, &frame));
                 }
             }
             ToSteering::Stalled(peer) => {

@@ -3,6 +3,7 @@
 use std::net::IpAddr;
 
 use bytes::Bytes;
+use cluster::Tenure;
 use serde::{Deserialize, Serialize};
 
 use super::probes::{Notice, Report};
@@ -12,8 +13,8 @@ use super::probes::{Notice, Report};
 pub(crate) enum Relayed<B> {
     /// A peer's packet, for the owner of its session.
     Inbound(B),
-    /// A packet for a peer that does not answer its owner.
-    Outbound(B),
+    /// A packet for a peer that does not answer its owner, with the owner's tenure when it was made.
+    Outbound(Tenure, B),
     /// From its owner to the doors: this peer's packets may not be getting across the segment.
     Stalled(IpAddr),
     Notice(Notice),
@@ -25,7 +26,7 @@ impl<'a> Relayed<&'a [u8]> {
     pub(crate) fn encode(self) -> Bytes {
         let (head, frame): (_, &[u8]) = match self {
             Relayed::Inbound(frame) => (Relayed::Inbound(()), frame),
-            Relayed::Outbound(frame) => (Relayed::Outbound(()), frame),
+            Relayed::Outbound(tenure, frame) => (Relayed::Outbound(tenure, ()), frame),
             Relayed::Stalled(peer) => (Relayed::Stalled(peer), &[]),
             Relayed::Notice(notice) => (Relayed::Notice(notice), &[]),
             Relayed::Report(report) => (Relayed::Report(report), &[]),
@@ -39,7 +40,7 @@ impl<'a> Relayed<&'a [u8]> {
     pub(crate) fn decode(bytes: &'a [u8]) -> Option<Self> {
         Some(match postcard::take_from_bytes(bytes).ok()? {
             (Relayed::Inbound(()), frame) => Relayed::Inbound(frame),
-            (Relayed::Outbound(()), frame) => Relayed::Outbound(frame),
+            (Relayed::Outbound(tenure, ()), frame) => Relayed::Outbound(tenure, frame),
             (Relayed::Stalled(peer), _) => Relayed::Stalled(peer),
             (Relayed::Notice(notice), _) => Relayed::Notice(notice),
             (Relayed::Report(report), _) => Relayed::Report(report),

@@ -324,6 +324,11 @@ impl Worker {
         self.steering.as_mut()?.stage.announcer.poll_order()
     }
 
+    /// The gateways whose MACs the kernel must not learn from the link either.
+    pub fn kernel_pins(&self) -> Vec<(IpAddr, wire::Mac)> {
+        (self.steering.as_ref()).map_or_else(Vec::new, |it| it.stage.kernel_pins())
+    }
+
     /// Until when a drained node should keep running, to forward what the fabric still sends it.
     pub fn draws_packets_until(&self, now: Instant) -> Option<Instant> {
         self.steering.as_ref()?.stage.announcer.draws_until(now)

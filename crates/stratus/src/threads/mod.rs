@@ -6,4 +6,5 @@ pub(crate) mod bfd;
 pub(crate) mod control;
 pub(crate) mod filter;
 pub(crate) mod forwarder;
+pub(crate) mod pins;
 pub(crate) mod worker;

@@ -9,7 +9,7 @@ use mio::Token;
 use node::{FilterSpec, ForwardingTable, Handover, Setup, TICK, Threads, Worker};
 use tracing::{info, warn};
 
-use super::{bfd, control};
+use super::{bfd, control, pins::Pins};
 use crate::{
     heap::ThreadHeap,
     links::{Established, Links, News},
@@ -52,6 +52,9 @@ pub(crate) struct Steering {
     /// The last that it was sent.
     forwarding_table: ForwardingTable,
     filter: Mailbox<FilterSpec>,
+    pins: Mailbox<Pins>,
+    /// The last that it was sent.
+    pinned: Pins,
     carrier: Option<bool>,
     carrier_due: Instant,
 }
@@ -182,12 +185,15 @@ impl Steering {
         forwarder: Mailbox<ForwardingTable>,
         filter: Mailbox<FilterSpec>,
         bfd: Mailbox<bfd::Letter>,
+        pins: Mailbox<Pins>,
     ) -> Steering {
         Steering {
             uplinks: Uplinks::new(UPLINKS, bfd),
             forwarder,
             forwarding_table: ForwardingTable::default(),
             filter,
+            pins,
+            pinned: Pins::new(),
             carrier: None,
             carrier_due: Instant::now(),
         }
@@ -218,6 +224,11 @@ impl Steering {
     }
 
     fn direct_frames(&mut self, worker: &mut Worker) {
+        let pinned = worker.kernel_pins();
+        if pinned != self.pinned {
+            self.pinned = pinned.clone();
+            self.pins.send(pinned);
+        }
         if let Some(spec) = worker.poll_filter_spec() {
             if spec.forwarding_table != self.forwarding_table {
                 self.forwarding_table = spec.forwarding_table.clone();

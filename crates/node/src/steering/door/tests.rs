@@ -326,3 +326,65 @@ fn an_address_that_stands_out_of_a_flood_is_named_until_that_has_stopped() {
         assert_eq!(bench.worker.poll_filter_spec().unwrap().noisy, noisy);
     }
 }
+
+/// A frame for a peer, as an owner hands it to a standby.
+fn detoured(bench: &Bench) -> Bytes {
+    let mut transmit = call("10.0.0.1:1000".parse().unwrap(), bench.now)
+        .poll_transmit(bench.now)
+        .unwrap();
+    (transmit.src, transmit.dst) = (transmit.dst, transmit.src);
+    bench.peers.frames_to_relay(transmit, TTL, None)[0]
+        .to_vec()
+        .into()
+}
+
+#[test]
+fn a_standby_sends_nothing_from_a_tenure_that_has_ended() {
+    let mut bench = Bench::new(false);
+    let frame = detoured(&bench);
+    for (from, tenure, count) in [("b", 1, 1), ("b", 0, 0), ("c", 1, 0)] {
+        let message = Relayed::Outbound(Tenure(tenure), &frame[..]).encode();
+        (bench.worker).handle_message(NodeId::of(from), Lane::Packets, message, bench.now);
+        let (sent, _) = bench.pass(Duration::from_millis(1));
+        let sent = sent.iter().filter(|it| it.ends_with(&frame[22..]));
+        assert_eq!(sent.count(), count, "{from} in tenure {tenure}");
+    }
+}
+
+#[test]
+fn an_owner_without_a_lease_hands_its_standby_nothing() {
+    use crate::bus::{Bus, Stage, Threads, messages::ToSteering};
+    let bench = Bench::new(true);
+    let (now, frame) = (bench.now, detoured(&bench));
+    let (mut bus, until) = (Bus::new(Threads::new(1)), now + Duration::from_secs(1));
+    let mut steering = crate::steering::Steering::new(Setup {
+        name: "a".into(),
+        mac: NODE.0,
+        mtu: 1500,
+        seed: 1,
+    });
+    steering.follow(&View::lone(Config::parse(CONFIG).unwrap()), &mut bus, now);
+    steering.handle(ToSteering::Lease(until), &mut bus, now);
+    for (at, is_sent) in [(now, true), (until, false)] {
+        let detour = ToSteering::Detour(NodeId::of("b"), Tenure(1), frame.clone());
+        steering.handle(detour, &mut bus, at);
+        assert_eq!(steering.poll_carried().is_some(), is_sent);
+    }
+}
+
+#[test]
+fn the_kernel_is_given_a_pin_only_while_the_gateway_answers_at_that_mac() {
+    let (mut bench, gateway) = (Bench::new(true), IpAddr::from([198, 18, 0, 9]));
+    bench.peers.hold_doors(vec![gateway], bench.now);
+    for (answers, pins) in [(true, vec![(gateway, ROUTER)]), (false, Vec::new())] {
+        for _ in 0..20 {
+            for frame in bench.pass(crate::TICK).0.iter().filter(|_| answers) {
+                bench.peers.receive(frame, bench.now);
+            }
+            while let Some(frame) = bench.peers.poll_frame(bench.now).filter(|_| answers) {
+                bench.worker.handle_packet(&frame.to_vec(), bench.now);
+            }
+        }
+        assert_eq!(bench.worker.kernel_pins(), pins);
+    }
+}

@@ -1,0 +1,213 @@
+//! The pins thread keeps `gateway_macs` in the kernel's neighbour table, as permanent entries.
+//!
+//! Under `routed` the uplinks, BFD and often the nodes' own links leave by that table, and the kernel
+//! believes any ARP. Changing it may wait for a lock that any program on the machine can hold, which
+//! no other thread has time for. Our entries are marked, so an operator's are left alone, and those
+//! of a process that crashed are removed by the next.
+
+use std::{
+    io::{self, Read},
+    net::IpAddr,
+    time::{Duration, Instant},
+};
+
+use socket2::{Domain, Socket, Type};
+use tracing::error;
+use wire::Mac;
+
+use crate::{
+    reactor::{Mailbox, Reactor},
+    spawn,
+};
+
+/// The kernel forgets the entries of an interface that is set down, however briefly.
+const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// The attribute that says who has made an entry, and a number that no routing daemon has registered.
+const MARK: (u16, &[u8]) = (12, &[179]);
+/// The lengths of `nlmsghdr` and `ndmsg`.
+const HEADER: usize = 16;
+const NEIGHBOUR: usize = 12;
+
+pub(crate) type Pins = Vec<(IpAddr, Mac)>;
+
+/// Returns where to send all the pins of the interface with this index, whenever they change.
+pub(crate) fn start(interface: i32) -> io::Result<Mailbox<Pins>> {
+    let mut reactor = Reactor::<Pins>::new("pins")?;
+    let mailbox = reactor.mailbox();
+    spawn("pins", move || {
+        let (mut inbox, mut pins, mut has_complained) = (Vec::new(), Pins::new(), false);
+        loop {
+            let failure = set(interface, &pins).err().filter(|_| !pins.is_empty());
+            if let Some(error) = failure.as_ref().filter(|_| !has_complained) {
+                error!(
+                    "cannot pin the gateways in the kernel, so forged ARP can end the uplinks: {error}; \
+                     give the node CAP_NET_ADMIN, or add them with `ip neighbour replace ... nud permanent`"
+                );
+            }
+            has_complained = failure.is_some();
+            let next = (!pins.is_empty()).then(|| Instant::now() + CHECK_INTERVAL);
+            reactor.wait(next, &mut inbox)?;
+            pins = inbox.drain(..).next_back().unwrap_or(pins);
+        }
+    })?;
+    Ok(mailbox)
+}
+
+/// Makes these, and no others, our entries on an interface.
+fn set(interface: i32, pins: &[(IpAddr, Mac)]) -> io::Result<()> {
+    let route = Some(libc::NETLINK_ROUTE.into());
+    let socket = Socket::new(Domain::from(libc::AF_NETLINK), Type::RAW, route)?;
+    let mut missing = Vec::from(pins);
+    for entry in ask(
+        &socket,
+        libc::RTM_GETNEIGH,
+        libc::NLM_F_DUMP,
+        &[0; NEIGHBOUR],
+    )? {
+        let Some((address, mac, is_ours)) = permanent(&entry, interface) else {
+            continue;
+        };
+        if is_ours && !pins.contains(&(address, mac)) {
+            let entry = encode(interface, address, mac);
+            ask(&socket, libc::RTM_DELNEIGH, libc::NLM_F_ACK, &entry)?;
+        } else {
+            missing.retain(|&(pinned, _)| pinned != address);
+        }
+    }
+    let flags = libc::NLM_F_ACK | libc::NLM_F_CREATE | libc::NLM_F_REPLACE;
+    for (address, mac) in missing {
+        ask(
+            &socket,
+            libc::RTM_NEWNEIGH,
+            flags,
+            &encode(interface, address, mac),
+        )?;
+    }
+    Ok(())
+}
+
+fn encode(interface: i32, address: IpAddr, mac: Mac) -> Vec<u8> {
+    let (family, address) = match address {
+        IpAddr::V4(it) => (libc::AF_INET, it.octets().to_vec()),
+        IpAddr::V6(it) => (libc::AF_INET6, it.octets().to_vec()),
+    };
+    let mut entry = vec![family as u8, 0, 0, 0];
+    entry.extend(interface.to_ne_bytes());
+    entry.extend(
+        [libc::NUD_PERMANENT, 0]
+            .map(u16::to_ne_bytes)
+            .as_flattened(),
+    );
+    for (kind, value) in [
+        (libc::NDA_DST, &address[..]),
+        (libc::NDA_LLADDR, &mac.0),
+        MARK,
+    ] {
+        entry.extend(
+            [4 + value.len() as u16, kind]
+                .map(u16::to_ne_bytes)
+                .as_flattened(),
+        );
+        entry.extend(value);
+        entry.resize(entry.len().next_multiple_of(4), 0);
+    }
+    entry
+}
+
+/// The address and MAC of a permanent entry of this interface, and whether it is ours.
+fn permanent(entry: &[u8], interface: i32) -> Option<(IpAddr, Mac, bool)> {
+    let (head, mut rest) = entry.split_at_checked(NEIGHBOUR)?;
+    if head[4..8] != interface.to_ne_bytes() || head[8..10] != libc::NUD_PERMANENT.to_ne_bytes() {
+        return None;
+    }
+    let (mut address, mut mac, mut is_ours) = (None, None, false);
+    while let [a, b, c, d, ..] = *rest {
+        let len = usize::from(u16::from_ne_bytes([a, b]));
+        match (u16::from_ne_bytes([c, d]), rest.get(4..len)?) {
+            (libc::NDA_DST, value) => {
+                let ipv4 = <[u8; 4]>::try_from(value).map(IpAddr::from);
+                address = ipv4.or(<[u8; 16]>::try_from(value).map(IpAddr::from)).ok();
+            }
+            (libc::NDA_LLADDR, value) => mac = value.try_into().ok().map(Mac),
+            other => is_ours |= other == MARK,
+        }
+        rest = rest.get(len.next_multiple_of(4)..).unwrap_or_default();
+    }
+    Some((address?, mac?, is_ours))
+}
+
+/// Makes one request of the kernel, and returns the bodies of its answers.
+fn ask(mut socket: &Socket, kind: u16, flags: i32, body: &[u8]) -> io::Result<Vec<Vec<u8>>> {
+    let len = ((HEADER + body.len()) as u32).to_ne_bytes();
+    let words = [kind, (flags | libc::NLM_F_REQUEST) as u16].map(u16::to_ne_bytes);
+    socket.send(&[&len, words.as_flattened(), &[0; 8], body].concat())?;
+    let (mut answers, mut buffer) = (Vec::new(), vec![0; 32 << 10]);
+    loop {
+        let received = socket.read(&mut buffer)?;
+        let mut rest = &buffer[..received];
+        while let [a, b, c, d, e, f, ..] = *rest {
+            let len = u32::from_ne_bytes([a, b, c, d]) as usize;
+            let body = rest.get(HEADER..len).ok_or(io::ErrorKind::InvalidData)?;
+            if let libc::NLMSG_DONE | libc::NLMSG_ERROR = u16::from_ne_bytes([e, f]).into() {
+                return match body.first_chunk().map_or(0, |&it| i32::from_ne_bytes(it)) {
+                    0 => Ok(answers),
+                    error => Err(io::Error::from_raw_os_error(-error)),
+                };
+            }
+            answers.push(body.to_vec());
+            rest = rest.get(len.next_multiple_of(4)..).unwrap_or_default();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::process::Command;
+
+    use super::*;
+    use crate::packets::tests::{ip, run_in_namespace, send, veth};
+
+    /// The last bytes of the MACs in the kernel's table, in rising order.
+    fn table() -> Vec<String> {
+        let shown = Command::new("ip")
+            .args(["neighbour", "show", "dev", "vb"])
+            .output();
+        let shown = String::from_utf8(shown.unwrap().stdout).unwrap();
+        let macs = shown.lines().filter_map(|it| it.split_once("lladdr "));
+        let mut macs = Vec::from_iter(macs.map(|(_, it)| it[15..17].to_owned()));
+        macs.sort();
+        macs
+    }
+
+    #[test]
+    fn the_kernel_believes_no_forged_arp_for_a_pinned_gateway() {
+        if run_in_namespace("believes_no_forged_arp") {
+            return;
+        }
+        let (mut stranger, [node, _]) = veth();
+        ip("address add 192.0.2.2/24 dev vb");
+        ip("neighbour add 192.0.2.1 lladdr 04:04:04:04:04:04 dev vb nud stale");
+        ip("neighbour add 192.0.2.9 lladdr 08:08:08:08:08:08 dev vb");
+        let pins =
+            ["192.0.2.1", "fe80::1", "192.0.2.9"].map(|it| (it.parse().unwrap(), Mac([4; 6])));
+        set(node.index(), &pins).unwrap();
+
+        let claim = [6, 6, 6, 6, 6, 6, 192, 0, 2, 1];
+        let arp: [&[u8]; 6] = [
+            &[0; 10],
+            &node.mac(),
+            &[6; 6],
+            &[8, 6, 0, 1, 8, 0, 6, 4, 0, 2],
+            &claim,
+            &claim,
+        ];
+        let (head, payload) = (arp.concat().into(), Default::default());
+        send(&mut stranger, [wire::Frame { head, payload }].into_iter());
+        assert_eq!(table(), ["04", "04", "08"]);
+
+        set(node.index(), &[(pins[0].0, Mac([2; 6]))]).unwrap();
+        assert_eq!(table(), ["02", "08"]);
+        set(node.index(), &[]).unwrap();
+        assert_eq!(table(), ["08"]);
+    }
+}
