@@ -46,6 +46,11 @@ pub enum Fault {
 }
 
 impl Fault {
+    /// Whether it lies in the node's links to other nodes, which a leader needs most.
+    pub(crate) fn is_of_links(self) -> bool {
+        matches!(self, Fault::Slow | Fault::Lossy | Fault::BadLinks)
+    }
+
     /// The least remedy that helps (I15).
     pub fn role(self) -> Role {
         match self {
@@ -142,4 +147,8 @@ pub(crate) enum LinkFault {
     Stalled,
     /// A worker's message is unanswered. An overloaded worker looks the same.
     Unanswered,
+    /// The log's connection has been slow to answer, though not yet for long enough to be stalled.
+    Late,
+    /// The other end says that it hears nothing from this one. It may be unable to tell the leader.
+    Unheard,
 }

@@ -76,6 +76,10 @@ pub(crate) struct Heartbeat {
     pub(crate) grant: Option<Grant>,
     /// The follower is out of service, which its own log may be unable to tell it.
     pub(crate) is_out: bool,
+    /// The follower's links are thought to be faulty, so it should not be the next to lead.
+    pub(crate) is_unfit: bool,
+    /// Some link may be losing large packets, so every link is to be probed.
+    pub(crate) wants_probes: bool,
     /// Decisions flow, so the leader should be replaced early if it falls silent.
     pub(crate) is_busy: bool,
     /// The version of the leader's map, unless some node in it may be about to lose its role.
@@ -113,8 +117,10 @@ pub(crate) struct Ack {
 pub(crate) struct PreVoteReply {
     pub(crate) term: u64,
     pub(crate) last: Position,
-    /// The sender could lead: it knows that it has a vote, and has not just stepped down.
+    /// The sender could lead: it knows that it has a vote.
     pub(crate) eligible: bool,
+    /// Its links are in doubt, so it leaves the lead to others for now.
+    pub(crate) is_reluctant: bool,
 }
 
 impl Message {

@@ -132,6 +132,10 @@ impl Leader {
         self.monitor.why_step_down()
     }
 
+    pub(crate) fn wants_probes(&self) -> bool {
+        self.monitor.verdict.wants_probes
+    }
+
     /// Sends everybody a heartbeat, and returns this node's own lease.
     pub(crate) fn send_heartbeats(
         &mut self,
@@ -164,6 +168,8 @@ impl Leader {
                 tolerance: self.monitor.own_tolerance,
                 grant: grant(node),
                 is_out: log.is_established() && state.map.tenure(node).is_none(),
+                is_unfit: self.monitor.verdict.unfit.contains(&node),
+                wants_probes: self.wants_probes(),
                 is_busy: (self.unsteady_until..self.busy_until).contains(&now) && !is_congested,
                 trusted_map: self.trusted_map(log, state),
             };

@@ -208,7 +208,10 @@ impl Monitor {
         let mut present: BTreeSet<Complaint> = BTreeSet::new();
         for (id, follower) in view.followers.iter() {
             let reported = follower.ack.iter().flat_map(|ack| &ack.faulty_links);
-            present.extend(reported.map(|&(of, fault)| (id, of, fault)));
+            present.extend(reported.map(|&(of, fault)| match fault {
+                LinkFault::Unheard => (of, id, LinkFault::Silent),
+                _ => (id, of, fault),
+            }));
             if now.since(follower.heard) >= view.local.clock.timing().suspect_after() {
                 present.insert((leader, id, LinkFault::Silent));
             }
@@ -218,7 +221,8 @@ impl Monitor {
                 present.insert((leader, id, LinkFault::Stalled));
             }
         }
-        present.retain(|&(by, of, _)| by != of && view.followers.get(of).is_some());
+        let is_member = |id| view.followers.get(id).is_some();
+        present.retain(|&(by, of, _)| by != of && is_member(by) && is_member(of));
         for &complaint in &present {
             self.complaints.entry(complaint).or_insert((None, now)).1 = now;
         }

@@ -19,6 +19,8 @@ struct Header {
     sent: Duration,
     /// The last `sent` that came the other way, plus the time since it came.
     echo: Option<Duration>,
+    /// That time alone.
+    silence: Duration,
 }
 
 #[derive(Default)]
@@ -54,6 +56,7 @@ impl Meters {
             number: meter.last_sent,
             sent: uptime,
             echo: (meter.last_heard.as_ref()).map(|(it, at)| it.sent.saturating_add(uptime - *at)),
+            silence: (meter.last_heard.as_ref()).map_or(Duration::ZERO, |(_, at)| uptime - *at),
         };
         let datagram = postcard::to_extend(&header, Vec::with_capacity(32 + message.len()));
         let mut datagram = datagram.expect("a header is plain data");
@@ -81,6 +84,12 @@ impl Meters {
     /// A connection was made or lost, so another process may be at its far end.
     pub(crate) fn handle_link(&mut self, to: NodeId) {
         self.0.entry(to).and_modify(|it| it.last_heard = None);
+    }
+
+    /// For how long a node had heard nothing from this one, by its last datagram.
+    pub(crate) fn unheard_for(&self, by: NodeId) -> Duration {
+        let last = self.0.get(&by).and_then(|it| it.last_heard.as_ref());
+        last.map_or(Duration::ZERO, |(header, _)| header.silence)
     }
 
     /// Nothing until a whole period has been measured.

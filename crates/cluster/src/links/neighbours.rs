@@ -106,8 +106,7 @@ impl Neighbours {
 
     /// What the heartbeat lane shows to be wrong with the link to `node`.
     pub(crate) fn fault(&self, node: NodeId, timing: Timing, now: Moment) -> Option<LinkFault> {
-        let is_heard =
-            |it: &Neighbour| now.since(it.heard) < timing.hello() + timing.suspect_after();
+        let is_heard = |it: &Neighbour| now.since(it.heard) < timing.missed_after();
         match self.is_closed(node) {
             true => Some(LinkFault::Closed),
             false => (!self.get(node).is_some_and(is_heard)).then_some(LinkFault::Silent),

@@ -13,12 +13,15 @@ use bytes::Bytes;
 use ids::NodeId;
 use serde::{Deserialize, Serialize};
 
+use crate::health::LinkFault;
 use crate::links::credit::{Credit, Sent};
 use crate::timing::{CAUGHT_UP, RETRY_AFTER, STUCK_AFTER};
 
 const PART_BYTES: usize = 8 << 10;
 /// More than a jumbo frame holds.
 const PROBE_BYTES: usize = 10 << 10;
+/// A narrow card sends so many within a heartbeat.
+const PROBES_AT_ONCE: usize = 4;
 /// So many parts of a message are made at once, and shared by all its recipients.
 const SHARED_PARTS: usize = 256;
 /// While more than this waits, further messages are dropped. Their senders try again.
@@ -153,21 +156,30 @@ impl Pipes {
         self.pipes.get(&to)?.waiting.front()?.1
     }
 
-    /// Tests a link that is too quiet to show whether it works. If it does not, it is soon `stalled`.
+    /// Tests a link that is too quiet to show whether it works. If it does not, it soon has a fault.
     pub(crate) fn probe(&mut self, to: NodeId, now: Instant) {
         let pipe = self.pipes.entry(to).or_default();
         pipe.wants_probe =
             pipe.marks.is_empty() && pipe.probed_at.is_none_or(|at| now >= at + RETRY_AFTER);
     }
 
+    /// Probes the next few of these links, so that all of them are soon tested without a burst.
+    pub(crate) fn probe_some(&mut self, nodes: impl Iterator<Item = NodeId>, now: Instant) {
+        let wanted = nodes.filter(|&to| {
+            self.probe(to, now);
+            self.pipes[&to].wants_probe
+        });
+        wanted.take(PROBES_AT_ONCE).for_each(drop);
+    }
+
     /// The nodes that have left a mark unanswered for too long.
-    pub(crate) fn stalled(&self, now: Instant) -> impl Iterator<Item = NodeId> {
-        let is_old = move |at| at + STUCK_AFTER <= now;
-        let stalled = self
-            .pipes
-            .iter()
-            .filter(move |(_, it)| it.unanswered_since().is_some_and(is_old));
-        stalled.map(|(&node, _)| node)
+    pub(crate) fn faults(&self, now: Instant) -> impl Iterator<Item = (NodeId, LinkFault)> {
+        self.pipes.iter().filter_map(move |(&node, pipe)| {
+            match now.saturating_duration_since(pipe.unanswered_since()?) {
+                wait if wait >= STUCK_AFTER => Some((node, LinkFault::Stalled)),
+                wait => (wait >= CAUGHT_UP).then_some((node, LinkFault::Late)),
+            }
+        })
     }
 
     pub(crate) fn credit_bytes(&self, to: NodeId) -> Option<usize> {
@@ -349,12 +361,12 @@ mod tests {
         a.send(B, Parcel::new([counting(5)]));
         flushed(&mut a, now);
         a.handle_link(B, now + CAUGHT_UP);
-        assert_eq!(a.stalled(now + STUCK_AFTER).count(), 1);
+        assert!(a.faults(now + STUCK_AFTER).eq([(B, LinkFault::Stalled)]));
         let sent = flushed(&mut a, now + STUCK_AFTER);
         assert_eq!(sent[0].len(), PROBE_BYTES);
         sent.iter().for_each(|it| _ = b.receive(A, it, now));
         a.receive(B, &flushed(&mut b, now)[0], now + STUCK_AFTER);
-        assert_eq!(a.stalled(now + STUCK_AFTER).count(), 0);
+        assert_eq!(a.faults(now + STUCK_AFTER).count(), 0);
     }
 
     #[test]

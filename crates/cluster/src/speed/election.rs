@@ -8,6 +8,9 @@
 //! short to win. So each reply says where its log ends, and the node that asked nominates one that
 //! will win. The vote is therefore seldom split. When it is, all this begins again.
 //!
+//! The longest logs may be those of a leader with faulty links, and of its neighbours. So a node whose
+//! links are in doubt is *reluctant*: it votes, but stands only once the others have had their time.
+//!
 //! While decisions flow, the election begins well before the leader would be declared dead.
 
 use std::collections::BTreeMap;
@@ -20,10 +23,12 @@ use crate::message::{Heartbeat, Message, PreVoteReply};
 use crate::safety::log::{Log, Position};
 use crate::safety::state::State;
 use crate::timing::clock::Moment;
-use crate::timing::{MAX_TOLERANCE, stretch};
+use crate::timing::{DAMPING_DECAY, LONGEST_ELECTION, MAX_TOLERANCE, stretch};
 
 /// A pre-vote is repeated after this fraction of the time that it has taken so far.
 const BACKOFF_DIVISOR: u32 = 8;
+/// A reluctant node leaves the others time for so many terms.
+const RELUCTANT_TERMS: u32 = 3;
 
 #[derive(Default)]
 pub(crate) struct Election {
@@ -42,6 +47,9 @@ pub(crate) struct Election {
     leader_tolerance: Duration,
     is_busy: bool,
     has_resigned: bool,
+    /// The last leader found fault with this node's links.
+    is_unfit: bool,
+    stepped_down_at: Option<Moment>,
     last_led: Moment,
     /// When a leader was last heard, or this term began.
     quiet_since: Moment,
@@ -88,6 +96,7 @@ impl Election {
             replaced_at: is_new.then_some(now).or(self.replaced_at),
             term,
             term_began: self.term_began,
+            stepped_down_at: self.stepped_down_at,
             leader: Some(leader),
             last_leader: Some(leader.0),
             ..Election::new(now)
@@ -98,6 +107,7 @@ impl Election {
     pub(crate) fn expect(&mut self, heartbeat: &Heartbeat) {
         (self.leader_delay, self.is_busy) = (heartbeat.delay, heartbeat.is_busy);
         self.leader_tolerance = heartbeat.tolerance.min(MAX_TOLERANCE);
+        self.is_unfit = heartbeat.is_unfit;
     }
 
     /// Gives the candidate of a new term its time to win.
@@ -117,9 +127,17 @@ impl Election {
         self.has_resigned |= self.leader.take_if(|leader| leader.1 == node).is_some();
     }
 
-    /// Whether this node has stepped down in this term, and so should not be nominated.
-    pub(crate) fn has_stepped_down(&self, local: &Local) -> bool {
-        self.has_resigned && self.last_leader == Some(local.node)
+    pub(crate) fn step_down(&mut self, local: &Local) {
+        self.hear_resignation(local.incarnation);
+        self.stepped_down_at = Some(local.now());
+    }
+
+    pub(crate) fn is_reluctant(&self, local: &Local) -> bool {
+        let now = local.now();
+        let is_recent = |at| now.since(at) < DAMPING_DECAY;
+        let wait = (self.tolerance(local) * RELUCTANT_TERMS).min(LONGEST_ELECTION);
+        (self.is_unfit || self.stepped_down_at.is_some_and(is_recent))
+            && self.leaderless_for(now) < wait
     }
 
     /// Whether this node would help to replace the leader. Its last heartbeat may have come a
@@ -153,6 +171,7 @@ impl Election {
     /// Asks for pre-votes, nominates or campaigns, as the answers so far allow.
     fn seek_leader(&mut self, local: &mut Local, log: &mut Log, state: &State) -> Moment {
         let (now, timing, tolerance) = (local.now(), local.clock.timing(), self.tolerance(local));
+        let is_reluctant = self.is_reluctant(local);
         let pre_vote =
             (self.pre_vote).get_or_insert_with(|| PreVote::new(state, self.last_leader, local));
         pre_vote
@@ -162,6 +181,7 @@ impl Election {
             term: log.term(),
             last: log.last(),
             eligible: true,
+            is_reluctant,
         };
         pre_vote.answers.insert(local.incarnation, (own, now));
         let term = pre_vote
@@ -169,7 +189,7 @@ impl Election {
             .values()
             .map(|(answer, _)| answer.term)
             .fold(0, u64::max);
-        if pre_vote.would_win(own.last, state) {
+        if !is_reluctant && pre_vote.would_win(own.last, state) {
             // One late answer completes every pre-vote at once, so an earlier successor gets a head start.
             // It gets only one, as it may be unable to reach the voters that we can.
             if self.deferred_until.is_none()
@@ -250,8 +270,8 @@ impl PreVote {
         })
     }
 
-    /// Once a quorum has answered: the first successor that would win. If none would, the longest log is
-    /// that of a node that does not know of its vote yet, and a campaign will tell it.
+    /// Once a quorum has answered: the first successor that would win. If none would, and none is reluctant,
+    /// the longest log is that of a node that does not know of its vote yet, and a campaign will tell it.
     fn nominee(&self, state: &State, last_leader: Option<NodeId>) -> Option<Incarnation> {
         if !state
             .roster
@@ -263,13 +283,18 @@ impl PreVote {
             .into_iter()
             .filter_map(|successor| {
                 let (answer, _) = self.answers.get(&successor)?;
-                answer.eligible.then_some((successor, answer.last))
+                (answer.eligible && !answer.is_reluctant).then_some((successor, answer.last))
             });
         let winner = successors
             .clone()
             .find(|&(_, last)| self.would_win(last, state));
+        let all_stand = self.answers.values().all(|(it, _)| !it.is_reluctant);
         winner
-            .or_else(|| successors.max_by_key(|&(_, last)| last))
+            .or_else(|| {
+                successors
+                    .max_by_key(|&(_, last)| last)
+                    .filter(|_| all_stand)
+            })
             .map(|(successor, _)| successor)
     }
 }

@@ -97,6 +97,11 @@ impl Timing {
         self.heartbeat() * 7 / 4
     }
 
+    /// The silence that makes any other link suspect: one missed hello.
+    pub(crate) fn missed_after(self) -> Duration {
+        self.hello() + self.suspect_after()
+    }
+
     /// The silence after which a leader is replaced while decisions flow. Every decision waits
     /// meanwhile, and a mistake costs only an election: the old leader stays in service.
     pub(crate) fn busy_election_after(self) -> Duration {

@@ -14,3 +14,4 @@ mod partial;
 mod storm;
 mod worker;
 mod world;
+mod zones;

@@ -105,6 +105,8 @@ pub(crate) struct World {
     pub(crate) messages: usize,
     /// All that this node sends on the log's lane is lost, as if only small packets got through.
     pub(crate) black_hole: Option<usize>,
+    /// From one node to another, the log's connection stands still from its first long message on.
+    pub(crate) small_mtu: BTreeSet<(usize, usize)>,
     /// These nodes lose such a share of all that they send.
     pub(crate) loss: Vec<(usize, f64)>,
     /// Added to all that one node sends to another.
@@ -132,6 +134,7 @@ impl World {
             mbit_s: None,
             messages: 0,
             black_hole: None,
+            small_mtu: BTreeSet::new(),
             loss: Vec::new(),
             delays: BTreeMap::new(),
             ids: (0..nodes).map(id).collect(),
@@ -255,7 +258,8 @@ impl World {
 
     /// What was held up arrives after all, unless the connection has timed out meanwhile.
     pub(crate) fn heal(&mut self) {
-        for (from, to) in std::mem::take(&mut self.cuts) {
+        let choked = std::mem::take(&mut self.small_mtu);
+        for (from, to) in &std::mem::take(&mut self.cuts) | &choked {
             if self.severed.remove(&(from, to)) || self.rng.random_bool(0.2) {
                 self.reconnect(from, to);
             }
@@ -491,7 +495,9 @@ impl World {
 
     fn send(&mut self, from: usize, to: usize, lane: Lane, bytes: Bytes) {
         let pipe = self.pipes.entry((from, to, lane)).or_default();
-        if self.cuts.contains(&(from, to)) {
+        let is_choked =
+            self.small_mtu.contains(&(from, to)) && (bytes.len() > 1000 || !pipe.held.is_empty());
+        if self.cuts.contains(&(from, to)) || is_choked {
             pipe.held.extend((lane != Lane::Heartbeat).then_some(bytes));
         } else if lane != Lane::Log || self.black_hole != Some(from) {
             let connection = pipe.connection;

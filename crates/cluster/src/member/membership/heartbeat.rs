@@ -33,6 +33,9 @@ impl Membership {
                 self.give_up_lease(local);
             }
             self.take_trust(heartbeat.trusted_map, local);
+            if heartbeat.wants_probes {
+                self.probe_all_links(local);
+            }
         }
         // A deposed leader learns the new term from this.
         local.send(from, Message::Ack(self.ack(heartbeat.sent, local)), &[]);
@@ -87,8 +90,12 @@ impl Membership {
         let (timing, now) = (local.clock.timing(), local.now());
         let nodes = self.state.iter().flat_map(|state| state.map.nodes.keys());
         let others = nodes.filter(|&&node| node != local.node);
-        let unheard = others.filter_map(|&it| Some((it, local.neighbours.fault(it, timing, now)?)));
-        let stalled = (local.pipes.stalled(local.real_time())).map(|it| (it, LinkFault::Stalled));
+        let unheard = others.filter_map(|&it| {
+            let is_deaf = local.meters.unheard_for(it) >= timing.missed_after();
+            let fault = local.neighbours.fault(it, timing, now);
+            Some((it, fault.or(is_deaf.then_some(LinkFault::Unheard))?))
+        });
+        let stalled = local.pipes.faults(local.real_time());
         let unanswered = waiting_for.iter().map(|&it| (it, LinkFault::Unanswered));
         unheard.chain(stalled).chain(unanswered).collect()
     }
@@ -110,6 +117,14 @@ impl Membership {
                 local.pipes.probe(node, now);
             }
         }
+    }
+
+    /// The first link to stall leaves the others nothing large to carry, and only all of them
+    /// together show which nodes are at fault.
+    fn probe_all_links(&self, local: &mut Local) {
+        let serving = self.state.iter().flat_map(|state| state.map.in_service());
+        let (me, now) = (local.node, local.real_time());
+        local.pipes.probe_some(serving.filter(|&it| it != me), now);
     }
 
     /// Each node must have been heard in this term too. A follower may have been missing the last
@@ -164,6 +179,9 @@ impl Membership {
         let trusted_map = leader.trusted_map(&self.log, state);
         let me = (local.node, local.incarnation);
         self.election.hear_leader(me, leader.term, local.now());
+        if leader.wants_probes() {
+            self.probe_all_links(local);
+        }
         self.take_lease(grant, local);
         self.take_trust(trusted_map, local);
     }
@@ -174,7 +192,7 @@ impl Membership {
             _ => tracing::warn!("this node no longer leads: {fault}"),
         }
         self.log.stand_down(self.log.term());
-        self.election.hear_resignation(local.incarnation);
+        self.election.step_down(local);
         self.leader = None;
     }
 }

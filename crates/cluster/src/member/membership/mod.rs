@@ -226,12 +226,12 @@ impl Membership {
             Message::PreVote if self.election.is_willing(local) => {
                 let eligible = self
                     .state()
-                    .is_some_and(|state| state.roster.votes(local.incarnation))
-                    && !self.election.has_stepped_down(local);
+                    .is_some_and(|state| state.roster.votes(local.incarnation));
                 let answer = PreVoteReply {
                     term: self.log.term(),
                     last: self.log.last(),
                     eligible,
+                    is_reluctant: self.election.is_reluctant(local),
                 };
                 local.send(from, Message::PreVoteReply(answer), &[]);
             }

@@ -3,6 +3,8 @@
 //! Every two nodes in service must be able to work together, so one end has to go. The node with
 //! the most faulty links is blamed for all of them, then the next for what is left. Links that
 //! have just recovered break ties, which finds a node whose links lose packets in turn.
+//!
+//! Where a zone is at fault, or the way between two, that names the nodes of one side.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -13,26 +15,47 @@ use super::evidence::{Evidence, LinkEvidence};
 use crate::health::LinkFault;
 use crate::timing::{GIVE_UP_AFTER, STUCK_AFTER, Timing};
 
-/// Each node that is blamed, with its links. Those of the `explained` nodes are nobody's fault.
-pub(super) fn blame(
-    evidence: &Evidence,
-    explained: &BTreeSet<NodeId>,
-    timing: Timing,
-) -> BTreeMap<NodeId, Vec<LinkEvidence>> {
+/// Each node that is blamed, with its links.
+type Blamed = BTreeMap<NodeId, Vec<LinkEvidence>>;
+
+/// Chooses an end for each link. Those of the `explained` nodes are nobody's fault.
+pub(super) fn blame(evidence: &Evidence, explained: &BTreeSet<NodeId>, timing: Timing) -> Blamed {
     let mut links = evidence.links.clone();
     links.retain(|link| {
         // The leader's links are sampled most often, so on a busy machine they look worst.
         let is_noise = evidence.is_lead_unsteady
             && link.other_end(evidence.leader).is_some()
             && link.lasted < Some(timing.hello());
-        !is_noise && !explained.contains(&link.by) && !explained.contains(&link.of)
+        // A node that has not learned that it is out of service waits for everybody in vain.
+        let is_moot = link.fault == LinkFault::Unanswered && !evidence.is_in_service(link.by);
+        !is_noise && !is_moot && !explained.contains(&link.by) && !explained.contains(&link.of)
     });
-    let mut blamed = BTreeMap::new();
-    while let Some(worst) = worst(evidence, &links) {
-        let own = links.extract_if(.., |link| link.other_end(worst).is_some());
+    let (mut blamed, mut left) = (Blamed::new(), links.clone());
+    while let Some(worst) = worst(evidence, &left, &blamed) {
+        let own = left.extract_if(.., |link| link.other_end(worst).is_some());
         blamed.insert(worst, own.collect());
     }
+    links.retain(|link| is_lasting(evidence, link, timing));
+    acquit(evidence, &mut blamed, &links, timing);
     blamed
+}
+
+/// Clears each node whose `lasting` faults all end at nodes that must go anyway. It was blamed
+/// early by a narrow margin, and the choice then fell on the other side.
+fn acquit(evidence: &Evidence, blamed: &mut Blamed, lasting: &[LinkEvidence], timing: Timing) {
+    for id in Vec::from_iter(blamed.keys().copied()) {
+        let must_go = |other| {
+            let mut own = blamed.get(&other).into_iter().flatten();
+            own.any(|link| link.other_end(id).is_none() && is_proven(evidence, link, timing))
+        };
+        let mut others = lasting.iter().filter_map(|it| it.other_end(id)).peekable();
+        if others.peek().is_some() && others.all(must_go) {
+            for link in blamed.remove(&id).into_iter().flatten() {
+                let other = link.other_end(id).and_then(|it| blamed.get_mut(&it));
+                other.into_iter().for_each(|own| own.push(link));
+            }
+        }
+    }
 }
 
 /// The links of one node, counted by their other ends.
@@ -43,7 +66,7 @@ struct Tally {
     is_accused: bool,
 }
 
-fn worst(evidence: &Evidence, links: &[LinkEvidence]) -> Option<NodeId> {
+fn worst(evidence: &Evidence, links: &[LinkEvidence], blamed: &Blamed) -> Option<NodeId> {
     let mut tallies: BTreeMap<NodeId, Tally> = BTreeMap::new();
     for link in links {
         let ends = [(link.by, link.of), (link.of, link.by)].into_iter();
@@ -54,10 +77,16 @@ fn worst(evidence: &Evidence, links: &[LinkEvidence]) -> Option<NodeId> {
             tally.is_accused |= link.lasted.is_some() && end == link.of;
         }
     }
+    let is_lost = |id| (blamed.get(&id).into_iter().flatten()).any(|it| it.lasted.is_some());
     let worst = tallies.iter().max_by_key(|&(&id, tally)| {
+        let is_last_in = |set: &BTreeSet<NodeId>| {
+            set.contains(&id) && set.iter().all(|&copy| copy == id || is_lost(copy))
+        };
         let is_spared =
-            evidence.holds_last_copies(|copy| copy == id) && !evidence.is_most(tally.faulty.len());
-        let counts = (tally.faulty.len(), tally.recent.len());
+            !evidence.is_most(tally.faulty.len()) && evidence.copy_sets.iter().any(is_last_in);
+        // If some of one side are out already, this finds the rest of that side.
+        let serving = tally.faulty.iter().filter(|&&it| is_needed(evidence, it));
+        let counts = (tally.faulty.len(), serving.count(), tally.recent.len());
         (!is_spared, counts, tally.is_accused, id != evidence.leader)
     });
     worst.map(|(&id, _)| id)
@@ -68,19 +97,49 @@ pub(super) fn is_needed(evidence: &Evidence, id: NodeId) -> bool {
     id == evidence.leader || evidence.is_in_service(id)
 }
 
+/// For how long a link between two nodes that are needed has been faulty.
+fn lasted(evidence: &Evidence, link: &LinkEvidence) -> Option<Duration> {
+    (link.lasted).filter(|_| is_needed(evidence, link.by) && is_needed(evidence, link.of))
+}
+
+/// Whether a fault is more than a datagram that was lost or late.
+pub(super) fn is_lasting(evidence: &Evidence, link: &LinkEvidence, timing: Timing) -> bool {
+    lasted(evidence, link).is_some_and(|it| link.fault != LinkFault::Silent || it >= timing.hello())
+}
+
+/// Whether some link carries small packets, and perhaps no large ones.
+pub(super) fn want_probes(evidence: &Evidence) -> bool {
+    evidence.links.iter().any(|link| {
+        !matches!(link.fault, LinkFault::Silent | LinkFault::Closed)
+            && lasted(evidence, link).is_some()
+    })
+}
+
+/// Whether no busy worker explains a fault, and it is at least half way to being [`overdue`].
+pub(super) fn is_proven(evidence: &Evidence, link: &LinkEvidence, timing: Timing) -> bool {
+    lasted(evidence, link).is_some_and(|lasted| match link.fault {
+        LinkFault::Unanswered => false,
+        LinkFault::Stalled => true,
+        LinkFault::Late => lasted >= STUCK_AFTER / 2,
+        LinkFault::Silent | LinkFault::Unheard | LinkFault::Closed => {
+            lasted >= tolerance(evidence, link, timing)
+        }
+    })
+}
+
 /// For how long a link has called for a remedy, if it does.
 pub(super) fn overdue(
     evidence: &Evidence,
     link: &LinkEvidence,
     timing: Timing,
 ) -> Option<Duration> {
-    let lasted = link.lasted?;
+    let lasted = lasted(evidence, link)?;
     let wait = match link.fault {
-        _ if !is_needed(evidence, link.by) || !is_needed(evidence, link.of) => return None,
+        LinkFault::Late => return None,
         LinkFault::Unanswered if evidence.is_overloaded => GIVE_UP_AFTER,
         LinkFault::Unanswered => STUCK_AFTER,
         // Long enough for a few lost datagrams, and for the complaints of all nodes to come in.
-        LinkFault::Silent | LinkFault::Closed | LinkFault::Stalled => {
+        LinkFault::Silent | LinkFault::Unheard | LinkFault::Closed | LinkFault::Stalled => {
             tolerance(evidence, link, timing) * 2
         }
     };
@@ -95,7 +154,7 @@ pub(super) fn unreachable_from(
 ) -> BTreeSet<NodeId> {
     let links = evidence.links.iter().filter(|link| {
         link.other_end(id).is_some()
-            && link.fault != LinkFault::Unanswered
+            && !matches!(link.fault, LinkFault::Unanswered | LinkFault::Late)
             && link.lasted >= Some(tolerance(evidence, link, timing) / 2)
     });
     links.filter_map(|link| link.other_end(id)).collect()
@@ -110,7 +169,7 @@ pub(super) fn has_new_fault(
 ) -> bool {
     evidence.links.iter().any(|link| {
         link.other_end(id).is_some_and(&among)
-            && link.fault != LinkFault::Unanswered
+            && !matches!(link.fault, LinkFault::Unanswered | LinkFault::Late)
             && link.lasted.is_some()
             && tolerance(evidence, link, timing) == timing.dead_after()
     })

@@ -6,6 +6,7 @@
 //! - Trouble that most nodes share takes no node out.
 //! - The leader is judged like any other node. If its links are the faulty ones, it steps down, and
 //!   leaves the rest of the verdict to a leader that hears better.
+//! - Nodes whose links are proven faulty go together, since each of them holds up all the others.
 //! - A node that keeps failing must be healthy for twice as long each time before it returns.
 //!
 //! Suspicion comes before any remedy, and every node hears of it at once. So no node calls the
@@ -51,24 +52,35 @@ pub(crate) struct Verdict {
     pub(crate) trusts_all: bool,
     /// The nodes out of service that most others hear, and whose copies must not be given up.
     pub(crate) audible: BTreeSet<NodeId>,
+    /// The nodes whose links speak against their leading next.
+    pub(crate) unfit: BTreeSet<NodeId>,
+    /// Every link is to be probed at full size.
+    pub(crate) wants_probes: bool,
 }
 
 pub(crate) fn verdict(evidence: &Evidence, timing: Timing) -> Verdict {
     let impaired = quality::impaired(evidence, timing);
+    let missing = deaths::missing(evidence, timing);
+    let sick = find_the_sick(evidence, &missing, &impaired, timing);
+    let has_bad_links = |(&id, it): (_, &Sickness)| it.fault.is_of_links().then_some(id);
+    let is_out_for_links = |(id, it): (_, &NodeEvidence)| it.fault?.is_of_links().then_some(id);
     let mut verdict = Verdict {
         trusts_all: has_no_symptom(evidence, timing) && impaired.is_empty(),
+        unfit: (sick.iter().filter_map(has_bad_links))
+            .chain(evidence.all().filter_map(is_out_for_links))
+            .collect(),
+        wants_probes: links::want_probes(evidence),
         ..Verdict::default()
     };
     if evidence.quorum_silence >= own_tolerance(evidence, timing) * 2 {
         verdict.remedies.push(Remedy::StepDown(Fault::Silent));
         return verdict;
     }
-    let missing = deaths::missing(evidence, timing);
     let dead = deaths::dead(evidence, &missing, timing);
     let take_out = |(id, fault)| Remedy::TakeOut(id, fault);
     verdict.remedies.extend(dead.into_iter().map(take_out));
     if verdict.remedies.is_empty() {
-        (verdict.remedies).extend(judge_the_sick(evidence, &missing, &impaired, timing));
+        verdict.remedies = judge_the_sick(evidence, sick);
     }
     // A removal that cannot commit now would commit later, when it may no longer be right.
     if evidence.quorum_silence >= timing.hello() {
@@ -103,54 +115,80 @@ struct Sickness {
     fault: Fault,
     /// For how long it has called for a remedy, if it does yet.
     overdue: Option<Duration>,
+    /// Its links are at fault, and load does not explain it.
+    is_proven: bool,
 }
 
-/// A busy node looks much like a sick one, and its work would make the others busier. So the sick
-/// go one at a time, and later the more of them there are or the more is at stake.
-fn judge_the_sick(
+fn find_the_sick(
     evidence: &Evidence,
     missing: &BTreeSet<NodeId>,
     impaired: &BTreeMap<NodeId, Fault>,
     timing: Timing,
-) -> Option<Remedy> {
+) -> BTreeMap<NodeId, Sickness> {
     let sick_worker = |(id, node)| Some((id, worker_sickness(evidence, node, timing)?));
     let mut sick: BTreeMap<_, _> = evidence.in_service().filter_map(sick_worker).collect();
     for (&id, &fault) in impaired {
-        // The measurement has taken its time already.
-        let overdue = Some(RECENT);
-        sick.entry(id).or_insert(Sickness { fault, overdue });
+        sick.entry(id).or_insert(Sickness {
+            fault,
+            // The measurement has taken its time already.
+            overdue: Some(RECENT),
+            is_proven: fault == Fault::Lossy,
+        });
     }
     let explained = missing.iter().chain(sick.keys()).copied().collect();
     let blamed = links::blame(evidence, &explained, timing);
-    let are_most_links_flaky = evidence.is_most(blamed.len());
+    let is_proven = |own: &[_]| own.iter().any(|it| links::is_proven(evidence, it, timing));
+    // One fault may have struck all that are proven, so they count as one.
+    let proven = blamed.values().filter(|own| is_proven(own)).count();
+    let are_most_links_flaky = evidence.is_most(blamed.len() - proven.saturating_sub(1));
+    let wait = RECENT * u32::from(are_most_links_flaky);
     for (id, own) in blamed {
         let overdue = own.iter().map(|it| links::overdue(evidence, it, timing));
-        let (fault, overdue) = (Fault::BadLinks, overdue.max().flatten());
-        sick.extend(overdue.map(|_| (id, Sickness { fault, overdue })));
+        let sickness = Sickness {
+            fault: Fault::BadLinks,
+            overdue: overdue.max().flatten().and_then(|it| it.checked_sub(wait)),
+            is_proven: is_proven(&own),
+        };
+        let is_lasting = own.iter().any(|it| links::is_lasting(evidence, it, timing));
+        if is_lasting || sickness.overdue.is_some() {
+            sick.insert(id, sickness);
+        }
     }
+    sick
+}
+
+/// A busy node looks much like a sick one, and its work would make the others busier. So unless
+/// their links are proven faulty, the sick go one at a time, and later the more of them there are.
+fn judge_the_sick(evidence: &Evidence, mut sick: BTreeMap<NodeId, Sickness>) -> Vec<Remedy> {
+    sick.retain(|_, it| it.fault != Fault::BadLinks || it.is_proven || it.overdue.is_some());
     let is_shared = evidence.is_most(sick.len());
-    let remedies = sick
-        .iter()
-        .filter_map(|(&id, &Sickness { fault, overdue })| {
-            let is_among_many = sick.len() >= 3 || fault == Fault::BadLinks && are_most_links_flaky;
-            let overdue = overdue?.checked_sub(if is_among_many {
-                RECENT
-            } else {
-                Duration::ZERO
-            })?;
-            if id == evidence.leader
-                && matches!(fault, Fault::BadLinks | Fault::Lossy | Fault::Slow)
-            {
-                return Some(Remedy::StepDown(fault));
-            }
-            let can_be_spared =
-                overdue >= GIVE_UP_AFTER || !evidence.holds_last_copies(|it| it == id);
-            // A worker that has halted has lost its copies already, and cannot recover in service.
-            let helps = !is_shared || fault == Fault::WorkerHalted;
-            (helps && can_be_spared && evidence.since_removal >= RETRY_AFTER)
-                .then_some(Remedy::TakeOut(id, fault))
-        });
-    remedies.max()
+    let wait = RECENT * u32::from(sick.len() >= 3);
+    let are_proven_due = sick.values().any(|it| it.is_proven && it.overdue.is_some());
+    let (mut together, mut alone) = (BTreeMap::new(), None);
+    for (&id, it) in &sick {
+        let overdue = match it.is_proven {
+            true => are_proven_due.then(|| it.overdue.unwrap_or_default()),
+            false => it.overdue.and_then(|it| it.checked_sub(wait)),
+        };
+        let Some(overdue) = overdue else { continue };
+        if id == evidence.leader && it.fault.is_of_links() {
+            return vec![Remedy::StepDown(it.fault)];
+        }
+        let can_be_spared = overdue >= GIVE_UP_AFTER
+            || !evidence.holds_last_copies(|copy| copy == id || together.contains_key(&copy));
+        // A worker that has halted has lost its copies already, and cannot recover in service.
+        let helps = !is_shared || it.fault == Fault::WorkerHalted;
+        let remedy = Remedy::TakeOut(id, it.fault);
+        if helps && can_be_spared && it.is_proven {
+            together.insert(id, remedy);
+        } else if helps && can_be_spared && evidence.since_removal >= RETRY_AFTER {
+            alone = Some(remedy);
+        }
+    }
+    match together.is_empty() {
+        true => Vec::from_iter(alone),
+        false => together.into_values().collect(),
+    }
 }
 
 fn worker_sickness(evidence: &Evidence, node: &NodeEvidence, timing: Timing) -> Option<Sickness> {
@@ -165,7 +203,11 @@ fn worker_sickness(evidence: &Evidence, node: &NodeEvidence, timing: Timing) -> 
     };
     // Time for every node to hear of the suspicion, and for a report that was made after that.
     let overdue = lasted.checked_sub(timing.hello());
-    Some(Sickness { fault, overdue })
+    Some(Sickness {
+        fault,
+        overdue,
+        is_proven: false,
+    })
 }
 
 /// Limits a node in service whose path to the peers is worse than another's, or restores it.

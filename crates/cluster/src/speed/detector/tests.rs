@@ -257,6 +257,29 @@ fn links_between_nodes() {
 
 #[test]
 #[rustfmt::skip]
+fn links_between_zones() {
+    use LinkFault::{Late, Stalled, Unanswered};
+    let [near, sick, far] = [0, 1, 2].map(|zone| [0, 3, 6].map(|it| NodeId(zone + it)));
+    let (rest, all_of) = ([near, far].concat(), |zone: [NodeId; 3]| zone.map(|it| TakeOut(it, BadLinks)));
+    let late = |millis| of(9).bad(&rest, &sick, Late, millis).bad(&[A], &[B], Stalled, 320);
+    let one_slot_in = |zone: [NodeId; 3]| move |it: &mut Evidence| _ = Arc::make_mut(&mut it.copy_sets).insert(zone.into());
+    check(vec![
+        ("a zone", of(9).bad(&rest, &sick, Stalled, 320), &all_of(sick)),
+        ("the leader's", of(9).bad(&near, &[sick, far].concat(), Stalled, 320), &[StepDown(BadLinks)]),
+        ("one link shows first", late(500), &all_of(sick)),
+        ("the others are not sure yet", late(499), &[TakeOut(B, BadLinks)]),
+        ("no link is", of(9).bad(&rest, &sick, Late, 699), &[]),
+        ("busy workers look the same", of(9).bad(&rest, &sick, Unanswered, 2999), &[]),
+        ("between two zones", of(9).bad(&far, &sick, Stalled, 320), &all_of(sick)),
+        ("one of which has begun to go", of(9).out(B, 1, 0).bad(&sick, &far, Stalled, 320).each(&[B], |it| it.is_caught_up = false), &all_of(sick)[1..]),
+        ("one node has a further fault", of(9).bad(&sick, &far[..2], Stalled, 320).bad(&[B], &[A, D], LinkFault::Silent, 0), &all_of(far)[..2]),
+        ("one side has all copies of a slot", of(9).with(one_slot_in(sick)).bad(&far, &sick, Stalled, 320), &all_of(far)),
+        ("a sick zone has", of(9).with(one_slot_in(sick)).bad(&rest, &sick, Stalled, 320), &all_of(sick)[..2]),
+    ]);
+}
+
+#[test]
+#[rustfmt::skip]
 fn lossy_and_slow_nodes() {
     use Fault::{Lossy, Slow};
     let loses = |ids: &'static [NodeId], lost| move |of, _| (if ids.contains(&of) { lost } else { 0 }, 0);
@@ -271,7 +294,7 @@ fn lossy_and_slow_nodes() {
         ("bad luck", of(3).measured(loses(&[B], 4)), &[]),
         ("two outages", of(16).measured(loses(&[B], 2)), &[]),
         ("one link has two ends", of(5).measured(|of, by| (if (of, by) == (B, C) { 30 } else { 0 }, 0)), &[]),
-        ("two go one at a time", of(7).measured(loses(&[B, C], 30)), &[TakeOut(C, Lossy)]),
+        ("two go together", of(7).measured(loses(&[B, C], 30)), &[TakeOut(B, Lossy), TakeOut(C, Lossy)]),
         ("all lose 5%", of(5).measured(|_, _| (6, 0)), &[]),
         ("most do", of(5).measured(loses(&[B, C, D], 6)), &[]),
         ("a last copy is spared", of(5).last_copy(B).measured(loses(&[B], 6)), &[]),

@@ -1,0 +1,118 @@
+//! Zones that fail in part, and the ways between them (P8). Node `n` is in zone `n % 3`.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use crate::world::{World, id, ms};
+
+const SIZES: [usize; 5] = [6, 7, 9, 12, 16];
+
+#[derive(Clone, Copy, Debug)]
+enum Loss {
+    Large,
+    All,
+}
+
+fn in_zones(nodes: usize, seed: u64) -> World {
+    let mut world = World::new(nodes, seed);
+    for (node, it) in world.file.nodes.iter_mut().enumerate() {
+        it.zone = Some(format!("z{}", node % 3));
+    }
+    (world.has_routes, world.load) = (true, Some(1500));
+    (0..nodes).for_each(|node| world.start(node));
+    world.settle();
+    world.run(ms(1000 + 170 * seed));
+    world
+}
+
+fn zone(world: &World, number: usize) -> BTreeSet<usize> {
+    (number % 3..world.machines.len()).step_by(3).collect()
+}
+
+fn lose(world: &mut World, loss: Loss, from: &BTreeSet<usize>, to: &BTreeSet<usize>) {
+    for (&from, &to) in from.iter().flat_map(|a| to.iter().map(move |b| (a, b))) {
+        match loss {
+            Loss::Large => _ = world.small_mtu.insert((from, to)),
+            Loss::All => world.cut(from, to),
+        }
+    }
+}
+
+/// One of `sides` must be out `within` so long, in one entry. Nothing else may happen until the repair.
+fn expect_one_side_out(world: &mut World, sides: &[BTreeSet<usize>], within: Duration) {
+    let all = 0..world.machines.len();
+    let is_bystander = |node: &usize| sides.iter().all(|side| !side.contains(node));
+    let witness = all.clone().find(is_bystander).unwrap();
+    let out = |world: &World| -> BTreeSet<usize> {
+        let map = world.map(witness);
+        (all.clone().filter(|&it| map.tenure(id(it)).is_none())).collect()
+    };
+    world.wait("a removal", within, |world| !out(world).is_empty());
+    let gone = out(world);
+    assert!(sides.contains(&gone), "{gone:?} were taken out");
+    let (leader, decided) = (
+        world.status(witness).leader,
+        world.worker(witness).last_decision,
+    );
+    assert!(gone.iter().all(|&node| leader != Some(id(node))));
+    for _ in 0..80 {
+        world.run(ms(100));
+        assert_eq!(world.status(witness).leader, leader);
+        assert!((all.clone()).all(|it| gone.contains(&it) || world.has_lease(it)));
+    }
+    assert!(world.worker(witness).last_decision > decided);
+    world.heal();
+    world.settle();
+    let checker = &world.checker;
+    assert_eq!((checker.tenures_ended, checker.rebirths), (gone.len(), 0));
+}
+
+/// For each size of cluster and each zone, one of which has the leader.
+fn sicken_each_zone(loss: Loss, [outward, inward]: [bool; 2], within: [u64; 2]) {
+    for (nodes, number) in SIZES.into_iter().flat_map(|n| (0..3).map(move |z| (n, z))) {
+        println!("zone {number} of {nodes} nodes");
+        let mut world = in_zones(nodes, (nodes + number) as u64);
+        let sick = zone(&world, number);
+        let rest = &zone(&world, number + 1) | &zone(&world, number + 2);
+        let within = ms(within[usize::from(sick.contains(&world.leader()))]);
+        if outward {
+            lose(&mut world, loss, &sick, &rest);
+        }
+        if inward {
+            lose(&mut world, loss, &rest, &sick);
+        }
+        expect_one_side_out(&mut world, &[sick], within);
+    }
+}
+
+#[test]
+fn a_zone_that_loses_large_packets_leaves_together_within_3_s() {
+    for ways in [[true, true], [true, false], [false, true]] {
+        sicken_each_zone(Loss::Large, ways, [3000; 2]);
+    }
+}
+
+/// A leader's zone takes twice as long: first the leader steps down, and then the next one judges.
+#[test]
+fn a_zone_that_cannot_receive_leaves_together_within_half_a_second() {
+    sicken_each_zone(Loss::All, [false, true], [500, 1000]);
+}
+
+#[test]
+fn a_faulty_way_between_two_zones_costs_one_of_them() {
+    for (loss, within) in [(Loss::Large, ms(3000)), (Loss::All, ms(1000))] {
+        for (nodes, number) in SIZES.into_iter().flat_map(|n| (0..3).map(move |z| (n, z))) {
+            println!("{loss:?} from zone {number} of {nodes} nodes");
+            let mut world = in_zones(nodes, (nodes + number) as u64);
+            let sides = [zone(&world, number), zone(&world, number + 1)];
+            // A worker notices what the idle connections between followers cannot.
+            let (owner, standby) = (number, (number + 1) % 3);
+            lose(&mut world, loss, &sides[0], &sides[1]);
+            lose(&mut world, loss, &sides[1], &sides[0]);
+            world.process(owner).worker.health.waiting_for = vec![id(standby)];
+            world.run(ms(100));
+            world.process(owner).worker.health.waiting_for.clear();
+            expect_one_side_out(&mut world, &sides, within - ms(100));
+        }
+    }
+}

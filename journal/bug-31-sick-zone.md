@@ -1,0 +1,30 @@
+# Bug 31: a sick zone left too slowly, and took healthy nodes with it
+
+**How it showed.** On 16 nodes, a zone that lost its large packets ended 26 of 48 sessions. For one bad way between two zones, nodes of both were taken out.
+A zone that could not receive held all routes up for 2.7 s (`zone_leaves_too_slowly`, `link_between_zones`, `FAULT=deaf sick_zone`).
+
+**The causes.**
+
+- Faulty links were treated like busy workers: one removal a second, and 2 s later if there were three.
+- The leader saw only the links that happened to carry something large, so each removal was chosen from another part of the picture.
+- A node that hears no heartbeat sends no answer. So of a deaf zone the leader saw only its own links, and blamed itself.
+
+**The fix.**
+
+- A mark on the log's connection that is unanswered for 0.3 s is reported as *late*. That takes no node out. But while any link is late, stalled or
+  unanswered, the heartbeats ask all nodes to probe all their links at full size. So the picture is whole before the first remedy is due.
+- Each datagram says for how long its sender has heard nothing from its receiver, which passes that complaint on to the leader.
+- The blame is chosen as before, by the count of faulty links. But a node is cleared if all its faults end at nodes that go anyway, and the side that has
+  all copies of a slot is spared if the other will do.
+- Once one remedy is due, all nodes whose faults load cannot explain go in one entry. So do lossy nodes. Stuck, lagging and slow nodes, and those that
+  only leave a worker waiting, still go one at a time.
+
+**The tests.** The three in the cluster's `zones`, for each zone of 6, 7, 9, 12 and 16 nodes, all of which fail on the old code; and the detector's table
+`links_between_zones`. One row of the old table, which had two lossy nodes go one at a time, now has them go together.
+
+In the lab the leader's zone of 16 nodes was out after 2.5 s, and a deaf one of six held a change up for 0.8 s.
+
+**Cost.** While a link is in doubt, each node sends each other 10 KiB a second, to four at a time. A late link also ends `settled`.
+A datagram has one more duration, a heartbeat one more flag, and an answer two more kinds of fault.
+
+**What is left.** A new leader times each fault afresh. So a deaf zone that has the leader is out within 1 s, and any other within 0.5 s.
