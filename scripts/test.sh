@@ -3,6 +3,9 @@
 set -u
 cd "$(dirname "$0")/.." || exit 1
 
+# The lab has CUBIC. A few scenarios also run with a congestion control that keeps little in flight.
+other_tcp=$(grep -ow bbr /proc/sys/net/ipv4/tcp_available_congestion_control || echo reno)
+
 # Each is the name of a scenario, and any options for it.
 scenarios=(
     poison noisy-neighbour
@@ -10,6 +13,7 @@ scenarios=(
     interop vpn half-dead sites partition hostile pause restart rack-loss full-links takeover slow-client flap add-path places
     smoke "smoke --nodes 1" "smoke --nodes 16"
     agree "agree --target bird" agree-dump "agree-dump --target bird"
+    "takeover --tcp $other_tcp" "restart --tcp $other_tcp"
     roles "agree-roles --target bird"
     "rack-loss --fabric frr-racks,frr-spine,two-routers"
     "half-broken --faults 3"

@@ -52,6 +52,9 @@ struct Cli {
         value_delimiter = ','
     )]
     threads: Vec<usize>,
+    /// The congestion control of the peers, and between the nodes
+    #[arg(long, global = true, env = "STRATUS_LAB_TCP", value_name = "NAME", default_value = rig::congestion_control())]
+    tcp: String,
 }
 
 #[derive(Subcommand)]
@@ -136,7 +139,12 @@ impl Target {
 }
 
 fn main() -> ExitCode {
-    let Cli { command, threads } = Cli::parse();
+    let Cli {
+        command,
+        threads,
+        tcp,
+    } = Cli::parse();
+    rig::set_congestion_control(tcp);
     if !threads.is_empty() {
         rig::set_threads(threads);
     }

@@ -128,6 +128,7 @@ impl Peer {
         let socket = rig
             .peers()
             .run(|| Socket::new(Domain::IPV4, Type::STREAM, None))??;
+        crate::peers::use_labs_congestion_control(&socket);
         if let Some(bytes) = call.receive_buffer {
             socket.set_recv_buffer_size(bytes)?;
         }

@@ -29,6 +29,9 @@ pub fn mesh_address(node: usize) -> SocketAddr {
     (Ipv4Addr::new(192, 0, 2, 10 + node as u8), 7179).into()
 }
 
+/// Where all those addresses lie.
+pub(crate) const MESH_SUBNET: &str = "192.0.2.0/24";
+
 /// The MAC address of a node's interface towards the peers.
 pub fn segment_mac(node: usize) -> [u8; 6] {
     [2, 0, 0, 0, 1, node as u8]

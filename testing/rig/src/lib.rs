@@ -39,6 +39,7 @@ pub use fault::{Fault, FaultKind, NodeRef};
 pub use impairment::Impairment;
 pub use inject::Applied;
 pub use namespace::{Namespace, become_privileged, join, tool};
+pub use network::{congestion_control, set_congestion_control};
 pub use racks::FabricOption;
 pub use rig::{Layout, Plan, Rig};
 pub use site::{Credentials, Site};

@@ -8,15 +8,30 @@
 
 use std::collections::BTreeSet;
 use std::net::IpAddr;
+use std::sync::OnceLock;
 use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 
 use crate::address::{
-    self, GATEWAY_V4, GATEWAY_V6, PEER_RANGES, PEERS_INTERFACE, mesh_address, mesh_mac, text_of,
+    self, GATEWAY_V4, GATEWAY_V6, MESH_SUBNET, PEER_RANGES, PEERS_INTERFACE, mesh_address,
+    mesh_mac, text_of,
 };
 use crate::{Namespace, Site, tool};
+
+static CONGESTION_CONTROL: OnceLock<String> = OnceLock::new();
+
+/// Gives the peers and the nodes of every rig that this process starts another congestion control.
+pub fn set_congestion_control(name: String) {
+    _ = CONGESTION_CONTROL.set(name);
+}
+
+/// CUBIC unless another was set, whatever this machine's default. Most machines have it, and it fills
+/// any window that it is given. It is set on routes, which leaves the machine's own settings alone.
+pub fn congestion_control() -> &'static str {
+    CONGESTION_CONTROL.get().map_or("cubic", String::as_str)
+}
 
 /// The bridge port that leads to the peers.
 pub(crate) const UPLINK: &str = "uplink";
@@ -202,24 +217,31 @@ fn service_routes(services: &[IpAddr], steering: Steering) -> String {
                 .collect(),
             _ => format!(" dev {PEERS_INTERFACE}"),
         };
-        script += &format!("route add {service}{via}\n");
+        script += &format!(
+            "route add {service} congctl {}{via}\n",
+            congestion_control()
+        );
     }
     script
 }
 
 fn node_script(node: usize, services: &[IpAddr], steering: Steering) -> String {
+    let (own, control) = (mesh_address(node).ip(), congestion_control());
     let mut script = format!(
         "link set lo up\nlink set peer0 address {} up\n\
-         link set mesh0 address {} up\naddress add {}/24 dev mesh0\n",
+         link set mesh0 address {} up\naddress add {own}/24 dev mesh0\n\
+         route replace {MESH_SUBNET} dev mesh0 src {own} congctl {control}\n",
         text_of(address::segment_mac(node)),
         text_of(mesh_mac(node)),
-        mesh_address(node).ip()
     );
     if steering == Steering::Kernel {
         for &service in services {
             let length = if service.is_ipv4() { 24 } else { 64 };
             script += &format!("address add {service}/{length} dev peer0\n");
-            script += &format!("route add default via {}\n", address::gateway(service));
+            script += &format!(
+                "route add default via {} congctl {control}\n",
+                address::gateway(service)
+            );
         }
     }
     script

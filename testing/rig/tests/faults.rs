@@ -57,6 +57,7 @@ fn stand_in(disk: &Path) -> Result<()> {
 fn check() -> Result<()> {
     rig::become_privileged()?;
     let rig = start(Target::Stratus(speaker()))?;
+    both_ends_of_a_link_have_cubic(&rig)?;
     a_kill_is_silent_and_a_crash_is_not(&rig)?;
     a_pause_holds_the_process_only(&rig)?;
     cuts_hit_only_their_links(&rig)?;
@@ -70,7 +71,7 @@ fn check() -> Result<()> {
         any_peer_address_reaches_a_daemon(&start(target)?)?;
     }
     wires::check_towards_peers(&start(Target::Vacant)?)?;
-    println!("test result: ok. 12 passed; 0 failed");
+    println!("test result: ok. 13 passed; 0 failed");
     Ok(())
 }
 
@@ -140,6 +141,18 @@ fn prod(mut stream: &TcpStream, wait: Duration) -> Result<Heard> {
             _ => Heard::Close,
         },
     )
+}
+
+fn both_ends_of_a_link_have_cubic(rig: &Rig) -> Result<()> {
+    let stream = connect(rig, 0, 1)?;
+    assert_eq!(prod(&stream, PATIENCE)?, Heard::Echo);
+    for node in [0, 1] {
+        let mut show = rig::tool("ss", "iproute2")?;
+        show.args(["-ti", "dst", "192.0.2.0/24"]);
+        let shown = rig.namespace_of(node).output(show, "")?;
+        assert!(shown.contains("cubic"), "{shown}");
+    }
+    Ok(())
 }
 
 fn a_kill_is_silent_and_a_crash_is_not(rig: &Rig) -> Result<()> {

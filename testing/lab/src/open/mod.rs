@@ -96,6 +96,7 @@ fn up(instance: &Instance, args: &UpArgs) -> Result<()> {
         .args(["--doors", &args.doors.to_string(), "--config"])
         .arg(&args.config)
         .args(rig::threads().iter().map(|it| format!("--threads={it}")))
+        .arg(format!("--tcp={}", rig::congestion_control()))
         .stdin(Stdio::null())
         .stdout(Stdio::piped())
         .stderr(Stdio::piped())

@@ -87,6 +87,7 @@ impl Session {
         };
         self.dial_at_us = now_us + SECOND / 4;
         let socket = Socket::new(Domain::IPV4, Type::STREAM.nonblocking(), None)?;
+        sys::use_labs_congestion_control(&socket);
         if self.identity.small_buffer {
             socket.set_recv_buffer_size(64 << 10)?;
         }

@@ -55,3 +55,9 @@ pub(crate) fn sign(socket: &impl AsRawFd, remote: Ipv4Addr, key: &str) -> io::Re
         _ => Err(io::Error::last_os_error()),
     }
 }
+
+/// Under `routed` steering the route to the service address is a router's own, and names no congestion
+/// control. A socket that may not choose has that of its route.
+pub(crate) fn use_labs_congestion_control(socket: &socket2::Socket) {
+    _ = socket.set_tcp_congestion(rig::congestion_control().as_bytes());
+}
