@@ -16,7 +16,7 @@ is slowed or closed when the bound is reached.
 | Memory that an interrupted stage had allocated | `guard/src/bug.rs` | What it can allocate in that time, for four routes of a peer between two releases | The peer, as above. The memory returns with a restart. |
 | Bugs that wait to be logged or made events | `guard/src/suspects.rs`, `node/src/observe/recorder.rs` | 16 for each stage in a step; one event a second for a peer and stage | The others are only counted. |
 | Changes held back behind a path that has not been weighed | `rib/src/select/held_back.rs` | One announcement for each path that the shard holds, and 64 for one source and prefix | The source: its later changes merge |
-| The wait of a session that has been reset | `node/src/sessions/session/fsm.rs` | Its unparsed input: one window, of 512 KiB for a near peer | The peer: its next OPEN waits |
+| The wait of a session that has been reset | `node/src/sessions/session/fsm.rs` | The input that it had acknowledged and not parsed. The rest is dropped | The peer: its next OPEN waits |
 | a chunk, and so one pull | `rib/export/rows.rs` | 256 KiB written or 1 MiB of attributes read, counted more for a policy with many terms, and then the route in hand, or a decision of under 16 KiB | nobody: the pass has more chunks |
 | encoding in one step, for all update groups | `rib/export/mod.rs` | none is begun after 1 MiB, and groups that share an encoder stop at 1 MiB together | the groups whose turn is later wait a step; the order rotates |
 | planning in one step | `rib/export/plan.rs` | 32,768 entries of 32 bytes and one more shard of at most as many; no attribute is read | sessions in big passes wait |
@@ -50,7 +50,7 @@ is slowed or closed when the bound is reached.
 | neighbours on the link | `wire/src/neighbours.rs` | 16,384 | those that never answered go first |
 | configurations kept for export | `rib/export/rules.rs` | one for each change of the import rules since the slowest shard was last read; shards are read oldest first | the operator who applies them |
 | What import policy makes of one frame of the feed | `node/src/deciding/mod.rs` | 2 MiB of attributes in a step, and one more run of routes | The rest of the frame waits, unacknowledged, so the feed from that node fills and its busiest sessions stop parsing. |
-| Receive windows | `node/src/memory/buffers.rs`, `session/window.rs` | A 64th of the memory budget on the owner, plus one message and 12 KiB for each session | Peers that send in bulk share it, and take turns. |
+| Receive windows | `node/src/memory/buffers.rs`, `session/window.rs` | A 64th of the memory budget on the owner, plus one message and 12 KiB for each session, also after a move | Peers that send in bulk share it, and take turns. |
 | Output that peers have not read | `node/src/memory/payers` | An eighth of the share for routes, and half of what routes leave | The slow readers with most of it are closed. |
 | Lists of withdrawals that are put off | `rib/src/export/deferred.rs` | 1 MiB for a session, and its group shares most of them | The session: it drops its lists, and later takes one pass with some needless withdrawals |
 | Weighing such a list | `rib/src/export/overdue.rs` | 1 MiB of attributes in one pull, and the history since the barrier | The session: the rest waits for its next pull |
@@ -60,7 +60,7 @@ is slowed or closed when the bound is reached.
 | Output that waits for a link | `node/src/replication/mod.rs`, `sessions/journal/followers.rs` | One offer for each session, and a quarter of the credit in records for each slot | That session asks for no more, and its changes merge |
 | A queue between two stages | `node/src/bus` | Packets and reports up to 2 MiB, routes 128 KiB, a standby's records 8 MiB; one want for each session | Packets are dropped, parsing stops, and the links are not read. Only a stuck thread fills one, and its node is taken out |
 | A session's input that is acknowledged and not yet exported, and a sweep's routes | `node/src/pacing.rs` | What comes through in six round trips and 50 ms; at least 8 KiB and one message, or 64 routes | The peer: it is not acknowledged yet. The sweep pauses, for 8 s at most |
-| Input that is not in the journal yet | `node/src/sessions/session/proposals.rs` | A quarter of the credit for each slot waits for a link. The rest is inside the peer's window, of 512 KiB for a near peer | The peer: it is not acknowledged yet |
+| Input that is not in the journal yet | `node/src/sessions/session/proposals.rs` | A quarter of the credit for each slot waits for a link. The rest is inside the peer's window, which ends two segments and two round trips' input after the session's credit. It waits for credit for 0.8 s at most | The peer: it is not acknowledged yet |
 | A new owner's tail, and a joiner's first order | `node/src/sessions/journal/followers.rs` | What the slot's sessions may hold. They are encoded once, and sent in turns of 128 KiB at most | That slot, whose takeover or copy takes longer |
 | What waits for a joiner | the same, and `slot/catch_up.rs` | The credit and 256 KiB, of which routes take half the credit; 256 KiB of routes in a step | The slot's bulk waits. After 8 MiB of small records, its commits do too |
 | Orders that a standby's sessions have not taken in | `node/src/replication/mod.rs` | 8 MiB for a group, with the chunks that they name, and what the links have in flight | The links are not read, and a group that stays stuck has its node taken out |

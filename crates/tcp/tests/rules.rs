@@ -290,10 +290,28 @@ fn a_peer_with_a_lost_flight_is_acked_and_then_woken() {
 }
 
 #[test]
-fn a_successor_honours_the_wider_window_of_its_predecessor() {
+fn a_successor_hears_a_peer_beyond_its_own_window_but_keeps_no_data_there() {
+    let mut script = Script::resumed(0, 0, b"abc");
+    script.connection.set_receive_limit(40_000);
+    script.hear(segment(Flags::ACK, 50_000, 3, &[7; 10_000]));
+    assert_eq!(script.connection.acked(), 3);
+    script.hear(segment(Flags::ACK, 0, 3, &[7; 50_000]));
+    assert!(script.events() == [Event::Data(vec![7; 40_000].into())]);
+    script.connection.set_receive_limit(60_000);
+    script.hear(segment(Flags::ACK, 40_000, 3, &[7; 10_000]));
+    assert!(script.events() == [Event::Data(vec![7; 10_000].into())]);
+}
+
+#[test]
+fn a_peer_that_our_window_holds_back_is_not_told_that_its_segments_are_too_big() {
     let mut script = Script::resumed(0, 0, b"");
     script.hear(segment(Flags::ACK, 0, 0, &[7; 60_000]));
-    assert_eq!(script.events(), [Event::Data(vec![7; 60_000].into())]);
+    script.connection.commit_input(16 << 10);
+    for _ in 0..3 {
+        script.hear(segment(Flags::ACK, 60_000, 0, b""));
+        script.wait(1000);
+    }
+    assert_eq!(script.connection.poll_too_big(), None);
 }
 
 #[test]

@@ -212,7 +212,9 @@ impl Connection {
                 Some(upto) if self.receiver.is_acceptable(offset, len) => {
                     self.handle_ack(&self.read_ack(seg, offset, upto), now);
                     self.receiver.handle_data(offset, seg.payload, fin);
-                    let is_missing = self.receiver.is_waiting_for_resend();
+                    // Our window may be narrower than a predecessor's, and is then why nothing comes.
+                    let is_missing = self.receiver.is_waiting_for_resend()
+                        && self.receiver.has_room_for(self.sender.mss());
                     let missing = is_missing.then(|| self.receiver.next());
                     (self.black_hole).on_segment(missing, least_mtu(self.opened.remote), now);
                 }
@@ -296,8 +298,8 @@ impl Connection {
     }
 
     /// Moves the end of our window to the stream offset `upto`, but never back. Windows count in
-    /// steps of 128 bytes, so the peer may stop just short of it. After a resume, up to 8 MB from
-    /// where we resumed are accepted whatever the limit, as a predecessor may have promised them.
+    /// steps of 128 bytes, so the peer may stop just short of it. After a resume, the peer must resend
+    /// what a predecessor's wider window let it send beyond the limit.
     pub fn set_receive_limit(&mut self, upto: u64) {
         self.receiver.raise_limit(upto);
     }

@@ -38,7 +38,8 @@ pub(crate) struct Receiver {
     committed: u64,
     next: u64,
     limit: u64,
-    /// How far a predecessor's window may have reached. We honour it, but do not advertise it.
+    /// How far a predecessor's window may have reached. A peer that has sent so far is still heard, but
+    /// its data is kept only inside our own window, which is what the owner has memory for.
     inherited_limit: u64,
     fin: Fin,
     scale: u8,
@@ -117,14 +118,15 @@ impl Receiver {
 
     fn accept_end(&self) -> u64 {
         let widest = self.committed + (u64::from(u16::MAX) << self.scale);
-        self.limit.min(widest).max(self.inherited_limit)
+        self.limit.min(widest)
     }
 
     /// Whether a segment touches the window, so that its other fields can be trusted. The window
     /// starts at what we have committed, since that is all that the peer knows of.
     pub(crate) fn is_acceptable(&self, offset: i64, len: usize) -> bool {
+        let end = self.accept_end().max(self.inherited_limit);
         // One past the end leaves room for a FIN, and for a peer that probes with a new byte.
-        offset + len as i64 >= self.ack() as i64 && offset <= self.accept_end() as i64 + 1
+        offset + len as i64 >= self.ack() as i64 && offset <= end as i64 + 1
     }
 
     /// Whether a RST names exactly what we expect (RFC 5961, section 3.2). A peer that aborts uses
@@ -233,6 +235,11 @@ impl Receiver {
     /// Whether the peer has sent bytes that we lack, and knows of all that we have.
     pub(crate) fn is_waiting_for_resend(&self) -> bool {
         self.peer_sent > self.next && self.is_settled() && self.fin == Fin::Awaited
+    }
+
+    /// Whether our window lets the peer send so many bytes more.
+    pub(crate) fn has_room_for(&self, bytes: u16) -> bool {
+        self.next + u64::from(bytes) <= self.window_end()
     }
 
     pub(crate) fn owe_ack(&mut self) {

@@ -150,12 +150,19 @@ impl Fsm {
         !self.has_ended() && (is_committing || replica.has_message())
     }
 
+    /// Whether it has been sent what should be an OPEN, and has yet to parse that.
+    pub(crate) fn has_open_waiting(&self, replica: &Replica) -> bool {
+        matches!(self.peering(), Some(Peering::OpenSent)) && replica.has_message()
+    }
+
     /// Whether the peer's other connections must wait, as the OPEN on one of them could end this one
-    /// before its acknowledged input has been parsed (P2).
+    /// before its acknowledged input has been parsed (P2). Input that is not in the journal counts for
+    /// nothing, as the peer could keep that coming.
     pub(crate) fn goes_first(&self, replica: &Replica) -> bool {
         match self.peering() {
             Some(Peering::OpenConfirm(_)) => {
-                self.has_put_off_end() || self.has_unparsed_input(replica)
+                let is_committing = self.proposals.recorded() > replica.input.end();
+                self.has_put_off_end() || is_committing || replica.has_message()
             }
             Some(Peering::Established(_)) => self.has_put_off_end(),
             Some(Peering::OpenSent) | None => false,
@@ -197,8 +204,7 @@ impl Fsm {
 
     /// Moves the proposed records into `batch`, but no more input than `room`.
     pub(super) fn drain(&mut self, id: SessionId, batch: &mut Batch, room: usize) {
-        let goes_on = matches!(self.state, State::Connected(..) | State::Closing);
-        self.proposals.drain(id, batch, room, goes_on);
+        self.proposals.drain(id, batch, room, self.takes_input());
     }
 
     fn propose_phase(&mut self, phase: Phase) {

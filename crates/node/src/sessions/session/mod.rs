@@ -37,6 +37,8 @@ pub(crate) mod tests;
 mod timers;
 mod transport;
 mod window;
+#[cfg(test)]
+mod window_tests;
 
 use std::collections::VecDeque;
 use std::net::IpAddr;
@@ -142,7 +144,7 @@ impl Session {
             events: VecDeque::new(),
             replica,
         };
-        (session.transport).open_window(&session.replica, &session.fsm);
+        session.open_window();
         // An earlier owner may have died before it had committed our OPEN.
         if session.replica.written == 0 {
             session.fsm.send(session.replica.origin.open.encode());
@@ -245,27 +247,43 @@ impl Session {
     /// Says how large a receive window the node can afford from now on. What has been promised stays.
     pub(crate) fn set_window(&mut self, allowed_bytes: Option<u64>) {
         (self.transport.window).allow(allowed_bytes, self.fsm.proposed().received());
-        self.transport.open_window(&self.replica, &self.fsm);
+        self.open_window();
+    }
+
+    fn open_window(&mut self) {
+        let credited = self.reader.progress.credited(&self.replica);
+        (self.transport).open_window(credited, &self.replica, &self.fsm);
     }
 
     /// Keeps the receive window from opening while a standby cannot keep up with this peer.
     pub(crate) fn set_slowed(&mut self, is_slowed: bool) {
         if std::mem::replace(&mut self.transport.window.is_slowed, is_slowed) != is_slowed {
             self.timers.wake();
-            self.transport.open_window(&self.replica, &self.fsm);
+            self.open_window();
         }
     }
 
     /// Moves the proposed records into `batch`, but no more input than `room`, and none that goes
-    /// beyond what the slot is `allowed` to hold.
-    pub(crate) fn poll_records(&mut self, batch: &mut Batch, room: usize, allowed: Content) {
+    /// beyond what the slot is `allowed` to hold. If that is None, all input stays behind.
+    pub(crate) fn poll_records(
+        &mut self,
+        batch: &mut Batch,
+        room: usize,
+        allowed: Option<Content>,
+    ) {
         let room = self.fsm.proposed().room_for_input(&self.replica, room);
-        let room = if self.content() > allowed { 0 } else { room };
-        let room = room.min(
-            self.reader
-                .progress
-                .room_for_input(&self.replica, &self.fsm),
-        );
+        let room = if Some(self.content()) > allowed {
+            0
+        } else {
+            room
+        };
+        let credited = self.reader.progress.credited(&self.replica);
+        let limit = credited.max(self.transport.window.overdue);
+        // What a closing session receives is never parsed, and its FIN must get through.
+        let room = match self.replica.phase.is_closing() {
+            true => room,
+            false => room.min(limit.saturating_sub(self.fsm.proposed().recorded()) as usize),
+        };
         self.fsm.drain(self.replica.id, batch, room);
     }
 
@@ -321,7 +339,7 @@ impl Session {
             self.timers.hear(offset, now);
             self.timers.wake();
         }
-        self.transport.open_window(&self.replica, &self.fsm);
+        self.open_window();
         parsed
     }
 
@@ -348,14 +366,9 @@ impl Session {
         self.reader.progress.begin_barrier(&self.replica);
     }
 
-    /// Whether that barrier need not wait for this session any longer.
+    /// Whether that barrier, or the replay after a takeover, need not wait for this session any longer.
     pub(crate) fn pass_barrier(&mut self) -> bool {
         self.reader.progress.pass_barrier(&self.replica, &self.fsm)
-    }
-
-    /// Whether it has parsed all the input that the replay, or the last barrier, waits for.
-    pub(crate) fn is_drained(&self) -> bool {
-        self.reader.progress.is_drained(&self.replica, &self.fsm)
     }
 
     /// How much parsed input is in no checkpoint yet.
@@ -379,6 +392,7 @@ impl Session {
 
     pub(crate) fn handle_passed(&mut self, passed: Passed, now: Instant) {
         self.reader.progress.credit.handle_passed(passed, now);
+        self.open_window();
     }
 
     /// How much of the Loc-RIB it has sent, unless that depends on its peer rather than on us.
@@ -432,6 +446,8 @@ impl Session {
 
     pub(crate) fn handle_tick(&mut self, tick: Tick) {
         self.transport.record_path(&mut self.fsm);
+        let credited = self.reader.progress.credited(&self.replica);
+        self.transport.pace_window(credited, &self.fsm, tick.now);
         self.fsm.note_progress(self.transport.tcp.acked());
         let sample = self.transport.sample(&self.replica, &self.fsm, tick.now);
         let is_awaiting = self.reader.stale.get().is_waiting();

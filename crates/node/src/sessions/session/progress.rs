@@ -5,7 +5,7 @@
 //! the next owner need replay only what follows.
 //!
 //! **Credit** bounds the input that has been acknowledged and not yet exported. A flood therefore waits
-//! unacknowledged, and no barrier owes anything to that.
+//! behind a closed window, and no barrier owes anything to that.
 
 use std::time::Instant;
 
@@ -48,20 +48,16 @@ impl Progress {
         self.awaited
     }
 
-    /// How much more input may be recorded, and so acknowledged. A message is not cut short for want
+    /// The offset up to which input may be recorded, and so acknowledged. A message is not cut short for want
     /// of credit, as none comes back for it until it has been parsed.
-    pub(super) fn room_for_input(&self, replica: &Replica, fsm: &Fsm) -> usize {
+    pub(super) fn credited(&self, replica: &Replica) -> u64 {
         let (mut limit, parsed) = (self.credit.limit(), replica.parsed);
         if parsed < limit {
             let header = bgp::message_len(replica.input.from(parsed), u16::MAX.into());
             let next_bytes = header.ok().flatten().unwrap_or(bgp::KEEPALIVE.len());
             limit = limit.max(parsed + next_bytes as u64);
         }
-        // What a closing session receives is never parsed, and its FIN must get through.
-        match replica.phase.is_closing() {
-            true => usize::MAX,
-            false => limit.saturating_sub(fsm.proposed().recorded()) as usize,
-        }
+        limit
     }
 
     pub(super) fn take_marker(&mut self, marker: Marker, replica: &Replica, now: Instant) -> bool {
@@ -77,7 +73,7 @@ impl Progress {
     }
 
     /// Whether the Adj-RIB-In is at least as new as the awaited input.
-    pub(super) fn is_drained(&self, replica: &Replica, fsm: &Fsm) -> bool {
+    fn is_drained(&self, replica: &Replica, fsm: &Fsm) -> bool {
         let is_parsed = replica.parsed >= self.awaited || !replica.has_message();
         replica.phase.is_closing() || (is_parsed && fsm.is_committed(replica))
     }

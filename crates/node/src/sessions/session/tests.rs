@@ -191,9 +191,9 @@ fn a_tighter_limit_ends_at_once_just_the_sessions_that_diff_lists() {
 }
 
 /// Records, commits and parses all that it may. Returns the number of records.
-fn commit_and_parse(session: &mut Session, now: Instant) -> usize {
+pub(super) fn commit_and_parse(session: &mut Session, now: Instant) -> usize {
     let mut batch = Vec::new();
-    session.poll_records(&mut batch, usize::MAX, session.content());
+    session.poll_records(&mut batch, usize::MAX, Some(session.content()));
     let count = batch.len();
     for (_, record) in batch {
         session.handle_commit(record, now, WallClock::default(), now);
@@ -207,6 +207,7 @@ fn commit_and_parse(session: &mut Session, now: Instant) -> usize {
 fn a_flood_is_acknowledged_only_as_its_markers_come_back() {
     let (now, stream) = (Instant::now(), bgp::KEEPALIVE.repeat(20_000));
     let (mut session, marker) = (taken_over(Vec::new(), now), Marker::default());
+    session.transport.tcp.set_receive_limit(WINDOW_BYTES);
     session.receive(&stream, now);
     let acknowledged = |session: &mut Session| {
         (0..5).for_each(|_| _ = commit_and_parse(session, now));

@@ -37,7 +37,7 @@ pub(crate) struct Transport {
 impl Transport {
     pub(super) fn open(mut tcp: Connection, replica: &Replica) -> Transport {
         tcp.commit_open();
-        Transport::new(tcp, replica, Window::new(0))
+        Transport::new(tcp, replica)
     }
 
     pub(super) fn resume(replica: &Replica, mtu: u16, now: Instant) -> Transport {
@@ -50,19 +50,14 @@ impl Transport {
         if replica.phase.is_restarting() {
             tcp.abandon();
         }
-        // The last owner may have promised a whole window.
-        Transport::new(
-            tcp,
-            replica,
-            Window::new(replica.input.end() + WINDOW_BYTES),
-        )
+        Transport::new(tcp, replica)
     }
 
-    fn new(tcp: Connection, replica: &Replica, window: Window) -> Transport {
+    fn new(tcp: Connection, replica: &Replica) -> Transport {
         Transport {
             alarm: None,
             tcp,
-            window,
+            window: Window::new(replica),
             recorded_ms: replica.round_trip_ms,
             route_detector: RouteDetector::after(replica),
             detour: Detour::default(),
@@ -206,8 +201,13 @@ impl Transport {
         was_cut_off != is_cut_off
     }
 
-    pub(super) fn open_window(&mut self, replica: &Replica, fsm: &Fsm) {
-        self.tcp.set_receive_limit(self.window.open(replica, fsm));
+    pub(super) fn open_window(&mut self, credited: u64, replica: &Replica, fsm: &Fsm) {
+        (self.tcp).set_receive_limit(self.window.open(credited, replica, fsm));
+    }
+
+    pub(super) fn pace_window(&mut self, credited: u64, fsm: &Fsm, now: Instant) {
+        let (received, round_trip) = (fsm.proposed().received(), self.round_trip());
+        self.window.pace(credited, received, round_trip, now);
     }
 
     /// Whether its peer answers, but only since a standby has been sending for it.
@@ -216,9 +216,13 @@ impl Transport {
     }
 
     pub(crate) fn useful_window_bytes(&self) -> u64 {
+        window_for(self.round_trip())
+    }
+
+    fn round_trip(&self) -> Duration {
         let recorded = self.recorded_ms.map(|it| Duration::from_millis(it.into()));
         let measured = self.tcp.stats().shortest_round_trip;
-        window_for(measured.or(recorded).unwrap_or_default())
+        measured.or(recorded).unwrap_or_default()
     }
 
     /// Proposes what a successor would take long to learn of the path (I16). It measures no round trip

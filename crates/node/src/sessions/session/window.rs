@@ -2,10 +2,15 @@
 //!
 //! A window is a promise of memory, on the owner and on each standby. A node that cannot afford the
 //! whole of it for all its sessions gives some less, and keeps some shut in turns.
+//!
+//! It also ends soon after the session's credit, so a flood waits in its peer's own buffer. Bytes that
+//! waited here would count as a round trip, the peer's retransmission timeout would grow to match
+//! (RFC 6298), and it would not resend within the hold time what a move has lost.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use super::{Fsm, Replica};
+use crate::clock::TICK;
 
 /// The whole window of a near peer.
 pub(crate) const WINDOW_BYTES: u64 = 512 << 10;
@@ -14,8 +19,10 @@ const FAR_BYTES_PER_S: f64 = 40e6;
 const WIDEST_BYTES: u64 = 8 << 20;
 /// An open window is at least this much more than one message.
 const SPARE_BYTES: u64 = 12 << 10;
-/// With less than this left, a peer may be waiting for room for a whole segment.
-const SEGMENT_BYTES: u64 = 9 << 10;
+/// A full segment on Ethernet, and in a jumbo frame.
+const SEGMENT_BYTES: (u64, u64) = (1460, 9 << 10);
+/// Credit can fall after a window has been promised. Input then waits for one to two of these at most.
+const CREDIT_WAIT: Duration = TICK.saturating_mul(8);
 
 /// The window that a path with this round trip can use.
 pub(super) fn window_for(round_trip: Duration) -> u64 {
@@ -33,18 +40,33 @@ pub(crate) struct Window {
     limit: u64,
     /// How much had been received when `allowed_bytes` was last set.
     noted: Option<u64>,
+    /// With less than this left, the peer may be waiting for room for a whole segment.
+    segment_bytes: u64,
+    /// How far the window goes beyond the credit, to keep the path full.
+    lead_bytes: u64,
+    /// How much input had been received and had credit, when that was last worked out.
+    paced: Option<(Instant, u64)>,
+    /// Since when the input up to some offset has been waiting for credit.
+    waiting: Option<(Instant, u64)>,
+    /// The input up to here has waited too long, and needs no credit.
+    pub(super) overdue: u64,
 }
 
 impl Window {
-    /// One that has been promised up to `limit`. Beyond that it is the least, until the node has
-    /// said what it can afford.
-    pub(super) fn new(limit: u64) -> Window {
+    /// It is the least, until the node has said what it can afford.
+    pub(super) fn new(replica: &Replica) -> Window {
+        let peer_mss = u64::from(replica.origin.tcp.remote_mss);
         Window {
             allowed_bytes: Some(0),
             is_slowed: false,
             is_bulk: false,
-            limit,
+            limit: replica.input.end(),
             noted: None,
+            segment_bytes: peer_mss.clamp(SEGMENT_BYTES.0, SEGMENT_BYTES.1),
+            lead_bytes: 0,
+            paced: None,
+            waiting: None,
+            overdue: 0,
         }
     }
 
@@ -54,8 +76,29 @@ impl Window {
         self.allowed_bytes = allowed_bytes;
     }
 
+    /// Follows the pace of the input, of which that up to `credited` has credit.
+    pub(super) fn pace(&mut self, credited: u64, received: u64, trip: Duration, now: Instant) {
+        let taken = credited.min(received);
+        let (since, before) = *self.paced.get_or_insert((now, taken));
+        if now >= since + trip.max(TICK) {
+            // Twice what the path holds, or a peer could not speed up. Both ends take a moment, too.
+            let share = (2 * trip + TICK / 5).div_duration_f64(now - since);
+            // What was taken without credit earns nothing, or a lead would keep itself up.
+            let bytes = taken.saturating_sub(before.max(self.overdue));
+            self.lead_bytes = (bytes as f64 * share) as u64;
+            self.paced = Some((now, taken));
+        }
+        self.waiting.take_if(|it| it.1 <= credited);
+        if let Some((_, offset)) = self.waiting.take_if(|it| now >= it.0 + CREDIT_WAIT) {
+            self.overdue = offset;
+        }
+        if received > credited.max(self.overdue) {
+            self.waiting.get_or_insert((now, received));
+        }
+    }
+
     /// Opens as far as it may. Returns the offset up to which the peer may send, which never falls.
-    pub(super) fn open(&mut self, replica: &Replica, fsm: &Fsm) -> u64 {
+    pub(super) fn open(&mut self, credited: u64, replica: &Replica, fsm: &Fsm) -> u64 {
         let may_open = !self.is_slowed && !fsm.has_ended();
         if let Some(allowed_bytes) = self.allowed_bytes.filter(|_| may_open) {
             let dialect = fsm.agreement().map(|agreed| agreed.dialect);
@@ -66,7 +109,9 @@ impl Window {
                 true => replica.parsed.min(replica.fed + bytes),
                 false => replica.parsed,
             };
-            self.limit = self.limit.max(start + bytes);
+            // A peer that sends only whole segments can still use all its credit, and is told so.
+            let paced = credited + self.lead_bytes + 2 * self.segment_bytes;
+            self.limit = self.limit.max(paced.min(start + bytes));
         }
         self.limit
     }
@@ -88,6 +133,6 @@ impl Window {
 
     /// Whether the peer may be waiting for us to open it.
     pub(super) fn holds_peer_back(&self, received: u64) -> bool {
-        self.is_slowed || received + SEGMENT_BYTES > self.limit
+        self.is_slowed || received + self.segment_bytes > self.limit
     }
 }

@@ -108,9 +108,7 @@ impl Owner {
         self.has_news = false;
         if self.stage == Stage::Replaying {
             self.read(turn);
-            // A session that waits has fed nothing yet, and the one that it waits for needs a checkpoint.
-            let done = |at: usize| self.sessions[at].is_drained() || self.awaits_other_session(at);
-            if !(0..self.sessions.len()).all(done) {
+            if !self.has_replayed() {
                 return;
             }
             self.stage = Stage::Refeeding;
@@ -131,6 +129,18 @@ impl Owner {
             self.sweep(turn);
             self.read(turn);
         }
+    }
+
+    /// Only the sessions that were taken over count, and each only until it has been drained once. So
+    /// no peer can draw the replay out.
+    fn has_replayed(&mut self) -> bool {
+        let (mut next, mut is_done) = (0, true);
+        while let Some(at) = self.sessions.next_ready(next) {
+            next = at + 1;
+            // A session that waits has fed nothing yet, and the one that it waits for needs a checkpoint.
+            is_done &= self.sessions[at].pass_barrier() || self.awaits_other_session(at);
+        }
+        is_done
     }
 
     fn read(&mut self, turn: &mut Turn<'_>) {

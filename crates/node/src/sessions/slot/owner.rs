@@ -218,13 +218,17 @@ impl Owner {
             count => self.followers.room_for_input(links).div_ceil(count),
         };
         let mut output_room = self.followers.room_for_output(links);
-        for session in self.sessions.ready_mut() {
+        let mut next = 0;
+        while let Some(at) = self.sessions.next_ready(next) {
+            next = at + 1;
+            let allowed = (!self.is_awaited(at)).then_some(self.declared.allowed);
+            let session = &mut self.sessions[at];
             session.set_slowed(self.followers.are_behind_with(session.replica.id));
             if output_room > 0 {
                 output_room = output_room.saturating_sub(session.take_offer());
             }
             if !session.fsm.proposed().is_empty() {
-                session.poll_records(&mut batch, share, self.declared.allowed);
+                session.poll_records(&mut batch, share, allowed);
             }
         }
         let awaited = self

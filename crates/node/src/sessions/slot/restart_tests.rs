@@ -92,13 +92,7 @@ fn a_peer_that_returns_and_resets_at_once_keeps_what_it_sent() {
 
 #[test]
 fn a_peer_that_returns_and_calls_again_at_once_keeps_what_it_sent() {
-    let open = Open {
-        asn: 65000,
-        hold_time: 90,
-        router_id: Ipv4Addr::new(10, 0, 0, 1),
-        capabilities: Capabilities::usual(Families::ALL),
-    };
-    let call = |now| connection(3, |_| Phase::OpenSent, open.encode(), now);
+    let call = |now| connection(3, |_| Phase::OpenSent, open(), now);
     let held = after_its_return(|all, now| all.push(call(now)));
     assert_eq!(held, [false, true]);
 }
@@ -126,4 +120,86 @@ fn a_session_ends_only_after_its_acknowledged_input_has_been_fed() {
         assert_eq!(paths.max(), Some(1));
         assert!(sessions(&mut worker, 0).iter().all(|s| s.fsm.has_ended()));
     }
+}
+
+fn open() -> Vec<u8> {
+    let open = Open {
+        asn: 65000,
+        hold_time: 90,
+        router_id: Ipv4Addr::new(10, 0, 0, 1),
+        capabilities: Capabilities::usual(Families::ALL),
+    };
+    open.encode()
+}
+
+/// Whether a withdraw barrier ends within so many steps, before each of which the peer acts.
+fn barrier_ends(worker: &mut Worker, now: Instant, mut act: impl FnMut(&mut Worker)) -> bool {
+    worker.slots().handle_drain();
+    (0..10).any(|_| {
+        act(worker);
+        let slots = worker.slots();
+        slots.step(true, Default::default(), now);
+        slots.drain == super::Drain::None
+    })
+}
+
+/// Its bytes keep coming, so some have always been received and not yet committed.
+#[test]
+fn no_barrier_waits_for_a_message_that_trickles_in_ahead_of_a_second_open() {
+    let now = Instant::now();
+    let mut worker = lone_node(now);
+    let mut stream = [&[0xff; 16][..], &[15, 0, 2]].concat();
+    let all = sessions(&mut worker, 0);
+    all.push(connection(1, Phase::OpenConfirm, stream.clone(), now));
+    all.push(connection(2, |_| Phase::OpenSent, open(), now));
+    assert!(barrier_ends(&mut worker, now, |worker| {
+        stream.push(0);
+        sessions(worker, 0)[0].receive(&stream, now);
+    }));
+}
+
+#[test]
+fn no_barrier_waits_for_input_that_a_reset_has_left_unacknowledged() {
+    let now = Instant::now();
+    let mut worker = lone_node(now);
+    let mut old = taken_over(Vec::new(), now);
+    old.transport.tcp.set_receive_limit(512 << 10);
+    old.receive(&bgp::KEEPALIVE.repeat(20_000), now);
+    reset(&mut old, now);
+    let all = sessions(&mut worker, 0);
+    all.push(old);
+    all.push(connection(2, |_| Phase::OpenSent, open(), now));
+    assert!(barrier_ends(&mut worker, now, |_| {}));
+}
+
+#[test]
+fn a_second_open_is_not_overtaken_by_later_ones() {
+    let now = Instant::now();
+    let mut worker = lone_node(now);
+    let all = sessions(&mut worker, 0);
+    all.push(connection(1, |_| Phase::OpenSent, open(), now));
+    all.push(connection(2, |_| Phase::OpenSent, open(), now));
+    let owner = worker.slots().owned.get(cluster::SlotId(0)).unwrap();
+    assert_eq!(
+        [0, 1].map(|at| owner.awaits_other_session(at)),
+        [false, true]
+    );
+}
+
+#[test]
+fn a_takeover_ends_although_some_connection_is_always_ending() {
+    let now = Instant::now();
+    let mut worker = lone_node(now);
+    let slots = worker.slots();
+    let owner = slots.owned.get_mut(cluster::SlotId(0)).unwrap();
+    owner.stage = super::owner::Stage::Replaying;
+    owner.sessions.push(taken_over(announcement(1), now));
+    let origin = taken_over(Vec::new(), now).replica.origin;
+    let tcp = taken_over(Vec::new(), now).transport.tcp;
+    let config = Config::parse(CONFIG).unwrap();
+    let mut newcomer = Session::open(SessionId(2), origin, tcp, &config, now);
+    (newcomer.fsm).notify(&Notification::fsm_error(1), None);
+    owner.sessions.push(newcomer);
+    slots.feed(now);
+    assert!(slots.replayed().any(|slot| slot.0 == 0));
 }

@@ -14,13 +14,31 @@ impl Owner {
         self.sessions.find(address, |it| it.fsm.is_restarting())
     }
 
+    /// The oldest session with an OPEN to parse, of the same peer as `sessions[at]`.
+    fn first_open(&self, at: usize) -> Option<usize> {
+        let has_open = |it: &Session| it.fsm.has_open_waiting(&it.replica);
+        self.sessions.find(self.sessions[at].address(), has_open)
+    }
+
+    /// Whether another session's OPEN waits for this one's input, and perhaps a withdraw barrier behind
+    /// that. No more is acknowledged meanwhile, so that the wait has an end.
+    pub(super) fn is_awaited(&self, at: usize) -> bool {
+        let is_confirming = matches!(
+            self.sessions[at].fsm.peering(),
+            Some(Peering::OpenConfirm(_))
+        );
+        is_confirming && self.first_open(at).is_some()
+    }
+
     /// Whether a session's input must wait for that of another session of its peer.
     pub(super) fn awaits_other_session(&self, at: usize) -> bool {
         let session = &self.sessions[at];
         match session.fsm.peering() {
             Some(Peering::OpenSent) => {
                 let goes_first = |it: &Session| it.fsm.goes_first(&it.replica);
+                // OPENs are taken oldest first, or newer connections could keep one waiting for ever.
                 self.sessions.find(session.address(), goes_first).is_some()
+                    || self.first_open(at).is_some_and(|first| first < at)
             }
             // Hold the new session in OpenConfirm until the old one's input has reached the shards,
             // so that one feed never overtakes the other.

@@ -1,0 +1,176 @@
+//! A peer that sends all that its window allows, to a cluster that takes its time.
+
+use std::time::Duration;
+
+use tcp::{Flags, Segment};
+
+use super::tests::{CONFIG, commit_and_parse, taken_over};
+use super::*;
+use crate::clock::TICK;
+use crate::sessions::journal::Phase;
+
+const STEP: Duration = Duration::from_millis(5);
+const MSS: u64 = 1460;
+const HOLD_TIME: Duration = Duration::from_secs(3);
+
+struct Flood {
+    session: Session,
+    now: Instant,
+    last_tick: Instant,
+    /// How long a marker takes, and how late the peer hears us.
+    trip: Duration,
+    delay: Duration,
+    markers: VecDeque<(Instant, Marker)>,
+    marker: Marker,
+    /// The ACK and the end of the window in each of our segments, with when it arrives.
+    on_the_way: VecDeque<(Instant, u64, u64)>,
+    is_alive: bool,
+    sent: u64,
+    window_end: u64,
+    unacked: VecDeque<(Instant, u64)>,
+    /// The peer's longest round trip, from which its retransmission timeout follows.
+    longest_wait: Duration,
+}
+
+impl Flood {
+    fn new(delay: Duration, trip: Duration) -> Flood {
+        let now = Instant::now();
+        let mut replica = taken_over(Vec::new(), now).replica;
+        if let Phase::Established(agreed) = &mut replica.phase {
+            agreed.hold_time = HOLD_TIME.as_secs() as u16;
+        }
+        replica.apply(Record::RoundTrip(delay.as_millis() as u16));
+        Flood {
+            session: Session::resume(replica, &Config::parse(CONFIG).unwrap(), 1500, now),
+            now,
+            last_tick: now,
+            trip,
+            delay,
+            markers: VecDeque::new(),
+            marker: Marker::default(),
+            on_the_way: VecDeque::new(),
+            is_alive: true,
+            sent: 0,
+            window_end: 2 * MSS,
+            unacked: VecDeque::new(),
+            longest_wait: Duration::ZERO,
+        }
+    }
+
+    fn send(&mut self, offset: u64, bytes: u64) {
+        let stream = bgp::KEEPALIVE.repeat(bytes as usize / bgp::KEEPALIVE.len() + 2);
+        let segment = Segment {
+            src: self.session.transport.tcp.remote(),
+            dst: self.session.transport.tcp.local(),
+            seq: 1 + offset as u32,
+            ack: 1,
+            flags: Flags::ACK,
+            window: 1000,
+            options: Default::default(),
+            payload: &stream[offset as usize % bgp::KEEPALIVE.len()..][..bytes as usize],
+        };
+        (self.session.transport.tcp).handle_segment(&segment, self.now);
+        self.session.take_in();
+    }
+
+    fn step_peer(&mut self) {
+        let now = self.now;
+        while let Some((_, ack, end)) = self.on_the_way.pop_front_if(|it| it.0 <= now) {
+            self.window_end = end;
+            while self.unacked.pop_front_if(|it| it.1 <= ack).is_some() {}
+        }
+        let wait = self.unacked.front().map_or(Duration::ZERO, |it| now - it.0);
+        self.longest_wait = self.longest_wait.max(wait);
+        while self.is_alive && self.sent + MSS <= self.window_end {
+            self.send(self.sent, MSS);
+            self.sent += MSS;
+            self.unacked.push_back((now, self.sent));
+        }
+    }
+
+    fn step_node(&mut self) {
+        let (session, now) = (&mut self.session, self.now);
+        while let Some((_, marker)) = self.markers.pop_front_if(|it| it.0 + self.trip <= now) {
+            let round_trip = Duration::ZERO;
+            session.handle_passed(Passed { marker, round_trip }, now);
+        }
+        commit_and_parse(session, now);
+        session.begin_checkpoint();
+        session.end_checkpoint();
+        if session.take_marker(self.marker.next(), now) {
+            self.marker = self.marker.next();
+            self.markers.push_back((now, self.marker));
+        }
+        if now >= self.last_tick + TICK {
+            let previous = std::mem::replace(&mut self.last_tick, now);
+            session.set_window(Some(session.transport.useful_window_bytes()));
+            session.handle_tick(Tick { previous, now });
+        }
+        while let Some(it) = session.transport.tcp.poll_transmit(now) {
+            let ack = u64::from(it.ack - 1);
+            let end = ack + (u64::from(it.window) << 7);
+            self.on_the_way.push_back((now + self.delay, ack, end));
+        }
+    }
+
+    /// Returns how many bytes the peer has sent in that time.
+    fn run(&mut self, time: Duration) -> u64 {
+        let (end, before) = (self.now + time, self.sent);
+        while self.now < end {
+            self.now += STEP;
+            self.step_peer();
+            self.step_node();
+        }
+        self.sent - before
+    }
+
+    /// One that has been fast for so long that it has the widest window, and is slow from now on.
+    fn slowed_down(delay_ms: u64) -> Flood {
+        let mut flood = Flood::new(Duration::from_millis(delay_ms), STEP);
+        flood.run(Duration::from_secs(1));
+        flood.trip = Duration::from_millis(300);
+        flood
+    }
+}
+
+#[test]
+fn a_paced_peers_bytes_never_wait_so_long_that_it_would_resend_too_late() {
+    for delay_ms in [0, 100] {
+        let mut flood = Flood::slowed_down(delay_ms);
+        flood.run(Duration::from_secs(20));
+        let wait = flood.longest_wait;
+        assert!(wait <= HOLD_TIME / 3, "{wait:?} at {delay_ms} ms");
+        let bytes = flood.run(Duration::from_secs(3));
+        assert!((50_000..200_000).contains(&bytes), "it is paced: {bytes}");
+        assert!(!flood.session.fsm.has_ended());
+    }
+}
+
+#[test]
+fn a_paced_peer_that_dies_goes_within_three_hold_times() {
+    for alive_ms in [300, 5000, 10_100, 10_200] {
+        let mut flood = Flood::slowed_down(0);
+        flood.run(Duration::from_millis(alive_ms));
+        flood.is_alive = false;
+        flood.run(3 * HOLD_TIME);
+        assert!(flood.session.fsm.has_ended(), "{alive_ms}");
+    }
+}
+
+#[test]
+fn a_far_peer_fills_its_path() {
+    let mut flood = Flood::new(Duration::from_millis(100), STEP);
+    flood.run(Duration::from_secs(1));
+    let bytes = flood.run(Duration::from_secs(1));
+    assert!(bytes > 30_000_000, "{bytes}");
+}
+
+#[test]
+fn a_session_that_has_moved_keeps_nothing_beyond_its_window() {
+    let mut flood = Flood::new(Duration::ZERO, STEP);
+    flood.session.set_window(Some(0));
+    (1..100).for_each(|number| flood.send(number * 60_000, 60_000));
+    flood.send(0, 60_000);
+    let kept = flood.session.received_bytes();
+    assert!(kept < 20_000, "{kept}");
+}
