@@ -75,6 +75,18 @@ impl PacketSocket {
         self.socket.try_clone()
     }
 
+    /// Another that reads nothing, and shares this one's room in the card.
+    pub(crate) fn sender(&self) -> io::Result<Self> {
+        Ok(Self {
+            socket: self.socket.try_clone()?,
+            inlets: Vec::new(),
+            name: self.name.clone(),
+            interface: self.interface,
+            buffer: Vec::new(),
+            unsent: VecDeque::new(),
+        })
+    }
+
     pub(crate) fn index(&self) -> i32 {
         self.interface.index
     }
@@ -322,6 +334,27 @@ pub(crate) mod tests {
             });
             to.mark_all_readable();
         }
+    }
+
+    #[test]
+    fn forwarded_frames_take_no_more_of_a_narrow_card_than_their_share() {
+        if run_in_namespace("of_a_narrow_card") {
+            return;
+        }
+        let (mut a, [mut b, mut forwarder]) = veth();
+        await_first_frame(&mut b, &mut a);
+        let flood = |socket: &mut PacketSocket| {
+            let mut frame = frame(a.mac(), 1, 0);
+            frame.payload.push(vec![1; 1400].into());
+            send(socket, std::iter::repeat_n(frame, 1000));
+            (1000 - socket.unsent.len()) * 1400
+        };
+        let narrow = "qdisc add dev vb root tbf rate 80kbit burst 2kb limit 10mb";
+        let status = Command::new("tc").args(narrow.split(' ')).status();
+        assert!(status.unwrap().success());
+        let taken = flood(&mut forwarder.sender().unwrap()) + flood(&mut forwarder);
+        let most = node::Forwarder::MOST_BYTES_IN_CARD;
+        assert!((most / 4..=most).contains(&taken), "{taken}");
     }
 
     #[test]

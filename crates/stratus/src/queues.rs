@@ -90,8 +90,13 @@ fn inlet(queue: Queue) -> io::Result<Inlet> {
     let size = share.buffer_bytes as libc::c_int;
     sys::set_option(&socket, libc::SOL_SOCKET, libc::SO_RCVBUFFORCE, size)
         .or_else(|_| socket.set_recv_buffer_size(share.buffer_bytes))?;
+    // A frame counts until it has left the card, and the kernel doubles what it is asked for.
+    let size = match queue {
+        Queue::Forwarder => node::Forwarder::MOST_BYTES_IN_CARD as libc::c_int / 2,
+        _ => size,
+    };
     sys::set_option(&socket, libc::SOL_SOCKET, libc::SO_SNDBUFFORCE, size)
-        .or_else(|_| socket.set_send_buffer_size(share.buffer_bytes))?;
+        .or_else(|_| socket.set_send_buffer_size(size as usize))?;
     let granted = socket.recv_buffer_size()?;
     if queue == Queue::Sessions && granted < SMALL_BUFFER_BYTES {
         warn!(

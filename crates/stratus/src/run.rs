@@ -148,6 +148,7 @@ fn start_workers(
         .map(PacketSocket::trusted_queue)
         .collect::<Result<_, _>>()?;
     let filter = filter::start(trusted, apart.len())?;
+    let forwarded = handed_on.sender()?;
     let forwarder = forwarder::start(handed_on, handle.workers[threads.of_steering()].clone())?;
     let pins = pins::start(packets.index())?;
     let setup = node::Setup {
@@ -159,7 +160,9 @@ fn start_workers(
     let mut sockets = BTreeMap::from_iter(apart.into_iter().zip(of_groups));
     sockets.insert(threads.of_steering(), packets);
     let bfd = crate::threads::bfd::start(handle.workers[threads.of_steering()].clone())?;
-    let mut steering = Some(worker::Steering::new(forwarder, filter, bfd, pins));
+    let mut steering = Some(worker::Steering::new(
+        forwarder, forwarded, filter, bfd, pins,
+    ));
     for (number, reactor) in reactors.into_iter().enumerate() {
         let driver = worker::Driver {
             reactor,

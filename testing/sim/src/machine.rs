@@ -88,6 +88,7 @@ pub(crate) enum Effect {
     Message(NodeId, Lane, Bytes),
     Request(Request),
     Frame(Bytes),
+    Forwarded(Bytes),
     Uplink(Family, UplinkOrder),
     Bfd(Family, BfdOutput),
     Handover(usize, usize, Handover),
@@ -98,7 +99,8 @@ impl Effect {
         match self {
             Effect::Member(Output::Send { bytes, .. })
             | Effect::Message(.., bytes)
-            | Effect::Frame(bytes) => bytes.len(),
+            | Effect::Frame(bytes)
+            | Effect::Forwarded(bytes) => bytes.len(),
             _ => 0,
         }
     }
@@ -397,6 +399,9 @@ impl Process {
         }
         while let Some((router, order)) = worker.poll_uplink() {
             effects.push(Effect::Uplink(Family::of(router), order));
+        }
+        while let Some(frame) = worker.poll_forwarded(now) {
+            effects.push(Effect::Forwarded(frame.to_vec().into()));
         }
         while let Some(frame) = worker.poll_packet(now) {
             effects.push(Effect::Frame(frame.to_vec().into()));

@@ -437,7 +437,12 @@ impl World {
             }
             Effect::Handover(from, to, handover) => self.hand_over(node, from, to, handover),
             Effect::Request(request) => self.post(node, Input::Request(request)),
-            Effect::Frame(frame) if self.machines[node].carrier => self.send_frame(node, frame),
+            Effect::Frame(frame) if self.machines[node].carrier => {
+                self.send_frame(node, frame, false)
+            }
+            Effect::Forwarded(frame) if self.machines[node].carrier => {
+                self.send_frame(node, frame, true)
+            }
             Effect::Uplink(family, UplinkOrder::Bfd(order)) => {
                 self.post(node, Input::BfdOrder(family, order))
             }
@@ -454,7 +459,7 @@ impl World {
                     self.post(node, Input::Uplink(family, answer));
                 }
             }
-            Effect::Frame(_) | Effect::Uplink(..) | Effect::Bfd(..) => {}
+            Effect::Frame(_) | Effect::Forwarded(_) | Effect::Uplink(..) | Effect::Bfd(..) => {}
         }
     }
 
@@ -462,7 +467,7 @@ impl World {
         (self.defect.as_ref()).is_some_and(|it| it.drops(node, is_leaving, frame, &mut self.dice))
     }
 
-    fn send_frame(&mut self, node: usize, frame: Bytes) {
+    fn send_frame(&mut self, node: usize, frame: Bytes, is_forwarded: bool) {
         if self.drops(node, true, &frame) {
             return;
         }
@@ -470,9 +475,14 @@ impl World {
         if !card.serves_peers {
             self.switch(Some(node), frame);
         } else if card.queue(self.now) < LONGEST_QUEUE {
-            let sent = card.send(frame.len(), self.now);
-            self.event_queue
-                .add(sent, Event::FrameFromNode(node, frame));
+            let sent = match is_forwarded {
+                true => card.forward(frame.len(), self.now),
+                false => Some(card.send(frame.len(), self.now)),
+            };
+            if let Some(sent) = sent {
+                self.event_queue
+                    .add(sent, Event::FrameFromNode(node, frame));
+            }
         }
     }
 

@@ -104,9 +104,11 @@ impl Steering {
                 }
             }
             (Relayed::Stalled(peer), Some((door, _))) => door.handle_stalled(peer, now),
-            (Relayed::Outbound(..) | Relayed::Stalled(_), None) => {}
+            (Relayed::Mark(mark), Some((door, _))) => door.carrier.handle_mark(from, mark),
+            (Relayed::Echo(mark), Some((door, _))) => door.carrier.handle_echo(from, mark, now),
             (Relayed::Notice(notice), _) => self.prober.handle_notice(from, notice, now),
             (Relayed::Report(report), _) => self.prober.handle_report(from, report),
+            (_, None) => {}
         }
     }
 
@@ -178,6 +180,11 @@ impl Steering {
         }
     }
 
+    pub(crate) fn poll_forwarded(&mut self, now: Instant) -> Option<Frame> {
+        let (door, _) = self.door.as_mut().filter(|_| self.lease.holds(now))?;
+        door.poll_forwarded()
+    }
+
     pub(crate) fn stats(&self, now: Instant) -> Stats {
         let broken_ways = (self.door.as_ref()).map(|(_, view)| self.prober.broken_ways(view, now));
         Stats {
@@ -218,7 +225,8 @@ impl Stage for Steering {
             ToSteering::Detour(standby, tenure, frame) => {
                 // It leaves under the standby's lease, so ours is checked here.
                 if let Some((door, _)) = self.door.as_mut().filter(|_| self.lease.holds(now)) {
-                    door.relay(standby, Relayed::Outbound(tenure, &frame));
+                    door.carrier
+                        .carry(standby, None, Relayed::Outbound(tenure, &frame), now);
                 }
             }
             ToSteering::Stalled(peer) => {
@@ -255,8 +263,9 @@ impl Stage for Steering {
     }
 
     fn tick(&mut self, bus: &mut Bus, now: Instant) {
-        if let Some((door, _)) = &mut self.door {
+        if let Some((door, view)) = &mut self.door {
             door.tick(now);
+            door.carrier.tick(|it| view.map.tenure(it).is_some(), now);
             self.is_filter_spec_due |= door.has_new_filter_spec();
         }
         let configured = self.door.as_ref().map(|(door, view)| (door, &*view.config));
@@ -270,6 +279,7 @@ impl Stage for Steering {
         let is_leased = self.lease.holds(now);
         self.announcer.step(is_leased, now);
         let (door, _) = self.door.as_mut()?;
+        door.carrier.step();
         door.avoid_gateways(|router| self.announcer.avoids(router));
         if self.announcer.poll_nudge(now) {
             bus.tell_all_groups(|| ToSessions::OutageEnd);

@@ -19,6 +19,9 @@ pub(crate) enum Relayed<B> {
     Stalled(IpAddr),
     Notice(Notice),
     Report(Report),
+    /// It follows some packets, and asks for an `Echo` with its number.
+    Mark(u64),
+    Echo(u64),
 }
 
 /// A frame is not copied byte by byte: it follows its message, which holds `()` in its place.
@@ -30,6 +33,8 @@ impl<'a> Relayed<&'a [u8]> {
             Relayed::Stalled(peer) => (Relayed::Stalled(peer), &[]),
             Relayed::Notice(notice) => (Relayed::Notice(notice), &[]),
             Relayed::Report(report) => (Relayed::Report(report), &[]),
+            Relayed::Mark(mark) => (Relayed::Mark(mark), &[]),
+            Relayed::Echo(mark) => (Relayed::Echo(mark), &[]),
         };
         let bytes = postcard::to_extend(&head, Vec::with_capacity(1 + frame.len()));
         let mut bytes = bytes.expect("a vector takes any message");
@@ -44,6 +49,8 @@ impl<'a> Relayed<&'a [u8]> {
             (Relayed::Stalled(peer), _) => Relayed::Stalled(peer),
             (Relayed::Notice(notice), _) => Relayed::Notice(notice),
             (Relayed::Report(report), _) => Relayed::Report(report),
+            (Relayed::Mark(mark), _) => Relayed::Mark(mark),
+            (Relayed::Echo(mark), _) => Relayed::Echo(mark),
         })
     }
 }

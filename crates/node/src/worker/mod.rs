@@ -339,7 +339,13 @@ impl Worker {
         self.bus.requests.pop_front()
     }
 
-    /// The next frame for the peer-facing link. Without a lease only the gateways are asked for, so
+    /// The next frame that is handed on to another node. These count against
+    /// [`Forwarder::MOST_BYTES_IN_CARD`](crate::Forwarder::MOST_BYTES_IN_CARD).
+    pub fn poll_forwarded(&mut self, now: Instant) -> Option<wire::Frame> {
+        self.steering.as_mut()?.stage.poll_forwarded(now)
+    }
+
+    /// The next of all other frames for the peer-facing link. Without a lease only the gateways are asked for, so
     /// `now` must be fresh.
     pub fn poll_packet(&mut self, now: Instant) -> Option<wire::Frame> {
         let steered = (self.steering.as_mut()).and_then(|it| it.stage.poll_frame(now));

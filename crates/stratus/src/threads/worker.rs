@@ -51,6 +51,8 @@ pub(crate) struct Steering {
     forwarder: Mailbox<ForwardingTable>,
     /// The last that it was sent.
     forwarding_table: ForwardingTable,
+    /// For the frames that this thread forwards itself.
+    forwarded: PacketSocket,
     filter: Mailbox<FilterSpec>,
     pins: Mailbox<Pins>,
     /// The last that it was sent.
@@ -102,9 +104,9 @@ impl Driver {
             if links.has_work() {
                 deadline = now;
             }
-            if let Some(sooner) = self.packets.as_ref().and_then(PacketSocket::deadline) {
-                deadline = deadline.min(sooner);
-            }
+            let forwarded = self.steering.iter().map(|it| &it.forwarded);
+            let sockets = self.packets.iter().chain(forwarded);
+            deadline = (sockets.filter_map(PacketSocket::deadline)).fold(deadline, Instant::min);
         }
     }
 
@@ -173,6 +175,7 @@ impl Driver {
         if let Some(steering) = &mut self.steering {
             steering.uplinks.obey(worker, self.reactor.registry());
             steering.direct_frames(worker);
+            steering.forwarded.send(|now| worker.poll_forwarded(now));
         }
         if let Some(packets) = &mut self.packets {
             packets.send(|now| worker.poll_packet(now));
@@ -183,6 +186,7 @@ impl Driver {
 impl Steering {
     pub(crate) fn new(
         forwarder: Mailbox<ForwardingTable>,
+        forwarded: PacketSocket,
         filter: Mailbox<FilterSpec>,
         bfd: Mailbox<bfd::Letter>,
         pins: Mailbox<Pins>,
@@ -190,6 +194,7 @@ impl Steering {
         Steering {
             uplinks: Uplinks::new(UPLINKS, bfd),
             forwarder,
+            forwarded,
             forwarding_table: ForwardingTable::default(),
             filter,
             pins,

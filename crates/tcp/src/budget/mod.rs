@@ -12,19 +12,18 @@
 //! A node has one link however many threads send on it, so their budgets are [parts](Budget::part)
 //! of one. The last of the window is kept for the thread whose turn it is.
 
+mod fading;
 mod window;
 
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
+use self::fading::{Age, Fading};
 use self::window::Window;
 use crate::send::Report;
 use crate::timing::{MAX_RTO, TARGET_QUEUE as TARGET};
 use crate::{Connection, Transmit};
 
-/// An unacknowledged frame loses all but 1/e of its weight in so many times the queue that we aim for.
-/// By then it has left our own link.
-const QUEUES_PER_FADE: u32 = 4;
 /// What a connection has sent counts against it, when turns are given out, for about this long.
 const USAGE_FADES: Duration = Duration::from_millis(250);
 /// A turn is at most this part of the window, so that ACKs come back as a stream.
@@ -45,7 +44,7 @@ pub(crate) struct Share {
     weight: f64,
     usage: f64,
     /// When those two were last faded.
-    surveyed_at: Option<Instant>,
+    surveyed_at: Option<(Instant, Age)>,
     /// The round trip with no queue in the way, and how often the budget had doubted all paths by then.
     shortest: Option<(Duration, u64)>,
     waiting_since: Option<Instant>,
@@ -59,20 +58,10 @@ pub(crate) struct Share {
 /// What one thread has of the window.
 #[derive(Clone, Copy, Debug, Default)]
 struct Part {
-    /// The sum of its connections' weights at `faded_at`.
+    /// The sum of its connections' weights.
     used: f64,
-    faded_at: Option<Instant>,
     /// The least that any of its waiting connections has lately sent.
     first_in_line: Option<u64>,
-}
-
-impl Part {
-    /// All weights fade alike, so their sum is known without a look at the connections.
-    fn fade(&mut self, now: Instant) {
-        let before = self.faded_at.unwrap_or(now);
-        self.used *= left(before, TARGET * QUEUES_PER_FADE, now);
-        self.faded_at = Some(before.max(now));
-    }
 }
 
 /// The link as one thread last saw it.
@@ -97,11 +86,20 @@ impl Room {
 #[derive(Debug, Default)]
 struct Link {
     window: Window,
+    fading: Fading,
     doubts: u64,
     parts: Vec<Part>,
 }
 
 impl Link {
+    /// All weights fade alike, so their sums are known without a look at the connections.
+    fn fade(&mut self, now: Instant) -> Age {
+        let before = self.fading.age();
+        let age = self.fading.advance(now);
+        (self.parts.iter_mut()).for_each(|part| part.used *= age.left_since(before));
+        age
+    }
+
     fn used(&self) -> u64 {
         self.parts.iter().map(|part| part.used).sum::<f64>() as u64
     }
@@ -122,7 +120,7 @@ impl Link {
         room
     }
 
-    fn learn(&mut self, share: &mut Share, report: &Report, acked: u64) {
+    fn learn(&mut self, share: &mut Share, report: &Report, acked: u64, now: Instant) {
         let mut is_lossy = acked < share.lossy_until;
         // Where single losses are common, two in a row are chance.
         if let Some(last_sent_at) = report.last_lost.filter(|_| share.runs > share.noise) {
@@ -139,7 +137,12 @@ impl Link {
         let known = share.shortest.filter(|&(_, doubts)| doubts == self.doubts);
         let shortest = known.map_or(first, |(it, _)| it).min(sample.took);
         share.shortest = Some((shortest, self.doubts));
-        (self.window).on_sample(&sample, sample.took - shortest, shortest);
+        let delay = sample.took - shortest;
+        self.window.on_sample(&sample, delay, shortest);
+        if !sample.is_short || delay <= TARGET {
+            // Far peers tell of a queue so late that the cut is as quick, and both would be too much.
+            self.fading.on_sample(delay.saturating_sub(shortest), now);
+        }
     }
 }
 
@@ -176,25 +179,24 @@ impl Budget {
 
     /// Runs the connections' timers, and learns what has become of their frames.
     pub fn survey<'a>(&mut self, all: impl Iterator<Item = &'a mut Connection>, now: Instant) {
-        let mut freed = 0.0;
+        let (age, mut freed) = (self.link().fade(now), 0.0);
         for connection in all {
             let (in_network, report) = connection.survey(now);
             let acked = connection.acked();
             let share = &mut connection.share;
-            let before = share.surveyed_at.replace(now).unwrap_or(now);
-            let faded = share.weight * left(before, TARGET * QUEUES_PER_FADE, now);
+            let (before, was) = share.surveyed_at.replace((now, age)).unwrap_or((now, age));
+            let faded = share.weight * age.left_since(was);
             share.weight = faded.min(in_network as f64);
             share.usage *= left(before, USAGE_FADES, now);
             share.noise += report.noise_bytes as f64 / CLEAN_BYTES as f64;
             share.runs += report.run_bytes as f64 / CLEAN_BYTES as f64;
             freed += faded - share.weight;
             if !report.is_empty() {
-                self.link().learn(share, &report, acked);
+                self.link().learn(share, &report, acked, now);
             }
         }
         let mut link = self.link();
         link.doubts += u64::from(link.window.adjust(now));
-        link.parts.iter_mut().for_each(|part| part.fade(now));
         let part = &mut link.parts[self.part];
         (part.used, part.first_in_line) = ((part.used - freed).max(0.0), None);
         let room = link.room_for(self.part);

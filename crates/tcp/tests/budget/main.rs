@@ -379,3 +379,42 @@ fn clients_on_lossy_paths_do_not_hold_the_window_shut_for_a_clean_one() {
         assert!(beside < 4 * alone);
     }
 }
+
+/// Heartbeats wait in the same queue, and a node is dead after 160 ms.
+#[test]
+fn the_first_burst_on_a_link_that_has_become_narrow_queues_little_more_than_the_window() {
+    for clients in [8, CLIENTS] {
+        let mut world = World::new(DEEP, |_| NEAR);
+        world.link_bytes_per_s = 30e6 / 8.0;
+        (0..clients).for_each(|client| world.write(client, 500_000));
+        world.finish();
+        println!("{clients} clients: longest queue {:?}", world.longest_queue);
+        assert!(world.longest_queue < ms(160));
+    }
+}
+
+#[test]
+fn clients_behind_long_queues_of_their_own_do_not_shut_a_near_one_out() {
+    let mut world = World::new(DEEP, |_| NEAR);
+    for client in 1..20 {
+        world.clients[client].bottleneck = Some(Bottleneck {
+            bytes_per_s: 125e3,
+            queue_limit: DEEP,
+            free_at: world.now,
+            longest_queue: Duration::ZERO,
+        });
+        world.write(client, 3_000_000);
+    }
+    let mut longest = Duration::ZERO;
+    for _ in 0..30 {
+        world.run_for(ms(300));
+        let start = world.now;
+        world.write(0, 2000);
+        while world.clients[0].is_waiting() {
+            world.step();
+        }
+        longest = longest.max(world.now - start);
+    }
+    println!("the near one waited {longest:?}");
+    assert!(longest < ms(50));
+}

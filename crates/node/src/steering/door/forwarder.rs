@@ -90,6 +90,10 @@ pub struct Forwarder {
 }
 
 impl Forwarder {
+    /// How much of the forwarded frames a runtime may leave waiting in the card. Peers decide how many
+    /// there are, and heartbeats may wait behind them: at 30 Mbit/s for 35 ms.
+    pub const MOST_BYTES_IN_CARD: usize = 128 << 10;
+
     /// A forwarder for an interface. It forwards nothing until it has a forwarding table.
     pub fn new(mac: Mac, mtu: u16) -> Forwarder {
         Forwarder {

@@ -9,6 +9,7 @@
 //! that our probes do not reach.
 
 mod admission;
+mod carrier;
 mod filter_spec;
 mod forwarder;
 mod noise;
@@ -33,6 +34,7 @@ use crate::directory::{Directory, Flow};
 use crate::segments::{self, BGP_PORT, TTL, Via, layout, password, tcp_settings};
 use crate::view::{self, View};
 use admission::Admission;
+use carrier::Carrier;
 pub use filter_spec::FilterSpec;
 use forwarder::Bypass;
 pub use forwarder::{Forwarder, ForwardingTable};
@@ -54,8 +56,7 @@ pub(crate) struct Door {
     stalled: BTreeMap<IpAddr, Instant>,
     /// Emptied after every step, which bounds what is put in.
     outgoing: VecDeque<Frame>,
-    /// Likewise.
-    carried: VecDeque<(NodeId, Bytes)>,
+    pub(super) carrier: Carrier,
 }
 
 impl Door {
@@ -71,7 +72,7 @@ impl Door {
             gateways: Vec::new(),
             forwarder: Forwarder::new(mac, mtu),
             stalled: BTreeMap::new(),
-            carried: VecDeque::new(),
+            carrier: Carrier::default(),
             outgoing: VecDeque::new(),
         }
     }
@@ -168,7 +169,7 @@ impl Door {
         match (via, mode) {
             (Via::Node, _) => {}
             (Via::Link, Mode::Link) if !is_bypassed => self.forwarder.forward(frame, peer),
-            (Via::Link | Via::Replay, _) => self.carry(frame, owner, view),
+            (Via::Link | Via::Replay, _) => self.carry(frame, peer, owner, view, now),
         }
         None
     }
@@ -187,14 +188,15 @@ impl Door {
         }
     }
 
-    fn carry(&mut self, frame: &[u8], owner: NodeId, view: &View) {
+    fn carry(&mut self, frame: &[u8], peer: IpAddr, owner: NodeId, view: &View, now: Instant) {
         if view.map.tenure(owner).is_some() {
-            self.relay(owner, Relayed::Inbound(frame));
+            self.carrier
+                .carry(owner, Some(peer), Relayed::Inbound(frame), now);
         }
     }
 
     pub(crate) fn relay(&mut self, to: NodeId, message: Relayed<&[u8]>) {
-        self.carried.push_back((to, message.encode()));
+        self.carrier.tell(to, message);
     }
 
     /// Sends a frame of a session whose peer does not answer its owner.
@@ -257,15 +259,18 @@ impl Door {
     }
 
     pub(crate) fn poll_carried(&mut self) -> Option<(NodeId, Bytes)> {
-        self.carried.pop_front()
+        self.carrier.poll()
     }
 
     pub(crate) fn poll_frame(&mut self, in_doubt: bool, now: Instant) -> Option<Frame> {
         self.port.doubt_doors(in_doubt);
         self.port
             .poll_frame(now)
-            .or_else(|| self.forwarder.poll_frame())
             .or_else(|| self.outgoing.pop_front())
+    }
+
+    pub(crate) fn poll_forwarded(&mut self) -> Option<Frame> {
+        self.forwarder.poll_frame()
     }
 
     /// Drops what may not be sent, which to TCP is ordinary loss, and goes on testing the link.

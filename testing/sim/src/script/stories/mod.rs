@@ -6,6 +6,7 @@
 
 mod calls;
 mod full_links;
+mod narrow_cards;
 mod out_of_reach;
 mod overload;
 mod partial;
