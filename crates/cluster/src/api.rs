@@ -158,6 +158,8 @@ pub struct Status {
     pub has_majority: bool,
     /// There is no leader, but was one a moment ago. It is too early to say that the majority is lost.
     pub is_electing: bool,
+    /// This node lacks some of what the log had a second ago, so its answers may be stale.
+    pub is_behind: bool,
     /// All copies are restored, no move is pending, and the leader suspects no node in service.
     pub settled: bool,
     /// This process has asked to leave, and may now exit.
@@ -175,6 +177,8 @@ pub struct Status {
     pub links: Vec<(NodeId, LinkQuality)>,
     /// None until the node is in a cluster.
     pub map: Option<Arc<Map>>,
+    /// How long `settings` has been in force. None if no process that saw it begin has passed that on.
+    pub settings_age: Option<Duration>,
     /// The newest configuration known, also before there is a map. Links are needed to its nodes,
     /// and to removed nodes for as long as they are in the map.
     pub settings: Arc<Settings>,

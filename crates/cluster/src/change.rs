@@ -20,11 +20,11 @@ pub enum Change {
     },
     /// Has the configuration in force saved again, to learn whether a majority can save another.
     CheckDisks,
-    /// Moves everything off a node, and keeps it off, also after a restart. Done once the submission is
-    /// in the log; [`Map::state`](crate::Map::state) says when it has been carried out. Unless forced, it is refused if
+    /// Moves everything off a node, and keeps it off, also after a restart. Done once a majority has
+    /// that on disk; [`Map::state`](crate::Map::state) says when it has been carried out. Unless forced, it is refused if
     /// the others could not do without the node.
     Drain(NodeId),
-    /// Ends a drain.
+    /// Ends a drain. Done once a majority has that on disk.
     Undrain(NodeId),
     /// Adds to the quarantine. Only workers ask for this.
     Quarantine(Quarantine),
@@ -65,6 +65,12 @@ pub enum Refusal {
     /// The change would leave the cluster unable to work.
     #[error("{0}")]
     Unsafe(String),
+    /// The log has begun or ended a drain, but too few nodes have saved that.
+    #[error(
+        "this is in force, but a majority of the nodes has not saved it, so a loss of power may \
+         undo it; look for full disks, and then repeat the command"
+    )]
+    DrainNotSaved,
 }
 
 /// Matches a [`Change`] with its [`Output::Done`](crate::Output::Done).

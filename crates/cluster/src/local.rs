@@ -124,7 +124,7 @@ impl Local {
                 .filter(|_| known.generation == self.generation)?
                 .saved
         };
-        let holds = |saved: Stamp| saved.generations == stamp.generations && saved >= stamp;
+        let holds = |saved: Stamp| saved.founded == stamp.founded && saved >= stamp;
         let count = nodes
             .iter()
             .filter(|&&node| saved(node).is_some_and(holds))

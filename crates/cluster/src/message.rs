@@ -10,6 +10,7 @@ use bytes::Bytes;
 use ids::{Incarnation, LogIndex, MapVersion, NodeId};
 use serde::{Deserialize, Serialize};
 
+use crate::change::Change;
 use crate::health::{LinkFault, LinkQuality, PeerPaths};
 use crate::links::lane::Lane;
 use crate::links::neighbours::Hello;
@@ -67,6 +68,8 @@ pub(crate) enum Message {
 pub(crate) struct Heartbeat {
     pub(crate) term: u64,
     pub(crate) commit: LogIndex,
+    /// How far the leader has applied the log.
+    pub(crate) applied: LogIndex,
     /// The leader's uptime.
     pub(crate) sent: Duration,
     /// Its recent scheduling delay.
@@ -76,6 +79,8 @@ pub(crate) struct Heartbeat {
     pub(crate) grant: Option<Grant>,
     /// The follower is out of service, which its own log may be unable to tell it.
     pub(crate) is_out: bool,
+    /// It has been let go, too.
+    pub(crate) may_exit: bool,
     /// The follower's links are thought to be faulty, so it should not be the next to lead.
     pub(crate) is_unfit: bool,
     /// Some link may be losing large packets, so every link is to be probed.
@@ -127,6 +132,8 @@ impl Message {
     pub(crate) fn lane(&self) -> Lane {
         match self {
             Message::Raft(packet) if packet.is_vote() => Lane::Heartbeat,
+            // A node is restarted when its log's lane is broken, and must be able to ask then.
+            Message::Submission(it) if it.change == Change::Leave => Lane::Heartbeat,
             Message::Hello(_)
             | Message::Members(..)
             | Message::Heartbeat(_)

@@ -66,13 +66,44 @@ pub struct NodeSettings {
 }
 
 /// Orders records. Versions cannot: two generations may each have a version 5, only one confirmed.
+///
+/// A generation takes a number above all that its founders know, and first saves just that, with the
+/// rank of the record that it inherited. Its number ranks records only once a majority has saved it,
+/// for then every later generation gets a higher one.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
 pub(crate) struct Stamp {
-    /// One more than any that the generation's founders knew. Zero on an empty disk, and in a
+    /// The number of the generation that made the last edit. Zero on an empty disk, and in a
     /// cluster of one, so that the record of any larger cluster comes after all of its own.
     pub(crate) generations: u64,
-    /// Changes of configuration within that generation.
+    /// Rises with each edit.
     pub(crate) edits: u64,
+    /// The number of the generation that wrote the record.
+    pub(crate) founded: u64,
+}
+
+impl Stamp {
+    /// The first stamp of a generation of several nodes, whose founders know numbers up to `highest`.
+    pub(crate) fn inherited(self, highest: u64) -> Stamp {
+        Stamp {
+            generations: self.generations.max(1),
+            edits: self.edits,
+            founded: self.founded.max(highest).saturating_add(1),
+        }
+    }
+
+    /// The next stamp. A majority must have saved one of this generation.
+    pub(crate) fn edited(self) -> Stamp {
+        Stamp {
+            generations: self.founded,
+            edits: self.edits.saturating_add(1),
+            founded: self.founded,
+        }
+    }
+
+    /// Whether it outranks all that earlier generations may have left on any disk.
+    pub(crate) fn is_established(self) -> bool {
+        self.generations == self.founded && self.edits > 0
+    }
 }

@@ -45,6 +45,7 @@ pub use bus::{Handover, Threads};
 pub use clock::TICK;
 pub use directory::Flow;
 pub use segments::Trust;
+pub use sessions::slot::Clearing;
 pub use setup::Setup;
 pub use steering::announcer::{BfdOrder, BfdOutput, Liveness, UplinkNews, UplinkOrder};
 pub use steering::door::{FilterSpec, Forwarder, ForwardingTable, MOST_NOISY};

@@ -274,8 +274,12 @@ impl Machine {
 
     /// Has the worker end a peer's session, and says whether it had one.
     pub(crate) fn clear(&mut self, peer: IpAddr, message: &str) -> bool {
-        (self.process.as_mut())
-            .is_some_and(|process| process.workers.iter_mut().any(|it| it.clear(peer, message)))
+        (self.process.as_mut()).is_some_and(|process| {
+            process
+                .workers
+                .iter_mut()
+                .any(|it| it.clear(peer, message).is_some_and(|it| !it.is_empty()))
+        })
     }
 
     /// Gives a thread one turn, and returns how soon it wants the next.

@@ -70,6 +70,7 @@ impl Duties {
         change_roster(view, monitor)
             .or_else(|| self.up(view, verdict))
             .or_else(|| restore(view, verdict))
+            .or_else(|| establish(view))
             .or_else(|| {
                 let submission = inbox.take_submission(view, verdict)?;
                 self.even_out_at = view.local.now() + CALM_AFTER;
@@ -218,6 +219,22 @@ impl Duties {
     }
 }
 
+fn establish(view: &View) -> Option<Command> {
+    let state = view.state;
+    let configured = || state.counted(state.map.settings.node_ids());
+    (!state.stamp.is_established() && view.local.majority_saved(&configured(), state.stamp))
+        .then_some(Command::Establish)
+}
+
+/// Whether the founders of a next generation would know of `node`, and so outwait its lease.
+fn is_on_record(view: &View, node: NodeId) -> bool {
+    let state = view.state;
+    let voters = || Vec::from_iter(state.roster.voters.keys().copied());
+    state.is_node_list_saved
+        || state.roster.voters.contains_key(&node)
+        || view.local.majority_saved(&voters(), state.stamp)
+}
+
 /// A process of a configured node that could join this generation, and is not in it yet.
 fn newcomer(view: &View) -> Option<Newcomer> {
     let (state, local) = (view.state, view.local);
@@ -229,7 +246,8 @@ fn newcomer(view: &View) -> Option<Newcomer> {
             incarnation: other.incarnation,
             mac: hello.mac,
         };
-        (is_free && !state.is_current(node, other.incarnation)).then_some(newcomer)
+        (is_free && !state.is_current(node, other.incarnation) && is_on_record(view, node))
+            .then_some(newcomer)
     })
 }
 

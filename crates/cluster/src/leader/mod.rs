@@ -12,6 +12,8 @@ mod monitor;
 mod roll_call;
 mod view;
 
+use std::time::Instant;
+
 use bytes::Bytes;
 use ids::{Incarnation, LogIndex, MapVersion, NodeId};
 
@@ -44,6 +46,9 @@ pub(crate) struct Leader {
     next_heartbeat: Moment,
     /// Decisions count as flowing until then.
     busy_until: Moment,
+    has_said_busy: bool,
+    /// When a group was last more than some link had credit for.
+    overfilled_at: Option<Instant>,
     /// After two changes of leader in a short time, a third is not hurried until then.
     unsteady_until: Moment,
     /// Something has happened that may call for a command.
@@ -78,6 +83,8 @@ impl Leader {
             duties: Duties::new(now),
             next_heartbeat: now,
             busy_until: now,
+            has_said_busy: false,
+            overfilled_at: None,
             unsteady_until: match election.replaced_at() {
                 Some(then) if now.since(then) < DAMPING_DECAY => now + DAMPING_DECAY,
                 _ => now,
@@ -153,8 +160,9 @@ impl Leader {
         self.next_heartbeat = now + local.clock.sending().heartbeat();
 
         // A full link makes heartbeats late, and that must not cause an election.
-        let is_congested =
-            (local.pipes.full_at()).is_some_and(|at| local.real_time() < at + RECENT);
+        let is_congested = (local.pipes.full_at().max(self.overfilled_at))
+            .is_some_and(|at| local.real_time() < at + RECENT);
+        self.has_said_busy = (self.unsteady_until..self.busy_until).contains(&now) && !is_congested;
         let uptime = local.clock.uptime();
         let age = |node| Some(uptime.saturating_sub(self.followers.ack(node)?.echo));
         let may_grant = log.is_established() && lease::may_grant(state, age);
@@ -163,6 +171,7 @@ impl Leader {
             let heartbeat = Heartbeat {
                 term: self.term,
                 commit: log.matched(follower.incarnation).min(log.applied()),
+                applied: log.applied(),
                 sent: uptime,
                 delay: local.clock.delay(),
                 tolerance: self.monitor.own_tolerance,
@@ -170,7 +179,8 @@ impl Leader {
                 is_out: log.is_established() && state.map.tenure(node).is_none(),
                 is_unfit: self.monitor.verdict.unfit.contains(&node),
                 wants_probes: self.wants_probes(),
-                is_busy: (self.unsteady_until..self.busy_until).contains(&now) && !is_congested,
+                may_exit: state.is_released(node) && state.map.tenure(node).is_none(),
+                is_busy: self.has_said_busy,
                 trusted_map: self.trusted_map(log, state),
             };
             local.send(follower.incarnation, Message::Heartbeat(heartbeat), &[]);
@@ -194,10 +204,16 @@ impl Leader {
         let is_idle = log.is_established() && log.applied().0 == before.index;
         if is_idle && self.inbox.has_proposals() && !self.must_hold_back(local, log, state) {
             let credits = (state.map.in_service()).filter_map(|it| local.pipes.credit_bytes(it));
-            let most_bytes = credits
-                .min()
-                .map_or(usize::MAX, |it| it * CREDITS_PER_GROUP);
+            let credit = credits.min().unwrap_or(usize::MAX);
+            let most_bytes = credit.saturating_mul(CREDITS_PER_GROUP);
             let group = self.inbox.take_group(state, most_bytes);
+            if group.iter().map(|(_, batch)| batch.len()).sum::<usize>() > credit {
+                self.overfilled_at = Some(local.real_time());
+                // The followers must hear that before their heartbeats wait behind this group.
+                if std::mem::take(&mut self.has_said_busy) {
+                    self.next_heartbeat = local.now();
+                }
+            }
             if !group.is_empty() {
                 log.append(group);
                 self.busy_until = local.now() + local.clock.timing().dead_after();

@@ -4,6 +4,7 @@
 //! message from a dead process is never taken for a restart.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use ids::{Incarnation, LogIndex, NodeId};
 use serde::{Deserialize, Serialize};
@@ -20,6 +21,8 @@ pub(crate) struct Hello {
     pub(crate) mac: [u8; 6],
     /// The newest configuration that the sender knows.
     pub(crate) known: Stamp,
+    /// Its version, and how long that has been in force, if the sender knows.
+    pub(crate) age: Option<(u64, Duration)>,
     /// The one that it has synced to its disk.
     pub(crate) saved: Option<Stamp>,
     /// It has a leader.

@@ -31,6 +31,15 @@ use crate::timing::clock::{Clock, Moment};
 
 /// If no cluster has formed by then, the operator must say again that nodes are gone.
 const ABANDON_LASTS: Duration = Duration::from_secs(60);
+/// Nothing is given up for this long, in which the others are told, and the order may be withdrawn.
+const ABANDON_AFTER: Duration = Duration::from_secs(3);
+
+/// An operator's word that nodes are gone.
+struct Abandonment {
+    gone: BTreeSet<NodeId>,
+    given: Moment,
+    is_in_force: bool,
+}
 
 /// One node's part in the cluster.
 ///
@@ -50,14 +59,14 @@ pub struct Member {
     /// The longest hold time of this node's sessions, and the longest that any node has reported.
     own_hold_time: u16,
     longest_hold_time: u16,
-    /// The nodes that an operator has declared gone, and until when that counts.
-    abandoned: Option<(BTreeSet<NodeId>, Moment)>,
+    abandoned: Option<Abandonment>,
 }
 
 impl Member {
     /// Starts a new incarnation.
     pub fn new(setup: Setup, now: Instant) -> Member {
         let node = NodeId::of(&setup.name);
+        let mut admission = Admission::new(&setup.settings);
         let disk = Disk::new(setup.settings, setup.disk.as_deref());
         let local = Local {
             node,
@@ -71,8 +80,8 @@ impl Member {
             pipes: Pipes::default(),
             output: VecDeque::new(),
         };
-        let (start, mut admission) = (local.now(), Admission::default());
-        admission.follow(local.disk.known(), None);
+        let start = local.now();
+        admission.follow(local.disk.known(), None, false);
         Member {
             local,
             membership: None,
@@ -121,6 +130,15 @@ impl Member {
                     membership.hear_resignation(envelope.from);
                 }
                 self.longest_hold_time = self.longest_hold_time.max(hello.longest_hold_time);
+                let known = local.disk.known();
+                if let Some((version, age)) = hello.age
+                    && (hello.known, version) == (known.stamp, known.version)
+                {
+                    local.disk.note_age(age, local.clock.uptime());
+                }
+                if self.admission.is_guest(from) {
+                    return;
+                }
                 if envelope.generation.is_none() && hello.known < local.disk.known().stamp {
                     let record = local.disk.known().clone();
                     let is_wanted = !record.settings.is_long() || hello.asks == Some(local.node);
@@ -206,22 +224,53 @@ impl Member {
         self.submission(change, true, now)
     }
 
-    /// Gives up on nodes that are gone for good, so that the others can found a generation without
-    /// them. Each of those others must be told. If the nodes are not gone, there will be two clusters.
-    pub fn abandon(&mut self, gone: BTreeSet<NodeId>, now: Instant) -> Result<(), Refusal> {
-        self.local.clock.advance(now);
+    /// The names of the nodes that would go on without `gone`, if this one would. It changes nothing.
+    pub fn check_abandon(&self, gone: &BTreeSet<NodeId>) -> Result<Vec<String>, Refusal> {
         let is_led = |membership: &Membership| membership.had_leader_lately(&self.local);
         if self.membership.as_ref().is_some_and(is_led) {
             return Err(Refusal::Unsafe("the cluster has a majority".into()));
         }
-        formation::check_abandon(&self.local.survey(), &gone).map_err(Refusal::Unsafe)?;
-        if self.membership.is_some() {
-            self.start_afresh("an operator has given up the nodes that a majority needs");
-        }
-        // This leaves time for the others to be told, and for the last leases to run out.
-        self.fresh_since = self.local.now();
-        self.abandoned = Some((gone, self.local.now() + ABANDON_LASTS));
+        formation::check_abandon(&self.local.survey(), gone).map_err(Refusal::Unsafe)
+    }
+
+    /// Gives up on nodes that are gone for good, so that the others can found a generation without
+    /// them. Each of those others must be told. If the nodes are not gone, there will be two clusters.
+    pub fn abandon(&mut self, gone: BTreeSet<NodeId>, now: Instant) -> Result<(), Refusal> {
+        self.local.clock.advance(now);
+        self.check_abandon(&gone)?;
+        self.abandoned = Some(Abandonment {
+            gone,
+            given: self.local.now(),
+            is_in_force: false,
+        });
         Ok(())
+    }
+
+    /// Takes [`abandon`](Member::abandon) back. If that was only just called, it has had no effect.
+    pub fn withdraw_abandon(&mut self) {
+        self.abandoned = None;
+    }
+
+    fn follow_abandonment(&mut self) {
+        let has_formed = |membership: &Membership| {
+            membership.is_led(&self.local) && membership.applied().0 > GENESIS.index
+        };
+        let now = self.local.now();
+        self.abandoned.take_if(|it| {
+            now >= it.given + ABANDON_LASTS || self.membership.as_ref().is_some_and(has_formed)
+        });
+        let is_due = |it: &mut Abandonment| !it.is_in_force && now >= it.given + ABANDON_AFTER;
+        // A node that was named may have been heard since.
+        if let Some(mut due) = self.abandoned.take_if(is_due)
+            && self.check_abandon(&due.gone).is_ok()
+        {
+            if self.membership.is_some() {
+                self.start_afresh("an operator has given up the nodes that a majority needs");
+            }
+            // This leaves time for the others to do the same, and for the last leases to run out.
+            (self.fresh_since, due.is_in_force) = (now, true);
+            self.abandoned = Some(due);
+        }
     }
 
     fn submission(&mut self, change: Change, forced: bool, now: Instant) -> Ticket {
@@ -243,13 +292,8 @@ impl Member {
     pub fn step(&mut self, now: Instant) -> Instant {
         self.local.clock.advance(now);
         let now = self.local.now();
-        let has_formed = |membership: &Membership| {
-            membership.is_led(&self.local) && membership.applied().0 > GENESIS.index
-        };
-        self.abandoned.take_if(|(_, until)| {
-            now >= *until || self.membership.as_ref().is_some_and(has_formed)
-        });
-        let gone = self.abandoned.as_ref().map(|(gone, _)| gone);
+        self.follow_abandonment();
+        let gone = (self.abandoned.as_ref()).and_then(|it| it.is_in_force.then_some(&it.gone));
         if self.membership.is_none()
             && let Some(genesis) = formation::found(&self.local.survey(), self.fresh_since, gone)
         {
@@ -266,13 +310,16 @@ impl Member {
             .and_then(|membership| membership.step(&mut self.local));
         if let Some(reason) = self
             .membership
-            .as_ref()
-            .and_then(|membership| membership.why_over(&self.local))
+            .as_mut()
+            .and_then(|membership| membership.why_over(&self.local, self.longest_hold_time))
         {
             self.start_afresh(reason);
         }
         let state = self.membership.as_ref().and_then(Membership::state);
-        self.admission.follow(self.local.disk.known(), state);
+        let finds_none =
+            self.membership.is_none() && now >= self.fresh_since + formation::LONGEST_WAIT;
+        self.admission
+            .follow(self.local.disk.known(), state, finds_none);
         self.complain_if_waiting();
         let save = self.local.disk.poll_save(now);
         self.local
@@ -310,6 +357,7 @@ impl Member {
             ready: false,
             has_majority: false,
             is_electing: false,
+            is_behind: true,
             settled: false,
             drained: self.leaving,
             leaderless_for: self.local.now().since(self.fresh_since),
@@ -318,6 +366,7 @@ impl Member {
             redundancy: Arc::default(),
             map: None,
             links: Vec::new(),
+            settings_age: self.local.disk.age(self.local.clock.uptime()),
             settings: self.local.disk.known().settings.clone(),
         };
         if let Some(membership) = &self.membership {
@@ -341,8 +390,8 @@ impl Member {
             let unheard: Vec<&str> = names.filter(|name| !is_heard(NodeId::of(name))).collect();
             tracing::warn!(
                 ?unheard,
-                "in no cluster yet: forming one takes {} of the {} nodes; if some are gone for \
-                 good, see `stratus cluster recover --help`",
+                "in no cluster yet: forming one takes {} of the {} nodes; ask the others \
+                 whether they have one, and see \"No majority\" in the runbook",
                 formation::founders_needed(configured.len()),
                 configured.len()
             );
@@ -377,6 +426,8 @@ impl Member {
         let hello = Hello {
             mac: self.local.mac,
             known: self.local.disk.known().stamp,
+            age: (self.local.disk.age(self.local.clock.uptime()))
+                .map(|age| (self.local.disk.known().version, age)),
             saved: self.local.disk.saved(),
             led: self
                 .membership

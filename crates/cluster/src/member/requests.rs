@@ -65,6 +65,7 @@ impl PendingSubmission {
     fn failure(&self) -> Refusal {
         match (&self.stage, &self.submission.change) {
             (Stage::Saving(..), Change::CheckDisks) => Refusal::CannotSave,
+            (Stage::Saving(..), Change::Drain(_) | Change::Undrain(_)) => Refusal::DrainNotSaved,
             (Stage::Saving(..), _) => Refusal::NotSaved,
             (Stage::Unsent | Stage::Sent, _) => Refusal::NoMajority,
         }
@@ -131,7 +132,9 @@ impl Requests {
     ) {
         let saved_bytes = match &change {
             Change::Configure { settings, .. } => settings.text_bytes(),
-            Change::CheckDisks => local.disk.known().settings.text_bytes(),
+            Change::CheckDisks | Change::Drain(_) | Change::Undrain(_) => {
+                local.disk.known().settings.text_bytes()
+            }
             _ => 0,
         };
         let timeout =
@@ -207,7 +210,7 @@ impl Requests {
         };
         let saves = matches!(
             first.submission.change,
-            Change::Configure { .. } | Change::CheckDisks
+            Change::Configure { .. } | Change::CheckDisks | Change::Drain(_) | Change::Undrain(_)
         );
         if result.is_ok() && saves {
             first.stage = Stage::Saving(stamp, configured);

@@ -3,6 +3,9 @@
 //! A certificate says that a machine once was a member, and the configuration says whether it still
 //! is. Nothing is read from any other, nor sent to it, so a removed node learns nothing that was
 //! decided after it left.
+//!
+//! A disk may be so old that the nodes which it names have all been replaced. So a node that finds no
+//! cluster also listens to the nodes of its file, as it would with an empty disk. It tells them nothing.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -11,7 +14,7 @@ use ids::{MapVersion, NodeId};
 
 use crate::safety::disk::Record;
 use crate::safety::state::State;
-use crate::settings::Stamp;
+use crate::settings::{Settings, Stamp};
 
 /// The nodes with which a node keeps links.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -40,11 +43,27 @@ pub(crate) struct Admission {
     /// The nodes of a configuration that a member has told us of. A node that was cut off while
     /// the present leader was added could not hear that leader otherwise.
     reported: Option<(Stamp, Vec<NodeId>)>,
+    in_file: BTreeSet<NodeId>,
+    /// Those that are admitted only because the file names them.
+    guests: BTreeSet<NodeId>,
     /// What `admitted` was worked out from.
-    basis: Option<(Stamp, Option<(MapVersion, usize)>)>,
+    basis: Option<Basis>,
 }
 
+type Basis = (Stamp, Option<(MapVersion, usize)>, bool);
+
 impl Admission {
+    pub(crate) fn new(file: &Settings) -> Admission {
+        Admission {
+            in_file: file.node_ids().collect(),
+            ..Admission::default()
+        }
+    }
+
+    pub(crate) fn is_guest(&self, node: NodeId) -> bool {
+        self.guests.contains(&node)
+    }
+
     pub(crate) fn handle_report(&mut self, stamp: Stamp, nodes: Vec<NodeId>) {
         if self.reported.as_ref().is_none_or(|(last, _)| *last < stamp) {
             (self.reported, self.basis) = (Some((stamp, nodes)), None);
@@ -52,9 +71,10 @@ impl Admission {
     }
 
     /// A node that is being removed stays admitted until it has neither work nor a vote.
-    pub(crate) fn follow(&mut self, known: &Record, state: Option<&State>) {
+    pub(crate) fn follow(&mut self, known: &Record, state: Option<&State>, finds_none: bool) {
         let members = state.map(|state| (state.map.version, state.roster.all().count()));
-        if self.basis.replace((known.stamp, members)) == Some((known.stamp, members)) {
+        let basis = (known.stamp, members, finds_none);
+        if self.basis.replace(basis) == Some(basis) {
             return;
         }
         let mut nodes: BTreeSet<NodeId> = known.settings.node_ids().collect();
@@ -64,6 +84,9 @@ impl Admission {
         }
         self.reported.take_if(|(stamp, _)| *stamp <= known.stamp);
         nodes.extend(self.reported.iter().flat_map(|(_, nodes)| nodes));
+        let guests = self.in_file.difference(&nodes).filter(|_| finds_none);
+        self.guests = guests.copied().collect();
+        nodes.extend(&self.guests);
         self.admitted = match known.settings.is_lone() {
             true => Admitted::All,
             false => Admitted::Only(Arc::new(nodes)),

@@ -4,9 +4,12 @@
 //! A record is written only after the log has committed it, and each one carries a [`Stamp`] by
 //! which the founders of the next generation tell the newest.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
+use ids::NodeId;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -15,7 +18,9 @@ use crate::timing::RETRY_AFTER;
 use crate::timing::clock::Moment;
 
 /// Seeds the checksum, so that a file in another format fails it.
-const FORMAT: u64 = 2;
+const FORMAT: u64 = 3;
+/// The format before, which had a stamp of two numbers, the version and the settings.
+const OLD_FORMAT: u64 = 2;
 /// The version of a configuration that came from the file and was never changed.
 const FROM_FILE: u64 = 1;
 
@@ -24,17 +29,29 @@ pub(crate) struct Record {
     pub(crate) stamp: Stamp,
     pub(crate) version: u64,
     pub(crate) settings: Arc<Settings>,
+    /// The nodes that an operator has drained.
+    pub(crate) drained: BTreeSet<NodeId>,
+    /// Its generation has removed a node, which may still hold a lease.
+    pub(crate) has_removed: bool,
 }
 
 impl Record {
+    pub(crate) fn from_file(settings: Settings) -> Record {
+        Record {
+            stamp: Stamp::default(),
+            version: FROM_FILE,
+            settings: Arc::new(settings),
+            drained: BTreeSet::new(),
+            has_removed: false,
+        }
+    }
+
     /// The first stamp of a generation that is founded on this record.
     pub(crate) fn next_stamp(&self) -> Stamp {
-        let Stamp { generations, edits } = self.stamp;
-        let (generations, edits) = match self.settings.is_lone() {
-            true => (0, edits.saturating_add(1)),
-            false => (generations.saturating_add(1), 0),
-        };
-        Stamp { generations, edits }
+        match self.settings.is_lone() {
+            true => self.stamp.edited(),
+            false => self.stamp.inherited(0),
+        }
     }
 
     fn encode(&self) -> Bytes {
@@ -45,8 +62,22 @@ impl Record {
 
     fn decode(bytes: &[u8]) -> Option<Record> {
         let (body, checksum) = bytes.split_last_chunk()?;
-        let intact = xxh3_64_with_seed(body, FORMAT) == u64::from_le_bytes(*checksum);
-        intact.then(|| postcard::from_bytes(body).ok())?
+        let is_in = |format| xxh3_64_with_seed(body, format) == u64::from_le_bytes(*checksum);
+        if is_in(FORMAT) {
+            return postcard::from_bytes(body).ok();
+        }
+        let (generations, edits, version, settings) =
+            is_in(OLD_FORMAT).then(|| postcard::from_bytes(body).ok())??;
+        Some(Record {
+            stamp: Stamp {
+                generations,
+                edits,
+                founded: generations,
+            },
+            version,
+            has_removed: version > FROM_FILE,
+            ..Record::from_file(settings)
+        })
     }
 }
 
@@ -63,6 +94,8 @@ impl DiskFile {
 
 pub(crate) struct Disk {
     known: Record,
+    /// The age of its configuration, and this process's uptime at that age.
+    age: Option<(Duration, Duration)>,
     /// `known` comes from this member's own log, and is not on disk yet.
     dirty: bool,
     /// What this process has itself written and synced.
@@ -75,11 +108,8 @@ pub(crate) struct Disk {
 impl Disk {
     pub(crate) fn new(from_file: Settings, contents: Option<&[u8]>) -> Disk {
         let mut disk = Disk {
-            known: Record {
-                stamp: Stamp::default(),
-                version: FROM_FILE,
-                settings: Arc::new(from_file),
-            },
+            known: Record::from_file(from_file),
+            age: None,
             dirty: false,
             saved: None,
             writing: None,
@@ -91,7 +121,15 @@ impl Disk {
                 "the saved configuration is that of a cluster of one, and is ignored: the file has \
                  several nodes"
             ),
-            Some(Some(record)) => disk.learn(record),
+            Some(Some(record)) => {
+                if record.version == FROM_FILE && record.settings != disk.known.settings {
+                    tracing::warn!(
+                        "the file has changed since the cluster began, but the saved configuration \
+                         counts; `stratus config apply` changes it"
+                    );
+                }
+                disk.learn(record)
+            }
             Some(None) => tracing::warn!("the saved configuration is corrupt, and is ignored"),
             None => {}
         }
@@ -110,26 +148,40 @@ impl Disk {
         record.settings.is_lone() && !self.known.settings.is_lone()
     }
 
-    /// Takes a record from some disk, if it is newer. Until the configuration has been changed
-    /// through the cluster, the file still counts, so that editing it and restarting works. But if
-    /// either says that there are several nodes, there are.
-    pub(crate) fn learn(&mut self, record: Record) {
+    /// Takes a record from some disk, if it is newer. Any is newer than the file. But if either says
+    /// that there are several nodes, there are.
+    pub(crate) fn learn(&mut self, mut record: Record) {
         if record.stamp <= self.known.stamp || self.has_outgrown(&record) {
             return;
         }
-        let is_unchanged = record.version == FROM_FILE && self.known.version == FROM_FILE;
-        if is_unchanged && record.settings.is_lone() == self.known.settings.is_lone() {
-            self.known.stamp = record.stamp;
-        } else {
-            self.known = record;
-        }
+        record.stamp.founded = record.stamp.founded.max(self.known.stamp.founded);
+        self.replace(record);
         self.dirty = false;
     }
 
     /// Takes the record that the log has committed, to be saved.
     pub(crate) fn keep(&mut self, record: Record) {
-        self.known = record;
+        self.replace(record);
         self.dirty = true;
+    }
+
+    fn replace(&mut self, record: Record) {
+        if (record.version, &record.settings) != (self.known.version, &self.known.settings) {
+            self.age = None;
+        }
+        self.known = record;
+    }
+
+    /// How long the known configuration has been in force, if a process that saw it begin has said.
+    pub(crate) fn age(&self, uptime: Duration) -> Option<Duration> {
+        (self.age).map(|(age, at)| age + uptime.saturating_sub(at))
+    }
+
+    /// Notes that it has been in force for at least `age`.
+    pub(crate) fn note_age(&mut self, age: Duration, uptime: Duration) {
+        if self.age(uptime) < Some(age) {
+            self.age = Some((age, uptime));
+        }
     }
 
     pub(crate) fn poll_save(&mut self, now: Moment) -> Option<(u64, DiskFile)> {
@@ -153,5 +205,23 @@ impl Disk {
             self.dirty |= stamp == self.known.stamp;
             self.retry_at = now + RETRY_AFTER;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_record_of_the_format_before_is_read() {
+        // Stamp (3, 4), version 5, the text "t", the nodes "a" and "b", and one door.
+        let mut bytes = vec![3, 4, 5, 1, b't', 2, 1, b'a', 0, 1, b'b', 0, 1];
+        bytes.extend(postcard::to_stdvec(&crate::Timing::default()).unwrap());
+        bytes.extend([0, 0]);
+        bytes.extend(xxh3_64_with_seed(&bytes, 2).to_le_bytes());
+        let record = Record::decode(&bytes).unwrap();
+        assert_eq!((record.version, record.settings.text.as_str()), (5, "t"));
+        assert_eq!(record.next_stamp().edited().generations, 4);
+        assert_eq!(Record::decode(&record.encode()), Some(record));
     }
 }

@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use ids::{Incarnation, LogIndex, NodeId, SHARDS, SLOTS};
 
-use crate::links::neighbours::Neighbours;
+use crate::links::neighbours::{Hello, Neighbour, Neighbours};
 use crate::safety::disk::Record;
 use crate::safety::lease::SILENT_AFTER;
 use crate::safety::state::{Newcomer, State};
@@ -26,8 +26,10 @@ use crate::timing::{LONGEST_ELECTION, RETRY_AFTER};
 
 /// Nodes that keep arriving are waited for, so that the cluster starts balanced, but not for ever.
 pub(crate) const LONGEST_WAIT: Duration = Duration::from_secs(6);
-/// How long a leaderless majority waits for an absent voter. Most sessions have died by then.
+/// How long a leaderless majority waits for an absent voter at least. It waits out any hold time, too.
 const ABSENT_VOTER_WAIT: Duration = Duration::from_secs(30);
+/// Stands in for the hold time of a peer that has no hold timer, which must not keep all others waiting for ever.
+const LONGEST_WITHOUT_TIMER: Duration = Duration::from_secs(240);
 
 /// What a process knows of itself and of the others.
 pub(crate) struct Survey<'a> {
@@ -91,7 +93,9 @@ pub(crate) fn found(
             .filter(|(other, _)| other.node < survey.node)
             .count() as u32;
     // A lone node may have been given the wrong file, and only the other nodes can say so.
-    if known.settings.is_lone() || founders.len() < known.settings.nodes.len() || !turn.is_zero() {
+    // A removed node may hold a lease although all that are configured are fresh.
+    let may_have_others = known.settings.is_lone() || known.has_removed;
+    if may_have_others || founders.len() < known.settings.nodes.len() || !turn.is_zero() {
         let arrived = founders.len();
         // By then every lease has ended that their predecessors helped an earlier generation to grant.
         founders.retain(|&(_, age)| age >= SILENT_AFTER + turn);
@@ -103,12 +107,19 @@ pub(crate) fn found(
     }
     let founders: Vec<Newcomer> = founders.into_iter().map(|(founder, _)| founder).collect();
     let mut genesis = State::genesis(survey.incarnation.0, known, &founders, SLOTS, SHARDS);
+    if !known.settings.is_lone() {
+        let numbers = (survey.neighbours.all_present(now)).map(|(_, hello)| hello.known.founded);
+        genesis.stamp = known.stamp.inherited(numbers.fold(0, u64::max));
+    }
     genesis.abandon(&gone);
     Some(genesis)
 }
 
-/// Says why these nodes must not be abandoned, or why that would not be enough.
-pub(crate) fn check_abandon(survey: &Survey, gone: &BTreeSet<NodeId>) -> Result<(), String> {
+/// The nodes that would go on without these, or why they must not, or why they would not be enough.
+pub(crate) fn check_abandon(
+    survey: &Survey,
+    gone: &BTreeSet<NodeId>,
+) -> Result<Vec<String>, String> {
     let (now, settings) = (survey.now, &survey.known.settings);
     if !gone.is_subset(&settings.node_ids().collect()) {
         return Err("no such node is configured".into());
@@ -116,14 +127,15 @@ pub(crate) fn check_abandon(survey: &Survey, gone: &BTreeSet<NodeId>) -> Result<
     if (survey.neighbours.all_present(now)).any(|(_, hello)| hello.led) {
         return Err("another node is in touch with a majority".into());
     }
-    let mut unheard = Vec::new();
+    let (mut heard, mut unheard) = (Vec::new(), Vec::new());
     for it in &settings.nodes {
         let node = NodeId::of(&it.name);
         let is_heard = node == survey.node || survey.neighbours.present(node, now).is_some();
         match (gone.contains(&node), is_heard) {
             (true, true) => return Err(format!("{} is running", it.name)),
             (false, false) => unheard.push(it.name.as_str()),
-            _ => {}
+            (false, true) => heard.push(it.name.clone()),
+            (true, false) => {}
         }
     }
     let left = settings.nodes.len() - gone.len();
@@ -133,7 +145,7 @@ pub(crate) fn check_abandon(survey: &Survey, gone: &BTreeSet<NodeId>) -> Result<
              from {}; start them, or name them too",
             unheard.join(", ")
         )),
-        _ => Ok(()),
+        _ => Ok(heard),
     }
 }
 
@@ -152,11 +164,14 @@ pub(crate) fn why_outgrown(survey: &Survey, state: &State) -> Option<&'static st
 }
 
 /// Why a member that has been without a leader for a while should start afresh, if it should.
+///
+/// `stranded` is how long [`is_stranded`] has held. When an outage ends, nodes are not all heard at once.
 pub(crate) fn why_start_afresh(
     survey: &Survey,
     state: Option<&State>,
     applied: LogIndex,
-    leaderless: Duration,
+    (leaderless, stranded): (Duration, Duration),
+    longest_hold_time: u16,
 ) -> Option<&'static str> {
     if leaderless < LONGEST_ELECTION {
         return None;
@@ -164,39 +179,52 @@ pub(crate) fn why_start_afresh(
     let Some(state) = state else {
         return Some("no leader sent the state");
     };
-    let now = survey.now;
+    let others = || survey.neighbours.all_present(survey.now);
     // Its roster may be newer than ours, so it is the one to judge.
-    let mut others = survey.neighbours.all_present(now);
-    if others.any(|(other, hello)| other.generation == survey.generation && hello.applied > applied)
+    if others()
+        .any(|(other, hello)| other.generation == survey.generation && hello.applied > applied)
     {
         return None;
     }
-    // Being unreachable is no evidence of anything.
-    let is_gone = |node, voter| {
-        survey
-            .neighbours
-            .present(node, now)
-            .is_some_and(|(other, _)| {
-                other.incarnation != voter
-                    || other
-                        .generation
-                        .is_some_and(|it| Some(it) != survey.generation)
-            })
-    };
-    if !state.roster.has_quorum(|node, voter| !is_gone(node, voter)) {
+    if !(state.roster).has_quorum(|node, voter| is_still_there(survey, node, voter) != Some(false))
+    {
         return Some("too many nodes have restarted for a quorum to be possible");
     }
-    let configured = &state.map.settings;
-    let is_idle = |&node: &NodeId| {
-        node == survey.node
-            || survey
-                .neighbours
-                .present(node, now)
-                .is_some_and(|(_, hello)| !hello.led)
+    // A generation whose number no majority has saved may have a higher one than its successor.
+    let shows_a_successor = |(other, hello): (&Neighbour, Hello)| {
+        let is_led_apart = hello.led && other.generation != survey.generation;
+        hello.known.generations > state.stamp.founded
+            || is_led_apart && hello.known.generations > state.stamp.generations
     };
-    let could_found =
-        configured.node_ids().filter(is_idle).count() >= founders_needed(configured.nodes.len());
-    let some_gone = state.roster.all().any(|(node, voter)| is_gone(node, voter));
-    (leaderless >= ABSENT_VOTER_WAIT && could_found && some_gone)
+    if others().any(shows_a_successor) {
+        return Some("the other nodes have formed the cluster anew");
+    }
+    let sessions_last = match longest_hold_time {
+        u16::MAX => LONGEST_WITHOUT_TIMER,
+        seconds => Duration::from_secs(seconds.into()),
+    };
+    (leaderless >= ABSENT_VOTER_WAIT.max(sessions_last) && stranded >= LONGEST_WAIT)
         .then_some("the voters needed for a quorum stay away")
+}
+
+/// Whether the nodes that are heard cannot carry this generation on, but could found the next.
+pub(crate) fn is_stranded(survey: &Survey, state: &State) -> bool {
+    let (roster, configured) = (&state.roster, &state.map.settings);
+    let is_idle = |&node: &NodeId| {
+        let other = survey.neighbours.present(node, survey.now);
+        node == survey.node || other.is_some_and(|(_, hello)| !hello.led)
+    };
+    (roster.all()).any(|(node, voter)| is_still_there(survey, node, voter) == Some(false))
+        && !roster.has_quorum(|node, voter| is_still_there(survey, node, voter) == Some(true))
+        && configured.node_ids().filter(is_idle).count() >= founders_needed(configured.nodes.len())
+}
+
+/// None if its node is out of reach, which is no evidence of anything.
+fn is_still_there(survey: &Survey, node: NodeId, voter: Incarnation) -> Option<bool> {
+    if node == survey.node {
+        return (voter == survey.incarnation).then_some(true);
+    }
+    let (other, _) = survey.neighbours.present(node, survey.now)?;
+    let is_ours = other.generation.is_none() || other.generation == survey.generation;
+    Some(other.incarnation == voter && is_ours)
 }

@@ -192,13 +192,13 @@ fn a_confirmed_change_beats_an_unconfirmed_one_of_the_same_version() {
 }
 
 #[test]
-fn the_file_counts_until_the_configuration_is_changed() {
+fn an_edit_of_the_file_changes_nothing_once_a_cluster_has_run() {
     let mut world = World::running(3, 10);
     world.run(ms(100));
     world.file.text = "edited".into();
     (0..3).for_each(|node| world.start(node));
     world.settle();
-    assert_eq!(world.map(0).settings.text, "edited");
+    assert_eq!(world.map(0).settings.text, "file");
     let stale = Change::Configure {
         settings: world.file.clone(),
         replaces_version: 7,

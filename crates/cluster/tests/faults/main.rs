@@ -6,6 +6,7 @@ mod copies;
 mod corners;
 mod detection;
 mod doubt;
+mod durability;
 mod generations;
 mod maintenance;
 mod narrow;

@@ -114,3 +114,19 @@ fn links_that_each_had_a_narrow_card_to_themselves_do_not_overfill_it_together()
         assert_eq!(world.map(0).departures, 0, "seed {seed}");
     }
 }
+
+/// It depends on where between two heartbeats the burst begins.
+#[test]
+fn the_first_burst_on_a_narrow_link_deposes_no_leader() {
+    for seed in 0..12 {
+        let mut world = World::running(16, seed);
+        (world.mbit_s, world.load) = (Some(30), None);
+        world.run(ms(1000));
+        let leader = world.leader();
+        world.load = Some(8_000);
+        world.run(ms(20));
+        world.load = None;
+        world.run(ms(1000));
+        assert_eq!(world.leader(), leader, "seed {seed}");
+    }
+}

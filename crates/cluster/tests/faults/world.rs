@@ -107,6 +107,8 @@ pub(crate) struct World {
     pub(crate) black_hole: Option<usize>,
     /// From one node to another, the log's connection stands still from its first long message on.
     pub(crate) small_mtu: BTreeSet<(usize, usize)>,
+    /// All that is sent to this node on the log's lane is lost.
+    pub(crate) deaf_to_log: Option<usize>,
     /// These nodes lose such a share of all that they send.
     pub(crate) loss: Vec<(usize, f64)>,
     /// Added to all that one node sends to another.
@@ -135,6 +137,7 @@ impl World {
             messages: 0,
             black_hole: None,
             small_mtu: BTreeSet::new(),
+            deaf_to_log: None,
             loss: Vec::new(),
             delays: BTreeMap::new(),
             ids: (0..nodes).map(id).collect(),
@@ -499,7 +502,8 @@ impl World {
             self.small_mtu.contains(&(from, to)) && (bytes.len() > 1000 || !pipe.held.is_empty());
         if self.cuts.contains(&(from, to)) || is_choked {
             pipe.held.extend((lane != Lane::Heartbeat).then_some(bytes));
-        } else if lane != Lane::Log || self.black_hole != Some(from) {
+        } else if lane != Lane::Log || self.black_hole != Some(from) && self.deaf_to_log != Some(to)
+        {
             let connection = pipe.connection;
             self.deliver(
                 from,

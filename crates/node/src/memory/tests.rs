@@ -224,10 +224,28 @@ fn an_operator_lifts_a_hold_down_on_every_copy() {
     pair.copy_the_slot_to_b();
     pair.send(0..11, Some(1));
     pair.run(Duration::from_secs(5));
-    assert!(pair.workers[0].clear(PEER, ""));
+    let clearing = pair.workers[0].clear(PEER, "").unwrap();
+    assert!(!clearing.is_empty());
     pair.run(TICK);
+    assert!(pair.workers[0].is_cleared(&clearing));
     pair.move_the_slot_to_b();
     assert!(pair.hold_down(1).is_none());
+}
+
+#[test]
+fn a_clear_is_not_done_until_every_copy_has_it() {
+    for routes in [5, 11] {
+        let mut pair = Pair::new("max_prefixes = 10", "");
+        pair.copy_the_slot_to_b();
+        pair.send(0..routes, Some(1));
+        pair.run(Duration::from_secs(5));
+        let clearing = pair.workers[0].clear(PEER, "").unwrap();
+        pair.workers[0].step(pair.now);
+        assert!(!clearing.is_empty() && !pair.workers[0].is_cleared(&clearing));
+        assert_eq!(pair.hold_down(0).is_some(), routes > 10);
+        pair.run(TICK);
+        assert!(pair.workers[0].is_cleared(&clearing));
+    }
 }
 
 #[test]

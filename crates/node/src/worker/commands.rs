@@ -7,7 +7,7 @@ use bgp::Notification;
 
 use super::Worker;
 use crate::clock::WallClock;
-use crate::sessions::slot::Slots;
+use crate::sessions::slot::{Clearing, Slots};
 
 impl Worker {
     /// Tells the worker the time since 1970. It only dates sessions; nothing else depends on it.
@@ -17,16 +17,15 @@ impl Worker {
         }
     }
 
-    /// Ends every connection with `peer` with a Cease and a `message`, and lifts its hold-down.
-    /// Returns whether there was either.
-    pub fn clear(&mut self, peer: IpAddr, message: &str) -> bool {
-        let mut any = (self.slots_mut()).is_some_and(|it| it.lift_hold_down(peer));
-        let sessions = self.slots_mut().into_iter().flat_map(Slots::sessions_mut);
-        for session in sessions.filter(|session| session.address() == peer) {
-            session.fsm.notify(&Notification::reset(message), None);
-            any = true;
-        }
-        any
+    /// Proposes to end every connection with `peer` with a Cease and a `message`, and to lift its
+    /// hold-down. None if this thread does not own its slot.
+    pub fn clear(&mut self, peer: IpAddr, message: &str) -> Option<Clearing> {
+        self.slots_mut()?.clear(peer, message)
+    }
+
+    /// Whether every copy of the slot has that.
+    pub fn is_cleared(&mut self, clearing: &Clearing) -> bool {
+        self.slots_mut().is_some_and(|it| it.is_cleared(clearing))
     }
 
     /// Ends every connection with a Cease and a `message`.

@@ -47,7 +47,7 @@ pub(super) async fn summary(State(api): State<Api>) -> Reply<Summary> {
         sessions: all().map(|stats| stats.sessions).sum(),
         prefixes: all().map(|stats| stats.prefixes).max().unwrap_or(0),
         paths: all().map(|stats| stats.paths).sum(),
-        rollback_in_s: running.time_left().map(|left| left.as_secs()),
+        rollback_in_s: running.time_left(&view.status).map(|left| left.as_secs()),
         silent_nodes: poll.silent,
         quarantined_peers: view.map.quarantine.cases().count(),
         cluster,
@@ -126,6 +126,7 @@ pub(super) async fn undrain(State(api): State<Api>, Path(name): Path<String>) ->
 
 async fn change(api: &Api, change: Change, forced: bool) -> Reply<Cluster> {
     let before = api.view().await?;
+    api.handle.submit(Change::CheckDisks).await??;
     api.handle.order(change, forced).await??;
     // The change is made, even if it has caused an election.
     Ok(Json(describe(&api.view().await.unwrap_or(before))))

@@ -4,6 +4,7 @@
 //! change and its record are one atomic step, and a pending rollback belongs to no one node.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +23,8 @@ pub(super) struct History {
     comment: String,
     /// The configuration in force must be confirmed within so many seconds.
     pub(super) confirm_within_s: Option<u64>,
+    /// The configuration in force is back because its successor was not confirmed.
+    pub(super) has_timed_out: bool,
     /// The newest first.
     earlier: VecDeque<(Revision, String)>,
 }
@@ -53,8 +56,17 @@ impl History {
             time_s: Some(time_s),
             comment,
             confirm_within_s: None,
+            has_timed_out: false,
             earlier,
         }
+    }
+
+    /// How long ago the configuration in force was applied, by the time of day, of which whole seconds are kept.
+    pub(super) fn age(&self, unix_time: Duration) -> Duration {
+        let applied = self
+            .time_s
+            .map(|it| Duration::from_secs(it.saturating_add(1)));
+        unix_time.saturating_sub(applied.unwrap_or(unix_time))
     }
 
     fn current(&self, version: u64) -> Revision {

@@ -63,11 +63,14 @@ pub(super) async fn recover(
         )));
     }
     let founded = !status.has_majority;
-    if founded {
-        warn!("an operator has declared {names} gone for good");
-        abandon(&api, &status, &gone).await?;
+    let map = match founded {
+        // It must not stop half-way if the operator hangs up.
+        true => tokio::spawn(found_without(api.clone(), gone.clone(), names.clone()))
+            .await
+            .map_err(|error| Failure::bug(error.to_string()))??,
+        false => await_service(&api).await?,
     }
-    let map = await_service(&api).await?.map;
+    .map;
     if let Some(&node) = gone.iter().find(|&&node| map.tenure(node).is_some()) {
         return Err(Failure::conflict(format!(
             "{} is running",
@@ -94,18 +97,41 @@ pub(super) async fn recover(
     Ok(Json(Recovered { founded, removed }))
 }
 
-/// This node is asked first, so that a refusal usually comes before anybody has given anything up.
-async fn abandon(api: &Api, status: &Status, gone: &BTreeSet<NodeId>) -> Result<(), Failure> {
+/// Every survivor is asked before any is told, and on a failure all are told to forget it.
+async fn found_without(api: Api, gone: BTreeSet<NodeId>, names: String) -> Result<View, Failure> {
     let own = gone.clone();
-    let refusal = api.handle.on_member(|member, now| member.abandon(own, now));
-    refusal.await??;
-    let answers = ask_others::<Option<Refusal>>(api, status, || Question::Abandon(gone.clone()));
-    for (name, answer) in answers.await {
-        if let Some(Some(refusal)) = answer {
-            return Err(Failure::conflict(format!("{name} refuses: {refusal}")));
-        }
+    let survivors = api
+        .handle
+        .on_member(move |member, _| member.check_abandon(&own));
+    let survivors = survivors.await??;
+    all_agree(&api, &survivors, || Question::CheckAbandon(gone.clone())).await?;
+    warn!("an operator has declared {names} gone for good");
+    let formed = async {
+        all_agree(&api, &survivors, || Question::Abandon(gone.clone())).await?;
+        await_service(&api).await
+    };
+    let formed = formed.await;
+    if formed.is_err() {
+        ask::<bool>(&api, survivors, || Question::WithdrawAbandon).await;
     }
-    Ok(())
+    formed
+}
+
+async fn all_agree(
+    api: &Api,
+    names: &[String],
+    question: impl Fn() -> Question,
+) -> Result<(), Failure> {
+    let answers = ask::<Option<Refusal>>(api, names.to_vec(), question).await;
+    answers
+        .into_iter()
+        .try_for_each(|(name, answer)| match answer {
+            Some(None) => Ok(()),
+            Some(Some(refusal)) => Err(Failure::conflict(format!("{name} refuses: {refusal}"))),
+            None => Err(Failure::unavailable(format!(
+                "{name} did not answer; try again"
+            ))),
+        })
 }
 
 async fn await_service(api: &Api) -> Result<View, Failure> {
@@ -131,6 +157,14 @@ async fn ask_others<T: DeserializeOwned>(
     let members = status.map.iter().flat_map(|map| map.nodes.values());
     let mut names: BTreeSet<String> = nodes.chain(members.map(|it| it.name.clone())).collect();
     names.remove(&*api.handle.name);
+    ask(api, Vec::from_iter(names), question).await
+}
+
+async fn ask<T: DeserializeOwned>(
+    api: &Api,
+    names: Vec<String>,
+    question: impl Fn() -> Question,
+) -> Vec<(String, Option<T>)> {
     let ask = |name: &String| api.try_to_ask(NodeId::of(name), question());
     let answers = join_all(names.iter().map(ask).collect::<Vec<_>>()).await;
     names.into_iter().zip(answers).collect()

@@ -25,7 +25,7 @@ mod settings;
 pub(crate) mod socket;
 
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use ::cluster::{Map, NodeId, Refusal, Status};
 use axum::Json;
@@ -102,9 +102,15 @@ async fn keep_house(api: Api) {
 
 impl Api {
     async fn view(&self) -> Result<View, Failure> {
-        let status = self.handle.status_after_election().await?;
+        let mut status = self.handle.status_after_election().await?;
+        // A node that has just joined, or woken, catches up in a moment.
+        let deadline = Instant::now() + ::cluster::STUCK_AFTER;
+        while status.has_majority && status.is_behind && Instant::now() < deadline {
+            tokio::time::sleep(crate::handle::STATUS_POLL).await;
+            status = self.handle.status_after_election().await?;
+        }
         match status.map.clone() {
-            Some(map) if status.has_majority => Ok(View { status, map }),
+            Some(map) if status.has_majority && !status.is_behind => Ok(View { status, map }),
             _ => Err(Failure::unavailable(why_out_of_touch(
                 &self.handle.name,
                 &status,
@@ -121,6 +127,8 @@ fn why_out_of_touch(me: &str, status: &Status) -> String {
             "{me} is not in touch with a majority of the nodes, and has not joined; most of them \
              must run, and the configuration in force must name it"
         )
+    } else if status.has_majority {
+        format!("{me} is behind the cluster's log; ask another node, and check its links")
     } else {
         format!("{me} is not in touch with a majority of the nodes; ask another node")
     }
@@ -190,7 +198,9 @@ impl From<Refusal> for Failure {
     fn from(refusal: Refusal) -> Failure {
         let status = match refusal {
             Refusal::NoMajority => StatusCode::SERVICE_UNAVAILABLE,
-            Refusal::NotSaved | Refusal::CannotSave => StatusCode::INSUFFICIENT_STORAGE,
+            Refusal::NotSaved | Refusal::DrainNotSaved | Refusal::CannotSave => {
+                StatusCode::INSUFFICIENT_STORAGE
+            }
             Refusal::UnknownNode => StatusCode::NOT_FOUND,
             Refusal::Conflict { .. } | Refusal::Unsafe(_) => StatusCode::CONFLICT,
         };

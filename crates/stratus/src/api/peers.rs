@@ -8,11 +8,13 @@ use axum::Json;
 use axum::extract::{Path, Query, State};
 use cluster::{Map, NodeId};
 use config::Config;
+use node::Clearing;
 use node::observe::PeerInfo;
 
 use super::model::{Peer, PeerQuery, Peers, ShutdownMessage};
 use super::questions::Question;
 use super::{Api, Failure, Reply, lock, name_of};
+use crate::handle::{ANSWER_TIMEOUT, STATUS_POLL};
 
 pub(super) async fn list(State(api): State<Api>, Query(query): Query<PeerQuery>) -> Reply<Peers> {
     let map = api.view().await?.map;
@@ -73,14 +75,36 @@ pub(super) async fn clear(
     Query(shutdown): Query<ShutdownMessage>,
 ) -> Reply<Peer> {
     let map = api.view().await?.map;
-    let question = Question::Clear(address, shutdown.message);
-    let cleared = api.ask::<bool>(&map, owner(&map, address)?, question);
-    if !cleared.await? {
+    let (owner, question) = (
+        owner(&map, address)?,
+        Question::Clear(address, shutdown.message),
+    );
+    let unconfirmed = || {
+        Failure::unavailable(format!(
+            "the nodes that hold the sessions of {address} did not confirm this in time; it may \
+             still take effect, so look at `stratus show peer`, and try again"
+        ))
+    };
+    let clearing = api.try_to_ask::<Option<Clearing>>(owner, question).await;
+    let moving =
+        || Failure::unavailable("this peer's slot is moving; nothing was done, so try again");
+    let clearing = clearing.ok_or_else(unconfirmed)?.ok_or_else(moving)?;
+    if clearing.is_empty() {
         return Err(Failure::not_found(format!(
             "{address} has no session, and is not held down"
         )));
     }
-    one(State(api), Path(address)).await
+    let committed = async {
+        let question = || Question::IsCleared(clearing.clone());
+        while api.try_to_ask(owner, question()).await != Some(true) {
+            tokio::time::sleep(STATUS_POLL).await;
+        }
+    };
+    let committed = tokio::time::timeout(ANSWER_TIMEOUT, committed).await;
+    committed.map_err(|_| unconfirmed())?;
+    // It is done, whatever has become of the majority since.
+    let info = api.try_to_ask(owner, Question::Peer(address)).await;
+    describe(&api, &map, &api.running(&map)?.config, address, info).map(Json)
 }
 
 fn slot(map: &Map, address: IpAddr) -> Result<&cluster::Slot, Failure> {

@@ -49,6 +49,10 @@ pub(super) enum Question {
     Abandon(BTreeSet<NodeId>),
     /// The peers, and the slots of which they are all.
     PeersOfSlots,
+    IsCleared(node::Clearing),
+    /// Answered with the reason, if the node would refuse `Abandon`.
+    CheckAbandon(BTreeSet<NodeId>),
+    WithdrawAbandon,
 }
 
 /// The answer is empty if the question could not be answered.
@@ -97,6 +101,10 @@ pub(super) async fn answer(api: &Api, question: &[u8]) -> Bytes {
             })
             .await
         }
+        Question::IsCleared(clearing) => {
+            let thread = handle.thread_of(clearing.peer);
+            call(handle, thread, move |w, _| w.is_cleared(&clearing)).await
+        }
         Question::Prepare(text) => {
             let parse = move || config::Config::parse(&text).map_err(|error| error.to_string());
             let Ok(parsed) = tokio::task::spawn_blocking(parse).await else {
@@ -111,6 +119,14 @@ pub(super) async fn answer(api: &Api, question: &[u8]) -> Bytes {
         Question::Stop => {
             handle.stop.notify_one();
             encode(&true)
+        }
+        Question::CheckAbandon(gone) => {
+            let refusal = handle.on_member(move |member, _| member.check_abandon(&gone).err());
+            encode_answer(refusal.await)
+        }
+        Question::WithdrawAbandon => {
+            let withdrawn = handle.on_member(|member, _| member.withdraw_abandon());
+            encode_answer(withdrawn.await.map(|()| true))
         }
         Question::Abandon(gone) => {
             let refusal = handle.on_member(|member, now| member.abandon(gone, now).err());

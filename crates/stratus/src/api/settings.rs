@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use axum::Json;
 use axum::extract::{Path, Query, State};
-use cluster::{Change, Map, NodeId, Refusal, Settings};
+use cluster::{Change, Map, NodeId, Refusal, Settings, Status};
 use config::{Config, Diff, NewNode};
 use tracing::warn;
 
@@ -30,6 +30,8 @@ const FIRST_VERSION: u64 = 1;
 const CANNOT_PROMISE: &str = "a change of the nodes or of their addresses cannot be made with \
     --confirm-within, because its rollback would need nodes that may then be gone or out of reach; \
     nothing was changed, so make that change by itself, without the option";
+const ALREADY_UNDONE: &str = "the last change was not confirmed in time, and has been rolled back \
+    already; nothing was changed, and to go to another version, name it";
 
 /// What kind of change is being made.
 #[derive(Clone, Copy)]
@@ -39,7 +41,7 @@ enum Terms {
     /// The same, for a removal that may leave too few nodes.
     Forced,
     /// It undoes a change, and so must not depend on the disks.
-    Rollback,
+    Rollback { has_timed_out: bool },
 }
 
 const USUAL: Terms = Terms::Usual {
@@ -52,19 +54,32 @@ pub(super) struct Running {
     settings: Arc<Settings>,
     pub(super) config: Config,
     history: History,
-    /// A confirmation's time runs from here, on each node's own monotonic clock.
+    /// A confirmation's time runs from here at the latest.
     first_seen: Instant,
 }
 
 impl Running {
     /// How long until this configuration is rolled back, if it awaits confirmation.
-    pub(super) fn time_left(&self) -> Option<Duration> {
+    ///
+    /// The nodes pass its age on to each other. Only if all have restarted at once is nothing left
+    /// to go by but the time of day.
+    pub(super) fn time_left(&self, status: &Status) -> Option<Duration> {
         let allowed = Duration::from_secs(self.history.confirm_within_s?);
-        Some(allowed.saturating_sub(self.first_seen.elapsed()))
+        let age = status
+            .settings_age
+            .unwrap_or_else(|| self.history.age(unix_time()));
+        Some(allowed.saturating_sub(age.max(self.first_seen.elapsed())))
+    }
+
+    fn awaits_confirmation(&self) -> bool {
+        self.history.confirm_within_s.is_some()
     }
 
     /// Without a number, the version that undoes the last change.
     fn earlier(&self, version: Option<u64>) -> Result<(u64, Config), Failure> {
+        if version.is_none() && self.history.has_timed_out {
+            return Err(Failure::conflict(ALREADY_UNDONE));
+        }
         let missing = "the history has no such earlier version; see `stratus config history`";
         let version = version.or_else(|| self.history.before_last_change(self.config.text()));
         let found = version.and_then(|version| Some((version, self.history.text(version)?)));
@@ -84,9 +99,9 @@ impl Running {
 
     /// A further change would be undone with the unconfirmed one, or confirm it by accident.
     fn require_confirmed(&self) -> Result<(), Failure> {
-        match self.time_left() {
-            None => Ok(()),
-            Some(_) => Err(Failure::conflict(format!(
+        match self.awaits_confirmation() {
+            false => Ok(()),
+            true => Err(Failure::conflict(format!(
                 "version {} awaits `stratus config confirm` or `stratus config rollback`",
                 self.version
             ))),
@@ -143,7 +158,7 @@ impl Api {
         if new.nodes.is_empty() {
             return Err(Failure::invalid("the configuration has no [[node]]"));
         }
-        if !matches!(terms, Terms::Rollback) {
+        if !matches!(terms, Terms::Rollback { .. }) {
             self.handle.submit(Change::CheckDisks).await??;
         }
         if matches!(terms, Terms::Usual { .. }) {
@@ -152,14 +167,18 @@ impl Api {
         }
         // A rollback must not wait for a node that does not answer.
         let diff = match self.diff(&old.config, new).await {
-            Err(_) if matches!(terms, Terms::Rollback) => diff_without_asking(&old.config, new),
+            Err(_) if matches!(terms, Terms::Rollback { .. }) => {
+                diff_without_asking(&old.config, new)
+            }
             diff => diff?,
         };
         self.prepare_all(new).await?;
         let (now, text) = (unix_time().as_secs(), old.config.text());
         let mut history = old.history.after(old.version, text, now, comment);
-        if let Terms::Usual { confirm_within_s } = terms {
-            history.confirm_within_s = confirm_within_s;
+        match terms {
+            Terms::Usual { confirm_within_s } => history.confirm_within_s = confirm_within_s,
+            Terms::Rollback { has_timed_out } => history.has_timed_out = has_timed_out,
+            Terms::Forced => {}
         }
         let settings = Settings {
             history: history.encode(),
@@ -173,11 +192,13 @@ impl Api {
             Terms::Usual { .. } => false,
             Terms::Forced => true,
             // That would also force a removal.
-            Terms::Rollback => membership(new) == membership(&old.config),
+            Terms::Rollback { .. } => membership(new) == membership(&old.config),
         };
         let mut outcome = outcome(old, diff, true);
         match self.handle.order(change, forced).await? {
-            Err(Refusal::NotSaved) if matches!(terms, Terms::Rollback) => outcome.unsaved = true,
+            Err(Refusal::NotSaved) if matches!(terms, Terms::Rollback { .. }) => {
+                outcome.unsaved = true
+            }
             result => result?,
         }
         Ok(outcome)
@@ -219,9 +240,19 @@ impl Api {
         old.require_confirmed()?;
         let new = edit(&old.config)?;
         if new.text() == old.config.text() {
-            return Ok(outcome(&old, Diff::default(), false));
+            return self.keep(&old).await;
         }
         self.replace(&old, &new, comment, terms).await
+    }
+
+    /// Answers a change that changes nothing. It promises as much as any other: that `old` will last.
+    async fn keep(&self, old: &Running) -> Reply<Outcome> {
+        old.require_confirmed()?;
+        self.handle.submit(Change::CheckDisks).await??;
+        match self.in_force().await?.version {
+            current if current == old.version => Ok(outcome(old, Diff::default(), false)),
+            current => Err(Refusal::Conflict { current })?,
+        }
     }
 }
 
@@ -264,7 +295,10 @@ pub(super) async fn propose(State(api): State<Api>, Json(asked): Json<Proposal>)
     };
     let from_file = matches!(asked.source, Source::Text(_));
     if from_file && new.text() == old.config.text() {
-        return Ok(outcome(&old, Diff::default(), false));
+        return match asked.dry_run {
+            true => Ok(outcome(&old, Diff::default(), false)),
+            false => api.keep(&old).await,
+        };
     }
     let seen = asked.if_version.or(from_file.then_some(FIRST_VERSION));
     let seen = seen.filter(|_| !asked.force);
@@ -301,7 +335,9 @@ pub(super) async fn propose(State(api): State<Api>, Json(asked): Json<Proposal>)
         Some(_) if membership(&new) != membership(&old.config) => {
             return Err(Failure::conflict(CANNOT_PROMISE));
         }
-        None if !from_file => Terms::Rollback,
+        None if !from_file => Terms::Rollback {
+            has_timed_out: false,
+        },
         confirm_within_s => Terms::Usual { confirm_within_s },
     };
     let comment = asked.comment.unwrap_or(comment);
@@ -317,7 +353,7 @@ fn membership(config: &Config) -> BTreeMap<&str, SocketAddr> {
 
 pub(super) async fn confirm(State(api): State<Api>) -> Reply<Outcome> {
     let old = api.in_force().await?;
-    if old.time_left().is_none() {
+    if !old.awaits_confirmation() {
         let error = "nothing awaits confirmation; `stratus config history` shows any rollback";
         return Err(Failure::conflict(error));
     }
@@ -331,14 +367,21 @@ pub(super) async fn roll_back_when_due(api: Api) {
         let view = api.view().await.ok()?;
         let running = api.running(&view.map).ok()?;
         let leading = view.status.leader == Some(NodeId::of(&api.handle.name));
-        if !leading || !running.time_left()?.is_zero() {
+        if !leading || !running.time_left(&view.status)?.is_zero() {
             return None;
         }
         let (version, config) = running.earlier(None).ok()?;
         let comment = format!("not confirmed in time, so rolled back to version {version}");
-        api.replace(&running, &config, comment, Terms::Rollback)
-            .await
-            .err()
+        api.replace(
+            &running,
+            &config,
+            comment,
+            Terms::Rollback {
+                has_timed_out: true,
+            },
+        )
+        .await
+        .err()
     };
     loop {
         tokio::time::sleep(Duration::from_secs(1)).await;
@@ -374,4 +417,28 @@ pub(super) async fn disable(
 pub(super) async fn enable(State(api): State<Api>, Path(peer): Path<IpAddr>) -> Reply<Outcome> {
     let enable = |old: &Config| Ok(old.with_peer_enabled(peer)?);
     api.edit(format!("enabled peer {peer}"), enable).await
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_rollback_does_not_undo_the_one_that_the_timer_made() {
+        let good =
+            r#"router = { asn = 65000, router_id = "192.0.2.1", addresses = ["192.0.2.1"] }"#;
+        let config = Config::parse(good).unwrap();
+        let on_trial = History::decode("").after(1, good, 0, String::new());
+        let mut history = on_trial.after(2, &format!("{good}\n[policy.bad]"), 0, String::new());
+        history.has_timed_out = true;
+        let running = Running {
+            version: 3,
+            settings: Arc::new(node::settings(&config)),
+            config,
+            history: History::decode(&history.encode()),
+            first_seen: Instant::now(),
+        };
+        assert!(running.earlier(None).is_err());
+        assert_eq!(running.earlier(Some(2)).unwrap().0, 2);
+    }
 }

@@ -2,6 +2,7 @@
 
 use std::cell::OnceCell;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use ids::{Incarnation, LogIndex};
@@ -74,8 +75,11 @@ impl Membership {
         // The first state counts only once a quorum has committed something on top of it.
         let newest = Some((state.stamp, state.map.settings_version));
         if self.kept != newest && self.log.applied().0 > GENESIS.index {
-            self.kept = newest;
+            let before = std::mem::replace(&mut self.kept, newest);
             local.disk.keep(state.record());
+            if before.is_some_and(|(_, version)| version != state.map.settings_version) {
+                local.disk.note_age(Duration::ZERO, local.clock.uptime());
+            }
         }
     }
 

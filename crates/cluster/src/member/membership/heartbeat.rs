@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use ids::{Incarnation, MapVersion, NodeId};
+use ids::{Incarnation, LogIndex, MapVersion, NodeId};
 
 use super::Membership;
 use crate::api::{Event, Progress};
@@ -28,6 +28,8 @@ impl Membership {
                 .hear_leader((node, from), heartbeat.term, local.now());
             self.election.expect(heartbeat);
             self.apply(local);
+            self.note_progress(heartbeat.applied, local);
+            self.is_let_go = heartbeat.may_exit;
             self.take_lease(heartbeat.grant, local);
             if heartbeat.is_out {
                 self.give_up_lease(local);
@@ -39,6 +41,18 @@ impl Membership {
         }
         // A deposed leader learns the new term from this.
         local.send(from, Message::Ack(self.ack(heartbeat.sent, local)), &[]);
+    }
+
+    /// Heartbeats may arrive although the log does not.
+    fn note_progress(&mut self, leaders: LogIndex, local: &Local) {
+        let (applied, newest) = (self.applied(), (leaders, local.real_time()));
+        for (index, at) in self.owed.take().into_iter().chain([newest]) {
+            if applied >= index {
+                self.current_at = Some(at);
+            } else {
+                self.owed.get_or_insert((index, at));
+            }
+        }
     }
 
     fn ack(&self, echo: Duration, local: &Local) -> Ack {
@@ -182,6 +196,7 @@ impl Membership {
         if leader.wants_probes() {
             self.probe_all_links(local);
         }
+        self.note_progress(self.applied(), local);
         self.take_lease(grant, local);
         self.take_trust(trusted_map, local);
     }

@@ -24,8 +24,8 @@ use crate::safety::state::{Redundancy, State, Synced};
 use crate::settings::Stamp;
 use crate::speed::election::Election;
 use crate::speed::placement;
-use crate::timing::LONGEST_ELECTION;
 use crate::timing::clock::Moment;
+use crate::timing::{LONGEST_ELECTION, STUCK_AFTER};
 
 /// A lone node commits as it appends. This bounds how often it does so in one step.
 const APPENDS_PER_STEP: usize = 8;
@@ -56,6 +56,14 @@ pub(crate) struct Membership {
     redundancy: OnceCell<Arc<Redundancy>>,
     /// The map in which the leader last trusted every node, and until when that holds.
     trusted: Option<(MapVersion, Instant)>,
+    /// Since when the nodes that are heard could go on only as a new generation.
+    stranded_since: Option<Moment>,
+    /// How far the leader had applied the log at some heartbeat, and when, until this node is there too.
+    owed: Option<(LogIndex, Instant)>,
+    /// This node has applied all that the leader had then.
+    current_at: Option<Instant>,
+    /// The leader says that this process is out of service, and may exit.
+    is_let_go: bool,
     /// Why this incarnation must end.
     over: Option<&'static str>,
 }
@@ -79,6 +87,10 @@ impl Membership {
             settled: OnceCell::new(),
             redundancy: OnceCell::new(),
             trusted: None,
+            stranded_since: None,
+            owed: None,
+            current_at: None,
+            is_let_go: false,
             over: None,
         };
         membership.publish_map(local);
@@ -116,8 +128,16 @@ impl Membership {
     }
 
     /// Why this member must start afresh, if it must.
-    pub(crate) fn why_over(&self, local: &Local) -> Option<&'static str> {
-        let leaderless = self.election.leaderless_for(local.now());
+    pub(crate) fn why_over(
+        &mut self,
+        local: &Local,
+        longest_hold_time: u16,
+    ) -> Option<&'static str> {
+        let (now, leaderless) = (local.now(), self.election.leaderless_for(local.now()));
+        let is_stranded = !self.had_leader_lately(local)
+            && (self.state()).is_some_and(|state| formation::is_stranded(&local.survey(), state));
+        self.stranded_since = is_stranded.then(|| self.stranded_since.unwrap_or(now));
+        let stranded = now.since(self.stranded_since.unwrap_or(now));
         self.over
             .or_else(|| formation::why_outgrown(&local.survey(), self.state()?))
             .or_else(|| {
@@ -125,7 +145,8 @@ impl Membership {
                     &local.survey(),
                     self.state(),
                     self.applied(),
-                    leaderless,
+                    (leaderless, stranded),
+                    longest_hold_time,
                 )
             })
     }
@@ -277,6 +298,7 @@ impl Membership {
         status.leader = self.election.leader(local).map(|(node, _)| node);
         status.has_majority = status.leader.is_some();
         status.is_electing = !status.has_majority && self.had_leader_lately(local);
+        status.is_behind = self.current_at.is_none_or(|at| now >= at + STUCK_AFTER);
         status.leaderless_for = self.election.leaderless_for(local.now());
         status.ready =
             map.role(local.node) == Role::Full && tenure == self.ready_in && self.lease > Some(now);
@@ -298,8 +320,11 @@ impl Membership {
         // A removed node is not always told when its vote has been retired.
         let is_retired = !self.had_leader_lately(local) && state.retirees().contains(&local.node);
         let is_released = state.is_released(local.node) && !is_needed;
-        status.drained &=
-            is_released || is_retired || !state.has_served() || map.settings.is_lone();
+        status.drained &= is_released
+            || self.is_let_go
+            || is_retired
+            || !state.has_served()
+            || map.settings.is_lone();
         status.links = self.measure_links(local);
         status.map = Some(map.clone());
     }
@@ -320,14 +345,10 @@ impl Membership {
 
     fn lead(&mut self, local: &mut Local) -> Moment {
         let now = local.now();
-        if self
-            .leader
-            .as_ref()
-            .is_some_and(|leader| now >= leader.next_heartbeat())
-        {
-            self.send_heartbeats(local);
-        }
         for _ in 0..APPENDS_PER_STEP {
+            if (self.leader.as_ref()).is_some_and(|leader| now >= leader.next_heartbeat()) {
+                self.send_heartbeats(local);
+            }
             let Some((leader, state)) = self.leader.as_mut().zip(self.state.as_ref()) else {
                 break;
             };

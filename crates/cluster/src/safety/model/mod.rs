@@ -5,16 +5,15 @@
 //! commit any command at any time, so nothing shown here depends on failure detection or planning.
 //! Each model is also run with one rule broken at a time, and must then find a counter-example.
 
+mod disks;
 mod generations;
 mod takeover;
-
-use std::sync::Arc;
 
 use ids::{Incarnation, NodeId};
 
 use crate::safety::disk::Record;
 use crate::safety::state::{Newcomer, State};
-use crate::settings::{NodeSettings, Settings, Stamp};
+use crate::settings::{NodeSettings, Settings};
 
 const NAMES: [&str; 3] = ["a", "b", "c"];
 const NODES: std::ops::Range<usize> = 0..NAMES.len();
@@ -47,10 +46,6 @@ fn genesis(founders: &[Newcomer]) -> State {
         timing: Default::default(),
         import_fingerprint: 0,
     };
-    let record = Record {
-        stamp: Stamp::default(),
-        version: 1,
-        settings: Arc::new(settings),
-    };
+    let record = Record::from_file(settings);
     State::genesis(0, &record, founders, 1, 0)
 }

@@ -49,6 +49,8 @@ pub(crate) enum Command {
     Horizon(LogIndex),
     /// Ends the generation.
     Dissolve,
+    /// A majority has saved the generation's number, which may now rank its records.
+    Establish,
 }
 
 impl Command {

@@ -45,7 +45,9 @@ pub(crate) struct State {
     lost: BTreeSet<SlotId>,
     pub(crate) stamp: Stamp,
     /// A majority of the present nodes is known to have saved a record that names them.
-    is_node_list_saved: bool,
+    pub(crate) is_node_list_saved: bool,
+    /// A node has been removed in this generation.
+    has_removed: bool,
     /// The entry that brought the configuration in force.
     pub(crate) configured_at: LogIndex,
     /// The version of the map, but for what owners have declared. Sessions that come and go unsettle nothing.
@@ -141,6 +143,7 @@ impl State {
             lost: (0..).map(SlotId).take(slots).collect(),
             stamp: record.next_stamp(),
             is_node_list_saved: false,
+            has_removed: false,
             configured_at: first,
             placed: MapVersion::at(first),
             horizon: LogIndex(0),
@@ -155,6 +158,10 @@ impl State {
                 .voters
                 .insert(founder.node, founder.incarnation);
         }
+        for (node, details) in &mut state.details {
+            details.drained_by_operator = record.drained.contains(node);
+        }
+        state.mark_draining(&mut map);
         state.map = Arc::new(map);
         state
     }
@@ -174,10 +181,17 @@ impl State {
     }
 
     pub(crate) fn record(&self) -> Record {
+        let is_drained = |it: &NodeId| {
+            self.details
+                .get(it)
+                .is_some_and(|it| it.drained_by_operator)
+        };
         Record {
             stamp: self.stamp,
             version: self.map.settings_version,
             settings: self.map.settings.clone(),
+            drained: self.map.settings.node_ids().filter(is_drained).collect(),
+            has_removed: self.has_removed,
         }
     }
 
@@ -232,6 +246,10 @@ impl State {
             Command::Decide(proposal) => return self.decide(proposal, index),
             Command::Piece(piece) => self.add_piece(piece),
             Command::Dissolve => return Outcome::Dissolved,
+            Command::Establish if self.stamp.is_established() => {}
+            Command::Establish => {
+                (self.stamp, self.is_node_list_saved) = (self.stamp.edited(), true)
+            }
             Command::Horizon(horizon) => self.horizon = self.horizon.max(horizon),
             Command::Submission(submission, findings) if self.is_due(&submission) => {
                 let (incarnation, ticket) = (submission.incarnation, submission.ticket);

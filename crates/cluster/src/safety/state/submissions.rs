@@ -42,7 +42,7 @@ impl State {
             Change::Configure { settings, .. } => {
                 !self.is_node_list_saved || configured(settings) != configured(&self.map.settings)
             }
-            Change::CheckDisks => !self.is_node_list_saved,
+            Change::CheckDisks | Change::Drain(_) | Change::Undrain(_) => !self.is_node_list_saved,
             _ => false,
         }
     }
@@ -60,11 +60,14 @@ impl State {
         let lacks_disks = !findings.is_saved && self.waits_for_disks(&submission.change);
         let is_present = |node| findings.present.contains(&node);
         match submission.change {
+            Change::Drain(_) | Change::Undrain(_) | Change::CheckDisks if lacks_disks => {
+                return Err(Refusal::CannotSave);
+            }
             Change::Drain(node) => match self.why_needed(map, node, is_present) {
                 Some(reason) if !submission.forced => return Err(needs_force(&reason)),
-                _ => self.details_of(node)?.drained_by_operator = true,
+                _ => self.set_drained(node, true)?,
             },
-            Change::Undrain(node) => self.details_of(node)?.drained_by_operator = false,
+            Change::Undrain(node) => self.set_drained(node, false)?,
             Change::Quarantine(more) => Arc::make_mut(&mut map.quarantine).merge(&more),
             Change::Release(peer) => Arc::make_mut(&mut map.quarantine).release(peer),
             // By the map it could go, but the nodes that would take its work have just failed.
@@ -81,8 +84,7 @@ impl State {
                     .asked_to_leave
                     .get_or_insert(index)
             }
-            Change::CheckDisks if lacks_disks => return Err(Refusal::CannotSave),
-            Change::CheckDisks => self.stamp.edits += 1,
+            Change::CheckDisks => self.stamp = self.stamp.edited(),
             Change::Configure {
                 settings,
                 replaces_version,
@@ -94,12 +96,13 @@ impl State {
                     return Err(Refusal::CannotSave);
                 }
                 self.is_node_list_saved &= keeps_nodes;
+                self.has_removed |= !configured(&map.settings).is_subset(&configured(&settings));
                 self.configure(map, settings, index);
                 // It shares the stamp of the record that it replaces, so founders may find either.
                 if lacks_disks {
                     return Err(Refusal::NotSaved);
                 }
-                self.stamp.edits += 1;
+                self.stamp = self.stamp.edited();
             }
         }
         Ok(())
@@ -145,6 +148,12 @@ impl State {
                 absences(map, settings.node_ids(), is_present)
             )));
         }
+        Ok(())
+    }
+
+    fn set_drained(&mut self, node: NodeId, is_drained: bool) -> Result<(), Refusal> {
+        self.details_of(node)?.drained_by_operator = is_drained;
+        self.stamp = self.stamp.edited();
         Ok(())
     }
 

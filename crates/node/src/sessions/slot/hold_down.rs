@@ -8,14 +8,16 @@ use std::net::IpAddr;
 use std::time::{Duration, Instant};
 
 use bgp::{Cease, Notification};
-use cluster::slot_of;
+use cluster::{Epoch, slot_of};
 use config::Config;
 use rib::SessionId;
+use serde::{Deserialize, Serialize};
 
 use super::Slots;
 use super::owner::Owner;
 use crate::clock::REPEAT_INTERVAL;
-use crate::sessions::journal::{Batch, HoldDown, Record};
+use crate::sessions::journal::{Batch, HoldDown, Phase, Record};
+use crate::sessions::session::Session;
 
 /// A range may have any number of peers. Beyond this many in one slot, the hold-down that would
 /// end first makes room.
@@ -26,6 +28,24 @@ const LEAST_FOR_COSTS: Duration = Duration::from_secs(30);
 
 /// Stands in a batch for the session of a record that is about none.
 const NO_SESSION: SessionId = SessionId(0);
+
+/// What an operator's `clear` has proposed. Nothing of it is done until it commits.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Clearing {
+    /// The peer.
+    pub peer: IpAddr,
+    epoch: Epoch,
+    /// The batch that lifts its hold-down.
+    lifted_in: Option<u64>,
+    sessions: Vec<SessionId>,
+}
+
+impl Clearing {
+    /// Whether the peer had neither a session nor a hold-down.
+    pub fn is_empty(&self) -> bool {
+        self.lifted_in.is_none() && self.sessions.is_empty()
+    }
+}
 
 #[derive(Default)]
 pub(super) struct HoldDowns {
@@ -56,13 +76,19 @@ impl HoldDowns {
         self.apply(hold);
     }
 
-    fn lift(&mut self, peer: IpAddr) -> bool {
+    fn lift(&mut self, peer: IpAddr) {
+        self.propose_lift(peer);
+        self.peers.remove(&peer);
+    }
+
+    /// It takes effect when it commits, so that an owner that is cut off shows what the others do.
+    fn propose_lift(&mut self, peer: IpAddr) -> bool {
         let Some(hold) = self.get(peer).cloned() else {
             return false;
         };
         tracing::info!(%peer, "hold-down lifted");
         let left = Duration::ZERO;
-        self.propose(HoldDown { left, ..hold });
+        self.proposed.push(HoldDown { left, ..hold });
         true
     }
 
@@ -138,10 +164,33 @@ impl Slots {
         }
     }
 
-    /// Lets a peer connect again. Returns whether it was held down.
-    pub(crate) fn lift_hold_down(&mut self, peer: IpAddr) -> bool {
-        let owner = self.owned.get_mut(slot_of(peer));
-        owner.is_some_and(|owner| owner.hold_downs.lift(peer))
+    /// Proposes to end a peer's sessions, and to let it connect again.
+    pub(crate) fn clear(&mut self, peer: IpAddr, message: &str) -> Option<Clearing> {
+        let owner = self.owned.get_mut(slot_of(peer))?;
+        let is_held = owner.hold_downs.propose_lift(peer);
+        let mut sessions = Vec::new();
+        for session in owner.sessions.iter_mut().filter(|it| it.address() == peer) {
+            session.fsm.notify(&Notification::reset(message), None);
+            sessions.push(session.replica.id);
+        }
+        Some(Clearing {
+            peer,
+            epoch: owner.followers.epoch,
+            lifted_in: is_held.then_some(owner.journal.last() + 1),
+            sessions,
+        })
+    }
+
+    pub(crate) fn is_cleared(&self, clearing: &Clearing) -> bool {
+        let is_open = |it: &Session| {
+            clearing.sessions.contains(&it.replica.id)
+                && !matches!(it.replica.phase, Phase::Closing(_))
+        };
+        self.owned.get(slot_of(clearing.peer)).is_some_and(|owner| {
+            owner.followers.epoch == clearing.epoch
+                && clearing.lifted_in <= Some(owner.journal.applied())
+                && !(&owner.sessions).into_iter().any(is_open)
+        })
     }
 
     pub(crate) fn hold_down_of(&self, peer: IpAddr) -> Option<&HoldDown> {

@@ -72,6 +72,7 @@ use crate::view::View;
 use barrier::{Checkpoint, Drain};
 use copy::{Duty, SlotReplica};
 use deferred_free::DeferredFree;
+pub use hold_down::Clearing;
 pub(crate) use output::Output;
 use owner::Owner;
 use pacing::Pacing;

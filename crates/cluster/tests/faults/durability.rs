@@ -1,0 +1,264 @@
+//! What was confirmed stays, there is one cluster, and no node is kept out of it.
+
+use stratus_cluster::{Change, NodeState, Refusal};
+
+use crate::world::{World, id, ms, settings};
+
+fn lose_power(world: &mut World, returning: impl IntoIterator<Item = usize>) {
+    (0..world.machines.len()).for_each(|node| world.kill(node));
+    returning.into_iter().for_each(|node| world.start(node));
+    world.settle();
+    world.run(ms(300));
+}
+
+fn remove(world: &mut World, asked: usize, left: &[usize]) {
+    let fewer = settings(left.iter().copied(), "fewer");
+    world.configure(asked, fewer).unwrap();
+    world.wait("the removal", ms(20_000), |world| {
+        world.map(asked).nodes.len() == left.len()
+    });
+    let removed = (0..world.machines.len()).filter(|it| !left.contains(it));
+    removed.for_each(|node| world.kill(node));
+}
+
+#[test]
+fn foundings_that_one_disk_saved_do_not_outrank_a_confirmed_change() {
+    for foundings in 1..=4 {
+        let mut world = World::running(5, 1);
+        world.run(ms(300));
+        (0..4).for_each(|node| world.machines[node].disk_full = true);
+        (0..foundings).for_each(|_| lose_power(&mut world, 0..5));
+        (0..4).for_each(|node| world.machines[node].disk_full = false);
+        lose_power(&mut world, 0..4);
+        world.configure(0, settings(0..5, "confirmed")).unwrap();
+        lose_power(&mut world, 0..5);
+        assert_eq!(world.map(0).settings.text, "confirmed");
+    }
+}
+
+#[test]
+fn a_change_that_a_loss_of_power_undid_stays_undone() {
+    let mut world = World::running(5, 2);
+    world.run(ms(300));
+    (0..4).for_each(|node| world.machines[node].disk_full = true);
+    let unsaved = world.configure(0, settings(0..5, "unsaved"));
+    assert_eq!(unsaved, Err(Refusal::NotSaved));
+    (0..4).for_each(|node| world.kill(node));
+    (0..4).for_each(|node| world.machines[node].disk_full = false);
+    lose_power(&mut world, 0..4);
+    lose_power(&mut world, 0..5);
+    assert_eq!(world.map(0).settings.text, "file");
+}
+
+#[test]
+fn a_drain_and_its_end_outlast_a_loss_of_power() {
+    let mut world = World::running(3, 3);
+    world.change(0, Change::Drain(id(1))).unwrap();
+    for _ in 0..2 {
+        lose_power(&mut world, 0..3);
+        assert_eq!(world.map(0).state(id(1)), NodeState::Drained);
+    }
+    world.change(0, Change::Undrain(id(1))).unwrap();
+    lose_power(&mut world, 0..3);
+    assert_eq!(world.map(0).state(id(1)), NodeState::Up);
+}
+
+/// A removed node serves until it has drained, although every configured node may be fresh by then.
+#[test]
+fn a_new_generation_outwaits_the_lease_of_a_node_that_is_being_removed() {
+    let mut world = World::running(4, 1);
+    assert_eq!(world.configure(1, settings(1..4, "without n0")), Ok(()));
+    assert!(world.has_lease(0));
+    (1..4).for_each(|node| world.start(node));
+    world.run(ms(5000));
+    assert!((1..4).all(|node| world.has_lease(node)));
+}
+
+#[test]
+fn a_node_whose_addition_no_disk_has_holds_no_lease_in_the_next_generation() {
+    let mut world = World::new(4, 4);
+    world.file = settings(0..3, "three");
+    (0..3).for_each(|node| world.start(node));
+    world.settle();
+    world.run(ms(300));
+    (0..3).for_each(|node| world.machines[node].disk_full = true);
+    world.file = settings(0..4, "four");
+    let unsaved = world.configure(0, world.file.clone());
+    assert_eq!(unsaved, Err(Refusal::NotSaved));
+    world.start(3);
+    world.run(ms(3000));
+    world.file = settings(0..3, "three");
+    (0..3).for_each(|node| world.start(node));
+    world.run(ms(5000));
+    assert!((0..3).all(|node| world.has_lease(node)));
+}
+
+#[test]
+fn the_heal_of_a_long_outage_ends_no_session_although_nodes_restarted_meanwhile() {
+    for (nodes, restarted, seed) in (0..6).flat_map(|seed| [(5, 1, seed), (7, 3, seed)]) {
+        let mut world = World::running(nodes, seed);
+        (0..nodes).for_each(|node| world.isolate(&[node]));
+        world.run(ms(5000));
+        (0..restarted).for_each(|node| world.start(node));
+        world.run(ms(30_000));
+        world.heal();
+        world.settle();
+        assert_eq!(world.checker.generations.len(), 1);
+    }
+}
+
+#[test]
+fn a_voter_that_is_cut_off_is_waited_for_while_sessions_can_last() {
+    let mut world = World::running(5, 5);
+    world.process(2).worker.health.longest_hold_time = 90;
+    world.run(ms(1000));
+    world.isolate(&[4]);
+    (0..2).for_each(|node| world.start(node));
+    world.run(ms(80_000));
+    world.heal();
+    world.settle();
+    assert_eq!(world.checker.generations.len(), 1);
+}
+
+#[test]
+fn a_node_leaves_its_old_generation_although_its_fellow_voters_were_removed() {
+    for is_power_lost in [false, true] {
+        let mut world = World::running(5, 6);
+        world.isolate(&[0]);
+        (1..5).for_each(|node| world.start(node));
+        world.wait("a new generation", ms(10_000), |world| {
+            (1..5).all(|node| world.status(node).ready)
+        });
+        remove(&mut world, 1, &[0, 1, 2]);
+        if is_power_lost {
+            (1..3).for_each(|node| world.start(node));
+        }
+        world.heal();
+        world.settle();
+    }
+}
+
+#[test]
+fn a_node_whose_disk_names_only_former_nodes_finds_those_of_its_file() {
+    for is_power_lost in [false, true] {
+        let mut world = World::new(5, 7);
+        world.file = settings(0..3, "three");
+        (0..3).for_each(|node| world.start(node));
+        world.settle();
+        world.configure(0, settings(0..3, "applied")).unwrap();
+        world.run(ms(300));
+        world.kill(0);
+        for added in [3, 4] {
+            world.file = settings(0..=added, "more");
+            world.configure(1, world.file.clone()).unwrap();
+            world.start(added);
+            world.settle();
+        }
+        remove(&mut world, 3, &[0, 3, 4]);
+        world.file = settings([0, 3, 4], "a file");
+        if is_power_lost {
+            (3..5).for_each(|node| world.start(node));
+        }
+        world.start(0);
+        world.settle();
+        assert_eq!(world.map(0).settings.text, "fewer");
+    }
+}
+
+#[test]
+fn a_removed_node_that_an_old_file_names_learns_nothing_from_nodes_that_wait() {
+    let mut world = World::running(4, 8);
+    remove(&mut world, 0, &[0, 1, 2]);
+    world.configure(0, settings(0..3, "a password")).unwrap();
+    world.run(ms(300));
+    world.kill(2);
+    [0, 1, 3].into_iter().for_each(|node| world.start(node));
+    world.run(ms(20_000));
+    assert_ne!(world.status(3).settings.text, "a password");
+    world.start(2);
+    world.wait("a cluster", ms(10_000), |world| world.status(2).ready);
+    assert_ne!(world.status(3).settings.text, "a password");
+}
+
+/// A follower that hears heartbeats, and gets nothing of the log.
+fn without_the_log(seed: u64) -> (World, usize) {
+    let mut world = World::running(3, seed);
+    let node = world.followers()[0];
+    world.black_hole = Some(node);
+    world.deaf_to_log = Some(node);
+    world.run(ms(6000));
+    assert!(world.status(node).has_majority);
+    (world, node)
+}
+
+#[test]
+fn a_node_that_gets_no_log_is_let_go() {
+    let (mut world, node) = without_the_log(9);
+    world.submit(node, Change::Leave);
+    world.wait("its release", ms(3000), |world| world.status(node).drained);
+}
+
+#[test]
+fn a_node_that_gets_no_log_knows_that_it_is_behind() {
+    let (mut world, node) = without_the_log(10);
+    assert!(
+        world
+            .alive()
+            .all(|it| world.status(it).is_behind == (it == node))
+    );
+    (world.black_hole, world.deaf_to_log) = (None, None);
+    (0..3).for_each(|other| world.reconnect(node, other));
+    world.settle();
+    for _ in 0..300 {
+        world.run(ms(10));
+        assert!(world.alive().all(|it| !world.status(it).is_behind));
+    }
+}
+
+#[test]
+fn an_abandonment_that_is_withdrawn_leaves_nothing_behind() {
+    let mut world = World::running(5, 11);
+    world.isolate(&[0, 1]);
+    world.run(ms(2000));
+    for node in [0, 1] {
+        let (now, gone) = (world.now, [2, 3, 4].map(id).into());
+        world.process(node).member.abandon(gone, now).unwrap();
+    }
+    world.run(ms(2000));
+    (0..2).for_each(|node| world.process(node).member.withdraw_abandon());
+    world.run(ms(10_000));
+    assert!((0..2).all(|node| world.status(node).map.is_some()));
+    assert_eq!(world.checker.generations.len(), 1);
+}
+
+#[test]
+fn the_age_of_a_configuration_outlasts_a_restart_of_each_node() {
+    let mut world = World::running(3, 12);
+    world.configure(0, settings(0..3, "on trial")).unwrap();
+    let began = world.now;
+    for node in 0..3 {
+        world.run(ms(2000));
+        world.start(node);
+        world.settle();
+        let age = world.status(node).settings_age.unwrap();
+        assert!(age.abs_diff(world.now - began) < ms(100));
+    }
+    world.configure(0, settings(0..3, "the next")).unwrap();
+    world.run(ms(500));
+    assert!((0..3).all(|node| world.status(node).settings_age.unwrap() < ms(600)));
+    lose_power(&mut world, 0..3);
+    assert_eq!(world.status(0).settings_age, None);
+}
+
+#[test]
+fn a_survivor_that_was_drained_serves_alone() {
+    let mut world = World::running(3, 13);
+    world.change(0, Change::Drain(id(2))).unwrap();
+    world.settle();
+    (0..2).for_each(|node| world.kill(node));
+    world.run(ms(2000));
+    let (now, gone) = (world.now, [0, 1].map(id).into());
+    world.process(2).member.abandon(gone, now).unwrap();
+    world.settle();
+    assert!(world.map(2).slots.iter().all(|slot| slot.owner == id(2)));
+}

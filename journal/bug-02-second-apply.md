@@ -1,0 +1,13 @@
+# Bug 2: `apply` reported success for a file that would not last
+
+**How it showed.** Repeated after "in force, but not saved", `apply` succeeded, and a loss of power undid the file. Repeated during
+`--confirm-within`, it succeeded and was rolled back (`second_apply_reports_success`).
+
+**Cause.** A text equal to the one in force was answered before any check. So were `peer disable` and `peer enable` that changed nothing.
+
+**Fix.** Such a change is refused while a confirmation is awaited. Otherwise it has the disks save the configuration again, and succeeds once a
+majority has, if the version is still the same. `diff` asks no disk.
+
+**Test.** The case, on real processes.
+
+**Cost.** A change that changes nothing writes the configuration once on each node, and fails if most disks are full.

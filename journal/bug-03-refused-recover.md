@@ -1,0 +1,18 @@
+# Bug 3: a refused `cluster recover` founded a cluster
+
+**How it showed.** One survivor still heard a named node, and refused. The node that had been asked founded a cluster all the same, and after the heal
+there were two (`refused_recover_founds`).
+
+**Cause.** That node gave the named ones up before it asked the others, and nothing took that back. A survivor that did not answer counted as
+agreeing.
+
+**Fix.** Every survivor that is heard is first asked, which changes nothing, and must agree. Only then are they told. Each waits 3 s and checks once
+more before it gives anything up, so that the order can be withdrawn if one refuses after all. It is also withdrawn if no cluster forms. The work goes
+on if the operator hangs up half-way.
+
+**Test.** The case shows the order of the questions. `an_abandonment_that_is_withdrawn_leaves_nothing_behind` in `cluster/tests/faults/durability.rs`
+shows the withdrawal.
+
+**Cost.** A recovery takes 3 s longer. There are two new questions between nodes.
+
+**Wrong guesses.** Undoing alone is not enough: a node that has started afresh has already dropped its sessions.

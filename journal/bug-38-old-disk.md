@@ -1,0 +1,18 @@
+# Bug 38: a node with an old disk never joined
+
+**How it showed.** All the nodes that its disk named had been replaced. It refused the calls of the new ones, and after a loss of power no cluster
+formed. Its log advised `cluster recover`, which would have founded a rival (`old_disk_never_joins`).
+
+**Cause.** The disk's list of nodes replaced the file's, and only listed nodes are heard.
+
+**Fix.** A node that has been in no cluster for 6 s also listens to the nodes of its file, and so learns the newer configuration. It sends them hellos
+and nothing else, as the file may name a node that was removed. The log line no longer names `cluster recover`.
+
+**Test.** `a_node_whose_disk_names_only_former_nodes_finds_those_of_its_file` and
+`a_removed_node_that_an_old_file_names_learns_nothing_from_nodes_that_wait` in `cluster/tests/faults/durability.rs`.
+
+**Cost.** Such a node joins 6 s late. While a node waits so, it accepts the certificate of a removed node that its file still names, as one with an
+empty disk always did.
+
+**Wrong guesses.** The first test passed without the fix, because its cluster was at version 1, where the file still won (bug 17). A list of removed
+nodes on the disk would not do: they may have been added again.

@@ -1,0 +1,12 @@
+# Bug 66: restarts set back the clock of `--confirm-within`
+
+**How it showed.** With the nodes restarted in turn, a change that had 20 s stayed for 37 (`late_rollback`).
+
+**Cause.** Each process counted from when it first saw the change.
+
+**Fix.** Hellos carry the age of the configuration, and each node takes the greatest that it hears. If no process that knew it is left, the nodes go
+by the time of day at which the change was made. A wrong clock can then make the rollback early, but no later than it was.
+
+**Test.** `the_age_of_a_configuration_outlasts_a_restart_of_each_node` in `cluster/tests/faults/durability.rs`.
+
+**Cost.** A hello is some ten bytes longer.

@@ -1,0 +1,11 @@
+# Bug 82: `config rollback` undid the rollback of the timer
+
+**How it showed.** By reading: an operator who ran `config rollback` a moment too late would put the unconfirmed change back.
+
+**Cause.** Without a version it undoes the last change, and that was now the timer's rollback.
+
+**Fix.** The history notes that the timer made the version in force. `config rollback` is then refused, and says why, unless it names a version.
+
+**Test.** `a_rollback_does_not_undo_the_one_that_the_timer_made` in `stratus/src/api/settings.rs`.
+
+**Cost.** The history, which is JSON, has one more key.
