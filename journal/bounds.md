@@ -31,12 +31,12 @@ is slowed or closed when the bound is reached.
 | Probes of a node that was taken out for its links | `cluster/src/links/pipes.rs` | 10 KiB a second on each of its links, and none while one is unanswered | That node |
 | The history, with the decisions that it keeps alive | `rib/src/loc_rib/{history,store}.rs` | A sixteenth of the memory budget, at most 96 MiB; a 24th of that once it is 4 s old | One peer's replaced decisions take no more than they leave free. Beyond that its own are let go, and slow clients may be sent its routes again. |
 | Nodes that a roll call, or the count of failures that the cluster can take, goes through | `cluster/src/safety/state/departures.rs` | The configured nodes, squared, and 251 slots, once for each entry that is not a decision | Whoever configures that many |
-| The history, with the decisions that it keeps alive | `rib/src/loc_rib/{history,store}.rs` | A sixteenth of the memory budget, at most 96 MiB; a 24th of that once it is 4 s old | One peer's replaced decisions take no more than they leave free. Beyond that its own are let go, and slow clients may be sent its routes again. |
-| Tombstones | `node/src/memory/tombstones.rs` | For each address, `max_prefixes` plus 250,000, of 48 bytes each | The peer that last had the best path is closed, and held down until they are forgotten. |
-| Tombstones of a range, and its sessions | `node/src/memory/ranges.rs` | As much as they leave free; 200 KiB for each copy of a session, in the share for routes | The range takes no new address. |
+| Tombstones of the last half minute | `node/src/memory/payers` | As other routes, at 56 bytes each | The peer that last had the best path, by the rule for growth |
+| Older tombstones | `node/src/memory/tombstones.rs`, `rib/src/loc_rib/unseen.rs` | One table for each client that is behind; for slow readers together, what is left of seven eighths of the share for routes, or a sixteenth of it | The slow readers that need most are given up. |
+| What a node says of its clients that are behind | the same | 400 spans of the log, once a second | Neighbours count as one, so more is kept for them |
+| Tombstones of a range, its growth, and its sessions | `node/src/memory/ranges.rs` | As much as they leave free; 200 KiB for each copy of a session, in the share for routes | The range takes no new address. |
 | The paths to one route, and so the time of one change or decision | `rib/src/select/crowds.rs` | 4,096 and an eighth, or eight for each peer | The peers with most of them are closed. |
-| The entries of one shard | `rib/src/loc_rib/room.rs` | Above 524,288, a share for each address that falls to nothing at 8 million | The peers above their share are closed. |
-| The entries of one shard | `rib/src/loc_rib/upkeep.rs` | Above 524,288, a share for each address that falls to nothing at 8 million | The peers above their share are closed. |
+| The entries of one shard | `node/src/memory/tombstones.rs`, `rib/src/loc_rib/table.rs` | A million, without the older tombstones; 16 million in all | The largest peers of the largest entry and group are closed. At 16 million the shard's tombstones go, and with them the clients that need those. |
 | Places that prefixes have left | the same, and `PrefixMap::trim` | Half of a shard of the Loc-RIB, or 6 MiB in all; seven eighths of a shard's map | Nobody: they are packed. An Adj-RIB-In's are charged to its peer. |
 | Adj-RIBs-In, shards, the Loc-RIB, and sessions' buffers | `node/src/memory` | What the memory budget leaves for routes | The peers with most oversized attributes, or else those that go on growing, are closed. |
 | Hold-downs | `node/src/sessions/slot/hold_down.rs` | 256 in each slot | The one that would end first is dropped. |

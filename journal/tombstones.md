@@ -52,3 +52,8 @@ nothing new, as it could always fill the range's `max_sessions`, and hold as muc
 
 We went through the exact cure again, on paper. A closing pass sends prefixes that were born after it began, so a slow client in its first table would still pin
 them all, unless each entry had two more indexes. And clients that stall at different times would each pin a table, so a last resort would still be needed.
+
+## Since then
+
+The allowance for each address let a stalled client get an honest feed closed, and the exact cure was built after all: see
+[bug 22](bug-22-stalled-client-closes-source.md). [Bug 28](bug-28-crowded-shard.md) replaced the falling share of a shard.

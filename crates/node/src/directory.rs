@@ -65,6 +65,8 @@ pub(crate) struct Allowance {
     /// may pass it, so that no range keeps another's peers out.
     pub(crate) sessions: usize,
     pub(crate) closed_ranges: BTreeSet<IpNet>,
+    /// These may have as many addresses as they have had, so a peer that leaves can return.
+    pub(crate) capped_ranges: BTreeSet<IpNet>,
 }
 
 pub(crate) struct Directory {
@@ -72,6 +74,8 @@ pub(crate) struct Directory {
     pub(crate) listings: Vec<Arc<Listing>>,
     /// How many addresses of each `[[peer]]` entry have a connection.
     connected: BTreeMap<IpNet, u32>,
+    /// The most that each has had.
+    most_connected: BTreeMap<IpNet, u32>,
     all_connected: usize,
     pub(crate) allowance: Allowance,
     config: Arc<Config>,
@@ -83,10 +87,12 @@ impl Directory {
         Directory {
             listings: vec![Arc::default(); SLOTS],
             connected: BTreeMap::new(),
+            most_connected: BTreeMap::new(),
             all_connected: 0,
             allowance: Allowance {
                 sessions: usize::MAX,
                 closed_ranges: BTreeSet::new(),
+                capped_ranges: BTreeSet::new(),
             },
             config,
             has_changed: false,
@@ -108,14 +114,16 @@ impl Directory {
         if let Some(peer) = self.config.peer(address) {
             let count = self.connected.entry(peer.range).or_default();
             *count = count.saturating_add_signed(change);
+            let most = self.most_connected.entry(peer.range).or_default();
+            *most = (*most).max(*count);
             self.all_connected = self.all_connected.saturating_add_signed(change as isize);
         }
     }
 
     pub(crate) fn replace(&mut self, slot: SlotId, listing: Arc<Listing>) {
-        listing.peers().for_each(|peer| self.count(peer, 1));
-        let old = std::mem::replace(&mut self.listings[usize::from(slot.0)], listing);
+        let old = std::mem::replace(&mut self.listings[usize::from(slot.0)], listing.clone());
         old.peers().for_each(|peer| self.count(peer, -1));
+        listing.peers().for_each(|peer| self.count(peer, 1));
         self.has_changed = true;
     }
 
@@ -170,5 +178,6 @@ impl Directory {
         let is_small = own.is_none_or(|&own| own as usize <= allowed.sessions / 16);
         (is_small || self.all_connected < allowed.sessions)
             && !allowed.closed_ranges.contains(&range)
+            && (!allowed.capped_ranges.contains(&range) || own < self.most_connected.get(&range))
     }
 }

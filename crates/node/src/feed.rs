@@ -69,6 +69,19 @@ pub(crate) enum Feed {
     },
     /// From such a node to all: take no new address of this `[[peer]]` range for now.
     CloseRange(ipnet::IpNet),
+    /// Likewise: let it have no more addresses than it has had.
+    CapRange(ipnet::IpNet),
+    /// From a node that has sessions which are behind, to all.
+    Laggards(Vec<Laggard>),
+}
+
+/// Some session may hold any route that the Loc-RIB had from one index to another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Laggard {
+    pub(crate) first: LogIndex,
+    pub(crate) last: LogIndex,
+    /// Its peer leaves output unread, so the lag is not export's.
+    pub(crate) is_slow: bool,
 }
 
 /// What a peer has too much of.

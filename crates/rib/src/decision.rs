@@ -187,12 +187,17 @@ impl<'a> Decision<'a> {
     /// The path with the longest attributes, for whichever location it was chosen.
     #[inline]
     pub(crate) fn longest(self) -> Option<Path<'a>> {
-        let Some((paths, _)) = self.parts() else {
-            return self.best();
-        };
-        let mut reader = Reader::new(paths);
-        let next = || Path::take(&mut reader).filter(|_| read_arrays::<1>(&mut reader).is_some());
-        std::iter::from_fn(next).max_by_key(|path| path.attrs.len())
+        let longest = self.ranked_paths().max_by_key(|path| path.attrs.len());
+        longest.or_else(|| self.best())
+    }
+
+    /// Each path of a ranked decision once, for whichever location it was chosen.
+    #[inline]
+    pub(crate) fn ranked_paths(self) -> impl Iterator<Item = Path<'a>> {
+        let mut reader = Reader::new(self.parts().map_or(&[][..], |(paths, _)| paths));
+        std::iter::from_fn(move || {
+            Path::take(&mut reader).filter(|_| read_arrays::<1>(&mut reader).is_some())
+        })
     }
 
     /// The locations that have lists of their own.

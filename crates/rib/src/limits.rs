@@ -11,9 +11,9 @@ pub(crate) const SLICE: usize = sized(32_768, 64);
 
 /// Beyond so many entries, tombstones included, a shard is searched for the peers that crowd it.
 /// A full table has about 4,300 in each.
-pub(crate) const CROWDED_SHARD: usize = sized(1 << 19, 512);
+pub const CROWDED_SHARD: usize = sized(1 << 19, 512);
 /// The most entries that a shard can hold. Peers that crowd it are closed long before.
-pub(crate) const MOST_ENTRIES: usize = 32 * CROWDED_SHARD;
+pub const MOST_ENTRIES: usize = 32 * CROWDED_SHARD;
 
 /// The changes in a block of the history, and so in one slice of forgetting it.
 pub(crate) const HISTORY_BLOCK: usize = sized(4096, 8);

@@ -11,7 +11,7 @@ use rib::{Chunk, Cursor, SessionId, ShardId, Slice, Weight};
 use wire::{GatewayState, Mac};
 
 use crate::directory::{Allowance, Listing};
-use crate::feed::Feed;
+use crate::feed::{Feed, Laggard};
 use crate::pacing::{Marker, Passed};
 use crate::segments::Via;
 
@@ -78,7 +78,6 @@ pub(crate) enum ToSessions {
     HoldDown {
         peer: IpAddr,
         reason: String,
-        only_renews: bool,
     },
 
     /// From applying.
@@ -135,6 +134,10 @@ pub(crate) enum ToApplying {
     /// The nodes that have left a lane's frames unanswered for too long.
     Overdue(Lane, Vec<NodeId>),
     PeerPaths(PeerPaths),
+    /// What routes take of the node's memory.
+    RoutesBytes(usize),
+    /// What the sessions of a node hold that are behind. This is said once a second.
+    Laggards(NodeId, Vec<Laggard>),
     /// The indexes from which a group may have to serve sessions, and their longest hold time in seconds.
     Sessions {
         group: usize,
@@ -243,6 +246,8 @@ pub(crate) struct Usage {
     pub(crate) chunks: Vec<(usize, usize)>,
     /// What each slow reader has yet to read.
     pub(crate) unread: Vec<(usize, IpAddr)>,
+    /// What they hold of the Loc-RIB, with no two alike.
+    pub(crate) held: Vec<Laggard>,
     /// It has been getting copies of slots since its last report.
     pub(crate) has_joined: bool,
 }
@@ -306,6 +311,7 @@ impl ToApplying {
     pub(super) fn weight(&self) -> (usize, bool) {
         match self {
             ToApplying::LocRibCopy(_, bytes) => (bytes.len(), true),
+            ToApplying::Laggards(_, all) => (size_of_val(&all[..]), false),
             ToApplying::Sessions { cursors, .. } => (size_of_val(&cursors[..]), false),
             _ => (0, false),
         }

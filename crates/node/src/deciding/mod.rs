@@ -173,6 +173,10 @@ impl Stage for Deciding {
                 &running.view,
                 now,
             );
+            let changed = self.loc_rib.read().changed();
+            (running.memory).tell_of_laggards(changed, &mut self.mesh, &running.view, now);
+            let routes_bytes = running.memory.stats.routes_bytes() as usize;
+            bus.report(ToApplying::RoutesBytes(routes_bytes));
             if running.allowance.as_ref() != Some(&allowance) {
                 bus.tell_all_groups(|| ToSessions::Allowance(allowance.clone()));
                 bus.tell_steering(ToSteering::Allowance(allowance.clone()));
@@ -354,16 +358,11 @@ impl Running {
             Feed::Evict { peer, excess } => {
                 let reason =
                     excess.reason(view.map.nodes.get(&from).map_or("a node", |it| &it.name));
-                bus.tell_slot(
-                    slot_of(peer),
-                    ToSessions::HoldDown {
-                        peer,
-                        reason,
-                        only_renews: false,
-                    },
-                );
+                bus.tell_slot(slot_of(peer), ToSessions::HoldDown { peer, reason });
             }
             Feed::CloseRange(range) => self.memory.closed_ranges.close(range),
+            Feed::CapRange(range) => self.memory.capped_ranges.cap(range),
+            Feed::Laggards(all) => bus.report(ToApplying::Laggards(from, all)),
             Feed::Merged | Feed::Routes { .. } => self.decider.void_barrier(),
             Feed::Sources { .. }
             | Feed::Listing { .. }

@@ -46,7 +46,7 @@ impl Health {
             } => {
                 self.sessions.insert(group, (cursors, longest_hold_time));
             }
-            ToApplying::LocRibCopy(..) => {}
+            ToApplying::LocRibCopy(..) | ToApplying::RoutesBytes(_) | ToApplying::Laggards(..) => {}
         }
     }
 

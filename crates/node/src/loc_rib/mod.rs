@@ -193,6 +193,8 @@ impl Applying {
                     self.decisions.handle_copy(from, &bytes, view, now);
                     any = true;
                 }
+                (ToApplying::RoutesBytes(bytes), _) => self.tombstones.routes_bytes = bytes,
+                (ToApplying::Laggards(node, all), _) => self.tombstones.note(node, all, now),
                 (report, _) => self.health.note(report, now),
             }
         }
@@ -217,7 +219,14 @@ impl Applying {
         }
         let mut table = self.decisions.table.write();
         table.limit_history(view.budget.history_bytes);
-        self.tombstones.review(&mut table, &view.config, bus);
+        // Every node has the same Loc-RIB, and each closes the peers whose slots it owns.
+        for peer in self.tombstones.review(&mut table, view, now) {
+            let reason = "its prefixes, with those that it has withdrawn, crowd one shard".into();
+            bus.tell_slot(
+                cluster::slot_of(peer),
+                ToSessions::HoldDown { peer, reason },
+            );
+        }
         if self.next_trim <= now {
             self.next_trim = now + TRIM_INTERVAL;
             table.keep_history_for(self.health.cursors());

@@ -99,8 +99,10 @@ impl Pair {
         self.commit(batch.clone(), batch);
     }
 
-    /// Fills one shard of the worker's table with tombstones, which the donor has forgotten.
+    /// Fills one shard of the worker's table with tombstones, which the donor has forgotten. Only a
+    /// table that is not ready has to keep them.
     fn flood(&mut self) {
+        self.loc_rib.write().start_over();
         let (mut batch, mut prefixes) = (BatchWriter::default(), one_shards_prefixes());
         while !self.table().has_overflowed() {
             (prefixes.by_ref().take(1 << 16)).for_each(|prefix| batch.withdraw(prefix));

@@ -3,8 +3,8 @@
 //! Caches and queues have fixed shares of the `budget`. Routes cannot be dropped or made to wait,
 //! so their bytes are counted by peer: in Adj-RIBs-In, in shards and in the Loc-RIB. When they take
 //! too much, `payers` says whom to close, and the owner of that peer's slot is told to do so,
-//! whichever node that is. `tombstones` bounds what a peer can leave behind, also while there is room,
-//! and `ranges` what one address after another can.
+//! whichever node that is. `tombstones` bounds what is kept for clients that are behind, and
+//! `ranges` what one address after another can take.
 
 mod payers;
 mod ranges;
@@ -13,13 +13,11 @@ mod tests;
 mod tombstones;
 
 use std::collections::BTreeMap;
-use std::hash::BuildHasher;
 use std::net::IpAddr;
 use std::time::Instant;
 
-use cluster::{SlotId, slot_of};
+use cluster::{LogIndex, SlotId, slot_of};
 use config::Config;
-use foldhash::fast::FixedState;
 use rib::{LocRib, SessionId, Shards};
 
 use crate::bus::messages::Usage;
@@ -31,6 +29,7 @@ use crate::observe::MemoryStats;
 use crate::view::View;
 use payers::{Census, Charge, Entry, Payers};
 use ranges::ClosedRanges;
+use tombstones::Past;
 pub(crate) use tombstones::Tombstones;
 
 /// However short a node is, its shards may grow by this much between two reviews.
@@ -43,6 +42,8 @@ pub(crate) struct Memory {
     /// What each group of sessions last reported.
     usages: Vec<Usage>,
     pub(crate) closed_ranges: ClosedRanges,
+    pub(crate) capped_ranges: ClosedRanges,
+    past: Past,
     evictions: BTreeMap<IpAddr, Eviction>,
     /// What paths and decisions took at the last review.
     reviewed_bytes: usize,
@@ -74,6 +75,8 @@ impl Memory {
             payers: Payers::default(),
             usages: (0..groups).map(|_| Usage::default()).collect(),
             closed_ranges: ClosedRanges::default(),
+            capped_ranges: ClosedRanges::default(),
+            past: Past::default(),
             evictions: BTreeMap::new(),
             reviewed_bytes: 0,
             has_joined: false,
@@ -108,9 +111,31 @@ impl Memory {
         for range in ranges::indebted(table, &view.config, free_bytes) {
             (view.map.in_service()).for_each(|node| _ = mesh.send(node, &Feed::CloseRange(range)));
         }
+        for &range in &self.payers.grown_ranges {
+            (view.map.in_service()).for_each(|node| _ = mesh.send(node, &Feed::CapRange(range)));
+        }
         Allowance {
             sessions: ranges::most_sessions(room_bytes, view.map.in_service().count()),
             closed_ranges: self.closed_ranges.at(now).collect(),
+            capped_ranges: self.capped_ranges.at(now).collect(),
+        }
+    }
+
+    /// Tells all nodes what the sessions hold that are behind, as any of them may come to serve one.
+    pub(crate) fn tell_of_laggards(
+        &mut self,
+        changed: LogIndex,
+        mesh: &mut Mesh,
+        view: &View,
+        now: Instant,
+    ) {
+        if !self.past.note(changed, now) {
+            return;
+        }
+        let all = tombstones::laggards(self.usages.iter().flat_map(|it| &it.held), &self.past);
+        if !all.is_empty() {
+            let message = Feed::Laggards(all);
+            (view.map.in_service()).for_each(|node| _ = mesh.send(node, &message));
         }
     }
 
@@ -207,16 +232,14 @@ fn charges(holders: &Holders<'_>, usages: &[Usage], config: &Config) -> BTreeMap
     for (peer, account) in holders.table.accounts() {
         let charge = charges.entry(peer).or_default();
         (charge.everywhere, charge.tombstone_bytes) = (account.weight(), account.tombstone_bytes());
+        charge.joint_bytes = account.joint_bytes;
     }
     let received = usages.iter().flat_map(|usage| &usage.routes).copied();
     for (peer, weight) in received.chain(holders.shards.charges()) {
         charges.entry(peer).or_default().placed += weight;
     }
     for (&peer, charge) in &mut charges {
-        charge.entry = config.entry_for(peer.into()).map(|entry| Entry {
-            range: entry.range,
-            group: FixedState::default().hash_one(&entry.group.name),
-        });
+        charge.entry = Entry::of(peer, config);
     }
     charges
 }

@@ -2,7 +2,7 @@
 //!
 //! Whoever has a range has as many addresses as it likes, so no limit on an address bounds it. What
 //! a new address would cost cannot be taken back by closing it: its windows are promised, and its
-//! withdrawn prefixes must be remembered for every client that is behind. So the range is full
+//! withdrawn prefixes must be remembered for half a minute. So the range is full
 //! sooner than its `max_sessions` says, and no session of anybody's ends for that.
 
 use std::collections::BTreeMap;
@@ -10,9 +10,10 @@ use std::time::{Duration, Instant};
 
 use config::Config;
 use ipnet::IpNet;
-use rib::LocRib;
+use rib::{ENTRY_BYTES, LocRib, MOST_ENTRIES};
 
-use super::tombstones::SPARE_TOMBSTONES;
+/// A range may leave this many besides those of its largest address.
+const SPARE_TOMBSTONES: usize = 250_000;
 
 /// What each copy of a session can take while its peer floods and does not read.
 const FLOODING_SESSION_BYTES: usize = 200 << 10;
@@ -28,7 +29,9 @@ pub(super) fn most_sessions(room_bytes: usize, nodes: usize) -> usize {
 
 /// The ranges that must take no new address, as tombstones take more than the `free_bytes` that they leave.
 pub(super) fn indebted(table: &LocRib, config: &Config, free_bytes: usize) -> Vec<IpNet> {
-    if !table.is_choked_by_tombstones(free_bytes) {
+    if table.tombstones() * ENTRY_BYTES <= free_bytes
+        && table.most_tombstones_in_a_shard() <= MOST_ENTRIES / 4
+    {
         return Vec::new();
     }
     let mut debts = BTreeMap::<IpNet, (usize, usize)>::new();
@@ -38,12 +41,12 @@ pub(super) fn indebted(table: &LocRib, config: &Config, free_bytes: usize) -> Ve
             (*all, *largest) = (*all + account.tombstones, account.tombstones.max(*largest));
         }
     }
-    // One address has its own limit, and a feed that has ended must be able to return.
+    // A feed that has ended must be able to return.
     debts.retain(|_, (all, largest)| *all - *largest > SPARE_TOMBSTONES);
     debts.into_keys().collect()
 }
 
-/// The ranges that some node has lately called indebted, each with when it opens, once the clock has been read.
+/// The ranges that some node has lately complained of, each with when it opens, once the clock has been read.
 #[derive(Default)]
 pub(crate) struct ClosedRanges(BTreeMap<IpNet, Option<Instant>>);
 
@@ -52,7 +55,16 @@ impl ClosedRanges {
         if self.0.insert(range, None).is_none() {
             tracing::warn!(
                 "{range} takes no new address until its peers' withdrawn prefixes can be \
-                 forgotten; look for a slow peer"
+                 forgotten"
+            );
+        }
+    }
+
+    pub(crate) fn cap(&mut self, range: IpNet) {
+        if self.0.insert(range, None).is_none() {
+            tracing::warn!(
+                "{range} takes no new address beyond as many as it has had, as the memory that is \
+                 left is kept for the routes of established sessions; raise `memory.budget_mib`"
             );
         }
     }

@@ -1,5 +1,6 @@
 //! Two workers and one session, with a log that commits at once.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,6 +9,7 @@ use cluster::{Epoch, Event, Holder, LogIndex, Map, MapVersion, NodeId, Request};
 use config::Config;
 
 use super::*;
+use crate::feed::Laggard;
 use crate::observe::HoldDownInfo;
 use crate::sessions::session::Session;
 use crate::sessions::session::tests::{CONFIG, dialect, taken_over};
@@ -266,23 +268,138 @@ fn a_peer_that_nears_its_limit_is_warned_of_once() {
 }
 
 #[test]
-fn a_peer_whose_withdrawn_prefixes_pile_up_is_kept_down_until_they_are_forgotten() {
-    let mut pair = Pair::new("max_prefixes = 20_000, hold_down = 1", "");
-    let mut rounds = 0;
-    while pair.session().is_some() {
+fn a_peer_keeps_its_session_however_long_its_withdrawn_prefixes_must_be_remembered() {
+    let mut pair = Pair::new("max_prefixes = 20_000", "");
+    for round in 0..20 {
         for med in [Some(1), None] {
-            pair.send(rounds * 20_000..(rounds + 1) * 20_000, med);
+            pair.send(round * 20_000..(round + 1) * 20_000, med);
             pair.run(4 * TICK);
         }
-        rounds += 1;
-        assert!(rounds <= 15);
     }
-    assert_eq!(rounds, 15);
-    pair.run(Duration::from_secs(35));
-    assert!(pair.hold_down(0).is_some());
-    pair.tell(Event::Horizon(pair.index));
-    pair.run(Duration::from_secs(30));
-    assert!(pair.hold_down(0).is_none());
+    assert!(pair.session().is_some());
+    assert_eq!(pair.workers[0].stats(pair.now).tombstones, 400_000);
+}
+
+/// One node's Loc-RIB with a horizon that stands still, and what judges it.
+struct Judged {
+    table: LocRib,
+    tombstones: Tombstones,
+    view: View,
+    laggards: Vec<Laggard>,
+    now: Instant,
+}
+
+impl Judged {
+    fn new(more: &str) -> Judged {
+        let text = CONFIG.replace("}]", "}, { address = '10.1.0.0/16', group = 'all' }]");
+        Judged {
+            table: LocRib::default(),
+            tombstones: Tombstones::default(),
+            view: View::lone(Config::parse(&format!("{text}\n{more}")).unwrap()),
+            laggards: Vec::new(),
+            now: Instant::now(),
+        }
+    }
+
+    /// All of these prefixes lie in one shard.
+    fn change(&mut self, source: Option<IpAddr>, numbers: std::ops::Range<u32>) {
+        let attrs = &Attributes::new(PEER).to_bytes();
+        let (role, mut writer) = (config::Role::Client, rib::DecisionWriter::default());
+        let decision = source.map(|source| {
+            writer.single(rib::Path {
+                source,
+                role,
+                attrs,
+            })
+        });
+        let mut batch = rib::BatchWriter::default();
+        let slash_48 = |block: u128, number: u32| {
+            let bits = block << 96 | u128::from(number as u16) << 80;
+            Prefix::from_bits(Family::Ipv6, bits, 48).unwrap()
+        };
+        let is_aimed = |&block: &u128| rib::shard_of(slash_48(block, 0)).0 == 0;
+        let blocks = Vec::from_iter((0x2a00_0000..).filter(is_aimed).take(32));
+        for number in numbers {
+            let prefix = slash_48(blocks[number as usize >> 16], number);
+            match decision {
+                Some(decision) => batch.announce(prefix, decision),
+                None => batch.withdraw(prefix),
+            }
+        }
+        let index = LogIndex(self.table.applied().0 + 2);
+        self.table.apply(index, &batch.take(), |_| true).unwrap();
+    }
+
+    fn stall_a_client(&mut self, is_slow: bool) {
+        let (first, last) = (self.table.applied(), self.table.applied());
+        self.laggards.push(Laggard {
+            first,
+            last,
+            is_slow,
+        });
+    }
+
+    /// Returns the peers that were to be closed.
+    fn run(&mut self, seconds: usize) -> BTreeSet<IpAddr> {
+        let mut named = BTreeSet::new();
+        for _ in 0..seconds {
+            self.now += Duration::from_secs(1);
+            let Judged {
+                table,
+                tombstones,
+                view,
+                ..
+            } = self;
+            tombstones.routes_bytes = table.weight().bytes;
+            tombstones.note(view.me, self.laggards.clone(), self.now);
+            named.extend(tombstones.review(table, view, self.now));
+            while table.tidy() {}
+        }
+        named
+    }
+}
+
+#[test]
+fn a_node_that_is_short_keeps_only_the_tombstones_that_a_stalled_client_needs() {
+    let mut node = Judged::new("memory.budget_mib = 256");
+    node.change(Some(PEER), 0..1000);
+    node.stall_a_client(true);
+    node.change(None, 0..1000);
+    node.change(Some(PEER), 1000..500_000);
+    node.change(None, 1000..500_000);
+    node.run(30);
+    assert_eq!(node.table.tombstones(), 500_000);
+    assert!(node.run(10).is_empty());
+    assert_eq!(node.table.tombstones(), 1000);
+}
+
+#[test]
+fn if_that_is_too_much_the_slow_reader_that_needs_most_is_given_up() {
+    let mut node = Judged::new("memory.budget_mib = 256");
+    let clients = [
+        (0, 1000, true),
+        (1000, 900_000, true),
+        (900_000, 902_000, false),
+    ];
+    for (first, end, is_slow) in clients {
+        node.change(Some(PEER), first..end);
+        node.stall_a_client(is_slow);
+        node.change(None, first..end);
+    }
+    assert!(node.run(40).is_empty());
+    assert_eq!(node.table.tombstones(), 3000);
+}
+
+#[test]
+fn a_range_that_crowds_a_shard_pays_and_not_a_larger_feed() {
+    let mut node = Judged::new("");
+    node.change(Some(PEER), 0..300_000);
+    for number in 30..150 {
+        let source = IpAddr::from([10, 1, 0, number as u8]);
+        node.change(Some(source), number * 10_000..(number + 1) * 10_000);
+    }
+    let named = node.run(1);
+    assert!(named.len() >= 45 && !named.contains(&PEER));
 }
 
 #[test]

@@ -1,56 +1,179 @@
-//! Peers that leave too many withdrawn prefixes behind, or crowd one shard (I11).
+//! Who pays for withdrawn prefixes, and for a crowded shard (I11).
 //!
-//! A withdrawal is remembered until every client has been told, and a client may take as long as
-//! it likes. So the bound is on the peer that announced the prefix. Every node has the same Loc-RIB,
-//! and each judges the peers whose slots it owns.
+//! Every withdrawal is remembered for half a minute, at the cost of the peer that announced the
+//! prefix. Beyond that it is kept for clients that are behind, and is never the announcer's to pay
+//! for. While there is room, all are kept. Then those are forgotten that no such client can have been
+//! sent. If the rest are still too many, the slow readers that need most of them are given up.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::IpAddr;
+use std::time::{Duration, Instant};
 
-use config::Config;
-use rib::LocRib;
+use cluster::{LogIndex, NodeId};
+use rib::{CROWDED_SHARD, ENTRY_BYTES, Held, LocRib, MOST_ENTRIES};
 
-use crate::bus::Bus;
-use crate::bus::messages::ToSessions;
+use super::payers::{Entry, largest};
+use crate::feed::Laggard;
+use crate::view::View;
 
-/// A peer may leave this many besides its `max_prefixes`, which is what the end of its session leaves.
-pub(super) const SPARE_TOMBSTONES: usize = 250_000;
+/// A session that is so many seconds behind is told of.
+const BEHIND_S: usize = 4;
+/// A tombstone of this age is there only for those: the horizon follows within 36 s.
+const OLD_S: usize = 36;
+/// What stands in for that when a shard is about to overflow.
+const OLD_IN_HASTE_S: usize = 2 * BEHIND_S;
+/// What a node has said of its laggards counts for so long. Each session is on three nodes.
+const TOLD_FOR: Duration = Duration::from_secs(3);
+/// Beyond so many in one message, neighbours are told of as one.
+const MOST_LAGGARDS: usize = 400;
+
+/// The entries that peers may have in one shard, without the old tombstones.
+const FULL_SHARD: usize = 2 * CROWDED_SHARD;
+
+/// The Loc-RIB's newest change at each of the last seconds, newest first.
+#[derive(Default)]
+pub(super) struct Past {
+    changes: VecDeque<LogIndex>,
+    next: Option<Instant>,
+}
+
+impl Past {
+    /// Returns whether another second has begun.
+    pub(super) fn note(&mut self, changed: LogIndex, now: Instant) -> bool {
+        let is_due = self.next.is_none_or(|next| next <= now);
+        if is_due {
+            self.next = Some(now + Duration::from_secs(1));
+            self.changes.truncate(OLD_S);
+            self.changes.push_front(changed);
+        }
+        is_due
+    }
+
+    fn ago(&self, seconds: usize) -> LogIndex {
+        self.changes.get(seconds).copied().unwrap_or_default()
+    }
+}
+
+/// Those of a node's sessions that the others must know of.
+pub(super) fn laggards<'a>(all: impl Iterator<Item = &'a Laggard>, past: &Past) -> Vec<Laggard> {
+    let behind = all.filter(|it| it.first < past.ago(BEHIND_S));
+    let behind = Vec::from_iter(BTreeSet::from_iter(behind.copied()));
+    let runs = behind.chunks(behind.len().div_ceil(MOST_LAGGARDS).max(1));
+    let as_one = |run: &[Laggard]| Laggard {
+        first: run[0].first,
+        last: run.iter().map(|it| it.last).fold(run[0].last, Ord::max),
+        is_slow: run.iter().any(|it| it.is_slow),
+    };
+    runs.map(as_one).collect()
+}
 
 #[derive(Default)]
 pub(crate) struct Tombstones {
-    /// The peers that have too many, each with its fewest prefixes and tombstones since then.
-    over_limit: BTreeMap<IpAddr, usize>,
+    /// What routes take of the node's memory.
+    pub(crate) routes_bytes: usize,
+    past: Past,
+    laggards: BTreeMap<NodeId, (Vec<Laggard>, Instant)>,
+    /// Nothing is kept for these. Their sessions end when they next ask for what has been forgotten.
+    given_up: BTreeSet<Laggard>,
+    /// The spans of the last sweep, until its outcome has been judged.
+    swept: Vec<Held>,
 }
 
 impl Tombstones {
-    /// A peer that has too many is closed at its next new prefix, and kept down until they are gone.
-    pub(crate) fn review(&mut self, table: &mut LocRib, config: &Config, bus: &mut Bus) {
-        let mut hold_down = |peer, reason: &str, only_renews| {
-            let reason = reason.to_owned();
-            let order = ToSessions::HoldDown {
-                peer,
-                reason,
-                only_renews,
-            };
-            bus.tell_slot(cluster::slot_of(peer), order);
-        };
-        let before = std::mem::take(&mut self.over_limit);
-        for (peer, account) in table.accounts() {
-            let Some(beyond_spare) = account.tombstones.checked_sub(SPARE_TOMBSTONES) else {
-                continue;
-            };
-            if (config.peer(peer)).is_none_or(|it| beyond_spare <= it.group.max_prefixes as usize) {
-                continue;
-            }
-            let entries = account.prefixes + account.tombstones;
-            let fewest = before.get(&peer).copied().unwrap_or(entries);
-            self.over_limit.insert(peer, entries);
-            let reason = "it has withdrawn too many prefixes that must still be remembered";
-            hold_down(peer, reason, entries <= fewest);
+    pub(crate) fn note(&mut self, node: NodeId, laggards: Vec<Laggard>, now: Instant) {
+        self.laggards.insert(node, (laggards, now));
+    }
+
+    /// Returns the peers that crowd a shard.
+    pub(crate) fn review(&mut self, table: &mut LocRib, view: &View, now: Instant) -> Vec<IpAddr> {
+        if self.past.note(table.changed(), now) {
+            self.laggards.retain(|_, (_, at)| now < *at + TOLD_FOR);
+            self.sweep(table, view.budget.routes_bytes);
         }
-        for peer in table.crowding_peers() {
-            let reason = "its prefixes, with those that it has withdrawn, crowd one shard";
-            hold_down(peer, reason, false);
+        let payers = |crowd: &[(usize, IpAddr)]| {
+            let entries: usize = crowd.iter().map(|&(entries, _)| entries).sum();
+            let excess = entries.saturating_sub(FULL_SHARD);
+            largest(crowd.to_vec(), excess, |peer| Entry::of(peer, &view.config))
+        };
+        table
+            .crowds(self.past.ago(OLD_S))
+            .flat_map(payers)
+            .collect()
+    }
+
+    /// Judges the last sweep, and begins another if room is short.
+    fn sweep(&mut self, table: &mut LocRib, room_bytes: usize) {
+        let Some(kept) = table.kept_by_sweep() else {
+            return;
+        };
+        // Beyond seven eighths, peers are closed for their growth.
+        let left_bytes = (room_bytes / 8 * 7).saturating_sub(self.routes_bytes);
+        let in_a_shard = table.most_tombstones_in_a_shard();
+        let mut allowed = left_bytes.max(room_bytes / 16) / ENTRY_BYTES;
+        if in_a_shard > MOST_ENTRIES / 4 {
+            allowed = allowed.min(MOST_ENTRIES / 8);
+        }
+        let mut all = self.all_laggards(table.horizon());
+        self.give_up(&all, kept, allowed);
+        all.retain(|it| !self.given_up.contains(it));
+        let old = self.past.ago(match in_a_shard > MOST_ENTRIES / 4 {
+            true => OLD_IN_HASTE_S,
+            false => OLD_S,
+        });
+        let is_short = table.tombstones() > allowed / 4 || in_a_shard > CROWDED_SHARD;
+        if is_short && table.horizon() < old {
+            self.swept = spans(&all);
+            table.begin_sweep(&self.swept, old);
         }
     }
+
+    fn all_laggards(&self, horizon: LogIndex) -> BTreeSet<Laggard> {
+        let told = self.laggards.values().flat_map(|(all, _)| all).copied();
+        let mut all = BTreeSet::from_iter(told);
+        // A node that is out of service hears of none, but the horizon stands just before the last.
+        if all.is_empty() {
+            all.insert(Laggard {
+                first: horizon,
+                last: LogIndex(horizon.0 + 1),
+                is_slow: true,
+            });
+        }
+        all
+    }
+
+    /// Gives up slow readers, the costliest first, until the others need no more than is `allowed`.
+    fn give_up(&mut self, all: &BTreeSet<Laggard>, kept: Vec<usize>, allowed: usize) {
+        self.given_up.retain(|it| all.contains(it));
+        let mut costs = Vec::from_iter(kept.into_iter().zip(std::mem::take(&mut self.swept)));
+        let slow_in = |span: &Held| {
+            Vec::from_iter(
+                all.iter()
+                    .filter(|it| it.is_slow && span.contains(&it.first)),
+            )
+        };
+        costs.retain(|(_, span)| !slow_in(span).is_empty());
+        costs.sort_by_key(|&(kept, _)| kept);
+        let mut needed: usize = costs.iter().map(|&(kept, _)| kept).sum();
+        while needed > allowed
+            && let Some((kept, span)) = costs.pop()
+        {
+            tracing::warn!(
+                "{kept} withdrawn prefixes are forgotten for want of memory, so the peers that have \
+                 not read of them lose their sessions when they read on; look for a slow peer"
+            );
+            self.given_up.extend(slow_in(&span));
+            needed -= kept;
+        }
+    }
+}
+
+fn spans(all: &BTreeSet<Laggard>) -> Vec<Held> {
+    let mut spans = Vec::<Held>::new();
+    for it in all {
+        match spans.last_mut().filter(|last| it.first <= *last.end()) {
+            Some(last) => *last = *last.start()..=it.last.max(*last.end()),
+            None => spans.push(it.first..=it.last),
+        }
+    }
+    spans
 }

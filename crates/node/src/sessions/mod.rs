@@ -182,15 +182,7 @@ impl Stage for SessionGroup {
             ToSessions::AwaitExport(index) => slots.await_export(index, now),
             ToSessions::FullFeeds(nodes) => slots.feeder.full = nodes,
             ToSessions::Probed { number, index } => slots.samples.handle_probed(number, index),
-            ToSessions::HoldDown {
-                peer,
-                reason,
-                only_renews,
-            } => {
-                if !only_renews || slots.hold_down_of(peer).is_some() {
-                    slots.hold_down(peer, &reason);
-                }
-            }
+            ToSessions::HoldDown { peer, reason } => slots.hold_down(peer, &reason),
             ToSessions::Lease(until) => {
                 if !std::mem::replace(&mut running.lease, Lease(Some(until))).holds(now) {
                     slots.end_outage(now);

@@ -1,6 +1,6 @@
 //! What sessions hold of their two streams, on the owner and on each standby.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::time::{Duration, Instant};
 
@@ -9,6 +9,7 @@ use hashbrown::HashMap;
 use rib::{SessionId, Slice};
 
 use crate::bus::messages::Usage;
+use crate::feed::Laggard;
 use crate::sessions::session::{Session, WINDOW_BYTES};
 use crate::sessions::slot::Slots;
 
@@ -86,7 +87,16 @@ impl Meter {
             ..Usage::default()
         };
         let mut chunks = HashMap::with_hasher(FixedState::default());
+        let slow = BTreeSet::from_iter(usage.unread.iter().map(|&(_, peer)| peer));
+        let mut held = BTreeSet::new();
         for replica in slots.replicas() {
+            if replica.phase.established().is_some() {
+                held.extend(replica.cursor.held().map(|span| Laggard {
+                    first: *span.start(),
+                    last: *span.end(),
+                    is_slow: slow.contains(&replica.peer()),
+                }));
+            }
             let weight = replica.routes.weight();
             usage
                 .routes
@@ -100,6 +110,7 @@ impl Meter {
                 }
             }
         }
+        usage.held = held.into_iter().collect();
         usage.chunks = chunks.into_iter().collect();
         usage
     }

@@ -76,7 +76,7 @@ impl<F: TableFormat> Cache<F> {
             return Some(*wanted);
         }
         let mut earliest = *wanted;
-        earliest.to = least.max(table.forgotten()).min(wanted.to);
+        earliest.to = least.max(table.whole_from()).min(wanted.to);
         let (pass, begun) = self.passes.range(earliest..=*wanted).next_back()?;
         (pass.to == wanted.to || !begun.is_stale(pass, table)).then_some(*pass)
     }

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{rules::UpdateGroups, table_cursor::TableCursor, update_group::UpdateGroup};
 use crate::{
-    LocRib,
+    Held, LocRib,
     family::{TableFormat, each_family, for_each_family, per_family},
 };
 
@@ -71,6 +71,13 @@ impl Cursor {
     pub fn oldest_needed(&self) -> Option<LogIndex> {
         let holds_routes = each_table!(self, |table| table.oldest_needed()).any(|it| it.is_some());
         holds_routes.then_some(self.needed)
+    }
+
+    /// Tombstones must be kept for it only if the Loc-RIB had their routes in one of these spans.
+    pub fn held(&self) -> impl Iterator<Item = Held> {
+        let each = each_table!(self, |table| Vec::from_iter(table.to_hold()));
+        // A table that stands further back has not changed up to there.
+        (each.flatten()).map(|it| self.needed.max(*it.start())..=self.needed.max(*it.end()))
     }
 
     /// The index up to which the peer has been sent every decision of its families.

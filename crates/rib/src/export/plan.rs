@@ -56,6 +56,14 @@ impl Span {
         }
     }
 
+    /// Rises whenever some of its entries may have lost their ids.
+    fn packings<F: TableFormat>(self, table: &Table<F>) -> u64 {
+        table.packings_after(match self.from {
+            LogIndex(0) => self.to,
+            from => from,
+        })
+    }
+
     /// The changes in the history that name its entries. Without them, the table is scanned.
     fn changes<F: TableFormat>(self, table: &Table<F>) -> Option<Range<usize>> {
         (table.history().between(self.from, self.to)).filter(|_| !self.full)
@@ -147,7 +155,7 @@ impl Span {
 /// The entries of a big pass, put in order a slice at a time.
 pub(super) struct Plan<F: TableFormat> {
     span: Span,
-    /// [`Table::packings`] when it was begun.
+    /// [`Span::packings`] when it was begun.
     packings: u64,
     /// The changes that are still to be dealt into `by_shard`. None if the table is scanned.
     unread: Option<Range<usize>>,
@@ -180,7 +188,7 @@ impl<F: TableFormat> Plan<F> {
         let unread = span.changes(table);
         Plan {
             span,
-            packings: table.packings(),
+            packings: span.packings(table),
             size: unread
                 .as_ref()
                 .map_or_else(|| span.most_entries(table), Range::len),
@@ -198,7 +206,7 @@ impl<F: TableFormat> Plan<F> {
 
     /// Begins again if entries have moved in the table, as its items name them by their offsets.
     pub(super) fn follow(&mut self, table: &Table<F>) {
-        if self.packings != table.packings() {
+        if self.packings != self.span.packings(table) {
             *self = Plan::new(self.span, table);
         }
     }

@@ -10,7 +10,7 @@ use super::{
     position::Position,
     update_group::UpdateGroup,
 };
-use crate::{family::TableFormat, loc_rib::Table};
+use crate::{Held, family::TableFormat, loc_rib::Table};
 
 /// The part of a pass that a cursor does not already hold, and how far it has come.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,6 +32,10 @@ pub(super) struct TableCursor<F: TableFormat> {
     from: LogIndex,
     /// The newest index that has been sent or left out. No older table may serve the cursor (I5).
     seen: LogIndex,
+    /// The peer may hold routes as new as this, from a closing pass or from one that was given up.
+    sent_ahead: LogIndex,
+    /// Where the first pass ended whose withdrawals may still be deferred.
+    deferring_since: LogIndex,
     knowledge: Knowledge,
     group: Option<u64>,
     underway: Option<Underway<F>>,
@@ -86,6 +90,23 @@ impl<F: TableFormat> TableCursor<F> {
                 Some(outstanding.map(|it| it.needs).fold(from, LogIndex::min))
             }
         }
+    }
+
+    /// The peer needs a tombstone only if the table had its route at one of these indexes.
+    pub(super) fn held(&self) -> impl Iterator<Item = Held> {
+        let needed = self.oldest_needed().filter(|_| self.from > LogIndex(0));
+        let last = needed.map(|needed| {
+            needed.max(self.deferring_since).min(self.from)..=self.from.max(self.sent_ahead)
+        });
+        let present = (self.underway.as_ref())
+            .map(|it| it.to..=if it.is_closing { self.seen } else { it.to });
+        last.into_iter().chain(present)
+    }
+
+    /// The same, and what a closing pass is yet to send.
+    pub(super) fn to_hold(&self) -> impl Iterator<Item = Held> {
+        let closing = self.underway.as_ref().filter(|it| it.is_closing);
+        (self.held()).chain(closing.map(|it| it.to..=LogIndex(u64::MAX)))
     }
 
     /// The index up to which the peer has been sent every decision.
@@ -193,7 +214,7 @@ impl<F: TableFormat> TableCursor<F> {
         let Some((pass, _)) = self.underway().filter(outdated) else {
             return;
         };
-        self.underway = None;
+        (self.underway, self.sent_ahead) = (None, self.seen);
         self.wants_refresh |= pass.is_refresh;
         self.knowledge = self.knowledge.max(Knowledge::Blurred);
         if pass.is_first() || pass.changes_group() {
@@ -208,6 +229,9 @@ impl<F: TableFormat> TableCursor<F> {
     /// Enters a pass, and returns the markers that go before it.
     pub(super) fn begin(&mut self, pass: &Pass, group: &UpdateGroup) -> Vec<u8> {
         self.seen = self.seen.max(pass.to);
+        if !self.has_deferred() {
+            self.deferring_since = pass.to;
+        }
         if pass.is_refresh {
             (self.wants_refresh, self.is_refreshing) = (false, true);
             self.refreshed_to = pass.to;
@@ -254,6 +278,11 @@ impl<F: TableFormat> TableCursor<F> {
         let recheck = self.recheck.filter(|_| self.seen > pass.to);
         self.recheck = recheck.map(|it| Outstanding { after, needs, ..it });
         self.group = Some(pass.group);
+        let is_ahead = pass.is_closing && self.seen > pass.to;
+        self.sent_ahead = if is_ahead { self.seen } else { LogIndex(0) };
+        if !self.has_deferred() {
+            self.deferring_since = LogIndex(0);
+        }
         if self.seen > pass.to {
             self.refreshed_to = pass.to;
             let knowledge = underway.map_or(Knowledge::Mixed, |underway| underway.knowledge);

@@ -196,6 +196,7 @@ impl<F: TableFormat> Turn<'_, F> {
         if moved
             .oldest_needed()
             .is_some_and(|index| index < table.forgotten())
+            || moved.held().any(|span| table.has_gap_in(&span))
         {
             return Pulled::BehindHorizon;
         }

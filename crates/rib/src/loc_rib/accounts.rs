@@ -9,8 +9,8 @@ use hashbrown::HashMap;
 
 use crate::{Weight, secret::SecretHash};
 
-/// What an entry of 32 bytes takes, with its share of the index and of the room to grow.
-pub(super) const ENTRY_BYTES: usize = 48;
+/// What an entry of 32 bytes takes, with its birth, and its share of the index and of the room to grow.
+pub const ENTRY_BYTES: usize = 56;
 
 /// Names an account for as long as something is charged to it. The default is nobody's.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -30,8 +30,10 @@ pub struct Account {
     pub prefixes: usize,
     /// The withdrawn routes that are still remembered, and whose last best path was the peer's.
     pub tombstones: usize,
-    /// The decisions in force whose best path is the peer's, or whose oversized path is.
+    /// Its part of the decisions in force.
     pub(super) decisions: Weight,
+    /// The ordinary bytes of that which lie in decisions that have other peers' paths too.
+    pub joint_bytes: usize,
     /// What such decisions take that only the history still holds.
     pub(super) replaced_bytes: usize,
     /// What the keys of those routes and tombstones take beyond [`ENTRY_BYTES`].
@@ -52,6 +54,7 @@ impl Account {
         self.prefixes += other.prefixes;
         self.tombstones += other.tombstones;
         self.decisions += other.decisions;
+        self.joint_bytes += other.joint_bytes;
         self.replaced_bytes += other.replaced_bytes;
         self.key_bytes += other.key_bytes;
     }

@@ -5,15 +5,15 @@
 //! wins. Tombstones are copied too: the new node may inherit a cursor from before them.
 //!
 //! A piece is sent as the sender's `changed` and `forgotten`, its highest path id, each [`Since`]
-//! that it has, who is charged for which tombstones, the indexes of its depths and its entries, and
-//! a part of a batch that has those in the same order.
+//! that it has, who is charged for which tombstones, when its younger entries were made, its gaps,
+//! the indexes of its depths and its entries, and a part of a batch that has those in the same order.
 
 use std::{collections::BTreeMap, net::IpAddr};
 
 use bgp::Reader;
 use ids::{LogIndex, ShardId};
 
-use super::{accounts::AccountId, since::Since, table::Table};
+use super::{accounts::AccountId, since::Since, table::Table, unseen::Gaps};
 use crate::{
     Malformed,
     batch::{self, PartWriter},
@@ -59,6 +59,7 @@ impl<F: TableFormat> Table<F> {
         let (mut indexes, mut since, mut written) =
             (stated.0.to_be_bytes().to_vec(), Vec::new(), 0);
         let (mut payers, mut payers_bytes) = (BTreeMap::<IpAddr, Vec<&F::Key>>::new(), 0);
+        let mut births = Vec::new();
         batch.state_depths(shard, depths);
         (self.versions.of(shard).iter()).for_each(|&version| batch.state_version(shard, version));
         batch.state_barrier(self.barrier.passed(shard), &[shard]);
@@ -79,6 +80,11 @@ impl<F: TableFormat> Table<F> {
                 payers.entry(payer).or_default().push(key);
                 payers_bytes += size_of::<F::Key>() + F::heap_bytes(key);
             }
+            let born = slab.born[offset as usize];
+            if born > self.horizon {
+                births.push((key, born));
+                payers_bytes += size_of::<F::Key>() + F::heap_bytes(key) + size_of::<LogIndex>();
+            }
             since.extend(slab.since.get(&offset).map(|it| (key, entry.index, it)));
             written += 1;
             if indexes.len() + payers_bytes + batch.size() >= most_bytes {
@@ -88,7 +94,7 @@ impl<F: TableFormat> Table<F> {
         out.extend(self.changed.0.to_be_bytes());
         out.extend(self.forgotten.0.to_be_bytes());
         out.push(slab.highest_id);
-        *out = postcard::to_extend(&(since, payers), std::mem::take(out))
+        *out = postcard::to_extend(&(since, payers, births, &self.gaps), std::mem::take(out))
             .expect("plain values serialise");
         out.extend((1 + written as u32).to_be_bytes());
         out.extend(indexes);
@@ -106,6 +112,10 @@ impl<F: TableFormat> Table<F> {
             postcard::take_from_bytes(reader.rest()).map_err(|_| Malformed)?;
         let (payers, rest): (BTreeMap<IpAddr, Vec<F::Key>>, _) =
             postcard::take_from_bytes(rest).map_err(|_| Malformed)?;
+        let (births, rest): (Vec<(F::Key, LogIndex)>, _) =
+            postcard::take_from_bytes(rest).map_err(|_| Malformed)?;
+        let (gaps, rest): (Gaps, _) = postcard::take_from_bytes(rest).map_err(|_| Malformed)?;
+        self.gaps.merge(gaps);
         let mut reader = Reader::new(rest);
         let count = reader.u32().ok_or(Malformed)? as usize;
         let mut indexes = Reader::new(reader.bytes(count * 8).ok_or(Malformed)?);
@@ -120,6 +130,11 @@ impl<F: TableFormat> Table<F> {
         for (key, index, since) in since {
             if let Some(offset) = slab.find(&key).filter(|&p| slab.entries[p].index == index) {
                 slab.since.insert(offset as u32, since);
+            }
+        }
+        for (key, born) in births {
+            if let Some(offset) = slab.find(&key) {
+                slab.born[offset] = born;
             }
         }
         let accounts = &mut self.store.accounts;

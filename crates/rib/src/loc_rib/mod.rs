@@ -2,7 +2,8 @@
 //!
 //! Every node keeps one, and at equal indexes all hold the same, which is why an export cursor
 //! means the same on any node. A withdrawal leaves a tombstone, so that a cursor from before it
-//! still learns of it. Tombstones are forgotten once the cluster's horizon has passed them.
+//! still learns of it. Tombstones are forgotten once the cluster's horizon has passed them,
+//! or, where room is short, if their routes came and went `unseen` by those who are behind.
 //!
 //! Each family has a `table` of its own. They share only the budget for their histories.
 
@@ -16,6 +17,7 @@ mod store;
 mod table;
 #[cfg(test)]
 mod tests;
+mod unseen;
 mod upkeep;
 mod versions;
 
@@ -25,7 +27,10 @@ use bgp::{Family, Key, Payload, Reader, with_format};
 use bytes::Bytes;
 use ids::{LogIndex, ShardId};
 
-pub use self::accounts::Account;
+pub use self::{
+    accounts::{Account, ENTRY_BYTES},
+    unseen::Held,
+};
 pub(crate) use self::{
     since::Since,
     slab::{Entry, EntryId},
@@ -37,7 +42,7 @@ use crate::{
     Decision, Malformed, Weight, batch,
     decision::Choice,
     family::{each_family, for_each_family, per_family, typed},
-    limits::{HISTORY_BYTES, HISTORY_CHANGES_BYTES, MOST_ENTRIES},
+    limits::{HISTORY_BYTES, HISTORY_CHANGES_BYTES},
 };
 
 /// The Loc-RIB. A default one is complete, and stands before the first entry of the log.
@@ -285,20 +290,39 @@ impl LocRib {
         all.into_iter()
     }
 
-    /// The peers that have more than their share of a crowded shard. It counts one shard of each
-    /// family at most, so call it many times a second.
-    pub fn crowding_peers(&mut self) -> impl Iterator<Item = IpAddr> + use<> {
-        each_family!(F => self.tables.of_mut::<F>().crowding_peers())
-            .into_iter()
-            .flatten()
+    /// Begins to forget the tombstones up to `index` whose routes it had in none of the `spans`, which
+    /// are apart and rising. [`LocRib::tidy`] does the work.
+    pub fn begin_sweep(&mut self, spans: &[Held], index: LogIndex) {
+        for_each_family!(F => self.tables.of_mut::<F>().begin_sweep(spans, index));
     }
 
-    /// Whether tombstones take more than `most_bytes`, or a quarter of all that a shard can hold.
-    pub fn is_choked_by_tombstones(&self, most_bytes: usize) -> bool {
-        let is_full = each_family!(F => {
-            (self.tables.of::<F>().slabs.iter()).any(|slab| slab.tombstones > MOST_ENTRIES / 4)
-        });
-        self.tombstones() * accounts::ENTRY_BYTES > most_bytes || is_full.contains(&true)
+    /// How many tombstones the last sweep has kept for each of its spans, once it is over.
+    pub fn kept_by_sweep(&self) -> Option<Vec<usize>> {
+        let mut all = Vec::new();
+        for kept in each_family!(F => self.tables.of::<F>().kept_by_sweep()) {
+            all.resize(all.len().max(kept?.len()), 0);
+            (all.iter_mut().zip(kept?)).for_each(|(all, kept)| *all += kept);
+        }
+        Some(all)
+    }
+
+    /// No session of the cluster needs a tombstone up to here.
+    pub fn horizon(&self) -> LogIndex {
+        self.tables.of::<bgp::Ipv4>().horizon()
+    }
+
+    /// For each crowded shard, how many entries each peer has there, but for tombstones up to `old`.
+    /// It counts one shard of each family at most, so call it many times a second.
+    pub fn crowds(&mut self, old: LogIndex) -> impl Iterator<Item = &[(usize, IpAddr)]> {
+        for_each_family!(F => self.tables.of_mut::<F>().count_crowds(old));
+        (each_family!(F => self.tables.of::<F>().crowds()).into_iter()).flatten()
+    }
+
+    /// The most tombstones that any shard has.
+    pub fn most_tombstones_in_a_shard(&self) -> usize {
+        let each =
+            each_family!(F => self.tables.of::<F>().slabs.iter().map(|it| it.tombstones).max());
+        each.into_iter().flatten().max().unwrap_or(0)
     }
 
     /// Whether it has missed a change for want of room, and so must be replaced by a new copy.

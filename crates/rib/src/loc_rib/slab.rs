@@ -85,6 +85,8 @@ impl<F: TableFormat> Entry<F> {
 #[derive(Default)]
 pub(crate) struct Slab<F: TableFormat> {
     pub(crate) entries: Vec<Entry<F>>,
+    /// By offset: when the entry was made. Zero if that was before the horizon, or is not known.
+    pub(super) born: Vec<LogIndex>,
     /// What their keys take on the heap.
     heap_bytes: usize,
     /// The highest index of any entry.
@@ -129,7 +131,7 @@ impl<F: TableFormat> Slab<F> {
     }
 
     /// Makes an entry for a key that has none, if there is room. The caller must go on to set it.
-    pub(super) fn add(&mut self, key: &F::Key) -> Option<usize> {
+    pub(super) fn add(&mut self, key: &F::Key, born: LogIndex) -> Option<usize> {
         let (key, hash) = (key.clone(), SecretHash.hash_one(key));
         let (entry, entries) = (
             Entry {
@@ -140,13 +142,15 @@ impl<F: TableFormat> Slab<F> {
         );
         let offset = self.vacant.pop().map_or(entries.len(), |p| p as usize);
         if offset < entries.len() {
-            entries[offset] = entry;
+            (entries[offset], self.born[offset]) = (entry, born);
         } else if offset < MOST_ENTRIES {
             // Doubling would leave a third of the table's memory unused.
             if offset == entries.capacity() {
                 entries.reserve_exact(offset / 4 + 4);
+                self.born.reserve_exact(offset / 4 + 4);
             }
             entries.push(entry);
+            self.born.push(born);
         } else {
             return None;
         }
@@ -226,12 +230,15 @@ impl<F: TableFormat> Slab<F> {
             if let Some(to) = to.flatten() {
                 self.entries[to as usize] = self.entries[from].clone();
                 self.payers[to as usize] = self.payers[from];
+                self.born[to as usize] = self.born[from];
                 let since = self.since.remove(&(from as u32));
                 self.since.extend(since.map(|since| (to, since)));
             }
         }
         self.entries.truncate(len);
         self.entries.shrink_to_fit();
+        self.born.truncate(len);
+        self.born.shrink_to_fit();
         self.payers.truncate(len);
         self.payers.shrink_to_fit();
         self.since.shrink_to_fit();
@@ -245,6 +252,7 @@ impl<F: TableFormat> Slab<F> {
 
     pub(super) fn bytes(&self) -> usize {
         self.entries.capacity() * size_of::<Entry<F>>()
+            + self.born.capacity() * size_of::<LogIndex>()
             + self.heap_bytes
             + (self.payers.capacity() + self.vacant.capacity()) * size_of::<u32>()
             + self.offsets.allocation_size()
@@ -260,7 +268,7 @@ impl<F: TableFormat> Slab<F> {
         let mut newest = LogIndex(0);
         self.oldest_tombstone = self.changed;
         for offset in 0..self.entries.len() {
-            let entry = &mut self.entries[offset];
+            let entry = &self.entries[offset];
             if !entry.is_tombstone() {
                 continue;
             }
@@ -268,21 +276,26 @@ impl<F: TableFormat> Slab<F> {
                 self.oldest_tombstone = self.oldest_tombstone.min(entry.index);
                 continue;
             }
-            if let Ok(found) = self
-                .offsets
-                .find_entry(entry.hash(), |&it| it as usize == offset)
-            {
-                found.remove();
-            }
-            newest = newest.max(std::mem::take(&mut entry.index));
-            self.vacant.push(offset as u32);
-            self.refund(offset, accounts);
-            self.tombstones -= 1;
-            let key = &mut self.entries[offset].key;
-            if F::heap_bytes(key) > 0 {
-                self.heap_bytes -= F::heap_bytes(&std::mem::take(key));
-            }
+            newest = newest.max(entry.index);
+            self.vacate(offset, accounts);
         }
         newest
+    }
+
+    /// Forgets one tombstone.
+    #[inline]
+    pub(super) fn vacate(&mut self, offset: usize, accounts: &mut Accounts) {
+        let hash = self.entries[offset].hash();
+        if let Ok(found) = self.offsets.find_entry(hash, |&it| it as usize == offset) {
+            found.remove();
+        }
+        self.entries[offset].index = LogIndex(0);
+        self.vacant.push(offset as u32);
+        self.refund(offset, accounts);
+        self.tombstones -= 1;
+        let key = &mut self.entries[offset].key;
+        if F::heap_bytes(key) > 0 {
+            self.heap_bytes -= F::heap_bytes(&std::mem::take(key));
+        }
     }
 }

@@ -11,7 +11,7 @@ use std::{net::IpAddr, num::NonZeroU32};
 
 use hashbrown::HashTable;
 
-use super::accounts::{AccountId, Accounts};
+use super::accounts::{Account, AccountId, Accounts};
 use crate::{
     Decision, Weight, decision::Choice, family::spread, limits::SPARE_VACANCIES,
     weight::is_oversized,
@@ -59,7 +59,7 @@ struct Stored {
     entries: u32,
     /// The peer of its best path, who is charged for the entries.
     source: AccountId,
-    /// Enough of the hash to grow the index without reading `bytes`, and [`OVERSIZED`].
+    /// Enough of the hash to grow the index without reading `bytes`, [`OVERSIZED`] and [`JOINT`].
     tag: u32,
 }
 
@@ -67,6 +67,9 @@ const _: () = assert!(size_of::<Stored>() == 32);
 
 /// Set in the tag of a decision that has a path with oversized attributes.
 const OVERSIZED: u32 = 1;
+/// Set in the tag of one that has paths of several peers.
+const JOINT: u32 = 2;
+const FLAGS: u32 = OVERSIZED | JOINT;
 
 impl Stored {
     #[inline]
@@ -76,7 +79,7 @@ impl Stored {
 
     #[inline]
     fn hash(&self) -> u64 {
-        spread((self.tag & !OVERSIZED).into())
+        spread((self.tag & !FLAGS).into())
     }
 
     #[inline]
@@ -84,7 +87,8 @@ impl Stored {
         Weight::of_block(self.bytes.len(), self.is_oversized()) + Weight::ordinary(OVERHEAD_BYTES)
     }
 
-    /// Who is charged for its bytes. A peer's oversized path is not the fault of a better one.
+    /// Who is charged for its bytes, but for the paths of others. A peer's oversized path is not the
+    /// fault of a better one.
     #[inline]
     fn payer(&self, accounts: &Accounts) -> AccountId {
         if !self.is_oversized() {
@@ -92,6 +96,38 @@ impl Stored {
         }
         let decision = Decision::from_bytes(&self.bytes).ok();
         accounts.find(decision.and_then(oversized_source))
+    }
+
+    /// The paths that are not the best one's peer's, with what each takes.
+    fn others(&self) -> impl Iterator<Item = (IpAddr, Weight)> {
+        let decision = (self.tag & JOINT != 0).then(|| Decision::from_bytes(&self.bytes).ok());
+        decision.flatten().into_iter().flat_map(|decision| {
+            let best = decision.best().map(|path| path.source);
+            let others = (decision.ranked_paths()).filter(move |it| Some(it.source) != best);
+            others.map(|path| {
+                let bytes = path.attrs.len() + path.attrs.len() / 8;
+                let oversized_bytes = usize::from(is_oversized(path.attrs.len())) * bytes;
+                let weight = Weight {
+                    bytes,
+                    oversized_bytes,
+                };
+                (path.source, weight)
+            })
+        })
+    }
+
+    /// Shows `bill` each peer's part of it, and how much of that is [`Account::joint_bytes`].
+    #[inline]
+    fn divide(&self, accounts: &mut Accounts, bill: impl Fn(&mut Account, Weight, usize)) {
+        let (mut rest, is_joint) = (self.weight(), self.tag & JOINT != 0);
+        for (peer, part) in self.others() {
+            let account = accounts.get_mut(accounts.find(Some(peer)));
+            bill(account, part, part.ordinary_bytes());
+            rest.bytes -= part.bytes;
+            rest.oversized_bytes = rest.oversized_bytes.saturating_sub(part.bytes);
+        }
+        let joint_bytes = usize::from(is_joint) * rest.ordinary_bytes();
+        bill(accounts.get_mut(self.payer(accounts)), rest, joint_bytes);
     }
 }
 
@@ -131,7 +167,7 @@ impl Default for Store {
 }
 
 fn part_and_tag(decision: Decision<'_>) -> (usize, u32) {
-    let tag = decision.hash() as u32 & !OVERSIZED;
+    let tag = decision.hash() as u32 & !FLAGS;
     (part_of(tag), tag)
 }
 
@@ -194,13 +230,16 @@ impl Store {
             DecisionId(NonZeroU32::MIN.saturating_add(stored.len() as u32 - 1))
         });
         let oversized = oversized_source(decision);
+        let best = decision.best().map(|path| path.source);
+        let is_joint = decision.ranked_paths().any(|it| Some(it.source) != best);
         let new = Stored {
             bytes: decision.bytes().into(),
             holders: 0,
             entries: 0,
-            source: (self.accounts).mention(decision.best().map(|path| path.source)),
-            tag: tag | oversized.map_or(0, |_| OVERSIZED),
+            source: self.accounts.mention(best),
+            tag: tag | oversized.map_or(0, |_| OVERSIZED) | if is_joint { JOINT } else { 0 },
         };
+        (new.others()).for_each(|(peer, _)| _ = self.accounts.mention(Some(peer)));
         let payer = oversized.map_or(new.source, |peer| self.accounts.mention(Some(peer)));
         self.replaced_bytes += new.weight().bytes;
         self.accounts.get_mut(payer).replaced_bytes += new.weight().bytes;
@@ -230,10 +269,13 @@ impl Store {
         source.prefixes += 1;
         source.key_bytes += key_bytes;
         if stored.entries == 1 {
+            stored.divide(&mut self.accounts, |account, part, joint_bytes| {
+                account.decisions += part;
+                account.joint_bytes += joint_bytes;
+            });
             let (weight, payer) = (stored.weight(), stored.payer(&self.accounts));
             let payer = self.accounts.get_mut(payer);
             self.in_force += weight;
-            payer.decisions += weight;
             self.replaced_bytes -= weight.bytes;
             payer.replaced_bytes -= weight.bytes;
         }
@@ -251,10 +293,13 @@ impl Store {
         if stored.entries > 0 {
             return;
         }
+        stored.divide(&mut self.accounts, |account, part, joint_bytes| {
+            account.decisions -= part;
+            account.joint_bytes -= joint_bytes;
+        });
         let (weight, payer) = (stored.weight(), stored.payer(&self.accounts));
         let payer = self.accounts.get_mut(payer);
         self.in_force -= weight;
-        payer.decisions -= weight;
         self.replaced_bytes += weight.bytes;
         payer.replaced_bytes += weight.bytes;
         if payer.replaced_bytes + self.replaced_bytes > most_bytes {
@@ -287,6 +332,9 @@ impl Store {
         self.accounts.forget_mention(stored.source);
         if stored.is_oversized() {
             self.accounts.forget_mention(payer);
+        }
+        for (peer, _) in stored.others() {
+            self.accounts.forget_mention(self.accounts.find(Some(peer)));
         }
         stored.bytes = Box::default();
         self.unknown += 1;

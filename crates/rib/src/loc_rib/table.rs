@@ -3,8 +3,6 @@
 //! Every node applies every decision, so applying is kept to one hash lookup for each route and
 //! one for each distinct decision. Attributes are never read.
 
-use std::net::IpAddr;
-
 use bgp::Reader;
 use ids::{LogIndex, SHARDS, ShardId};
 
@@ -14,6 +12,8 @@ use super::{
     since::Since,
     slab::{Entry, EntryId, Slab, key_bytes},
     store::{ChoiceId, DecisionId, Store, WARM_RUN, warm},
+    unseen::{Gaps, Sweep},
+    upkeep::Crowd,
     versions::Versions,
 };
 use crate::{
@@ -39,8 +39,12 @@ pub(crate) struct Table<F: TableFormat> {
     pub(super) packings: u64,
     /// Tombstones have been forgotten since the shards were last looked at.
     pub(super) may_be_sparse: bool,
-    /// For each crowded shard, its size when it was last counted, and who had more than a share.
-    pub(super) crowds: Vec<(usize, Vec<IpAddr>)>,
+    /// For each crowded shard, its last count.
+    pub(super) crowds: Vec<Crowd>,
+    pub(super) sweep: Sweep,
+    /// How often a sweep has forgotten something.
+    pub(super) sweepings: u64,
+    pub(super) gaps: Gaps,
     /// What the decisions of all shards are ranked for.
     pub(super) depths: Depths,
     pub(super) versions: Versions,
@@ -75,6 +79,9 @@ impl<F: TableFormat> Default for Table<F> {
             packings: 0,
             may_be_sparse: false,
             crowds: Vec::new(),
+            sweep: Sweep::default(),
+            sweepings: 0,
+            gaps: Gaps::default(),
             barrier: Barrier::default(),
             depths: Depths::default(),
             versions: Versions::default(),
@@ -183,10 +190,12 @@ impl<F: TableFormat> Table<F> {
             slab.highest_id = slab.highest_id.max(decision.highest_id());
             self.barrier.note_announcement(shard, index, !self.copying);
         }
-        let Some(offset) = slab.find(key).or_else(|| slab.add(key)) else {
-            self.overflowed = true;
+        let born = if self.copying { LogIndex(0) } else { index };
+        let offset = slab.find(key).or_else(|| slab.add(key, born));
+        let Some(offset) = offset.or_else(|| self.add_to_full_shard(shard, key, index)) else {
             return;
         };
+        let slab = &mut self.slabs[shard.index()];
         if slab.entries[offset].index > index {
             return;
         }
@@ -226,6 +235,27 @@ impl<F: TableFormat> Table<F> {
             old: old.decision,
             old_index: old.index,
         });
+    }
+
+    /// Every ready table finds a shard full at about the same time, so none could be copied again
+    /// from another. It gives up the shard's tombstones instead, and with them the cursors that need
+    /// those. If there are none, all leave out the same route.
+    #[cold]
+    fn add_to_full_shard(
+        &mut self,
+        shard: ShardId,
+        key: &F::Key,
+        index: LogIndex,
+    ) -> Option<usize> {
+        self.overflowed |= !self.is_ready();
+        let slab = &mut self.slabs[shard.index()];
+        if self.overflowed || slab.tombstones == 0 {
+            return None;
+        }
+        let newest = slab.forget(index, &mut self.store.accounts);
+        self.forgotten = self.forgotten.max(newest);
+        self.may_be_sparse = true;
+        slab.add(key, index)
     }
 
     /// Notes which locations have kept their best path through the change that an entry has just had.
@@ -372,10 +402,6 @@ impl<F: TableFormat> Table<F> {
     /// All its decisions up to this index have passed the withdraw barrier.
     pub(crate) fn passed(&self) -> LogIndex {
         self.barrier.lowest().unwrap_or(self.changed)
-    }
-
-    pub(crate) fn packings(&self) -> u64 {
-        self.packings
     }
 
     pub(crate) fn horizon(&self) -> LogIndex {

@@ -3,12 +3,13 @@
 use std::{net::IpAddr, ops::Range};
 
 use bgp::{Family, Ipv6, Prefix};
-use config::Role;
+use config::{LocationId, Role};
 
 use super::*;
 use crate::{
     BatchWriter, DecisionWriter, Path,
-    limits::{CROWDED_SHARD, IDLE_TRIMS, SPARE_VACANCIES},
+    decision::{Pick, Ranking},
+    limits::{CROWDED_SHARD, IDLE_TRIMS, MOST_ENTRIES, SPARE_VACANCIES},
     shard_of,
 };
 
@@ -116,16 +117,62 @@ fn a_tombstone_is_charged_to_the_peer_of_the_last_best_path_until_it_is_gone() {
 }
 
 #[test]
-fn only_the_peer_that_crowds_a_shard_is_named() {
+fn a_crowded_shard_is_counted_by_peer_without_its_old_tombstones() {
     let (mut table, many) = (small_table(), 20 + CROWDED_SHARD);
+    let crowd = |table: &mut LocRib, old| Vec::from_iter(table.crowds(old).flatten().copied());
     announce(&mut table, 2, 0..10, 40);
     announce(&mut table, 1, 10..CROWDED_SHARD, 40);
     withdraw(&mut table, 10..CROWDED_SHARD);
-    assert_eq!(table.crowding_peers().count(), 0);
+    let old = table.applied();
+    assert_eq!(crowd(&mut table, LogIndex(0)), []);
     announce(&mut table, 1, CROWDED_SHARD..many, 40);
-    assert_eq!(Vec::from_iter(table.crowding_peers()), [peer(1)]);
+    let all = [(10, peer(2)), (many - 10, peer(1))];
+    assert_eq!(crowd(&mut table, LogIndex(0)), all);
+    assert_eq!(crowd(&mut table, old), [(10, peer(2)), (20, peer(1))]);
     rest(&mut table);
-    assert_eq!(table.crowding_peers().count(), 0);
+    assert_eq!(crowd(&mut table, old), []);
+}
+
+#[test]
+fn a_shard_that_overflows_costs_its_tombstones_and_never_the_table() {
+    let mut table = small_table();
+    announce(&mut table, 1, 0..MOST_ENTRIES, 40);
+    withdraw(&mut table, 10..MOST_ENTRIES);
+    announce(&mut table, 2, MOST_ENTRIES..MOST_ENTRIES + 1, 40);
+    assert!(table.is_ready() && !table.has_overflowed());
+    assert_eq!(counts(&table), [(peer(1), 10, 0), (peer(2), 1, 0)]);
+    announce(&mut table, 1, 0..MOST_ENTRIES, 40);
+    assert!(table.is_ready() && table.len() == MOST_ENTRIES);
+}
+
+#[test]
+fn each_path_of_a_decision_is_charged_to_its_own_peer() {
+    let pick = |id, path| Pick { id, path };
+    let ranking = |location, picks| Ranking { location, picks };
+    let second = vec![ranking(LocationId::OWN, vec![pick(1, 0), pick(2, 1)])];
+    let elsewhere = vec![
+        ranking(LocationId::OWN, vec![pick(1, 0)]),
+        ranking(LocationId(7), vec![pick(1, 1)]),
+    ];
+    for rankings in [second, elsewhere] {
+        let (mut table, attrs) = (small_table(), [0; 900]);
+        let path = |number: usize| Path {
+            source: peer(1 + number as u8),
+            role: Role::Client,
+            attrs: &attrs[..[40, 900][number]],
+        };
+        let (mut batch, mut writer) = (BatchWriter::default(), DecisionWriter::default());
+        let choice = writer.ranked(&rankings, |number| (path(number), ()));
+        batch.announce(aimed(0), choice.decision);
+        commit(&mut table, &mut batch);
+        let bytes = Vec::from_iter(table.accounts().map(|(_, it)| it.decisions.bytes));
+        assert!(bytes[0] < 200 && bytes[1] > 900, "{bytes:?}");
+        assert_eq!(bytes[0] + bytes[1], table.decision_bytes());
+        announce(&mut table, 1, 0..1, 40);
+        assert!((table.accounts()).all(|(it, account)| {
+            account.joint_bytes == 0 && (it == peer(1) || account.weight().bytes == 0)
+        }));
+    }
 }
 
 #[test]

@@ -11,15 +11,16 @@ use super::{
 use crate::{
     Weight,
     family::TableFormat,
-    limits::{CROWDED_SHARD, IDLE_TRIMS, MOST_ENTRIES, SLICE, SPARE_VACANCIES},
+    limits::{CROWDED_SHARD, IDLE_TRIMS, SLICE, SPARE_VACANCIES},
 };
 
-/// The entries that one peer may have in a crowded shard of `len`. It falls as the shard fills:
-/// steeply at first, to keep a shard small enough for one step, and then slowly, so that an ordinary
-/// table's share is left until hundreds of addresses have crowded it.
-fn fair_share(len: usize) -> usize {
-    let steep = (4 * CROWDED_SHARD).saturating_sub(len) / 4;
-    steep.max((MOST_ENTRIES / 2).saturating_sub(len) / 512)
+/// A crowded shard, as it was last counted.
+#[derive(Clone, Default)]
+pub(super) struct Crowd {
+    len: usize,
+    /// Tombstones up to here were left out.
+    old: LogIndex,
+    entries: Vec<(usize, IpAddr)>,
 }
 
 impl<F: TableFormat> Table<F> {
@@ -59,7 +60,7 @@ impl<F: TableFormat> Table<F> {
             self.drop_oldest_changes();
         }
         (has_spare_block || self.thin_history(history_budget_bytes))
-            | (self.forget_tombstones() || self.pack())
+            | (self.forget_tombstones() || self.sweep_some() || self.pack())
     }
 
     pub(super) fn drop_oldest_changes(&mut self) {
@@ -81,41 +82,46 @@ impl<F: TableFormat> Table<F> {
             self.forgotten = self.forgotten.max(newest);
             self.may_be_sparse = true;
         }
+        self.forgotten = self.forgotten.max(self.gaps.close_up_to(self.horizon));
         // Later tombstones may still come below a horizon that is ahead of the table.
         self.tidy_below = self.horizon.min(self.applied);
         false
     }
 
-    /// The peers that have more than their share of a crowded shard. It counts one shard at most.
-    pub(super) fn crowding_peers(&mut self) -> Vec<IpAddr> {
+    /// Counts one crowded shard again, if it has changed much, or some of its tombstones have become `old`.
+    pub(super) fn count_crowds(&mut self, old: LogIndex) {
         self.crowds.resize(SHARDS, Default::default());
         let mut has_counted = false;
         for shard in ShardId::all() {
-            let (len, counted) = (self.slab(shard).len(), self.crowds[shard.index()].0);
+            let (slab, last) = (self.slab(shard), &self.crowds[shard.index()]);
+            let len = slab.len();
             if len <= CROWDED_SHARD {
                 self.crowds[shard.index()] = Default::default();
-            } else if len.abs_diff(counted) > counted / 32 && !has_counted {
-                self.crowds[shard.index()] = (len, self.count_crowd(self.slab(shard)));
+            } else if !has_counted && (len.abs_diff(last.len) > last.len / 32 || last.old != old) {
+                let entries = self.count_crowd(slab, old);
+                self.crowds[shard.index()] = Crowd { len, old, entries };
                 has_counted = true;
             }
         }
-        (self.crowds.iter())
-            .flat_map(|(_, peers)| peers.iter().copied())
-            .collect()
     }
 
-    fn count_crowd(&self, slab: &Slab<F>) -> Vec<IpAddr> {
+    pub(super) fn crowds(&self) -> Vec<&[(usize, IpAddr)]> {
+        let each = self.crowds.iter().map(|it| &it.entries[..]);
+        each.filter(|entries| !entries.is_empty()).collect()
+    }
+
+    fn count_crowd(&self, slab: &Slab<F>, old: LogIndex) -> Vec<(usize, IpAddr)> {
         let accounts = self.store.accounts.all();
         let mut counts = vec![0; accounts.len()];
         for (offset, entry) in slab.entries.iter().enumerate() {
             match entry.decision {
                 Some(decision) => counts[self.store.source(decision.id).index()] += 1,
-                None if entry.is_vacant() => {}
+                None if entry.index <= old => {}
                 None => counts[slab.payer(offset).index()] += 1,
             }
         }
-        let over = (accounts.iter().zip(counts)).filter(|&(_, n)| n > fair_share(slab.len()));
-        over.filter_map(|((peer, _), _)| *peer).collect()
+        let present = accounts.iter().zip(counts).filter(|&(_, count)| count > 0);
+        (present.filter_map(|((peer, _), count)| Some((count, (*peer)?)))).collect()
     }
 
     /// The latest changes are kept however old they are, but not their costly decisions. Otherwise

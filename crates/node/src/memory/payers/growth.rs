@@ -25,6 +25,7 @@ struct Bytes {
     everywhere: usize,
     placed: usize,
     tombstones: usize,
+    joint: usize,
 }
 
 impl Bytes {
@@ -37,6 +38,7 @@ impl Bytes {
             everywhere,
             placed: charge.ordinary_bytes() - everywhere,
             tombstones: charge.tombstone_bytes,
+            joint: charge.joint_bytes,
         }
     }
 
@@ -49,6 +51,7 @@ impl Bytes {
             tombstones: self
                 .tombstones
                 .saturating_sub(start.tombstones + start.everywhere),
+            joint: self.joint.saturating_sub(start.joint),
         }
     }
 
@@ -81,8 +84,9 @@ impl Baseline {
     /// against the others only as far as that leaves it unexplained.
     pub(super) fn growths(&self, census: &Census) -> Vec<(usize, IpAddr)> {
         let start = |peer| self.peers.get(&peer).copied().unwrap_or_default();
-        let added =
+        let mut added =
             Vec::from_iter(charged(census).map(|(peer, now)| (peer, now.beyond(start(peer)))));
+        pass_on_joint_growth(&mut added);
         let loc_rib_bytes: usize = charged(census).map(|(_, it)| it.everywhere).sum();
         let all = loc_rib_bytes.saturating_sub(self.loc_rib_bytes);
         let shown = added.iter().filter(|(_, it)| it.shows_input());
@@ -96,6 +100,19 @@ impl Baseline {
             (added.placed + added.everywhere.min(most), peer)
         };
         added.into_iter().map(growth).collect()
+    }
+}
+
+/// One peer's paths can make many decisions of few, each with its own copy of another's. So what
+/// joint decisions have grown by counts against those in them whose own routes have, in proportion.
+fn pass_on_joint_growth(added: &mut [(IpAddr, Bytes)]) {
+    let joint = |it: &Bytes| it.joint.min(it.everywhere);
+    let input = |it: &Bytes| if it.joint > 0 { it.placed as u128 } else { 0 };
+    let all_joint: usize = added.iter().map(|(_, it)| joint(it)).sum();
+    let all_input: u128 = added.iter().map(|(_, it)| input(it)).sum();
+    for (_, it) in added.iter_mut().filter(|_| all_input > 0) {
+        let share = all_joint as u128 * input(it) / all_input;
+        it.everywhere = it.everywhere - joint(it) + share as usize;
     }
 }
 

@@ -13,12 +13,16 @@
 //! on growing when it has already added more than is left. So the first to flood leaves a quarter of
 //! the room to the others, also while its tombstones stay. If many small peers fill seven eighths all
 //! the same, those pay that have added most since three quarters, in the group and the `[[peer]]` entry that have.
+//! Before that, an entry whose addresses have together added more than is left takes no further ones.
 
 mod growth;
 
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
+use std::hash::BuildHasher;
 use std::net::IpAddr;
 
+use config::Config;
+use foldhash::fast::FixedState;
 use ipnet::IpNet;
 use rib::Weight;
 
@@ -40,6 +44,8 @@ pub(super) struct Charge {
     pub(super) everywhere: Weight,
     /// The part of that which is tombstones.
     pub(super) tombstone_bytes: usize,
+    /// The part of it which lies in decisions that have other peers' paths too.
+    pub(super) joint_bytes: usize,
     /// In the slots and shards that happen to be placed here.
     pub(super) placed: Weight,
     /// Its `[[peer]]` entry, if it still has one.
@@ -51,6 +57,15 @@ pub(super) struct Entry {
     pub(super) range: IpNet,
     /// Tells its group from the others.
     pub(super) group: u64,
+}
+
+impl Entry {
+    pub(super) fn of(peer: IpAddr, config: &Config) -> Option<Entry> {
+        config.entry_for(peer.into()).map(|entry| Entry {
+            range: entry.range,
+            group: FixedState::default().hash_one(&entry.group.name),
+        })
+    }
 }
 
 impl Charge {
@@ -72,6 +87,8 @@ pub(super) struct Payers {
     last: Baseline,
     /// Each peer's growth when it last was less than the room that was left.
     allowed_bytes: BTreeMap<IpAddr, usize>,
+    /// The entries that are to take no further addresses.
+    pub(super) grown_ranges: Vec<IpNet>,
 }
 
 /// A node's memory for routes, at one moment.
@@ -129,6 +146,8 @@ impl Payers {
     fn name_growing(&mut self, census: &Census, ordinary_bytes: usize) -> BTreeSet<IpAddr> {
         let growths = |it: &Option<Baseline>| it.as_ref().map(|it| it.growths(census));
         let [all, late] = (self.baselines.each_ref()).map(|it| growths(it).unwrap_or_default());
+        let left_bytes = (census.room_bytes / 8 * 7).saturating_sub(ordinary_bytes);
+        self.grown_ranges = census.ranges_beyond(&all, left_bytes.max(census.room_bytes / 16));
         let late_bytes: usize = late.iter().map(|&(bytes, _)| bytes).sum();
         let missing_bytes = ordinary_bytes.saturating_sub(census.room_bytes / 8 * 7);
         // A budget that has been lowered, or a node's new work, is not mended by closing all who churn.
@@ -155,31 +174,57 @@ impl Payers {
 }
 
 impl Census {
-    /// Peers that have `wanted_bytes` between them. Each time it is the largest peer of the largest
-    /// entry of the largest group, or many small peers would get a larger one of another kind closed.
+    fn entry(&self, peer: IpAddr) -> Option<Entry> {
+        self.charges.get(&peer)?.entry
+    }
+
     fn largest(
         &self,
-        mut all: Vec<(usize, IpAddr)>,
-        mut wanted_bytes: usize,
+        all: Vec<(usize, IpAddr)>,
+        wanted_bytes: usize,
     ) -> impl Iterator<Item = IpAddr> + use<> {
-        all.retain(|&(bytes, _)| bytes > 0 && wanted_bytes > 0);
-        let mut groups = BTreeMap::<_, BTreeMap<_, BinaryHeap<_>>>::new();
-        for (bytes, peer) in all {
-            let entry = self.charges.get(&peer).and_then(|it| it.entry);
-            let group = groups.entry(entry.map(|it| it.group)).or_default();
-            let range = entry.map_or(peer.into(), |it| it.range);
-            group.entry(range).or_default().push((bytes, peer));
-        }
-        let ordered = |entries: BTreeMap<_, BinaryHeap<_>>| {
-            largest_first(entries.into_values().map(BinaryHeap::into_sorted_vec))
-        };
-        let mut order = largest_first(groups.into_values().map(ordered));
-        std::iter::from_fn(move || {
-            let (bytes, peer) = order.pop().filter(|_| wanted_bytes > 0)?;
-            wanted_bytes = wanted_bytes.saturating_sub(bytes);
-            Some(peer)
-        })
+        largest(all, wanted_bytes, |peer| self.entry(peer)).into_iter()
     }
+
+    /// The entries whose addresses have more than `most_bytes`, besides the largest, which answers for itself.
+    fn ranges_beyond(&self, all: &[(usize, IpAddr)], most_bytes: usize) -> Vec<IpNet> {
+        let mut ranges = BTreeMap::<IpNet, (usize, usize)>::new();
+        for &(bytes, peer) in all {
+            if let Some(entry) = self.entry(peer) {
+                let (sum, largest) = ranges.entry(entry.range).or_default();
+                (*sum, *largest) = (*sum + bytes, bytes.max(*largest));
+            }
+        }
+        ranges.retain(|_, (sum, largest)| *sum - *largest > most_bytes);
+        ranges.into_keys().collect()
+    }
+}
+
+/// Peers that have `wanted` between them. Each time it is the largest peer of the largest entry of
+/// the largest group, or many small peers would get a larger one of another kind closed.
+pub(super) fn largest(
+    mut all: Vec<(usize, IpAddr)>,
+    mut wanted: usize,
+    entry_of: impl Fn(IpAddr) -> Option<Entry>,
+) -> Vec<IpAddr> {
+    all.retain(|&(amount, _)| amount > 0 && wanted > 0);
+    let mut groups = BTreeMap::<_, BTreeMap<_, BinaryHeap<_>>>::new();
+    for (amount, peer) in all {
+        let entry = entry_of(peer);
+        let group = groups.entry(entry.map(|it| it.group)).or_default();
+        let range = entry.map_or(peer.into(), |it| it.range);
+        group.entry(range).or_default().push((amount, peer));
+    }
+    let ordered = |entries: BTreeMap<_, BinaryHeap<_>>| {
+        largest_first(entries.into_values().map(BinaryHeap::into_sorted_vec))
+    };
+    let mut order = largest_first(groups.into_values().map(ordered));
+    let next = || {
+        let (amount, peer) = order.pop().filter(|_| wanted > 0)?;
+        wanted = wanted.saturating_sub(amount);
+        Some(peer)
+    };
+    std::iter::from_fn(next).collect()
 }
 
 /// Merges lists that are read from their ends, always from the one that has most bytes left.

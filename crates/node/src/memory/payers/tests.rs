@@ -196,3 +196,38 @@ fn the_loc_rib_that_a_restarted_node_copies_is_nobodys_growth() {
     node.review();
     assert_eq!(node.closed, []);
 }
+
+#[test]
+fn a_silent_feed_does_not_pay_for_the_copies_that_anothers_paths_make_of_its_own() {
+    let mut node = Node::default();
+    node.add(&[1], 30 * MIB, MIB, false);
+    while node.closed.is_empty() {
+        for (number, bytes) in [(1, MIB), (2, MIB / 8)] {
+            let charge = node.charges.entry([10, 0, 0, number].into()).or_default();
+            charge.everywhere += Weight::ordinary(bytes);
+            charge.joint_bytes += bytes;
+        }
+        node.add(&[2], MIB / 8, MIB / 8, false);
+    }
+    assert_eq!(node.closed, [(2, Excess::Growth)]);
+}
+
+#[test]
+fn a_range_takes_no_more_addresses_while_there_is_still_room_for_those_that_it_has() {
+    let range = |_| Entry {
+        range: "10.0.0.0/24".parse().unwrap(),
+        group: 0,
+    };
+    let mut node = Node {
+        entry_of: Some(range),
+        ..Node::default()
+    };
+    for number in 10..=255 {
+        if node.payers.grown_ranges.is_empty() {
+            node.add(&[number], 360 << 10, 360 << 10, false);
+        }
+    }
+    assert!(node.used_bytes() > 66 * MIB);
+    node.add(&[1], 10 * MIB, MIB / 8, false);
+    assert_eq!(node.closed, []);
+}

@@ -409,6 +409,29 @@ fn tombstones_and_decisions_go_once_the_horizon_has_passed() {
 }
 
 #[test]
+fn a_stalled_peer_pins_only_the_routes_that_it_holds() {
+    let (mut log, mut node) = loaded(20);
+    let mut stalled = joined(0, Rule::All, &mut node, &log);
+    let later = |state| (PREFIXES..3 * PREFIXES).map(move |n| (n, state));
+    log.append(later(Some(Route::plain(2, 1))));
+    node.follow(&log, 1);
+    let mut forgotten = joined(1, Rule::All, &mut node, &log);
+    log.append((0..10).map(|n| (n, None)).chain(later(None)));
+    node.follow(&log, 1);
+    let mut copy = copy_of(&node);
+    let mut spans = Vec::from_iter(stalled.cursor.held());
+    spans.dedup();
+    copy.table.begin_sweep(&spans, log.last());
+    while copy.table.tidy() {}
+    assert_eq!(copy.table.tombstones(), 10);
+    assert_eq!(copy.table.kept_by_sweep(), Some(vec![10]));
+    let mut copy = copy_of(&copy);
+    assert_eq!(forgotten.pull(&mut copy, &log, true), Pulled::BehindHorizon);
+    stalled.drain(&mut copy, &log);
+    assert_eq!(stalled.held.len(), PREFIXES - 10);
+}
+
+#[test]
 fn an_older_copy_does_not_bring_a_withdrawn_route_back() {
     let (mut log, donor) = loaded(20);
     let table = LocRib::skipping_to(log.last());

@@ -36,6 +36,8 @@ struct Model {
     copy: Option<(usize, Vec<ShardId>)>,
     /// Each peer, and its node.
     peers: Vec<(Peer, usize)>,
+    /// How often a peer has been behind the horizon.
+    refusals: usize,
 }
 
 impl Model {
@@ -55,6 +57,7 @@ impl Model {
             log,
             nodes: Default::default(),
             copy: None,
+            refusals: 0,
         }
     }
 
@@ -232,7 +235,9 @@ impl Model {
         let node = &mut self.nodes[*owner];
         for _ in 0..self.rng.random_range(0..2 + 10 / (number + 1)) {
             if peer.pull(node, &self.log, self.rng.random_bool(0.8)) == Pulled::BehindHorizon {
-                assert!(peer.cursor.oldest_needed().unwrap() < horizon(&node.table));
+                let whole_from = whole_from(&node.table).max(horizon(&node.table));
+                assert!(peer.cursor.oldest_needed().unwrap() < whole_from);
+                self.refusals += 1;
                 *peer = new_session(number, self.has_vpn);
             }
         }
@@ -259,6 +264,22 @@ impl Model {
         let applied = self.nodes.iter().map(|node| node.table.applied());
         let horizon = needed.chain(applied).min().unwrap();
         (self.nodes.iter_mut()).for_each(|node| node.table.set_horizon(horizon));
+    }
+
+    /// Has a node forget all that the first `considered` peers do not hold.
+    fn sweep(&mut self, n: usize, considered: usize) {
+        let peers = self.peers[..considered].iter();
+        let mut all = Vec::from_iter(peers.flat_map(|(peer, _)| peer.cursor.held()));
+        all.sort_by_key(|span| *span.start());
+        all.dedup_by(|next, last| {
+            let overlaps = next.start() <= last.end();
+            if overlaps {
+                *last = *last.start()..=*last.end().max(next.end());
+            }
+            overlaps
+        });
+        let table = &mut self.nodes[n].table;
+        table.begin_sweep(&all, table.applied());
     }
 
     fn begin_copy(&mut self, n: usize) {
@@ -337,6 +358,31 @@ fn new_session(number: u8, has_vpn: bool) -> Peer {
 
 fn horizon(table: &LocRib) -> LogIndex {
     table.tables.of::<bgp::Ipv4>().horizon()
+}
+
+fn whole_from(table: &LocRib) -> LogIndex {
+    let each = crate::family::each_family!(F => table.tables.of::<F>().whole_from());
+    each.into_iter().max().unwrap()
+}
+
+#[test]
+fn a_peer_is_refused_or_ends_right_whichever_tombstones_a_sweep_forgets() {
+    let mut refusals = 0;
+    for seed in 0..seeds() {
+        println!("seed {seed}");
+        let mut model = Model::new(seed, seed % 2 > 0);
+        model.log.marks = (seed % 4 > 1).then(Vec::new);
+        for round in 0..150 {
+            (0..20).for_each(|_| model.step());
+            let all = model.peers.len();
+            let considered = *[0, 3, all, all, all].choose(&mut model.rng).unwrap();
+            model.sweep(round % 2, considered);
+            while round % 3 > 0 && model.nodes[round % 2].table.tidy() {}
+        }
+        model.settle();
+        refusals += model.refusals;
+    }
+    assert!(refusals > 0);
 }
 
 #[test]

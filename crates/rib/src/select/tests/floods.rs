@@ -22,8 +22,8 @@ fn a_shard_that_one_peer_has_crowded_takes_the_prefix_of_another() {
     let (mut owner, many) = (Owner::new(), 4 * CROWDED_SHARD);
     send(&mut owner, 1, 0..many, Some(&through(&[1])));
     send(&mut owner, 1, 0..many, None);
-    let crowding = Vec::from_iter(owner.table.crowding_peers());
-    assert_eq!(crowding, [source(Role::Client, 1).address]);
+    let crowding = Vec::from_iter(owner.table.crowds(LogIndex(0)).flatten().copied());
+    assert_eq!(crowding, [(many, source(Role::Client, 1).address)]);
     send(&mut owner, 2, many..many + 1, Some(&through(&[2])));
     assert!(owner.best(aimed(many)).is_some());
 }
@@ -48,7 +48,7 @@ fn what_import_adds_to_a_peers_routes_is_charged_to_it_until_they_are_gone() {
 }
 
 #[test]
-fn a_table_that_runs_out_of_room_says_so_and_serves_nobody() {
+fn a_table_that_runs_out_of_room_serves_on() {
     let mut owner = Owner::new();
     for number in 0..=MOST_ENTRIES {
         assert!(owner.table.is_ready());
@@ -59,7 +59,7 @@ fn a_table_that_runs_out_of_room_says_so_and_serves_nobody() {
         );
         owner.settle();
     }
-    assert!(owner.table.has_overflowed() && !owner.table.is_ready());
+    assert!(owner.table.is_ready() && owner.table.len() == MOST_ENTRIES);
 }
 
 #[test]

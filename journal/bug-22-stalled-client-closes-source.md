@@ -1,0 +1,28 @@
+# Bug 22: a stalled client had an honest feed closed
+
+**How it showed.** A feed replaced 3,000 host routes a second while one client read nothing. The feed was closed and held down, with almost
+all memory free (`stalled_client_closes_source`).
+
+**Cause.** The horizon waited for the client, so no tombstone was forgotten. They were charged to the feed, which had an allowance of
+`max_prefixes` plus 250,000 whatever the budget.
+
+**Fix.** The allowance is gone, and while there is room all tombstones are kept. A node that is short forgets those that no client can have
+been sent: the [exact cure](tombstones.md). Each entry has the index of its birth, and each cursor says in which spans of the log its peer holds the table.
+Nodes tell each other the spans of sessions that are behind. A sweep forgets a tombstone of over 36 s whose route lived in none of them.
+
+The nodes need not agree on that. A table remembers the gaps in which it has forgotten something, copies carry them, and a cursor that lies in
+one is refused like one behind the horizon. So a lost report can cost a lagging session, and never gives a wrong table.
+
+Clients that stall at different times each pin a table. If those take more than is left, the slow readers that need most are given up.
+
+**Tests.** In `node/src/memory/tests.rs`: `a_peer_keeps_its_session_however_long_its_withdrawn_prefixes_must_be_remembered`, which replaces
+a test that asserted the bug, `a_node_that_is_short_keeps_only_the_tombstones_that_a_stalled_client_needs` and
+`if_that_is_too_much_the_slow_reader_that_needs_most_is_given_up`. In export: `a_stalled_peer_pins_only_the_routes_that_it_holds`, and the model's
+`a_peer_is_refused_or_ends_right_whichever_tombstones_a_sweep_forgets`.
+
+**Cost.** Eight bytes for each entry of the Loc-RIB. Between nodes: two more indexes in a table's cursor, births and gaps in a piece of the Loc-RIB, and
+`Feed::Laggards`. A peer may now churn until the rule for growth closes it. A client in a closing pass pins all that is born meanwhile, and so is
+given up sooner. One that changes its update group while it catches up across a gap loses its session.
+
+**Wrong guesses.** We had thought that the horizon must become a set of intervals in the log. We also meant at first just to close the slowest client, but then any range
+could have had an honest one closed that pauses for a minute.
