@@ -15,7 +15,7 @@ use super::round_trip::RttSample;
 use crate::timing::TARGET_QUEUE;
 
 pub(super) const INITIAL_BYTES: u64 = 64 << 10;
-const MAX_BYTES: u64 = 8 << 20;
+pub(super) const MAX_BYTES: u64 = 8 << 20;
 /// Losses are dense when more than one byte in so many is lost, by more than chance explains.
 const BYTES_PER_LOSS: u64 = 20;
 const LOSSES_BY_CHANCE: u64 = 4;

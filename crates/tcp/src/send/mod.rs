@@ -19,7 +19,7 @@ use bytes::Bytes;
 use smallvec::SmallVec;
 
 use self::buffer::Buffer;
-use self::congestion::{Congestion, INITIAL_BYTES};
+use self::congestion::{Congestion, INITIAL_BYTES, MAX_BYTES};
 use self::flight::Flight;
 use self::pacer::{Pace, Pacer};
 pub(crate) use self::report::Report;
@@ -28,6 +28,10 @@ pub(crate) use self::round_trip::RttSample;
 use self::segment_size::SegmentSize;
 use self::silence::Search;
 use crate::{Stats, Transmit};
+
+/// SACKs and duplicate ACKs make room in the congestion window, but free no memory. This is enough to
+/// go on at full speed while a retransmission that was lost is repaired.
+const MOST_UNACKED_BYTES: u64 = 3 * MAX_BYTES;
 
 /// What one segment says about our stream.
 pub(crate) struct Ack {
@@ -235,6 +239,11 @@ impl Sender {
             self.flight.on_duplicate();
         }
         self.detect_losses(now);
+        // The path has emptied sooner than the pace expected. Its round trip may have measured a
+        // pause, and retransmissions bring no sample that would correct that.
+        if arrival.bytes > 0 && self.flight.in_network(self.size.get()) == 0 {
+            self.pacer = Pacer::default();
+        }
     }
 
     fn detect_losses(&mut self, now: Instant) {
@@ -362,6 +371,7 @@ impl Sender {
         let end = wanted
             .end
             .min(self.sendable_end())
+            .min(acked + MOST_UNACKED_BYTES)
             .min(wanted.start + room.min(frame));
         let len = end.checked_sub(wanted.start).filter(|len| *len > 0)?;
         if end == wanted.end || (is_oldest && len < self.size.get()) {

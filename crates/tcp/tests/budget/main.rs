@@ -271,6 +271,17 @@ fn threads_keep_one_queue_short_and_serve_their_clients_evenly() {
 
 #[test]
 fn a_client_that_acknowledges_blindly_hides_no_queue_and_takes_no_more_of_the_link() {
+    acknowledge_blindly(10);
+}
+
+/// A known issue: see journal/bug-86-blind-acks.md.
+#[test]
+#[should_panic(expected = "longest_queue")]
+fn a_blind_client_that_never_guesses_too_far_takes_no_more_of_the_link() {
+    acknowledge_blindly(0);
+}
+
+fn acknowledge_blindly(first_overshoot: u64) {
     let mut world = World::new(DEEP, |_| NEAR);
     (1..4).for_each(|client| world.write(client, 30_000_000));
     world.write(0, 200_000_000);
@@ -280,7 +291,7 @@ fn a_client_that_acknowledges_blindly_hides_no_queue_and_takes_no_more_of_the_li
     for _ in 0..12_000 {
         let (now, liar) = (world.now, &mut world.clients[0].ours);
         // It guesses right, but for once.
-        let overshoot = if ack.ack == 0 { 10 } else { 0 };
+        let overshoot = if ack.ack == 0 { first_overshoot } else { 0 };
         ack.ack = (200_000_101 - liar.unsent() + overshoot) as u32;
         liar.handle_segment(&ack.as_segment(&[]), now);
         world.step();

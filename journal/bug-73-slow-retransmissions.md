@@ -1,0 +1,11 @@
+# Retransmissions kept the pace of ACKs that had long been quick again
+
+**How it showed.** On virtual time, a peer acknowledged slowly for a while, and then promptly from 2 ms away. Ten seconds later it had 165 KB of a stream of 1 MiB.
+
+**Cause.** A window is spread over the measured round trip, which the slow ACKs had made 0.4 s. After a timeout all that we send is a retransmission, and those measure nothing.
+
+**Fix.** Once all that was in the network has arrived, the pace holds nothing back.
+
+**Test.** `whatever_a_peer_has_said_the_stream_ends_once_it_tells_the_truth`, in `tcp/tests/lying_acks.rs`, failed before the fix with its seed 6.
+
+**Cost.** None that the tests of far and narrow paths show.
