@@ -333,6 +333,20 @@ fn a_peer_that_is_slower_than_the_churn_gets_its_end_markers_and_every_route_bef
 
 #[test]
 fn what_a_closing_pass_has_sent_early_is_not_sent_again() {
+    let [helped, moved] = sent_after_a_closing_pass();
+    assert!(helped < 40 && moved == PREFIXES, "{helped} and {moved}");
+}
+
+/// A known issue: see journal/bug-87-repeats-after-a-takeover.md.
+#[test]
+#[should_panic(expected = "repeated")]
+fn a_takeover_repeats_nothing_that_a_closing_pass_has_sent() {
+    let [helped, moved] = sent_after_a_closing_pass();
+    assert_eq!(helped, moved, "announcements were repeated");
+}
+
+/// How many routes a session is sent next, and one that has moved to another node.
+fn sent_after_a_closing_pass() -> [usize; 2] {
     let (mut log, mut node) = load(Log::of_one_table(), 20);
     let mut peers = [0, 3].map(|number| Peer::new(number, Rule::All).with_only_ipv4());
     let mut versions = (100..).step_by(20);
@@ -347,12 +361,11 @@ fn what_a_closing_pass_has_sent_early_is_not_sent_again() {
         }
     }
     peers[1].notes = Default::default();
-    let [helped, moved] = peers.map(|mut peer| {
+    peers.map(|mut peer| {
         peer.sent = 0;
         peer.drain(&mut node, &log);
         peer.sent
-    });
-    assert!(helped < 40 && moved == PREFIXES, "{helped} and {moved}");
+    })
 }
 
 #[test]
