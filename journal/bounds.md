@@ -61,6 +61,9 @@ is slowed or closed when the bound is reached.
 | A queue between two stages | `node/src/bus` | Packets and reports up to 2 MiB, routes 128 KiB, a standby's records 8 MiB; one want for each session | Packets are dropped, parsing stops, and the links are not read. Only a stuck thread fills one, and its node is taken out |
 | A session's input that is acknowledged and not yet exported, and a sweep's routes | `node/src/pacing.rs` | What comes through in six round trips and 50 ms; at least 8 KiB and one message, or 64 routes | The peer: it is not acknowledged yet. The sweep pauses, for 8 s at most |
 | Input that is not in the journal yet | `node/src/sessions/session/proposals.rs` | A quarter of the credit for each slot waits for a link. The rest is inside the peer's window, which ends two segments and two round trips' input after the session's credit. It waits for credit for 0.8 s at most | The peer: it is not acknowledged yet |
+| What goes into a feed that stays full, for takeovers, sweeps and barriers | `node/src/sessions/feeder.rs` | 4 MiB for each group of sessions, until the shards have taken it in | Nobody: each such piece of work has an end |
+| The lists of a slot's sessions and connections | `node/src/sessions/slot/feeding.rs`, `listing.rs` | Sessions go as changes. Connections go whole, and beyond 64 of them at most once in 50 µs for each | That slot's peers: the doors learn of a new connection later |
+| Output that has been sent and not acknowledged | `tcp/src/send/mod.rs` | 24 MiB for a session, whatever its peer SACKs | The peer: it is sent no more, and is charged for what it has not read |
 | A new owner's tail, and a joiner's first order | `node/src/sessions/journal/followers.rs` | What the slot's sessions may hold. They are encoded once, and sent in turns of 128 KiB at most | That slot, whose takeover or copy takes longer |
 | What waits for a joiner | the same, and `slot/catch_up.rs` | The credit and 256 KiB, of which routes take half the credit; 256 KiB of routes in a step | The slot's bulk waits. After 8 MiB of small records, its commits do too |
 | Orders that a standby's sessions have not taken in | `node/src/replication/mod.rs` | 8 MiB for a group, with the chunks that they name, and what the links have in flight | The links are not read, and a group that stays stuck has its node taken out |

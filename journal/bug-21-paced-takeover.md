@@ -15,7 +15,7 @@ retransmission timeout grew to between 8 and 29 s. A move loses those bytes, and
 `a_far_peer_fills_its_path` guards the other side. The case is `paced_takeover`, whose peers now have a median timeout of 0.5 to 0.7 s.
 
 **Cost.** When a fast peer is suddenly slowed, one window of its input passes the pacing, and a barrier may wait for it: 512 KiB for a near peer, and up to 8 MiB for a far one.
-No format changes.
+In `far-clients` on four cores of a busy machine, the far table came in within 3.6 to 4.5 s, against 3.1 to 3.9 s before (three runs each, with CUBIC). No format changes.
 
 **Wrong guesses.** At first the lead grew with all that was acknowledged. Input that was let through for its age then earned a wider window, which was let through in turn, and a far peer
 was not paced at all. The test found that. We also weighed a longer hold timer for a peer whose TCP still answers, but a dead peer must go within three hold times.

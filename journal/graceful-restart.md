@@ -41,9 +41,8 @@ shards have missed.
 A session whose connection is lost stays in its slot as an *elder*, and the shards are told nothing.
 The peer's next session is not established until the elder's input is parsed and confirmed, which
 takes one checkpoint. Then one batch establishes it and gives it the elder's routes and its name at
-the shards. A standby that has not finished the elder's input by then parses the rest in one go. That
-is the one step here that is not sliced; it needs a peer that restarts in mid-table while that standby
-is behind.
+the shards. A standby that has not finished the elder's input by then parses the rest in one go, so the
+new session also [waits for a standby that is far behind](bug-85-unsliced-inheritance.md).
 
 ## How it is checked
 

@@ -21,6 +21,12 @@ pub(crate) enum Feed {
         slot: SlotId,
         sources: Vec<Source>,
     },
+    /// How that list has changed since its owner last sent it, or this.
+    SourceChanges {
+        slot: SlotId,
+        begun: Vec<Source>,
+        ended: Vec<SessionId>,
+    },
     /// All connections of a slot, for the doors.
     Listing {
         slot: SlotId,

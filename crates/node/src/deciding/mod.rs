@@ -305,6 +305,11 @@ impl Running {
             Feed::Sources { slot, sources } if view.speaks_for_slot(from, seen, slot) => {
                 self.decider.handle_sources(slot, sources);
             }
+            Feed::SourceChanges { slot, begun, ended }
+                if view.speaks_for_slot(from, seen, slot) =>
+            {
+                self.decider.handle_source_changes(slot, begun, ended);
+            }
             Feed::Routes {
                 slot,
                 session,
@@ -365,6 +370,7 @@ impl Running {
             Feed::Laggards(all) => bus.report(ToApplying::Laggards(from, all)),
             Feed::Merged | Feed::Routes { .. } => self.decider.void_barrier(),
             Feed::Sources { .. }
+            | Feed::SourceChanges { .. }
             | Feed::Listing { .. }
             | Feed::Read { .. }
             | Feed::ReadDone { .. } => {}

@@ -13,12 +13,25 @@ use crate::view::View;
 /// What may be on its way to the feed's channels, which do not count it yet.
 const QUEUED_BYTES: usize = 128 << 10;
 
+/// Sessions with little to feed need no room, so enough of them can keep the feed full for ever. If it
+/// stays full for a whole checkpoint, so much more may go in for takeovers, sweeps and barriers.
+const SPARE_BYTES: usize = 4 << 20;
+
+/// The feed's true room, while its spare is in use.
+pub(super) struct Room {
+    bytes: usize,
+    full: Vec<NodeId>,
+}
+
 pub(crate) struct Feeder {
     /// Those of the session that is being parsed. `send_routes` must follow.
     pub(super) changes: Changes,
     /// The nodes whose channels take no more.
     pub(super) full: Vec<NodeId>,
     room_bytes: usize,
+    /// Whether some step has begun with room since the last checkpoint did.
+    has_had_room: bool,
+    spare_bytes: usize,
     seen: MapVersion,
     said: Vec<Said>,
 }
@@ -36,6 +49,8 @@ impl Feeder {
             changes: Changes::new(),
             full: Vec::new(),
             room_bytes: 0,
+            has_had_room: false,
+            spare_bytes: 0,
             seen: MapVersion::default(),
             said: Vec::new(),
         }
@@ -47,7 +62,28 @@ impl Feeder {
     }
 
     pub(super) fn begin_step(&mut self, queued_bytes: usize) {
-        self.room_bytes = QUEUED_BYTES.saturating_sub(queued_bytes);
+        self.set_room(QUEUED_BYTES.saturating_sub(queued_bytes));
+        if self.has_room() {
+            (self.has_had_room, self.spare_bytes) = (true, 0);
+        }
+    }
+
+    /// Makes a step's room out of the spare, if there is any. [`Self::close_spare`] must follow.
+    pub(super) fn open_spare(&mut self) -> Option<Room> {
+        self.spare_bytes = self.spare_bytes.checked_sub(QUEUED_BYTES)?;
+        let (bytes, full) = (self.room_bytes, std::mem::take(&mut self.full));
+        self.set_room(QUEUED_BYTES);
+        Some(Room { bytes, full })
+    }
+
+    pub(super) fn close_spare(&mut self, room: Room) {
+        self.spare_bytes += self.room_bytes;
+        self.full = room.full;
+        self.set_room(room.bytes);
+    }
+
+    fn set_room(&mut self, bytes: usize) {
+        self.room_bytes = bytes;
         (self.changes).set_room(|node| {
             if self.full.contains(&node) {
                 0
@@ -108,12 +144,23 @@ impl Feeder {
         (self.said.iter()).any(|said| matches!(said, Said::Feed(.., it) if is_it(it)))
     }
 
+    #[cfg(test)]
+    pub(super) fn has_begun_checkpoint(&self) -> bool {
+        (self.said.iter()).any(|said| matches!(said, Said::Checkpoint))
+    }
+
     pub(super) fn say_drained(&mut self) {
         self.said.push(Said::Drained);
     }
 
     pub(super) fn begin_checkpoint(&mut self) {
+        self.has_had_room = false;
         self.said.push(Said::Checkpoint);
+    }
+
+    /// The last spare has left the feed by now, so spares never add up.
+    pub(super) fn end_checkpoint(&mut self) {
+        self.spare_bytes = if self.has_had_room { 0 } else { SPARE_BYTES };
     }
 
     pub(super) fn send_marker(&mut self, marker: Marker) {

@@ -67,7 +67,7 @@ pub(crate) struct Decider {
     next_renewal: Option<Instant>,
     /// Shards that may lack routes which have been released from the quarantine.
     incomplete: BTreeSet<ShardId>,
-    /// The sessions that each slot's owner last listed.
+    /// The sessions that each slot's owner last listed, in rising order.
     pub(crate) sources: BTreeMap<SlotId, Vec<SessionId>>,
     barrier: Barrier,
     next_barrier: Option<Instant>,
@@ -139,13 +139,29 @@ impl Decider {
     }
 
     pub(crate) fn handle_sources(&mut self, slot: SlotId, sources: Vec<Source>) {
-        let now: Vec<SessionId> = sources.iter().map(|source| source.session).collect();
-        let before = self.sources.insert(slot, now.clone()).unwrap_or_default();
-        for &ended in before.iter().filter(|session| !now.contains(session)) {
-            self.shards.remove_source(ended);
+        let now = BTreeSet::from_iter(sources.iter().map(|source| source.session));
+        let before = self.sources.get(&slot).into_iter().flatten();
+        let ended = before.filter(|it| !now.contains(it)).copied().collect();
+        self.handle_source_changes(slot, sources, ended);
+    }
+
+    pub(crate) fn handle_source_changes(
+        &mut self,
+        slot: SlotId,
+        begun: Vec<Source>,
+        ended: Vec<SessionId>,
+    ) {
+        let listed = self.sources.entry(slot).or_default();
+        for session in ended {
+            if let Ok(at) = listed.binary_search(&session) {
+                self.shards.remove_source(listed.remove(at));
+            }
         }
-        for source in sources.into_iter().filter(|s| !before.contains(&s.session)) {
-            self.shards.add_source(source);
+        for source in begun {
+            if let Err(at) = listed.binary_search(&source.session) {
+                listed.insert(at, source.session);
+                self.shards.add_source(source);
+            }
         }
     }
 

@@ -15,6 +15,7 @@ use rand::Rng;
 use rand::rngs::StdRng;
 use rib::SessionId;
 use tcp::{Connection, CookieKey, Event, Segment, Transmit};
+use wire::Packet;
 
 use crate::segments::{BGP_PORT, Outbound, mtu_for, password, tcp_settings};
 use crate::sessions::journal::{Batch, Origin, Record};
@@ -39,22 +40,33 @@ pub(crate) struct Handshakes {
     key_expires: Option<Instant>,
 }
 
-struct Handshake {
+pub(crate) struct Handshake {
     tcp: Connection,
     dialed: bool,
     started: Instant,
     /// Set once the handshake has ended and the session has been proposed.
     session: Option<SessionId>,
+    /// That of the peer's data, which may all have come before there is a session.
+    ttl: Option<u8>,
+}
+
+impl Handshake {
+    pub(crate) fn disowns(&self, segment: &Segment<'_>) -> bool {
+        self.tcp.disowns(segment)
+    }
+
+    pub(crate) fn handle_packet(&mut self, packet: &Packet<'_>, now: Instant) {
+        let before = self.tcp.headway();
+        self.tcp.handle_segment(&packet.segment, now);
+        if self.tcp.headway() > before {
+            self.ttl = Some(packet.ttl);
+        }
+    }
 }
 
 impl Handshakes {
-    pub(crate) fn find(
-        &mut self,
-        local: SocketAddr,
-        remote: SocketAddr,
-    ) -> Option<&mut Connection> {
-        let mut connections = self.list.iter_mut().map(|handshake| &mut handshake.tcp);
-        connections.find(|tcp| (tcp.local(), tcp.remote()) == (local, remote))
+    pub(crate) fn find(&mut self, local: SocketAddr, remote: SocketAddr) -> Option<&mut Handshake> {
+        (self.list.iter_mut()).find(|it| (it.tcp.local(), it.tcp.remote()) == (local, remote))
     }
 
     /// Takes a SYN. Returns the answer if that is a cookie, and nothing is remembered.
@@ -90,11 +102,12 @@ impl Handshakes {
     /// Opens a connection if the segment acknowledges a cookie. Returns whether it does.
     pub(crate) fn redeem(
         &mut self,
-        ack: &Segment<'_>,
+        packet: &Packet<'_>,
         peer: &Peer,
         mtu: u16,
         now: Instant,
     ) -> bool {
+        let ack = &packet.segment;
         let mut keys = self.cookie_keys.iter().flatten();
         let Some(opened) = keys.find_map(|key| key.redeem(ack)) else {
             return false;
@@ -103,7 +116,8 @@ impl Handshakes {
         // segment would have gone to it.
         (self.list).retain(|h| (h.tcp.local(), h.tcp.remote()) != (ack.dst, ack.src));
         let settings = tcp_settings(password(peer), mtu_for(peer, ack.src.ip(), mtu));
-        self.add(Connection::redeem(opened, ack, settings, now), false, now);
+        let tcp = Connection::redeem(opened, ack, settings, now);
+        self.add(tcp, false, now).ttl = (!ack.payload.is_empty()).then_some(packet.ttl);
         true
     }
 
@@ -151,13 +165,15 @@ impl Handshakes {
         self.add(tcp, true, now);
     }
 
-    fn add(&mut self, tcp: Connection, dialed: bool, started: Instant) {
+    fn add(&mut self, tcp: Connection, dialed: bool, started: Instant) -> &mut Handshake {
         self.list.push(Handshake {
             tcp,
             dialed,
             started,
             session: None,
+            ttl: None,
         });
+        self.list.last_mut().expect("it has just been added")
     }
 
     /// Proposes a session for each finished handshake that the slot will `admit`, and drops the failed.
@@ -211,12 +227,11 @@ impl Handshakes {
         }
     }
 
-    /// The connection of a session that has just committed.
-    pub(crate) fn take(&mut self, session: SessionId) -> Connection {
+    /// The connection of a session that has just committed, and the TTL of its data so far.
+    pub(crate) fn take(&mut self, session: SessionId) -> (Connection, Option<u8>) {
         let at = self.list.iter().position(|h| h.session == Some(session));
-        self.list
-            .remove(at.expect("a proposed handshake is kept"))
-            .tcp
+        let handshake = self.list.remove(at.expect("a proposed handshake is kept"));
+        (handshake.tcp, handshake.ttl)
     }
 
     /// Sends what is due, and returns when more will be.

@@ -371,6 +371,10 @@ impl Session {
         self.reader.progress.pass_barrier(&self.replica, &self.fsm)
     }
 
+    pub(crate) fn holds_barrier(&self) -> bool {
+        self.reader.progress.holds_barrier
+    }
+
     /// How much parsed input is in no checkpoint yet.
     pub(crate) fn unconfirmed_bytes(&self) -> u64 {
         self.reader.unconfirmed_bytes(&self.replica, &self.fsm)

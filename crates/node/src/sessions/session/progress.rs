@@ -23,7 +23,7 @@ pub(super) struct Progress {
     pub(super) credit: Credit,
     /// A replay, or a withdraw barrier, waits until the input up to here has been parsed.
     awaited: u64,
-    holds_barrier: bool,
+    pub(super) holds_barrier: bool,
     /// The input up to here was in the feed when the present checkpoint began.
     checkpoint: u64,
     /// How much of the input since then was KEEPALIVEs.

@@ -32,6 +32,7 @@ pub(super) enum Drain {
 pub(super) struct Checkpoint {
     /// The sessions that are in the present one.
     sessions: Vec<(SlotId, SessionId)>,
+    is_running: bool,
     pub(super) is_due: bool,
 }
 
@@ -71,14 +72,18 @@ impl Slots {
     }
 
     pub(super) fn begin_checkpoint(&mut self) {
-        let Checkpoint { sessions, is_due } = &mut self.checkpoint;
+        let Checkpoint {
+            sessions,
+            is_running,
+            is_due,
+        } = &mut self.checkpoint;
         let ready = self.owned.ready().flat_map(|owner| owner.sessions.ready());
         let least_bytes = if *is_due { 1 } else { CHECKPOINT_BYTES };
-        if !sessions.is_empty()
-            || ready
-                .map(Session::unconfirmed_bytes)
-                .all(|it| it < least_bytes)
-        {
+        // It may be another group's sessions that keep the feed full.
+        let needs_spare = *is_due && !self.feeder.has_room();
+        let unconfirmed = ready.map(Session::unconfirmed_bytes);
+        let most_bytes = unconfirmed.max().unwrap_or(0);
+        if *is_running || (!needs_spare && most_bytes < least_bytes) {
             return;
         }
         for owner in self
@@ -96,13 +101,15 @@ impl Slots {
                 sessions.push((slot, session.replica.id));
             }
         }
-        if !sessions.is_empty() {
-            *is_due = false;
+        if needs_spare || !sessions.is_empty() {
+            (*is_running, *is_due) = (true, false);
             self.feeder.begin_checkpoint();
         }
     }
 
     pub(crate) fn end_checkpoint(&mut self) {
+        self.feeder.end_checkpoint();
+        self.checkpoint.is_running = false;
         for (slot, id) in self.checkpoint.sessions.drain(..) {
             if let Some(session) = self
                 .owned

@@ -4,6 +4,7 @@
 //! it comes would take a shard back through states that it has left (I5). So it first *replays* all
 //! of it without a word, and then *refeeds* the present state of each prefix that it touched.
 
+use std::collections::BTreeSet;
 use std::time::Instant;
 
 use cluster::SlotId;
@@ -26,6 +27,8 @@ pub(super) struct Turn<'a> {
     pub(super) feeder: &'a mut Feeder,
     /// Whether the feed had room after the last work.
     pub(super) has_room: bool,
+    /// The room is the feed's spare, which is only for work that has an end.
+    is_spare: bool,
     pub(super) parser: &'a mut Parser,
     pub(super) samples: &'a mut Samples,
     /// What each session may do, in units of about one prefix.
@@ -75,8 +78,20 @@ impl Rotation {
 impl Slots {
     /// Parses committed input, and feeds the shards. Returns whether there may be more to do.
     pub(super) fn feed(&mut self, now: Instant) -> bool {
+        let mut more = self.take_turn(false, now);
+        if let Some(room) = self.feeder.open_spare() {
+            let busy_sessions = self.busy_sessions;
+            more |= self.take_turn(true, now);
+            self.busy_sessions = self.busy_sessions.max(busy_sessions);
+            self.feeder.close_spare(room);
+        }
+        more
+    }
+
+    fn take_turn(&mut self, is_spare: bool, now: Instant) -> bool {
         let had_room = self.feeder.has_room();
         let mut turn = Turn {
+            is_spare,
             view: &self.view,
             has_room: had_room,
             feeder: &mut self.feeder,
@@ -115,11 +130,7 @@ impl Owner {
             self.has_merged = !self.sessions.iter().all(Session::has_refed);
         }
         if std::mem::take(&mut self.sources_changed) {
-            let sources = self.sessions.iter().filter_map(Session::source).collect();
-            turn.feeder.broadcast(Feed::Sources {
-                slot: self.id(),
-                sources,
-            });
+            turn.feeder.broadcast(self.tell_sources());
         }
         if self.stage == Stage::Refeeding && turn.has_room {
             self.refeed(turn);
@@ -129,6 +140,23 @@ impl Owner {
             self.sweep(turn);
             self.read(turn);
         }
+    }
+
+    /// A range can put thousands of sessions into one slot, so the whole list goes only once.
+    fn tell_sources(&mut self) -> Feed {
+        let slot = self.id();
+        let mut sources = Vec::from_iter(self.sessions.iter().filter_map(Session::source));
+        let now = BTreeSet::from_iter(sources.iter().map(|source| source.session));
+        let message = match &self.told_sources {
+            None => Feed::Sources { slot, sources },
+            Some(before) => {
+                sources.retain(|source| !before.contains(&source.session));
+                let (begun, ended) = (sources, before.difference(&now).copied().collect());
+                Feed::SourceChanges { slot, begun, ended }
+            }
+        };
+        self.told_sources = Some(now);
+        message
     }
 
     /// Only the sessions that were taken over count, and each only until it has been drained once. So
@@ -147,7 +175,8 @@ impl Owner {
         let slot = self.id();
         let mut rotation = Rotation::from(self.reads_first);
         while let Some(at) = rotation.next(|at| self.sessions.next_ready(at)) {
-            if !self.sessions[at].has_input() || self.awaits_other_session(at) {
+            let must_wait = turn.is_spare && !self.sessions[at].holds_barrier();
+            if must_wait || !self.sessions[at].has_input() || self.awaits_other_session(at) {
                 continue;
             }
             let session = &mut self.sessions[at];

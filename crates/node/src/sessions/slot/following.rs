@@ -35,7 +35,12 @@ impl Slots {
                     let left = replica.unparsed_bytes();
                     self.unparsed_bytes += left;
                     self.unparsed_sessions += usize::from(left > 0);
-                    behind.extend((left > fair_bytes).then_some(replica.id));
+                    // What is left when its peer's next session inherits from it is parsed in one go.
+                    let most_bytes = match replica.phase.is_restarting() {
+                        true => LEAST_UNPARSED_BYTES,
+                        false => fair_bytes,
+                    };
+                    behind.extend((left > most_bytes).then_some(replica.id));
                 }
                 purging = purging.saturating_sub(replica.purge(purging));
                 replica.unparsed_bytes() == 0 && !replica.is_purging()

@@ -10,7 +10,7 @@ use config::Config;
 use rib::ShardId;
 
 use super::tests::sessions;
-use crate::sessions::journal::Record;
+use crate::sessions::journal::{Phase, Record};
 use crate::sessions::session::Session;
 use crate::sessions::session::tests::{CONFIG, dialect, taken_over};
 use crate::view::View;
@@ -213,4 +213,30 @@ fn more_groups_of_sessions_let_a_standby_fall_no_further_behind() {
         pair.run(5);
         assert_eq!(pair.session(0).transport.window.is_slowed(), is_slowed);
     }
+}
+
+/// A standby parses all that it has left of the old session in the step in which the new one inherits.
+#[test]
+fn a_restarted_peer_waits_for_a_standby_that_is_behind_with_its_old_session() {
+    let mut pair = Pair::new(|_, _| {});
+    let config = Config::parse(CONFIG).unwrap();
+    for (id, phase) in (1..).zip([Phase::Restarting, Phase::OpenConfirm]) {
+        let mut replica = taken_over(Vec::new(), pair.now).replica;
+        replica.phase = phase(replica.phase.agreement().unwrap().clone());
+        (replica.id.0, replica.staleness.lost) = (id, true);
+        sessions(&mut pair.a, 0).push(Session::resume(replica, &config, 1500, pair.now));
+    }
+    pair.change(|map, b| map.slots[0].joiners.push(b));
+    let flood = bgp::KEEPALIVE.repeat(200_000);
+    let end = flood.len() as u64;
+    pair.copy(0).apply(Record::Input(flood.into()));
+    pair.copy(0).apply(Record::Fed(end));
+    pair.run(5);
+    let waits = |pair: &mut Pair| {
+        let owner = pair.a.slots().owned.get(SlotId(0)).unwrap();
+        owner.awaits_other_session(1)
+    };
+    assert!(waits(&mut pair));
+    pair.run(100);
+    assert!(!waits(&mut pair));
 }

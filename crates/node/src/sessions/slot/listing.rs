@@ -1,13 +1,18 @@
 //! Telling all nodes of a slot's connections, for their directories.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use super::Slots;
 use crate::bus::messages::Listed;
 use crate::directory::{Flow, Listing};
 use crate::feed::Feed;
 use crate::segments::Trust;
+
+/// A listing costs every node work for each connection in it. So one that has more than a few is
+/// followed by a pause, of so long for each of the others, and changes merge meanwhile (I11).
+const FEW_FLOWS: usize = 64;
+const PAUSE_PER_FLOW: Duration = Duration::from_micros(50);
 
 impl Slots {
     pub(crate) fn handle_listing(
@@ -25,7 +30,10 @@ impl Slots {
 
     /// Sends the listings that have changed.
     pub(super) fn publish(&mut self, now: Instant) {
-        for owner in self.owned.ready_mut().filter(|it| it.listing_changed) {
+        for owner in self.owned.ready_mut() {
+            if !owner.listing_changed || now < owner.next_listing {
+                continue;
+            }
             let slot = owner.id();
             owner.listing_changed = false;
             let sessions = owner
@@ -38,6 +46,8 @@ impl Slots {
                 flows: flows.collect(),
                 cookie_key: Some(owner.handshakes.cookie_key(&mut self.rng, now)),
             };
+            let others = listing.flows.len().saturating_sub(FEW_FLOWS);
+            owner.next_listing = now + PAUSE_PER_FLOW * others as u32;
             let listed = Listed {
                 owner: self.view.me,
                 slot,

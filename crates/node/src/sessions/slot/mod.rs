@@ -270,6 +270,7 @@ impl Slots {
     fn announce_sources(&mut self) {
         for owner in self.owned.values_mut() {
             (owner.sources_changed, owner.listing_changed) = (true, true);
+            owner.told_sources = None;
         }
     }
 

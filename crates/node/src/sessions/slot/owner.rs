@@ -1,12 +1,12 @@
 //! A slot on its owner: packets in, records through the journal, packets out.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::time::Instant;
 
 use cluster::{Birth, Epoch, SlotId};
 use rand::rngs::StdRng;
-use rib::ShardId;
+use rib::{SessionId, ShardId};
 use tcp::Transmit;
 use wire::Packet;
 
@@ -52,6 +52,8 @@ pub(crate) struct Owner {
     resets_allowed: usize,
     /// The nodes have not been told the present list of connections.
     pub(super) listing_changed: bool,
+    /// When they may next be told.
+    pub(super) next_listing: Instant,
     pub(super) catch_ups: Vec<CatchUp>,
 
     pub(super) declared: Declared,
@@ -65,6 +67,8 @@ pub(crate) struct Owner {
     pub(super) reads_first: usize,
     /// The shards have not been told the present list of sessions.
     pub(super) sources_changed: bool,
+    /// What they were last told, unless some of them have yet to hear the whole list.
+    pub(super) told_sources: Option<BTreeSet<SessionId>>,
     /// Shards whose new owners want all our routes, each with its epoch.
     pub(super) reads: VecDeque<(ShardId, Epoch)>,
     pub(super) answer: Option<Answer>,
@@ -87,6 +91,7 @@ impl Owner {
             resets: VecDeque::new(),
             resets_allowed: PENDING_RESETS,
             listing_changed: true,
+            next_listing: now,
             catch_ups: Vec::new(),
             declared: Declared::default(),
             has_news: false,
@@ -94,6 +99,7 @@ impl Owner {
             has_merged: false,
             reads_first: 0,
             sources_changed: true,
+            told_sources: None,
             reads,
             answer: None,
         }
@@ -154,8 +160,8 @@ impl Owner {
         let may_call = || self.hold_downs.get(segment.src.ip()).is_none();
         let is_live = |it: &Session| it.fsm.established().is_some() && it.fsm.has_connection();
         let handshake = self.handshakes.find(segment.dst, segment.src);
-        if let Some(tcp) = handshake.filter(|tcp| !tcp.disowns(segment)) {
-            tcp.handle_segment(segment, now);
+        if let Some(handshake) = handshake.filter(|it| !it.disowns(segment)) {
+            handshake.handle_packet(packet, now);
         } else if segment.is_syn() && segment.dst.port() == BGP_PORT && may_call() {
             directory.has_room_for(segment.src.ip())?;
             if let Some(cookie) = self.handshakes.accept(segment, peer, mtu, rng, now) {
@@ -167,7 +173,7 @@ impl Owner {
             // A flood can guess a cookie, so one never displaces a session. A peer that really has
             // restarted answers the probe with a reset, and then sends this segment again.
             self.sessions[live].probe(now);
-        } else if !(may_call() && self.handshakes.redeem(segment, peer, mtu, now))
+        } else if !(may_call() && self.handshakes.redeem(packet, peer, mtu, now))
             && let Some(reset) = segment.reset_reply()
             && self.resets_allowed > 0
         {
@@ -278,9 +284,12 @@ impl Owner {
                     Record::Opened { .. } | Record::Closed | Record::Inherited(_)
                 );
                 if let Record::Opened { origin, .. } = record {
-                    let tcp = self.handshakes.take(id);
-                    self.sessions
-                        .push(Session::open(id, *origin, tcp, &view.config, now));
+                    let (tcp, ttl) = self.handshakes.take(id);
+                    let mut session = Session::open(id, *origin, tcp, &view.config, now);
+                    if let Some(ttl) = ttl {
+                        session.fsm.propose(Record::Ttl(ttl));
+                    }
+                    self.sessions.push(session);
                     self.enforce_hold_downs(&view.config);
                     continue;
                 }

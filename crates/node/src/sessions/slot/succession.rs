@@ -41,10 +41,11 @@ impl Owner {
                     || self.first_open(at).is_some_and(|first| first < at)
             }
             // Hold the new session in OpenConfirm until the old one's input has reached the shards,
-            // so that one feed never overtakes the other.
-            Some(Peering::OpenConfirm(_)) => {
-                (self.restarting(at)).is_some_and(|old| !self.sessions[old].replica.is_settled())
-            }
+            // so that one feed never overtakes the other, and until the standbys have parsed most of it.
+            Some(Peering::OpenConfirm(_)) => (self.restarting(at)).is_some_and(|old| {
+                let old = &self.sessions[old].replica;
+                !old.is_settled() || self.followers.are_behind_with(old.id)
+            }),
             Some(Peering::Established(_)) | None => false,
         }
     }

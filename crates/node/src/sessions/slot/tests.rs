@@ -1,6 +1,6 @@
 //! A lone node's slots, with sessions put straight into them.
 
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::time::{Duration, Instant};
 
 use bgp::{Attributes, Prefix};
@@ -8,7 +8,9 @@ use cluster::{Epoch, Event, SlotId};
 use config::Config;
 
 use super::owner::Stage;
+use crate::directory::Flow;
 use crate::feed::Feed;
+use crate::segments::Outbound;
 use crate::sessions::journal::Record;
 use crate::sessions::session::Session;
 use crate::sessions::session::tests::{CONFIG, dialect, taken_over};
@@ -112,5 +114,109 @@ fn a_read_is_answered_only_in_the_epoch_that_it_was_meant_for() {
         slots.feed(now);
         let is_answer = |it: &Feed| matches!(it, Feed::ReadDone { .. });
         assert_eq!(slots.feeder.has_said(is_answer), is_answered);
+    }
+}
+
+#[test]
+fn the_ttl_of_data_that_came_with_the_handshake_is_known() {
+    let now = Instant::now();
+    let mut worker = lone_node(now);
+    let slots = worker.slots();
+    let ends = taken_over(Vec::new(), now).transport.tcp;
+    let port = wire::Port::new(wire::Layout {
+        mac: wire::Mac([2; 6]),
+        addresses: vec![ends.local().ip()],
+        gateways: Vec::new(),
+        on_link: Vec::new(),
+    });
+    let (mtu, signed) = (1500, false);
+    let settings = tcp::Settings { mtu, signed };
+    let mut peer = tcp::Connection::connect(ends.remote(), ends.local(), 7, settings, now);
+    peer.send(bgp::KEEPALIVE[..10].into());
+    for _ in 0..4 {
+        while let Some(transmit) = peer.poll_transmit(now) {
+            let frame = port.frames_to_relay(transmit, 64, None)[0].to_vec();
+            let packet = port.segment_in(&frame, true).unwrap();
+            slots.handle_packet(wire::Inbound::Tcp(packet), now);
+        }
+        slots.step(true, Default::default(), now);
+        for sent in slots.output.packets.drain(..) {
+            if let Outbound::Segment(transmit, _) = sent {
+                peer.handle_segment(&transmit.as_segment(&transmit.payload.concat()), now);
+                peer.commit_open();
+            }
+        }
+    }
+    let session = slots.sessions().next().unwrap();
+    assert_eq!(
+        (session.received_bytes(), session.conduct().ttl),
+        (10, Some(64))
+    );
+}
+
+#[test]
+fn a_peer_that_flaps_in_a_crowded_slot_does_not_have_the_whole_slot_listed_each_time() {
+    const CROWD: u64 = 1000;
+    let mut now = Instant::now();
+    let mut worker = lone_node(now);
+    let slots = worker.slots();
+    let origin = taken_over(Vec::new(), now).replica.origin;
+    let config = Config::parse(CONFIG).unwrap();
+    let numbered = |number: u64, now| {
+        let mut replica = taken_over(Vec::new(), now).replica;
+        (replica.id.0, replica.origin) = (number, origin.clone());
+        replica.origin.tcp.remote.set_port(number as u16);
+        Session::resume(replica, &config, 1500, now)
+    };
+    (0..CROWD).for_each(|number| slots.insert(numbered(number, now)));
+    for number in CROWD..CROWD + 100 {
+        slots.insert(numbered(number, now));
+        let owner = slots
+            .owned
+            .get_mut(cluster::slot_of(origin.tcp.remote.ip()));
+        let owner = owner.unwrap();
+        owner.sessions.take(rib::SessionId(number - 1));
+        owner.listing_changed = true;
+        now += Duration::from_millis(1);
+        slots.feed(now);
+        slots.publish(now);
+    }
+    let bytes = std::cell::Cell::new(0);
+    slots.feeder.has_said(|it| {
+        bytes.set(bytes.get() + postcard::to_allocvec(it).unwrap().len());
+        false
+    });
+    assert!(bytes.get() < 100 * CROWD as usize, "{bytes:?}");
+    slots.publish(now + crate::clock::TICK);
+    let last = SocketAddr::new(origin.tcp.remote.ip(), CROWD as u16 + 99);
+    assert!(slots.directory.trusts(Flow::new(origin.tcp.local, last)));
+}
+
+/// Sessions with little to feed go on while the feed is full, and enough of them keep it so.
+#[test]
+fn no_takeover_and_no_barrier_waits_for_room_in_a_feed_that_stays_full() {
+    let Record::Input(routes) = churn(20) else {
+        unreachable!("churn is input");
+    };
+    for stage in [Stage::Replaying, Stage::Serving] {
+        let now = Instant::now();
+        let mut worker = lone_node(now);
+        let slots = worker.slots();
+        let owner = slots.owned.get_mut(SlotId(0)).unwrap();
+        owner.sessions.push(taken_over(routes.to_vec(), now));
+        owner.stage = stage;
+        slots.handle_read((SlotId(1), Epoch(1)), (rib::ShardId(0), Epoch(1)));
+        slots.handle_drain();
+        slots.feeder.full = vec![slots.view.me];
+        for _ in 0..4 {
+            slots.feeder.begin_step(0);
+            slots.review();
+            slots.step(true, Default::default(), now);
+            if slots.feeder.has_begun_checkpoint() {
+                slots.end_checkpoint();
+            }
+        }
+        let is_read = (slots.feeder).has_said(|it| matches!(it, Feed::ReadDone { .. }));
+        assert_eq!([is_read, slots.drain == super::Drain::None], [true; 2]);
     }
 }
