@@ -101,11 +101,17 @@ impl Bench {
     fn pass(&mut self, time: Duration) -> (Vec<Vec<u8>>, usize) {
         self.now += time;
         (0..3).for_each(|_| _ = self.worker.step(self.now));
-        let messages = std::iter::from_fn(|| self.worker.poll_message());
-        let carried = messages.filter(|(_, lane, bytes)| {
-            *lane == Lane::Packets && matches!(Relayed::decode(bytes), Some(Relayed::Inbound(_)))
-        });
-        let carried = carried.map(|(.., bytes)| bytes.len()).sum();
+        let mut carried = 0;
+        while let Some((to, lane, bytes)) = self.worker.poll_message() {
+            match Relayed::decode(&bytes).filter(|_| lane == Lane::Packets) {
+                Some(Relayed::Inbound(_)) => carried += bytes.len(),
+                Some(Relayed::Mark(mark)) => {
+                    let echo = Relayed::Echo(mark).encode();
+                    self.worker.handle_message(to, lane, echo, self.now);
+                }
+                _ => {}
+            }
+        }
         let frames = std::iter::from_fn(|| self.worker.poll_packet(self.now));
         (frames.map(|frame| frame.to_vec()).collect(), carried)
     }
