@@ -79,6 +79,7 @@ pub(crate) async fn run_until_stopped(handle: &Handle, mut signals: Signals) {
             warn!("an operator is stopping the whole cluster");
             tell_systemd("STOPPING=1");
             end_sessions(handle).await;
+            reset_the_rest(handle).await;
         }
     }
 }
@@ -166,6 +167,17 @@ pub(crate) async fn end_sessions(handle: &Handle) {
         _ = ended.await;
         sleep(crate::handle::STATUS_POLL).await;
     }
+}
+
+/// A Cease must commit, which it cannot without a majority. Returns whether any connection was left.
+pub(crate) async fn reset_the_rest(handle: &Handle) -> bool {
+    let reset = handle.on_workers(|worker, now| worker.reset_all(now)).await;
+    let any = reset.is_ok_and(|it| it.contains(&true));
+    if any {
+        warn!("some peers could be sent no Cease, so their connections are reset");
+        sleep(crate::handle::STATUS_POLL * 5).await;
+    }
+    any
 }
 
 /// Does nothing unless systemd started the process. See sd_notify(3).

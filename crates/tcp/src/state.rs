@@ -79,6 +79,14 @@ pub struct Opened {
     pub sack: bool,
 }
 
+impl Opened {
+    /// A RST that ends the connection if the peer has had exactly `offset` bytes (RFC 5961, section 3.2).
+    pub fn reset_at(&self, offset: u64) -> Transmit {
+        let seq = self.local_isn.wrapping_add(1).wrapping_add(offset as u32);
+        Transmit::bare(self.local, self.remote, seq, 0, crate::Flags::RST)
+    }
+}
+
 /// How far both streams have been committed.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Position {

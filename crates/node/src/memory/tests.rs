@@ -251,6 +251,19 @@ fn a_clear_is_not_done_until_every_copy_has_it() {
 }
 
 #[test]
+fn every_copy_can_reset_a_connection_that_no_cease_has_ended() {
+    let mut pair = Pair::new("max_prefixes = 10", "");
+    pair.copy_the_slot_to_b();
+    let written = pair.session().unwrap().replica.written as u32;
+    let resets = |worker: &mut Worker| Vec::from_iter(worker.slots().resets().map(|it| it.0.seq));
+    pair.workers[0].shut_down("");
+    pair.workers[0].step(pair.now);
+    assert!((pair.workers.iter_mut()).all(|it| resets(it).contains(&(written + 1))));
+    pair.run(Duration::from_secs(1));
+    assert!(pair.workers.iter_mut().all(|it| resets(it).is_empty()));
+}
+
+#[test]
 fn a_peer_that_nears_its_limit_is_warned_of_once() {
     let mut pair = Pair::new("max_prefixes = 10", "");
     let mut warnings_after = |numbers, med| {

@@ -14,7 +14,7 @@ pub(crate) mod session;
 pub(crate) mod slot;
 pub(crate) mod usage;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Instant;
 
 use bytes::Bytes;
@@ -29,7 +29,7 @@ use crate::directory::Flow;
 use crate::observe::Stats;
 use crate::quarantine::Findings;
 use crate::replay_buffer::ReplayBuffer;
-use crate::segments::Via;
+use crate::segments::{TTL, Via};
 use crate::setup::Setup;
 use crate::view::{self, View};
 use outlet::Outlet;
@@ -43,6 +43,8 @@ pub(crate) struct SessionGroup {
     pub(crate) wall_clock: WallClock,
     pub(crate) recorder: Recorder,
     running: Option<Running>,
+    /// What is sent even without a lease, as an operator has stopped the router.
+    resets: VecDeque<Frame>,
 }
 
 struct Running {
@@ -63,6 +65,7 @@ impl SessionGroup {
             wall_clock: WallClock::default(),
             recorder: Recorder::default(),
             running: None,
+            resets: VecDeque::new(),
         }
     }
 
@@ -90,13 +93,30 @@ impl SessionGroup {
             .is_some()
     }
 
+    /// Resets the connections that no Cease has ended. Returns whether there were any.
+    pub(crate) fn reset_all(&mut self, now: Instant) -> bool {
+        let Some(Running { slots, outlet, .. }) = &mut self.running else {
+            return false;
+        };
+        let mut any = false;
+        for (reset, replica) in slots.resets() {
+            let password = replica.origin.password.as_deref();
+            (outlet.port).send(reset, TTL, password, &mut self.resets, now);
+            any = true;
+        }
+        any
+    }
+
     /// What may not be sent is dropped, which to TCP is ordinary loss.
     pub(crate) fn poll_frame(&mut self, now: Instant) -> Option<Frame> {
         let Running { outlet, lease, .. } = self.running.as_mut()?;
         if !lease.holds(now) {
             outlet.frames.clear();
         }
-        outlet.frames.pop_front()
+        outlet
+            .frames
+            .pop_front()
+            .or_else(|| self.resets.pop_front())
     }
 
     pub(crate) fn stats(&self, now: Instant) -> Stats {

@@ -34,6 +34,12 @@ impl Worker {
         sessions.for_each(|session| session.fsm.notify(&Notification::shutdown(message), None));
     }
 
+    /// Resets the connections that [`Self::shut_down`] could not end, and returns whether there were any.
+    /// This needs no lease, so the process must exit next.
+    pub fn reset_all(&mut self, now: Instant) -> bool {
+        (self.sessions.as_mut()).is_some_and(|it| it.touch().reset_all(now))
+    }
+
     fn slots_mut(&mut self) -> Option<&mut Slots> {
         self.sessions.as_mut()?.touch().slots_mut()
     }

@@ -24,9 +24,11 @@ pub(super) async fn stop(State(api): State<Api>, Query(asked): Query<Force>) -> 
         ));
     }
     let status = api.handle.status().await?;
+    let is_served = status.has_majority || status.is_electing;
     // Its Ceases must commit while the others still run, which is not as long as a silent one is waited for.
     let answers = ask_others::<bool>(&api, &status, || Question::Stop);
     let (answers, ()) = tokio::join!(answers, crate::lifecycle::end_sessions(&api.handle));
+    let was_reset = crate::lifecycle::reset_the_rest(&api.handle).await;
     // This node goes last, or it would not live to report one that does not answer.
     api.handle.stop.notify_one();
     let (mut stopped, mut silent_nodes) = (vec![api.handle.name.to_string()], Vec::new());
@@ -40,6 +42,7 @@ pub(super) async fn stop(State(api): State<Api>, Query(asked): Query<Force>) -> 
     Ok(Json(Stopped {
         stopped,
         silent_nodes,
+        without_cease: was_reset || !is_served,
     }))
 }
 

@@ -90,6 +90,8 @@ pub(crate) struct Stopped {
     pub(crate) stopped: Vec<String>,
     /// Nodes that did not answer, and may be running.
     pub(crate) silent_nodes: Vec<String>,
+    /// Some or all peers could be sent no Cease, as that takes a majority.
+    pub(crate) without_cease: bool,
 }
 
 /// Nodes to go on without.

@@ -47,6 +47,11 @@ impl Journal {
         self.applied + self.tail.len() as u64
     }
 
+    /// The records that may have committed, and have not been applied.
+    pub(crate) fn unapplied(&self) -> impl Iterator<Item = &(rib::SessionId, Record)> {
+        self.tail.iter().flatten()
+    }
+
     pub(crate) fn append(&mut self, batch: Batch) {
         self.tail.push_back(batch);
     }

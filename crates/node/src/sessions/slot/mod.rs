@@ -39,6 +39,7 @@ mod owner;
 mod pacing;
 mod reads;
 mod ready;
+mod resets;
 #[cfg(test)]
 mod restart_tests;
 mod sessions;
