@@ -92,17 +92,11 @@ impl Config {
     /// What going from `old` to `new` changes, as far as that does not depend on what the sessions
     /// have sent. [`Config::why_unfit`] has the rest.
     pub fn diff(old: &Config, new: &Config) -> Diff {
-        let listed = old.peers().chain(new.peers()).map(|(range, _)| range);
-        let disabled = new.router.disabled_peers.keys().map(|peer| (*peer).into());
-        let ranges: BTreeSet<IpNet> = listed.chain(disabled).collect();
         let mut diff = Diff {
             changes: changes(&settings(old), &settings(new)),
             ..Diff::default()
         };
-        for peers in ranges
-            .into_iter()
-            .filter(|&it| old.session_terms(it).is_some())
-        {
+        for peers in ranges_with_sessions(old, new) {
             if let Some(reason) = reset_reason(old, new, peers) {
                 diff.resets.push(Reset { peers, reason });
             } else if let Some(reason) = reach::risk(old, new, peers) {
@@ -111,6 +105,20 @@ impl Config {
             }
         }
         diff
+    }
+
+    /// Whether going from `old` to `new` begins a policy version, so that all is decided again.
+    ///
+    /// The routes of a session that a change ends take a while to go. The new export rules, and any
+    /// later ones, were not written for them, so they must stay under the old version.
+    pub fn begins_policy_version(old: &Config, new: &Config) -> bool {
+        let may_end = |peers| {
+            let both = old.entry_for(peers).zip(new.entry_for(peers));
+            old.session_terms(peers) != new.session_terms(peers)
+                || both.is_some_and(|(was, is)| is.group.has_a_tighter_limit_than(&was.group))
+        };
+        old.import_fingerprint() != new.import_fingerprint()
+            || ranges_with_sessions(old, new).any(may_end)
     }
 
     /// Why the limits of this configuration end a session of `peer` that has done so much.
@@ -148,6 +156,14 @@ impl Config {
             ("its ADD-PATH capability", fingerprint(&add_path)),
         ])
     }
+}
+
+/// The addresses and ranges that either configuration names, and that may have a session under `old`.
+fn ranges_with_sessions(old: &Config, new: &Config) -> impl Iterator<Item = IpNet> {
+    let listed = old.peers().chain(new.peers()).map(|(range, _)| range);
+    let disabled = new.router.disabled_peers.keys().map(|peer| (*peer).into());
+    let ranges: BTreeSet<IpNet> = listed.chain(disabled).collect();
+    (ranges.into_iter()).filter(|&it| old.session_terms(it).is_some())
 }
 
 fn reset_reason(old: &Config, new: &Config, peers: IpNet) -> Option<String> {

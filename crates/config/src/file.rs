@@ -232,7 +232,7 @@ pub(crate) struct AttributeFilter {
     pub(crate) discard: Vec<At<u8>>,
     /// A route that has one of these is treated as withdrawn.
     #[serde(default)]
-    pub(crate) withdraw: Vec<u8>,
+    pub(crate) withdraw: Vec<At<u8>>,
     /// So is a route with any attribute whose value is longer than this.
     pub(crate) max_bytes: Option<u16>,
     /// These may come in from eBGP, although they are meant for the inside of one network.
@@ -373,7 +373,7 @@ pub(crate) struct Match {
     /// Addresses or prefixes that hold the peer from which the route came.
     pub(crate) peer: Option<At<Texts>>,
     /// Type codes of path attributes, such as 40 for Prefix-SID.
-    pub(crate) attribute: Option<At<Vec<u8>>>,
+    pub(crate) attribute: Option<At<Vec<At<u8>>>>,
     /// The value of one of those attributes, or else of any, has more bytes than this.
     pub(crate) attribute_longer_than: Option<u16>,
 }

@@ -25,6 +25,7 @@ mod secret;
 mod timing;
 mod warnings;
 
+use std::collections::BTreeSet;
 use std::net::IpAddr;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -39,7 +40,7 @@ pub use location::{AddPath, Location, LocationId, MOST_PATHS};
 use longest::Longest;
 pub use memory::LEAST_MEMORY_BYTES;
 pub use model::{Group, Igp, MOST_THREADS, Mode, NextHop, Node, Peer, Role, Router, Steering};
-pub use policy::{Destination, Policy, Verdict};
+pub use policy::{Destination, HasSet, Policy, Verdict};
 pub use secret::Secret;
 pub use timing::Timing;
 
@@ -155,7 +156,9 @@ impl Config {
         let locations: Vec<u64> = self.locations.iter().map(location).collect();
         let router = &self.router;
         let identity = (router.asn, router.router_id, router.cluster_id);
-        fingerprint(&(identity, locations, imports))
+        // A route whose next hop is a service address is refused.
+        let addresses = BTreeSet::from_iter(&router.addresses);
+        fingerprint(&(identity, addresses, locations, imports))
     }
 }
 

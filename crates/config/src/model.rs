@@ -164,6 +164,14 @@ pub struct Group {
 }
 
 impl Group {
+    /// Whether a session that is within the limits of `other` may be past one of its own.
+    pub fn has_a_tighter_limit_than(&self, other: &Group) -> bool {
+        let hops = |group: &Group| group.ttl_security.map_or(u32::MAX, u32::from);
+        self.max_prefixes < other.max_prefixes
+            || hops(self) < hops(other)
+            || self.send_hold_time < other.send_hold_time
+    }
+
     /// Whether a packet that arrives with this TTL has come from near enough (RFC 5082).
     pub fn accepts_ttl(&self, ttl: u8) -> bool {
         self.ttl_security.is_none_or(|hops| u8::MAX - ttl < hops)

@@ -299,10 +299,51 @@ fn the_import_fingerprint_follows_what_decisions_depend_on() {
         ("le 24", "le 23", true),
         ("_1_", "_2_", true),
         ("= 20", "= 21", true),
+        (
+            "1\"]\n[steering]",
+            "1\", \"2001:db8::1\"]\n[steering]",
+            true,
+        ),
         ("[steering]", "cluster_id = \"1.1.1.1\"\n[steering]", true),
     ] {
         let new = changed(from, to).unwrap().import_fingerprint();
         assert_eq!(new != base().import_fingerprint(), differs, "{to}");
+    }
+}
+
+#[test]
+fn a_change_that_may_end_a_session_begins_a_policy_version() {
+    let another_client = "[[peer]]\naddress = \"10.0.0.1\"\ngroup = \"inside\"\n[[peer]]";
+    for (from, to, begins, begins_if_undone) in [
+        ("hold_time = 9", "export = \"in\"", false, false),
+        ("le 24", "le 23", true, true),
+        ("[[peer]]", another_client, false, true),
+        (
+            "[steering]",
+            "disabled_peers = ['198.19.0.9']\n[steering]",
+            true,
+            false,
+        ),
+        ("64500", "64501", true, true),
+        ("hunter2", "hunter3", true, true),
+        ("hold_time = 9", "max_prefixes = 1", true, false),
+        ("hold_time = 9", "ttl_security = 1", true, false),
+    ] {
+        let (old, new) = (base(), changed(from, to).unwrap());
+        assert_eq!(Config::begins_policy_version(&old, &new), begins, "{to}");
+        assert_eq!(
+            Config::begins_policy_version(&new, &old),
+            begins_if_undone,
+            "{to}"
+        );
+    }
+}
+
+#[test]
+fn a_filter_for_an_attribute_that_no_route_has_is_refused() {
+    for code in [3, 14, 15] {
+        assert!(changed("hold_time = 9", &format!("attributes.withdraw = [{code}]")).is_err());
+        assert!(changed("as_path = \"_1_\"", &format!("attribute = [8, {code}]")).is_err());
     }
 }
 

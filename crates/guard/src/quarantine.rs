@@ -22,7 +22,10 @@ const MOST_CASES: usize = 4096;
 
 /// Everything that is quarantined.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Quarantine(BTreeMap<IpAddr, Case>);
+pub struct Quarantine {
+    cases: BTreeMap<IpAddr, Case>,
+    releases: u64,
+}
 
 /// What is quarantined of one peer.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -69,30 +72,30 @@ impl Quarantine {
     /// Whether nothing is quarantined.
     #[inline]
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.cases.is_empty()
     }
 
     /// Each peer's case, in order of address.
     pub fn cases(&self) -> impl Iterator<Item = &Case> {
-        self.0.values()
+        self.cases.values()
     }
 
     /// The case of one peer.
     pub fn case(&self, peer: IpAddr) -> Option<&Case> {
-        self.0.get(&peer)
+        self.cases.get(&peer)
     }
 
     /// Whether routes from `peer` with these attributes are treated as withdrawn.
     #[inline]
     pub fn holds_route(&self, peer: IpAddr, attrs: &[u8]) -> bool {
         let holds = |case: &Case| case.is_whole_peer || case.sets.contains(&digest(attrs));
-        self.0.get(&peer).is_some_and(holds)
+        self.cases.get(&peer).is_some_and(holds)
     }
 
     /// Whether `peer` may have no session.
     #[inline]
     pub fn holds_peer(&self, peer: IpAddr) -> bool {
-        self.0.get(&peer).is_some_and(|case| case.is_whole_peer)
+        self.cases.get(&peer).is_some_and(|case| case.is_whole_peer)
     }
 
     /// Whether it holds all that `other` does.
@@ -101,7 +104,7 @@ impl Quarantine {
     }
 
     fn covers_case(&self, case: &Case) -> bool {
-        (self.0.get(&case.first.peer)).is_some_and(|ours| ours.covers(case))
+        (self.cases.get(&case.first.peer)).is_some_and(|ours| ours.covers(case))
     }
 
     /// Quarantines what an incident has cost, if that lasts.
@@ -129,27 +132,32 @@ impl Quarantine {
     }
 
     fn add_case(&mut self, case: &Case) {
-        if let Some(known) = self.0.get_mut(&case.first.peer) {
+        if let Some(known) = self.cases.get_mut(&case.first.peer) {
             return known.merge(case);
         }
         let oldest = self.cases().min_by_key(|case| case.number);
-        if let Some(oldest) = oldest.filter(|_| self.0.len() >= MOST_CASES) {
+        if let Some(oldest) = oldest.filter(|_| self.cases.len() >= MOST_CASES) {
             self.release(oldest.first.peer);
         }
         let number = self.cases().map(|case| case.number + 1).max();
         let mut case = case.clone();
         case.number = number.unwrap_or(0);
-        self.0.insert(case.first.peer, case);
+        self.cases.insert(case.first.peer, case);
     }
 
     /// Forgets the cases that `other` covers.
     pub fn subtract(&mut self, other: &Quarantine) {
-        self.0.retain(|_, case| !other.covers_case(case));
+        self.cases.retain(|_, case| !other.covers_case(case));
     }
 
     /// Lets a peer and all its routes be tried again.
     pub fn release(&mut self, peer: IpAddr) {
-        self.0.remove(&peer);
+        self.releases += u64::from(self.cases.remove(&peer).is_some());
+    }
+
+    /// How many cases it has ever released, be it only to make room.
+    pub fn releases(&self) -> u64 {
+        self.releases
     }
 }
 

@@ -49,5 +49,5 @@ pub use sessions::slot::Clearing;
 pub use setup::Setup;
 pub use steering::announcer::{BfdOrder, BfdOutput, Liveness, UplinkNews, UplinkOrder};
 pub use steering::door::{FilterSpec, Forwarder, ForwardingTable, MOST_NOISY};
-pub use view::settings;
+pub use view::{settings, settings_after};
 pub use worker::Worker;

@@ -26,6 +26,15 @@ pub fn settings(config: &Config) -> Settings {
     }
 }
 
+/// The same for a configuration that replaces `old`, which the log has as `in_force`.
+pub fn settings_after(in_force: &Settings, old: &Config, new: &Config) -> Settings {
+    let is_new = Config::begins_policy_version(old, new);
+    Settings {
+        import_fingerprint: in_force.import_fingerprint.wrapping_add(is_new.into()),
+        ..settings(new)
+    }
+}
+
 #[derive(Clone)]
 pub(crate) struct View {
     pub(crate) me: NodeId,

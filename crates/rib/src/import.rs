@@ -94,6 +94,7 @@ impl<'a> Import<'a> {
             local_role,
         } = *self;
         let external = source.role == Role::Ebgp;
+        let local_role = local_role.filter(|_| Relation::applies_to(to.family()));
         planted::spring(Site::Import, attrs);
         buffers.parsed.read(attrs).ok()?;
         let attrs = &mut buffers.parsed;
@@ -111,6 +112,7 @@ impl<'a> Import<'a> {
         {
             return None;
         }
+        attrs.forget_dropped();
         let local_pref = *attrs.local_pref.get_or_insert(DEFAULT_LOCAL_PREF);
         let originator = attrs.originator_id.unwrap_or(source.router_id);
         let cluster_list_len = attrs.cluster_list.len() as u16;

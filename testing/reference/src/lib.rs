@@ -64,6 +64,16 @@ pub enum Relation {
     Provider,
 }
 
+impl Neighbour {
+    /// The same peer, as far as VPN routes go. Roles are only for unicast (RFC 9234 section 5).
+    pub fn for_vpn_routes(self) -> Self {
+        Self {
+            reflector_is: None,
+            ..self
+        }
+    }
+}
+
 impl Relation {
     /// Its name in RFC 9234, and in the configurations of Stratus, BIRD and FRR.
     pub fn word(self) -> &'static str {

@@ -164,6 +164,8 @@ pub(crate) struct Revision {
     pub(crate) unused_cost: u32,
     /// A peer that is shut down, and what it is told.
     pub(crate) disabled: Option<(usize, String)>,
+    /// Export policies lack their sieves, as no peer is let in whose routes those would catch.
+    pub(crate) omits_sieves: bool,
     /// The location and the number of paths of each peer that no longer has its first.
     pub(crate) moved: BTreeMap<usize, (usize, Option<usize>)>,
     /// The LOCAL_PREF that import gives to external routes.
@@ -377,7 +379,8 @@ impl Plan {
         for (name, peer) in policies {
             let marks = revision.mark.into_iter().chain(peer.mark);
             let marks = marks.map(|mark| format!("{{ then.add_community = ['0:{mark}'] }}"));
-            let terms = peer.sieve.term().into_iter().chain(marks);
+            let sieve = peer.sieve.term().filter(|_| !revision.omits_sieves);
+            let terms = sieve.into_iter().chain(marks);
             let terms = Vec::from_iter(terms.chain(unlabel.clone())).join(", ");
             line(format!(
                 "[policy.{name}]\ndefault = 'accept'\nterm = [{terms}]"

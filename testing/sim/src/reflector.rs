@@ -13,8 +13,9 @@ pub(crate) const REFLECTOR: Reflector = Reflector {
     router_id: SERVICE.to_bits(),
 };
 
-pub(crate) fn neighbour(peer: &Profile) -> Neighbour {
-    Neighbour {
+/// A peer, as far as its routes to `prefix` go.
+pub(crate) fn neighbour(peer: &Profile, prefix: bgp::Prefix) -> Neighbour {
+    let neighbour = Neighbour {
         role: match peer.role {
             Role::Client => reference::Role::Client,
             Role::NonClient => reference::Role::NonClient,
@@ -29,6 +30,10 @@ pub(crate) fn neighbour(peer: &Profile) -> Neighbour {
             bgp::Relation::Provider => Relation::Provider,
             other => unreachable!("no plan has the role {other}"),
         }),
+    };
+    match crate::vpn::family_of(prefix) {
+        bgp::Family::Vpnv4 => neighbour.for_vpn_routes(),
+        _ => neighbour,
     }
 }
 

@@ -9,6 +9,9 @@ pub(crate) enum Sieve {
     Incomplete,
     Community,
     Ipv6,
+    /// All that peer 0 of a plain plan sends. No seed draws this.
+    #[cfg(test)]
+    FirstPeer,
 }
 
 impl Sieve {
@@ -22,6 +25,8 @@ impl Sieve {
             Self::Incomplete => "origin = 'incomplete'",
             Self::Community => "community = ['0:20']",
             Self::Ipv6 => "prefix = ['::/0 le 128']",
+            #[cfg(test)]
+            Self::FirstPeer => "peer = ['198.19.0.1']",
         };
         Some(format!("{{ match.{condition}, then.action = 'reject' }}"))
     }
@@ -32,6 +37,11 @@ impl Sieve {
             Self::Incomplete => attributes.origin == Origin::Incomplete,
             Self::Community => attributes.communities.contains(&20),
             Self::Ipv6 => prefix.family() == Family::Ipv6,
+            #[cfg(test)]
+            Self::FirstPeer => {
+                attributes.next_hop
+                    == crate::plan::in_family([198, 19, 0, 1].into(), prefix.family())
+            }
         }
     }
 }

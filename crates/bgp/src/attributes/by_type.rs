@@ -2,7 +2,7 @@
 
 use super::{
     Attributes,
-    wire::{self, code},
+    wire::{self, Raw, code},
 };
 
 /// The attributes that describe labels, tunnels and VPNs inside one network. They mean nothing in
@@ -23,6 +23,22 @@ pub const INTERNAL_ATTRIBUTES: [u8; 10] = [
 /// The type and subtype of the extended communities of which the same is true: Encapsulation
 /// (RFC 9012 section 11) and Origin Validation State (RFC 8097 section 2).
 const INTERNAL_COMMUNITIES: [u64; 2] = [0x030c, 0x4300];
+
+/// The flags and type of the list of dropped attributes. It sorts last, and no real attribute that
+/// is kept has these flags.
+const DROPPED: (u8, u8) = (0, u8::MAX);
+
+/// Ends a canonical set with the types and lengths of attributes that came with it and were dropped.
+pub(crate) fn write_dropped(out: &mut Vec<u8>, dropped: &[[u8; 3]]) {
+    let ((flags, code), value) = (DROPPED, dropped.as_flattened());
+    if !value.is_empty() {
+        Raw { flags, code, value }.write(out);
+    }
+}
+
+fn lists_dropped(raw: &Raw<'_>) -> bool {
+    (raw.flags, raw.code) == DROPPED
+}
 
 /// An attribute that is passed on as it came.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -45,10 +61,39 @@ pub fn is_removable(code: u8) -> bool {
     !(describes_routes || is_needed || matches!(code, ORIGINATOR_ID | CLUSTER_LIST))
 }
 
+/// Whether a route can have an attribute of this type. The others carry routes and their next hops.
+pub fn is_of_a_route(code: u8) -> bool {
+    !matches!(code, code::NEXT_HOP | code::MP_REACH | code::MP_UNREACH)
+}
+
 impl Attributes {
+    fn kept_others(&self) -> impl Iterator<Item = Raw<'_>> {
+        wire::each(&self.others).filter(|raw| !lists_dropped(raw))
+    }
+
+    fn dropped_list(&self) -> &[[u8; 3]] {
+        let list = wire::each(&self.others).find(lists_dropped);
+        list.map_or(&[], |raw| raw.value.as_chunks().0)
+    }
+
+    /// The type and length of each attribute that the peer sent, and the decoder dropped. Only a set
+    /// from [`Update::received`](crate::Update::received) has any.
+    pub fn dropped(&self) -> impl Iterator<Item = (u8, usize)> {
+        let read = |&[code, high, low]: &[u8; 3]| (code, u16::from_be_bytes([high, low]).into());
+        self.dropped_list().iter().map(read)
+    }
+
+    /// Leaves only what may be passed on.
+    pub fn forget_dropped(&mut self) {
+        let len = size_of_val(self.dropped_list());
+        if len > 0 {
+            (self.others).truncate(self.others.len() - len - wire::header_len(len));
+        }
+    }
+
     /// The attributes that have no field of their own.
     pub fn other_attributes(&self) -> impl Iterator<Item = OtherAttribute<'_>> {
-        wire::each(&self.others).map(|raw| OtherAttribute {
+        self.kept_others().map(|raw| OtherAttribute {
             code: raw.code,
             name: crate::update::name_of(raw.code),
             flags: raw.flags,
@@ -72,7 +117,7 @@ impl Attributes {
             (code::LARGE_COMMUNITIES, 12 * self.large_communities.len()),
         ];
         let present = unless_empty.into_iter().filter(|&(_, len)| len > 0);
-        let others = wire::each(&self.others).map(|raw| (raw.code, raw.value.len()));
+        let others = self.kept_others().map(|raw| (raw.code, raw.value.len()));
         always.into_iter().chain(present).chain(others)
     }
 
@@ -88,10 +133,14 @@ impl Attributes {
             }
             self.partial &= !(1 << code);
         }
-        if wire::each(&self.others).any(|raw| codes.contains(&raw.code)) {
-            let others = std::mem::take(&mut self.others);
-            let kept = wire::each(&others).filter(|raw| !codes.contains(&raw.code));
-            kept.for_each(|raw| raw.write(&mut self.others));
+        let goes = |code: &u8| codes.contains(code);
+        if self.kept_others().any(|raw| goes(&raw.code)) || self.dropped().any(|it| goes(&it.0)) {
+            let mut others = Vec::new();
+            let kept = self.kept_others().filter(|raw| !goes(&raw.code));
+            kept.for_each(|raw| raw.write(&mut others));
+            let dropped = self.dropped_list().iter().filter(|it| !goes(&it[0]));
+            write_dropped(&mut others, &Vec::from_iter(dropped.copied()));
+            self.others = others;
         }
     }
 

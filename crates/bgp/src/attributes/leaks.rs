@@ -7,6 +7,7 @@ use super::{
     Attributes,
     wire::{self, OPTIONAL, Raw, TRANSITIVE, code},
 };
+use crate::Family;
 use crate::Relation::{self, Customer, Peer, Provider, RouteServer, RouteServerClient};
 
 impl Attributes {
@@ -34,6 +35,11 @@ impl Attributes {
 }
 
 impl Relation {
+    /// Whether the routes of a family are checked and marked. Only unicast ones are.
+    pub fn applies_to(family: Family) -> bool {
+        Family::UNICAST.contains(&family)
+    }
+
     /// Checks and marks a route from a neighbour towards which our role is `self`. Returns false for a leak.
     pub fn admit(self, attrs: &mut Attributes, peer_asn: u32) -> bool {
         match (self, attrs.only_to_customer()) {

@@ -9,7 +9,7 @@
 //! [`AttrView`] reads those bytes in place. [`Attributes`] is the parsed form, for policy to edit.
 
 pub(crate) mod as_path;
-mod by_type;
+pub(crate) mod by_type;
 mod leaks;
 mod view;
 pub(crate) mod wire;
@@ -24,7 +24,7 @@ use serde::{Deserialize, Serialize};
 use self::wire::{OPTIONAL, PARTIAL, Raw, TRANSITIVE, code, write_header};
 pub use self::{
     as_path::{AsPath, Segment, SegmentKind},
-    by_type::{INTERNAL_ATTRIBUTES, OtherAttribute, is_removable},
+    by_type::{INTERNAL_ATTRIBUTES, OtherAttribute, is_of_a_route, is_removable},
     view::AttrView,
 };
 use crate::Reader;

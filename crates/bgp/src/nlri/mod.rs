@@ -70,6 +70,12 @@ pub trait Payload: Copy + Default + Eq + Hash + fmt::Debug + Send + Sync {
     /// What is written in its place in a withdrawal.
     const WITHDRAWN: Self;
 
+    /// What is written in its place in an announcement.
+    #[inline]
+    fn announced(self) -> Self {
+        self
+    }
+
     /// Reads what [`Payload::write`] wrote.
     fn read(reader: &mut Reader<'_>) -> Option<Self>;
 

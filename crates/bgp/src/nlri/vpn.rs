@@ -66,7 +66,8 @@ impl Format for Vpnv4 {
     }
 }
 
-/// A label field. All 24 bits are passed on as they came, since they may be part of an SRv6 SID.
+/// A label field. All but its bottom-of-stack bit is passed on as it came, since it may be part of
+/// an SRv6 SID.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Label(pub [u8; 3]);
 
@@ -80,6 +81,13 @@ impl Label {
 
 impl Payload for Label {
     const WITHDRAWN: Label = Label([0x80, 0, 0]);
+
+    /// RFC 8277 section 2.2. Without the bit, a router that follows RFC 3107 reads on for more labels.
+    #[inline]
+    fn announced(self) -> Label {
+        let Label([high, middle, low]) = self;
+        Label([high, middle, low | 1])
+    }
 
     #[inline]
     fn read(reader: &mut Reader<'_>) -> Option<Label> {

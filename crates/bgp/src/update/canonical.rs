@@ -8,7 +8,10 @@ use super::{
 };
 use crate::{
     Dialect,
-    attributes::wire::{PARTIAL, Raw, code, write_header},
+    attributes::{
+        by_type,
+        wire::{PARTIAL, Raw, code, write_header},
+    },
 };
 
 /// An attribute to keep. It holds a position, not a slice, so that the list outlives the message.
@@ -23,6 +26,8 @@ struct Kept {
 #[derive(Debug, Default)]
 pub(super) struct Collector {
     kept: Vec<Kept>,
+    /// The type and length of each of the others.
+    dropped: Vec<[u8; 3]>,
     path: Vec<u8>,
     large: Vec<([u8; 12], usize)>,
 }
@@ -30,6 +35,22 @@ pub(super) struct Collector {
 impl Collector {
     pub(super) fn clear(&mut self) {
         self.kept.clear();
+        self.dropped.clear();
+    }
+
+    /// How many attributes it has kept.
+    pub(super) fn kept(&self) -> usize {
+        self.kept.len()
+    }
+
+    pub(super) fn note_dropped(&mut self, raw: Raw<'_>) {
+        let [high, low] = (raw.value.len() as u16).to_be_bytes();
+        self.dropped.push([raw.code, high, low]);
+    }
+
+    pub(super) fn write_dropped(&mut self, out: &mut Vec<u8>) {
+        self.dropped.sort_unstable();
+        by_type::write_dropped(out, &self.dropped);
     }
 
     /// Keeps the attribute that ends `end` bytes into the message's attributes.

@@ -14,6 +14,7 @@ use super::{
 use crate::{
     Dialect, Family, Format, Ipv4, NextHop, Notification, Reader,
     attributes::wire::{self, OPTIONAL, PARTIAL, Raw, code},
+    is_of_a_route,
     notification::UpdateError,
     with_format,
 };
@@ -121,7 +122,14 @@ impl<'a> Pass<'a> {
                 );
             };
             let end = attributes.len() - reader.rest().len();
-            if let Err(fault) = self.take(raw, end) {
+            let (is_first, kept) = (!self.has_seen(raw.code), self.collector.kept());
+            let taken = self.take(raw, end);
+            // These two are kept only to be merged into others.
+            let is_merged = matches!(raw.code, code::AS4_PATH | code::AS4_AGGREGATOR);
+            if is_first && is_of_a_route(raw.code) && (is_merged || self.collector.kept() == kept) {
+                self.collector.note_dropped(raw);
+            }
+            if let Err(fault) = taken {
                 self.report(fault, &rest[..rest.len() - reader.rest().len()])?;
             }
         }
@@ -270,19 +278,19 @@ impl<'a> Pass<'a> {
 
     fn write_sets(&mut self, attributes: &[u8]) -> Result<(), (u8, Problem)> {
         let sets = [
-            (self.next_hop, &mut self.update.classic.attrs),
-            (
-                self.multiprotocol_next_hop,
-                &mut self.update.multiprotocol.attrs,
-            ),
+            (self.next_hop, &mut self.update.classic),
+            (self.multiprotocol_next_hop, &mut self.update.multiprotocol),
         ];
-        for (next_hop, out) in sets {
+        for (next_hop, set) in sets {
             if let Some(next_hop) = next_hop {
+                let out = &mut set.attrs;
                 out.clear();
                 wire::write_next_hop(out, next_hop);
                 self.collector
                     .write(attributes, self.dialect, out)
                     .ok_or((code::AS_PATH, Problem::Length))?;
+                set.kept_len = out.len();
+                self.collector.write_dropped(out);
             }
         }
         Ok(())

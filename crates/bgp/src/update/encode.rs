@@ -173,7 +173,7 @@ impl Packer {
     #[inline]
     fn payload<F: Format>(&self, route: &Route<F>) -> F::Payload {
         match self.action {
-            Action::Announce => route.payload,
+            Action::Announce => route.payload.announced(),
             Action::Withdraw => F::Payload::WITHDRAWN,
         }
     }

@@ -39,6 +39,8 @@ pub struct Update {
 #[derive(Debug, Default)]
 struct Announced {
     attrs: Vec<u8>,
+    /// Where in `attrs` the list of dropped attributes begins.
+    kept_len: usize,
     routes: RouteBuffer,
 }
 
@@ -60,10 +62,20 @@ impl Update {
     /// Each canonical attribute set, with the routes that have it.
     #[inline]
     pub fn announced(&self) -> impl Iterator<Item = (&[u8], WireRoutes<'_>)> {
-        [&self.classic, &self.multiprotocol]
-            .into_iter()
-            .filter(|_| !self.is_treated_as_withdrawal)
-            .filter_map(|announced| Some((&announced.attrs[..], announced.routes.routes()?)))
+        (self.sets()).filter_map(|it| Some((&it.attrs[..it.kept_len], it.routes.routes()?)))
+    }
+
+    /// The same, but each set also names the attributes that were dropped from it, for import
+    /// policy to see. It may be sent on only after [`forget_dropped`](crate::Attributes::forget_dropped).
+    #[inline]
+    pub fn received(&self) -> impl Iterator<Item = (&[u8], WireRoutes<'_>)> {
+        (self.sets()).filter_map(|it| Some((&it.attrs[..], it.routes.routes()?)))
+    }
+
+    #[inline]
+    fn sets(&self) -> impl Iterator<Item = &Announced> {
+        let both = [&self.classic, &self.multiprotocol];
+        both.into_iter().filter(|_| !self.is_treated_as_withdrawal)
     }
 
     fn clear(&mut self) {

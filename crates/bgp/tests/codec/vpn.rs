@@ -60,7 +60,7 @@ fn vpn_route(key: &str, label: u32) -> Route<Vpnv4> {
 }
 
 #[test]
-fn a_route_goes_out_byte_for_byte_as_it_came() {
+fn a_route_goes_out_as_it_came_but_always_with_the_bottom_of_stack_bit() {
     // The second has no bottom-of-stack bit, and is the default route of a type 1 distinguisher.
     let message = reach_over_ipv4(&format!("{ROUTE} 58 fffffe 0001c000 02010007"));
     let (_, announced) = said(&message, &PE).unwrap();
@@ -73,7 +73,10 @@ fn a_route_goes_out_byte_for_byte_as_it_came() {
     );
     let mut out = Vec::new();
     Route::announce(&mut out, &attrs[0], &routes, &PE).unwrap();
-    assert_eq!(out, message);
+    assert_eq!(
+        out,
+        reach_over_ipv4(&format!("{ROUTE} 58 ffffff 0001c000 02010007"))
+    );
 }
 
 #[test]

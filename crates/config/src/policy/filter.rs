@@ -36,7 +36,7 @@ impl Filter {
         }
         Ok(Filter {
             enforce_first_as: *group.enforce_first_as.as_deref().unwrap_or(&by_default),
-            withdraw: written.withdraw.clone(),
+            withdraw: matchable(&written.withdraw)?,
             discard,
             discard_internal_communities: external
                 && !written.allow.contains(&EXTENDED_COMMUNITIES),
@@ -48,7 +48,8 @@ impl Filter {
     pub(super) fn run(&self, peer_asn: u32, attrs: &mut Attributes) -> Verdict {
         let is_unwanted = |(code, _)| self.withdraw.contains(&code);
         if (self.enforce_first_as && first_as(attrs) != Some(peer_asn))
-            || (!self.withdraw.is_empty() && attrs.lengths().any(is_unwanted))
+            || (!self.withdraw.is_empty()
+                && attrs.lengths().chain(attrs.dropped()).any(is_unwanted))
         {
             return Verdict::Reject;
         }
@@ -78,6 +79,16 @@ pub(super) fn removable(codes: &[At<u8>]) -> Checked<Vec<u8>> {
         let problem = "a route cannot do without this attribute";
         let remedy = "refuse such routes instead";
         require(bgp::is_removable(**code), code, problem, remedy).map(|()| **code)
+    };
+    codes.iter().map(check).collect()
+}
+
+/// Type codes, each of which a route may have.
+pub(super) fn matchable(codes: &[At<u8>]) -> Checked<Vec<u8>> {
+    let check = |code: &At<u8>| {
+        let problem = "this attribute carries routes or their next hop, and no route has it";
+        let remedy = "match on `family` or `next_hop` in a policy";
+        require(bgp::is_of_a_route(**code), code, problem, remedy).map(|()| **code)
     };
     codes.iter().map(check).collect()
 }

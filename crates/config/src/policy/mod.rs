@@ -34,6 +34,15 @@ pub enum Verdict {
     Reject,
 }
 
+/// The attributes that some term has set, even if only to what they were.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct HasSet {
+    /// The next hop.
+    pub next_hop: bool,
+    /// MULTI_EXIT_DISC.
+    pub med: bool,
+}
+
 /// What a policy can see of a route's key.
 #[derive(Clone, Copy, Debug)]
 pub struct Destination {
@@ -50,6 +59,11 @@ impl Destination {
             family: F::FAMILY,
             prefix: F::prefix(key),
         }
+    }
+
+    /// Its family.
+    pub fn family(self) -> Family {
+        self.family
     }
 }
 
@@ -175,19 +189,19 @@ impl Policy {
         attrs: &mut Attributes,
         own_asn: u32,
     ) -> Verdict {
-        self.run_noting_next_hop(to, peer, attrs, own_asn).0
+        self.run_noting_edits(to, peer, attrs, own_asn).0
     }
 
-    /// Like [`Policy::run`], and also tells whether a term set the next hop, even to what it was.
+    /// Like [`Policy::run`], and also tells what the terms have set.
     #[inline]
-    pub fn run_noting_next_hop(
+    pub fn run_noting_edits(
         &self,
         to: Destination,
         peer: IpAddr,
         attrs: &mut Attributes,
         own_asn: u32,
-    ) -> (Verdict, bool) {
-        let (family, mut has_set_next_hop) = (to.family, false);
+    ) -> (Verdict, HasSet) {
+        let (family, mut has_set) = (to.family, HasSet::default());
         for term in self.terms.iter() {
             if !term.covers(to) || !term.conditions.iter().all(|c| c.holds(peer, attrs)) {
                 continue;
@@ -199,15 +213,16 @@ impl Policy {
                 }
                 for edit in edits {
                     edit.apply(family, attrs, own_asn);
-                    has_set_next_hop |=
+                    has_set.med |= matches!(edit, Edit::Med(_));
+                    has_set.next_hop |=
                         matches!(*edit, Edit::NextHop(address) if Family::of(address) == family);
                 }
             }
             if let Some(verdict) = term.verdict {
-                return (verdict, has_set_next_hop);
+                return (verdict, has_set);
             }
         }
-        (self.default, has_set_next_hop)
+        (self.default, has_set)
     }
 
     /// How many terms a route may have to be held against.
@@ -296,9 +311,10 @@ impl Condition {
             Condition::NextHop(ranges) => ranges.contains(attrs.next_hop.into()),
             Condition::Community(patterns) => patterns.iter().any(|p| p.is_in(attrs)),
             Condition::AsPath(expression) => expression.matches(&attrs.as_path),
-            Condition::Attribute { codes, least_bytes } => attrs.lengths().any(|(code, len)| {
-                len >= *least_bytes && (codes.is_empty() || codes.contains(&code))
-            }),
+            Condition::Attribute { codes, least_bytes } => (attrs.lengths().chain(attrs.dropped()))
+                .any(|(code, len)| {
+                    len >= *least_bytes && (codes.is_empty() || codes.contains(&code))
+                }),
         }
     }
 }

@@ -98,12 +98,19 @@ pub(super) struct Outstanding {
     pub(super) needs: LogIndex,
     /// Some can be dealt with once the barrier has come this far.
     pub(super) due: LogIndex,
+    /// Announcements may be missing too, which the quarantine's release of this number has freed.
+    pub(super) release: Option<u64>,
 }
 
 impl Outstanding {
     fn of<F: TableFormat>(list: &List<F>, needs: LogIndex) -> Outstanding {
         let (after, due) = (list.after, list.due);
-        Outstanding { after, needs, due }
+        Outstanding {
+            after,
+            needs,
+            due,
+            release: None,
+        }
     }
 
     pub(super) fn with(self, other: Option<Outstanding>) -> Outstanding {
@@ -111,6 +118,7 @@ impl Outstanding {
             after: self.after.min(other.after),
             needs: self.needs.min(other.needs),
             due: self.due.min(other.due),
+            release: self.release.max(other.release),
         })
     }
 }

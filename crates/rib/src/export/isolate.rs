@@ -3,7 +3,8 @@
 //! Such a path is in the Loc-RIB already, and may have displaced a sound one. Withdrawing the route
 //! would leave a gap (I8). So the path is quarantined, and export waits until the cluster log has
 //! that, because the shard's owner is then sure to choose another. Until it has, peers are told
-//! nothing of the route, and keep what they hold.
+//! nothing of the route, and keep what they hold. A release may come first, so a cursor remembers what
+//! was withheld from it, and is then offered that again.
 //!
 //! If the plainest of routes fails too, the cause is the update group's policy or capabilities. To
 //! blame the routes would then let one client have every other peer quarantined.
@@ -14,6 +15,7 @@ use bgp::{AsPath, Attributes, Reader};
 use config::Role;
 use guard::{Bug, Cost, Incident, Stage, Suspects};
 use ids::LogIndex;
+use serde::{Deserialize, Serialize};
 
 use super::{pass::Pass, plan::Span, rows::Row, update_group::UpdateGroup};
 use crate::{
@@ -24,21 +26,39 @@ use crate::{
     loc_rib::{ChoiceId, Table},
 };
 
+/// Says that a peer may not have been sent some entries, for their quarantined paths.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Withheld {
+    /// Each of them has changed after this index.
+    pub(super) after: LogIndex,
+    /// The quarantine had released so many cases by then.
+    pub(super) releases: u64,
+}
+
+impl Withheld {
+    pub(super) fn with(self, other: Option<Withheld>) -> Withheld {
+        other.map_or(self, |other| Withheld {
+            after: self.after.min(other.after),
+            releases: self.releases.min(other.releases),
+        })
+    }
+}
+
 /// Leaves out the rows that would send a group a quarantined path, and forgets the old decisions
 /// that had one, as the group may not have been sent them. Returns whether any row has such a path,
-/// if only for another group.
+/// if only for another group, and what it has left out.
 pub(super) fn screen<F: TableFormat>(
     rows: &mut Vec<Row<'_, F>>,
     table: &Table<F>,
     group: &UpdateGroup,
     suspects: &Suspects,
-) -> bool {
+) -> (bool, Option<Withheld>) {
     if suspects.is_empty() {
-        return false;
+        return (false, None);
     }
     let is_held = |path: Path<'_>| suspects.holds_route(path.source, path.attrs);
     let has_one = |held: &ChoiceId<F::Payload>| table.decision(held.id).paths().any(is_held);
-    let mut any = false;
+    let (mut any, mut withheld) = (false, None);
     rows.retain_mut(|row| {
         any |= (row
             .recalled
@@ -49,11 +69,14 @@ pub(super) fn screen<F: TableFormat>(
         };
         any = true;
         let group = group.for_decision(&row.entry.key, new.id, table);
-        !group
-            .select(table.choice(new))
-            .any(|(_, path, _)| is_held(path))
+        let is_withheld = (group.select(table.choice(new))).any(|(_, path, _)| is_held(path));
+        if is_withheld {
+            let (after, releases) = (LogIndex(row.entry.index.0 - 1), suspects.releases());
+            withheld = Some(Withheld { after, releases }.with(withheld));
+        }
+        !is_withheld
     });
-    any
+    (any, withheld)
 }
 
 /// What came of encoding some rows.

@@ -21,6 +21,7 @@ use bytes::Bytes;
 use super::{
     chunk::{Chunk, ChunkMeter, Slice},
     deferred::List,
+    isolate::Withheld,
     position::Position,
 };
 use crate::{LogIndex, family::TableFormat};
@@ -37,6 +38,7 @@ pub(super) struct Parcel<F: TableFormat> {
     pub(super) end: Position<F>,
     /// The newest index of an entry that was left to the next pass, or zero.
     pub(super) left_out: LogIndex,
+    pub(super) withheld: Option<Withheld>,
 }
 
 /// A chunk, and how to cut it for each peer.

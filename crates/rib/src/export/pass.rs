@@ -45,6 +45,8 @@ pub(super) struct Pass {
     pub(super) recheck: Option<LogIndex>,
     /// But not for one that was withdrawn up to here.
     pub(super) recheck_needs: Option<LogIndex>,
+    /// It may also lack the routes of those entries, which the release of this number has freed.
+    pub(super) release: Option<u64>,
     /// Last, so that passes which differ only in it are neighbours.
     pub(super) to: LogIndex,
 }
@@ -62,6 +64,7 @@ impl Pass {
             is_private: false,
             recheck: None,
             recheck_needs: None,
+            release: None,
             to,
         }
     }

@@ -6,7 +6,7 @@ use ids::LogIndex;
 
 use super::{
     encoder::Encoder,
-    isolate::{self, Outcome},
+    isolate::{self, Outcome, Withheld},
     parcel::{Parcel, Part},
     pass::Pass,
     plan::Span,
@@ -101,7 +101,8 @@ impl<F: TableFormat> Turn<'_, F> {
         }
         let table = self.table;
         let mut rows = share.rows(table);
-        let is_screened = isolate::screen(&mut rows, table, group, &self.resources.suspects);
+        let (is_screened, withheld) =
+            isolate::screen(&mut rows, table, group, &self.resources.suspects);
         let mut groups = self.companions(group, pass, &share.start);
         let mut is_alone = is_screened || groups.len() + 1 < LEAST_SHARING_GROUPS;
         if !is_alone {
@@ -150,7 +151,7 @@ impl<F: TableFormat> Turn<'_, F> {
             }
         };
         self.resources.spent.add(cost);
-        let keep = |encoded| self.keep(pass, &share, &groups, encoded);
+        let keep = |encoded| self.keep(pass, &share, &groups, encoded, withheld);
         encoded.map(keep).is_some()
     }
 
@@ -174,6 +175,7 @@ impl<F: TableFormat> Turn<'_, F> {
         share: &Share<F>,
         groups: &[Arc<UpdateGroup>],
         (parts, end): Encoded<F>,
+        withheld: Option<Withheld>,
     ) {
         let mut parcels = vec![Vec::new(); groups.len()];
         for (some, mut part) in parts {
@@ -198,6 +200,7 @@ impl<F: TableFormat> Turn<'_, F> {
                 parts,
                 end: end.clone(),
                 left_out,
+                withheld,
             };
             self.resources.chunks_encoded += 1;
             self.cache

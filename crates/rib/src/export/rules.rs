@@ -152,7 +152,7 @@ impl TableRules {
                 }]
             }
         }
-        self.groups.clear();
+        self.forget_left();
         true
     }
 
@@ -161,11 +161,17 @@ impl TableRules {
             return false;
         }
         self.in_force = Arc::clone(versions.in_force());
-        let left = (self.versions).partition_point(|version| version.number < versions.oldest());
-        // A copied table can be ahead of the log.
+        self.forget_left();
+        true
+    }
+
+    /// Drops the versions that the table has left. A copied table can be ahead of the log, so the
+    /// last one stays until the log has brought the next.
+    fn forget_left(&mut self) {
+        let oldest = self.in_force.iter().copied().min().unwrap_or_default();
+        let left = (self.versions).partition_point(|version| version.number < oldest);
         (self.versions).drain(..left.min(self.versions.len().saturating_sub(1)));
         self.groups.clear();
-        true
     }
 
     fn are_complete(&self) -> bool {

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     deferred::Outstanding,
+    isolate::Withheld,
     pass::{Knowledge, Pass},
     position::Position,
     update_group::UpdateGroup,
@@ -51,6 +52,8 @@ pub(super) struct TableCursor<F: TableFormat> {
     /// Withdrawals that have been deferred, and those that the present or next pass is to find again.
     pub(super) outstanding: Option<Outstanding>,
     recheck: Option<Outstanding>,
+    /// It is kept until the next release, as nothing tells when all of that has been replaced.
+    pub(super) withheld: Option<Withheld>,
 }
 
 impl<F: TableFormat> TableCursor<F> {
@@ -178,6 +181,7 @@ impl<F: TableFormat> TableCursor<F> {
             is_refresh,
             recheck: self.recheck.map(|recheck| recheck.after),
             recheck_needs: self.recheck.map(|recheck| recheck.needs),
+            release: self.recheck.and_then(|recheck| recheck.release),
             ..Pass::plain(self.from, to, group)
         }
     }
@@ -200,6 +204,25 @@ impl<F: TableFormat> TableCursor<F> {
     pub(super) fn recheck(&mut self, barrier: LogIndex) {
         if let Some(outstanding) = self.outstanding.take_if(|it| it.due <= barrier) {
             self.recheck = Some(outstanding.with(self.recheck));
+        }
+    }
+
+    /// Whether some of what was withheld from it may have been released since.
+    pub(super) fn has_missed_a_release(&self, releases: u64) -> bool {
+        self.withheld.is_some_and(|it| it.releases < releases)
+    }
+
+    /// Has the next pass send again all that has changed since something was first withheld. Nothing
+    /// says any longer which entries those were.
+    pub(super) fn follow_release(&mut self, releases: u64) {
+        if let Some(Withheld { after, .. }) = self.withheld.take() {
+            let freed = Outstanding {
+                after,
+                needs: self.oldest_needed().unwrap_or(self.from),
+                due: LogIndex(0),
+                release: Some(releases),
+            };
+            self.outstanding = Some(freed.with(self.outstanding));
         }
     }
 
@@ -276,7 +299,12 @@ impl<F: TableFormat> TableCursor<F> {
         // What it has left out is still to be found again.
         let (after, needs) = (pass.to, pass.to);
         let recheck = self.recheck.filter(|_| self.seen > pass.to);
-        self.recheck = recheck.map(|it| Outstanding { after, needs, ..it });
+        self.recheck = recheck.map(|it| Outstanding {
+            after,
+            needs,
+            release: None,
+            ..it
+        });
         self.group = Some(pass.group);
         let is_ahead = pass.is_closing && self.seen > pass.to;
         self.sent_ahead = if is_ahead { self.seen } else { LogIndex(0) };

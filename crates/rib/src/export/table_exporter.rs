@@ -56,6 +56,9 @@ impl<F: TableFormat> TableNotes<F> {
         cursor: &mut TableCursor<F>,
         resources: &Resources,
     ) {
+        if let Some(withheld) = parcel.withheld {
+            cursor.withheld = Some(withheld.with(cursor.withheld));
+        }
         for part in &parcel.parts {
             if let Some(list) = &part.deferred {
                 let needs = cursor.needed_by_pass();
@@ -177,11 +180,19 @@ impl<F: TableFormat> Turn<'_, F> {
         if table.changed() < before.seen() || !group.is_ranked_in(table) {
             return Pulled::Later;
         }
-        if before.is_at_rest(table.changed(), group) {
+        // Only the log's count of releases means the same on every node.
+        let suspects = &self.resources.suspects;
+        let released = Some(suspects.releases())
+            .filter(|&it| before.has_missed_a_release(it) && !suspects.is_ahead_of_log());
+        if released.is_none() && before.is_at_rest(table.changed(), group) {
             notes.sent_early.clear();
             return self.admit(group, request.peer).unwrap_or(Pulled::UpToDate);
         }
         let mut moved = before.clone();
+        if let Some(releases) = released {
+            moved.follow_release(releases);
+            notes.deferred = Deferred::default();
+        }
         if moved.oldest_needed().is_none() {
             // A new session must get neither the former rules nor a mixture of the two.
             if group.transition().is_some() && (request.holds_nothing || !moved.has_first_table()) {

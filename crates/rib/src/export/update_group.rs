@@ -70,26 +70,21 @@ impl UpdateGroup {
         let dialect = dialect.for_sending(family);
         let (role, asn) = (group.role, config.router.asn);
         let send = (group.add_path.send).filter(|_| !dialect.add_path_out.is_empty());
+        let local_role = group
+            .local_role
+            .filter(|_| bgp::Relation::applies_to(family));
         let (location, depth) = (group.location, send.unwrap_or(1));
         let (policy, constant) = (&group.export, group.export.constant());
         let only_filters = !policy.edits() && constant != Some(Verdict::Reject);
         let editor = (!only_filters).then(|| policy.fingerprint());
-        let sharing_class = hash(&(
-            role,
-            editor,
-            asn,
-            own_next_hop,
-            dialect,
-            group.local_role,
-            depth,
-        ));
+        let sharing_class = hash(&(role, editor, asn, own_next_hop, dialect, local_role, depth));
         Arc::new(UpdateGroup {
             fingerprint: hash(&(sharing_class, policy.fingerprint(), location)),
             sharing_class,
             verbatim: only_filters && role != Role::Ebgp && own_next_hop.is_none(),
             growth: editor.map_or(0, |_| policy.most_growth()),
             role,
-            local_role: group.local_role,
+            local_role,
             policy: Arc::clone(policy),
             asn,
             own_next_hop,
@@ -301,10 +296,8 @@ impl UpdateGroup {
     fn rewrite(&self, to: Destination, path: &Path<'_>, attrs: &mut Attributes) -> Option<Vec<u8>> {
         let external = self.role == Role::Ebgp;
         attrs.read(path.attrs).ok()?;
-        // RFC 4271 section 5.1.4: only a MED that our own policy sets leaves the AS.
-        attrs.med = attrs.med.filter(|_| !external);
-        let (verdict, has_set_next_hop) =
-            (self.policy).run_noting_next_hop(to, path.source, attrs, self.asn);
+        // The policy must see what it sees in `accepts`, by which groups are found to be alike.
+        let (verdict, has_set) = (self.policy).run_noting_edits(to, path.source, attrs, self.asn);
         if verdict == Verdict::Reject {
             return None;
         }
@@ -312,11 +305,13 @@ impl UpdateGroup {
             return None;
         }
         // A next hop that the policy set wins over the group's rule.
-        if !has_set_next_hop {
+        if !has_set.next_hop {
             attrs.next_hop = self.own_next_hop.unwrap_or(attrs.next_hop);
         }
         if external {
             attrs.as_path.prepend(self.asn);
+            // RFC 4271 section 5.1.4: only a MED that our own policy sets leaves the AS.
+            attrs.med = attrs.med.filter(|_| has_set.med);
             attrs.local_pref = None;
             attrs.originator_id = None;
             attrs.cluster_list.clear();

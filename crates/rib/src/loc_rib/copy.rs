@@ -4,9 +4,10 @@
 //! a different moment. That is harmless because entries carry their indexes and the higher one
 //! wins. Tombstones are copied too: the new node may inherit a cursor from before them.
 //!
-//! A piece is sent as the sender's `changed` and `forgotten`, its highest path id, each [`Since`]
-//! that it has, who is charged for which tombstones, when its younger entries were made, its gaps,
-//! the indexes of its depths and its entries, and a part of a batch that has those in the same order.
+//! A piece is sent as the sender's `changed` and `forgotten`, the index that awaits the withdraw
+//! barrier, its highest path id, each [`Since`] that it has, who is charged for which tombstones,
+//! when its younger entries were made, its gaps, the indexes of its depths and its entries, and a
+//! part of a batch that has those in the same order.
 
 use std::{collections::BTreeMap, net::IpAddr};
 
@@ -93,6 +94,9 @@ impl<F: TableFormat> Table<F> {
         }
         out.extend(self.changed.0.to_be_bytes());
         out.extend(self.forgotten.0.to_be_bytes());
+        // The entries do not tell: a route that was announced may since have been withdrawn.
+        let awaiting = self.barrier.awaiting(shard).unwrap_or_default();
+        out.extend(awaiting.0.to_be_bytes());
         out.push(slab.highest_id);
         *out = postcard::to_extend(&(since, payers, births, &self.gaps), std::mem::take(out))
             .expect("plain values serialise");
@@ -107,6 +111,7 @@ impl<F: TableFormat> Table<F> {
         let mut reader = Reader::new(bytes);
         let changed = read_index(&mut reader).ok_or(Malformed)?;
         let forgotten = read_index(&mut reader).ok_or(Malformed)?;
+        let awaiting = read_index(&mut reader).ok_or(Malformed)?;
         let highest_id = reader.u8().ok_or(Malformed)?;
         let (since, rest): (Vec<(F::Key, LogIndex, Since)>, _) =
             postcard::take_from_bytes(reader.rest()).map_err(|_| Malformed)?;
@@ -123,6 +128,7 @@ impl<F: TableFormat> Table<F> {
         self.copying = true;
         self.changed = self.changed.max(changed);
         self.forgotten = self.forgotten.max(forgotten);
+        self.barrier.note_announcement(shard, awaiting, false);
         let slab = &mut self.slabs[shard.index()];
         slab.highest_id = slab.highest_id.max(highest_id);
         let result = self.take_in(part, |s| s == shard, || read_index(&mut indexes));

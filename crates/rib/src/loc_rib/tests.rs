@@ -205,3 +205,16 @@ fn the_store_gives_its_memory_back_though_its_last_decision_stays() {
     assert!(table.decision_bytes() < crowded_bytes / 20);
     assert_eq!(table.get(aimed(many)).unwrap().0.bytes(), last);
 }
+
+/// The copy may come to own the shard, and must then report what the others wait for.
+#[test]
+fn a_copy_awaits_the_barrier_for_a_route_that_has_been_withdrawn_since() {
+    let (mut table, shard) = (small_table(), shard_of(aimed(0)));
+    announce(&mut table, 1, 0..1, 40);
+    withdraw(&mut table, 0..1);
+    let mut copy = LocRib::skipping_to(table.applied());
+    copy.merge_shard(shard, &table.write_shard(shard)).unwrap();
+    let awaiting = |it: &LocRib| it.tables.of::<Ipv6>().barrier().awaiting(shard);
+    assert_eq!([awaiting(&table), awaiting(&copy)], [Some(LogIndex(1)); 2]);
+    assert_eq!(copy.barrier(), table.barrier());
+}

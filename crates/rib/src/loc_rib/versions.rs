@@ -58,11 +58,6 @@ impl Versions {
         self.of(shard).last().copied().unwrap_or_default()
     }
 
-    /// No decision needs the rules of an earlier version.
-    pub(crate) fn oldest(&self) -> PolicyVersion {
-        self.oldest
-    }
-
     /// What export goes by. Each change of it costs a pass over the whole table, so it changes only
     /// when the last shard leaves a version, and not with every statement.
     pub(crate) fn in_force(&self) -> &ShardVersions {

@@ -328,6 +328,8 @@ impl<F: TableFormat> Shard<F> {
             };
             reviewed += 1 + entry.paths.len();
             if review.thorough {
+                // A session that ended during the read gets no last decision under the new rules.
+                store.drop_ended(&mut entry.paths);
                 entry.barrier = dirty_queue.next_short_barrier();
             }
             if entry.holds_back(dirty_queue) {

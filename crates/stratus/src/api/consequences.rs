@@ -109,14 +109,9 @@ pub(super) fn diff_without_asking(old: &Config, new: &Config) -> Diff {
 
 /// The entries that come under a tighter limit, be it by moving to another group.
 fn tightened(old: &Config, new: &Config) -> BTreeSet<IpNet> {
-    let limits = |peer: &config::Peer| {
-        let group = &peer.group;
-        let hops = group.ttl_security.map_or(u32::MAX, u32::from);
-        [group.max_prefixes, hops, group.send_hold_time]
-    };
     let is_tighter = |&range: &IpNet| {
         let both = old.entry_for(range).zip(new.entry_for(range));
-        both.is_some_and(|(was, is)| (0..3).any(|at| limits(is)[at] < limits(was)[at]))
+        both.is_some_and(|(was, is)| is.group.has_a_tighter_limit_than(&was.group))
     };
     let ranges = old.peers().chain(new.peers()).map(|(range, _)| range);
     ranges.filter(is_tighter).collect()

@@ -182,7 +182,7 @@ impl Api {
         }
         let settings = Settings {
             history: history.encode(),
-            ..node::settings(new)
+            ..node::settings_after(&old.settings, &old.config, new)
         };
         let change = Change::Configure {
             settings,

@@ -18,7 +18,8 @@ use crate::{
 pub(super) fn is_sent(peers: &[Profile], path: &Announcement, prefix: Prefix, peer: usize) -> bool {
     let (from, to) = (&peers[path.source], &peers[peer]);
     path.source != peer
-        && Audience::of(&neighbour(to)).takes(Barred::of(&path.route, &neighbour(from)))
+        && Audience::of(&neighbour(to, prefix))
+            .takes(Barred::of(&path.route, &neighbour(from, prefix)))
         && !to.sieve.catches(prefix, &path.attributes)
         && !backbone::is_beyond(to, prefix, &path.route)
 }
@@ -33,14 +34,14 @@ fn expected(
 ) -> Vec<Attributes> {
     let to = &peers[peer];
     let ranked = paths.iter().map(|&path| {
-        let from = neighbour(&peers[path.source]);
+        let from = neighbour(&peers[path.source], prefix);
         let preference = reference::local_pref(&path.route, &from, revision.external_preference);
         let cost = revision.cost(&peers[path.source], to.location);
         let rank = Rank::of(&path.route, &from, preference, cost);
         ((path, from, preference), rank)
     });
     let chosen = reference::ranking(ranked.collect()).take(to.add_path.unwrap_or(1));
-    let form = Audience::of(&neighbour(to)).form();
+    let form = Audience::of(&neighbour(to, prefix)).form();
     (chosen.filter(|(path, ..)| is_sent(peers, path, prefix, peer)))
         .map(|(path, from, preference)| {
             let mut route = REFLECTOR.export(&path.route, &from, preference, form);
@@ -61,9 +62,10 @@ pub(crate) fn compare(
     let profiles: Vec<Profile> = (peers.iter().enumerate())
         .map(|(number, peer)| revision.profile(number, peer.profile))
         .collect();
-    let counts =
-        |path: &&Announcement| !REFLECTOR.rejects(&path.route, &neighbour(&profiles[path.source]));
     for &prefix in prefixes {
+        let counts = |path: &&Announcement| {
+            !REFLECTOR.rejects(&path.route, &neighbour(&profiles[path.source], prefix))
+        };
         let versions = peers.iter().flat_map(|peer| paths_to(prefix, &peer.routes));
         let paths = Vec::from_iter(
             versions

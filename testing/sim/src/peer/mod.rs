@@ -149,7 +149,9 @@ impl Peer {
             path_id,
             ..
         } = &at.checks.ledger[version];
-        let leak = REFLECTOR.rejects(route, &reflector::neighbour(&self.profile));
+        let is_leak =
+            |&to: &Prefix| REFLECTOR.rejects(route, &reflector::neighbour(&self.profile, to));
+        let leaks = Vec::from_iter(prefixes.iter().copied().filter(is_leak));
         let path_id = *path_id;
         let attributes = attributes.to_bytes();
         let nlri: Vec<Nlri> = prefixes
@@ -164,12 +166,12 @@ impl Peer {
                 self.number
             );
             at.checks.gap.announced(self.number, prefixes, end);
-            let taken = Some(version).filter(|_| !leak);
-            (at.checks.hidden).wrote(self.number, &nlri, taken, Some(end), at.now);
+            for &one in &nlri {
+                let taken = Some(version).filter(|_| !leaks.contains(&one.prefix));
+                (at.checks.hidden).wrote(self.number, &[one], taken, Some(end), at.now);
+            }
         }
-        if leak {
-            at.checks.gap.withdrawn(self.number, prefixes);
-        }
+        at.checks.gap.withdrawn(self.number, &leaks);
     }
 
     /// Withdraws the paths to these prefixes that have one of these ids.

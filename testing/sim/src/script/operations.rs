@@ -87,8 +87,12 @@ impl Script {
         info!("* n{node} submits number {number}: {revision:?}");
         self.world.plan.revisions.push(revision);
         let map = self.world.machines[node].map(self.world.now);
+        let parse = |text: &str| config::Config::parse(text).expect("a valid configuration");
+        let new = parse(&self.world.plan.configuration(number));
+        let after = |old: &cluster::Settings| node::settings_after(old, &parse(&old.text), &new);
         Change::Configure {
-            settings: self.settings(number),
+            settings: (map.as_ref())
+                .map_or_else(|| node::settings(&new), |map| after(&map.settings)),
             replaces_version: map.map_or(0, |map| map.settings_version),
         }
     }

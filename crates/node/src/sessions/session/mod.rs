@@ -75,6 +75,8 @@ pub(crate) struct Session {
     pub(crate) transport: Transport,
     /// None if the peer was taken out of the configuration before we took its session over.
     pub(crate) peer: Option<Peer>,
+    /// It was ending once the present configuration had been applied to it.
+    is_shut_out: bool,
     reader: Reader,
     timers: Timers,
     subscription: Subscription,
@@ -137,6 +139,7 @@ impl Session {
             fsm: Fsm::after(&replica),
             transport,
             peer: config.peer(replica.peer()).cloned(),
+            is_shut_out: false,
             reader: Reader::after(&replica, now),
             timers: Timers::after(&replica, now),
             subscription: Subscription::default(),
@@ -199,10 +202,18 @@ impl Session {
     pub(crate) fn handle_config(&mut self, config: &Config) {
         self.timers.wake();
         if let Some(cease) = limits::outdated_by(config, &self.replica) {
-            return self.fsm.notify(&cease, None);
+            self.fsm.notify(&cease, None);
+        } else {
+            let peer = config.peer(self.replica.peer()).cloned();
+            let before = std::mem::replace(&mut self.peer, peer);
+            limits::handle_config(&mut core_of!(self), config, before.as_ref());
         }
-        let before = std::mem::replace(&mut self.peer, config.peer(self.replica.peer()).cloned());
-        limits::handle_config(&mut core_of!(self), config, before.as_ref());
+        self.is_shut_out = self.fsm.has_ended();
+    }
+
+    /// Whether its routes still count, although the present configuration was not written for them.
+    pub(crate) fn outlasts_its_config(&self) -> bool {
+        self.is_shut_out && self.replica.phase.routing().is_some()
     }
 
     pub(crate) fn handle_quarantine(&mut self, suspects: &guard::Suspects) {

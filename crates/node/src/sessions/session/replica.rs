@@ -379,7 +379,7 @@ pub(super) fn take_update(
             changed(shard, route, None);
         });
     }
-    for (attrs, announced) in update.announced() {
+    for (attrs, announced) in update.received() {
         work += announced.len();
         routes.announce(attrs, announced, |shard, route| {
             guard::progress();

@@ -10,6 +10,7 @@ use super::feeding::Turn;
 use super::owner::Owner;
 use crate::feed::Feed;
 use crate::mesh::FRAME_BYTES;
+use crate::sessions::session::Session;
 
 /// How far the first of a slot's reads has got.
 pub(super) struct Answer {
@@ -20,6 +21,10 @@ pub(super) struct Answer {
 
 impl Owner {
     pub(super) fn answer_reads(&mut self, turn: &mut Turn<'_>) {
+        // A shard that is read under new rules must first hear of the sessions that those have ended.
+        if self.reads.is_empty() || self.sessions.iter().any(Session::outlasts_its_config) {
+            return;
+        }
         while let Some(&(shard, epoch)) = self.reads.front()
             && self.answer_read(shard, epoch, turn)
         {

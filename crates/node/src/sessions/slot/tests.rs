@@ -220,3 +220,47 @@ fn no_takeover_and_no_barrier_waits_for_room_in_a_feed_that_stays_full() {
         assert_eq!([is_read, slots.drain == super::Drain::None], [true; 2]);
     }
 }
+
+#[test]
+fn a_read_waits_for_the_end_of_a_session_that_the_configuration_has_shut_out() {
+    let now = Instant::now();
+    let mut worker = lone_node(now);
+    let mut session = taken_over(Vec::new(), now);
+    let other_terms = CONFIG.replace("max_prefixes = 2000", "password = 'new'");
+    session.handle_config(&Config::parse(&other_terms).unwrap());
+    sessions(&mut worker, 0).push(session);
+    let is_answered = |worker: &mut Worker| {
+        let slots = worker.slots();
+        slots.feed(now);
+        (slots.feeder).has_said(|it| matches!(it, Feed::ReadDone { .. }))
+    };
+    (worker.slots()).handle_read((SlotId(0), Epoch(1)), (rib::ShardId(0), Epoch(1)));
+    assert!(!is_answered(&mut worker));
+    let reads = |worker: &mut Worker| worker.slots().owned.get_mut(SlotId(0)).unwrap().reads.len();
+    assert_eq!(reads(&mut worker), 1);
+    (0..4).for_each(|_| _ = worker.step(now));
+    assert_eq!(reads(&mut worker), 0);
+}
+
+#[test]
+fn a_route_keeps_the_types_of_its_dropped_attributes_for_import() {
+    let (address, mut input) = (IpAddr::from([192, 0, 2, 1]), Vec::new());
+    let attrs = [Attributes::new(address).to_bytes(), vec![0x80, 200, 1, 0]].concat();
+    let nlri = [Prefix::from(address).into()];
+    bgp::write_announcements(&mut input, &attrs, &nlri, &dialect()).unwrap();
+    let now = Instant::now();
+    let mut worker = lone_node(now);
+    sessions(&mut worker, 0).push(taken_over(input, now));
+    worker.step(now);
+    let (routes, mut writer) = (
+        &sessions(&mut worker, 0)[0].replica.routes,
+        Default::default(),
+    );
+    let mut list = routes.list_shard(rib::shard_of(Prefix::from(address)));
+    routes.write_routes(&mut list, usize::MAX, &mut writer);
+    let mut dropped = Vec::new();
+    let read = rib::read_routes(&writer.take(), |attrs, _| {
+        dropped.extend(Attributes::parse(attrs.unwrap()).unwrap().dropped());
+    });
+    assert_eq!((read, dropped), (Ok(()), vec![(200, 1)]));
+}

@@ -193,7 +193,10 @@ impl<'a, F: TableFormat> Encoder<'a, F> {
         let is_old = self.group.changed(entry, since) <= self.pass.from;
         self.is_rechecking = is_old && !self.pass.is_refresh && !self.pass.changes_group();
         let held = match self.pass.recheck {
-            Some(after) if entry.index > after => Held::Unknown,
+            Some(after) if entry.index > after => {
+                self.is_rechecking &= self.pass.release.is_none();
+                Held::Unknown
+            }
             _ if self.is_rechecking => return None,
             _ => self.held(entry, since, row.recalled),
         };

@@ -114,6 +114,24 @@ impl Node {
         suspects.follow(&Arc::new(self.quarantine.clone()), false);
         incidents
     }
+
+    fn follow_quarantine(&mut self, change: impl FnOnce(&mut Quarantine)) {
+        change(&mut self.quarantine);
+        self.log_findings();
+    }
+
+    /// Pulls until it is up to date.
+    fn drain(&mut self) -> Vec<Prefix> {
+        let mut all = Vec::new();
+        for _ in 0..100 {
+            match self.pull() {
+                (Pulled::UpToDate, _) => return all,
+                (_, some) => all.extend(some),
+            }
+            self.log_findings();
+        }
+        panic!("it never catches up");
+    }
 }
 
 #[test]
@@ -140,6 +158,52 @@ fn the_peer_keeps_its_old_route_until_the_shard_has_chosen_again() {
         node.decide(&[(1, HONEST, 6)]);
         assert_eq!(node.pull(), (Pulled::Slices, vec![prefix(1)]));
         assert_eq!(node.log_findings(), []);
+    }
+}
+
+#[test]
+fn a_route_that_is_released_before_its_shard_has_chosen_again_is_tried_again() {
+    let mut node = Node::new("");
+    node.decide(&[(1, HONEST, 5)]);
+    node.drain();
+    node.decide(&[(1, OFFENDER, planted::med(Site::Export, Kind::Panic))]);
+    for _ in 0..3 {
+        assert_eq!(node.drain(), []);
+        assert!(
+            !node.quarantine.is_empty(),
+            "nothing makes the shard choose"
+        );
+        node.follow_quarantine(|it| it.release(OFFENDER.into()));
+    }
+}
+
+#[test]
+fn a_sound_route_that_was_withheld_is_sent_after_the_release_by_any_node() {
+    for (is_taken_over, is_replaced) in [(false, false), (true, false), (false, true)] {
+        let mut node = Node::new("");
+        node.decide(&[(1, HONEST, 5), (2, HONEST, 5)]);
+        node.drain();
+        node.follow_quarantine(|it| {
+            it.add(&Incident {
+                peer: OFFENDER.into(),
+                prefix: None,
+                stage: guard::Stage::Parse,
+                bug: guard::Bug::Panic(String::new()),
+                cost: Cost::QuarantinedPeer,
+            })
+        });
+        node.decide(&[(1, OFFENDER, 6)]);
+        assert_eq!(node.drain(), []);
+        if is_replaced {
+            // The history then says that the peer has this very route.
+            node.decide(&[(1, HONEST, 5)]);
+            node.decide(&[(1, OFFENDER, 6)]);
+        }
+        if is_taken_over {
+            node.exporter = Exporter::default();
+        }
+        node.follow_quarantine(|it| it.release(OFFENDER.into()));
+        assert_eq!(node.drain(), [prefix(1)]);
     }
 }
 

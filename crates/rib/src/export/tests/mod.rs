@@ -5,6 +5,7 @@ mod bounds;
 mod bugs;
 mod deferred;
 mod families;
+mod groups;
 mod model;
 mod rules;
 mod world;

@@ -279,6 +279,20 @@ fn a_node_that_missed_the_old_rules_sends_nothing_until_they_are_of_no_use() {
 }
 
 #[test]
+fn a_node_whose_table_was_ahead_of_its_log_serves_a_new_session() {
+    let mut cluster = Cluster::new();
+    cluster.apply(config(3, 0));
+    cluster.settle();
+    (cluster.node, cluster.rules) = (copy_of(&cluster.node), ExportRules::default());
+    (cluster.rules).note(PolicyVersion(0), LogIndex(0), &config(2, 0));
+    cluster.rules.follow(&cluster.node.table);
+    assert!(!cluster.rules.are_complete());
+    (cluster.cursor, cluster.held) = Default::default();
+    cluster.settle();
+    assert!(cluster.holds_only(3));
+}
+
+#[test]
 fn a_new_session_gets_only_the_new_rules() {
     let mut cluster = Cluster::new();
     cluster.apply(config(3, 0));

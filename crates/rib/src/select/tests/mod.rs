@@ -7,6 +7,7 @@ mod bugs;
 mod collisions;
 mod depths;
 mod floods;
+mod import;
 mod model;
 mod policy_versions;
 mod ranking;

@@ -63,3 +63,17 @@ fn a_session_never_gets_a_policy_that_was_replaced_before_it_began() {
     assert_eq!(owner.settle(), 0);
     assert_eq!(owner.shards.most_outdated(), Some(shard_of(to)));
 }
+
+#[test]
+fn a_session_that_ended_while_a_shard_was_read_gets_no_decision_under_the_new_version() {
+    let (mut owner, to) = (Owner::new(), prefix("20.0.0.0/24"));
+    let [ended, other] = [1, 2].map(|host| source(Role::Client, host));
+    owner.renew("");
+    owner.shards.acquire(shard_of(to));
+    owner.send(&ended, to, Some(&through(&[1])));
+    owner.shards.remove_source(ended.session);
+    owner.shards.activate(shard_of(to), &owner.table);
+    owner.send(&other, to, Some(&through(&[2])));
+    owner.decide(100);
+    assert_eq!(owner.best(to).unwrap().0, other.address);
+}

@@ -1,0 +1,87 @@
+//! What import sees of a route, and what it leaves of it.
+
+use bgp::{Decoder, Dialect, Families, Message};
+
+use super::*;
+
+/// An owner at which the peer that is returned has these keys and import terms.
+fn with_group(keys: &str, terms: &str) -> (Owner, Source) {
+    let owner = Owner::with(&format!(
+        "[[peer]]\naddress = '10.0.2.7'\ngroup = 'own'
+        [policy.own]\ndefault = 'accept'\nterm = [{terms}]
+        [group.own]\nrole = 'ebgp'\nimport = 'own'\n{keys}"
+    ));
+    (owner, source(Role::Ebgp, 7))
+}
+
+/// What is left of the attributes that have no field, when an UPDATE comes with this further one.
+fn imported(keys: &str, terms: &str, attribute: &[u8]) -> Option<Vec<u8>> {
+    let ((mut owner, from), to) = (with_group(keys, terms), prefix("20.0.0.0/24"));
+    let dialect = Dialect {
+        families: Families::UNICAST,
+        four_byte_as: true,
+        external: true,
+        ..Dialect::default()
+    };
+    let attrs = [&through(&[64500]).to_bytes(), attribute].concat();
+    let (mut message, mut decoder) = (Vec::new(), Decoder::default());
+    bgp::write_announcements(&mut message, &attrs, &[to.into()], &dialect).unwrap();
+    let Ok(Message::Update(update)) = decoder.decode(&message, &dialect) else {
+        panic!("not an UPDATE");
+    };
+    let mut routes = RouteWriter::default();
+    names::write(&mut routes, update.received().next().map(|it| it.0), to, 0);
+    owner.shards.add_source(from.clone());
+    (owner.shards.apply(from.session, &routes.take(), |_| true)).unwrap();
+    owner.settle();
+    owner.best(to).map(|(_, attrs)| attrs.others)
+}
+
+#[test]
+fn filters_see_the_attributes_that_are_never_passed_on() {
+    // AIGP, the Entropy Label Capability, two unknown ones, and two that do not belong on this session.
+    for (flags, code) in [
+        (0x80, 26),
+        (0xc0, 28),
+        (0x80, 200),
+        (0x80, 255),
+        (0x80, 9),
+        (0xc0, 17),
+    ] {
+        let run = |keys: &str, terms: &str| imported(keys, terms, &[flags, code, 4, 1, 2, 3, 4]);
+        let reject = |longer| {
+            format!("{{ match = {{ attribute = [{code}]{longer} }}, then.action = 'reject' }}")
+        };
+        assert_eq!(run(&format!("attributes.withdraw = [{code}]"), ""), None);
+        assert_eq!(run("", &reject("")), None);
+        assert_eq!(run("", &reject(", attribute_longer_than = 3")), None);
+        assert_eq!(
+            run("", &reject(", attribute_longer_than = 4")),
+            Some(vec![])
+        );
+        assert_eq!(run("attributes.withdraw = [201]", ""), Some(vec![]));
+        assert_eq!(run("local_role = 'peer'", "").map(|it| it.len()), Some(7));
+        if bgp::is_removable(code) {
+            let discard = format!("attributes.discard = [{code}]");
+            assert_eq!(run(&discard, &reject("")), Some(vec![]));
+        }
+    }
+}
+
+#[test]
+fn roles_neither_mark_nor_refuse_a_vpn_route() {
+    let (unicast, mark) = (prefix("20.0.0.0/24"), vec![0xc0, 35, 4, 0, 0, 0, 9]);
+    for (others, of_unicast) in [(vec![], Some(7)), (mark, None)] {
+        let (mut owner, from) = with_group("local_role = 'peer'", "");
+        let attrs = Attributes {
+            others,
+            ..through(&[64500])
+        };
+        let left = [unicast, names::vpn(1, unicast)].map(|to| {
+            owner.send(&from, to, Some(&attrs));
+            owner.settle();
+            owner.best(to).map(|(_, attrs)| attrs.others.len())
+        });
+        assert_eq!(left, [of_unicast, Some(attrs.others.len())]);
+    }
+}
