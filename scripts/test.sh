@@ -16,7 +16,9 @@ scenarios=(
     "takeover --tcp $other_tcp" "restart --tcp $other_tcp"
     roles "agree-roles --target bird"
     "rack-loss --fabric frr-racks,frr-spine,two-routers"
-    "half-broken --faults 3"
+    "half-broken --part door-deaf --part follower-large --part one-connection"
+    "half-broken --nodes 6 --part leaders-zone-deaf --part between-zones"
+    "half-broken --nodes 6 --steering routed --part zone-deaf --part near-rack-cut"
 )
 max_lines=800
 scenario_timeout_s=300

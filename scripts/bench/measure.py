@@ -79,8 +79,8 @@ SETS = {
     "sick": [whole("kestrel-sick", 600, target=target) for target in ["stratus", "baseline"]],
     "far-clients": [whole("far-clients", 500, target=target) for target in ["stratus", "baseline"]],
     "half-broken": [
-        whole("half-broken", 290),
-        Run("half-broken nodes=7", "half-broken", 290, changes={"nodes": 7}),
+        whole("half-broken", 370),
+        Run("half-broken nodes=7", "half-broken", 370, changes={"nodes": 7}),
         whole("switch-reboot", 60),
     ],
     "hard": [
