@@ -145,9 +145,7 @@ either dials or listens, so both never open at once. The program's own threads, 
 modelled, not run. While any node is down or any link is out of order, and for 1.5 s after unless all have said
 `settled`, a healthy node may be taken out without complaint.
 
-## A stall that nobody could know of
+## A stall that was wrongly excused
 
 In seed 317 a new journal connection stood still for over two seconds. It had nothing to carry at first, so all nodes said `settled`, and one end was
-rightly taken out later. The check of health allowed that only on the heartbeats' lane, though the promise is about faults that are over. It now also
-allows it for the ends of a connection that has stood still until it timed out. In return a dropped heartbeat counts as missed after 60 ms again, which the move to UDP had lost.
-A node could do better here, and not say `settled` until each of its lanes has connected.
+taken out later. For a while the check of health excused that. But the nodes could have known, and [now they do](bug-42-settled-before-connected.md).

@@ -113,6 +113,8 @@ pub struct Progress {
     pub longest_hold_time: u16,
     /// Nodes that have left a journal or feed message unanswered for over a second.
     pub waiting_for: Vec<NodeId>,
+    /// Nodes to which all the worker's lanes are connected.
+    pub linked: Vec<NodeId>,
     /// How it reaches the peers. A fault counts against a node only while another does better.
     pub peer_paths: PeerPaths,
 }

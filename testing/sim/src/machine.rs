@@ -353,7 +353,7 @@ impl Process {
                 (CONTROL, News::Down) => member.handle_link(other, lane, false, now),
                 (_, News::Message(m)) => worker.handle_message(other, lane, m, now),
                 (_, News::Up) => worker.handle_link_up(other, lane),
-                (_, News::Down) => {}
+                (_, News::Down) => worker.handle_link_down(other, lane),
             },
             Input::Handover(.., handover) => worker.handle_handover(handover),
             Input::Request(request) => member.handle_request(request, now),

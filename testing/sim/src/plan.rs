@@ -195,7 +195,7 @@ pub(crate) struct Plan {
     pub(crate) nodes: usize,
     /// How many threads work on routes, for each node in turn.
     pub(crate) threads: Vec<usize>,
-    zones: Option<usize>,
+    pub(crate) zones: Option<usize>,
     pub(crate) routed: bool,
     /// Under `routed`, the rack that draws all packets while it can.
     pub(crate) near_rack: Option<usize>,

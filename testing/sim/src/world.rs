@@ -185,11 +185,6 @@ impl World {
             Event::TendLinks => {
                 let running: Vec<bool> = self.machines.iter().map(Machine::is_running).collect();
                 let linked = self.links.tend(&running, self.now, &mut self.dice);
-                // Such a fault was not over when the nodes said that they were settled.
-                let timed_out = std::mem::take(&mut self.links.timed_out);
-                if let Some(at_risk) = &mut self.checks.health.settled {
-                    at_risk.extend(timed_out.into_iter().map(|node| self.machines[node].id));
-                }
                 if !linked || !self.machines.iter().all(Machine::is_well) {
                     self.checks.health.last_trouble = self.now;
                 }

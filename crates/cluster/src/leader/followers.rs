@@ -30,14 +30,16 @@ pub(super) struct Followers {
 }
 
 impl Followers {
-    /// Keeps one record for the current incarnation of each node. A new one's silence counts from now.
-    pub(super) fn follow_roster(&mut self, state: &State, now: Moment) {
+    /// Keeps one record for the current incarnation of each node. A new one's silence counts from
+    /// when its first answer can be here.
+    pub(super) fn follow_roster(&mut self, state: &State, local: &Local) {
+        let now = local.now();
         self.all
             .retain(|&node, follower| state.is_current(node, follower.incarnation));
         for (node, incarnation) in state.incarnations() {
-            self.all.entry(node).or_insert(Follower {
+            self.all.entry(node).or_insert_with(|| Follower {
                 incarnation,
-                heard: now,
+                heard: now + local.meters.round_trip(node),
                 delay: Duration::ZERO,
                 ack: None,
                 advanced: now,

@@ -68,7 +68,7 @@ impl Leader {
     pub(crate) fn new(log: &Log, state: &State, election: &Election, local: &Local) -> Leader {
         let now = local.now();
         let mut followers = Followers::default();
-        followers.follow_roster(state, now);
+        followers.follow_roster(state, local);
         if let Some((node, delay)) = election.last_leader()
             && let Some(neighbour) = local.neighbours.get(node)
         {
@@ -152,7 +152,7 @@ impl Leader {
         state: &State,
     ) -> Option<Grant> {
         let now = local.now();
-        self.followers.follow_roster(state, now);
+        self.followers.follow_roster(state, local);
         (self.followers).handle_ack(local.node, local.incarnation, own, log, local);
         self.monitor.note_applied(log.applied(), now);
         self.judge(local, log, state);
@@ -221,7 +221,7 @@ impl Leader {
         }
         if log.applied() >= self.last_command {
             if std::mem::take(&mut self.is_woken) {
-                self.followers.follow_roster(state, local.now());
+                self.followers.follow_roster(state, local);
                 self.judge(local, log, state);
             }
             if std::mem::take(&mut self.has_new_verdict) && self.why_step_down().is_none() {

@@ -14,6 +14,7 @@ use super::view::View;
 use crate::health::{Fault, LinkFault, PeerPath, Role};
 use crate::links::lane::Lane;
 use crate::map::Content;
+use crate::safety::lease;
 use crate::speed::detector::evidence::{
     Contact, Evidence, LinkEvidence, Measurement, NodeEvidence, Worker,
 };
@@ -44,6 +45,8 @@ pub(super) struct Monitor {
     nodes: BTreeMap<NodeId, History>,
     /// When each complaint began, unless it is over, and when it was last made.
     complaints: BTreeMap<Complaint, (Option<Moment>, Moment)>,
+    quorum_late: Option<Moment>,
+    quorum_stalled: Option<Moment>,
     overloaded_at: Option<Moment>,
     removed_at: Option<Moment>,
     copy_sets: (MapVersion, Arc<BTreeSet<BTreeSet<NodeId>>>),
@@ -67,6 +70,14 @@ impl Monitor {
             leader: view.local.node,
             is_lead_unsteady,
             quorum_silence: quorum_silence(view, &links),
+            quorum_lateness: lasted(&mut self.quorum_late, is_quorum_late(view), now)
+                .unwrap_or_default(),
+            quorum_stall: lasted(
+                &mut self.quorum_stalled,
+                is_quorum_stalled(view, &links),
+                now,
+            )
+            .unwrap_or_default(),
             nodes: (view.followers.iter())
                 .map(|(id, follower)| (id, self.node(id, follower, view)))
                 .collect(),
@@ -276,6 +287,26 @@ fn contact(id: NodeId, follower: &Follower, view: &View) -> Contact {
         _ if neighbours.is_closed_on(id, Lane::Heartbeat) => Contact::Closed,
         _ => Contact::Open,
     }
+}
+
+/// A node that has yet to answer this leader is only as late as it is silent.
+fn is_quorum_late(view: &View) -> bool {
+    !lease::has_prompt_quorum(view.state, |id| {
+        let follower = view.followers.get(id)?;
+        Some(match &follower.ack {
+            Some(ack) => view.local.clock.uptime().saturating_sub(ack.echo),
+            None => view.local.now().since(follower.heard),
+        })
+    })
+}
+
+fn is_quorum_stalled(view: &View, links: &[LinkEvidence]) -> bool {
+    let own = (links.iter()).filter(|it| it.by == view.local.node && it.lasted.is_some());
+    let faults = own.filter(|it| !matches!(it.fault, LinkFault::Unanswered | LinkFault::Late));
+    let is_reached = |id| faults.clone().all(|it| it.of != id);
+    let state = view.state;
+    faults.clone().any(|it| it.fault == LinkFault::Stalled)
+        && !(state.roster).has_quorum(|id, voter| state.is_current(id, voter) && is_reached(id))
 }
 
 /// A voter that cannot get the log counts as having just fallen quiet.

@@ -11,7 +11,10 @@ use ids::NodeId;
 use serde::{Deserialize, Serialize};
 
 use crate::health::LinkQuality;
-use crate::timing::STUCK_AFTER;
+use crate::timing::{MAX_TOLERANCE, STUCK_AFTER};
+
+/// So many losses among the last datagrams are seldom chance, and not yet proof of a lossy link.
+const DOUBTFUL_LOSSES: u32 = 2;
 
 #[derive(Serialize, Deserialize)]
 struct Header {
@@ -21,11 +24,14 @@ struct Header {
     echo: Option<Duration>,
     /// That time alone.
     silence: Duration,
+    /// What comes the other way has had losses, and more datagrams would show sooner how many.
+    wants_more: bool,
 }
 
 #[derive(Default)]
 struct Meter {
     last_sent: u64,
+    last_sent_at: Duration,
     /// The last header that came over this connection, and when.
     last_heard: Option<(Header, Duration)>,
     /// A bit for each of the last `samples` datagrams, which is set if it was lost.
@@ -51,12 +57,13 @@ impl Meters {
     /// The datagram that carries `message` to a node.
     pub(crate) fn wrap(&mut self, to: NodeId, message: &[u8], uptime: Duration) -> Bytes {
         let meter = self.0.entry(to).or_default();
-        meter.last_sent += 1;
+        (meter.last_sent, meter.last_sent_at) = (meter.last_sent + 1, uptime);
         let header = Header {
             number: meter.last_sent,
             sent: uptime,
             echo: (meter.last_heard.as_ref()).map(|(it, at)| it.sent.saturating_add(uptime - *at)),
             silence: (meter.last_heard.as_ref()).map_or(Duration::ZERO, |(_, at)| uptime - *at),
+            wants_more: meter.losses.count_ones() >= DOUBTFUL_LOSSES,
         };
         let datagram = postcard::to_extend(&header, Vec::with_capacity(32 + message.len()));
         let mut datagram = datagram.expect("a header is plain data");
@@ -84,6 +91,29 @@ impl Meters {
     /// A connection was made or lost, so another process may be at its far end.
     pub(crate) fn handle_link(&mut self, to: NodeId) {
         self.0.entry(to).and_modify(|it| it.last_heard = None);
+    }
+
+    /// How long an answer from a node takes at best, as far as that is known and can be waited for.
+    pub(crate) fn round_trip(&self, to: NodeId) -> Duration {
+        let periods = self.0.get(&to).into_iter().flat_map(|it| it.periods);
+        let shortest = periods.flatten().map(|it| it.shortest).min();
+        shortest.unwrap_or_default().min(MAX_TOLERANCE / 2)
+    }
+
+    /// How long answers from most other nodes take.
+    pub(crate) fn distance(&self) -> Duration {
+        let mut all = Vec::from_iter(self.0.keys().map(|&to| self.round_trip(to)));
+        all.sort_unstable();
+        all.get(all.len() / 2).copied().unwrap_or_default()
+    }
+
+    /// The nodes that have lately asked for more datagrams, and have had none for `gap`.
+    pub(crate) fn doubters(&self, gap: Duration, uptime: Duration) -> Vec<NodeId> {
+        let asks = |(header, at): &(Header, _)| header.wants_more && uptime < *at + STUCK_AFTER;
+        let due = (self.0.iter()).filter(|(_, it)| {
+            uptime >= it.last_sent_at + gap && it.last_heard.as_ref().is_some_and(asks)
+        });
+        due.map(|(&node, _)| node).collect()
     }
 
     /// For how long a node had heard nothing from this one, by its last datagram.

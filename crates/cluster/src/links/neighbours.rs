@@ -47,6 +47,8 @@ pub(crate) struct Neighbour {
 pub(crate) struct Neighbours {
     known: BTreeMap<NodeId, Neighbour>,
     closed: BTreeSet<(NodeId, Lane)>,
+    /// A lane that has yet to connect for the first time is in neither set.
+    open: BTreeSet<(NodeId, Lane)>,
 }
 
 impl Neighbours {
@@ -75,9 +77,15 @@ impl Neighbours {
     pub(crate) fn handle_link(&mut self, to: NodeId, lane: Lane, up: bool) {
         if up {
             self.closed.remove(&(to, lane));
+            self.open.insert((to, lane));
         } else if matches!(lane, Lane::Heartbeat | Lane::Log) {
             self.closed.insert((to, lane));
+            self.open.remove(&(to, lane));
         }
+    }
+
+    pub(crate) fn has_log_lane(&self, node: NodeId) -> bool {
+        self.open.contains(&(node, Lane::Log))
     }
 
     pub(crate) fn is_closed_on(&self, node: NodeId, lane: Lane) -> bool {

@@ -21,13 +21,15 @@ use crate::links::meter::Meters;
 use crate::links::neighbours::{Hello, Neighbours};
 use crate::links::pipes::Pipes;
 use crate::local::Local;
-use crate::member::membership::Membership;
+use crate::member::membership::{GATHERS_NOBODY, Membership};
 use crate::message::{Envelope, Message};
 use crate::safety::admission::{Admission, Admitted};
 use crate::safety::disk::Disk;
 use crate::safety::formation;
+use crate::safety::lease::SILENT_AFTER;
 use crate::safety::log::GENESIS;
 use crate::timing::clock::{Clock, Moment};
+use crate::timing::{LONGEST_ELECTION, RETRY_AFTER};
 
 /// If no cluster has formed by then, the operator must say again that nodes are gone.
 const ABANDON_LASTS: Duration = Duration::from_secs(60);
@@ -51,6 +53,8 @@ pub struct Member {
     membership: Option<Membership>,
     admission: Admission,
     fresh_since: Moment,
+    /// It has failed as a founder, and has heard of no leader since then.
+    yields_since: Option<Moment>,
     next_hello: Moment,
     next_complaint: Moment,
     next_ticket: u64,
@@ -87,6 +91,7 @@ impl Member {
             membership: None,
             admission,
             fresh_since: start,
+            yields_since: None,
             next_hello: start,
             next_complaint: start + formation::LONGEST_WAIT,
             next_ticket: 1,
@@ -295,6 +300,7 @@ impl Member {
         self.follow_abandonment();
         let gone = (self.abandoned.as_ref()).and_then(|it| it.is_in_force.then_some(&it.gone));
         if self.membership.is_none()
+            && self.yields_since.is_none()
             && let Some(genesis) = formation::found(&self.local.survey(), self.fresh_since, gone)
         {
             tracing::info!(
@@ -321,6 +327,7 @@ impl Member {
         self.admission
             .follow(self.local.disk.known(), state, finds_none);
         self.complain_if_waiting();
+        self.follow_others_turns();
         let save = self.local.disk.poll_save(now);
         self.local
             .output
@@ -376,6 +383,21 @@ impl Member {
         status
     }
 
+    /// A founder that has failed tries again only after every other node has had its turn.
+    fn follow_others_turns(&mut self) {
+        let (local, now) = (&self.local, self.local.now());
+        let Some(since) = &mut self.yields_since else {
+            return;
+        };
+        if local.neighbours.all_present(now).any(|(_, it)| it.led) {
+            *since = now;
+        }
+        let turns = RETRY_AFTER * local.disk.known().settings.nodes.len() as u32;
+        if now.since(*since) >= LONGEST_ELECTION + SILENT_AFTER + turns {
+            self.yields_since = None;
+        }
+    }
+
     fn complain_if_waiting(&mut self) {
         let (local, now) = (&self.local, self.local.now());
         if self.membership.is_none() && now < self.next_complaint {
@@ -420,6 +442,14 @@ impl Member {
             }
             self.greet(nodes);
         }
+        let uptime = self.local.clock.uptime();
+        let doubters = self
+            .local
+            .meters
+            .doubters(timing.heartbeat() * 3 / 4, uptime);
+        if !doubters.is_empty() {
+            self.greet(doubters);
+        }
     }
 
     fn greet(&mut self, nodes: impl IntoIterator<Item = NodeId>) {
@@ -451,6 +481,9 @@ impl Member {
         self.local.incarnation = incarnation(self.local.node, self.local.incarnation.0);
         self.local.generation = None;
         self.local.emit(Event::Reset);
+        if reason == GATHERS_NOBODY {
+            self.yields_since = Some(self.local.now());
+        }
         self.fresh_since = self.local.now();
         self.next_hello = self.local.now();
     }

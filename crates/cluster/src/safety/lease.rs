@@ -21,7 +21,7 @@ pub(crate) const LEASE: Duration = Duration::from_millis(1200);
 /// A worker is told of a renewal only if it adds this much.
 pub(crate) const LEASE_STEP: Duration = Duration::from_millis(90);
 /// An answer counts towards a quorum for this long after the heartbeat that it answers was sent.
-const QUORUM_LASTS: Duration = Duration::from_millis(400);
+pub(crate) const QUORUM_LASTS: Duration = Duration::from_millis(400);
 /// Every lease of a minority has ended this long after the cut. P5 names this figure.
 pub(crate) const SILENT_AFTER: Duration = Duration::from_secs(2);
 
@@ -68,6 +68,12 @@ impl Grant {
 pub(crate) fn may_grant(state: &State, age: impl Fn(NodeId) -> Option<Duration>) -> bool {
     let is_recent = |node| age(node).is_some_and(|age| age < QUORUM_LASTS);
     let configured = state.counted(state.map.settings.node_ids());
-    (state.roster).has_quorum(|node, voter| state.is_current(node, voter) && is_recent(node))
+    has_prompt_quorum(state, &age)
         && configured.iter().filter(|&&node| is_recent(node)).count() * 2 >= configured.len()
+}
+
+/// The part of that in which another leader might do better.
+pub(crate) fn has_prompt_quorum(state: &State, age: impl Fn(NodeId) -> Option<Duration>) -> bool {
+    let is_recent = |node| age(node).is_some_and(|age| age < QUORUM_LASTS);
+    (state.roster).has_quorum(|node, voter| state.is_current(node, voter) && is_recent(node))
 }

@@ -12,6 +12,9 @@
 //! links are in doubt is *reluctant*: it votes, but stands only once the others have had their time.
 //!
 //! While decisions flow, the election begins well before the leader would be declared dead.
+//!
+//! Each wait for another node's move is longer by the round trip that the move takes. Otherwise
+//! short timers would end every term before its votes were back.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -135,7 +138,7 @@ impl Election {
     pub(crate) fn is_reluctant(&self, local: &Local) -> bool {
         let now = local.now();
         let is_recent = |at| now.since(at) < DAMPING_DECAY;
-        let wait = (self.tolerance(local) * RELUCTANT_TERMS).min(LONGEST_ELECTION);
+        let wait = (self.term_lasts(local) * RELUCTANT_TERMS).min(LONGEST_ELECTION);
         (self.is_unfit || self.stepped_down_at.is_some_and(is_recent))
             && self.leaderless_for(now) < wait
     }
@@ -170,7 +173,7 @@ impl Election {
 
     /// Asks for pre-votes, nominates or campaigns, as the answers so far allow.
     fn seek_leader(&mut self, local: &mut Local, log: &mut Log, state: &State) -> Moment {
-        let (now, timing, tolerance) = (local.now(), local.clock.timing(), self.tolerance(local));
+        let (now, timing, tolerance) = (local.now(), local.clock.timing(), self.term_lasts(local));
         let is_reluctant = self.is_reluctant(local);
         let pre_vote =
             (self.pre_vote).get_or_insert_with(|| PreVote::new(state, self.last_leader, local));
@@ -197,7 +200,7 @@ impl Election {
                 && successor != local.incarnation
             {
                 local.send(successor, Message::Nominate { term }, &[]);
-                self.deferred_until = Some(now + timing.busy_election_after());
+                self.deferred_until = Some(now + turn(local));
             }
             if let Some(until) = self.deferred_until.filter(|&until| now < until) {
                 return until;
@@ -237,10 +240,19 @@ impl Election {
         stretch(local.clock.timing().dead_after(), local.clock.delay()).max(self.leader_tolerance)
     }
 
+    /// How long a term may go without a leader.
+    fn term_lasts(&self, local: &Local) -> Duration {
+        self.tolerance(local) + local.meters.distance()
+    }
+
     fn is_lost(&self, local: &Local, slack: Duration) -> bool {
         let silence = local.now().since(self.quiet_since);
+        let tolerance = match self.leader {
+            Some(_) => self.tolerance(local),
+            None => self.term_lasts(local),
+        };
         self.has_resigned
-            || silence + slack >= self.tolerance(local)
+            || silence + slack >= tolerance
             || self
                 .leader
                 .is_some_and(|(node, leader)| local.neighbours.is_cut_off(node, leader))
@@ -253,8 +265,7 @@ impl PreVote {
         let earlier = successors
             .iter()
             .take_while(|&&successor| successor != local.incarnation);
-        let begins =
-            local.now() + local.clock.timing().busy_election_after() * earlier.count() as u32;
+        let begins = local.now() + turn(local) * earlier.count() as u32;
         PreVote {
             begins,
             next: begins,
@@ -297,6 +308,11 @@ impl PreVote {
             })
             .map(|(successor, _)| successor)
     }
+}
+
+/// How long each successor has to itself.
+fn turn(local: &Local) -> Duration {
+    local.clock.timing().busy_election_after() + local.meters.distance()
 }
 
 /// The voters in the order in which they should lead after `leader`.

@@ -8,6 +8,7 @@ mod detection;
 mod doubt;
 mod durability;
 mod generations;
+mod leaders;
 mod maintenance;
 mod narrow;
 mod operations;

@@ -238,6 +238,22 @@ fn a_node_that_loses_5_percent_is_taken_out_once_and_stays_out() {
     }
 }
 
+/// Its only link to another follower carries few datagrams unless more are asked for.
+#[test]
+fn a_follower_of_three_that_loses_5_percent_is_out_within_13_s() {
+    let run = |seed| {
+        let mut world = World::running(3, seed);
+        world.load = None;
+        world.run(ms(11_000));
+        world.loss = vec![(world.followers()[0], 0.05)];
+        world.wait("its removal", ms(60_000), |it| it.checker.tenures_ended > 0)
+    };
+    let mut times: Vec<Duration> = (0..40).map(run).collect();
+    times.sort();
+    println!("{times:?}");
+    assert!(times[20] < ms(7000) && times[39] < ms(13_000));
+}
+
 #[test]
 fn a_node_that_is_60_ms_late_is_taken_out_once_and_zones_20_ms_apart_are_not() {
     for (nodes, zones, is_leader) in [(3, 1, true), (3, 3, false), (5, 3, true), (7, 1, false)] {

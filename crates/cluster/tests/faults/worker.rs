@@ -160,6 +160,7 @@ impl Worker {
             oldest_cursor: self.health.oldest_cursor,
             longest_hold_time: self.health.longest_hold_time,
             waiting_for: self.health.waiting_for.clone(),
+            linked: Vec::from_iter(self.map.iter().flat_map(|map| map.nodes.keys().copied())),
             peer_paths: self.health.peer_paths(),
         })];
         requests.extend(self.undeclared.drain(..).map(Request::Declare));

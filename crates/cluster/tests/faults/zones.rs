@@ -99,6 +99,49 @@ fn a_zone_that_cannot_receive_leaves_together_within_half_a_second() {
 }
 
 #[test]
+fn zones_that_are_far_apart_from_the_start_have_no_slow_node() {
+    for (nodes, seed) in SIZES.into_iter().flat_map(|n| (0..6).map(move |s| (n, s))) {
+        let mut world = World::new(nodes, seed);
+        let pairs = (0..nodes).flat_map(|from| (0..nodes).map(move |to| (from, to)));
+        let far = pairs.filter(|(from, to)| from % 3 != to % 3);
+        world.delays = far.map(|pair| (pair, ms(50))).collect();
+        (0..nodes).for_each(|node| world.start(node));
+        let mut leaders = BTreeSet::new();
+        for _ in 0..400 {
+            world.run(ms(10));
+            leaders.extend((0..nodes).filter_map(|node| world.status(node).leader));
+        }
+        let outcome = (world.checker.tenures_ended, leaders.len());
+        assert_eq!(outcome, (0, 1), "{nodes} nodes, seed {seed}");
+    }
+}
+
+/// One worker's journal stalls first, and leaves the other links nothing large to carry.
+#[test]
+fn a_leader_that_receives_no_large_packet_is_the_only_one_to_go() {
+    for seed in 0..6 {
+        let mut world = in_zones(7, seed);
+        world.load = None;
+        world.run(ms(1500));
+        let (leader, rest) = (world.leader(), world.followers());
+        let owner = rest[seed as usize];
+        lose(
+            &mut world,
+            Loss::Large,
+            &rest.into_iter().collect(),
+            &[leader].into(),
+        );
+        // Each waits for the other, whose answers stand behind the large message.
+        world.process(owner).worker.health.waiting_for = vec![id(leader)];
+        world.process(leader).worker.health.waiting_for = vec![id(owner)];
+        world.wait("a removal", ms(2000), |it| it.checker.tenures_ended > 0);
+        world.run(ms(100));
+        assert_eq!(world.map(owner).tenure(id(leader)), None);
+        assert_eq!(world.checker.tenures_ended, 1);
+    }
+}
+
+#[test]
 fn a_faulty_way_between_two_zones_costs_one_of_them() {
     for (loss, within) in [(Loss::Large, ms(3000)), (Loss::All, ms(1000))] {
         for (nodes, number) in SIZES.into_iter().flat_map(|n| (0..3).map(move |z| (n, z))) {

@@ -133,6 +133,8 @@ pub(crate) enum ToApplying {
     },
     /// The nodes that have left a lane's frames unanswered for too long.
     Overdue(Lane, Vec<NodeId>),
+    /// Whether a lane to a node is now connected.
+    Link(NodeId, Lane, bool),
     PeerPaths(PeerPaths),
     /// What routes take of the node's memory.
     RoutesBytes(usize),

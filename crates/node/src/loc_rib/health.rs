@@ -12,11 +12,15 @@ use crate::bus::Threads;
 use crate::bus::messages::ToApplying;
 use crate::clock::TICK;
 
+/// The lanes between workers.
+const LANES: [Lane; 3] = [Lane::Journal, Lane::Feed, Lane::Packets];
+
 pub(super) struct Health {
     /// By thread, but for this one.
     heard: BTreeMap<usize, Instant>,
     vouched_at: Instant,
     overdue: BTreeMap<Lane, Vec<NodeId>>,
+    connected: BTreeSet<(NodeId, Lane)>,
     peer_paths: PeerPaths,
     /// By group: the indexes that its sessions need, rising, and their longest hold time.
     sessions: BTreeMap<usize, (Vec<LogIndex>, u16)>,
@@ -29,6 +33,7 @@ impl Health {
             heard: others.map(|thread| (thread, now)).collect(),
             vouched_at: now,
             overdue: BTreeMap::new(),
+            connected: BTreeSet::new(),
             peer_paths: [PeerPath::NoCarrier; 2],
             sessions: BTreeMap::new(),
         }
@@ -38,6 +43,8 @@ impl Health {
         match report {
             ToApplying::Alive { thread } => _ = self.heard.insert(thread, now),
             ToApplying::Overdue(lane, nodes) => _ = self.overdue.insert(lane, nodes),
+            ToApplying::Link(node, lane, true) => _ = self.connected.insert((node, lane)),
+            ToApplying::Link(node, lane, false) => _ = self.connected.remove(&(node, lane)),
             ToApplying::PeerPaths(paths) => self.peer_paths = paths,
             ToApplying::Sessions {
                 group,
@@ -79,7 +86,11 @@ impl Health {
         let groups = || self.sessions.values();
         let oldest = groups().filter_map(|(cursors, _)| cursors.first()).min();
         let overdue = BTreeSet::from_iter(self.overdue.values().flatten().copied());
+        let has_all_lanes =
+            |&node: &NodeId| LANES.iter().all(|&it| self.connected.contains(&(node, it)));
+        let nodes = BTreeSet::from_iter(self.connected.iter().map(|&(node, _)| node));
         Progress {
+            linked: nodes.into_iter().filter(has_all_lanes).collect(),
             oldest_cursor: oldest.copied(),
             longest_hold_time: groups().map(|&(_, time)| time).max().unwrap_or(0),
             waiting_for: overdue.into_iter().collect(),

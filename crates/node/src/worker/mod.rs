@@ -177,8 +177,14 @@ impl Worker {
         }
     }
 
+    /// A connection to another node has ended.
+    pub fn handle_link_down(&mut self, to: NodeId, lane: Lane) {
+        self.bus.tell_applying(ToApplying::Link(to, lane, false));
+    }
+
     /// There is a new connection to another node. The last one may have lost messages.
     pub fn handle_link_up(&mut self, to: NodeId, lane: Lane) {
+        self.bus.tell_applying(ToApplying::Link(to, lane, true));
         match (lane, &mut self.replication, &mut self.deciding) {
             (Lane::Journal, Some(it), _) => it.touch().mesh.handle_link_up(to),
             (Lane::Feed, _, Some(it)) => it.touch().mesh.handle_link_up(to),

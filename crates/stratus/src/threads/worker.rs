@@ -141,7 +141,7 @@ impl Driver {
         links.receive(|from, lane, news| match news {
             News::Message(bytes) => worker.handle_message(from, lane, bytes, now),
             News::Up => worker.handle_link_up(from, lane),
-            News::Down => {}
+            News::Down => worker.handle_link_down(from, lane),
         });
         if let Some(steering) = &mut self.steering {
             steering.uplinks.receive(worker, now);

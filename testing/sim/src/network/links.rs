@@ -83,6 +83,10 @@ pub(crate) struct Links {
     pipes: BTreeMap<Way, Pipe>,
     cuts: BTreeSet<(usize, usize)>,
     pub(crate) loss: Option<(usize, Loss)>,
+    /// From one node to another, all packets that fill a frame are lost, as between two zones.
+    pub(crate) small_mtu: BTreeSet<(usize, usize)>,
+    /// No connection can be made for this way.
+    pub(crate) refused: Option<Way>,
     /// A connection stands still until its lost packet has been resent, also if the loss has ended.
     resent_at: Time,
     latency: Duration,
@@ -91,8 +95,6 @@ pub(crate) struct Links {
     pub(crate) cards: Vec<Card>,
     /// When to call [`Links::arrive`], for the caller to take.
     pub(crate) due: Vec<(Time, Way)>,
-    /// The ends of connections that have stood still until they timed out, for the caller to take.
-    pub(crate) timed_out: Vec<usize>,
 }
 
 impl Links {
@@ -108,12 +110,13 @@ impl Links {
             pipes: ways.map(|way| (way, unconnected())).collect(),
             cuts: BTreeSet::new(),
             loss: None,
+            refused: None,
+            small_mtu: BTreeSet::new(),
             resent_at: Time::ZERO,
             latency,
             distance: Duration::ZERO,
             cards: vec![Card::default(); nodes],
             due: Vec::new(),
-            timed_out: Vec::new(),
         }
     }
 
@@ -156,6 +159,7 @@ impl Links {
             |(_, news): &(_, News)| matches!(news, News::Message(it) if it.len() >= FRAME_BYTES);
         let has_long = || self.pipes[&way].queue.front().is_some_and(is_long);
         match self.loss {
+            _ if self.small_mtu.contains(&(way.from, way.to)) => has_long(),
             Some((node, Loss::Large)) => node == way.from && has_long(),
             Some((node, Loss::LargeInward)) => node == way.to && has_long(),
             Some((from, Loss::Flow(to, lane))) => way == Way { from, to, lane },
@@ -201,6 +205,7 @@ impl Links {
 
     pub(crate) fn heal(&mut self) {
         self.cuts.clear();
+        self.small_mtu.clear();
     }
 
     /// The nodes between which heartbeats are still held up, with none yet late enough to be missed.
@@ -226,6 +231,15 @@ impl Links {
         let at = (pipe.queue.back()).map_or(told_at, |&(last, _)| told_at.max(last));
         pipe.queue.push_back((at, News::Down));
         self.due.push((at, way));
+    }
+
+    /// Resets one connection, and makes no other in its place.
+    #[cfg(test)]
+    pub(crate) fn refuse(&mut self, way: Way, now: Time, dice: &mut Dice) {
+        self.refused = Some(way);
+        for way in [way, way.back()] {
+            self.break_off(way, now, dice);
+        }
     }
 
     /// Resets some of a node's connections.
@@ -266,12 +280,12 @@ impl Links {
             let is_choked = self.is_choked(way);
             let pipe = self.pipe(way);
             if pipe.broken {
-                let possible = !cut && running[way.from] && running[way.to];
+                let is_refused = self.refused.is_some_and(|it| both.contains(&it));
+                let possible = !cut && !is_refused && running[way.from] && running[way.to];
                 if possible && way.from < way.to && dice.percent(60) {
                     self.connect(way, now, dice);
                 }
             } else if *pipe.held_since.get_or_insert(now) + SILENCE < now {
-                self.timed_out.extend([way.from, way.to]);
                 for way in both {
                     self.break_off(way, now + dice.duration(millis(1)..seconds(1)), dice);
                 }
@@ -280,7 +294,10 @@ impl Links {
                 self.due.push((now, way));
             }
         }
-        troubled.is_empty() && self.loss.is_none() && now >= self.resent_at
+        troubled.is_empty()
+            && self.loss.is_none()
+            && self.small_mtu.is_empty()
+            && now >= self.resent_at
     }
 
     fn connect(&mut self, way: Way, now: Time, dice: &mut Dice) {

@@ -116,6 +116,13 @@ impl Script {
         self.world.defect = Some(defect);
         self.flap_past_the_hold_time()?;
         self.world.workload.stop();
+        self.wait_for_the_routes()?;
+        info!("* the port is repaired");
+        self.world.defect = None;
+        Ok(())
+    }
+
+    pub(super) fn wait_for_the_routes(&mut self) -> Verdict {
         self.wait_until(|world| {
             let revision = &world.plan.revisions[revision_in_force(world)];
             tables::compare(
@@ -124,14 +131,50 @@ impl Script {
                 revision,
                 &world.checks.ledger,
             )
-        })?;
-        info!("* the port is repaired");
-        self.world.defect = None;
+        })
+    }
+
+    /// The nodes of a zone, counted on from that of `node`.
+    pub(super) fn zone(&self, node: usize, further: usize) -> Vec<usize> {
+        let zones = self.world.plan.zones.unwrap_or(self.world.plan.nodes);
+        Vec::from_iter(((node + further) % zones..self.world.plan.nodes).step_by(zones))
+    }
+
+    /// Loses all that some nodes send to some others, or only their large packets.
+    pub(super) fn break_ways(&mut self, from: &[usize], to: &[usize], only_large: bool) {
+        info!("* packets from {from:?} to {to:?} are lost; only large ones: {only_large}");
+        for (&from, &to) in from.iter().flat_map(|a| to.iter().map(move |b| (a, b))) {
+            match only_large {
+                true => _ = self.world.links.small_mtu.insert((from, to)),
+                false => self.world.links.cut(from, to),
+            }
+        }
+    }
+
+    /// The zone of `node` fails in part, towards the next zone or towards both others.
+    fn sick_zone(&mut self, node: usize) -> Verdict {
+        let (zone, mut others) = (self.zone(node, 0), self.zone(node, 1));
+        if self.dice.percent(70) {
+            others.extend(self.zone(node, 2));
+        }
+        let (outward, inward) = (self.dice).pick(&[(true, true), (true, false), (false, true)]);
+        let only_large = self.dice.percent(70);
+        for (is_broken, from, to) in [(outward, &zone, &others), (inward, &others, &zone)] {
+            if is_broken {
+                self.break_ways(from, to, only_large);
+            }
+        }
+        self.flap_past_the_hold_time()?;
+        self.heal();
         Ok(())
     }
 
     fn lossy_links(&mut self) -> Verdict {
         let node = self.aim()?;
+        let Plan { nodes, zones, .. } = self.world.plan;
+        if zones.is_some() && self.zone(0, 0).len() * 2 < nodes && self.dice.percent(70) {
+            return self.sick_zone(node);
+        }
         let flow = Loss::Flow(self.other_than(node), self.dice.pick(&LANES));
         let loss = self
             .dice

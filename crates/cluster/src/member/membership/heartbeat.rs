@@ -7,12 +7,13 @@ use std::time::Duration;
 
 use ids::{Incarnation, LogIndex, MapVersion, NodeId};
 
-use super::Membership;
+use super::{GATHERS_NOBODY, Membership};
 use crate::api::{Event, Progress};
 use crate::health::{Fault, LinkFault, LinkQuality};
 use crate::local::Local;
 use crate::message::{Ack, Heartbeat, Message};
 use crate::safety::lease::{Grant, LEASE_STEP};
+use crate::safety::log::GENESIS;
 use crate::timing::{STUCK_AFTER, stretch};
 
 impl Membership {
@@ -142,11 +143,14 @@ impl Membership {
     }
 
     /// Each node must have been heard in this term too. A follower may have been missing the last
-    /// leader's heartbeats, and the new leader knows nothing of that.
+    /// leader's heartbeats, and the new leader knows nothing of that. And each lane must be connected,
+    /// since one that never connects costs a tenure as soon as it has something to carry.
     pub(super) fn has_heard_all(&self, local: &Local) -> bool {
         let (neighbours, term_began) = (&local.neighbours, self.election.term_began());
         let is_heard = |node| {
-            (neighbours.fault(node, local.clock.timing(), local.now())).is_none()
+            neighbours.has_log_lane(node)
+                && (self.progress.as_ref()).is_some_and(|(it, _)| it.linked.contains(&node))
+                && (neighbours.fault(node, local.clock.timing(), local.now())).is_none()
                 && neighbours
                     .get(node)
                     .is_some_and(|it| it.heard >= term_began)
@@ -209,5 +213,9 @@ impl Membership {
         self.log.stand_down(self.log.term());
         self.election.step_down(local);
         self.leader = None;
+        // The others may lack even the first state, and could then elect nobody else.
+        if fault == Fault::BadLinks && self.applied().0 == GENESIS.index {
+            self.over = Some(GATHERS_NOBODY);
+        }
     }
 }

@@ -29,6 +29,8 @@ use crate::timing::{LONGEST_ELECTION, STUCK_AFTER};
 
 /// A lone node commits as it appends. This bounds how often it does so in one step.
 const APPENDS_PER_STEP: usize = 8;
+/// Why a founder gives up, and leaves the next attempt to others.
+pub(super) const GATHERS_NOBODY: &str = "its links carried the first state to too few nodes";
 
 pub(crate) struct Membership {
     log: Log,

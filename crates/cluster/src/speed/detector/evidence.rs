@@ -16,6 +16,10 @@ pub(crate) struct Evidence {
     pub(crate) is_lead_unsteady: bool,
     /// The shortest time within which a quorum has answered the leader over working links.
     pub(crate) quorum_silence: Duration,
+    /// For how long a quorum's answers have come too late for leases to be granted.
+    pub(crate) quorum_lateness: Duration,
+    /// For how long stalled links have kept the leader's log from a quorum, in service or not.
+    pub(crate) quorum_stall: Duration,
     /// Every node that has a process, the leader included.
     pub(crate) nodes: BTreeMap<NodeId, NodeEvidence>,
     /// The links that are faulty, or were recently.

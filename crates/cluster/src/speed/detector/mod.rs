@@ -72,8 +72,8 @@ pub(crate) fn verdict(evidence: &Evidence, timing: Timing) -> Verdict {
         wants_probes: links::want_probes(evidence),
         ..Verdict::default()
     };
-    if evidence.quorum_silence >= own_tolerance(evidence, timing) * 2 {
-        verdict.remedies.push(Remedy::StepDown(Fault::Silent));
+    if let Some(fault) = why_unable_to_lead(evidence, timing) {
+        verdict.remedies.push(Remedy::StepDown(fault));
         return verdict;
     }
     let dead = deaths::dead(evidence, &missing, timing);
@@ -102,6 +102,18 @@ fn has_no_symptom(evidence: &Evidence, timing: Timing) -> bool {
         node.is_responsive(timing) && node.worker == Worker::Running
     };
     evidence.in_service().all(is_well) && !faulty.any(|it| is_needed(it.by) && is_needed(it.of))
+}
+
+/// Without a quorum that answers in time, and that takes its log, a leader can do nothing.
+fn why_unable_to_lead(evidence: &Evidence, timing: Timing) -> Option<Fault> {
+    let tolerance = own_tolerance(evidence, timing) * 2;
+    if evidence.quorum_silence >= tolerance {
+        Some(Fault::Silent)
+    } else if evidence.quorum_lateness >= tolerance && !quality::are_others_late(evidence) {
+        Some(Fault::Slow)
+    } else {
+        (evidence.quorum_stall >= STUCK_AFTER.max(tolerance)).then_some(Fault::BadLinks)
+    }
 }
 
 /// How long the leader tolerates the silence of a node that has no excuse of its own.

@@ -11,6 +11,7 @@ use ids::NodeId;
 use super::evidence::{Evidence, Measurement};
 use super::links::is_needed;
 use crate::health::{Fault, LinkQuality};
+use crate::safety::lease::QUORUM_LASTS;
 use crate::timing::Timing;
 
 /// This much loss is healthy, however clean the other links are.
@@ -74,6 +75,13 @@ pub(super) fn lingering(evidence: &Evidence, id: NodeId, timing: Timing) -> Opti
         .or(links.fault(timing))
 }
 
+/// Whether all links between followers are known to be too slow for leases as well.
+pub(super) fn are_others_late(evidence: &Evidence) -> bool {
+    let others = (evidence.measurements.iter())
+        .filter(|it| it.by != evidence.leader && it.of != evidence.leader);
+    others.map(|it| it.quality.round_trip()).min() >= Some(QUORUM_LASTS / 2)
+}
+
 /// The nodes at work whose reports are fresh.
 fn colleagues(evidence: &Evidence, timing: Timing) -> BTreeSet<NodeId> {
     let fresh = evidence
@@ -104,6 +112,9 @@ impl Comparison {
             links
         };
         let mut others = select(&|it| is_other(it.by) && is_other(it.of));
+        // Near links are measured first, and beside those alone every node of a wide cluster is slow.
+        let count = among.iter().filter(|&&it| it != id).count();
+        (others.len() * 4 >= count * count.saturating_sub(1) * 3).then_some(())?;
         let usual_loss = others.get(others.len() / 2)?.loss();
         others.sort_unstable_by_key(|it| it.round_trip_us);
         Some(Comparison {
@@ -117,11 +128,15 @@ impl Comparison {
         })
     }
 
-    /// The worst link is left out, since its other end may be the faulty one.
+    /// The worst link counts only as far as the next bears it out, since its other end may be the faulty one.
     fn fault(&self, timing: Timing) -> Option<Fault> {
         let is_lossy = self.own.iter().any(|way| {
-            let (lost, healthy) = self.losses(&way[..way.len().saturating_sub(1)]);
-            is_far_more(lost, healthy)
+            let [.., next, worst] = way[..] else {
+                return false;
+            };
+            let unconfirmed = worst.lost.saturating_sub(next.lost.saturating_mul(2));
+            let (lost, healthy) = self.losses(way);
+            is_far_more(lost - f64::from(unconfirmed), healthy)
         });
         let extra_delay = self.extra_delay(LinkQuality::steady_round_trip);
         let is_slow = extra_delay > timing.slow_after() + self.scheduling_delay;

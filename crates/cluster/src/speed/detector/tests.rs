@@ -42,6 +42,8 @@ fn of(count: u64) -> Evidence {
         leader: A,
         is_lead_unsteady: false,
         quorum_silence: ms(0),
+        quorum_lateness: ms(0),
+        quorum_stall: ms(0),
         nodes: (0..count).map(|it| (NodeId(it), node.clone())).collect(),
         links: Vec::new(),
         measurements: Vec::new(),
@@ -200,6 +202,10 @@ fn deaths() {
         ("the leader is starved", of(5).delayed(&[A], 100).silent(&[B], 399), &[]),
         ("starved, and then dead", of(5).delayed(&[A, B, C], 400).silent(&[B], 800), &[TakeOut(B, Silent)]),
         ("no quorum to commit it", of(5).silent(&[B], 160).with(|it| it.quorum_silence = ms(80)), &[]),
+        ("its answers are late", of(5).with(|it| it.quorum_lateness = ms(319)), &[]),
+        ("and stay so", of(5).measured(|_, _| (0, 0)).with(|it| it.quorum_lateness = ms(320)), &[StepDown(Fault::Slow)]),
+        ("as any leader's would be", of(5).measured(|_, _| (0, 400)).with(|it| it.quorum_lateness = ms(LONG)), &[]),
+        ("the log reaches no quorum", of(5).with(|it| it.quorum_stall = ms(1000)), &[StepDown(BadLinks)]),
         ("no quorum for long", of(5).with(|it| it.quorum_silence = ms(320)), &[StepDown(Silent)]),
     ]);
 }

@@ -1,13 +1,13 @@
 //! Faults that leave every node running, and for which a harsh remedy would end sessions (I15).
 
-use cluster::{Role, Tenure};
+use cluster::{Lane, Role, Tenure};
 
 use super::tell;
 use crate::{
     check::{Verdict, require},
     network::{
         defect::{Defect, Scope},
-        links::Loss,
+        links::{Loss, Way},
         router,
     },
     plan::Plan,
@@ -179,6 +179,88 @@ fn a_leader_that_is_wrong_about_one_link_does_not_take_out_the_last_other_node()
     });
 }
 
+/// Breaks the ways that `choose` names among the leader's zone and the next two, which it gets in
+/// that order. Just the nodes of one zone must go, and the routes must get through before the repair.
+fn tell_of_zones(only_large: bool, choose: &[(usize, usize)]) {
+    let in_zones = |plan: &mut Plan| {
+        plan.zones = Some(3);
+        plan.prefixes = (0..500).map(crate::plan::prefix).collect();
+    };
+    tell(6, in_zones, |script| {
+        let zones = [0, 1, 2].map(|further| script.zone(script.leader(), further));
+        let before = script.tenures();
+        script.world.workload.pace = Some(millis(50));
+        for &(from, to) in choose {
+            script.break_ways(&zones[from], &zones[to], only_large);
+        }
+        for source in script.world.sources() {
+            script.world.flap(source)?;
+        }
+        script.world.run_for(seconds(11))?;
+        script.world.workload.stop();
+        script.wait_for_the_routes()?;
+        script.heal();
+        script.converge()?;
+        let after = script.tenures();
+        let gone = Vec::from_iter((0..6).filter(|&node| before[node] != after[node]));
+        require!(zones.contains(&gone), "I15", "{gone:?} were taken out");
+        Ok(())
+    });
+}
+
+#[test]
+fn the_leaders_zone_loses_its_large_packets_and_no_session_ends() {
+    tell_of_zones(true, &[(0, 1), (0, 2), (1, 0), (2, 0)]);
+}
+
+#[test]
+fn a_zone_that_cannot_receive_ends_no_session() {
+    tell_of_zones(false, &[(0, 1), (2, 1)]);
+}
+
+#[test]
+fn a_way_between_two_zones_that_loses_large_packets_ends_no_session() {
+    tell_of_zones(true, &[(1, 2), (2, 1)]);
+}
+
+/// A cluster that says `settled` must lose no node to a connection that was never made.
+#[test]
+fn no_node_says_settled_until_every_lane_has_connected() {
+    for lane in [Lane::Journal, Lane::Feed, Lane::Packets] {
+        tell(
+            3,
+            |_| {},
+            |script| {
+                let [one, other] = [1, 2].map(|step| (script.leader() + step) % 3);
+                let world = &mut script.world;
+                world.links.refuse(
+                    Way {
+                        from: one,
+                        to: other,
+                        lane,
+                    },
+                    world.now,
+                    &mut world.dice,
+                );
+                script.world.run_for(millis(200))?;
+                for _ in 0..50 {
+                    script.world.run_for(millis(10))?;
+                    let mut all = script.world.machines.iter();
+                    let says_so =
+                        all.any(|it| it.status(script.world.now).is_some_and(|it| it.settled));
+                    require!(
+                        !says_so,
+                        "health",
+                        "settled, with no connection for {lane:?}"
+                    );
+                }
+                script.world.links.refused = None;
+                Ok(())
+            },
+        );
+    }
+}
+
 /// A port's defect, for the node and scope that `choose` names. It may cost no node its tenure.
 fn tell_of_port(outward: bool, over: usize, choose: fn(&Script) -> (usize, Scope)) {
     let dual_stack = |plan: &mut Plan| {
@@ -241,5 +323,25 @@ fn an_owner_that_loses_one_flow_keeps_that_session_through_a_standby() {
     tell_of_port(true, 0, |script| {
         let peer = script.world.peers[0].profile.end();
         (script.owner_of(0), Scope::Flow(peer))
+    });
+}
+
+/// The other nodes have room for its sessions. Its heartbeats stay prompt, so nothing moves them.
+#[test]
+#[ignore = "bug 81"]
+fn one_narrow_card_does_not_keep_its_clients_behind() {
+    tell(5, large_table, |script| {
+        let narrow = script.owner_of(script.world.peers.len() - 1);
+        let card = &mut script.world.links.cards[narrow];
+        (card.mbit_s, card.serves_peers) = (Some(30), true);
+        let mut took = seconds(0);
+        for _ in 0..4 {
+            let began = script.world.now;
+            script.world.flood(script.world.sources()[0], 1500)?;
+            script.wait_for_the_routes()?;
+            took = script.world.now - began;
+        }
+        require!(took < seconds(1), "the story", "routes still take {took:?}");
+        Ok(())
     });
 }
