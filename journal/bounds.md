@@ -42,6 +42,7 @@ is slowed or closed when the bound is reached.
 | Hold-downs | `node/src/sessions/slot/hold_down.rs` | 256 in each slot | The one that would end first is dropped. |
 | frames in the kernel | `stratus/src/queues.rs` | 32 MiB for each of the two queues of trusted connections, 15 MiB for all others together; 64 to 1,024 frames of each in a step | frames of the same kind are dropped |
 | the kernel's program | `stratus/src/filter` | 4,096 instructions for any number of peers | more outsiders are left for the worker to drop |
+| what a door hands on to other nodes | `node/src/steering/door/carrier.rs`, `stratus/src/queues.rs` | forwarded: 128 KiB in the card; carried: the link's credit, and 4 MiB for each node that wait a second at most | packets are dropped; of the carried ones, first those of peers that have others waiting |
 | packets of no trusted connection, from a door to another node | `node/src/steering/door/admission.rs` | for each door and second: 5,000 SYNs, 5,000 resets, and 8 MiB (`routed`: 1 MiB) each of other segments and of ICMP; twice that from many addresses | their source address, which gets half at most |
 | useless segments on a connection | `node/src/sessions/session/flood.rs` | one for 256 bytes of its traffic, and 10 a second | that connection is policed until 10 s after the flood |
 | half-open connections | `node/src/sessions/session/handshake.rs` | 4 for a peer and 16 for a slot, for 5 s | nobody: further SYNs get cookies |

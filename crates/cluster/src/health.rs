@@ -21,6 +21,8 @@ pub enum Role {
 /// Why a node has less than its full [`Role`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Fault {
+    /// Peers were not heard through its doors, so those are tried elsewhere. It may be the peers' fault.
+    Unheard,
     /// It reaches the peers, but the router's packets for its doors do not arrive.
     NoIngress,
     /// It cannot reach the peers of some family, and another node can.
@@ -54,7 +56,7 @@ impl Fault {
     /// The least remedy that helps (I15).
     pub fn role(self) -> Role {
         match self {
-            Fault::NoIngress => Role::NoDoors,
+            Fault::Unheard | Fault::NoIngress => Role::NoDoors,
             Fault::PeersUnreachable | Fault::NoCarrier => Role::NoSessions,
             Fault::Lagging
             | Fault::WorkerStuck
@@ -71,6 +73,7 @@ impl Fault {
 impl fmt::Display for Fault {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(match self {
+            Fault::Unheard => "peers were not heard through its doors",
             Fault::NoIngress => "packets for its doors do not reach it",
             Fault::PeersUnreachable => "its packets do not reach the peers",
             Fault::NoCarrier => "its link to the peers is down",
@@ -100,6 +103,8 @@ pub enum PeerPath {
     Down,
     /// Likewise, and beyond doubt: the interface has no carrier.
     NoCarrier,
+    /// No probe shows a fault, but peers are not heard through its doors.
+    Unheard,
 }
 
 /// The paths for IPv4 and for IPv6.

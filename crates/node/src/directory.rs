@@ -141,6 +141,12 @@ impl Directory {
         &self.listings[usize::from(slot_of(peer).0)]
     }
 
+    /// Whether the cluster has any connection in this IP version.
+    pub(crate) fn has_flows(&self, is_ipv4: bool) -> bool {
+        let mut flows = self.listings.iter().flat_map(|it| it.flows.keys());
+        flows.any(|it| it.remote.is_ipv4() == is_ipv4)
+    }
+
     pub(crate) fn trusts(&self, flow: Flow) -> bool {
         self.listing(flow.remote.ip()).flows.get(&flow) == Some(&Trust::Full)
     }

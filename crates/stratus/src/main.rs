@@ -14,6 +14,7 @@ mod links;
 mod logs;
 mod machine;
 mod packets;
+mod pulse;
 mod queues;
 mod reactor;
 mod run;

@@ -36,6 +36,7 @@ use crate::{
     links::{Dialer, Directory, Tls},
     logs,
     packets::PacketSocket,
+    pulse,
     reactor::Reactor,
     spawn,
     threads::{admin, control, filter, forwarder, pins, worker},
@@ -211,6 +212,11 @@ fn start_dialer(
         let (publish, directory) = watch::channel(Directory::new());
         let runtime = runtime()?;
         runtime.spawn(follow_settings(settings, publish));
+        runtime.spawn(async {
+            loop {
+                tokio::time::sleep_until(pulse::DIALER.beat(None).into()).await;
+            }
+        });
         runtime.block_on(board.run(listener, directory))
     })
 }

@@ -67,6 +67,7 @@ struct Entry {
     mac: Option<Mac>,
     /// `None` if we have never asked.
     ask_at: Option<Instant>,
+    asked_at: Option<Instant>,
 }
 
 impl Entry {
@@ -74,6 +75,7 @@ impl Entry {
     fn take_question(&mut self, now: Instant) -> bool {
         let due = self.ask_at.is_none_or(|at| now >= at);
         if due {
+            self.asked_at = Some(now);
             self.ask_at = Some(
                 now + if self.mac.is_some() {
                     PEER_RETRY
@@ -184,6 +186,7 @@ impl Neighbours {
         let fresh = |refresh| Entry {
             mac: Some(mac),
             ask_at: Some(now + refresh),
+            asked_at: None,
         };
         if let Some(gateway) = self.gateways.iter_mut().find(|it| it.address == address) {
             if let Some(known) = gateway.entry.mac.filter(|&known| known != mac) {
@@ -206,8 +209,22 @@ impl Neighbours {
         // An unsolicited message never pushes out an entry, so a flood of it cannot cut off a live session.
         let has_room = self.peers.len() < MAX_ON_LINK || self.peers.contains_key(&address);
         if has_room && self.is_on_link(address) {
-            self.peers.insert(address, fresh(PEER_REFRESH));
+            let entry = self.peers.entry(address).or_default();
+            let is_change = entry.mac.replace(mac).is_some_and(|known| known != mac);
+            entry.ask_at = Some(now + PEER_REFRESH);
+            // Anybody can say so. The peer itself will answer.
+            if is_change {
+                self.doubt(address, now);
+            }
             self.heard = Some((address, mac));
+        }
+    }
+
+    /// Has a peer on the link asked for at its next packet, but not more often than TCP resends.
+    pub(crate) fn doubt(&mut self, peer: IpAddr, now: Instant) {
+        if let Some(entry) = self.peers.get_mut(&peer) {
+            let soonest = entry.asked_at.map_or(now, |at| at + tcp::MIN_RTO);
+            entry.ask_at = entry.ask_at.min(Some(soonest));
         }
     }
 
@@ -362,5 +379,23 @@ mod tests {
         }
         assert_eq!(neighbours.peers.len(), MAX_ON_LINK);
         assert_eq!(neighbours.route(host(1), now), (Some(mac), false));
+    }
+
+    #[test]
+    fn a_peer_is_asked_for_again_when_its_mac_changes_or_its_session_stalls() {
+        let (now, own, forged) = (Instant::now(), Mac([2; 6]), Mac([4; 6]));
+        let (peer, later) = (IpAddr::from([10, 0, 0, 1]), now + tcp::MIN_RTO);
+        let mut neighbours = Neighbours::default();
+        neighbours.configure(&[], vec!["10.0.0.0/8".parse().unwrap()]);
+        neighbours.learn(answer(peer, own), now);
+        neighbours.learn(answer(peer, forged), now);
+        assert_eq!(neighbours.route(peer, now), (Some(forged), true));
+        neighbours.learn(answer(peer, forged), now);
+        assert_eq!(neighbours.route(peer, later), (Some(forged), false));
+        neighbours.doubt(peer, now);
+        assert_eq!(
+            [now, later].map(|at| neighbours.route(peer, at).1),
+            [false, true]
+        );
     }
 }

@@ -151,17 +151,17 @@ impl Port {
     /// Sorts a frame, which starts with its `virtio_net_hdr`. Returns `None` if it has been dealt
     /// with, or is not for us.
     pub fn receive<'a>(&mut self, frame: &'a [u8], now: Instant) -> Option<Inbound<'a>> {
-        self.sort(&Arrival::parse(frame)?, now)
+        let arrival = Arrival::parse(frame)?;
+        self.sort(&arrival, arrival.hop, now)
     }
 
     /// Sorts a frame that arrived on another node's link, and was carried here whole.
     pub fn receive_carried<'a>(&mut self, frame: &'a [u8], now: Instant) -> Option<Inbound<'a>> {
-        let mut arrival = Arrival::parse(frame)?;
-        arrival.hop = Hop {
+        let hop = Hop {
             from: Mac::default(),
             to: self.mac,
         };
-        self.sort(&arrival, now)
+        self.sort(&Arrival::parse(frame)?, hop, now)
     }
 
     /// The segment in a frame, if it has one for a service address. Any other frame is left alone.
@@ -170,11 +170,12 @@ impl Port {
         let arrival = Arrival::parse(frame).filter(|it| is_carried || is_for_us(it.hop))?;
         let datagram = Datagram::parse(&arrival)?;
         let ip::Header { dst, protocol, .. } = datagram.header;
-        (protocol == ip::TCP && self.addresses.contains(&dst)).then(|| Packet::parse(datagram))?
+        (protocol == ip::TCP && self.addresses.contains(&dst))
+            .then(|| Packet::parse(datagram, arrival.hop))?
     }
 
-    fn sort<'a>(&mut self, arrival: &Arrival<'a>, now: Instant) -> Option<Inbound<'a>> {
-        let Hop { from, to } = arrival.hop;
+    fn sort<'a>(&mut self, arrival: &Arrival<'a>, hop: Hop, now: Instant) -> Option<Inbound<'a>> {
+        let Hop { from, to } = hop;
         if from == self.mac || (to != self.mac && !to.is_multicast()) {
             return None;
         }
@@ -186,7 +187,7 @@ impl Port {
         let ip::Header { dst, protocol, .. } = datagram.header;
         let for_us = to == self.mac && self.addresses.contains(&dst);
         if protocol == ip::TCP && for_us {
-            return Packet::parse(datagram).map(Inbound::Tcp);
+            return Packet::parse(datagram, arrival.hop).map(Inbound::Tcp);
         }
         if protocol != icmp::protocol(dst) || !datagram.checksum_holds() {
             return None;
@@ -248,11 +249,19 @@ impl Port {
 
     /// Appends another node's frame, addressed to our own next hop for its peer.
     pub fn relay(&mut self, frame: &[u8], out: &mut VecDeque<Frame>, now: Instant) {
-        if let Some(datagram) = Arrival::parse(frame).and_then(|it| Datagram::parse(&it))
-            && let Some(hop) = self.route(datagram.header.dst, out, now)
-        {
+        let Some(datagram) = Arrival::parse(frame).and_then(|it| Datagram::parse(&it)) else {
+            return;
+        };
+        self.neighbours.doubt(datagram.header.dst, now);
+        if let Some(hop) = self.route(datagram.header.dst, out, now) {
             out.push_back(Frame::readdressed(frame, hop));
         }
+    }
+
+    /// Asks again for a peer on the link itself that does not answer: its MAC may be a forgery.
+    pub fn doubt_neighbour(&mut self, peer: IpAddr, out: &mut VecDeque<Frame>, now: Instant) {
+        self.neighbours.doubt(peer, now);
+        self.route(peer, out, now);
     }
 
     /// A probe of `mtu` bytes for `dst`. It goes to a node's MAC, or else through the gateway, if

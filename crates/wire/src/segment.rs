@@ -12,7 +12,7 @@ use md5::{Digest, Md5};
 use smallvec::SmallVec;
 use tcp::{Flags, Options, Segment, Transmit};
 
-use crate::frame::{Frame, Hop, TCP_CHECKSUM_AT, field};
+use crate::frame::{Frame, Hop, Mac, TCP_CHECKSUM_AT, field};
 use crate::ip::{self, Datagram, Header};
 
 const FIXED_BYTES: usize = 20;
@@ -37,12 +37,14 @@ pub struct Packet<'a> {
     pub segment: Segment<'a>,
     /// The TTL or hop limit that it arrived with, for GTSM.
     pub ttl: u8,
+    /// The source and destination of its frame. The first that is a node's took it in from the router.
+    pub macs: [Mac; 2],
     datagram: Datagram<'a>,
     signature: Option<Signature>,
 }
 
 impl<'a> Packet<'a> {
-    pub(crate) fn parse(datagram: Datagram<'a>) -> Option<Self> {
+    pub(crate) fn parse(datagram: Datagram<'a>, hop: Hop) -> Option<Self> {
         let tcp = TcpSlice::from_slice(datagram.payload).ok()?;
         let (header, payload) = datagram.payload.split_at_checked(tcp.header_len())?;
         let (options, signature) = parse_options(tcp.options())?;
@@ -59,6 +61,7 @@ impl<'a> Packet<'a> {
         Some(Self {
             segment,
             ttl: datagram.header.ttl,
+            macs: [hop.from, hop.to],
             datagram,
             signature,
         })

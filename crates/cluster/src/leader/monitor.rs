@@ -105,7 +105,8 @@ impl Monitor {
         let full_since = self.nodes.get(&id).filter(|it| it.role.0 == Role::Full);
         let served = full_since.map_or(Duration::ZERO, |it| now.since(it.role.1));
         let forgiven = served.div_duration_f32(DAMPING_DECAY) as u8;
-        (view.state.failures(id).saturating_sub(forgiven)).saturating_add(1)
+        (view.state.failures(id).saturating_sub(forgiven))
+            .saturating_add((fault != Fault::Unheard).into())
     }
 
     /// Why this leader must step down, if it must.

@@ -28,6 +28,10 @@ pub(crate) enum ToSteering {
     Detour(NodeId, Tenure, Bytes),
     /// The session of this peer has stalled.
     Stalled(IpAddr),
+    /// Nothing comes from this peer, despite its detours. Its last frame had these MACs.
+    Silent(IpAddr, Option<[Mac; 2]>),
+    /// Something has come from it again.
+    Answered(IpAddr),
     Listing(Listed),
     Allowance(Allowance),
     Lease(Instant),
@@ -260,6 +264,8 @@ impl ToSteering {
         match self {
             ToSteering::Frame(frame, _) | ToSteering::Detour(.., frame) => (frame.len(), true),
             ToSteering::Stalled(_)
+            | ToSteering::Silent(..)
+            | ToSteering::Answered(_)
             | ToSteering::Listing(..)
             | ToSteering::Allowance(_)
             | ToSteering::Lease(_) => (0, true),

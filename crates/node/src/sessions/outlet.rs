@@ -83,6 +83,9 @@ impl Outlet {
         let standby = standby.filter(|_| bus.has_room(Address::Steering));
         let standby = standby.zip(view.tenure());
         let (port, frames) = (&mut self.port, &mut self.frames);
+        if let Outbound::Stalled(peer) = outbound {
+            port.doubt_neighbour(peer, frames, now);
+        }
         match outbound {
             Outbound::Detour(_, transmit, password) if let Some((standby, tenure)) = standby => {
                 for frame in port.frames_to_relay(transmit, TTL, password.as_deref()) {
@@ -101,7 +104,17 @@ impl Outlet {
             Outbound::Stalled(peer) if bus.has_room(Address::Steering) => {
                 bus.tell_steering(ToSteering::Stalled(peer))
             }
-            Outbound::Wake { .. } | Outbound::TooBig(_) | Outbound::Stalled(_) => {}
+            Outbound::Silent(peer, macs) if bus.has_room(Address::Steering) => {
+                bus.tell_steering(ToSteering::Silent(peer, macs))
+            }
+            Outbound::Answered(peer) if bus.has_room(Address::Steering) => {
+                bus.tell_steering(ToSteering::Answered(peer))
+            }
+            Outbound::Wake { .. }
+            | Outbound::TooBig(_)
+            | Outbound::Stalled(_)
+            | Outbound::Silent(..)
+            | Outbound::Answered(_) => {}
         }
     }
 }

@@ -4,12 +4,14 @@
 //! session's, and forwards what is another node's. Under `routed` steering the `announcer` draws the
 //! packets in the first place. Sessions send their replies straight out, and have only those of a
 //! stalled session `relay`ed by a standby. `probes` test all these ways, for the failure detector.
+//! A door that peers do not reach all the same is moved on `trial`.
 
 pub(crate) mod announcer;
 pub(crate) mod door;
 mod paths;
 mod probes;
 pub(crate) mod relay;
+mod trial;
 
 use std::net::IpAddr;
 use std::time::{Duration, Instant};
@@ -29,8 +31,9 @@ use crate::setup::Setup;
 use crate::view::View;
 use announcer::Announcer;
 use door::{Door, FilterSpec};
-use probes::{Prober, Router};
+use probes::{Prober, Reach, Router};
 use relay::Relayed;
+use trial::Trials;
 
 /// Leases come five to ten times a second, and a silent node is replaced about this soon.
 const LEASE_OVERDUE: Duration = Duration::from_millis(250);
@@ -41,6 +44,7 @@ pub(crate) struct Steering {
     pub(crate) has_carrier: bool,
     door: Option<(Door, View)>,
     prober: Prober,
+    trials: Trials,
     lease: Lease,
     /// From then on the next lease is overdue, and the others may have moved on without us.
     doubt_at: Option<Instant>,
@@ -55,6 +59,7 @@ impl Steering {
         Steering {
             prober: Prober::new(setup.seed, setup.mtu),
             setup,
+            trials: Trials::default(),
             announcer: Announcer::default(),
             has_carrier: true,
             door: None,
@@ -104,11 +109,24 @@ impl Steering {
                 }
             }
             (Relayed::Stalled(peer), Some((door, _))) => door.handle_stalled(peer, now),
+            (Relayed::Silent(peer), Some((_, view))) => self.trials.handle_silent(peer, view, now),
+            (Relayed::Answered(peer), Some((_, view))) => {
+                self.trials.handle_answered(peer, view, now)
+            }
             (Relayed::Mark(mark), Some((door, _))) => door.carrier.handle_mark(from, mark),
             (Relayed::Echo(mark), Some((door, _))) => door.carrier.handle_echo(from, mark, now),
             (Relayed::Notice(notice), _) => self.prober.handle_notice(from, notice, now),
             (Relayed::Report(report), _) => self.prober.handle_report(from, report),
             (_, None) => {}
+        }
+    }
+
+    /// Gives a message to a node, if there is one. It may be this one.
+    fn tell(&mut self, to: Option<NodeId>, message: Relayed<&[u8]>, bus: &mut Bus, now: Instant) {
+        match to.zip(self.door.as_mut()) {
+            Some((to, (_, view))) if to == view.me => self.handle_relayed(to, message, bus, now),
+            Some((to, (door, _))) => door.relay(to, message),
+            None => {}
         }
     }
 
@@ -123,8 +141,11 @@ impl Steering {
         });
         self.prober
             .follow_uplinks(self.announcer.own_addresses(), &Vec::from_iter(routers));
+        let reach = paths::reach(*paths, door);
         if self.lease.holds(now) {
-            let sending = self.prober.tick(view, paths::reach(*paths, door), now);
+            let mark = self.prober.mark();
+            let sending = self.prober.tick(view, reach, now);
+            self.is_filter_spec_due |= mark != self.prober.mark();
             sending
                 .probes
                 .into_iter()
@@ -140,9 +161,18 @@ impl Steering {
             }
         }
         self.is_filter_spec_due |= door.bypass(self.prober.unreachable(), view, now);
+        let is_unproven = [0, 1].map(|ip| {
+            reach[ip] == Reach::Router
+                && self.prober.is_unproven(ip)
+                && !door.directory.has_flows(ip == 0)
+        });
+        let is_on_trial = self.trials.tick(is_unproven, view, now);
         for (ip, path) in paths.iter_mut().enumerate() {
             if *path == PeerPath::Up {
-                *path = self.prober.path(ip);
+                *path = match self.prober.path(ip) {
+                    PeerPath::Up if is_on_trial[ip] => PeerPath::Unheard,
+                    probed => probed,
+                };
             }
         }
     }
@@ -206,6 +236,7 @@ impl Stage for Steering {
         let Setup { name, mac, mtu, .. } = &self.setup;
         self.announcer.follow(name, &view.map, &view.config, now);
         self.prober.follow(view);
+        self.trials.follow(view, now);
         let door = self.door.take().map(|(door, _)| door);
         let mut door = door.unwrap_or_else(|| Door::new(Mac(*mac), *mtu, view, now));
         let replays = door.follow(view, now);
@@ -239,6 +270,19 @@ impl Stage for Steering {
                         door.relay(holder, Relayed::Stalled(peer));
                     }
                 }
+            }
+            ToSteering::Silent(peer, macs) => {
+                let view = self.door.as_ref().map(|(_, view)| view);
+                let holder = view.and_then(|view| self.trials.accuse(peer, macs, view, now));
+                self.tell(holder, Relayed::Silent(peer), bus, now);
+            }
+            ToSteering::Answered(peer) => {
+                self.tell(
+                    self.trials.last_accused(peer),
+                    Relayed::Answered(peer),
+                    bus,
+                    now,
+                );
             }
             ToSteering::Listing(Listed {
                 owner,

@@ -22,6 +22,10 @@ pub(crate) enum Relayed<B> {
     /// It follows some packets, and asks for an `Echo` with its number.
     Mark(u64),
     Echo(u64),
+    /// From its owner to one door: nothing has come from this peer, despite the detours.
+    Silent(IpAddr),
+    /// Something has, after all.
+    Answered(IpAddr),
 }
 
 /// A frame is not copied byte by byte: it follows its message, which holds `()` in its place.
@@ -35,6 +39,8 @@ impl<'a> Relayed<&'a [u8]> {
             Relayed::Report(report) => (Relayed::Report(report), &[]),
             Relayed::Mark(mark) => (Relayed::Mark(mark), &[]),
             Relayed::Echo(mark) => (Relayed::Echo(mark), &[]),
+            Relayed::Silent(peer) => (Relayed::Silent(peer), &[]),
+            Relayed::Answered(peer) => (Relayed::Answered(peer), &[]),
         };
         let bytes = postcard::to_extend(&head, Vec::with_capacity(1 + frame.len()));
         let mut bytes = bytes.expect("a vector takes any message");
@@ -51,6 +57,8 @@ impl<'a> Relayed<&'a [u8]> {
             (Relayed::Report(report), _) => Relayed::Report(report),
             (Relayed::Mark(mark), _) => Relayed::Mark(mark),
             (Relayed::Echo(mark), _) => Relayed::Echo(mark),
+            (Relayed::Silent(peer), _) => Relayed::Silent(peer),
+            (Relayed::Answered(peer), _) => Relayed::Answered(peer),
         })
     }
 }

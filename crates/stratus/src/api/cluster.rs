@@ -13,7 +13,12 @@ use super::{Api, Failure, Reply, View, name_of};
 pub(super) async fn live(State(api): State<Api>) -> Result<&'static str, Failure> {
     api.handle.status().await?;
     api.handle.on_workers(|_, _| ()).await?;
-    Ok("live\n")
+    match crate::pulse::stuck(std::time::Instant::now() - cluster::STUCK_AFTER) {
+        Some(thread) => Err(Failure::unavailable(format!(
+            "the {thread} thread is stuck; restart the node"
+        ))),
+        None => Ok("live\n"),
+    }
 }
 
 pub(super) async fn ready(State(api): State<Api>) -> Result<&'static str, Failure> {

@@ -16,6 +16,7 @@ use tokio::sync::{mpsc, oneshot};
 
 use crate::{
     links::{Established, Links, News},
+    pulse,
     reactor::{Mailbox, Reactor},
     spawn,
 };
@@ -68,7 +69,8 @@ fn run(mut reactor: Reactor<Letter>, asked: &mpsc::Sender<Question>) -> anyhow::
     let (mut pipes, mut linked) = (Pipes::default(), BTreeSet::new());
     let mut waiting = BTreeMap::<(NodeId, u64), oneshot::Sender<Bytes>>::new();
     loop {
-        reactor.wait(links.has_work().then(Instant::now), &mut inbox)?;
+        let deadline = pulse::ADMIN.beat(links.has_work().then(Instant::now));
+        reactor.wait(deadline, &mut inbox)?;
         reactor.events().for_each(|event| links.note(event));
         for letter in inbox.drain(..) {
             match letter {

@@ -16,6 +16,7 @@ use tracing::warn;
 
 use super::worker;
 use crate::{
+    pulse,
     reactor::{Mailbox, Reactor},
     spawn,
     uplinks::{TTL, socket_towards},
@@ -35,7 +36,7 @@ pub(crate) fn start(steering: Mailbox<worker::Letter>) -> io::Result<Mailbox<Let
         let mut sockets = BTreeMap::<IpAddr, Sockets>::new();
         let (mut inbox, mut deadline) = (Vec::new(), None);
         loop {
-            reactor.wait(deadline, &mut inbox)?;
+            reactor.wait(pulse::BFD.beat(deadline), &mut inbox)?;
             let (now, mut stopped) = (Instant::now(), Vec::new());
             for (router, order) in inbox.drain(..) {
                 match order {

@@ -13,6 +13,7 @@ use socket2::Socket;
 
 use crate::{
     filter::Rules,
+    pulse,
     reactor::{Mailbox, Reactor},
     spawn, sys,
 };
@@ -26,7 +27,8 @@ pub(crate) fn start(trusted: Vec<Socket>, groups: usize) -> io::Result<Mailbox<F
     spawn("filter", move || {
         let (mut inbox, mut rules) = (Vec::new(), Rules::default());
         loop {
-            reactor.wait(Instant::now() + OVERFLOW_CHECK_INTERVAL, &mut inbox)?;
+            let deadline = pulse::FILTER.beat(Instant::now() + OVERFLOW_CHECK_INTERVAL);
+            reactor.wait(deadline, &mut inbox)?;
             // A flood may pass the Bloom filter by chance. With another seed it will not.
             let mut is_due = false;
             for socket in &trusted {

@@ -16,6 +16,7 @@ use wire::Mac;
 use super::worker;
 use crate::{
     packets::PacketSocket,
+    pulse,
     reactor::{Mailbox, Reactor},
     spawn,
 };
@@ -36,7 +37,7 @@ pub(crate) fn start(
         let mut forwarder = Forwarder::new(Mac(packets.mac()), packets.mtu());
         let mut inbox = Vec::new();
         loop {
-            reactor.wait(packets.deadline(), &mut inbox)?;
+            reactor.wait(pulse::FORWARDER.beat(packets.deadline()), &mut inbox)?;
             let now = Instant::now();
             for forwarding_table in inbox.drain(..) {
                 let replay_buffer = forwarder.follow(forwarding_table, now);

@@ -14,6 +14,7 @@ use crate::{
     heap::ThreadHeap,
     links::{Established, Links, News},
     packets::PacketSocket,
+    pulse,
     reactor::{Mailbox, Reactor},
     spawn,
     uplinks::Uplinks,
@@ -162,6 +163,7 @@ impl Driver {
         while let Some(request) = worker.poll_request() {
             // Progress is only passed on in answer to a heartbeat, which wakes that thread anyway.
             match request {
+                Request::Progress(_) if pulse::stuck(Instant::now()).is_some() => {}
                 Request::Progress(_) => {
                     self.control.send_quietly(control::Letter::Request(request))
                 }

@@ -17,6 +17,8 @@ pub(crate) enum Scope {
     With(Mac),
     /// This peer's.
     Flow(IpAddr),
+    /// The same, also on their way from the router to a door.
+    FlowToDoor(IpAddr),
 }
 
 #[derive(Clone, Debug)]
@@ -56,7 +58,7 @@ impl Defect {
             Scope::Ipv4 => ends.is_some_and(|[from, _]| from.is_ipv4()),
             Scope::Ipv6 => ends.is_some_and(|[from, _]| from.is_ipv6()),
             Scope::With(mac) => macs.contains(&mac),
-            // A flow that the router cannot bring to its door never reaches the cluster at all.
+            Scope::FlowToDoor(peer) => ends.is_some_and(|it| it.contains(&peer)),
             Scope::Flow(peer) => {
                 macs[1] != super::router::MAC && ends.is_some_and(|it| it.contains(&peer))
             }

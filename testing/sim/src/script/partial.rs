@@ -62,9 +62,13 @@ impl Script {
         let (outward, inward) = self
             .dice
             .pick(&[(true, true), (true, false), (false, true)]);
-        let scope = self.dice.pick(&scopes);
+        let scope = match self.dice.pick(&scopes) {
+            // Only a door can be moved to where a peer is heard. A fabric chooses by itself.
+            Scope::Flow(peer) if !self.world.plan.routed => Scope::FlowToDoor(peer),
+            scope => scope,
+        };
         let (over, percent) = match scope {
-            Scope::Flow(_) => (0, 100),
+            Scope::Flow(_) | Scope::FlowToDoor(_) => (0, 100),
             _ => self
                 .dice
                 .pick(&[(0, 100), (0, 100), (LARGE_BYTES, 100), (0, 40)]),

@@ -290,6 +290,8 @@ fn hold_down(node: &NodeEvidence, timing: Timing) -> Duration {
         failures => (timing.dead_after() * (1 << failures.min(10))).min(GIVE_UP_AFTER * 2),
     };
     match node.fault {
+        // Any peer can bring that about, and the node damps it by itself.
+        Some(Fault::Unheard) => Duration::ZERO,
         // A probe of its links takes this long to fail.
         Some(Fault::BadLinks) => damping.max(RETRY_AFTER + STUCK_AFTER),
         // A lossy link has lucky seconds, and a narrow one looks healthy while it is idle.

@@ -31,15 +31,19 @@ fn compare_in(
     let fault = fault(path)?;
     let better = evidence.in_service().filter(|(_, other)| {
         let is_no_worse = |ip: usize| role(other, ip) <= role(node, ip);
+        // A mere suspicion must not keep a door where it is known to fail.
+        let is_only_suspected = other.paths[ip].0 == PeerPath::Unheard && path != PeerPath::Unheard;
         other.is_responsive(timing)
             && other.is_working()
-            && role(other, ip) < fault.role()
+            && (role(other, ip) < fault.role() || is_only_suspected)
             && (0..node.paths.len()).all(is_no_worse)
     });
     let lasted = lasted.min(better.map(|(_, other)| other.paths[ip].1).max()?);
 
     let sharing = (evidence.in_service()).filter(|(_, other)| role(other, ip) >= fault.role());
-    let is_useful = |&(path, _): &(PeerPath, _)| matches!(path, PeerPath::Up | PeerPath::NoIngress);
+    let is_useful = |&(path, _): &(PeerPath, _)| {
+        matches!(path, PeerPath::Up | PeerPath::NoIngress | PeerPath::Unheard)
+    };
     let wait = match evidence.is_most(sharing.count()) {
         // The sessions that still work would all crowd onto a few nodes.
         true if fault.role() == Role::NoSessions && node.paths.iter().any(is_useful) => {
@@ -58,6 +62,7 @@ fn compare_in(
 fn fault(path: PeerPath) -> Option<Fault> {
     match path {
         PeerPath::Unused | PeerPath::Up => None,
+        PeerPath::Unheard => Some(Fault::Unheard),
         PeerPath::NoIngress => Some(Fault::NoIngress),
         PeerPath::Down => Some(Fault::PeersUnreachable),
         PeerPath::NoCarrier => Some(Fault::NoCarrier),

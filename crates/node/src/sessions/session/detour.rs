@@ -3,17 +3,29 @@
 //! The fault may be one that no probe meets, such as a fabric that drops this one flow from this one
 //! node. Committed bytes are the same whoever sends them (I2), so nothing changes owner, and a peer
 //! that falls silent on purpose moves nothing but its own packets. Doors carry those over the nodes' own
-//! links meanwhile, since it may be the peer's ACKs that are lost.
+//! links meanwhile, since it may be the peer's ACKs that are lost. If nothing at all comes even so, they may
+//! be lost before the door, and steering is told.
 
+use std::net::IpAddr;
 use std::time::Instant;
 
+use wire::Mac;
+
 use crate::clock::DETOUR_TIME;
+use crate::segments::Outbound;
+
+/// After so many stalls without a packet, a standby and the nodes' own links have both been tried.
+const SILENT_AFTER: u32 = 2;
 
 #[derive(Default)]
 pub(super) struct Detour {
     stalls: u32,
     /// How often the way has been changed, and until when that holds.
     turn: Option<(usize, Instant)>,
+    /// Those of the peer's last frame, and the stalls since.
+    macs: Option<[Mac; 2]>,
+    silent_stalls: u32,
+    is_reported: bool,
 }
 
 impl Detour {
@@ -21,10 +33,25 @@ impl Detour {
     pub(super) fn review(&mut self, stalls: u32, now: Instant) -> bool {
         let has_stalled = stalls > std::mem::replace(&mut self.stalls, stalls);
         if has_stalled {
+            self.silent_stalls = self.silent_stalls.saturating_add(1);
             let turn = self.turn(now).map_or(0, |turn| turn + 1);
             self.turn = Some((turn, now + DETOUR_TIME));
         }
         has_stalled
+    }
+
+    pub(super) fn hear(&mut self, macs: [Mac; 2]) {
+        (self.macs, self.silent_stalls) = (Some(macs), 0);
+    }
+
+    /// Says at each stall that the peer is silent, if it is, and once that it no longer is.
+    pub(super) fn news(&mut self, peer: IpAddr, has_stalled: bool) -> Option<Outbound> {
+        if has_stalled && self.silent_stalls >= SILENT_AFTER {
+            self.is_reported = true;
+            return Some(Outbound::Silent(peer, self.macs));
+        }
+        (self.silent_stalls == 0 && std::mem::take(&mut self.is_reported))
+            .then_some(Outbound::Answered(peer))
     }
 
     /// Which way to take. None is our own port.

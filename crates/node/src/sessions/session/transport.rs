@@ -23,7 +23,7 @@ pub(crate) struct Transport {
     /// The round trip that the journal has been told.
     recorded_ms: Option<u16>,
     pub(super) route_detector: RouteDetector,
-    detour: Detour,
+    pub(super) detour: Detour,
     /// This node's link, or its gateway to the peer, is known to be down.
     is_cut_off: bool,
     password: Option<std::sync::Arc<[u8]>>,
@@ -152,6 +152,7 @@ impl Transport {
         if has_stalled && !self.is_cut_off {
             out.push(Outbound::Stalled(self.tcp.remote().ip()));
         }
+        out.extend((self.detour).news(self.tcp.remote().ip(), has_stalled && !self.is_cut_off));
         if let Some(turn) = self.detour.turn(now) {
             let segments = out.split_off(had).into_iter();
             out.extend(segments.map(|it| it.detoured(turn)));

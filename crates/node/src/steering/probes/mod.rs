@@ -21,8 +21,6 @@ use std::time::Instant;
 
 use cluster::{NodeId, PeerPath, Tenure};
 use config::Mode;
-use rand::rngs::StdRng;
-use rand::{Rng, SeedableRng};
 use serde::{Deserialize, Serialize};
 use wire::Mac;
 
@@ -31,7 +29,7 @@ use crate::observe::BrokenWay;
 use crate::view::View;
 use fabric::Fabric;
 pub(crate) use fabric::Router;
-use stamp::{Key, Stamp};
+use stamp::{Keeper, Key, Stamp};
 use way::{State, Way};
 
 /// While all is well a node makes one visit in so many ticks, however large the cluster.
@@ -127,7 +125,7 @@ struct Other {
 }
 
 pub(crate) struct Prober {
-    key: Key,
+    keeper: Keeper,
     mtu: u16,
     tenure: Option<Tenure>,
     others: BTreeMap<NodeId, Other>,
@@ -143,7 +141,7 @@ pub(crate) struct Prober {
 impl Prober {
     pub(crate) fn new(seed: u64, mtu: u16) -> Prober {
         Prober {
-            key: Key(StdRng::seed_from_u64(!seed).random()),
+            keeper: Keeper::new(seed),
             mtu,
             tenure: None,
             others: BTreeMap::new(),
@@ -156,7 +154,7 @@ impl Prober {
 
     /// The first four bytes of every probe for this node.
     pub(crate) fn mark(&self) -> u32 {
-        self.key.mark()
+        self.keeper.key.mark()
     }
 
     pub(crate) fn leave(&mut self) {
@@ -210,11 +208,13 @@ impl Prober {
 
     pub(crate) fn handle_probe(&mut self, body: &[u8]) {
         let tenure_of = |id| Some(self.others.get(&id)?.tenure);
-        if let Some(Stamp { from, way, number }) = self.key.verify(body, tenure_of)
+        if let Some(Stamp { from, way, number }) = self.keeper.key.verify(body, tenure_of)
             && let Some(way) = (self.others.get_mut(&from)).and_then(|it| it.ways.get_mut(way))
+            && way.handle_probe(number)
         {
-            way.handle_probe(number);
+            return;
         }
+        self.keeper.note_useless(body);
     }
 
     pub(crate) fn handle_notice(&mut self, from: NodeId, notice: Notice, now: Instant) {
@@ -244,6 +244,13 @@ impl Prober {
     /// Judges the probes that have had a tick to arrive, and makes the visits that are due.
     pub(crate) fn tick(&mut self, view: &View, reach: [Reach; 2], now: Instant) -> Sending {
         let mut sending = Sending::default();
+        let has_new_key = self.keeper.tick(now);
+        for other in self.others.values_mut() {
+            other.is_due |= has_new_key;
+            if self.keeper.is_flooded(now) {
+                other.unjudged.clear();
+            }
+        }
         self.judge(reach, &mut sending, now);
         self.review_router();
         if let Some(fabric) = &mut self.fabric {
@@ -307,7 +314,7 @@ impl Prober {
         }
         let notice = Notice {
             tenures: (tenure, other.tenure),
-            key: self.key,
+            key: self.keeper.key,
             mtu: self.mtu,
             number,
             sent,
@@ -413,6 +420,14 @@ impl Prober {
         } else {
             PeerPath::Up
         }
+    }
+
+    /// Whether this node has a door on the segment, and the router is not known to bring probes to any.
+    pub(crate) fn is_unproven(&self, ip: usize) -> bool {
+        self.fabric.is_none()
+            && self.doors[ip].is_some()
+            && !self.router_works[ip]
+            && !self.others.is_empty()
     }
 
     /// The nodes that do not get what this one forwards to them across the segment.

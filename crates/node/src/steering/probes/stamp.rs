@@ -2,13 +2,22 @@
 //!
 //! Each process has a secret key, which it gives to the others over their authenticated links. A probe
 //! begins with a *mark* from its receiver's key, so that the kernel can drop a flood of forgeries
-//! before it crowds out the real ones.
+//! before it crowds out the real ones. A mark that a stranger has seen is no use, so a flood that has it
+//! gets the key changed.
+
+use std::time::{Duration, Instant};
 
 use cluster::{NodeId, Tenure};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher24;
 
 const WORDS: usize = 3;
+/// Fewer than are read from a full queue in one turn.
+const FLOOD_PER_TICK: usize = 32;
+/// Time for the kernel and the other nodes to learn the new key.
+const AFTER_FLOOD: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Key(pub(super) [u8; 16]);
@@ -18,6 +27,50 @@ pub(super) struct Stamp {
     pub(super) from: NodeId,
     pub(super) way: usize,
     pub(super) number: u64,
+}
+
+/// This node's key, and what it knows of floods of copied probes.
+pub(super) struct Keeper {
+    pub(super) key: Key,
+    rng: StdRng,
+    /// Since the last tick: probes that were forged or repeated, and whether any had the present mark.
+    useless: (usize, bool),
+    flooded_until: Option<Instant>,
+}
+
+impl Keeper {
+    pub(super) fn new(seed: u64) -> Keeper {
+        let mut rng = StdRng::seed_from_u64(!seed);
+        Keeper {
+            key: Key(rng.random()),
+            rng,
+            useless: (0, false),
+            flooded_until: None,
+        }
+    }
+
+    pub(super) fn note_useless(&mut self, body: &[u8]) {
+        self.useless.0 += 1;
+        self.useless.1 |= body.starts_with(&self.key.mark().to_be_bytes());
+    }
+
+    /// Returns whether the key has changed.
+    pub(super) fn tick(&mut self, now: Instant) -> bool {
+        let (count, has_mark) = std::mem::take(&mut self.useless);
+        if count < FLOOD_PER_TICK {
+            return false;
+        }
+        self.flooded_until = Some(now + AFTER_FLOOD);
+        if has_mark {
+            self.key = Key(self.rng.random());
+        }
+        has_mark
+    }
+
+    /// Whether a probe may have been lost in our own queue, or for a key that has changed.
+    pub(super) fn is_flooded(&self, now: Instant) -> bool {
+        self.flooded_until > Some(now)
+    }
 }
 
 impl Key {

@@ -151,3 +151,28 @@ fn only_a_probe_that_is_signed_with_our_key_in_this_tenure_counts() {
         assert!(key.verify(&forged, |_| Some(Tenure(3))).is_none());
     }
 }
+
+/// The copies fill the queue, and keep the real probes out for as long as the kernel's filter lets them in.
+#[test]
+fn a_flood_of_one_recorded_probe_moves_nothing_and_hides_no_fault() {
+    let mut bench = Bench::new(3);
+    bench.run(60, NOTHING);
+    let (from, tenure) = (NodeId(1), bench.nodes[1].1.tenure().unwrap());
+    let stamp = Stamp {
+        from,
+        way: 0,
+        number: 1,
+    };
+    let (key, mut marks) = (bench.nodes[0].0.keeper.key, VecDeque::new());
+    for _ in 0..100 {
+        marks.push_front(bench.nodes[0].0.mark());
+        marks.truncate(5);
+        let mut loses = NOTHING;
+        if marks.contains(&key.mark()) {
+            (0..64).for_each(|_| bench.nodes[0].0.handle_probe(&key.sign(stamp, tenure)));
+            loses = |_, to, _| to == 0;
+        }
+        assert_eq!(bench.run(1, loses), [Up; 3]);
+    }
+    assert_eq!(bench.run(20, |_, to, _| to == 0), [NoIngress, Up, Up]);
+}

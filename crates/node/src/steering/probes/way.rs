@@ -45,11 +45,10 @@ pub(super) struct Way {
 
 impl Way {
     /// A late probe still counts. An old one that is replayed pushes nothing out.
-    pub(super) fn handle_probe(&mut self, number: u64) {
-        self.arrived.insert(number);
-        if self.arrived.len() > 4 * MENDED_AFTER {
-            self.arrived.pop_first();
-        }
+    /// Returns whether it is news.
+    pub(super) fn handle_probe(&mut self, number: u64) -> bool {
+        self.arrived.insert(number)
+            && (self.arrived.len() <= 4 * MENDED_AFTER || self.arrived.pop_first() != Some(number))
     }
 
     /// Probe `number` has had time to arrive. Unless the way `is_expected` to work, its loss counts

@@ -345,3 +345,68 @@ fn one_narrow_card_does_not_keep_its_clients_behind() {
         Ok(())
     });
 }
+
+#[test]
+fn a_door_that_does_not_get_one_peers_packets_moves() {
+    tell_of_port(false, 0, |script| {
+        let peer = script.world.peers[0].profile.end();
+        (script.door(), Scope::FlowToDoor(peer))
+    });
+}
+
+/// The other peer is heard nowhere, and chases the door for as long as it can.
+#[test]
+fn a_silent_peer_moves_a_door_twice_at_most_and_keeps_no_other_from_being_heard() {
+    let patient = |plan: &mut Plan| plan.peers[3].hold_time = 90;
+    tell(3, patient, |script| {
+        let [victim, silent] = [0, 3].map(|it| script.world.peers[it].profile.end());
+        let port = script.world.peers[3]
+            .tcp()
+            .expect("a session")
+            .header()
+            .from;
+        assert_eq!(port.ip(), silent);
+        script.world.detention = Some((port, Vec::new()));
+        let mut doors = vec![script.door()];
+        for _ in 0..200 {
+            script.world.run_for(millis(100))?;
+            doors.push(script.door());
+        }
+        doors.dedup();
+        require!(doors.len() <= 3, "P6", "the door went round {doors:?}");
+        script.world.defect = Some(Defect {
+            nodes: vec![script.door()],
+            outward: false,
+            inward: true,
+            scope: Scope::FlowToDoor(victim),
+            over: 0,
+            percent: 100,
+        });
+        script.world.run_for(seconds(15))?;
+        (script.world.defect, script.world.detention) = (None, None);
+        script.world.run_for(seconds(5))
+    });
+}
+
+#[test]
+fn a_door_that_the_router_has_never_reached_moves() {
+    for seed in 0..3 {
+        let start = |deaf: Vec<usize>| {
+            let mut script = Script {
+                world: crate::world::World::with_plan(Plan::plain(3), crate::time::Dice::new(seed)),
+                ..Script::new(seed)
+            };
+            script.world.defect = Some(Defect {
+                nodes: deaf,
+                outward: false,
+                inward: true,
+                scope: Scope::With(router::MAC),
+                over: 0,
+                percent: 100,
+            });
+            script.begin().map(|()| script.door())
+        };
+        let first = start(Vec::new()).unwrap_or_else(|it| panic!("{it}"));
+        start(vec![first]).unwrap_or_else(|it| panic!("timing {seed}: {it}"));
+    }
+}

@@ -1,0 +1,135 @@
+//! A door that peers do not seem to reach is tried on another node, under `link` steering (I14).
+//!
+//! Probes miss a fault that picks out the peers' packets, and prove nothing if none has ever arrived.
+//! But a dead peer is silent too, and any peer can pretend. So silence only *accuses* a door's holder,
+//! which then gives its doors up for a while, and keeps all else:
+//!
+//! - A peer may accuse only two nodes, so it cannot keep a door on the move.
+//! - No accusation counts until the doors have rested, and every peer has had time to be heard.
+//! - A trial ends as soon as the node is needed, and never counts as a failure of that node.
+
+use std::collections::BTreeMap;
+use std::net::IpAddr;
+use std::time::{Duration, Instant};
+
+use cluster::NodeId;
+use wire::Mac;
+
+use crate::view::View;
+
+/// Longer than our TCP ever waits between two tries.
+const REST: Duration = Duration::from_millis(1500);
+/// Long enough for the next holder to be accused, so that the door goes on to a third.
+const TRIAL: Duration = Duration::from_secs(5);
+/// If a peer has answered at the next holder, or none can have.
+const LONG_TRIAL: Duration = Duration::from_secs(20);
+const MOST_ACCUSED: usize = 2;
+/// How long an accusation counts against its peer. Also the first gap between trials of an unproven door.
+const MEMORY: Duration = Duration::from_secs(60);
+
+#[derive(Default)]
+pub(super) struct Trials {
+    doors: Vec<NodeId>,
+    rested_at: Option<Instant>,
+    /// For the sessions here: whom each peer has accused, the last one last, and until when that counts.
+    accused: BTreeMap<IpAddr, (Vec<NodeId>, Instant)>,
+    /// By IP version: until when this node is to hold no door.
+    until: [Option<Instant>; 2],
+    /// By IP version: since when its door is unproven, and how often it has been tried for that, last when.
+    unproven_since: [Option<Instant>; 2],
+    tried: [Option<(u32, Instant)>; 2],
+}
+
+fn version(peer: IpAddr) -> usize {
+    usize::from(peer.is_ipv6())
+}
+
+/// The holders of the doors that the router uses in an IP version.
+fn holders(ip: usize, view: &View) -> Vec<NodeId> {
+    let next_hops = &view.config.steering.doors;
+    let has_next_hops = next_hops.iter().any(|&it| version(it) == ip);
+    let is_used = |door| version(door) == ip && next_hops.contains(&door) == has_next_hops;
+    let all = view.config.doors().into_iter().zip(&view.map.doors);
+    all.filter_map(|(door, &holder)| is_used(door).then_some(holder))
+        .collect()
+}
+
+impl Trials {
+    pub(super) fn follow(&mut self, view: &View, now: Instant) {
+        if self.doors != view.map.doors {
+            (self.doors, self.rested_at) = (view.map.doors.clone(), Some(now + REST));
+        }
+    }
+
+    /// The node to be told that `peer` is silent. Its last frame had these `macs`, one of them its door's.
+    pub(super) fn accuse(
+        &mut self,
+        peer: IpAddr,
+        macs: Option<[Mac; 2]>,
+        view: &View,
+        now: Instant,
+    ) -> Option<NodeId> {
+        if self.rested_at > Some(now) {
+            return None;
+        }
+        let holders = holders(version(peer), view);
+        let has = |id: &NodeId, mac: Mac| view.map.nodes.get(id).is_some_and(|it| it.mac == mac.0);
+        let mut nodes = macs
+            .iter()
+            .flatten()
+            .filter_map(|&mac| view.map.nodes.keys().find(|id| has(id, mac)));
+        let last_door = nodes.next().filter(|it| holders.contains(it));
+        let (accused, _) = self
+            .accused
+            .entry(peer)
+            .or_insert((Vec::new(), now + MEMORY));
+        let untried = holders.iter().find(|it| !accused.contains(it));
+        let holder = *last_door.or(untried).or(holders.first())?;
+        accused.retain(|&it| it != holder);
+        (accused.len() < MOST_ACCUSED).then(|| {
+            accused.push(holder);
+            holder
+        })
+    }
+
+    /// The node to be told that `peer` has been heard again.
+    pub(super) fn last_accused(&self, peer: IpAddr) -> Option<NodeId> {
+        self.accused.get(&peer)?.0.last().copied()
+    }
+
+    pub(super) fn handle_silent(&mut self, peer: IpAddr, view: &View, now: Instant) {
+        let ip = version(peer);
+        if self.rested_at <= Some(now) && holders(ip, view).contains(&view.me) {
+            self.until[ip].get_or_insert(now + TRIAL);
+        }
+    }
+
+    pub(super) fn handle_answered(&mut self, peer: IpAddr, view: &View, now: Instant) {
+        if let Some(until) = &mut self.until[version(peer)]
+            && !view.map.doors.contains(&view.me)
+        {
+            *until = now + LONG_TRIAL;
+        }
+    }
+
+    /// Takes in whether this node has a door that neither a probe nor a session has proved. Returns
+    /// whether it is to do without its doors. Both are by IP version.
+    pub(super) fn tick(&mut self, is_unproven: [bool; 2], view: &View, now: Instant) -> [bool; 2] {
+        self.accused.retain(|_, (_, until)| now < *until);
+        let is_spare = |&id: &NodeId| id != view.me && view.map.attracts_traffic(id);
+        // One of them may be accused next, or fail.
+        let is_needed = view.map.in_service().filter(is_spare).count() < 2
+            && !view.map.doors.contains(&view.me);
+        [0, 1].map(|ip| {
+            let since = &mut self.unproven_since[ip];
+            *since = is_unproven[ip].then(|| since.unwrap_or(now));
+            let is_due = |(count, at): (u32, Instant)| now >= at + MEMORY * (1 << count.min(6));
+            if since.is_some_and(|it| now >= it + TRIAL) && self.tried[ip].is_none_or(is_due) {
+                self.tried[ip] = Some((self.tried[ip].map_or(0, |it| it.0 + 1), now));
+                self.until[ip] = Some(now + LONG_TRIAL);
+            }
+            self.until[ip].take_if(|until| is_needed || now >= *until);
+            self.until[ip].is_some()
+        })
+    }
+}

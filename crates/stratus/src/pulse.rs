@@ -1,0 +1,79 @@
+//! Whether the threads beside the workers still run.
+//!
+//! Workers vouch for each other, and the control thread's silence speaks for itself. Each other thread
+//! that the node's work depends on has a [`Pulse`]. While one has stopped, the node reports no progress,
+//! so the cluster takes it out as it would for a stuck worker.
+
+use std::{
+    sync::{
+        OnceLock,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::{Duration, Instant},
+};
+
+/// For a thread whose work can wait, or may take the kernel a while.
+const LEISURELY: Duration = Duration::from_secs(2);
+
+pub(crate) static FORWARDER: Pulse = Pulse::new("forwarder", node::TICK);
+pub(crate) static FILTER: Pulse = Pulse::new("filter", LEISURELY);
+pub(crate) static BFD: Pulse = Pulse::new("bfd", LEISURELY);
+pub(crate) static ADMIN: Pulse = Pulse::new("admin", LEISURELY);
+/// It also parses each new configuration, which may be long.
+pub(crate) static DIALER: Pulse = Pulse::new("dialer", LEISURELY.saturating_mul(8));
+
+/// It takes no lock, as a thread may stop anywhere.
+pub(crate) struct Pulse {
+    thread: &'static str,
+    interval: Duration,
+    first: OnceLock<Instant>,
+    /// The last beat, from the first.
+    last_ms: AtomicU64,
+}
+
+impl Pulse {
+    const fn new(thread: &'static str, interval: Duration) -> Pulse {
+        Pulse {
+            thread,
+            interval,
+            first: OnceLock::new(),
+            last_ms: AtomicU64::new(0),
+        }
+    }
+
+    /// Returns until when the thread may sleep, given its own `deadline`.
+    pub(crate) fn beat(&self, deadline: impl Into<Option<Instant>>) -> Instant {
+        let now = Instant::now();
+        let passed = now - *self.first.get_or_init(|| now);
+        self.last_ms.store(passed.as_millis() as u64, Relaxed);
+        deadline
+            .into()
+            .into_iter()
+            .fold(now + self.interval, Instant::min)
+    }
+
+    fn has_missed_a_beat(&self, now: Instant) -> bool {
+        let last = Duration::from_millis(self.last_ms.load(Relaxed));
+        (self.first.get()).is_some_and(|&first| now > first + last + self.interval * 2)
+    }
+}
+
+/// A thread that had missed a beat by then, and has not run since.
+pub(crate) fn stuck(by: Instant) -> Option<&'static str> {
+    let mut all = [&FORWARDER, &FILTER, &BFD, &ADMIN, &DIALER].into_iter();
+    Some(all.find(|it| it.has_missed_a_beat(by))?.thread)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_thread_that_sleeps_as_told_is_not_stuck_and_one_that_does_not_wake_is() {
+        let pulse = Pulse::new("test", LEISURELY);
+        assert!(!pulse.has_missed_a_beat(Instant::now() + LEISURELY * 9));
+        let due = pulse.beat(None);
+        assert!(!pulse.has_missed_a_beat(due));
+        assert!(pulse.has_missed_a_beat(due + LEISURELY * 2));
+    }
+}

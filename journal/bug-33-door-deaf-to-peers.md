@@ -1,0 +1,24 @@
+# A door that dropped the peers' packets ended their sessions
+
+**How it showed.** `testing/cases/door_deaf_to_peers.py`: the port of the door's holder dropped the peers' range, as a wrong ACL would. All 42 sessions ended while the cluster said `settled`.
+`door_flow.py` loses one peer's flow in the same way. The simulator had been made to leave this out.
+
+**Cause.** Only probes moved a door, and they come from the service address. Detours begin behind the door.
+
+**Fix.** A session that has stalled twice, with no packet from its peer since, *accuses* the node that last took its packets in (`node/src/steering/trial.rs`). That node reports a new fault,
+which costs it only its doors: for 5 s, or for 20 s if the peer answers at the next holder. `show cluster` names it meanwhile.
+
+A dead peer is silent too, and any peer can pretend. So:
+
+- A peer may accuse two nodes in a minute. Those it may accuse again and again, so nobody can use up another's turn.
+- No accusation counts for 1.5 s after a door has moved, so every peer is heard wherever the door rests.
+- The fault counts as no failure, and has no hold-down. It ends at once if fewer than two other nodes could take a door, and never keeps a door on a node that probes have found deaf.
+
+**Tests.** The stories `a_door_that_does_not_get_one_peers_packets_moves` and `a_silent_peer_moves_a_door_twice_at_most_and_keeps_no_other_from_being_heard`. The seeds now lose flows between the router and a door too.
+
+**Cost.** A peer that dies silently moves a door up to twice, and the cluster is `degraded` for some 7 s. I14 said that only probes move a door, and had to change.
+The protocol has two new messages, a new path and a new fault.
+
+**Not taken.** Probes in the peer's name would need no trust in silence, but would miss an ACL for TCP or for port 179. Reusing the fault `NoIngress` would let peers raise every node's hold-down to 20 s.
+
+**What is left.** Under `routed` nothing moves for a peer's silence: that would let any peer flap a rack's route until the routers damp it. A peer that has no session yet accuses nobody.
