@@ -7,6 +7,7 @@
 
 **Fix.** A session that has stalled twice, with no packet from its peer since, *accuses* the node that last took its packets in (`node/src/steering/trial.rs`). That node reports a new fault,
 which costs it only its doors: for 5 s, or for 20 s if the peer answers at the next holder. `show cluster` names it meanwhile.
+After a cluster's first trial its doors no longer go back to their homes, unless a node has more than two and more than its share.
 
 A dead peer is silent too, and any peer can pretend. So:
 
@@ -16,8 +17,10 @@ A dead peer is silent too, and any peer can pretend. So:
 
 **Tests.** The stories `a_door_that_does_not_get_one_peers_packets_moves` and `a_silent_peer_moves_a_door_twice_at_most_and_keeps_no_other_from_being_heard`. The seeds now lose flows between the router and a door too.
 
-**Cost.** A peer that dies silently moves a door up to twice, and the cluster is `degraded` for some 7 s. I14 said that only probes move a door, and had to change.
-The protocol has two new messages, a new path and a new fault.
+**Cost.** A peer that dies silently moves a door up to twice, and the cluster is `degraded` for some 7 s. Doors may then be spread less evenly. I14 said that only probes move a door, and had to change.
+The protocol has two new messages, a new path, a new fault and a flag in the map.
+
+**A wrong guess.** That a door stays where it is put. It went home as soon as the trial ended, so a silent peer kept it on the move, and a peer that had hung up could not come back.
 
 **Not taken.** Probes in the peer's name would need no trust in silence, but would miss an ACL for TCP or for port 179. Reusing the fault `NoIngress` would let peers raise every node's hold-down to 20 s.
 

@@ -32,6 +32,9 @@ pub struct Map {
     pub doors: Vec<NodeId>,
     /// How often a node was taken out of service, or lost its doors, in this generation.
     pub departures: u32,
+    /// A door has been moved because peers were not heard. No probe can tell when its home is sound
+    /// again, so from then on doors stay where they work.
+    pub doors_stay: bool,
     /// The configuration in force.
     pub settings: Arc<Settings>,
     /// 1 for the configuration file. Rises with each change, also across generations.

@@ -123,6 +123,7 @@ impl View {
             shards: vec![cluster::Shard { owner, epoch }; cluster::SHARDS],
             doors: Vec::new(),
             departures: 0,
+            doors_stay: false,
             quarantine: Arc::default(),
             settings: Arc::new(settings(&config)),
             settings_version: 1,

@@ -40,6 +40,27 @@ impl Script {
             _ => self.lossy_links()?,
         }
         self.world.workload.stop();
+        self.converge()?;
+        // A fabric chooses the node by itself.
+        if !self.world.plan.routed && self.dice.percent(30) {
+            let peer = self.dice.within(0..self.world.peers.len());
+            self.lose_flow_before_its_door(peer)?;
+        }
+        Ok(())
+    }
+
+    /// Nobody reconnects meanwhile: of a peer that has no session, the cluster cannot know.
+    pub(super) fn lose_flow_before_its_door(&mut self, peer: usize) -> Verdict {
+        let (world, holder) = (&self.world, self.world.router.door_holder(peer));
+        let defect = Defect {
+            nodes: Vec::from_iter(world.machines.iter().position(|it| Some(it.mac) == holder)),
+            outward: false,
+            inward: true,
+            scope: Scope::FlowToDoor(world.peers[peer].profile.end()),
+            over: 0,
+            percent: 100,
+        };
+        self.endure(defect)?;
         self.converge()
     }
 
@@ -62,13 +83,9 @@ impl Script {
         let (outward, inward) = self
             .dice
             .pick(&[(true, true), (true, false), (false, true)]);
-        let scope = match self.dice.pick(&scopes) {
-            // Only a door can be moved to where a peer is heard. A fabric chooses by itself.
-            Scope::Flow(peer) if !self.world.plan.routed => Scope::FlowToDoor(peer),
-            scope => scope,
-        };
+        let scope = self.dice.pick(&scopes);
         let (over, percent) = match scope {
-            Scope::Flow(_) | Scope::FlowToDoor(_) => (0, 100),
+            Scope::Flow(_) => (0, 100),
             _ => self
                 .dice
                 .pick(&[(0, 100), (0, 100), (LARGE_BYTES, 100), (0, 40)]),

@@ -43,6 +43,7 @@ pub(crate) struct Layout {
     active: BTreeMap<NodeId, Vec<NodeId>>,
     roles: BTreeMap<NodeId, Role>,
     best_role: Role,
+    doors_stay: bool,
 }
 
 impl Layout {
@@ -65,6 +66,7 @@ impl Layout {
             active: standbys.collect(),
             best_role: roles.clone().map(|(_, role)| role).min()?,
             roles: roles.collect(),
+            doors_stay: map.doors_stay,
         };
         (!layout.ring.is_empty()).then_some(layout)
     }
@@ -115,14 +117,17 @@ impl Layout {
     ) -> Vec<NodeId> {
         let active = self.active.keys().copied();
         let everybody: Vec<NodeId> = active.filter(|&node| self.may_do(work, node)).collect();
+        let stays = matches!(work, Work::Doors) && self.doors_stay;
         let share = match balance {
             Balance::Lazy => usize::MAX,
+            // One for each IP version.
+            Balance::Even if stays => holders.len().div_ceil(everybody.len()).max(2),
             Balance::Even => holders.len().div_ceil(everybody.len()),
         };
         let mut load: BTreeMap<NodeId, usize> = everybody.iter().map(|&node| (node, 0)).collect();
         let mut owners: Vec<Option<NodeId>> = vec![None; holders.len()];
         // The cheapest choice comes first: home, the owner, another holder, anybody.
-        for choice in 0..4 {
+        for choice in usize::from(stays)..4 {
             for (number, owner) in owners.iter_mut().enumerate().filter(|(_, it)| it.is_none()) {
                 let (candidates, limit) = match choice {
                     0 => (std::slice::from_ref(&self.ring[home(number)]), usize::MAX),

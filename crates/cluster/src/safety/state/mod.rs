@@ -123,6 +123,7 @@ impl State {
             ],
             doors: Vec::new(),
             departures: 0,
+            doors_stay: false,
             quarantine: Arc::default(),
             settings: record.settings.clone(),
             settings_version: record.version,

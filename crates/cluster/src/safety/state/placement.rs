@@ -20,6 +20,7 @@ pub(super) fn note_fault(map: &mut Map, node: NodeId, fault: Fault) {
     if map.role(node) == Role::Full && fault.role() != Role::OutOfService {
         map.departures = map.departures.saturating_add(1);
     }
+    map.doors_stay |= fault == Fault::Unheard;
     (map.nodes.entry(node)).and_modify(|it| it.fault = Some(fault));
 }
 

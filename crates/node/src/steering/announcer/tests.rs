@@ -49,6 +49,7 @@ impl Rack {
             shards: Vec::new(),
             doors: Vec::new(),
             departures: 0,
+            doors_stay: false,
             quarantine: Arc::default(),
             settings: Arc::new(crate::settings(&config)),
             settings_version: 1,

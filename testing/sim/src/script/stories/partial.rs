@@ -348,10 +348,7 @@ fn one_narrow_card_does_not_keep_its_clients_behind() {
 
 #[test]
 fn a_door_that_does_not_get_one_peers_packets_moves() {
-    tell_of_port(false, 0, |script| {
-        let peer = script.world.peers[0].profile.end();
-        (script.door(), Scope::FlowToDoor(peer))
-    });
+    tell(3, |_| {}, |script| script.lose_flow_before_its_door(0));
 }
 
 /// The other peer is heard nowhere, and chases the door for as long as it can.
@@ -368,7 +365,7 @@ fn a_silent_peer_moves_a_door_twice_at_most_and_keeps_no_other_from_being_heard(
         assert_eq!(port.ip(), silent);
         script.world.detention = Some((port, Vec::new()));
         let mut doors = vec![script.door()];
-        for _ in 0..200 {
+        for _ in 0..300 {
             script.world.run_for(millis(100))?;
             doors.push(script.door());
         }
