@@ -214,8 +214,10 @@ func neverOlder(p *probe) {
 	prefix := p.passes(from, p.connect(newClient()), newPrefix())
 	withMED := func(med uint32) attributes { return from.plain(prefix).with(optional, attrMED, u32(med)) }
 	from.send(announcement(withMED(0), prefix))
-	neighbour := client(100, 0) // 251 addresses on, so with the same owner
-	neighbour.address = netip.AddrFrom4([4]byte(u32(be.Uint32(sp.address.AsSlice()) + 251*100)))
+	neighbour := client(100, 0)
+	for n, owner := 1, ownerAt(sp); ownerAt(neighbour) != owner; n++ {
+		neighbour = client(100, n)
+	}
 	p.connect(neighbour)
 	for seen := range uint32(10) {
 		s := p.reconnect(sp)

@@ -33,8 +33,8 @@ pub use api::{Event, Output, Progress, Request, Setup, Status};
 pub use change::{Change, Refusal, Ticket};
 pub use health::{Fault, LinkQuality, PeerPath, PeerPaths, Role};
 pub use ids::{
-    Birth, Epoch, Incarnation, LogIndex, MapVersion, NodeId, SHARDS, SLOT_MULTIPLIER, SLOTS,
-    ShardId, SlotId, Tenure, slot_of,
+    Birth, Epoch, Incarnation, LogIndex, MapVersion, NodeId, SHARDS, SLOT_MODULUS, SLOT_MULTIPLIER,
+    SLOTS, ShardId, SlotId, Tenure, slot_of,
 };
 pub use links::credit::{Credit, Sent};
 pub use links::lane::Lane;

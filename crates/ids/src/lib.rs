@@ -9,11 +9,16 @@ use serde::{Deserialize, Serialize};
 
 pub use log::{Birth, Epoch, LogIndex, MapVersion, Tenure};
 
-/// How many slots the peers are placed in. A prime, so that any stride of addresses spreads evenly.
+/// How many slots the peers are placed in.
 pub const SLOTS: usize = 251;
 
-/// Of all multipliers, this one spreads addresses best that lie any power of two apart.
-pub const SLOT_MULTIPLIER: u16 = 96;
+/// Addresses this far apart share a slot. It is a prime so small that the kernel's packet filter can
+/// multiply two residues in 32 bits.
+pub const SLOT_MODULUS: u32 = 65_327;
+
+/// One of the few multipliers that spread addresses evenly at every spacing that is a power of two,
+/// and at the usual decimal ones.
+pub const SLOT_MULTIPLIER: u32 = 12_384;
 
 /// How many shards the prefixes are placed in.
 pub const SHARDS: usize = 256;
@@ -47,10 +52,11 @@ pub struct SlotId(pub u16);
 /// over the slots, so each node's block of slots gets its share of them.
 pub fn slot_of(peer: IpAddr) -> SlotId {
     let residue = match peer {
-        IpAddr::V4(address) => (address.to_bits() % SLOTS as u32) as u16,
-        IpAddr::V6(address) => (address.to_bits() % SLOTS as u128) as u16,
+        IpAddr::V4(address) => address.to_bits() % SLOT_MODULUS,
+        IpAddr::V6(address) => (address.to_bits() % u128::from(SLOT_MODULUS)) as u32,
     };
-    SlotId(residue * SLOT_MULTIPLIER % SLOTS as u16)
+    let hash = residue * SLOT_MULTIPLIER % SLOT_MODULUS;
+    SlotId((hash * SLOTS as u32 / SLOT_MODULUS) as u16)
 }
 
 /// A share of all prefixes, with one owner.

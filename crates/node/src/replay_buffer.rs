@@ -82,7 +82,7 @@ mod tests {
 
     /// They are all in one slot.
     fn peer(number: u8) -> IpAddr {
-        Ipv4Addr::from_bits(u32::from(number) * SLOTS as u32).into()
+        Ipv4Addr::from_bits(u32::from(number) * cluster::SLOT_MODULUS).into()
     }
 
     #[test]

@@ -13,7 +13,7 @@ mod tests;
 
 use std::net::IpAddr;
 
-use cluster::{SLOT_MULTIPLIER, SLOTS, SlotId};
+use cluster::{SLOT_MODULUS, SLOT_MULTIPLIER, SLOTS, SlotId};
 use ipnet::IpNet;
 use libc::{
     BPF_A, BPF_ADD, BPF_AND, BPF_IMM, BPF_IND, BPF_LD, BPF_LDX, BPF_LSH, BPF_MOD, BPF_MSH, BPF_MUL,
@@ -292,9 +292,9 @@ impl Rules {
         let masked = source()
             .zip(ranges.mask())
             .map(|(word, mask)| [word, alu(BPF_AND, mask)].concat());
-        // The address modulo the number of slots, word by word, as `cluster::slot_of` has it.
-        let carry = alu(BPF_MUL, ((1 << 32) % SLOTS as u64) as u32);
-        let reduce = alu(BPF_MOD, SLOTS as u32);
+        // The address's residue, word by word, as `cluster::slot_of` has it.
+        let carry = alu(BPF_MUL, ((1 << 32) % u64::from(SLOT_MODULUS)) as u32);
+        let reduce = alu(BPF_MOD, SLOT_MODULUS);
         let add = |word| {
             [
                 carry.clone(),
@@ -326,8 +326,10 @@ impl Rules {
             .concat(),
             [constant(0), source().flat_map(add).collect()].concat(),
             [
-                alu(BPF_MUL, SLOT_MULTIPLIER.into()),
+                alu(BPF_MUL, SLOT_MULTIPLIER),
                 reduce.clone(),
+                alu(BPF_MUL, SLOTS as u32),
+                alu(libc::BPF_DIV, SLOT_MODULUS),
                 store(SLOT),
             ]
             .concat(),

@@ -212,4 +212,14 @@ mod tests {
             }
         }
     }
+
+    #[test]
+    fn peers_as_far_apart_as_there_are_slots_use_the_nodes_evenly() {
+        let mut load = [0; 16];
+        for number in 0..96 {
+            let peer = Ipv4Addr::from_bits(0x0a00_0001 + number * ids::SLOTS as u32);
+            load[home_of_slot(slot_of(peer.into()).0.into(), 16)] += 1;
+        }
+        assert!(load.iter().all(|&it| it <= 9), "{load:?}");
+    }
 }

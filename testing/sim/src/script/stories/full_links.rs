@@ -34,8 +34,11 @@ fn many_groups(plan: &mut Plan) {
 }
 
 fn share_slot(plan: &mut Plan, peer: usize, with: usize) {
-    let address = plan.peers[with].address.to_bits() + (cluster::SLOTS * peer) as u32;
-    plan.peers[peer].address = Ipv4Addr::from_bits(address);
+    let first = plan.peers[with].address;
+    let later = (first.to_bits()..).map(Ipv4Addr::from_bits);
+    let mut alike =
+        later.filter(|&it| cluster::slot_of(it.into()) == cluster::slot_of(first.into()));
+    plan.peers[peer].address = alike.nth(peer).expect("there are more addresses");
     let [one, other] = [peer, with].map(|it| cluster::slot_of(plan.peers[it].end()));
     assert_eq!(one, other);
 }
