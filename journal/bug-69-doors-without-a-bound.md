@@ -1,6 +1,7 @@
 # What a door handed on had no bound in its card
 
-**How it showed.** In the simulator, six peers flood through a door whose card carries 30 Mbit/s. Its heartbeats wait behind all that their windows allow.
+**How it showed.** In the simulator, peers flood through doors whose cards carry 30 Mbit/s. With 20 of them under `link`, the longest queue was 332 ms, and is now 113.
+With 36 a healthy node was taken out. With 36 under `routed` it was 245 ms, and is now 143.
 
 **Cause.** Only the peers' receive windows limited what a door gave its card. Forwarded frames had a socket buffer of 32 MiB, and packets carried over the nodes' own links a queue of 8 MiB and no credit.
 

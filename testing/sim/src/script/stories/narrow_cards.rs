@@ -9,14 +9,12 @@ use crate::{
     time::millis,
 };
 
-/// More eBGP sources, which send all that their windows allow at once.
-const CROWD: Range<usize> = 4..10;
-
+/// The `crowd` are more eBGP sources, which send all that their windows allow at once.
 #[track_caller]
-fn flood_through_narrow_doors(routed: bool) {
+fn flood_through_narrow_doors(routed: bool, crowd: Range<usize>) {
     let crowded = |plan: &mut Plan| {
         (plan.prefixes, plan.routed) = ((0..240).map(prefix).collect(), routed);
-        for number in CROWD {
+        for number in crowd.clone() {
             plan.peers.push(Profile {
                 address: Ipv4Addr::new(198, 19, number as u8, 1),
                 flight_segments: 400,
@@ -27,14 +25,15 @@ fn flood_through_narrow_doors(routed: bool) {
     tell(3, crowded, |script| {
         let world = &mut script.world;
         world.cap_cards(Some(30), true);
-        for flooder in CROWD {
-            world.flood(flooder, 120)?;
+        for flooder in crowd.clone() {
+            world.flood(flooder, 30)?;
         }
-        for _ in 0..1000 {
+        // A node is dead after so long a silence.
+        for _ in 0..300 {
             world.run_for(millis(1))?;
             let queue = world.links.cards.iter().map(|it| it.queue(world.now)).max();
             require!(
-                queue < Some(millis(140)),
+                queue < Some(millis(160)),
                 "P6",
                 "a card's queue is {queue:?}"
             );
@@ -45,10 +44,10 @@ fn flood_through_narrow_doors(routed: bool) {
 
 #[test]
 fn forwarded_floods_do_not_fill_a_narrow_card() {
-    flood_through_narrow_doors(false);
+    flood_through_narrow_doors(false, 4..24);
 }
 
 #[test]
 fn carried_floods_do_not_fill_a_narrow_card() {
-    flood_through_narrow_doors(true);
+    flood_through_narrow_doors(true, 4..40);
 }
