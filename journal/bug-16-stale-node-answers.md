@@ -10,6 +10,9 @@ both went by the lane that was broken.
 another second for it to catch up, and then answers 503. The request to leave goes with the heartbeats. The log still judges it, in turn with all
 other departures, and a heartbeat tells a node that is out of service that it may exit.
 
+The same measure is taken of the worker. A node that is out of service, so that the log no longer waits for it, lists no routes while its Loc-RIB is a
+second behind (`a_node_that_is_out_for_its_worker_knows_that_its_table_is_stale`).
+
 **Test.** `a_node_that_gets_no_log_knows_that_it_is_behind` and `a_node_that_gets_no_log_is_let_go` in `cluster/tests/faults/durability.rs`.
 
 **Cost.** A heartbeat has two more fields. A request to leave that is lost is repeated after a second.

@@ -162,6 +162,8 @@ pub struct Status {
     pub is_electing: bool,
     /// This node lacks some of what the log had a second ago, so its answers may be stale.
     pub is_behind: bool,
+    /// Its Loc-RIB does, and it is out of service, so the log does not wait for it.
+    pub has_stale_table: bool,
     /// All copies are restored, no move is pending, and the leader suspects no node in service.
     pub settled: bool,
     /// This process has asked to leave, and may now exit.

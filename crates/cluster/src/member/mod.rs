@@ -365,6 +365,7 @@ impl Member {
             has_majority: false,
             is_electing: false,
             is_behind: true,
+            has_stale_table: true,
             settled: false,
             drained: self.leaving,
             leaderless_for: self.local.now().since(self.fresh_since),

@@ -262,3 +262,16 @@ fn a_survivor_that_was_drained_serves_alone() {
     world.settle();
     assert!(world.map(2).slots.iter().all(|slot| slot.owner == id(2)));
 }
+
+#[test]
+fn a_node_that_is_out_for_its_worker_knows_that_its_table_is_stale() {
+    let mut world = World::running(3, 14);
+    let node = world.followers()[0];
+    world.process(node).worker.health.lagging = true;
+    world.run(ms(5000));
+    assert!((0..3).all(|it| world.status(it).has_stale_table == (it == node)));
+    assert!(!world.status(node).is_behind);
+    world.process(node).worker.health.lagging = false;
+    world.run(ms(100));
+    assert!(!world.status(node).has_stale_table);
+}

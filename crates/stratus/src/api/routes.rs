@@ -125,7 +125,12 @@ impl Api {
     }
 
     async fn listing(&self, query: &RouteQuery) -> Result<Listing, Failure> {
-        let map = self.view().await?.map;
+        let super::View { status, map } = self.view().await?;
+        if status.has_stale_table && query.from.is_none() {
+            return Err(Failure::unavailable(
+                "this node's Loc-RIB is behind; ask another",
+            ));
+        }
         let Some(peer) = query.from.or(query.to) else {
             return Ok(Listing::Best);
         };

@@ -3,7 +3,7 @@
 //! Its answer carries evidence for the failure detector, and asks for a lease. The next heartbeat
 //! brings that lease, and says whether the leader suspects any node.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use ids::{Incarnation, LogIndex, MapVersion, NodeId};
 
@@ -15,6 +15,30 @@ use crate::message::{Ack, Heartbeat, Message};
 use crate::safety::lease::{Grant, LEASE_STEP};
 use crate::safety::log::GENESIS;
 use crate::timing::{STUCK_AFTER, stretch};
+
+/// How old the leader's log may be that something has caught up with.
+#[derive(Default)]
+pub(super) struct Lag {
+    /// How far the leader had applied it at some heartbeat, and when, until that is reached.
+    owed: Option<(LogIndex, Instant)>,
+    current_at: Option<Instant>,
+}
+
+impl Lag {
+    fn note(&mut self, reached: LogIndex, newest: (LogIndex, Instant)) {
+        for (index, at) in self.owed.take().into_iter().chain([newest]) {
+            if reached >= index {
+                self.current_at = Some(at);
+            } else {
+                self.owed.get_or_insert((index, at));
+            }
+        }
+    }
+
+    pub(super) fn is_long(&self, now: Instant) -> bool {
+        self.current_at.is_none_or(|at| now >= at + STUCK_AFTER)
+    }
+}
 
 impl Membership {
     pub(super) fn handle_heartbeat(
@@ -46,13 +70,17 @@ impl Membership {
 
     /// Heartbeats may arrive although the log does not.
     fn note_progress(&mut self, leaders: LogIndex, local: &Local) {
-        let (applied, newest) = (self.applied(), (leaders, local.real_time()));
-        for (index, at) in self.owed.take().into_iter().chain([newest]) {
-            if applied >= index {
-                self.current_at = Some(at);
-            } else {
-                self.owed.get_or_insert((index, at));
-            }
+        let newest = (leaders, local.real_time());
+        self.log_lag.note(self.applied(), newest);
+        self.table_lag.note(self.taken(), newest);
+    }
+
+    /// How far the worker has dealt with the log.
+    fn taken(&self) -> LogIndex {
+        let applied = (self.progress.as_ref()).map_or(LogIndex(0), |(it, _)| it.applied);
+        match self.state().is_some_and(|it| applied >= it.last_decision) {
+            true => self.applied(),
+            false => applied.max(self.level_until),
         }
     }
 
@@ -68,19 +96,12 @@ impl Membership {
             .progress
             .as_ref()
             .is_some_and(|&(_, at)| now.since(at) < lasts);
-        let is_level = self
-            .state()
-            .is_some_and(|state| progress.applied >= state.last_decision);
         Ack {
             term: self.log.term(),
             echo,
             sent: local.clock.uptime(),
             delay: local.clock.delay(),
-            taken: if is_level {
-                self.applied()
-            } else {
-                progress.applied.max(self.level_until)
-            },
+            taken: self.taken(),
             is_worker_running,
             has_worker_halted: self.halted_in.is_some()
                 && self.halted_in == self.state().and_then(|state| state.map.tenure(local.node)),

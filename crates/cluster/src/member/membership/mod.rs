@@ -24,8 +24,9 @@ use crate::safety::state::{Redundancy, State, Synced};
 use crate::settings::Stamp;
 use crate::speed::election::Election;
 use crate::speed::placement;
+use crate::timing::LONGEST_ELECTION;
 use crate::timing::clock::Moment;
-use crate::timing::{LONGEST_ELECTION, STUCK_AFTER};
+use heartbeat::Lag;
 
 /// A lone node commits as it appends. This bounds how often it does so in one step.
 const APPENDS_PER_STEP: usize = 8;
@@ -60,10 +61,8 @@ pub(crate) struct Membership {
     trusted: Option<(MapVersion, Instant)>,
     /// Since when the nodes that are heard could go on only as a new generation.
     stranded_since: Option<Moment>,
-    /// How far the leader had applied the log at some heartbeat, and when, until this node is there too.
-    owed: Option<(LogIndex, Instant)>,
-    /// This node has applied all that the leader had then.
-    current_at: Option<Instant>,
+    log_lag: Lag,
+    table_lag: Lag,
     /// The leader says that this process is out of service, and may exit.
     is_let_go: bool,
     /// Why this incarnation must end.
@@ -90,8 +89,8 @@ impl Membership {
             redundancy: OnceCell::new(),
             trusted: None,
             stranded_since: None,
-            owed: None,
-            current_at: None,
+            log_lag: Lag::default(),
+            table_lag: Lag::default(),
             is_let_go: false,
             over: None,
         };
@@ -300,7 +299,8 @@ impl Membership {
         status.leader = self.election.leader(local).map(|(node, _)| node);
         status.has_majority = status.leader.is_some();
         status.is_electing = !status.has_majority && self.had_leader_lately(local);
-        status.is_behind = self.current_at.is_none_or(|at| now >= at + STUCK_AFTER);
+        status.is_behind = self.log_lag.is_long(now);
+        status.has_stale_table = tenure.is_none() && self.table_lag.is_long(now);
         status.leaderless_for = self.election.leaderless_for(local.now());
         status.ready =
             map.role(local.node) == Role::Full && tenure == self.ready_in && self.lease > Some(now);
