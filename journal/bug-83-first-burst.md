@@ -1,7 +1,7 @@
 # Bug 83: the first burst on a narrow card deposed the leader
 
 **How it showed.** One more entry at the start of a generation shifted the timing of
-`a_burst_for_fifteen_followers_on_a_narrow_link_makes_no_heartbeat_late`, and it failed. So did 6 of 24 other seeds.
+`a_burst_for_fifteen_followers_on_a_narrow_link_makes_no_heartbeat_late`, and it failed. Of 24 seeds, 6 did.
 
 **Cause.** While decisions flow, the leader tells its followers to replace it early, unless its links are full. It found that they were only after it
 had filled them, so the heartbeat that said so waited behind the burst.
