@@ -15,6 +15,7 @@ import (
 
 var (
 	seed   = flag.Int64("seed", 1, "another table, churn and storm")
+	cubic  = flag.Bool("cubic", false, "the peers use CUBIC, whatever this kernel prefers")
 	inside = flag.Bool("inside", false, "the lab is up, and this process is among its peers")
 )
 
@@ -73,7 +74,7 @@ func (p part) runInLab() bool {
 		}
 	}
 	self, _ := os.Executable()
-	peers := exec.Command("stratus-lab", "exec", "--", self, "-inside", "-seed", fmt.Sprint(*seed), p.name)
+	peers := exec.Command("stratus-lab", "exec", "--", self, "-inside", "-seed", fmt.Sprint(*seed), fmt.Sprint("-cubic=", *cubic), p.name)
 	peers.Stdout, peers.Stderr = os.Stdout, os.Stderr
 	passed := peers.Run() == nil
 	if !passed {

@@ -114,6 +114,9 @@ func (sp speaker) dial() (*session, error) {
 			if sp.receiveBuffer > 0 {
 				syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_RCVBUF, sp.receiveBuffer)
 			}
+			if *cubic {
+				must(syscall.SetsockoptString(int(fd), syscall.IPPROTO_TCP, syscall.TCP_CONGESTION, "cubic"))
+			}
 			if sp.prepare != nil {
 				sp.prepare(int(fd))
 			}
