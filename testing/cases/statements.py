@@ -254,7 +254,143 @@ def uplinks(lab):
     return found + load.verdict()
 
 
+def unfinished(lab):
+    """O37, S22: what ends a session also ends one that is restarting gracefully, or is half open. A message reaches the peer whole."""
+    client, base, found = Speaker("198.19.0.1"), first_file(lab), []
+    edit = lambda old, new: lambda _: apply(lab, 0, base.replace(old, new))
+    changes = {
+        "disable": lambda it: do(lab, 0, "peer", "disable", it),
+        "clear": lambda it: do(lab, 0, "peer", "clear", it),
+        "removal": edit("198.18.1.0/24", "198.18.2.0/24"),
+        "families": edit('import = "any"', 'import = "any"\nfamilies = ["ipv6"]'),
+        "password": edit('import = "any"', 'import = "any"\npassword = "x"'),
+        "limit": edit('import = "any"', 'import = "any"\nmax_prefixes = 3'),
+    }
+    for n, (name, change) in enumerate(changes.items(), 1):
+        keys = [route(V4, f"16.{n}.{it}.0/24") for it in range(10)]
+        peer = Speaker(f"198.18.1.{n}", restart=100)
+        peer.send(peer.announcement(keys))
+        assert wait_for(lambda: keys[0] in client.table, 5)
+        peer.hang_up(True)
+        time.sleep(0.3)
+        assert keys[0] in client.table and not change(peer.address).returncode
+        found += [f"{name}: a restarting peer's routes stay"] * (not wait_for(lambda: keys[0] not in client.table, 5))
+        assert not apply(lab, 0, base).returncode
+        connection = socket.create_connection((SERVICE, 179), source_address=(f"198.18.1.{n + 100}", 0))
+        time.sleep(0.2)
+        assert not change(f"198.18.1.{n + 100}").returncode
+        time.sleep(0.2)
+        try:
+            late = Speaker(f"198.18.1.{n + 100}", connected=connection, patience=1)
+            late.send(late.announcement(keys))
+            found += [f"{name}: a half-open session goes on"] * (not wait_for(lambda: late.ended, 5))
+        except OSError:
+            pass
+        assert not apply(lab, 0, base).returncode
+    text = 'é"\\\n' * 51
+    do(lab, 0, "peer", "disable", client.address, "--message", text)
+    return found + ["the message was not delivered"] * (not wait_for(lambda: client.notification == b"\6\2\xff" + text.encode(), 5))
+
+
+def restarts(lab):
+    """S21: a peer restarts gracefully and returns changed, or in the middle of a refresh, and its owner then dies."""
+    client, found = Speaker("198.19.0.1"), []
+    stories = {
+        "without IPv6": (dict(families=(V4,)), "xxxx--", "xx----"),
+        "without the capability": (dict(restart=None), "xx----", "xx----"),
+        "without its forwarding state": (dict(forwarding=False), "xx----", "xx----"),
+        "with ADD-PATH": (dict(add_path=2), "xxxxxx", "xx--xx"),
+        "in mid-refresh": ({}, "xxxxxx", "xx--xx"),
+    }
+    for n, (name, (options, before, after)) in enumerate(stories.items(), 2):
+        keys = [route(V4, f"16.{n}.{it}.0/24") for it in range(4)] + [route(V6, f"2400:{n}:{it}::/48") for it in range(2)]
+        held = lambda: "".join("-x"[it in client.table] for it in keys)
+        peer = Speaker(f"198.19.0.{n}", restart=100, refresh=True)
+        peer.send(peer.announcement(keys[:4]) + peer.announcement(keys[4:]))
+        peer.end_of_rib(V4), peer.end_of_rib(V6)
+        assert wait_for(lambda: held() == "xxxxxx", 5)
+        if not options:
+            peer.refresh(V4, 1)
+            time.sleep(0.1)
+        peer.hang_up(True)
+        time.sleep(0.1)
+        peer = Speaker(peer.address, **{"restart": 100, "restarted": True, "refresh": True, **options})
+        peer.send(peer.announcement(keys[:2], path_id=7))
+        lab.fault("restart", f"owner-of:{peer.address}")
+        assert settle(lab)
+        for due in (before, after):
+            found += [f"{name}: the client holds {held()}, not {due}" for _ in range(not wait_for(lambda: held() == due, 5))]
+            peer.end_of_rib(V4)
+    return found
+
+
+def alone(lab):
+    """G26, O36: a cluster of one refuses to grow. On SIGTERM it names its sessions, and ends each with a Cease."""
+    peers = [Speaker(it) for it in ("198.19.0.1", "2001:db8:1::1")]
+    found = ["a node was added"] * (not do(lab, 0, "node", "add", "n1", "192.0.2.11:7179").returncode)
+    before = len(lab.log(""))
+    lab.fault("term", 0)
+    wait_for(lambda: all(it.ended for it in peers), 5)
+    found += [f"the log does not name {it.address}" for it in peers if it.address not in "".join(lab.log("")[before:])]
+    return found + [f"{it.address} saw: {it.ended}" for it in peers if not (it.ended or "").startswith("NOTIFICATION 6/")]
+
+
+def first_start(lab):
+    """G37, O8, O36: two of three accept no peer. Once all run, a node may die as soon as `wait` returns on the one that restarted."""
+    lab.fault("kill", "all")
+    lab.fault("wipe-restart", 2, 1)
+    time.sleep(3)
+    try:
+        return [f"two nodes of three accepted {Speaker('198.19.0.1', patience=2).address}"]
+    except OSError:
+        lab.fault("wipe-restart", 0)
+    assert settle(lab)
+    found = ["a node was taken out without --remove-nodes"] * (not apply(lab, 0, first_file(lab).rpartition("[[node]]")[0]).returncode)
+    load = standard_load(6)
+    load.start()
+    for turn in range(6):
+        lab.fault("restart", turn % 3)
+        assert not do(lab, turn % 3, "wait", "--timeout", "30s").returncode
+    return found + load.verdict()
+
+
+def last_way(lab):
+    """G45: four nodes of five lose their links to the peers. The fifth must serve every session."""
+    load = standard_load(6)
+    load.start()
+    lab.fault("lose", 100, 0, 1, 2, 3, "port=peers", "way=both")
+    time.sleep(12)
+    found = load.verdict()
+    lab.fault("heal")
+    return found + ["the cluster does not settle"] * (not settle(lab)) + load.verdict()
+
+
+def dump(lab):
+    """O43, O2: listings and dumps that meet a restart are whole, or end with an error."""
+    source, client, found = Speaker("198.18.1.1"), Speaker("198.19.0.1"), []
+    for block in range(400):
+        source.send(source.announcement([route(V4, f"{16 + block % 100}.{block // 100}.{n}.0/24") for n in range(250)]))
+    assert wait_for(lambda: len(client.table) == 100_000, 30)
+    path = f"{lab.files}/dump.mrt"
+    assert not do(lab, 0, "dump", "mrt", path).returncode
+    size, counts = os.path.getsize(path), [0, 0]
+    for victim in (1, 2, 1, 2):
+        striker = background(lambda: time.sleep(random.random()) or lab.fault("restart", victim) or settle(lab))
+        while striker.is_alive():
+            for words in (["dump", "mrt", path], ["show", "route"], ["show", "route", "--from", source.address], ["show", "route", "--to", client.address]):
+                done = do(lab, 0, "--json", *words)
+                got, due = (os.path.getsize(path), size) if words[0] == "dump" and not done.returncode else (done.stdout.count("\n"), 100_000)
+                counts[bool(done.returncode)] += 1
+                found += [f"{words} succeeded with {got} of {due}"] * (not done.returncode and got != due)
+    say("{} were whole, and {} ended with an error".format(*counts))
+    return found
+
+
 LABS = {
+    alone: dict(nodes=1),
+    last_way: dict(nodes=5),
+    unfinished: dict(text=both_versions(outside="graceful_restart = true")),
+    restarts: dict(text=both_versions(clients="graceful_restart = true\nadd_path.receive = true")),
     out_of_reach: dict(text=both_versions(hold=30), nodes=9),
     halves: dict(text=both_versions(hold=30), nodes=4),
     send_hold: dict(text=both_versions(clients="send_hold_time = 8").replace("hold_time = 9", "hold_time = 3", 1)),
