@@ -3,7 +3,7 @@
 survivors and "remove the named nodes from its configuration" (docs/runbook.md), so that it forms again after a loss of power. Nobody
 has confirmed the change, so it must still be rolled back.
 
-CONFIRM=1 is the control."""
+With `drained` the change is confirmed, and one survivor has been drained. CONFIRM=1 is the control."""
 
 from speakers import *
 
@@ -14,7 +14,8 @@ def check(lab):
     with open(f"{lab.files}/draft.toml", "w") as file:
         file.write(open(f"{lab.files}/stratus.toml").read() + "\n[policy.unconfirmed]\n")
     assert not do("config", "apply", "--confirm-within", "10s", file.name).returncode
-    is_confirmed = bool(os.environ.get("CONFIRM")) and not do("config", "confirm").returncode
+    is_confirmed = bool(os.environ.get("CONFIRM") or "drained" in sys.argv) and not do("config", "confirm").returncode
+    assert "drained" not in sys.argv or not do("node", "drain", "n1").returncode
     lab.fault("kill", 2, 3, 4)
     time.sleep(2)
     done = do("cluster", "recover", "--without", "n2", "n3", "n4", "--force")
