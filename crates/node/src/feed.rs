@@ -12,6 +12,7 @@ use rib::{SessionId, ShardId, Source};
 use serde::{Deserialize, Serialize};
 
 use crate::directory::Listing;
+use crate::lull::Lull;
 use crate::pacing::Marker;
 
 #[derive(Serialize, Deserialize)]
@@ -56,6 +57,7 @@ pub(crate) enum Feed {
     /// Goes to every node behind work that is paced, and is answered once that has been exported.
     Marker(Marker),
     Passed(Marker),
+    Lull(Lull),
     /// Follows routes whose way is being timed.
     Probe {
         slot: SlotId,

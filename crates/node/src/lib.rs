@@ -26,6 +26,7 @@ mod directory;
 mod exporting;
 mod feed;
 mod loc_rib;
+mod lull;
 mod memory;
 mod mesh;
 pub mod observe;

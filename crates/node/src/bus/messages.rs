@@ -111,6 +111,7 @@ pub(crate) enum ToDeciding {
     Marker {
         group: usize,
         marker: Marker,
+        wants_lull: bool,
     },
     Exported {
         group: usize,

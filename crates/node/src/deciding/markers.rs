@@ -14,6 +14,7 @@ use crate::bus::Bus;
 use crate::bus::messages::ToSessions;
 use crate::clock::TICK;
 use crate::feed::Feed;
+use crate::lull::Lulls;
 use crate::mesh::Mesh;
 use crate::pacing::{Marker, Passed};
 use crate::view::View;
@@ -26,12 +27,15 @@ pub(super) struct Sent {
     answered: BTreeMap<NodeId, Marker>,
     /// The groups' own markers, each with the one of ours that stands for it.
     of_groups: VecDeque<(Marker, usize, Marker)>,
+    pub(super) lulls: Lulls,
+    wants_lull: bool,
 }
 
 impl Sent {
     /// A channel that has ended brings no more answers, and a new one owes none.
     pub(super) fn follow(&mut self, view: &View, old: &View) {
         let goes_on = |node| view.map.tenure(node) == old.map.tenure(node);
+        self.lulls.follow(view.me, goes_on);
         let before = std::mem::take(&mut self.answered);
         for node in view.map.in_service().filter(|_| view.tenure().is_some()) {
             let known = before
@@ -46,7 +50,8 @@ impl Sent {
         self.last.next()
     }
 
-    pub(super) fn handle_group(&mut self, group: usize, marker: Marker) {
+    pub(super) fn handle_group(&mut self, group: usize, marker: Marker, wants_lull: bool) {
+        self.wants_lull |= wants_lull;
         self.of_groups.push_back((self.next(), group, marker));
     }
 
@@ -66,13 +71,21 @@ impl Sent {
         Passed {
             marker: heard.map(|(_, &marker)| marker).min().unwrap_or(self.last),
             round_trip,
+            trips: self.lulls.trips(),
         }
     }
 
     /// Sends the next marker, if a group wants it or it `is_wanted` otherwise.
     pub(super) fn step(&mut self, is_wanted: bool, mesh: &mut Mesh, bus: &mut Bus, now: Instant) {
+        let wants_lull = std::mem::take(&mut self.wants_lull);
+        if let Some(lull) = self.lulls.step(wants_lull, self.passed(mesh, now), now) {
+            for &node in self.answered.keys() {
+                mesh.send(node, &Feed::Lull(lull));
+            }
+        }
         if is_wanted || (self.of_groups.back()).is_some_and(|&(ours, ..)| ours > self.last) {
             self.last = self.next();
+            self.lulls.note_marker(self.last, now);
             for &node in self.answered.keys() {
                 mesh.send(node, &Feed::Marker(self.last));
             }

@@ -150,7 +150,11 @@ impl Stage for Deciding {
             },
             ToDeciding::Drained => running.relay.handle_drained(&mut self.mesh),
             ToDeciding::Checkpoint { group } => running.relay.begin_checkpoint(group, &self.mesh),
-            ToDeciding::Marker { group, marker } => running.sent.handle_group(group, marker),
+            ToDeciding::Marker {
+                group,
+                marker,
+                wants_lull,
+            } => running.sent.handle_group(group, marker, wants_lull),
             ToDeciding::Exported { group, index } => running.received.handle_exported(group, index),
             ToDeciding::Usage { group, usage } => running.memory.handle_usage(group, *usage),
             ToDeciding::Applied { proposals } => {
@@ -350,6 +354,7 @@ impl Running {
             Feed::Answer(question) => self.decider.handle_answer(from, question),
             Feed::Marker(marker) => self.received.add(from, marker, &self.decider),
             Feed::Passed(marker) => self.sent.handle_answer(from, marker),
+            Feed::Lull(lull) => self.sent.lulls.handle(from, lull),
             Feed::Probe {
                 slot,
                 number,

@@ -40,7 +40,7 @@ enum Said {
     Feed(Option<NodeId>, MapVersion, Feed),
     Drained,
     Checkpoint,
-    Marker(Marker),
+    Marker(Marker, bool),
 }
 
 impl Feeder {
@@ -163,8 +163,8 @@ impl Feeder {
         self.spare_bytes = if self.has_had_room { 0 } else { SPARE_BYTES };
     }
 
-    pub(super) fn send_marker(&mut self, marker: Marker) {
-        self.said.push(Said::Marker(marker));
+    pub(super) fn send_marker(&mut self, marker: Marker, wants_lull: bool) {
+        self.said.push(Said::Marker(marker, wants_lull));
     }
 
     pub(super) fn give_out(&mut self, group: usize, bus: &mut Bus) {
@@ -173,7 +173,11 @@ impl Feeder {
                 Said::Feed(to, seen, message) => ToDeciding::Feed { to, seen, message },
                 Said::Drained => ToDeciding::Drained,
                 Said::Checkpoint => ToDeciding::Checkpoint { group },
-                Said::Marker(marker) => ToDeciding::Marker { group, marker },
+                Said::Marker(marker, wants_lull) => ToDeciding::Marker {
+                    group,
+                    marker,
+                    wants_lull,
+                },
             });
         }
     }

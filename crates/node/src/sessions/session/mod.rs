@@ -406,6 +406,10 @@ impl Session {
         (self.reader.progress).take_marker(marker, &self.replica, now)
     }
 
+    pub(crate) fn wants_lull(&self) -> bool {
+        self.reader.progress.credit.wants_lull()
+    }
+
     pub(crate) fn handle_passed(&mut self, passed: Passed, now: Instant) {
         self.reader.progress.credit.handle_passed(passed, now);
         self.open_window();

@@ -219,8 +219,7 @@ fn a_flood_is_acknowledged_only_as_its_markers_come_back() {
     assert!(session.pass_barrier(), "the rest is owed nothing");
     assert!(session.take_marker(marker, now));
     assert_eq!(acknowledged(&mut session), first);
-    let round_trip = std::time::Duration::ZERO;
-    session.handle_passed(Passed { marker, round_trip }, now + crate::clock::TICK / 2);
+    session.handle_passed(Passed::near(marker), now + crate::clock::TICK / 2);
     assert!(acknowledged(&mut session) >= 2 * first);
 }
 

@@ -91,8 +91,7 @@ impl Flood {
     fn step_node(&mut self) {
         let (session, now) = (&mut self.session, self.now);
         while let Some((_, marker)) = self.markers.pop_front_if(|it| it.0 + self.trip <= now) {
-            let round_trip = Duration::ZERO;
-            session.handle_passed(Passed { marker, round_trip }, now);
+            session.handle_passed(Passed::near(marker), now);
         }
         commit_and_parse(session, now);
         session.begin_checkpoint();

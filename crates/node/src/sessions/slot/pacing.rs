@@ -34,7 +34,7 @@ impl Slots {
     /// Sends one marker for all the sessions that have parsed enough since their last.
     pub(super) fn send_marker(&mut self, now: Instant) {
         let Pacing { last, out, .. } = &mut self.pacing;
-        let marker = last.next();
+        let (marker, mut wants_lull) = (last.next(), false);
         for owner in self
             .owned
             .ready_mut()
@@ -45,11 +45,12 @@ impl Slots {
                 if session.take_marker(marker, now) {
                     out.push_back((marker, slot, session.replica.id));
                     *last = marker;
+                    wants_lull |= session.wants_lull();
                 }
             }
         }
         if *last == marker {
-            self.feeder.send_marker(marker);
+            self.feeder.send_marker(marker, wants_lull);
         }
     }
 
