@@ -22,9 +22,9 @@ is slowed or closed when the bound is reached.
 | planning in one step | `rib/export/plan.rs` | 32,768 entries of 32 bytes and one more shard of at most as many; no attribute is read | sessions in big passes wait |
 | chunks, cached or waiting to be sent | `rib/export/cache.rs` | 80 MiB, and one chunk for each session that has under 32 KiB to send | sessions with a backlog get no more until they have read it |
 | what one slice pins | `rib/export/parcel.rs` | four times its own bytes | nobody: it is copied |
-| plans of big passes | `rib/export/cache.rs` | 96 MiB, and 3 MiB for each session in a smaller pass | sessions that have fallen far behind wait for room |
+| plans of big passes | `rib/export/plans.rs` | 96 MiB, and the entries of one chunk for each session beyond that | nobody waits for room: a plan that does not fit is made in parts, and update groups take turns |
+| chunks that a standby keeps for its owners | `node/src/replication/outbox.rs` | a 32nd of the memory budget, 176 MiB at most, and those that waiting orders name | the link: a chunk that was forgotten crosses again |
 | An operator's changes that wait at the leader | `cluster/src/leader/inbox.rs` | One for each node. It waits for a roll call, which ends when every node has answered or been taken out, and for disks 3 s at most | The operator, whose change is refused |
-| plans of big passes | `rib/export/cache.rs` | 96 MiB, and 3 MiB for each session in a smaller pass | sessions that have fallen far behind wait for room, at which update groups take turns of a second |
 | An operator's orders that wait at the leader | `cluster/src/leader/inbox.rs` | One for each node. It waits for a roll call, which ends when every node has answered or been taken out, and for disks 3 s at most | The operator, whose order is refused |
 | A node's wait after SIGTERM | `stratus/src/lifecycle.rs` | None while the others need it, on purpose; without a majority, the longest hold time. It has one request under way at most | The operator, who is told why |
 | Complaints about links, at the leader | `cluster/src/leader/monitor.rs` | Four for each ordered pair of nodes, until 2 s after the last report | Whoever configures that many |
@@ -60,7 +60,7 @@ is slowed or closed when the bound is reached.
 | A message between nodes | `node/src/replication/outbox.rs`, `feed.rs`, `cluster/src/links/pipes.rs` | Parts of 8 KiB, and in the feed up to two attribute sets more | Nobody: there are more parts |
 | Output that waits for a link | `node/src/replication/mod.rs`, `sessions/journal/followers.rs` | One offer for each session, and a quarter of the credit in records for each slot | That session asks for no more, and its changes merge |
 | A queue between two stages | `node/src/bus` | Packets and reports up to 2 MiB, routes 128 KiB, a standby's records 8 MiB; one want for each session | Packets are dropped, parsing stops, and the links are not read. Only a stuck thread fills one, and its node is taken out |
-| A session's input that is acknowledged and not yet exported, and a sweep's routes | `node/src/pacing.rs` | What comes through in six round trips and 50 ms; at least 8 KiB and one message, or 64 routes | The peer: it is not acknowledged yet. The sweep pauses, for 8 s at most |
+| A session's input that is acknowledged and not yet exported, and a sweep's routes | `node/src/pacing.rs` | What comes through in six round trips and 50 ms, or in the trip that a lull has measured and up to 200 ms; outside a lull at least 8 KiB and one message, or 64 routes | The peer: it is not acknowledged yet. The sweep pauses, for 8 s at most |
 | Input that is not in the journal yet | `node/src/sessions/session/proposals.rs` | A quarter of the credit for each slot waits for a link. The rest is inside the peer's window, which ends two segments and two round trips' input after the session's credit. It waits for credit for 0.8 s at most | The peer: it is not acknowledged yet |
 | What goes into a feed that stays full, for takeovers, sweeps and barriers | `node/src/sessions/feeder.rs` | 4 MiB for each group of sessions, until the shards have taken it in | Nobody: each such piece of work has an end |
 | The lists of a slot's sessions and connections | `node/src/sessions/slot/feeding.rs`, `listing.rs` | Sessions go as changes. Connections go whole, and beyond 64 of them at most once in 50 µs for each | That slot's peers: the doors learn of a new connection later |

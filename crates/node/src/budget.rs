@@ -12,6 +12,8 @@ pub(crate) struct Budget {
     pub(crate) history_bytes: usize,
     /// For the encoded UPDATEs that sessions share, and the plans of big passes.
     pub(crate) export_bytes: usize,
+    /// For the chunks that it keeps as a standby, because their owners may name them again.
+    pub(crate) kept_chunks_bytes: usize,
     /// The windows of the sessions that it owns. They come out of the share for routes, and standbys hold
     /// as much again, twice.
     pub(crate) windows_bytes: usize,
@@ -29,17 +31,41 @@ impl Budget {
         let default = LEAST_MEMORY_BYTES.max(machine_bytes / 4 * 3);
         let total_bytes = config.memory_budget_bytes.unwrap_or(default);
         let history_bytes = rib::HISTORY_BYTES.min(total_bytes / 16);
-        let export_bytes = rib::EXPORT_BYTES.min(total_bytes / 16 * 3);
+        let export_bytes = rib::EXPORT_BYTES.min(total_bytes / 32 * 5);
+        let kept_chunks_bytes = rib::EXPORT_BYTES.min(total_bytes / 32);
+        let caches_bytes = history_bytes + export_bytes + kept_chunks_bytes;
         // The links, the allocator's partly used pages, and what comes in while a peer is being closed.
         let slack_bytes = total_bytes / 8;
         Budget {
             total_bytes,
             history_bytes,
             export_bytes,
+            kept_chunks_bytes,
             links_bytes: total_bytes / 32,
             unparsed_bytes: total_bytes / 32,
             windows_bytes: total_bytes / 64,
-            routes_bytes: total_bytes - BASE_BYTES - history_bytes - export_bytes - slack_bytes,
+            routes_bytes: total_bytes - BASE_BYTES - caches_bytes - slack_bytes,
         }
+    }
+
+    /// What export may take while the whole process takes `resident_bytes`. Nobody can count the holes
+    /// in the allocator's pages beforehand, so the largest cache gives way to them.
+    pub(crate) fn export_bytes_at(&self, resident_bytes: usize) -> usize {
+        let left_bytes = (self.total_bytes / 16 * 15).saturating_sub(resident_bytes);
+        left_bytes.clamp(self.export_bytes / 3, self.export_bytes)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::sessions::session::tests::CONFIG;
+
+    #[test]
+    fn export_gives_way_when_the_process_nears_its_budget() {
+        let budget = Budget::new(&Config::parse(CONFIG).unwrap(), 0);
+        let (total_bytes, export_bytes) = (budget.total_bytes, budget.export_bytes);
+        assert_eq!(budget.export_bytes_at(total_bytes / 2), export_bytes);
+        assert_eq!(budget.export_bytes_at(total_bytes), export_bytes / 3);
     }
 }

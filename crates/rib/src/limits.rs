@@ -41,8 +41,9 @@ pub(crate) const DEFERRED_BYTES: usize = sized(1 << 20, 6_000);
 pub(crate) const STEP_BYTES: usize = 4 * CHUNK_BYTES;
 /// A decision of this size is encoded for one update group at a time, and one path at a time.
 pub(crate) const LARGE_DECISION_BYTES: usize = sized(16 << 10, 500);
-/// The chunks of big passes that are encoded between two slices of work.
-pub(crate) const PLANNED_CHUNKS: usize = 1;
+/// No further chunk of a big pass is encoded once so much of them has been between two slices of work.
+/// That is one full chunk, or several that give their group next to nothing.
+pub(crate) const PLANNED_BYTES: usize = CHUNK_BYTES / 2;
 /// The fewest update groups that share an encoder. Comparing them costs as much as encoding once.
 pub(crate) const LEAST_SHARING_GROUPS: usize = sized(3, 2);
 /// The most that chunks may take, be they cached or kept by sessions that have yet to send them.
@@ -53,10 +54,8 @@ pub(crate) const CACHE_RESERVE_BYTES: usize = CHUNK_BUDGET_BYTES / 4;
 /// The chunks that every session has passed are dropped whenever so much more has been encoded.
 pub(crate) const SHED_BYTES: usize = sized(128 << 10, 2_000);
 /// The most that the plans of big passes may take: seven full tables. Sessions that were taken over
-/// bring passes of their own, and stand still until there is room to plan them.
+/// bring passes of their own, which are planned in parts when they do not fit.
 pub(crate) const PLAN_BUDGET_BYTES: usize = sized(96 << 20, 200_000);
-/// While another update group waits for that room, a plan keeps it for so many trims: about a second.
-pub(crate) const PLAN_TURN_TRIMS: usize = 4;
 /// The most that chunks and plans may take together.
 pub const EXPORT_BYTES: usize = CHUNK_BUDGET_BYTES + PLAN_BUDGET_BYTES;
 /// A chunk or plan that nobody has asked for during this many trims is dropped, and so is the

@@ -65,9 +65,14 @@ impl ThreadHeap {
     }
 }
 
+/// As of a moment ago.
+pub(crate) fn resident_bytes() -> u64 {
+    RESIDENT_KIB.load(Ordering::Relaxed) << 10
+}
+
 /// Adds what a worker cannot know of itself.
 pub(crate) fn with_resident(mut stats: Stats) -> Stats {
-    stats.memory.resident_bytes = RESIDENT_KIB.load(Ordering::Relaxed) << 10;
+    stats.memory.resident_bytes = resident_bytes();
     stats
 }
 

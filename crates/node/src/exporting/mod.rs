@@ -32,6 +32,8 @@ pub(crate) struct Exporting {
     rules: ExportRules,
     findings: Findings,
     interval: Interval,
+    /// What the process takes, if the runtime says.
+    pub(crate) resident_bytes: usize,
 
     subscribers: BTreeMap<Key, Subscriber>,
     /// Those with a want: that have yet to have a turn; that wait for a pass, or for it to be
@@ -58,6 +60,7 @@ impl Exporting {
             rules: ExportRules::default(),
             findings: Findings::default(),
             interval: Interval::default(),
+            resident_bytes: 0,
             subscribers: BTreeMap::new(),
             fresh: Vec::new(),
             behind: VecDeque::new(),
@@ -119,7 +122,7 @@ impl Exporting {
             .extend(found.map(|slot| (slot, table.changed())));
     }
 
-    /// The wants that are worth a turn. Only one new chunk of a large pass is encoded in a step, so
+    /// The wants that are worth a turn. Little of a large pass is encoded in a step, so
     /// whoever has waited longest comes first.
     fn take_due(&mut self, table: &LocRib, is_pass_due: bool) -> Vec<Key> {
         let (mut due, state) = (Vec::new(), Some([table.changed(), table.barrier()]));
@@ -150,7 +153,7 @@ impl Exporting {
             may_begin,
             began: false,
         };
-        let mut underway = Vec::new();
+        let (mut underway, mut served_group) = (Vec::new(), None);
         for key @ (slot, _) in due {
             let subscriber = self
                 .subscribers
@@ -170,8 +173,16 @@ impl Exporting {
                     }
                 }
             }
+            if served_group.is_none() && encoder.exporter.has_served_a_big_pass() {
+                served_group = subscriber.group();
+            }
         }
         self.behind.extend(underway);
+        // Big passes go by update group, so that one with many sessions in them gets no more chunks.
+        if served_group.is_some() {
+            let is_served = |key: &Key| self.subscribers[key].group() == served_group;
+            self.behind.make_contiguous().sort_by_cached_key(is_served);
+        }
         encoder.began
     }
 }
@@ -248,7 +259,7 @@ impl Stage for Exporting {
         {
             self.regroup();
         }
-        self.exporter.limit(view.budget.export_bytes);
+        (self.exporter).limit(view.budget.export_bytes_at(self.resident_bytes));
         self.findings.exchange(self.exporter.suspects(), bus, now);
         self.find_floors(&view, table);
 

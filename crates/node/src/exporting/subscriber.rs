@@ -79,6 +79,11 @@ impl Subscriber {
         &self.want.cursor
     }
 
+    /// Tells its update groups from others.
+    pub(super) fn group(&self) -> Option<u64> {
+        self.groups.as_ref().map(|it| it.fingerprint())
+    }
+
     pub(super) fn forget_group(&mut self) {
         self.groups = None;
     }

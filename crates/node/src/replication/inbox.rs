@@ -21,6 +21,10 @@ pub(super) struct Inbox {
 }
 
 impl Inbox {
+    pub(super) fn chunk_bytes(&self) -> usize {
+        self.chunks.values().map(|(it, _)| it.bytes().len()).sum()
+    }
+
     /// Drops the beginnings of the orders that the map has made void.
     pub(super) fn follow(&mut self, view: &View) {
         self.partial_orders.retain(|&slot, (epoch, _)| {

@@ -63,7 +63,8 @@ impl Replication {
 
     pub(crate) fn stats(&self) -> Stats {
         let mut stats = Stats::default();
-        stats.memory.links_bytes = self.mesh.bytes() as u64;
+        let kept_bytes: usize = self.inboxes.values().map(Inbox::chunk_bytes).sum();
+        stats.memory.links_bytes = (self.mesh.bytes() + kept_bytes) as u64;
         stats.memory.used_bytes = stats.memory.links_bytes;
         stats
     }
@@ -173,9 +174,7 @@ impl Stage for Replication {
         }
         for node in self.mesh.nodes().filter(|&node| node != view.me) {
             let outbox = self.outboxes.entry(node);
-            outbox
-                .or_insert_with(|| Outbox::new(node))
-                .follow(&view.map);
+            outbox.or_insert_with(|| Outbox::new(node)).follow(view);
         }
         (self.inboxes.values_mut()).for_each(|inbox| inbox.follow(view));
         self.mesh.limit_credit(view.budget.links_bytes);

@@ -5,14 +5,14 @@
 //! others take turns at the link's credit.
 //!
 //! Seventy-five sessions that send the same table name the same chunks. So a chunk's bytes cross a
-//! link once, and the other end keeps it until we say that we no longer have it ourselves. Chunks
-//! that go ahead of their orders have every other part of the link, and take turns part by part, so
-//! a small one is soon through.
+//! link once, and the other end keeps it until we no longer have it ourselves, or our share of its
+//! memory is full. Chunks that go ahead of their orders have every other part of the link, and take
+//! turns part by part, so a small one is soon through.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
-use cluster::{Map, NodeId, SlotId};
+use cluster::{NodeId, SlotId};
 use foldhash::fast::FixedState;
 use hashbrown::HashMap;
 use rib::{Chunk, WeakChunk};
@@ -20,6 +20,7 @@ use rib::{Chunk, WeakChunk};
 use super::message::Message;
 use crate::bus::messages::{EncodedOrder, SlotReceipt, Ticket};
 use crate::mesh::{FRAME_BYTES, Mesh};
+use crate::view::View;
 
 /// Unused chunks are looked for at every tick, and whenever so much more has been named.
 const SWEEP_BYTES: usize = 128 << 10;
@@ -55,6 +56,8 @@ struct Named {
     name: u64,
     sent_bytes: usize,
     is_ahead: bool,
+    /// The count of namings when it was last named.
+    named_at: u64,
     /// Keeps the address from being used again.
     chunk: WeakChunk,
 }
@@ -89,8 +92,10 @@ pub(super) struct Outbox {
     news: Vec<SlotId>,
     /// By address.
     chunks: HashMap<usize, Named, FixedState>,
-    names_used: u64,
+    namings: u64,
     unswept_bytes: usize,
+    /// What the other end has room to keep for us.
+    most_kept_bytes: usize,
 }
 
 impl Outbox {
@@ -106,14 +111,16 @@ impl Outbox {
             in_flight: VecDeque::new(),
             news: Vec::new(),
             chunks: HashMap::default(),
-            names_used: 0,
+            namings: 0,
+            most_kept_bytes: 0,
             unswept_bytes: 0,
         }
     }
 
     /// Sends a chunk before any order names it. Returns whether it has left already.
     pub(super) fn send_ahead(&mut self, chunk: &Chunk, mesh: &mut Mesh) -> bool {
-        let named = self.name(chunk, mesh);
+        self.sweep_if_due(mesh);
+        let named = self.name(chunk);
         if named.sent_bytes == chunk.bytes().len() {
             return true;
         }
@@ -129,25 +136,32 @@ impl Outbox {
         (self.chunks.get(&chunk.address())).is_some_and(|named| named.is_ahead)
     }
 
-    fn name(&mut self, chunk: &Chunk, mesh: &mut Mesh) -> &mut Named {
+    fn sweep_if_due(&mut self, mesh: &mut Mesh) {
         if self.unswept_bytes >= SWEEP_BYTES {
             self.forget_unused_chunks(mesh);
         }
-        self.chunks.entry(chunk.address()).or_insert_with(|| {
-            self.names_used += 1;
+    }
+
+    fn name(&mut self, chunk: &Chunk) -> &mut Named {
+        self.namings += 1;
+        let named = self.chunks.entry(chunk.address()).or_insert_with(|| {
             self.unswept_bytes += chunk.bytes().len();
             Named {
-                name: self.names_used,
+                name: self.namings,
+                named_at: 0,
                 sent_bytes: 0,
                 is_ahead: false,
                 chunk: chunk.downgrade(),
             }
-        })
+        });
+        named.named_at = self.namings;
+        named
     }
 
     /// Queues an order, and sends what there is credit for.
     pub(super) fn push(&mut self, order: EncodedOrder, ticket: Option<Ticket>, mesh: &mut Mesh) {
-        let missing = |chunk: &Chunk| chunk.bytes().len() - self.name(chunk, mesh).sent_bytes;
+        self.sweep_if_due(mesh);
+        let missing = |chunk: &Chunk| chunk.bytes().len() - self.name(chunk).sent_bytes;
         let bytes = order.body.len() + order.chunks.iter().map(missing).sum::<usize>();
         let (slot, queue) = (order.slot, self.queues.entry(order.slot).or_default());
         let is_first = queue.orders.is_empty();
@@ -269,7 +283,11 @@ impl Outbox {
     }
 
     /// Drops the orders that the other end would ignore under this map.
-    pub(super) fn follow(&mut self, map: &Map) {
+    pub(super) fn follow(&mut self, view: &View) {
+        let map = &view.map;
+        let copied = (map.slots.iter()).filter(|it| it.owner != self.to && it.involves(self.to));
+        let owners = BTreeSet::from_iter(copied.map(|it| it.owner));
+        self.most_kept_bytes = view.budget.kept_chunks_bytes / owners.len().max(1);
         self.turns.retain(|&slot| {
             let orders = &mut self.queues.entry(slot).or_default().orders;
             let placement = map.slot(slot).filter(|it| it.involves(self.to));
@@ -286,10 +304,30 @@ impl Outbox {
         self.ahead.retain(WeakChunk::is_alive);
         let unused = self.chunks.extract_if(|_, named| !named.chunk.is_alive());
         let mut names: Vec<u64> = unused.map(|(_, named)| named.name).collect();
+        names.extend(self.forget_oldest_chunks());
         if !names.is_empty() {
             // Addresses differ from run to run, and a simulated run must repeat exactly.
             names.sort_unstable();
             mesh.send_at_once(self.to, &Message::<Bytes>::Forget(names));
         }
+    }
+
+    /// Returns the names of those that the other end has no room for. One that is named again crosses again.
+    fn forget_oldest_chunks(&mut self) -> Vec<u64> {
+        let kept_bytes: usize = self.chunks.values().map(|it| it.sent_bytes).sum();
+        let Some(mut excess_bytes) = kept_bytes.checked_sub(self.most_kept_bytes) else {
+            return Vec::new();
+        };
+        let waiting = self.queues.values().flat_map(|it| &it.orders);
+        let needed =
+            BTreeSet::from_iter(waiting.flat_map(|it| &it.order.chunks).map(Chunk::address));
+        let spare = (self.chunks.iter()).filter(|(at, it)| !it.is_ahead && !needed.contains(at));
+        let spare = BTreeMap::from_iter(spare.map(|(&address, it)| (it.named_at, address)));
+        let forget = |address| {
+            let named = (excess_bytes > 0).then(|| self.chunks.remove(&address))??;
+            excess_bytes = excess_bytes.saturating_sub(named.sent_bytes);
+            Some(named.name)
+        };
+        spare.into_values().map_while(forget).collect()
     }
 }

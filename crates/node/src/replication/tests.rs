@@ -105,3 +105,32 @@ fn a_standby_whose_sessions_are_stuck_takes_in_only_so_much_output() {
     let orders = b.bus.handovers[0].envelopes.len();
     assert!((UNREAD_BYTES..2 * UNREAD_BYTES).contains(&(orders * CHUNK_BYTES)));
 }
+
+#[test]
+fn a_standby_keeps_only_its_share_of_the_chunks_in_an_owners_cache() {
+    let (mut a, mut b) = (End::new("a"), End::new("b"));
+    a.view.budget.kept_chunks_bytes = 4 * CHUNK_BYTES;
+    a.stage.follow(&a.view, &mut a.bus, a.now);
+    let cache = [(); 20].map(|()| Chunk::new(vec![0; CHUNK_BYTES].into()));
+    for chunk in cache.iter().chain(&cache[..2]) {
+        let order = EncodedOrder {
+            slot: SLOT,
+            epoch: a.view.slot(SLOT).epoch,
+            body: Bytes::from_static(b"an order"),
+            chunks: vec![chunk.clone()],
+        };
+        let (to, seen, ticket) = (b.view.me, a.view.map.version, None);
+        a.handle(ToReplication::Ship(Shipment {
+            to,
+            seen,
+            order,
+            ticket,
+        }));
+        for _ in 0..CHUNK_BYTES / mesh::FRAME_BYTES {
+            a.send_to(&mut b);
+            b.send_to(&mut a);
+        }
+        assert!(b.stage.inboxes[&a.view.me].chunk_bytes() <= 5 * CHUNK_BYTES);
+    }
+    assert!(b.bus.handovers[0].envelopes.len() >= 22);
+}

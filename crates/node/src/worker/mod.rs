@@ -130,6 +130,13 @@ impl Worker {
         self.apply(|applying, bus| applying.set_machine_memory(bytes, bus));
     }
 
+    /// Says how much memory the process takes now. Near its budget, export keeps less.
+    pub fn set_resident_memory(&mut self, bytes: usize) {
+        if let Some(exporting) = &mut self.exporting {
+            exporting.stage.resident_bytes = bytes;
+        }
+    }
+
     /// The node's memory budget in bytes, on the thread of the log and once there is a configuration.
     pub fn memory_budget(&self) -> Option<usize> {
         let (applying, _) = self.applying.as_ref()?;

@@ -13,18 +13,12 @@ use super::{
     parcel::Parcel,
     pass::Pass,
     plan::{Plan, Span},
+    plans::{Moment, Plans},
     position::Position,
     resources::Resources,
     table_cursor::TableCursor,
 };
-use crate::{
-    family::TableFormat,
-    limits::{IDLE_TRIMS, PLAN_BUDGET_BYTES, PLAN_TURN_TRIMS},
-    loc_rib::Table,
-};
-
-/// Counts uses of the cache, which has no clock.
-type Moment = u64;
+use crate::{family::TableFormat, limits::IDLE_TRIMS, loc_rib::Table};
 
 struct Used<T> {
     value: T,
@@ -53,9 +47,7 @@ impl<F: TableFormat> Begun<F> {
 #[derive(Default)]
 pub(super) struct Cache<F: TableFormat> {
     passes: BTreeMap<Pass, Begun<F>>,
-    plans: BTreeMap<Span, Used<Plan<F>>>,
-    /// The update groups that wait for room for a plan, in turn, each with when it last asked.
-    waiting: VecDeque<(u64, Moment)>,
+    pub(super) plans: Plans<F>,
     chunk_bytes: usize,
     /// What has been added since cursors were last looked at.
     unshed_bytes: usize,
@@ -128,7 +120,7 @@ impl<F: TableFormat> Cache<F> {
 
     /// Whether a pass is a big one that has its plan, ready or not.
     pub(super) fn is_planned(&self, pass: &Pass) -> bool {
-        self.plans.contains_key(&Span::of(pass))
+        self.plans.has(Span::of(pass))
     }
 
     pub(super) fn add(
@@ -156,73 +148,18 @@ impl<F: TableFormat> Cache<F> {
         }
     }
 
-    /// The plan of a pass, if it is ready. Otherwise it is begun, if there is room for it.
+    /// The plan of a pass from `start` on, if it is ready. Otherwise it is begun.
     pub(super) fn plan(
         &mut self,
         pass: &Pass,
+        start: &Position<F>,
         table: &Table<F>,
         resources: &mut Resources,
     ) -> Option<&mut Plan<F>> {
-        let (span, at) = (Span::of(pass), self.tick());
-        if !self.plans.contains_key(&span) {
-            let value = Plan::new(span, table);
-            if !self.make_room_for(&value, pass.group, resources) {
-                return None;
-            }
-            self.plans.insert(span, Used { value, at });
-            resources.plan_bytes[F::FAMILY as usize] = self.plan_bytes();
-        }
-        self.begin(pass, table);
-        let plan = self.plans.get_mut(&span)?;
-        plan.at = at;
-        plan.value.follow(table);
-        let plan = Some(&mut plan.value).filter(|plan| plan.is_ready())?;
-        plan.used_since.get_or_insert(at);
-        Some(plan)
-    }
-
-    /// Small plans are always let in, so that those who keep up do not wait for those who do not.
-    /// For the others, update groups take turns, or a few slow readers could keep all the room. A plan
-    /// in use stays for a turn, or sessions would do nothing but undo each other's.
-    fn make_room_for(&mut self, plan: &Plan<F>, group: u64, resources: &Resources) -> bool {
-        let budget_bytes = resources.scaled(PLAN_BUDGET_BYTES);
-        let of_others =
-            resources.plan_bytes.iter().sum::<usize>() - resources.plan_bytes[F::FAMILY as usize];
-        let fits = |cache: &Cache<F>| of_others + cache.plan_bytes() + plan.bytes() <= budget_bytes;
-        let is_small = |plan: &Plan<F>| plan.bytes() <= budget_bytes / 32;
-        if is_small(plan) {
-            return true;
-        }
-        let trims_ago = |count: usize| self.trims.iter().nth_back(count - 1).copied().unwrap_or(0);
-        let (lately, turn_ago) = (trims_ago(2), trims_ago(PLAN_TURN_TRIMS));
-        self.waiting.retain(|&(_, asked)| asked > turn_ago);
-        match self.waiting.iter_mut().find(|(other, _)| *other == group) {
-            Some((_, asked)) => *asked = self.now,
-            None => self.waiting.push_back((group, self.now)),
-        }
-        if self.waiting[0].0 != group {
-            return false;
-        }
-        if !fits(self) {
-            self.plans.retain(|_, plan| plan.at > lately);
-        }
-        while !fits(self)
-            && let used = (self.plans.iter())
-                .filter(|(_, it)| !is_small(&it.value))
-                .filter_map(|(&span, it)| Some((it.value.used_since?, span)))
-            && let Some((_, oldest)) = used.min().filter(|&(since, _)| since <= turn_ago)
-        {
-            self.plans.remove(&oldest);
-        }
-        let has_room = fits(self) || self.plans.values().all(|it| is_small(&it.value));
-        self.waiting.pop_front_if(|_| has_room);
-        has_room
-    }
-
-    /// Of the plans that are not ready, the one that has waited longest for a slice of work.
-    pub(super) fn unfinished_plan(&mut self) -> Option<&mut Plan<F>> {
-        let plans = self.plans.values_mut().map(|plan| &mut plan.value);
-        (plans.filter(|plan| !plan.is_ready())).min_by_key(|plan| plan.last_turn)
+        let now = self.begin(pass, table).at;
+        let lately = self.trims.iter().nth_back(1).copied().unwrap_or(0);
+        let plan = (self.plans).get((pass, start), (now, lately), table, resources);
+        Some(plan).filter(|plan| plan.is_ready())
     }
 
     /// Drops the parcels that were used least recently, until at least `least_bytes` are free.
@@ -326,7 +263,7 @@ impl<F: TableFormat> Cache<F> {
             .chain(inside.keys())
             .map(Span::of)
             .collect();
-        (self.plans).retain(|span, plan| plan.at > idle && needed.contains(span));
+        self.plans.retain(idle, |span| needed.contains(span));
     }
 
     /// What its parcels take.
@@ -336,9 +273,5 @@ impl<F: TableFormat> Cache<F> {
 
     pub(super) fn unshed_bytes(&self) -> usize {
         self.unshed_bytes
-    }
-
-    pub(super) fn plan_bytes(&self) -> usize {
-        self.plans.values().map(|plan| plan.value.bytes()).sum()
     }
 }

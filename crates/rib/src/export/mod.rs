@@ -19,11 +19,13 @@ mod cursor;
 mod deferred;
 mod draft;
 mod encoder;
+mod excerpt;
 mod isolate;
 mod overdue;
 mod parcel;
 mod pass;
 mod plan;
+mod plans;
 mod position;
 mod prepare;
 mod resources;
@@ -54,7 +56,10 @@ use self::{
 use crate::{
     LocRib,
     family::{each_family, for_each_family, per_family},
-    limits::{CACHE_RESERVE_BYTES, CHUNK_BUDGET_BYTES, CHUNK_BYTES, EXPORT_BYTES, SHED_BYTES},
+    limits::{
+        CACHE_RESERVE_BYTES, CHUNK_BUDGET_BYTES, CHUNK_BYTES, EXPORT_BYTES, PLAN_BUDGET_BYTES,
+        SHED_BYTES,
+    },
 };
 
 /// What a session remembers beside its cursor, to save work and repeats. It does not move with the
@@ -210,7 +215,8 @@ impl Exporter {
     pub fn work(&mut self, loc_rib: &LocRib) -> bool {
         for_each_family!(F => self.tables.of_mut::<F>().overdue.end_turn());
         let some_waited = std::mem::take(&mut self.resources.spent).is_awaited;
-        let turns = each_family!(F => self.tables.of_mut::<F>().cache.unfinished_plan().map(|plan| plan.last_turn));
+        self.make_room_for_plans();
+        let turns = each_family!(F => self.tables.of_mut::<F>().cache.plans.unfinished().map(|plan| plan.last_turn));
         let unfinished = turns
             .into_iter()
             .zip(Family::ALL)
@@ -218,7 +224,7 @@ impl Exporter {
         let Some((_, family)) = unfinished.min() else {
             return some_waited;
         };
-        with_format!(family, F => if let Some(plan) = self.tables.of_mut::<F>().cache.unfinished_plan() {
+        with_format!(family, F => if let Some(plan) = self.tables.of_mut::<F>().cache.plans.unfinished() {
             plan.work(loc_rib.tables.of::<F>());
             self.resources.plan_turns += 1;
             plan.last_turn = self.resources.plan_turns;
@@ -227,8 +233,29 @@ impl Exporter {
         true
     }
 
+    /// Whether a chunk of a big pass has been encoded since the last slice of work.
+    pub fn has_served_a_big_pass(&self) -> bool {
+        self.resources.spent.planned_bytes > 0
+    }
+
     fn count_plans(&mut self) {
-        self.resources.plan_bytes = each_family!(F => self.tables.of::<F>().cache.plan_bytes());
+        self.resources.plans = each_family!(F => self.tables.of::<F>().cache.plans.room());
+    }
+
+    /// A plan takes memory only as it is worked on, so it is enough to do this before.
+    fn make_room_for_plans(&mut self) {
+        let budget_bytes = self.resources.scaled(PLAN_BUDGET_BYTES);
+        while self.resources.plan_room().bytes > budget_bytes {
+            let mut families = Family::ALL;
+            families.sort_by_key(|&family| self.resources.plans[family as usize].bytes);
+            let has_dropped = families.into_iter().rev().any(|family| {
+                with_format!(family, F => self.tables.of_mut::<F>().cache.plans.drop_largest())
+            });
+            self.count_plans();
+            if !has_dropped {
+                return;
+            }
+        }
     }
 
     /// Drops what no session will ask for. Call it about four times a second with the cursors of
@@ -264,7 +291,7 @@ impl Exporter {
 
     /// Its counters and sizes.
     pub fn stats(&self) -> ExportStats {
-        let plan_bytes = each_family!(F => self.tables.of::<F>().cache.plan_bytes());
+        let plan_bytes = each_family!(F => self.tables.of::<F>().cache.plans.room().bytes);
         ExportStats {
             groups: each_family!(F => self.tables.of::<F>().groups.len())
                 .into_iter()

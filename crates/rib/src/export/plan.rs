@@ -16,6 +16,7 @@ use std::{cmp::Reverse, collections::BinaryHeap, ops::Range};
 use ids::{LogIndex, SHARDS, ShardId};
 
 use super::{
+    excerpt::Excerpt,
     pass::Pass,
     position::{BUCKETS, Position},
     rows::{Item, Share},
@@ -28,6 +29,9 @@ use crate::{
 
 /// Sorting one entry through a heap costs as much as putting so many into their buckets.
 const HEAP_EFFORT: usize = 8;
+const LOOKS_PER_DEAL: usize = 4;
+/// An excerpt has at least the entries that are offered for one chunk.
+const LEAST_EXCERPT: usize = 2 * CHUNK_ENTRIES;
 
 /// The part of a pass that decides its entries.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -166,8 +170,10 @@ pub(super) struct Plan<F: TableFormat> {
     buckets: Vec<Vec<Item<F>>>,
     /// Its chunks may end between any two routes, so entries are sorted as they are offered.
     pub(super) cuts_anywhere: bool,
-    /// When the cache first gave it out.
-    pub(super) used_since: Option<u64>,
+    /// None if it is of the whole pass.
+    excerpt: Option<Excerpt<F>>,
+    /// The entries that it last offered have made a chunk.
+    pub(super) has_served: bool,
     /// The number of the last slice of work that it got.
     pub(super) last_turn: u64,
     left_out: LogIndex,
@@ -184,6 +190,9 @@ struct Crowded<F: TableFormat> {
 }
 
 impl<F: TableFormat> Plan<F> {
+    /// With the room that buckets have to spare.
+    const ITEM_BYTES: usize = size_of::<Item<F>>() * 3 / 2;
+
     pub(super) fn new(span: Span, table: &Table<F>) -> Plan<F> {
         let unread = span.changes(table);
         Plan {
@@ -198,16 +207,58 @@ impl<F: TableFormat> Plan<F> {
             crowded: None,
             buckets: Vec::new(),
             cuts_anywhere: false,
-            used_since: None,
+            excerpt: None,
+            has_served: false,
             last_turn: 0,
             left_out: LogIndex(0),
         }
     }
 
+    /// Makes a plan that is not begun one of only the part from `start` on that fits in `most_bytes`.
+    pub(super) fn into_excerpt(self, start: &Position<F>, most_bytes: usize) -> Plan<F> {
+        let most_items = most_bytes.saturating_sub(Self::bytes_of(0)) / Self::ITEM_BYTES;
+        let most_items = most_items.max(LEAST_EXCERPT);
+        Plan {
+            excerpt: Some(Excerpt::new(start, most_items)),
+            size: self.size.min(most_items),
+            ..self
+        }
+    }
+
+    fn begin_again(&mut self, table: &Table<F>) {
+        let whole = Plan::new(self.span, table);
+        *self = match self.excerpt.take() {
+            None => whole,
+            Some(it) => whole.into_excerpt(&it.range.start, Self::bytes_of(it.most_items)),
+        };
+    }
+
+    pub(super) fn is_excerpt(&self) -> bool {
+        self.excerpt.is_some()
+    }
+
+    /// Whether it has the entries from `start` on, or may turn out to.
+    pub(super) fn covers(&self, start: &Position<F>) -> bool {
+        (self.excerpt.as_ref()).is_none_or(|it| it.range.contains(start))
+    }
+
+    pub(super) fn ends_at(&self, position: &Position<F>) -> bool {
+        (self.excerpt.as_ref()).is_some_and(|it| it.range.end == *position)
+    }
+
+    /// Whether it takes memory, and an excerpt would take much less.
+    pub(super) fn could_be_smaller(&self) -> bool {
+        self.bytes() > 0 && self.size > 2 * LEAST_EXCERPT
+    }
+
+    pub(super) fn is_begun(&self) -> bool {
+        !self.buckets.is_empty()
+    }
+
     /// Begins again if entries have moved in the table, as its items name them by their offsets.
     pub(super) fn follow(&mut self, table: &Table<F>) {
         if self.packings != self.span.packings(table) {
-            *self = Plan::new(self.span, table);
+            self.begin_again(table);
         }
     }
 
@@ -215,9 +266,16 @@ impl<F: TableFormat> Plan<F> {
         self.shards_done == SHARDS
     }
 
-    /// About how much memory it takes when ready, with the room that buckets have to spare.
+    /// About how much memory it takes when ready. An excerpt takes none until its turn comes.
     pub(super) fn bytes(&self) -> usize {
-        self.size * size_of::<Item<F>>() * 3 / 2 + BUCKETS * size_of::<Vec<Item<F>>>()
+        match self.is_excerpt() && !self.is_begun() {
+            true => 0,
+            false => Self::bytes_of(self.size),
+        }
+    }
+
+    fn bytes_of(items: usize) -> usize {
+        items * Self::ITEM_BYTES + BUCKETS * size_of::<Vec<Item<F>>>()
     }
 
     /// Does one slice of the work.
@@ -232,8 +290,7 @@ impl<F: TableFormat> Plan<F> {
             .filter(|unread| !Range::is_empty(unread))
         {
             if !table.history().reaches(self.span.from) {
-                *self = Plan::new(self.span, table);
-                return;
+                return self.begin_again(table);
             }
             effort = unread.len().min(SLICE);
             for item in (self.span).recall(table, unread.start..unread.start + effort) {
@@ -244,6 +301,9 @@ impl<F: TableFormat> Plan<F> {
         while effort < SLICE && !self.is_ready() {
             effort += self.deal_shard(table, ShardId(self.shards_done as u16));
             self.shards_done += usize::from(self.crowded.is_none());
+        }
+        if let Some(excerpt) = &mut self.excerpt {
+            excerpt.cut_back(&mut self.buckets, table);
         }
         if self.is_ready() {
             let size = self.buckets.iter().map(Vec::len).sum();
@@ -259,7 +319,8 @@ impl<F: TableFormat> Plan<F> {
             Some(_) => self.by_shard[shard.index()].len(),
             None => self.span.to_scan(table, shard),
         };
-        let mut effort = count;
+        // An excerpt only looks at most entries, which is much quicker than to deal them.
+        let mut effort = count / if self.is_excerpt() { LOOKS_PER_DEAL } else { 1 };
         if self.crowded.is_some() || count > SLICE {
             self.deal_crowded(table, shard, count);
             effort = SLICE;
@@ -300,7 +361,12 @@ impl<F: TableFormat> Plan<F> {
             });
         } else {
             let firsts = std::iter::from_fn(|| sorted.pop()).take(SLICE / HEAP_EFFORT);
-            firsts.for_each(|Reverse((_, bucket, n))| self.push(bucket, items[n as usize]));
+            for Reverse((key, bucket, n)) in firsts {
+                // The excerpt may have been cut back since.
+                if (self.excerpt.as_ref()).is_none_or(|it| it.takes(bucket, shard, &key)) {
+                    self.push(bucket, items[n as usize]);
+                }
+            }
         }
         self.crowded = (unread.start < unread.end || !sorted.is_empty()).then_some(crowded);
     }
@@ -318,12 +384,15 @@ impl<F: TableFormat> Plan<F> {
             // An entry that changed for only some locations keeps its bucket, and the encoder sorts them out.
             let is_old_to_some =
                 || (table.since(item.entry)).is_some_and(|s| s.earliest() <= self.span.to);
-            if self.span.is_closing {
-                deal(item, shard.0, entry);
+            let bucket = if self.span.is_closing {
+                shard.0
             } else if entry.index > self.span.to && !is_old_to_some() {
-                self.left_out = self.left_out.max(entry.index);
+                return self.left_out = self.left_out.max(entry.index);
             } else {
-                deal(item, entry.rank >> (u16::BITS - BUCKETS.ilog2()), entry);
+                entry.rank >> (u16::BITS - BUCKETS.ilog2())
+            };
+            if (self.excerpt.as_ref()).is_none_or(|it| it.takes(bucket, shard, &entry.key)) {
+                deal(item, bucket, entry);
             }
         };
         if self.unread.is_none() {
@@ -348,6 +417,7 @@ impl<F: TableFormat> Plan<F> {
     /// for a chunk. That happens when very many routes share one decision.
     pub(super) fn share(&mut self, table: &Table<F>, range: Range<Position<F>>) -> Share<F> {
         self.cuts_anywhere |= !range.start.is_between_cells() || !range.end.is_between_cells();
+        self.has_served = true;
         let mut share = Share {
             items: Vec::with_capacity(2 * CHUNK_ENTRIES),
             buckets: Vec::with_capacity(2 * CHUNK_ENTRIES),
@@ -394,6 +464,9 @@ impl<F: TableFormat> Plan<F> {
                 share.end = position(next);
                 break;
             }
+        }
+        if let Some(excerpt) = &self.excerpt {
+            share.end = share.end.min(excerpt.range.end.clone());
         }
         share
     }

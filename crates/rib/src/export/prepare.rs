@@ -19,7 +19,7 @@ use super::{
 };
 use crate::{
     family::TableFormat,
-    limits::{LEAST_SHARING_GROUPS, PLANNED_CHUNKS},
+    limits::{LEAST_SHARING_GROUPS, PLANNED_BYTES},
 };
 
 /// The encoded parts, each with the groups that it is for, and the position at which they end.
@@ -33,6 +33,7 @@ impl<F: TableFormat> Turn<'_, F> {
         pass: &Pass,
         start: &Position<F>,
         sent_early: &SentEarly<F>,
+        begins_pull: bool,
     ) {
         let table = self.table;
         if !self.resources.spent.has_room() {
@@ -48,19 +49,22 @@ impl<F: TableFormat> Turn<'_, F> {
             return;
         }
         let until = self.cache.next_start(pass, start);
-        let Some(plan) = self.cache.plan(pass, table, self.resources) else {
+        let Some(plan) = self.cache.plan(pass, start, table, self.resources) else {
             return;
         };
-        if self.resources.spent.planned_chunks >= PLANNED_CHUNKS {
+        // One pull has one such chunk made, so that the rest of the step is left to other sessions.
+        let planned_bytes = self.resources.spent.planned_bytes;
+        if planned_bytes >= PLANNED_BYTES || planned_bytes > 0 && !begins_pull {
             self.resources.spent.is_awaited = true;
             return;
         }
-        self.resources.spent.planned_chunks += 1;
         let share = plan.share(table, start.clone()..until);
-        if !self.encode(group, pass, share, sent_early)
-            && let Some(plan) = self.cache.plan(pass, table, self.resources)
-        {
-            plan.cuts_anywhere = true;
+        let before = self.resources.spent.bytes();
+        let is_encoded = self.encode(group, pass, share, sent_early);
+        let spent = &mut self.resources.spent;
+        spent.planned_bytes += (spent.bytes() - before).max(PLANNED_BYTES / 8);
+        if !is_encoded && let Some(plan) = self.cache.plan(pass, start, table, self.resources) {
+            (plan.cuts_anywhere, plan.has_served) = (true, false);
             self.resources.spent.is_awaited = true;
         }
     }

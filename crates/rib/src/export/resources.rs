@@ -13,8 +13,8 @@ pub(super) struct Resources {
     pub(super) meter: ChunkMeter,
     /// Counts the part of that memory which holds the marks of routes that were sent early.
     marks: ChunkMeter,
-    /// The memory of each family's plans when it was last counted. It can only have fallen since.
-    pub(super) plan_bytes: [usize; Family::COUNT],
+    /// Each family's plans when they were last counted.
+    pub(super) plans: [PlanRoom; Family::COUNT],
     /// By how much a node with little memory has cut the budgets of chunks and plans together.
     pub(super) cut_bytes: usize,
     /// The slices of work that plans have ever been given.
@@ -24,7 +24,23 @@ pub(super) struct Resources {
     pub(super) suspects: guard::Suspects,
 }
 
+/// What some plans take.
+#[derive(Clone, Copy, Default)]
+pub(super) struct PlanRoom {
+    pub(super) bytes: usize,
+    /// The update groups that they are for.
+    pub(super) groups: usize,
+}
+
 impl Resources {
+    /// What the plans of all families take.
+    pub(super) fn plan_room(&self) -> PlanRoom {
+        PlanRoom {
+            bytes: self.plans.iter().map(|it| it.bytes).sum(),
+            groups: self.plans.iter().map(|it| it.groups).sum(),
+        }
+    }
+
     /// A budget as it is on this node.
     #[inline]
     pub(super) fn scaled(&self, budget_bytes: usize) -> usize {
@@ -45,7 +61,8 @@ impl Resources {
 #[derive(Default)]
 pub(super) struct Spent {
     bytes: usize,
-    pub(super) planned_chunks: usize,
+    /// The part of that which was for big passes.
+    pub(super) planned_bytes: usize,
     /// A session was told to wait for the next slice.
     pub(super) is_awaited: bool,
 }
@@ -53,6 +70,10 @@ pub(super) struct Spent {
 impl Spent {
     pub(super) fn add(&mut self, cost: Cost) {
         self.bytes += cost.bytes();
+    }
+
+    pub(super) fn bytes(&self) -> usize {
+        self.bytes
     }
 
     pub(super) fn has_room(&self) -> bool {

@@ -33,6 +33,12 @@ pub struct Previewed {
 }
 
 impl UpdateGroups {
+    /// Equal for sessions that are in the same update groups.
+    pub fn fingerprint(&self) -> u64 {
+        let each = self.0.iter().flatten().map(|it| it.fingerprint());
+        each.fold(0, u64::wrapping_add)
+    }
+
     /// Those of a session of the peer group `group` that speaks `dialect`.
     pub fn new(config: &Config, group: &Group, dialect: &Dialect) -> Arc<UpdateGroups> {
         let of = |family| {

@@ -302,7 +302,13 @@ impl<F: TableFormat> Turn<'_, F> {
             parcel = self.cache.parcel(&pass, &start);
             // The parcel of a private pass is right for one session only, so it cannot wait in the cache.
             if parcel.is_none() && (!is_private || room_bytes.is_none()) {
-                self.prepare(group, &pass, &start, &notes.sent_early);
+                self.prepare(
+                    group,
+                    &pass,
+                    &start,
+                    &notes.sent_early,
+                    room_bytes.is_none(),
+                );
                 parcel = self.cache.parcel(&pass, &start);
             }
             if parcel.is_none_or(|it| room_bytes.is_some_and(|room| it.wire_bytes() > room)) {

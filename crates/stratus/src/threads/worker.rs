@@ -11,7 +11,7 @@ use tracing::{info, warn};
 
 use super::{bfd, control, pins::Pins};
 use crate::{
-    heap::ThreadHeap,
+    heap::{ThreadHeap, resident_bytes},
     links::{Established, Links, News},
     packets::PacketSocket,
     pulse,
@@ -102,6 +102,7 @@ impl Driver {
             guard::enter(&"sending");
             self.send(&mut worker, &mut links);
             heap.tend(worker.memory_budget());
+            worker.set_resident_memory(resident_bytes() as usize);
             if links.has_work() {
                 deadline = now;
             }

@@ -4,7 +4,8 @@
 use super::world::{LOCATIONS, LONGEST_PULL, Outlook};
 use super::*;
 use crate::limits::{
-    CHUNK_BUDGET_BYTES, CHUNK_BYTES, READ_PER_WRITTEN, SHARED_CHUNK_BYTES, STEP_BYTES,
+    CHUNK_BUDGET_BYTES, CHUNK_BYTES, PLAN_BUDGET_BYTES, READ_PER_WRITTEN, SHARED_CHUNK_BYTES,
+    STEP_BYTES,
 };
 
 /// So many communities leave room for only a few prefixes in a message.
@@ -208,4 +209,79 @@ fn pull_slowly(slow: &mut [Peer], node: &mut Node, log: &Log, mut fast: Option<&
     }
     let all = slow.iter().chain(fast.as_deref());
     node.exporter.trim(all.map(|peer| &peer.cursor));
+}
+
+#[test]
+fn sessions_that_each_bring_a_big_pass_all_get_on_at_once_and_within_the_budget() {
+    let (mut log, mut node) = (Log::of_one_table(), Node::default());
+    let (routes, rules) = (6000, [Rule::All, Rule::Sieve, Rule::Untagged]);
+    announce(&mut log, &mut node, [(0, Route::plain(2, 0))].into_iter());
+    let mut behind = Vec::new();
+    for (version, rule) in (1..).zip(rules) {
+        behind.push(joined(0, rule, &mut node, &log));
+        change(&mut log, &mut node, 0, Some(Route::plain(2, version)));
+    }
+    // Half of them share a bucket, as the tombstones of a flood do.
+    let route = |n: usize| (n, Route::plain(2, (n % 2 * n % 99) as u32));
+    announce(&mut log, &mut node, (0..routes).map(route));
+    // Without a trim no plan's turn ever ends, and two whole ones do not fit.
+    let mut steps = 0;
+    while behind.iter().any(|it| it.cursor.reached() < log.last()) {
+        let first = steps % behind.len();
+        for at in (first..behind.len()).chain(0..first) {
+            behind[at].pull(&mut node, &log, true);
+        }
+        node.exporter.work(&node.table);
+        let is_served = |peer: &Peer| peer.sent > 0;
+        assert!(behind.iter().all(is_served) || behind.iter().all(|it| it.sent < routes));
+        let room = node.exporter.resources.plan_room();
+        assert!(room.bytes <= PLAN_BUDGET_BYTES + 60_000, "{}", room.bytes);
+        steps += 1;
+        assert!(steps < 100_000);
+    }
+    for peer in &mut behind {
+        peer.drain(&mut node, &log);
+        assert_eq!(peer.sent, routes);
+    }
+}
+
+#[test]
+fn a_group_with_many_sessions_in_big_passes_gets_no_more_room_or_planning_than_another() {
+    let steps_beside = |crowd: u32| {
+        let (mut log, mut node) = (Log::of_one_table(), Node::default());
+        announce(&mut log, &mut node, [(0, Route::plain(2, 0))].into_iter());
+        let mut peers = Vec::new();
+        for version in 0..=crowd {
+            let rule = if version == 0 { Rule::Sieve } else { Rule::All };
+            peers.push(joined(0, rule, &mut node, &log));
+            change(&mut log, &mut node, 0, Some(Route::plain(2, version + 1)));
+        }
+        let route = |n: usize| (n, Route::plain(2, (n % 99) as u32));
+        announce(&mut log, &mut node, (0..3000).map(route));
+        node.exporter.limit(crate::EXPORT_BYTES * 3 / 4);
+        for peer in &mut peers[1..] {
+            peer.pull(&mut node, &log, true);
+        }
+        let mut steps = 0;
+        while peers[0].cursor.reached() < log.last() {
+            (peers.iter_mut()).for_each(|peer| _ = peer.pull(&mut node, &log, true));
+            node.exporter.work(&node.table);
+            steps += 1;
+            assert!(steps < 100_000);
+        }
+        steps
+    };
+    let (few, many) = (steps_beside(3), steps_beside(24));
+    assert!(
+        many <= 2 * few,
+        "{few} steps beside few, and {many} beside many"
+    );
+}
+
+#[test]
+fn chunks_that_cost_little_do_not_take_a_step_each() {
+    let (log, mut node) = loaded(1);
+    let mut peer = Peer::new(0, Rule::All);
+    pull_one_chunk(&mut peer, &mut node, &log);
+    assert_eq!(peer.pull(&mut node, &log, true), Pulled::Slices);
 }
