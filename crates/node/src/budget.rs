@@ -6,6 +6,14 @@ use config::{Config, LEAST_MEMORY_BYTES};
 /// The program, its threads and its packet buffers, the cluster log, and the feed.
 const BASE_BYTES: usize = 64 << 20;
 
+/// A change takes so many times the length of the configuration while it is parsed, sent and saved.
+pub const CONFIGURATION_FACTOR: usize = 32;
+
+/// What a budget leaves for routes and the configuration together.
+pub fn routes_share_bytes(total_bytes: usize) -> usize {
+    Budget::of(total_bytes).routes_bytes
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Budget {
     pub(crate) total_bytes: usize,
@@ -29,7 +37,14 @@ pub(crate) struct Budget {
 impl Budget {
     pub(crate) fn new(config: &Config, machine_bytes: usize) -> Budget {
         let default = LEAST_MEMORY_BYTES.max(machine_bytes / 4 * 3);
-        let total_bytes = config.memory_budget_bytes.unwrap_or(default);
+        let mut budget = Budget::of(config.memory_budget_bytes.unwrap_or(default));
+        // The next change must fit however many routes there are by then.
+        let configuration_bytes = CONFIGURATION_FACTOR * config.text().len();
+        budget.routes_bytes -= configuration_bytes.min(budget.routes_bytes / 2);
+        budget
+    }
+
+    fn of(total_bytes: usize) -> Budget {
         let history_bytes = rib::HISTORY_BYTES.min(total_bytes / 16);
         let export_bytes = rib::EXPORT_BYTES.min(total_bytes / 32 * 5);
         let kept_chunks_bytes = rib::EXPORT_BYTES.min(total_bytes / 32);

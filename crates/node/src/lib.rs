@@ -42,6 +42,7 @@ mod steering;
 mod view;
 mod worker;
 
+pub use budget::{CONFIGURATION_FACTOR, routes_share_bytes};
 pub use bus::{Handover, Threads};
 pub use clock::TICK;
 pub use directory::Flow;

@@ -70,6 +70,11 @@ pub(crate) fn resident_bytes() -> u64 {
     RESIDENT_KIB.load(Ordering::Relaxed) << 10
 }
 
+/// The node's budget. Until that is known there is no limit.
+pub(crate) fn budget_bytes() -> usize {
+    (BUDGET_KIB.load(Ordering::Relaxed) as usize).saturating_mul(1 << 10)
+}
+
 /// Adds what a worker cannot know of itself.
 pub(crate) fn with_resident(mut stats: Stats) -> Stats {
     stats.memory.resident_bytes = resident_bytes();

@@ -4,13 +4,17 @@ use std::{fs, io, path::Path};
 
 /// The machine's memory, or the lowest limit of the control groups around this process.
 pub(crate) fn memory_bytes() -> io::Result<usize> {
-    let meminfo = fs::read_to_string("/proc/meminfo")?;
+    memory_bytes_by(|file| fs::read_to_string(file).ok())
+}
+
+/// A container may show a smaller machine in `/proc/meminfo`, and the packaged unit hides that file.
+fn memory_bytes_by(read: impl Fn(&Path) -> Option<String>) -> io::Result<usize> {
+    let meminfo = read(Path::new("/proc/meminfo")).unwrap_or_default();
     let line = meminfo.lines().find_map(|it| it.strip_prefix("MemTotal:"));
     let kib = line.and_then(|line| line.split_whitespace().next()?.parse::<usize>().ok());
-    let machine = kib.ok_or(io::ErrorKind::InvalidData)? << 10;
-    let groups = fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
-    let limit = lowest_limit(&groups, |file| fs::read_to_string(file).ok());
-    Ok(limit.map_or(machine, |limit| limit.min(machine)))
+    let machine = kib.map_or_else(crate::sys::memory_bytes, |kib| Ok(kib << 10))?;
+    let groups = read(Path::new("/proc/self/cgroup")).unwrap_or_default();
+    Ok(lowest_limit(&groups, read).map_or(machine, |limit| limit.min(machine)))
 }
 
 /// `groups` has a line for each hierarchy, of either version, as in cgroups(7).
@@ -44,4 +48,15 @@ fn the_limit_of_an_outer_group_counts() {
     assert_eq!(of("0::/system.slice/stratus.service\n"), Some(1000));
     assert_eq!(of("5:cpu:/a\n4:memory:/docker/1\n"), Some(2000));
     assert_eq!(of("0::/user.slice\n"), None);
+}
+
+#[test]
+fn the_memory_is_known_though_proc_shows_only_processes() {
+    let read = |file: &Path| match file.to_str()? {
+        "/proc/self/cgroup" => Some("0::/stratus.service\n".to_owned()),
+        "/sys/fs/cgroup/stratus.service/memory.max" => Some("1000\n".to_owned()),
+        _ => None,
+    };
+    assert_eq!(memory_bytes_by(read).unwrap(), 1000);
+    assert!(memory_bytes_by(|_| None).unwrap() >= memory_bytes().unwrap());
 }

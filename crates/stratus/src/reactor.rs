@@ -23,6 +23,8 @@ const SHORT_WAIT: Duration = Duration::from_millis(5);
 
 struct Letters<T> {
     queue: Vec<T>,
+    /// What those hold that were [weighed](Mailbox::weigh).
+    bytes: usize,
     reader_asleep: bool,
 }
 
@@ -58,6 +60,13 @@ impl<T> Mailbox<T> {
         self.deliver(letter, false);
     }
 
+    /// Counts `bytes` for a letter that is about to be sent. Returns how many then wait for the reader.
+    pub(crate) fn weigh(&self, bytes: usize) -> usize {
+        let mut letters = self.0.letters();
+        letters.bytes += bytes;
+        letters.bytes
+    }
+
     fn deliver(&self, letter: T, wake: bool) {
         let mut letters = self.0.letters();
         if letters.queue.len() >= MAX_LETTERS {
@@ -85,6 +94,7 @@ impl<T> Reactor<T> {
         let shared = Arc::new(Shared {
             letters: Mutex::new(Letters {
                 queue: Vec::new(),
+                bytes: 0,
                 reader_asleep: false,
             }),
             waker: Waker::new(poll.registry(), MAILBOX)?,
@@ -130,7 +140,7 @@ impl<T> Reactor<T> {
             polled = self.poll_for(Duration::ZERO);
         }
         let mut letters = self.shared.letters();
-        letters.reader_asleep = false;
+        (letters.reader_asleep, letters.bytes) = (false, 0);
         mem::swap(&mut letters.queue, inbox);
         polled
     }

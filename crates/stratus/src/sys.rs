@@ -38,6 +38,15 @@ pub(crate) fn set_thread_niceness(niceness: i32) -> io::Result<()> {
     check(unsafe { libc::setpriority(libc::PRIO_PROCESS, 0, niceness) }).map(drop)
 }
 
+/// How much memory the machine has.
+pub(crate) fn memory_bytes() -> io::Result<usize> {
+    // SAFETY: the structure is plain numbers, for which zero is valid.
+    let mut info: libc::sysinfo = unsafe { mem::zeroed() };
+    // SAFETY: the pointer is to a local that outlives the call.
+    check(unsafe { libc::sysinfo(&mut info) })?;
+    Ok((info.totalram as usize).saturating_mul(info.mem_unit as usize))
+}
+
 /// Sets a socket option whose value is plain data.
 pub(crate) fn set_option<T: Copy>(
     socket: &impl AsRawFd,

@@ -22,6 +22,7 @@ pub(crate) struct Decisions {
     pub(crate) table: SharedLocRib,
     /// The leader holds proposals back while this is long.
     queue: VecDeque<Entry>,
+    pub(crate) queued_bytes: usize,
     /// The last batch that was applied or skipped.
     pub(crate) applied: LogIndex,
     pub(crate) snapshot: LogIndex,
@@ -73,6 +74,7 @@ impl Decisions {
         self.table.replace(LocRib::skipping_to(index));
         (self.applied, self.copying) = (index, Some(Copying::new(index)));
         self.queue.clear();
+        self.queued_bytes = 0;
         self.outbox.clear();
     }
 
@@ -88,6 +90,9 @@ impl Decisions {
     }
 
     pub(crate) fn push(&mut self, entry: Entry) {
+        if let Entry::Batch { batch, .. } = &entry {
+            self.queued_bytes += batch.len();
+        }
         self.queue.push_back(entry);
     }
 
@@ -121,6 +126,7 @@ impl Decisions {
                     applied.expect("workers speak one version");
                     self.applied = index;
                     done.bytes += batch.len();
+                    self.queued_bytes -= batch.len();
                     done.own += usize::from(
                         proposer == view.me
                             && view

@@ -33,8 +33,8 @@ pub(crate) struct Applying {
     pub(crate) me: NodeId,
     /// The memory of the machine or control group.
     machine_bytes: usize,
-    /// A configuration that the log is about to bring.
-    pub(crate) prepared: Option<Arc<Config>>,
+    /// Configurations of which the log is about to bring one, the newest last.
+    prepared: Vec<Arc<Config>>,
     /// Each message with its bytes. None of them depends on a view.
     pub(crate) inbox: Vec<(usize, ToApplying)>,
     view: Option<View>,
@@ -63,7 +63,7 @@ impl Applying {
         Applying {
             me,
             machine_bytes,
-            prepared: None,
+            prepared: Vec::new(),
             inbox: Vec::new(),
             view: None,
             unreadable: None,
@@ -120,6 +120,19 @@ impl Applying {
         }
     }
 
+    /// Each node may have one change under way and a rollback, and it is not known which will win.
+    pub(crate) fn prepare(&mut self, config: Arc<Config>) {
+        let nodes = self.view.as_ref().map_or(1, |view| view.map.nodes.len());
+        self.prepared.retain(|it| it.text() != config.text());
+        self.prepared
+            .drain(..self.prepared.len().saturating_sub(nodes));
+        self.prepared.push(config);
+    }
+
+    pub(crate) fn unapplied_bytes(&self) -> usize {
+        self.decisions.queued_bytes
+    }
+
     pub(crate) fn memory_budget(&self) -> Option<usize> {
         Some(self.view.as_ref()?.budget.total_bytes)
     }
@@ -145,7 +158,10 @@ impl Applying {
         {
             return Ok(view.config.clone());
         }
-        let prepared = self.prepared.take_if(|config| fits(config));
+        let found = self.prepared.iter().position(|config| fits(config));
+        let prepared = found.map(|at| self.prepared.remove(at));
+        // The others have lost to it. But if this node is behind, the last may be for the next change.
+        self.prepared.drain(..self.prepared.len().saturating_sub(1));
         prepared.map_or_else(|| Config::parse(&map.settings.text).map(Arc::new), Ok)
     }
 

@@ -24,6 +24,8 @@ pub struct Stats {
     pub copied_sessions: u64,
     /// Routes before policy, stale ones too, of the sessions that it owns or copies.
     pub received_routes: u64,
+    /// What those routes would take if none shared its attributes with another.
+    pub unshared_route_bytes: u64,
     /// Paths in its shards.
     pub paths: u64,
     /// Prefixes in its Loc-RIB.
@@ -76,7 +78,8 @@ impl Stats {
         for part in parts {
             add_up!(sum, part, Stats {
                 sessions, copied_sessions, received_routes, paths, prefixes, tombstones, update_groups,
-                held_down_peers, detoured_sessions; release, longest_lag_s, counters, memory, broken_ways
+                held_down_peers, detoured_sessions, unshared_route_bytes;
+                release, longest_lag_s, counters, memory, broken_ways
             });
             sum.broken_ways.extend(broken_ways);
             (sum.release, sum.longest_lag_s) = (release, sum.longest_lag_s.max(longest_lag_s));

@@ -139,6 +139,8 @@ impl SessionGroup {
             .map(|it| self.recorder.lag_s(it, now))
             .fold(0.0, f64::max);
         stats.copied_sessions = slots.copied().count() as u64;
+        stats.unshared_route_bytes =
+            (slots.replicas().map(|it| it.routes.unshared_bytes() as u64)).sum();
         stats.received_routes = slots.replicas().map(|it| it.routes.len() as u64).sum();
         stats.held_down_peers = slots.hold_downs().count() as u64;
         Stats::sum([stats, slots.refusals.stats()])

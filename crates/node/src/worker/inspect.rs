@@ -1,18 +1,16 @@
 //! What an operator can see of a thread's stages. Nothing here changes one.
 //!
-//! Every call runs between two turns, so none reads more than one shard, and none formats a route:
+//! Every call runs between two turns, so none copies more than a page, and none formats a route:
 //! it copies bytes out, and the caller's thread does the rest. A thread that lacks the stage that a
 //! call is about has nothing to say.
 
 use std::collections::BTreeMap;
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::net::IpAddr;
 use std::time::Instant;
 
 use bgp::Key;
-use bytes::Bytes;
 use config::LocationId;
-use rib::{Decided, LocRib, RouteWriter, ShardId, Shards};
+use rib::{Decided, LocRib, ShardId, Shards};
 
 use super::Worker;
 use crate::observe::*;
@@ -111,9 +109,16 @@ impl Worker {
         }
     }
 
-    /// The decisions in one of a shard's [`PARTS`], unless this node is still copying its table.
-    pub fn decisions(&self, shard: ShardId, part: u32) -> Option<Vec<Decided>> {
-        self.with_table(|table| table.decided(shard, |key| part_of(key, PARTS) == part))
+    /// A page of decisions, unless this node is still copying its table.
+    pub fn decisions(&self, selection: &Selection) -> Option<Page<Decided>> {
+        self.with_table(|table| {
+            let read = |key: &Key, page: &mut Page<_>| {
+                if let Some(decided) = table.decided_for(key) {
+                    page.add(decided.decision().bytes().len(), decided);
+                }
+            };
+            selection.page(|each| table.keys(selection.shard(), each), read)
+        })
     }
 
     /// The longest prefix that covers `key` and has a best path.
@@ -122,12 +127,17 @@ impl Worker {
         self.with_table(|table| covering.find(|shorter| table.get(shorter.clone()).is_some()))?
     }
 
-    /// What `peer` has announced in one shard, before policy, for [`rib::read_routes`].
-    pub fn received(&self, peer: IpAddr, shard: ShardId) -> Option<Bytes> {
-        let session = self.routing().find(|s| s.address() == peer)?;
-        let mut routes = RouteWriter::default();
-        session.replica.routes.write_shard(shard, &mut routes);
-        Some(routes.take())
+    /// A page of what `peer` has announced, before policy.
+    pub fn received(&self, peer: IpAddr, selection: &Selection) -> Option<Page<RawRoute>> {
+        let routes = &self.routing().find(|s| s.address() == peer)?.replica.routes;
+        let read = |key: &Key, page: &mut Page<_>| {
+            routes.paths(key, |route, attrs| {
+                if let Some(route) = RawRoute::received(route, peer, attrs) {
+                    page.add(attrs.len(), route);
+                }
+            })
+        };
+        Some(selection.page(|each| routes.keys(selection.shard(), each), read))
     }
 
     /// What this thread's peers have announced for `key`, before policy, with each path's id.
@@ -153,25 +163,26 @@ impl Worker {
         Some(guarded_ranked_paths(shards, key, location))
     }
 
-    /// That for each route in one of a shard's [`PATH_PARTS`], from the reflector's own location.
-    pub fn paths(&self, shard: ShardId, part: u32) -> Option<RankedPaths> {
-        let (shards, is_wanted) = (self.deciding(shard)?, |key: &Key| {
-            part_of(key, PATH_PARTS) == part
-        });
-        let in_part = self.with_table(|table| table.decided(shard, is_wanted))?;
-        let all = (in_part.iter()).map(|it| guarded_ranked_paths(shards, &it.key, LocationId::OWN));
-        let all: Result<Vec<Vec<RankedPath>>, String> = all.collect();
-        Some(all.map(|all| all.into_iter().flatten().collect()))
+    /// That for a page of routes, from the reflector's own location.
+    pub fn paths(&self, selection: &Selection) -> Option<Result<Page<RankedPath>, String>> {
+        let (shards, mut bug) = (self.deciding(selection.shard())?, None);
+        let read = |key: &Key, page: &mut Page<_>| match guarded_ranked_paths(
+            shards,
+            key,
+            LocationId::OWN,
+        ) {
+            Ok(paths) => (paths.into_iter()).for_each(|it| page.add(it.route.attrs.len(), it)),
+            Err(error) => bug = Some(error),
+        };
+        let page =
+            self.with_table(|it| selection.page(|each| it.keys(selection.shard(), each), read))?;
+        Some(bug.map_or(Ok(page), Err))
     }
 
     /// What has happened to sessions here since the event numbered `after`.
     pub fn events(&self, after: u64, now: Instant) -> RecentEvents {
         self.bus.events.events_after(after, now)
     }
-}
-
-fn part_of(key: &Key, parts: u32) -> u32 {
-    (BuildHasherDefault::<DefaultHasher>::default().hash_one(key) % u64::from(parts)) as u32
 }
 
 /// This compares paths that the decision process may have had no reason to compare.

@@ -122,7 +122,7 @@ impl Worker {
     /// Hands over a configuration that the log is about to bring. A long one takes far more than a
     /// step to parse, so it is best done on another thread beforehand.
     pub fn prepare(&mut self, config: Arc<Config>) {
-        self.apply(|applying, _| applying.prepared = Some(config));
+        self.apply(|applying, _| applying.prepare(config));
     }
 
     /// Says how much memory the machine or control group has. The default budget follows from it.
@@ -135,6 +135,11 @@ impl Worker {
         if let Some(exporting) = &mut self.exporting {
             exporting.stage.resident_bytes = bytes;
         }
+    }
+
+    /// The decisions that this thread has taken in from the log, and not applied.
+    pub fn unapplied_bytes(&self) -> usize {
+        (self.applying.as_ref()).map_or(0, |(applying, _)| applying.unapplied_bytes())
     }
 
     /// The node's memory budget in bytes, on the thread of the log and once there is a configuration.

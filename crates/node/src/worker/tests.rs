@@ -68,3 +68,24 @@ fn a_worker_that_cannot_read_the_configuration_vouches_for_nothing_until_that_is
     );
     assert!(!mended.table_complete);
 }
+
+#[test]
+fn the_winner_of_two_changes_at_once_is_not_parsed_again() {
+    let setup = Setup {
+        name: "a".into(),
+        mac: [2; 6],
+        mtu: 1500,
+        seed: 1,
+    };
+    let mut worker = Worker::new(setup, Instant::now());
+    worker.handle_event(map(CONFIG, 1, true));
+    let changed = |comment| Arc::new(Config::parse(&format!("{CONFIG} # {comment}")).unwrap());
+    let [winner, loser] = ["first", "second"].map(changed);
+    worker.prepare(winner.clone());
+    worker.prepare(loser);
+    worker.handle_event(map(winner.text(), 2, true));
+    assert!(
+        Arc::strong_count(&winner) > 1,
+        "the one in force is another"
+    );
+}

@@ -123,6 +123,20 @@ impl AdjIn {
         self.routes.as_ref().map_or(0, |routes| routes.totals.len)
     }
 
+    /// What its routes would take if none shared its attributes with another.
+    pub fn unshared_bytes(&self) -> usize {
+        (self.routes.as_ref()).map_or(0, |routes| routes.totals.shard_bytes.iter().sum())
+    }
+
+    /// Calls `each` with the key of every route in a shard, stale or not, and in no order.
+    pub fn keys(&self, shard: ShardId, mut each: impl FnMut(Key)) {
+        if let Some(Routes { parts, .. }) = self.routes.as_deref() {
+            for_each_family!(F => for (_, route) in parts.of::<F>().routes(shard) {
+                each(Key::from(Clone::clone(&route.key)));
+            });
+        }
+    }
+
     /// Whether it holds none.
     pub fn is_empty(&self) -> bool {
         self.len() == 0

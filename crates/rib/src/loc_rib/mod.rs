@@ -174,6 +174,23 @@ impl LocRib {
         found
     }
 
+    /// A copy of one route's decision.
+    pub fn decided_for(&self, key: &Key) -> Option<Decided> {
+        with_format!(key.family(), F => {
+            let (choice, _) = self.tables.of::<F>().get(&typed::<F>(key))?;
+            Some(Decided::new(key.clone(), choice))
+        })
+    }
+
+    /// Calls `each` with the key of every route in a shard that has a decision, in no order.
+    pub fn keys(&self, shard: ShardId, mut each: impl FnMut(Key)) {
+        for_each_family!(F => for entry in &self.tables.of::<F>().slab(shard).entries {
+            if entry.decision.is_some() {
+                each(Key::from(Clone::clone(&entry.key)));
+            }
+        });
+    }
+
     /// How many routes have a decision.
     pub fn len(&self) -> usize {
         let entries = each_family!(F => self.tables.of::<F>().entries());

@@ -81,7 +81,7 @@ impl Access {
 }
 
 /// These need no token, so they prove nothing about who asks.
-fn is_probe(request: &Request) -> bool {
+pub(super) fn is_probe(request: &Request) -> bool {
     ["/live", "/ready"].contains(&request.uri().path())
 }
 

@@ -21,7 +21,7 @@ impl Api {
         let mut diff = Config::diff(old, new);
         if old.import_fingerprint() != new.import_fingerprint() {
             let (_, nodes): (Vec<_>, Vec<_>) = self.all_stats().await?.into_iter().unzip();
-            if forecast::may_outgrow(old, new, &nodes) {
+            if forecast::may_outgrow(new, &nodes) {
                 diff.add_risk(
                     old,
                     "routes may outgrow half of their share of a node's memory",
@@ -35,6 +35,26 @@ impl Api {
         (diff.resets).extend(peers.iter().filter_map(|peer| unfit(old, new, peer)));
         diff.resets.sort_by_key(|reset| reset.peers);
         Ok(diff)
+    }
+
+    /// All nodes parse a change at once, so one that is too long for their memory would end them all.
+    pub(super) async fn parse_if_it_fits(
+        &self,
+        old: &Config,
+        text: &str,
+    ) -> Result<Config, Failure> {
+        let refuse = |why: Option<String>| why.map_or(Ok(()), |why| Err(Failure::conflict(why)));
+        if text.len() > forecast::SHORT_CONFIGURATION_BYTES.max(old.text().len()) {
+            let (_, nodes): (Vec<_>, Vec<_>) = self.all_stats().await?.into_iter().unzip();
+            refuse(forecast::why_too_long(old.text().len(), text.len(), &nodes))?;
+        }
+        let new = Config::parse(text)?;
+        if let Some(budget_bytes) = new.memory_budget_bytes
+            && (old.memory_budget_bytes).is_none_or(|before| budget_bytes < before)
+        {
+            refuse(forecast::why_too_long_for(text.len(), budget_bytes, 0))?;
+        }
+        Ok(new)
     }
 
     /// Refuses to move the work of the nodes that `go` to others that have no room for it.

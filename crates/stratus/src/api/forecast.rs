@@ -7,10 +7,14 @@ use node::observe::{MemoryStats, Stats};
 
 /// So many nodes hold each Adj-RIB-In, if there are as many.
 const COPIES: usize = 3;
+/// What a decision takes besides its paths.
+const DECISION_BYTES: u64 = 80;
+/// A configuration of this length fits any node, and can always be applied to raise the budget.
+pub(super) const SHORT_CONFIGURATION_BYTES: usize = 256 << 10;
 
-/// Whether going from `old` to `new` could fill half of some node's share for routes. Below that
+/// Whether a change of import to that of `new` could fill half of some node's share for routes. Below that
 /// nobody is closed.
-pub(super) fn may_outgrow(old: &Config, new: &Config, nodes: &[Stats]) -> bool {
+pub(super) fn may_outgrow(new: &Config, nodes: &[Stats]) -> bool {
     let sum = |part: fn(&Stats) -> u64| nodes.iter().map(part).sum::<u64>();
     let copies = nodes.len().clamp(1, COPIES) as u64;
     let routes = sum(|it| it.received_routes) / copies;
@@ -18,15 +22,14 @@ pub(super) fn may_outgrow(old: &Config, new: &Config, nodes: &[Stats]) -> bool {
     let refused = routes.saturating_sub(sum(|it| it.paths));
     let policies = new.peers().map(|(_, peer)| &peer.group.import);
     let added_bytes = policies.map(|it| it.most_added_bytes()).max().unwrap_or(0);
-    let ranked = |it: &Config| {
-        it.locations
-            .iter()
-            .map(|it| u64::from(it.depth))
-            .sum::<u64>()
-    };
     // At worst every route is let in and edited, and a node has it in a shard and in the Loc-RIB.
-    let growth_bytes = 2 * (refused * (table_bytes / routes.max(1)) + routes * added_bytes as u64)
-        + u64::from(ranked(new) > ranked(old)) * table_bytes;
+    let growth_bytes = 2 * (refused * (table_bytes / routes.max(1)) + routes * added_bytes as u64);
+    // And where several paths are chosen, every prefix has a decision of its own, with a copy of each.
+    let is_ranked = new.locations.len() > 1 || new.locations.iter().any(|it| it.depth > 1);
+    let unshared_bytes = sum(|it| it.unshared_route_bytes) / copies;
+    let prefixes = nodes.iter().map(|it| it.prefixes).max().unwrap_or(0) + refused;
+    let ranked_bytes = unshared_bytes / 8 * 9 + prefixes * DECISION_BYTES;
+    let growth_bytes = growth_bytes + u64::from(is_ranked) * ranked_bytes;
     let mut memories = nodes.iter().map(|it| &it.memory);
     memories.any(|it| it.routes_bytes() + growth_bytes > it.routes_budget_bytes / 2)
 }
@@ -55,6 +58,45 @@ pub(super) fn why_too_few(staying: &[Stats], going: &[Stats]) -> Option<String> 
     })
 }
 
+/// Why some of the `nodes` has no room for a configuration of `bytes`, in place of one of `old_bytes`.
+pub(super) fn why_too_long(old_bytes: usize, bytes: usize, nodes: &[Stats]) -> Option<String> {
+    // Otherwise a node that is short could not be given a larger budget.
+    let is_longer = bytes > old_bytes + SHORT_CONFIGURATION_BYTES / 64;
+    nodes
+        .iter()
+        .filter(|_| is_longer)
+        .find_map(|Stats { memory, .. }| {
+            why_too_long_for(
+                bytes,
+                memory.budget_bytes as usize,
+                memory.routes_bytes() as usize,
+            )
+        })
+}
+
+/// The same for one node. What is left for its routes must have a quarter to spare.
+pub(super) fn why_too_long_for(
+    bytes: usize,
+    budget_bytes: usize,
+    routes_bytes: usize,
+) -> Option<String> {
+    // A node that has no configuration yet does not know its budget.
+    let share = (budget_bytes > 0).then(|| node::routes_share_bytes(budget_bytes))?;
+    let room = (share / 2).min(share.saturating_sub(routes_bytes / 3 * 4));
+    let needed = node::CONFIGURATION_FACTOR * bytes;
+    (needed > room).then(|| {
+        format!(
+            "a configuration of {} KiB takes {} MiB on each node while it changes, and a budget of \
+             {} MiB has {} for that; nothing was changed, so raise `memory.budget_mib` by itself \
+             first, or aggregate prefix lists with `bgpq4 -A`",
+            bytes >> 10,
+            needed >> 20,
+            budget_bytes >> 20,
+            room >> 20
+        )
+    })
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -64,6 +106,7 @@ mod tests {
         let mut stats = Stats::default();
         (stats.received_routes, stats.paths) = (3_000_000 / nodes, accepted / nodes);
         stats.memory.adj_ribs_in_bytes = 100 * stats.received_routes;
+        stats.unshared_route_bytes = 100 * stats.received_routes;
         stats.memory.shards_bytes = 100 * stats.paths;
         stats.memory.loc_rib_bytes = 20 * accepted;
         stats.memory.routes_budget_bytes = share_mb * 1_000_000;
@@ -83,19 +126,36 @@ mod tests {
 
     #[test]
     fn a_change_that_could_fill_half_of_the_memory_for_routes_is_foreseen() {
-        let old = config("", 0);
         for (new, accepted, is_risky) in [
             (config("", 1), 1_000_000, false),
             (config("", 100), 1_000_000, true),
             (config("", 1), 1_000, true),
             (config("add_path.send = 2", 0), 1_000_000, true),
         ] {
-            assert_eq!(
-                may_outgrow(&old, &new, &cluster(3, accepted, 480)),
-                is_risky
-            );
-            assert!(!may_outgrow(&old, &new, &cluster(3, accepted, 6000)));
+            assert_eq!(may_outgrow(&new, &cluster(3, accepted, 480)), is_risky);
+            assert!(!may_outgrow(&new, &cluster(3, accepted, 6000)));
         }
+    }
+
+    #[test]
+    fn it_is_foreseen_that_decisions_copy_the_attributes_that_routes_share() {
+        let (old, new) = (config("", 0), config("add_path.send = 'all'", 0));
+        let mut nodes = cluster(3, 1_000_000, 1000);
+        assert!(!may_outgrow(&new, &nodes));
+        nodes.iter_mut().for_each(|it| it.unshared_route_bytes *= 4);
+        assert!(may_outgrow(&new, &nodes));
+        assert!(!may_outgrow(&old, &nodes));
+    }
+
+    #[test]
+    fn a_configuration_that_some_node_has_no_room_to_parse_is_refused() {
+        let mut nodes = vec![Stats::default(); 3];
+        (nodes.iter_mut()).for_each(|it| it.memory.budget_bytes = 1 << 30);
+        assert_eq!(why_too_long(0, 8 << 20, &nodes), None);
+        assert!(why_too_long(0, 17 << 20, &nodes).is_some());
+        nodes[2].memory.loc_rib_bytes = 400 << 20;
+        assert!(why_too_long(0, 8 << 20, &nodes).is_some());
+        assert_eq!(why_too_long(8 << 20, (8 << 20) + 100, &nodes), None);
     }
 
     #[test]

@@ -23,6 +23,7 @@ mod routes;
 mod server;
 mod settings;
 pub(crate) mod socket;
+mod unread;
 
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant, SystemTime};
@@ -51,6 +52,8 @@ struct Api {
     events: Arc<Mutex<event_log::EventLog>>,
     /// Held while a shard is read, so that many listings cost a worker no more than one does.
     listing: Arc<tokio::sync::Mutex<()>>,
+    /// Held during a change of the configuration, as the nodes keep only so many parsed for the log.
+    changing: Arc<tokio::sync::Mutex<()>>,
 }
 
 /// The cluster, as a node that is in touch with a majority sees it.
@@ -70,6 +73,7 @@ pub(crate) async fn serve(
         running: Arc::default(),
         events: Arc::default(),
         listing: Arc::default(),
+        changing: Arc::default(),
     };
     tokio::spawn(answer_others(api.clone(), questions));
     tokio::spawn(keep_house(api.clone()));

@@ -1,6 +1,6 @@
 //! All paths that passed import as an MRT table dump (RFC 6396), for `bgpdump` and similar tools.
 //!
-//! They come from the shards' owners, a shard at a time. The format cannot mark a best path, so it is
+//! They come from the shards' owners, a page at a time. The format cannot mark a best path, so it is
 //! the first of its prefix. It has the unicast families only.
 
 use std::collections::BTreeMap;
@@ -12,7 +12,6 @@ use bgp::{Family, Prefix};
 use bytes::{BufMut, Bytes};
 use futures_util::{StreamExt, stream};
 use node::observe::{PeerInfo, RankedPath};
-use rib::ShardId;
 
 use super::questions::Question;
 use super::routes::streamed;
@@ -44,11 +43,8 @@ pub(super) async fn dump(State(api): State<Api>) -> Result<Response, Failure> {
         sequence: 0,
     };
     let index = writer.peer_index(api.running(&map)?.config.router.router_id, &peers);
-    let shards = stream::iter(ShardId::all()).then(move |shard| {
-        let api = api.clone();
-        async move { api.paths(shard).await }
-    });
-    let records = shards.map(move |routes| Ok(writer.routes(&routes?)));
+    let pages = api.pages(|api, selection| async move { api.paths(selection).await });
+    let records = pages.map(move |routes| Ok(writer.routes(&routes?)));
     let all = stream::iter([Ok(index)]).chain(records);
     Ok(streamed("application/octet-stream", all))
 }

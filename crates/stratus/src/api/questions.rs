@@ -12,8 +12,8 @@ use bytes::Bytes;
 use cluster::{Map, NodeId};
 use config::LocationId;
 use futures_util::future::join_all;
+use node::observe::Selection;
 use node::{Threads, Worker};
-use rib::ShardId;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::event_log::Report;
@@ -34,10 +34,10 @@ pub(super) enum Question {
     Stats,
     Peers,
     Peer(IpAddr),
-    Received(IpAddr, u16),
+    Received(IpAddr, Selection),
     Offers(Key),
     Explain(Key, LocationId),
-    Paths(ShardId, u32),
+    Paths(Selection),
     Events,
     Tell(Report),
     Clear(IpAddr, String),
@@ -71,9 +71,9 @@ pub(super) async fn answer(api: &Api, question: &[u8]) -> Bytes {
             })
             .await
         }
-        Question::Received(peer, shard) if usize::from(shard) < rib::SHARDS => {
+        Question::Received(peer, selection) if selection.shard().index() < rib::SHARDS => {
             call(handle, handle.thread_of(peer), move |w, _| {
-                w.received(peer, ShardId(shard))
+                w.received(peer, &selection)
             })
             .await
         }
@@ -87,9 +87,7 @@ pub(super) async fn answer(api: &Api, question: &[u8]) -> Bytes {
         Question::Explain(key, location) => {
             call(handle, deciding, move |w, _| w.explain(&key, location)).await
         }
-        Question::Paths(shard, part) => {
-            call(handle, deciding, move |w, _| w.paths(shard, part)).await
-        }
+        Question::Paths(selection) => call(handle, deciding, move |w, _| w.paths(&selection)).await,
         Question::Events => encode(&lock(&api.events).report(now_ms())),
         Question::Tell(report) => {
             lock(&api.events).merge(report, now_ms());

@@ -1,7 +1,7 @@
 //! Routes, and why one won.
 //!
-//! A listing is read a shard at a time, and the next shard only when the client has taken the last,
-//! so a million routes cost no more memory than four thousand. It is therefore not a snapshot, and
+//! A listing is read a page at a time, and the next page only when the client has taken the last,
+//! so a million routes cost no more memory than two thousand. It is therefore not a snapshot, and
 //! sorted only within each shard.
 
 use std::collections::BTreeSet;
@@ -19,9 +19,9 @@ use cluster::{Map, NodeId};
 use config::LocationId;
 use futures_util::{Stream, StreamExt, stream};
 use node::Threads;
-use node::observe::{PeerInfo, RankedPath, RankedPaths, RawRoute};
+use node::observe::{Page, PeerInfo, RankedPath, RawRoute, Selection};
 use rib::{Decided, ShardId, UpdateGroups, shard_of};
-use serde::Serialize;
+use serde::{Serialize, de::DeserializeOwned};
 
 use super::model::{
     Candidate, ExplainQuery, Explanation, Match, OtherAttribute, Route, RouteQuery,
@@ -30,8 +30,8 @@ use super::quarantine::show_guarded;
 use super::questions::Question;
 use super::{Api, Failure, Reply, name_of, peers};
 
-/// After each shard, the worker that gave it is left alone for this long.
-const PAUSE_PER_SHARD: Duration = Duration::from_millis(3);
+/// After each page of a shard, the worker that gave it is left alone for this long.
+const PAUSE_PER_PAGE: Duration = Duration::from_millis(1);
 const REFUSED: &str = "refused on import, by policy, for its attributes or first AS, or as a loop";
 const REFUSED_OR_QUARANTINED: &str = "refused on import, or quarantined";
 
@@ -43,85 +43,90 @@ enum Listing {
 }
 
 impl Api {
-    /// One shard of a listing, in order.
-    async fn read(&self, listing: &Listing, shard: ShardId) -> Result<Vec<RawRoute>, Failure> {
-        let _turn = self.listing.lock().await;
+    async fn read(
+        &self,
+        listing: Listing,
+        selection: Selection,
+    ) -> Result<Page<RawRoute>, Failure> {
         let map = self.view().await?.map;
-        let mut routes = match *listing {
-            Listing::Best => self
-                .decisions(shard)
-                .await?
-                .iter()
-                .filter_map(best)
-                .collect(),
-            Listing::From(peer) => self.received(&map, peer, shard).await?,
+        let (decisions, mut page) = match listing {
+            Listing::From(peer) => {
+                let question = Question::Received(peer, selection);
+                let page: Option<_> = self.ask(&map, peers::owner(&map, peer)?, question).await?;
+                return page.ok_or_else(|| no_session(peer));
+            }
+            Listing::Best => {
+                let decisions = self.decisions(selection).await?;
+                let page = Page::fill(keyed(&decisions.items), |decided, page| {
+                    (best(decided).into_iter()).for_each(|it| page.add(it.attrs.len(), it))
+                });
+                (decisions, page)
+            }
             Listing::To(peer, dialect) => {
-                let decisions = self.decisions(shard).await?;
-                exported(&self.running(&map)?.config, peer, &dialect, &decisions)?
+                let decisions = self.decisions(selection).await?;
+                let page = exported(
+                    &self.running(&map)?.config,
+                    peer,
+                    &dialect,
+                    &decisions.items,
+                )?;
+                (decisions, page)
             }
         };
-        routes.sort_by(|a, b| a.key.cmp(&b.key));
-        tokio::time::sleep(PAUSE_PER_SHARD).await;
-        Ok(routes)
+        page.last = page.last.or(decisions.last);
+        Ok(page)
     }
 
-    /// Every accepted path in one shard, in order of prefix and then the best first.
-    pub(super) async fn paths(&self, shard: ShardId) -> Result<Vec<RankedPath>, Failure> {
-        let _turn = self.listing.lock().await;
-        let map = self.view().await?.map;
-        let mut paths = Vec::new();
-        for part in 0..node::observe::PATH_PARTS {
-            let question = Question::Paths(shard, part);
-            paths.extend(self.ask_decider(&map, shard, question).await?.1);
-        }
-        paths.sort_by(|a, b| a.route.key.cmp(&b.route.key));
-        tokio::time::sleep(PAUSE_PER_SHARD).await;
-        Ok(paths)
+    /// Accepted paths, in order of prefix and then the best first.
+    pub(super) async fn paths(&self, selection: Selection) -> Result<Page<RankedPath>, Failure> {
+        let (map, shard) = (self.view().await?.map, selection.shard());
+        Ok(self
+            .ask_decider(&map, shard, Question::Paths(selection))
+            .await?
+            .1)
+    }
+
+    /// Every page of every shard.
+    pub(super) fn pages<T, F>(
+        self,
+        read: impl Fn(Api, Selection) -> F + Copy,
+    ) -> impl Stream<Item = Result<Vec<T>, Failure>>
+    where
+        F: Future<Output = Result<Page<T>, Failure>>,
+    {
+        stream::try_unfold((ShardId(0), None), move |(shard, after)| {
+            let api = self.clone();
+            async move {
+                if shard.index() == rib::SHARDS {
+                    return Ok(None);
+                }
+                let _turn = api.listing.lock().await;
+                let page = read(api.clone(), Selection::After(shard, after)).await?;
+                tokio::time::sleep(PAUSE_PER_PAGE).await;
+                let next = ShardId(shard.0 + u16::from(page.last.is_none()));
+                Ok(Some((page.items, (next, page.last))))
+            }
+        })
     }
 
     /// Returns the owner of `shard`, and its answer.
-    async fn ask_decider(
+    async fn ask_decider<T: DeserializeOwned>(
         &self,
         map: &Map,
         shard: ShardId,
         question: Question,
-    ) -> Result<(NodeId, Vec<RankedPath>), Failure> {
+    ) -> Result<(NodeId, T), Failure> {
         let moving = || Failure::unavailable("this prefix's shard is moving; try again");
         let owner = map.shards.get(shard.index()).ok_or_else(moving)?.owner;
-        let ranked_paths: Option<RankedPaths> = self.ask(map, owner, question).await?;
-        Ok((
-            owner,
-            ranked_paths.ok_or_else(moving)?.map_err(Failure::bug)?,
-        ))
+        let answer: Option<Result<T, String>> = self.ask(map, owner, question).await?;
+        Ok((owner, answer.ok_or_else(moving)?.map_err(Failure::bug)?))
     }
 
-    async fn decisions(&self, shard: ShardId) -> Result<Vec<Decided>, Failure> {
+    async fn decisions(&self, selection: Selection) -> Result<Page<Decided>, Failure> {
         let unready =
             || Failure::unavailable("this node is still copying the Loc-RIB; ask another");
-        let mut routes = Vec::new();
-        for part in 0..node::observe::PARTS {
-            let read = self
-                .handle
-                .on_worker(Threads::LOG, move |worker, _| worker.decisions(shard, part));
-            routes.extend(read.await?.ok_or_else(unready)?);
-        }
-        Ok(routes)
-    }
-
-    async fn received(
-        &self,
-        map: &Map,
-        peer: IpAddr,
-        shard: ShardId,
-    ) -> Result<Vec<RawRoute>, Failure> {
-        let question = Question::Received(peer, shard.0);
-        let runs: Option<Bytes> = self.ask(map, peers::owner(map, peer)?, question).await?;
-        let mut routes = Vec::new();
-        let read = rib::read_routes(&runs.ok_or_else(|| no_session(peer))?, |attrs, route| {
-            routes.extend(RawRoute::received(route, peer, attrs.unwrap_or_default()));
-        });
-        read.map_err(|error| Failure::unavailable(error.to_string()))?;
-        Ok(routes)
+        let read = move |worker: &mut node::Worker, _| worker.decisions(&selection);
+        (self.handle.on_worker(Threads::LOG, read).await?).ok_or_else(unready)
     }
 
     async fn listing(&self, query: &RouteQuery) -> Result<Listing, Failure> {
@@ -155,29 +160,31 @@ fn exported(
     peer: IpAddr,
     dialect: &Dialect,
     decisions: &[Decided],
-) -> Result<Vec<RawRoute>, Failure> {
+) -> Result<Page<RawRoute>, Failure> {
     let group = &config.peer(peer).ok_or_else(|| no_session(peer))?.group;
-    let groups = UpdateGroups::new(config, group, dialect);
-    let mut routes = Vec::new();
-    for decided in decisions {
-        let Some(best) = decided.decision().best() else {
-            continue;
+    let (groups, mut bug) = (UpdateGroups::new(config, group, dialect), None);
+    let page = Page::fill(keyed(decisions), |decided, page| {
+        let Some(best) = decided.decision().best().filter(|_| bug.is_none()) else {
+            return;
         };
         let sent = show_guarded((&decided.key, best.source, best.attrs), || {
             groups.preview(peer, decided)
         });
-        routes.extend(
-            sent.map_err(Failure::bug)?
-                .into_iter()
-                .map(|path| RawRoute {
-                    key: decided.key.clone(),
-                    labels: path.labels,
-                    from: path.source,
-                    attrs: path.attrs,
-                }),
-        );
-    }
-    Ok(routes)
+        for path in sent.map_err(|error| bug = Some(error)).unwrap_or_default() {
+            let route = RawRoute {
+                key: decided.key.clone(),
+                labels: path.labels,
+                from: path.source,
+                attrs: path.attrs,
+            };
+            page.add(route.attrs.len(), route);
+        }
+    });
+    bug.map_or(Ok(page), |bug| Err(Failure::bug(bug)))
+}
+
+fn keyed(decisions: &[Decided]) -> impl Iterator<Item = (&Key, &Decided)> {
+    decisions.iter().map(|decided| (&decided.key, decided))
 }
 
 fn best(decided: &Decided) -> Option<RawRoute> {
@@ -213,28 +220,27 @@ pub(super) async fn list(
         _ => return Ok(every_shard(api, listing, asked.map(|(key, _)| key))),
     };
     let mut found = Vec::new();
-    for shard in BTreeSet::from_iter(candidates.iter().cloned().map(shard_of)) {
-        let routes = api.read(&listing, shard).await?.into_iter();
-        found.extend(routes.filter(|route| candidates.contains(&route.key)));
+    for key in candidates {
+        let _turn = api.listing.lock().await;
+        found = api.read(listing, Selection::One(key)).await?.items;
+        if !found.is_empty() {
+            break;
+        }
     }
-    let longest = (candidates.iter()).find(|&key| found.iter().any(|route| route.key == *key));
-    found.retain(|route| Some(&route.key) == longest);
     let lines = json_lines(found.iter().filter_map(readable));
     Ok(streamed("application/x-ndjson", stream::iter([Ok(lines)])))
 }
 
 fn every_shard(api: Api, listing: Listing, within: Option<Key>) -> Response {
-    let lines = stream::iter(ShardId::all()).then(move |shard| {
-        let (api, within) = (api.clone(), within.clone());
-        async move {
-            let mut routes = api.read(&listing, shard).await?;
-            routes.retain(|route| {
-                within
-                    .as_ref()
-                    .is_none_or(|outer| outer.contains(&route.key))
-            });
-            Ok(json_lines(routes.iter().filter_map(readable)))
-        }
+    let pages = api.pages(move |api, selection| async move { api.read(listing, selection).await });
+    let lines = pages.map(move |routes| {
+        let mut routes = routes?;
+        routes.retain(|route| {
+            within
+                .as_ref()
+                .is_none_or(|outer| outer.contains(&route.key))
+        });
+        Ok(json_lines(routes.iter().filter_map(readable)))
     });
     streamed("application/x-ndjson", lines)
 }
@@ -253,7 +259,7 @@ pub(super) async fn explain(
     let running = api.running(&map)?;
     let location = query.to.map(|peer| location_of(&running.config, peer));
     let question = Question::Explain(key.clone(), location.unwrap_or(Ok(LocationId::OWN))?);
-    let (owner, ranked_paths) = api
+    let (owner, ranked_paths): (_, Vec<RankedPath>) = api
         .ask_decider(&map, shard_of(key.clone()), question)
         .await?;
     let offers = api.ask_all::<Vec<(u32, RawRoute)>>(&map, |_| Question::Offers(key.clone()));

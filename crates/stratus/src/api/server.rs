@@ -30,6 +30,7 @@ use tracing::{debug, warn};
 
 use super::access::{Access, guard};
 use super::model::SocketPath;
+use super::unread::{self, Unread};
 use super::{Failure, socket};
 use crate::links;
 
@@ -106,7 +107,13 @@ impl Server {
             .layer(Extension(SocketPath { path }))
             .layer(DefaultBodyLimit::max(LARGEST_REQUEST_BYTES))
             .layer(from_fn(refuse_long_body));
-        let guarded = |access| (routes.clone()).layer(from_fn_with_state(Arc::new(access), guard));
+        let guarded = |access| {
+            let unread = Unread::new(crate::heap::budget_bytes);
+            (routes
+                .clone()
+                .layer(from_fn_with_state(unread, unread::bound)))
+            .layer(from_fn_with_state(Arc::new(access), guard))
+        };
         if let Some(listener) = local {
             listener.set_nonblocking(true)?;
             let (listener, routes) = (UnixListener::from_std(listener)?, guarded(Access::Socket));
@@ -189,6 +196,11 @@ async fn refuse_long_body(request: Request, next: Next) -> Response {
         Some(bytes) if bytes > LARGEST_REQUEST_BYTES => {
             Failure(StatusCode::PAYLOAD_TOO_LARGE, too_long(bytes)).into_response()
         }
+        // It is held twice before anybody can ask whether the nodes have room for it.
+        Some(bytes) if bytes > crate::heap::budget_bytes() / 8 => {
+            let error = "this is too long for the node's memory; raise `memory.budget_mib` first";
+            Failure(StatusCode::PAYLOAD_TOO_LARGE, error.to_owned()).into_response()
+        }
         _ => next.run(request).await,
     }
 }
@@ -226,6 +238,7 @@ async fn http(
     builder.timer(TokioTimer::new());
     builder
         .header_read_timeout(HEADER_TIMEOUT)
+        .max_buf_size(2 * unread::PIECE_BYTES)
         .keep_alive(false);
     let routes = TowerToHyperService::new(routes);
     let service = service_fn(move |mut request: hyper::Request<_>| {

@@ -172,6 +172,10 @@ impl Api {
             }
             diff => diff?,
         };
+        let _turn = match terms {
+            Terms::Usual { .. } | Terms::Forced => Some(self.changing.lock().await),
+            _ => None,
+        };
         self.prepare_all(new).await?;
         let (now, text) = (unix_time().as_secs(), old.config.text());
         let mut history = old.history.after(old.version, text, now, comment);
@@ -287,7 +291,10 @@ pub(super) async fn history(State(api): State<Api>) -> Reply<Vec<Revision>> {
 pub(super) async fn propose(State(api): State<Api>, Json(asked): Json<Proposal>) -> Reply<Outcome> {
     let old = api.in_force().await?;
     let (new, comment) = match &asked.source {
-        Source::Text(text) => (Config::parse(text)?, "applied a file".to_owned()),
+        Source::Text(text) => (
+            api.parse_if_it_fits(&old.config, text).await?,
+            "applied a file".to_owned(),
+        ),
         Source::Version(version) => {
             let (version, config) = old.earlier(*version)?;
             (config, format!("rolled back to version {version}"))

@@ -175,7 +175,11 @@ impl Control {
             match output {
                 Output::Send { to, lane, bytes } => _ = self.links.send(to, lane, bytes),
                 Output::Event(event) => {
-                    self.workers[Threads::LOG].send(worker::Letter::Event(event))
+                    let (mailbox, budget_bytes) =
+                        (&self.workers[Threads::LOG], crate::heap::budget_bytes());
+                    if let Err(error) = worker::hand_over(event, mailbox, budget_bytes) {
+                        crate::die(format_args!("{error}"));
+                    }
                 }
                 Output::Save { ticket, file } => {
                     if self.saves.try_send((ticket, file)).is_err() {

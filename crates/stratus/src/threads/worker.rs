@@ -36,6 +36,30 @@ pub(crate) enum Letter {
     ReplayBuffer(Vec<Bytes>),
 }
 
+/// Leaves an event of the log for the thread that applies it.
+pub(crate) fn hand_over(
+    event: Event,
+    mailbox: &Mailbox<Letter>,
+    budget_bytes: usize,
+) -> anyhow::Result<()> {
+    if let Event::Decisions { batch, .. } = &event {
+        require_room_for_log(mailbox.weigh(batch.len()), budget_bytes)?;
+    }
+    mailbox.send(Letter::Event(event));
+    Ok(())
+}
+
+/// The leader waits only for nodes in service, so the log piles up on one that has been taken out.
+/// None of it may be lost. The process ends instead, and copies the Loc-RIB when it has restarted.
+fn require_room_for_log(unapplied_bytes: usize, budget_bytes: usize) -> anyhow::Result<()> {
+    anyhow::ensure!(
+        unapplied_bytes <= budget_bytes / 4,
+        "the worker thread is stuck or starved, and {} MiB of the cluster log wait for it",
+        unapplied_bytes >> 20
+    );
+    Ok(())
+}
+
 /// What one worker thread has of the process.
 pub(crate) struct Driver {
     pub(crate) reactor: Reactor<Letter>,
@@ -103,6 +127,7 @@ impl Driver {
             self.send(&mut worker, &mut links);
             heap.tend(worker.memory_budget());
             worker.set_resident_memory(resident_bytes() as usize);
+            require_room_for_log(worker.unapplied_bytes(), crate::heap::budget_bytes())?;
             if links.has_work() {
                 deadline = now;
             }
@@ -245,4 +270,23 @@ impl Steering {
             self.filter.send(spec);
         }
     }
+}
+
+#[test]
+fn the_log_waits_for_a_stuck_worker_only_within_the_budget() {
+    let mut reactor = Reactor::new("worker").unwrap();
+    let (mailbox, batch) = (reactor.mailbox(), Bytes::from(vec![0; 1 << 20]));
+    let fitting = || {
+        let event = || Event::Decisions {
+            index: cluster::LogIndex(1),
+            proposer: cluster::NodeId::of("a"),
+            seen: cluster::MapVersion(1),
+            batch: batch.clone(),
+        };
+        let fits = |_: &u32| hand_over(event(), &mailbox, 256 << 20).is_ok();
+        (0..256).take_while(fits).count()
+    };
+    assert_eq!(fitting(), 64);
+    reactor.wait(Instant::now(), &mut Vec::new()).unwrap();
+    assert_eq!(fitting(), 64);
 }

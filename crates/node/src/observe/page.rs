@@ -1,0 +1,124 @@
+//! Routes are shown a page at a time (I10).
+//!
+//! A hundred thousand routes can share one long attribute set, and each is shown with a copy of it.
+//! So no number of routes bounds a listing's memory, and a page is bounded in bytes.
+
+use bgp::Key;
+use rib::{ShardId, shard_of};
+use serde::{Deserialize, Serialize};
+
+/// A page ends with the key that takes it past this.
+const PAGE_BYTES: usize = 256 << 10;
+/// What a route takes besides its attributes.
+const ROUTE_BYTES: usize = 128;
+const PAGE_KEYS: usize = PAGE_BYTES / ROUTE_BYTES;
+
+/// Which routes a page begins with.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Selection {
+    /// Those of this key alone.
+    One(Key),
+    /// The lowest keys of a shard that lie above this one.
+    After(ShardId, Option<Key>),
+}
+
+impl Selection {
+    /// The shard that it is about.
+    pub fn shard(&self) -> ShardId {
+        match self {
+            Selection::One(key) => shard_of(key.clone()),
+            Selection::After(shard, _) => *shard,
+        }
+    }
+
+    /// Its page. `keys` shows all of the shard's, in any order, and `read` is as for [`Page::fill`].
+    pub(crate) fn page<T>(
+        &self,
+        keys: impl FnOnce(&mut dyn FnMut(Key)),
+        mut read: impl FnMut(&Key, &mut Page<T>),
+    ) -> Page<T> {
+        let mut lowest = Vec::new();
+        let keep_lowest = |keys: &mut Vec<Key>| {
+            keys.sort();
+            keys.dedup();
+            keys.truncate(PAGE_KEYS + 1);
+            keys.get(PAGE_KEYS).cloned()
+        };
+        let mut ceiling = None;
+        match self {
+            Selection::One(key) => lowest.push(key.clone()),
+            Selection::After(_, after) => keys(&mut |key| {
+                if Some(&key) > after.as_ref() && ceiling.as_ref().is_none_or(|it| key < *it) {
+                    lowest.push(key);
+                    if lowest.len() > 4 * PAGE_KEYS {
+                        ceiling = keep_lowest(&mut lowest);
+                    }
+                }
+            }),
+        }
+        keep_lowest(&mut lowest);
+        Page::fill(lowest.iter().map(|key| (key, key)), |key, page| {
+            read(key, page)
+        })
+    }
+}
+
+/// What there is of some keys, in their order.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Page<T> {
+    /// Those of one key are never on two pages.
+    pub items: Vec<T>,
+    /// Its last key, if the shard has more.
+    pub last: Option<Key>,
+    bytes: usize,
+}
+
+impl<T> Page<T> {
+    /// Has `read` [add](Page::add) the items of one key after another, until the page is full.
+    pub fn fill<'a, S>(
+        sources: impl Iterator<Item = (&'a Key, S)>,
+        mut read: impl FnMut(S, &mut Page<T>),
+    ) -> Page<T> {
+        let (items, mut last) = (Vec::new(), None::<&Key>);
+        let mut page = Page {
+            items,
+            last: None,
+            bytes: 0,
+        };
+        for (count, (key, source)) in sources.enumerate() {
+            if page.bytes >= PAGE_BYTES || count == PAGE_KEYS {
+                page.last = last.cloned();
+                break;
+            }
+            read(source, &mut page);
+            last = Some(key);
+        }
+        page
+    }
+
+    /// Adds an item whose attributes take so many bytes.
+    pub fn add(&mut self, attrs_bytes: usize, item: T) {
+        self.bytes += ROUTE_BYTES + attrs_bytes;
+        self.items.push(item);
+    }
+}
+
+#[test]
+fn pages_are_bounded_in_bytes_and_have_every_key_once_and_in_order() {
+    let key = |n: u32| Key::from(bgp::Prefix::from(std::net::IpAddr::from(n.to_be_bytes())));
+    for attrs_bytes in [0, 3600] {
+        let (mut all, mut selection) = (Vec::new(), Some(Selection::After(ShardId(0), None)));
+        while let Some(asked) = selection {
+            let page = asked.page(
+                |each| (0..20_000).for_each(|n| each(key(n * 7919 % 10_000))),
+                |key, page| page.add(attrs_bytes, key.clone()),
+            );
+            assert!((page.items.len() - 1) * (ROUTE_BYTES + attrs_bytes) < PAGE_BYTES);
+            all.extend(page.items);
+            selection = page
+                .last
+                .map(|last| Selection::After(ShardId(0), Some(last)));
+        }
+        assert_eq!(all, Vec::from_iter((0..10_000).map(key)));
+    }
+}
