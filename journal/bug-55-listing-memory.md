@@ -11,6 +11,7 @@ the MRT dump.
 
 **Cost.** Each page looks at every key of its shard. Two questions between nodes have changed.
 
-**Not bounded by this.** The paths of one key are never cut apart, here or in `explain`. They can be thousands.
+**One key.** Its paths are never cut apart, here or in `explain`. Beyond a 128th of the budget they are not made into text, and the command says why
+(`paths_that_would_not_fit_as_text_are_refused`). Their bytes have been copied three times by then, which nothing bounds but the limits on paths.
 
 **Wrong guess.** To list a shard's keys once and then page through those. A reader that stalls would keep that list.

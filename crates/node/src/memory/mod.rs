@@ -44,6 +44,8 @@ pub(crate) struct Memory {
     pub(crate) closed_ranges: ClosedRanges,
     pub(crate) capped_ranges: ClosedRanges,
     past: Past,
+    /// The old tombstones that the last whole sweep kept.
+    pinned: usize,
     evictions: BTreeMap<IpAddr, Eviction>,
     /// What paths and decisions took at the last review.
     reviewed_bytes: usize,
@@ -77,6 +79,7 @@ impl Memory {
             closed_ranges: ClosedRanges::default(),
             capped_ranges: ClosedRanges::default(),
             past: Past::default(),
+            pinned: 0,
             evictions: BTreeMap::new(),
             reviewed_bytes: 0,
             has_joined: false,
@@ -194,9 +197,14 @@ impl Memory {
             session_buffers_bytes: (input_bytes + output_bytes) as u64,
             ..MemoryStats::default()
         };
+        let pinned = table.kept_by_sweep().map(|kept| kept.iter().sum());
+        self.pinned = pinned.unwrap_or(self.pinned).min(table.tombstones());
+        // Clients that are behind may always have this much, and no growing peer is to pay for it.
+        let least_bytes = tombstones::least_for_laggards(view.budget.routes_bytes);
+        let pinned_bytes = least_bytes.min(self.pinned * rib::ENTRY_BYTES);
         let mut census = Census {
             room_bytes: view.budget.routes_bytes,
-            used_bytes: self.stats.routes_bytes() as usize,
+            used_bytes: (self.stats.routes_bytes() as usize).saturating_sub(pinned_bytes),
             output_bytes,
             charges: BTreeMap::new(),
             unread: Vec::new(),

@@ -384,6 +384,17 @@ fn a_node_that_is_short_keeps_only_the_tombstones_that_a_stalled_client_needs() 
     assert_eq!(node.table.tombstones(), 500_000);
     assert!(node.run(10).is_empty());
     assert_eq!(node.table.tombstones(), 1000);
+
+    let mut holders = Holders {
+        shards: &mut Shards::new(node.view.config.clone(), 0),
+        has_read: false,
+        sources: &BTreeMap::new(),
+        table: &node.table,
+    };
+    let mut memory = Memory::new(1);
+    let judged_bytes = memory.count(&mut holders, &node.view).used_bytes;
+    let spared_bytes = memory.stats.routes_bytes() as usize - judged_bytes;
+    assert_eq!(spared_bytes, 1000 * rib::ENTRY_BYTES, "others pay for them");
 }
 
 #[test]

@@ -54,6 +54,11 @@ impl Past {
     }
 }
 
+/// The room for their tombstones that slow readers keep however much others' routes take.
+pub(super) fn least_for_laggards(room_bytes: usize) -> usize {
+    room_bytes / 16
+}
+
 /// Those of a node's sessions that the others must know of.
 pub(super) fn laggards<'a>(all: impl Iterator<Item = &'a Laggard>, past: &Past) -> Vec<Laggard> {
     let behind = all.filter(|it| it.first < past.ago(BEHIND_S));
@@ -109,7 +114,7 @@ impl Tombstones {
         // Beyond seven eighths, peers are closed for their growth.
         let left_bytes = (room_bytes / 8 * 7).saturating_sub(self.routes_bytes);
         let in_a_shard = table.most_tombstones_in_a_shard();
-        let mut allowed = left_bytes.max(room_bytes / 16) / ENTRY_BYTES;
+        let mut allowed = left_bytes.max(least_for_laggards(room_bytes)) / ENTRY_BYTES;
         if in_a_shard > MOST_ENTRIES / 4 {
             allowed = allowed.min(MOST_ENTRIES / 8);
         }

@@ -29,6 +29,7 @@ use super::model::{
 use super::quarantine::show_guarded;
 use super::questions::Question;
 use super::{Api, Failure, Reply, name_of, peers};
+use crate::heap;
 
 /// After each page of a shard, the worker that gave it is left alone for this long.
 const PAUSE_PER_PAGE: Duration = Duration::from_millis(1);
@@ -227,6 +228,7 @@ pub(super) async fn list(
             break;
         }
     }
+    require_room_for(&found, heap::budget_bytes())?;
     let lines = json_lines(found.iter().filter_map(readable));
     Ok(streamed("application/x-ndjson", stream::iter([Ok(lines)])))
 }
@@ -240,6 +242,7 @@ fn every_shard(api: Api, listing: Listing, within: Option<Key>) -> Response {
                 .as_ref()
                 .is_none_or(|outer| outer.contains(&route.key))
         });
+        require_room_for(&routes, heap::budget_bytes())?;
         Ok(json_lines(routes.iter().filter_map(readable)))
     });
     streamed("application/x-ndjson", lines)
@@ -263,7 +266,12 @@ pub(super) async fn explain(
         .ask_decider(&map, shard_of(key.clone()), question)
         .await?;
     let offers = api.ask_all::<Vec<(u32, RawRoute)>>(&map, |_| Question::Offers(key.clone()));
-    let offers = offers.await.answers.into_iter().flat_map(|(_, all)| all);
+    let offers = Vec::from_iter(offers.await.answers.into_iter().flat_map(|(_, all)| all));
+    let all = ranked_paths.iter().map(|it| &it.route);
+    require_room_for(
+        all.chain(offers.iter().map(|(_, it)| it)),
+        heap::budget_bytes(),
+    )?;
 
     let accepted = ranked_paths.iter().filter_map(|ranked| {
         Some(Candidate {
@@ -277,7 +285,9 @@ pub(super) async fn explain(
             .iter()
             .map(|ranked| (ranked.route.from, ranked.path_id)),
     );
-    let refused = offers.filter(|(id, offer)| !passed.contains(&(offer.from, *id)));
+    let refused = offers
+        .into_iter()
+        .filter(|(id, offer)| !passed.contains(&(offer.from, *id)));
     let refused = refused.filter_map(|(_, offer)| {
         let reason = map
             .quarantine
@@ -295,6 +305,25 @@ pub(super) async fn explain(
         decided_by: name_of(&map, owner),
         paths: accepted.chain(refused).collect(),
     }))
+}
+
+/// A page is never cut among the paths of one key, and as text they take up to sixteen times as much.
+fn require_room_for<'a>(
+    routes: impl IntoIterator<Item = &'a RawRoute>,
+    budget_bytes: usize,
+) -> Result<(), Failure> {
+    let (mut bytes, mut routes) = (0, routes.into_iter());
+    let is_too_much = |route: &&RawRoute| {
+        bytes += route.attrs.len();
+        bytes > budget_bytes / 128
+    };
+    routes.find(is_too_much).map_or(Ok(()), |route| {
+        Err(Failure::unavailable(format!(
+            "the paths to {} are too many and too long to show within this node's memory; raise \
+             `memory.budget_mib`",
+            route.key
+        )))
+    })
 }
 
 fn location_of(config: &config::Config, peer: IpAddr) -> Result<LocationId, Failure> {
@@ -385,4 +414,16 @@ pub(super) fn streamed(
     pieces: impl Stream<Item = Result<Bytes, Failure>> + Send + 'static,
 ) -> Response {
     ([(CONTENT_TYPE, kind)], Body::from_stream(pieces)).into_response()
+}
+
+#[test]
+fn paths_that_would_not_fit_as_text_are_refused() {
+    let route = RawRoute {
+        key: "192.0.2.0/24".parse().unwrap(),
+        labels: Vec::new(),
+        from: Ipv4Addr::UNSPECIFIED.into(),
+        attrs: vec![0; 16 << 10],
+    };
+    let fits = |paths, budget_bytes| require_room_for(vec![&route; paths], budget_bytes).is_ok();
+    assert!(fits(64, 256 << 20) && !fits(1024, 256 << 20) && fits(1024, 2 << 30));
 }
