@@ -8,12 +8,13 @@ all memory free (`stalled_client_closes_source`).
 
 **Fix.** The allowance is gone, and while there is room all tombstones are kept. A node that is short forgets those that no client can have
 been sent: the [exact cure](tombstones.md). Each entry has the index of its birth, and each cursor says in which spans of the log its peer holds the table.
-Nodes tell each other the spans of sessions that are behind. A sweep forgets a tombstone of over 36 s whose route lived in none of them.
+Nodes tell each other the spans of sessions that are behind, and of cursors that export has moved on in a pass with nothing to send. A sweep forgets a tombstone of over 36 s whose route lived in none of them.
 
 The nodes need not agree on that. A table remembers the gaps in which it has forgotten something, copies carry them, and a cursor that lies in
 one is refused like one behind the horizon. So a lost report can cost a lagging session, and never gives a wrong table.
 
-Clients that stall at different times each pin a table. If those take more than is left, the slow readers that need most are given up.
+Clients that stall at different times each pin a table. If those take more than is left, the slow readers that need most are given up. They may always have a sixteenth of the share
+for routes, which counts against no peer that grows.
 
 **Tests.** In `node/src/memory/tests.rs`: `a_peer_keeps_its_session_however_long_its_withdrawn_prefixes_must_be_remembered`, which replaces
 a test that asserted the bug, `a_node_that_is_short_keeps_only_the_tombstones_that_a_stalled_client_needs` and

@@ -92,6 +92,17 @@ pub(crate) struct Laggard {
     pub(crate) is_slow: bool,
 }
 
+impl Laggard {
+    pub(crate) fn new(span: rib::Held, is_slow: bool) -> Laggard {
+        let (first, last) = span.into_inner();
+        Laggard {
+            first,
+            last,
+            is_slow,
+        }
+    }
+}
+
 /// What a peer has too much of.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Excess {

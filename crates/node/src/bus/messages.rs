@@ -121,6 +121,8 @@ pub(crate) enum ToDeciding {
         group: usize,
         usage: Box<Usage>,
     },
+    /// From exporting: what the cursors hold that have moved without their sessions' knowledge.
+    Unreported(Vec<Laggard>),
 
     /// From applying: the Loc-RIB has moved on, by so many of our own proposals.
     Applied {
@@ -305,7 +307,7 @@ impl ToDeciding {
                 ..
             } => (routes.len(), true),
             ToDeciding::LocRibCopy(_, bytes) => (bytes.len(), true),
-            ToDeciding::Usage { .. } => (0, false),
+            ToDeciding::Usage { .. } | ToDeciding::Unreported(_) => (0, false),
             ToDeciding::Applied { .. }
             | ToDeciding::Feed { .. }
             | ToDeciding::Drained

@@ -157,6 +157,7 @@ impl Stage for Deciding {
             } => running.sent.handle_group(group, marker, wants_lull),
             ToDeciding::Exported { group, index } => running.received.handle_exported(group, index),
             ToDeciding::Usage { group, usage } => running.memory.handle_usage(group, *usage),
+            ToDeciding::Unreported(all) => running.memory.unreported = all,
             ToDeciding::Applied { proposals } => {
                 running.decider.handle_applied(proposals);
                 running.received.handle_applied(proposals);

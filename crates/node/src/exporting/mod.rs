@@ -15,8 +15,9 @@ use bgp::Families;
 use cluster::{LogIndex, SlotId};
 use rib::{Cursor, ExportRules, Exporter, LocRib, SessionId};
 
-use crate::bus::messages::{ToExporting, ToReplication, ToSessions, Want};
-use crate::bus::{Bus, RETRY, SharedLocRib, Stage};
+use crate::bus::messages::{ToDeciding, ToExporting, ToReplication, ToSessions, Want};
+use crate::bus::{Address, Bus, RETRY, SharedLocRib, Stage};
+use crate::feed::Laggard;
 use crate::observe::Stats;
 use crate::quarantine::Findings;
 use crate::view::{self, View};
@@ -241,6 +242,13 @@ impl Stage for Exporting {
             ToExporting::Trim => {
                 self.exporter.trim(cursors(&self.subscribers));
                 self.has_prepared = true;
+                let moved = self.subscribers.values().filter_map(Subscriber::unreported);
+                let held = moved
+                    .flat_map(Cursor::held)
+                    .map(|it| Laggard::new(it, false));
+                if bus.has_room(Address::Deciding) {
+                    bus.tell_deciding(ToDeciding::Unreported(held.collect()));
+                }
             }
         }
     }

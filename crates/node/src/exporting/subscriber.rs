@@ -84,6 +84,11 @@ impl Subscriber {
         self.groups.as_ref().map(|it| it.fingerprint())
     }
 
+    /// Its cursor, if its session has an earlier one.
+    pub(super) fn unreported(&self) -> Option<&Cursor> {
+        self.has_moved.then_some(&self.want.cursor)
+    }
+
     pub(super) fn forget_group(&mut self) {
         self.groups = None;
     }

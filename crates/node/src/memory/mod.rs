@@ -23,7 +23,7 @@ use rib::{LocRib, SessionId, Shards};
 use crate::bus::messages::Usage;
 use crate::clock::REPEAT_INTERVAL;
 use crate::directory::Allowance;
-use crate::feed::{Excess, Feed};
+use crate::feed::{Excess, Feed, Laggard};
 use crate::mesh::Mesh;
 use crate::observe::MemoryStats;
 use crate::view::View;
@@ -43,6 +43,8 @@ pub(crate) struct Memory {
     usages: Vec<Usage>,
     pub(crate) closed_ranges: ClosedRanges,
     pub(crate) capped_ranges: ClosedRanges,
+    /// What export has moved on to, in passes that have had nothing for their sessions so far.
+    pub(crate) unreported: Vec<Laggard>,
     past: Past,
     /// The old tombstones that the last whole sweep kept.
     pinned: usize,
@@ -78,6 +80,7 @@ impl Memory {
             usages: (0..groups).map(|_| Usage::default()).collect(),
             closed_ranges: ClosedRanges::default(),
             capped_ranges: ClosedRanges::default(),
+            unreported: Vec::new(),
             past: Past::default(),
             pinned: 0,
             evictions: BTreeMap::new(),
@@ -135,7 +138,8 @@ impl Memory {
         if !self.past.note(changed, now) {
             return;
         }
-        let all = tombstones::laggards(self.usages.iter().flat_map(|it| &it.held), &self.past);
+        let held = self.usages.iter().flat_map(|it| &it.held);
+        let all = tombstones::laggards(held.chain(&self.unreported), &self.past);
         if !all.is_empty() {
             let message = Feed::Laggards(all);
             (view.map.in_service()).for_each(|node| _ = mesh.send(node, &message));

@@ -91,11 +91,8 @@ impl Meter {
         let mut held = BTreeSet::new();
         for replica in slots.replicas() {
             if replica.phase.established().is_some() {
-                held.extend(replica.cursor.held().map(|span| Laggard {
-                    first: *span.start(),
-                    last: *span.end(),
-                    is_slow: slow.contains(&replica.peer()),
-                }));
+                let is_slow = slow.contains(&replica.peer());
+                held.extend(replica.cursor.held().map(|it| Laggard::new(it, is_slow)));
             }
             let weight = replica.routes.weight();
             usage
