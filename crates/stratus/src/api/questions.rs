@@ -71,13 +71,12 @@ pub(super) async fn answer(api: &Api, question: &[u8]) -> Bytes {
             })
             .await
         }
-        Question::Received(peer, selection) if selection.shard().index() < rib::SHARDS => {
+        Question::Received(peer, selection) => {
             call(handle, handle.thread_of(peer), move |w, _| {
                 w.received(peer, &selection)
             })
             .await
         }
-        Question::Received(..) => Bytes::new(),
         Question::Offers(key) => {
             let parts = handle
                 .on_workers(move |worker, _| worker.offers(&key))

@@ -98,7 +98,7 @@ impl Api {
         stream::try_unfold((ShardId(0), None), move |(shard, after)| {
             let api = self.clone();
             async move {
-                if shard.index() == rib::SHARDS {
+                if usize::from(shard.0) == rib::SHARDS {
                     return Ok(None);
                 }
                 let _turn = api.listing.lock().await;
