@@ -1,6 +1,6 @@
 # When a card became narrow, the next burst took a healthy node out
 
-**How it showed.** On virtual time, sessions whose [common window](one-window.md) had grown on a fast link sent a burst after it fell to 30 Mbit/s. The queue passed the 160 ms after which a node is dead.
+**How it showed.** On virtual time, 60 sessions with one [common window](one-window.md) sent a burst after their link fell to 30 Mbit/s. The queue reached 759 ms, and a node is dead after 160.
 
 **Cause.** The window is cut after two late rounds, and a round lasts as long as the queue. Meanwhile unacknowledged frames lost their weight by the clock, which let another window in every 32 ms.
 
