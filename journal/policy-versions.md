@@ -60,5 +60,4 @@ the same newest rules is now finished first.
 
 ## What is left
 
-While a change is under way, groups whose export rules it altered share no encoder. `show routes --to` runs the newest export rules on
-whatever the table holds, so for those seconds it can show a mixture that no peer is sent.
+While a change is under way, groups whose export rules it altered share no encoder.

@@ -4,7 +4,7 @@
 //! The result is the very decision that will be proposed if one of those routes wins. Choosing a
 //! best path therefore builds nothing.
 
-use std::cmp::Reverse;
+use std::{cmp::Reverse, collections::VecDeque, hash::BuildHasher};
 
 use bgp::{AttrView, Attributes, Relation};
 use config::{Config, Destination, Policy, Role, Verdict};
@@ -13,9 +13,14 @@ use guard::planted::{self, Site};
 use crate::{
     Decision, DecisionWriter, Path, Source,
     best::{Merit, Ties},
+    limits::MATCHED_BYTES,
+    secret::SecretHash,
 };
 
 const DEFAULT_LOCAL_PREF: u32 = 100;
+
+/// More than there are nodes, each of whose feeds may wait at such a path.
+const KEPT_MATCHES: usize = 128;
 
 /// An attribute set that was accepted.
 pub(crate) struct Imported<'a> {
@@ -38,6 +43,8 @@ pub(crate) struct Buffers {
     attrs: Vec<u8>,
     decision: DecisionWriter,
     written_bytes: usize,
+    /// What [`Import::match_ahead`] has found, by a hash of the policy and the set. The latest is last.
+    matches: VecDeque<(u64, Vec<bool>)>,
 }
 
 impl Buffers {
@@ -47,6 +54,7 @@ impl Buffers {
             attrs: Vec::new(),
             decision: DecisionWriter::new(secret),
             written_bytes: 0,
+            matches: VecDeque::new(),
         }
     }
 
@@ -80,6 +88,36 @@ impl<'a> Import<'a> {
         (self.policy.fingerprint(), self.local_role)
     }
 
+    /// None if the policy can judge this set within one step.
+    #[inline]
+    fn name_if_costly(&self, attrs: &[u8]) -> Option<u64> {
+        let is_costly = self.policy.cost_of_run(attrs.len()) > MATCHED_BYTES;
+        is_costly.then(|| SecretHash.hash_one((self.policy.fingerprint(), attrs)))
+    }
+
+    /// Does one slice of holding a long AS path against a long policy, which can take seconds (I10).
+    /// Returns whether [`Import::run`] can follow.
+    #[inline]
+    pub(crate) fn match_ahead(&self, attrs: &[u8], buffers: &mut Buffers) -> bool {
+        let Some(name) = self.name_if_costly(attrs) else {
+            return true;
+        };
+        let kept = &mut buffers.matches;
+        let known = kept.iter().position(|it| it.0 == name);
+        let (_, mut found) = known.and_then(|at| kept.remove(at)).unwrap_or_default();
+        let tried = guard::run(|| {
+            let Ok(attrs) = Attributes::parse(attrs) else {
+                return true;
+            };
+            (self.policy).match_ahead(&attrs.as_path, &mut found, MATCHED_BYTES)
+        });
+        // A bug is met again by the run, which knows what to do about it.
+        let is_done = tried.map_err(|bug| bug.renew(&mut found)).unwrap_or(true);
+        kept.push_back((name, found));
+        kept.drain(..kept.len().saturating_sub(KEPT_MATCHES));
+        is_done
+    }
+
     /// Imports `attrs` for one destination, and so for all of its class. `None` if it is refused.
     pub(crate) fn run<'b>(
         &self,
@@ -96,6 +134,9 @@ impl<'a> Import<'a> {
         let external = source.role == Role::Ebgp;
         let local_role = local_role.filter(|_| Relation::applies_to(to.family()));
         planted::spring(Site::Import, attrs);
+        let name = self.name_if_costly(attrs);
+        let found = name.and_then(|name| buffers.matches.iter().rfind(|it| it.0 == name));
+        let found = found.map_or(&[][..], |(_, found)| found);
         buffers.parsed.read(attrs).ok()?;
         let attrs = &mut buffers.parsed;
         if external {
@@ -108,7 +149,10 @@ impl<'a> Import<'a> {
             || config.router.addresses.contains(&attrs.next_hop)
             || policy.filter(source.asn, attrs) == Verdict::Reject
             || local_role.is_some_and(|role| !role.admit(attrs, source.asn))
-            || policy.run(to, source.address, attrs, config.router.asn) == Verdict::Reject
+            || policy
+                .run_knowing(found, to, source.address, attrs, config.router.asn)
+                .0
+                == Verdict::Reject
         {
             return None;
         }

@@ -66,6 +66,8 @@ pub(crate) const IDLE_TRIMS: usize = sized(16, 4);
 pub(crate) const CROWDED_ROUTE: usize = 4096;
 /// Searching so many paths for a change takes as long as importing one byte of attributes.
 pub(crate) const SEARCHED_PER_BYTE: usize = 2;
+/// How much of AS paths an import policy's expressions read at a time: some 15 ms.
+pub(crate) const MATCHED_BYTES: usize = sized(8 << 20, 50_000);
 /// The paths that one slice of deciding compares, however few routes they belong to.
 pub(crate) const COMPARED_PATHS: usize = sized(32_768, 512);
 /// The paths that one slice of a review looks at: a whole shard of a full table with four feeds.

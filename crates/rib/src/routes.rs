@@ -135,15 +135,39 @@ impl<'a> Run<'a> {
         self,
         mut each: impl FnMut(Route<F>, WireRoute<'a>),
     ) -> Result<(), Malformed> {
+        let all = |route, wire| {
+            each(route, wire);
+            true
+        };
+        self.for_some(all).map(drop)
+    }
+
+    /// The same, until `each` returns false. Returns the run that begins with the route which it refused.
+    #[inline]
+    pub(crate) fn for_some<F: Format>(
+        self,
+        mut each: impl FnMut(Route<F>, WireRoute<'a>) -> bool,
+    ) -> Result<Option<Run<'a>>, Malformed> {
         assert_eq!(self.family, F::FAMILY);
         let mut reader = Reader::new(self.routes);
-        while let Some(has_id) = reader.u8() {
-            let path_id = if has_id == 0 { Some(0) } else { reader.u32() };
+        while let routes @ [has_id, ..] = reader.rest() {
+            reader.u8();
+            let path_id = if *has_id == 0 { Some(0) } else { reader.u32() };
             let route = path_id.and_then(|id| WireRoute::read(&mut reader, id));
             let (route, wire) = route.ok_or(Malformed)?;
-            each(route, wire);
+            if !each(route, wire) {
+                return Ok(Some(Run { routes, ..self }));
+            }
         }
-        Ok(())
+        Ok(None)
+    }
+
+    /// A list that has this run, and then those in `rest`.
+    pub(crate) fn before(self, rest: &[u8]) -> Vec<u8> {
+        let mut writer = RouteWriter::default();
+        writer.begin_run(self.family, self.attrs);
+        writer.bytes.extend_from_slice(self.routes);
+        [&writer.take()[..], rest].concat()
     }
 }
 

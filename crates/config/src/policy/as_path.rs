@@ -11,6 +11,8 @@ use smallvec::SmallVec;
 
 const EDGE: &str = "(?:^|[ ,{}]|$)";
 
+pub(crate) type Text = SmallVec<[u8; 256]>;
+
 #[derive(Debug)]
 pub(crate) struct Expression(Regex);
 
@@ -27,9 +29,18 @@ impl Expression {
         })
     }
 
-    pub(crate) fn matches(&self, path: &AsPath) -> bool {
-        // `Display` gives the same text, but allocates and formats slowly.
-        let mut text = SmallVec::<[u8; 256]>::new();
+    /// `text` is that of `path`, or else empty. A policy's terms share it.
+    pub(crate) fn matches(&self, path: &AsPath, text: &mut Text) -> bool {
+        if text.is_empty() {
+            Expression::spell(path, text);
+        }
+        // A policy may have thousands of these, which together must not pass for an endless loop.
+        guard::progress();
+        self.0.is_match(text)
+    }
+
+    /// `Display` gives the same text, but allocates and formats slowly.
+    fn spell(path: &AsPath, text: &mut Text) {
         let mut digits = itoa::Buffer::new();
         for segment in &path.segments {
             let is_set = segment.kind == SegmentKind::Set;
@@ -46,7 +57,6 @@ impl Expression {
                 text.push(b'}');
             }
         }
-        self.0.is_match(&text)
     }
 }
 

@@ -14,11 +14,11 @@ mod prefix_set;
 use std::net::IpAddr;
 use std::sync::Arc;
 
-use bgp::{Attributes, Families, Family, Format, Origin, Prefix};
+use bgp::{AsPath, Attributes, Families, Family, Format, Origin, Prefix};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use as_path::Expression;
+use as_path::{Expression, Text};
 use community::Pattern;
 pub(crate) use compile::compile;
 pub(crate) use filter::Filter;
@@ -85,6 +85,8 @@ pub struct Policy {
     default: Verdict,
     constant: Option<Verdict>,
     is_selective: bool,
+    /// How often its conditions go through a route's attributes, at worst.
+    readings: usize,
     fingerprint: u64,
 }
 
@@ -113,7 +115,7 @@ enum Condition {
     },
 }
 
-#[derive(Debug, Serialize)]
+#[derive(Clone, Debug, Serialize)]
 enum Edit {
     LocalPref(u32),
     Med(u32),
@@ -133,6 +135,11 @@ impl Policy {
         Policy {
             constant: uniform.then_some(default),
             is_selective: terms.iter().any(Term::is_selective),
+            readings: terms
+                .iter()
+                .flat_map(|it| &it.conditions)
+                .map(Condition::readings)
+                .sum(),
             fingerprint: crate::fingerprint(&(&terms, default)),
             filter: Filter::default(),
             terms: terms.into(),
@@ -201,10 +208,49 @@ impl Policy {
         attrs: &mut Attributes,
         own_asn: u32,
     ) -> (Verdict, HasSet) {
+        self.run_knowing(&[], to, peer, attrs, own_asn)
+    }
+
+    /// Holds `path` against the expressions of further terms, until it has read `most_bytes`, and
+    /// notes the result for each term. Returns whether `found` then has them all.
+    pub fn match_ahead(&self, path: &AsPath, found: &mut Vec<bool>, most_bytes: usize) -> bool {
+        let (mut text, mut read_bytes) = (Text::new(), 0);
+        while let Some(term) = self
+            .terms
+            .get(found.len())
+            .filter(|_| read_bytes < most_bytes)
+        {
+            found.push(term.conditions.iter().any(|condition| match condition {
+                Condition::AsPath(expression) => expression.matches(path, &mut text),
+                _ => false,
+            }));
+            read_bytes += text.len();
+        }
+        found.len() == self.terms.len()
+    }
+
+    /// Like [`Policy::run_noting_edits`], with what [`Policy::match_ahead`] has found for this route's path.
+    #[inline]
+    pub fn run_knowing(
+        &self,
+        mut found: &[bool],
+        to: Destination,
+        peer: IpAddr,
+        attrs: &mut Attributes,
+        own_asn: u32,
+    ) -> (Verdict, HasSet) {
         let (family, mut has_set) = (to.family, HasSet::default());
-        for term in self.terms.iter() {
-            if !term.covers(to) || !term.conditions.iter().all(|c| c.holds(peer, attrs)) {
+        let mut path = Text::new();
+        for (number, term) in self.terms.iter().enumerate() {
+            let holds = |it: &Condition| match (it, found.get(number)) {
+                (Condition::AsPath(_), Some(&matches)) => matches,
+                _ => it.holds(peer, attrs, &mut path),
+            };
+            if !term.covers(to) || !term.conditions.iter().all(holds) {
                 continue;
+            }
+            if term.edits.iter().any(|it| matches!(it, Edit::Prepend(_))) {
+                (path, found) = Default::default();
             }
             for edits in (term.edits).chunk_by(|a, b| a.added().and(b.added()).is_some()) {
                 if edits.len() > FEW_COMMUNITIES {
@@ -225,9 +271,60 @@ impl Policy {
         (self.default, has_set)
     }
 
+    /// For each way in which a route of `family` can be accepted, a policy that accepts any route
+    /// with the edits which no such route escapes.
+    pub fn ways_to_accept(&self, family: Family) -> impl Iterator<Item = Policy> {
+        let accept = move |edits: Vec<Edit>| {
+            let term = Term {
+                families: Families::ALL,
+                prefixes: Vec::new(),
+                conditions: Vec::new(),
+                edits,
+                verdict: None,
+            };
+            Policy::new(vec![term], Verdict::Accept)
+        };
+        let terms = self
+            .terms
+            .iter()
+            .filter(move |it| it.families.contains(family));
+        // The default is a last term.
+        let terms = terms.map(|it| {
+            (
+                it.prefixes.is_empty() && it.conditions.is_empty(),
+                &it.edits[..],
+                it.verdict,
+            )
+        });
+        let (mut certain, mut is_over) = (Vec::new(), false);
+        (terms.chain([(true, &[][..], Some(self.default))])).filter_map(
+            move |(is_sure, edits, verdict)| {
+                let way = (!is_over && verdict == Some(Verdict::Accept))
+                    .then(|| [&certain, edits].concat());
+                if is_sure {
+                    certain.extend_from_slice(edits);
+                    is_over |= verdict.is_some();
+                }
+                way.map(accept)
+            },
+        )
+    }
+
     /// How many terms a route may have to be held against.
     pub fn term_count(&self) -> usize {
         self.terms.len()
+    }
+
+    /// What finding a destination's class costs, as so many bytes read.
+    #[inline]
+    pub fn cost_of_class(&self) -> usize {
+        4 * self.terms.len()
+    }
+
+    /// What a run over attributes of this length costs at worst, as so many bytes read.
+    #[inline]
+    pub fn cost_of_run(&self, bytes: usize) -> usize {
+        self.cost_of_class() + bytes * (1 + self.readings)
     }
 
     /// About the most bytes that it can add to a route's attributes.
@@ -304,13 +401,26 @@ impl Term {
 }
 
 impl Condition {
-    fn holds(&self, peer: IpAddr, attrs: &Attributes) -> bool {
+    fn readings(&self) -> usize {
+        match self {
+            Condition::Origin(_) | Condition::Peer(_) | Condition::NextHop(_) => 0,
+            Condition::Community(patterns) => patterns.len().div_ceil(4),
+            // The path's text is three times as long.
+            Condition::AsPath(_) => 4,
+            Condition::Attribute { .. } => 1,
+        }
+    }
+
+    fn holds(&self, peer: IpAddr, attrs: &Attributes, path: &mut Text) -> bool {
         match self {
             Condition::Origin(origin) => attrs.origin == *origin,
             Condition::Peer(ranges) => ranges.contains(peer.into()),
             Condition::NextHop(ranges) => ranges.contains(attrs.next_hop.into()),
-            Condition::Community(patterns) => patterns.iter().any(|p| p.is_in(attrs)),
-            Condition::AsPath(expression) => expression.matches(&attrs.as_path),
+            Condition::Community(patterns) => patterns.iter().any(|pattern| {
+                guard::progress();
+                pattern.is_in(attrs)
+            }),
+            Condition::AsPath(expression) => expression.matches(&attrs.as_path, path),
             Condition::Attribute { codes, least_bytes } => (attrs.lengths().chain(attrs.dropped()))
                 .any(|(code, len)| {
                     len >= *least_bytes && (codes.is_empty() || codes.contains(&code))

@@ -321,7 +321,7 @@ impl Running {
                 routes,
             } if view.speaks_for_slot(from, seen, slot) => {
                 let left = (self.decider).handle_routes(session, &routes, seen, view, import_bytes);
-                let routes = (!left.is_empty()).then(|| routes.slice_ref(left))?;
+                let routes = (!left.is_empty()).then(|| left.into_owned().into())?;
                 return Some(Feed::Routes {
                     slot,
                     session,

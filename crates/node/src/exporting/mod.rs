@@ -9,11 +9,13 @@ mod interval;
 mod subscriber;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::net::IpAddr;
+use std::sync::Arc;
 use std::time::Instant;
 
-use bgp::Families;
+use bgp::{Dialect, Families};
 use cluster::{LogIndex, SlotId};
-use rib::{Cursor, ExportRules, Exporter, LocRib, SessionId};
+use rib::{Cursor, ExportRules, Exporter, LocRib, SessionId, UpdateGroups};
 
 use crate::bus::messages::{ToDeciding, ToExporting, ToReplication, ToSessions, Want};
 use crate::bus::{Address, Bus, RETRY, SharedLocRib, Stage};
@@ -76,6 +78,10 @@ impl Exporting {
     /// Whether it has the export rules of every policy version that a decision may name.
     pub(crate) fn has_all_rules(&self) -> bool {
         self.rules.are_complete()
+    }
+
+    pub(crate) fn groups(&mut self, peer: IpAddr, dialect: &Dialect) -> Option<Arc<UpdateGroups>> {
+        self.rules.groups(peer, dialect)
     }
 
     pub(crate) fn stats(&self) -> Stats {

@@ -112,7 +112,8 @@ impl Subscriber {
             return Outcome::Later;
         };
         let (peer, cursor) = (self.want.peer, &mut self.want.cursor);
-        if cursor.oldest_needed().is_none() {
+        let pins_nothing = cursor.oldest_needed().is_none();
+        if pins_nothing {
             cursor.start_no_earlier_than(floor, groups);
         }
         self.end_marker_due = (cursor.awaits_end_marker())
@@ -141,8 +142,11 @@ impl Subscriber {
                 }
                 Pulled::UpToDate if pulls == 0 && !self.has_moved => return Outcome::UpToDate,
                 Pulled::Later if pulls == 0 => return Outcome::Later,
-                // An empty offer would cost it a trip to its session for each chunk.
-                Pulled::Later if slices.is_empty() && cursor.is_inside_a_pass() => {
+                // An empty offer would cost it a trip to its session for each chunk. The first is
+                // worth that, as tombstones are kept only for the cursors that sessions report.
+                Pulled::Later
+                    if slices.is_empty() && cursor.is_inside_a_pass() && !pins_nothing =>
+                {
                     self.has_moved = true;
                     return Outcome::Underway;
                 }
@@ -175,5 +179,74 @@ impl Subscriber {
             slices,
             cursor,
         }))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::IpAddr;
+
+    use bgp::{Attributes, Prefix};
+    use cluster::{Epoch, SlotId};
+    use config::{Config, Role};
+    use rib::{BatchWriter, DecisionWriter, Path, PolicyVersion, SessionId};
+
+    use super::*;
+
+    const CONFIG: &str = "
+        router = { asn = 65000, router_id = '198.18.0.1', addresses = ['198.18.0.1'] }
+        peer = [{ address = '192.0.2.1', group = 'choosy' }]
+        group.choosy = { role = 'client', export = 'out' }
+        policy.out.term = [{ match.prefix = ['9.0.0.0/8'], then.action = 'accept' }]";
+
+    #[test]
+    fn a_session_hears_at_once_of_a_first_table_that_has_nothing_for_it() {
+        let (source, mut batch) = (IpAddr::from([192, 0, 2, 2]), BatchWriter::default());
+        let (role, attrs) = (Role::Client, &Attributes::new(source).to_bytes());
+        for number in 0..50_000u32 {
+            let prefix = Prefix::new(((16 << 24) + (number << 8)).to_be_bytes().into(), 24);
+            let path = Path {
+                source,
+                role,
+                attrs,
+            };
+            batch.announce(prefix.unwrap(), DecisionWriter::new(1).single(path));
+        }
+        let (mut table, mut rules) = (LocRib::default(), ExportRules::default());
+        table.apply(LogIndex(1), &batch.take(), |_| true).unwrap();
+        rules.note(
+            PolicyVersion(0),
+            LogIndex(0),
+            &Arc::new(Config::parse(CONFIG).unwrap()),
+        );
+        rules.follow(&table);
+        let mut subscriber = Subscriber::new(Want {
+            slot: SlotId(0),
+            epoch: Epoch(1),
+            session: SessionId(1),
+            number: 1,
+            taken: 0,
+            peer: [192, 0, 2, 1].into(),
+            dialect: bgp::Dialect {
+                families: Families::only(bgp::Family::Ipv4),
+                ..Default::default()
+            },
+            cursor: Cursor::default(),
+        });
+        let mut encoder = Encoder {
+            exporter: &mut Exporter::default(),
+            rules: &mut rules,
+            table: &table,
+            may_begin: Families::ALL,
+            began: false,
+        };
+        let offer = (0..1000).find_map(|_| {
+            encoder.exporter.work(&table);
+            match subscriber.serve(&mut encoder, Some(LogIndex(1)), Instant::now()) {
+                Outcome::Offer(offer) => offer.cursor,
+                _ => None,
+            }
+        });
+        assert!(offer.is_some_and(|it| it.is_inside_a_pass() && it.oldest_needed().is_some()));
     }
 }

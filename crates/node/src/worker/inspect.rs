@@ -6,11 +6,12 @@
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
+use std::sync::Arc;
 use std::time::Instant;
 
-use bgp::Key;
+use bgp::{Dialect, Key};
 use config::LocationId;
-use rib::{Decided, LocRib, ShardId, Shards};
+use rib::{Decided, LocRib, ShardId, Shards, UpdateGroups};
 
 use super::Worker;
 use crate::observe::*;
@@ -119,6 +120,12 @@ impl Worker {
             };
             selection.page(|each| table.keys(selection.shard(), each), read)
         })
+    }
+
+    /// The rules by which `peer` is sent the decisions that the Loc-RIB has now. None while it waits
+    /// for the end of a change of policy.
+    pub fn export_rules(&mut self, peer: IpAddr, dialect: &Dialect) -> Option<Arc<UpdateGroups>> {
+        self.exporting.as_mut()?.stage.groups(peer, dialect)
     }
 
     /// The longest prefix that covers `key` and has a best path.

@@ -7,9 +7,10 @@
 //! was withheld from it, and is then offered that again.
 //!
 //! If the plainest of routes fails too, the cause is the update group's policy or capabilities. To
-//! blame the routes would then let one client have every other peer quarantined.
+//! blame the routes would then let one client have every other peer quarantined. Most policies reject
+//! that route, so it is also tried with only their edits.
 
-use std::net::Ipv4Addr;
+use std::{collections::BTreeSet, net::Ipv4Addr, sync::Arc};
 
 use bgp::{AsPath, Attributes, Reader};
 use config::Role;
@@ -17,7 +18,13 @@ use guard::{Bug, Cost, Incident, Stage, Suspects};
 use ids::LogIndex;
 use serde::{Deserialize, Serialize};
 
-use super::{pass::Pass, plan::Span, rows::Row, update_group::UpdateGroup};
+use super::{
+    encoder::Encoder,
+    pass::Pass,
+    plan::Span,
+    rows::{Row, Share},
+    update_group::UpdateGroup,
+};
 use crate::{
     DecisionWriter, Path, PolicyVersion,
     batch::{self, PartWriter},
@@ -79,6 +86,9 @@ pub(super) fn screen<F: TableFormat>(
     (any, withheld)
 }
 
+/// If so many different ways through a policy all fail, the rest are taken to. Each may cost a hang.
+const WAYS_TRIED: usize = 4;
+
 /// What came of encoding some rows.
 pub(super) enum Outcome<T> {
     Encoded(T),
@@ -91,7 +101,7 @@ pub(super) enum Outcome<T> {
 /// What `encode` makes of `rows`.
 pub(super) fn encode<F: TableFormat, T>(
     table: &Table<F>,
-    pass: &Pass,
+    (pass, groups): (&Pass, &[Arc<UpdateGroup>]),
     mut rows: Vec<Row<'_, F>>,
     suspects: &mut Suspects,
     encode: impl for<'a> Fn(&'a Table<F>, &'a Pass, &[Row<'a, F>]) -> T,
@@ -109,7 +119,10 @@ pub(super) fn encode<F: TableFormat, T>(
             attempt,
             suspects,
         };
-        if rows.is_empty() || search.fails_on_plain_routes() {
+        if rows.is_empty()
+            || with_plain_route::<F>(|key, path| search.fails_alone(key, path))
+            || groups.iter().any(|it| fails_in_every_way::<F>(it))
+        {
             return Outcome::GroupFails(bug);
         }
         search.run(bug, &mut rows);
@@ -181,35 +194,68 @@ impl<'a, F: TableFormat> Search<'a, F> {
         culprit.is_some()
     }
 
-    fn fails_on_plain_routes(&self) -> bool {
-        let (key, address) = F::example();
-        let plain = Attributes {
-            as_path: AsPath::sequence([64496, 64497, 64498]),
-            local_pref: Some(100),
-            ..Attributes::new(address)
-        };
-        let path = Path {
-            source: address,
-            role: Role::Ebgp,
-            attrs: &plain.to_bytes(),
-        };
-        self.fails_alone(&key, path)
-    }
-
-    /// Encodes a table that holds nothing but one path.
     fn fails_alone(&self, key: &F::Key, path: Path<'_>) -> bool {
-        let (mut table, mut writer, mut bytes) =
-            (Table::default(), PartWriter::<F>::default(), Vec::new());
-        writer.announce(
-            PolicyVersion(0),
-            key.clone(),
-            Choice::of(DecisionWriter::new(0).single(path)),
-        );
-        writer.write(&mut bytes);
-        let part = batch::read_part(&mut Reader::new(&bytes));
-        let applied = part.and_then(|(_, part)| table.apply(LogIndex(1), part, |_| true));
-        let pass = Pass::plain(LogIndex(0), LogIndex(1), self.pass.group);
-        let share = applied.ok().and_then(|()| Span::of(&pass).at_once(&table));
-        share.is_some_and(|share| (self.attempt)(&table, &pass, &share.rows(&table)).is_some())
+        with_only(key, path, self.pass.group, |table, pass, share| {
+            (self.attempt)(table, pass, &share.rows(table)).is_some()
+        })
     }
+}
+
+/// Whether a plain route fails however the group's policy could accept it. One sound way is enough
+/// to blame the route, or a peer that finds a faulty term would end the group's sessions.
+#[cold]
+fn fails_in_every_way<F: TableFormat>(group: &UpdateGroup) -> bool {
+    let fails = |group: UpdateGroup| {
+        with_plain_route::<F>(|key, path| {
+            with_only::<F>(key, path, group.fingerprint(), |table, pass, share| {
+                let encode = || {
+                    let mut encoder = Encoder::new(table, *pass, &group, Some(&group), 1);
+                    share.fill(&share.rows(table), &mut encoder);
+                    drop(encoder.finish());
+                };
+                guard::run(encode).is_err()
+            })
+        })
+    };
+    let mut tried = BTreeSet::new();
+    let ways = (group.unfiltered(F::FAMILY)).filter(|way| tried.insert(way.fingerprint()));
+    let mut ways = ways.take(WAYS_TRIED).peekable();
+    ways.peek().is_some() && ways.all(fails)
+}
+
+fn with_plain_route<F: TableFormat>(fails: impl FnOnce(&F::Key, Path<'_>) -> bool) -> bool {
+    let (key, address) = F::example();
+    let plain = Attributes {
+        as_path: AsPath::sequence([64496, 64497, 64498]),
+        local_pref: Some(100),
+        ..Attributes::new(address)
+    };
+    let path = Path {
+        source: address,
+        role: Role::Ebgp,
+        attrs: &plain.to_bytes(),
+    };
+    fails(&key, path)
+}
+
+/// Gives `fails` the first pass over a table that holds nothing but one path.
+fn with_only<F: TableFormat>(
+    key: &F::Key,
+    path: Path<'_>,
+    group: u64,
+    fails: impl FnOnce(&Table<F>, &Pass, &Share<F>) -> bool,
+) -> bool {
+    let (mut table, mut writer, mut bytes) =
+        (Table::default(), PartWriter::<F>::default(), Vec::new());
+    writer.announce(
+        PolicyVersion(0),
+        key.clone(),
+        Choice::of(DecisionWriter::new(0).single(path)),
+    );
+    writer.write(&mut bytes);
+    let part = batch::read_part(&mut Reader::new(&bytes));
+    let applied = part.and_then(|(_, part)| table.apply(LogIndex(1), part, |_| true));
+    let pass = Pass::plain(LogIndex(0), LogIndex(1), group);
+    let share = applied.ok().and_then(|()| Span::of(&pass).at_once(&table));
+    share.is_some_and(|share| fails(&table, &pass, &share))
 }

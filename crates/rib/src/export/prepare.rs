@@ -129,7 +129,7 @@ impl<F: TableFormat> Turn<'_, F> {
         let before = before.filter(|_| !(is_screened && pass.changes_group()));
         let encoded = isolate::encode(
             table,
-            pass,
+            (pass, &groups),
             rows,
             &mut self.resources.suspects,
             |table, pass, rows| {

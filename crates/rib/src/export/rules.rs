@@ -54,6 +54,8 @@ impl UpdateGroups {
             let Some(group) = self.of::<F>() else {
                 return Vec::new();
             };
+            let shard = F::shard(&typed::<F>(&decided.key));
+            let group = (group.transition()).map_or(&**group, |it| it.for_decision(shard, decided.decision()));
             let others = group.select(decided.choice()).filter(|(_, path, _)| path.source != peer);
             let sent = others.filter_map(|(path_id, path, payload)| {
                 let route = Route::<F> { key: typed::<F>(&decided.key), payload, path_id };

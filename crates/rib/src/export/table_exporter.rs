@@ -227,6 +227,11 @@ impl<F: TableFormat> Turn<'_, F> {
                     Pulled::UpToDate
                 }
             }
+            // A trim keeps a plan only for a cursor that has the name of the plan's group.
+            Pulled::Later if moved.group().is_some() && moved.group() != before.group() => {
+                *cursor = Some(Arc::new(moved));
+                Pulled::Slices
+            }
             Pulled::UpToDate | Pulled::Slices => {
                 *cursor = Some(Arc::new(moved));
                 Pulled::Slices

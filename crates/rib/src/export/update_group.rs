@@ -112,6 +112,20 @@ impl UpdateGroup {
         })
     }
 
+    /// The same group with a policy that filters nothing, once for each way through its own.
+    pub(super) fn unfiltered(&self, family: Family) -> impl Iterator<Item = UpdateGroup> {
+        self.policy
+            .ways_to_accept(family)
+            .map(|policy| UpdateGroup {
+                fingerprint: policy.fingerprint(),
+                policy: Arc::new(policy),
+                constant: None,
+                verbatim: false,
+                transition: None,
+                ..*self
+            })
+    }
+
     pub(super) fn transition(&self) -> Option<&Transition> {
         self.transition.as_ref()
     }

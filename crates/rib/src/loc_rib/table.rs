@@ -318,6 +318,13 @@ impl<F: TableFormat> Table<F> {
         entries.filter_map(|entry| Some((&entry.key, self.choice(entry.decision?))))
     }
 
+    /// The routes of a shard whose decisions have not passed the withdraw barrier.
+    pub(crate) fn not_passed(&self, shard: ShardId) -> impl Iterator<Item = &F::Key> {
+        let (entries, passed) = (self.slab(shard).entries.iter(), self.barrier.passed(shard));
+        let recent = entries.filter(move |entry| entry.index > passed && entry.decision.is_some());
+        recent.map(|entry| &entry.key)
+    }
+
     /// How many withdrawals are remembered.
     pub(crate) fn tombstones(&self) -> usize {
         self.slabs.iter().map(|slab| slab.tombstones).sum()

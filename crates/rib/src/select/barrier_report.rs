@@ -17,7 +17,8 @@ pub(super) struct BarrierReport {
 /// What it waits for.
 enum Stage {
     Barrier(BarrierId),
-    /// These shards had paths of ended sessions to sweep out when the barrier finished.
+    /// These shards had paths of ended sessions to sweep out when the barrier finished. The routes
+    /// that the report is about do not wait for that: see [`BarrierReport::take_reviews`].
     Reviews(Vec<ShardId>),
     /// So many changed routes must still be decided. The queue is gone through twice, since a change
     /// that was held back is queued only after the one before it has been decided.
@@ -46,12 +47,22 @@ impl BarrierReport {
     }
 
     /// Says that the barrier has finished, and which shards are still to be reviewed.
-    pub(super) fn note_barrier(&mut self, reviews: Vec<ShardId>) {
+    pub(super) fn note_barrier(&mut self, mut reviews: Vec<ShardId>) {
+        reviews.retain(|shard| self.shards.binary_search(shard).is_ok());
         self.stage = Stage::Reviews(reviews);
     }
 
     pub(super) fn awaits_reviews(&self) -> bool {
         matches!(&self.stage, Stage::Reviews(left) if !left.is_empty())
+    }
+
+    /// Ends the wait for reviews, which are paced and can take seconds. The caller must queue the
+    /// routes of these shards that have not passed the barrier, and that a review would change.
+    pub(super) fn take_reviews(&mut self) -> Vec<ShardId> {
+        match &mut self.stage {
+            Stage::Reviews(left) => std::mem::take(left),
+            _ => Vec::new(),
+        }
     }
 
     pub(super) fn forget(&mut self, shard: ShardId) {

@@ -1,5 +1,7 @@
 //! Routes from the feed: each run's attribute set is imported once, and its paths are stored.
 
+use std::borrow::Cow;
+
 use bgp::{Reader, with_format};
 use config::Destination;
 use guard::{Bug, Cost, Incident, Stage};
@@ -27,21 +29,25 @@ impl Shards {
         routes: &[u8],
         accept: impl Fn(ShardId) -> bool,
     ) -> Result<(), Malformed> {
-        let mut budget_bytes = usize::MAX;
-        (self.apply_some(session, routes, accept, &mut budget_bytes)).map(drop)
+        let mut left = Cow::from(routes);
+        while !left.is_empty() {
+            let rest = self.apply_some(session, &left, &accept, &mut { usize::MAX })?;
+            left = rest.into_owned().into();
+        }
+        Ok(())
     }
 
     /// The same, until import has read and written `budget_bytes` of attributes, as a policy can
-    /// make 64 KB of every few bytes. Returns the routes that are left.
+    /// make 64 KB of every few bytes, or read them once for each of its terms. Returns the routes that are left.
     pub fn apply_some<'r>(
         &mut self,
         session: SessionId,
         routes: &'r [u8],
         accept: impl Fn(ShardId) -> bool,
         budget_bytes: &mut usize,
-    ) -> Result<&'r [u8], Malformed> {
+    ) -> Result<Cow<'r, [u8]>, Malformed> {
         let Some(id) = self.store.find_source(session) else {
-            return Ok(&[]);
+            return Ok(Cow::default());
         };
         let source = &self.store.source(id).clone();
         let mut intake = Intake {
@@ -57,13 +63,15 @@ impl Shards {
         let mut reader = Reader::new(routes);
         while !reader.is_empty() {
             let run = Run::read(&mut reader)?;
-            let cost_bytes = with_format!(run.family, F => intake.take(run, self.tables.of_mut::<F>(), &accept))?;
-            *budget_bytes = budget_bytes.saturating_sub(cost_bytes);
+            let left = with_format!(run.family, F => intake.take(run, self.tables.of_mut::<F>(), &accept, budget_bytes))?;
+            if let Some(left) = left {
+                return Ok(left.before(reader.rest()).into());
+            }
             if *budget_bytes == 0 || guard::has_hung() {
                 break;
             }
         }
-        Ok(reader.rest())
+        Ok(reader.rest().into())
     }
 }
 
@@ -79,14 +87,16 @@ struct Intake<'a> {
 }
 
 impl Intake<'_> {
-    /// Returns the bytes of attributes that import has read and written, or their worth in other work.
+    /// Takes the bytes of attributes that import has read and written from the budget, or their worth
+    /// in other work. Returns the routes that it has not reached.
     #[inline]
-    fn take<F: TableFormat>(
+    fn take<'r, F: TableFormat>(
         &mut self,
-        run: Run<'_>,
+        run: Run<'r>,
         table: &mut PathTable<F>,
         accept: impl Fn(ShardId) -> bool,
-    ) -> Result<usize, Malformed> {
+        budget_bytes: &mut usize,
+    ) -> Result<Option<Run<'r>>, Malformed> {
         let Intake {
             id,
             source,
@@ -98,13 +108,13 @@ impl Intake<'_> {
         } = self;
         let mut attrs =
             (run.attrs).filter(|attrs| !store.suspects.holds_route(source.address, attrs));
-        let read = run.for_each::<F>(|route, _| {
+        let read = run.for_some::<F>(|route, _| {
             let shard = F::shard(&route.key);
             let Some(held) = table.shards[shard.index()]
                 .as_mut()
                 .filter(|_| accept(shard))
             else {
-                return;
+                return true;
             };
             let (version, older) = (held.version(), &mut None);
             let import = if version == rules.newest.id {
@@ -120,6 +130,16 @@ impl Intake<'_> {
                 }
                 older.as_ref()
             };
+            // The first set is not counted here, or a costly one would be imported for each of its routes.
+            let is_spent = classes.cost_bytes - classes.first_cost_bytes >= *budget_bytes;
+            let is_ready = |(import, attrs): (&Import<'_>, _)| {
+                classes.sets.iter().any(|&((of, _), _)| of == version)
+                    || import.match_ahead(attrs, buffers)
+            };
+            if is_spent || !import.zip(attrs).is_none_or(is_ready) {
+                *budget_bytes = 0;
+                return false;
+            }
             match import.and_then(|it| {
                 classes.set_for::<F>(version, &route.key, &mut attrs, it, buffers, store)
             }) {
@@ -129,17 +149,24 @@ impl Intake<'_> {
                 }
                 None => held.remove(&route, *id, store, &mut table.dirty_queue),
             }
+            true
         });
-        let cost_bytes =
-            classes.0.len() * run.attrs.map_or(0, <[u8]>::len) + buffers.take_written_bytes();
-        classes.clear(store);
-        read.map(|()| cost_bytes + std::mem::take(&mut store.searched) / SEARCHED_PER_BYTE)
+        let cost_bytes = classes.clear(store)
+            + buffers.take_written_bytes()
+            + std::mem::take(&mut store.searched) / SEARCHED_PER_BYTE;
+        *budget_bytes = budget_bytes.saturating_sub(cost_bytes);
+        read
     }
 }
 
 /// What import made of one run's attribute set, for each class of destination that has come up in it.
 #[derive(Default)]
-struct Classes(Vec<((PolicyVersion, u64), Option<Set>)>);
+struct Classes {
+    sets: Vec<((PolicyVersion, u64), Option<Set>)>,
+    /// What the policy has read for all of that, and for the first set.
+    cost_bytes: usize,
+    first_cost_bytes: usize,
+}
 
 impl Classes {
     /// Takes `attrs` away if they have been quarantined, which goes for the rest of the run.
@@ -155,12 +182,15 @@ impl Classes {
     ) -> Option<&Set> {
         let (bytes, to) = ((*attrs)?, || Destination::of::<F>(key));
         let class = match import.policy.is_selective() {
-            true => guard::confirm(|| guard::run(|| import.policy.class(to()))),
+            true => {
+                self.cost_bytes += import.policy.cost_of_class();
+                guard::confirm(|| guard::run(|| import.policy.class(to())))
+            }
             false => Ok(0),
         };
         let class = class.map_err(|bug| refuse(bug, key, attrs, import, store));
         let class = (version, class.ok()?);
-        let known = self.0.iter().position(|&(known, _)| known == class);
+        let known = self.sets.iter().position(|&(known, _)| known == class);
         let offset = known.unwrap_or_else(|| {
             let set = guard::confirm(|| {
                 let lent = &mut *buffers;
@@ -170,17 +200,24 @@ impl Classes {
             });
             let set = set.map_err(|bug| refuse(bug, key, attrs, import, store));
             let set = set.ok().flatten();
-            self.0.push((class, set));
-            self.0.len() - 1
+            self.cost_bytes += import.policy.cost_of_run(bytes.len());
+            if self.sets.is_empty() {
+                self.first_cost_bytes = self.cost_bytes;
+            }
+            self.sets.push((class, set));
+            self.sets.len() - 1
         });
-        self.0[offset].1.as_ref()
+        self.sets[offset].1.as_ref()
     }
 
-    fn clear(&mut self, store: &mut Store) {
-        self.0
+    /// Returns what the run has cost.
+    fn clear(&mut self, store: &mut Store) -> usize {
+        self.sets
             .drain(..)
             .filter_map(|(_, set)| set)
             .for_each(|set| store.release_set(set));
+        self.first_cost_bytes = 0;
+        std::mem::take(&mut self.cost_bytes)
     }
 }
 

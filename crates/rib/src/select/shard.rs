@@ -440,6 +440,22 @@ impl<F: TableFormat> Shard<F> {
         compared
     }
 
+    /// Gives a route its turn ahead of a review. One that counts as queued may be waiting for the
+    /// review's pace, and a second turn does no harm.
+    pub(super) fn review_now(
+        &mut self,
+        key: &F::Key,
+        store: &Store,
+        dirty_queue: &mut DirtyQueue<F>,
+    ) {
+        let goes = |path: &Candidate<_>| store.has_ended(path.source) || store.is_quarantined(path);
+        if let Some(entry) = self.entries.get_mut(key)
+            && (std::mem::take(&mut entry.queued) || entry.paths.iter().any(goes))
+        {
+            entry.queue(key, dirty_queue);
+        }
+    }
+
     pub(super) fn queue(&mut self, key: &F::Key, dirty_queue: &mut DirtyQueue<F>) {
         if let Some(entry) = self.entries.get_mut(key) {
             entry.queue(key, dirty_queue);

@@ -33,6 +33,7 @@ use crate::heap;
 
 /// After each page of a shard, the worker that gave it is left alone for this long.
 const PAUSE_PER_PAGE: Duration = Duration::from_millis(1);
+const NO_RULES: &str = "this node is still copying the Loc-RIB, or this peer's routes wait for a change of policy; try again";
 const REFUSED: &str = "refused on import, by policy, for its attributes or first AS, or as a loop";
 const REFUSED_OR_QUARANTINED: &str = "refused on import, or quarantined";
 
@@ -64,13 +65,13 @@ impl Api {
                 (decisions, page)
             }
             Listing::To(peer, dialect) => {
-                let decisions = self.decisions(selection).await?;
-                let page = exported(
-                    &self.running(&map)?.config,
-                    peer,
-                    &dialect,
-                    &decisions.items,
-                )?;
+                // During a change of policy, the rules fit only the decisions of the same moment.
+                let read = move |worker: &mut node::Worker, _| {
+                    (worker.export_rules(peer, &dialect)).zip(worker.decisions(&selection))
+                };
+                let read = self.handle.on_worker(Threads::LOG, read).await?;
+                let (groups, decisions) = read.ok_or_else(|| Failure::unavailable(NO_RULES))?;
+                let page = exported(&groups, peer, &decisions.items)?;
                 (decisions, page)
             }
         };
@@ -157,13 +158,11 @@ fn no_session(peer: IpAddr) -> Failure {
 
 /// No table is kept of what each peer was sent, so the export rules are run again.
 fn exported(
-    config: &config::Config,
+    groups: &UpdateGroups,
     peer: IpAddr,
-    dialect: &Dialect,
     decisions: &[Decided],
 ) -> Result<Page<RawRoute>, Failure> {
-    let group = &config.peer(peer).ok_or_else(|| no_session(peer))?.group;
-    let (groups, mut bug) = (UpdateGroups::new(config, group, dialect), None);
+    let mut bug = None;
     let page = Page::fill(keyed(decisions), |decided, page| {
         let Some(best) = decided.decision().best().filter(|_| bug.is_none()) else {
             return;

@@ -174,7 +174,7 @@ impl Decider {
         seen: MapVersion,
         view: &View,
         budget_bytes: &mut usize,
-    ) -> &'r [u8] {
+    ) -> std::borrow::Cow<'r, [u8]> {
         let accept = |shard| view.speaks_for_shard(view.me, seen, shard);
         let applied = self
             .shards

@@ -37,6 +37,8 @@ pub(crate) enum Order<B = Batch> {
     Commit(u64),
     /// From a copy: all the sessions whose input comes faster than it can parse.
     Behind(Vec<SessionId>),
+    /// From a copy: its parser has failed on this session, whose routes it has lost.
+    Unparsed(SessionId),
 }
 
 impl<B> Order<B> {
@@ -79,6 +81,7 @@ impl<B> Order<B> {
             },
             Order::Commit(committed) => Order::Commit(committed),
             Order::Behind(sessions) => Order::Behind(sessions),
+            Order::Unparsed(session) => Order::Unparsed(session),
         }
     }
 }

@@ -216,6 +216,11 @@ impl Session {
         self.is_shut_out && self.replica.phase.routing().is_some()
     }
 
+    /// A copy has lost the routes, so the session would not outlive this node.
+    pub(crate) fn handle_unparsed_copy(&mut self) {
+        reader::end_as_unparsed(&mut self.fsm);
+    }
+
     pub(crate) fn handle_quarantine(&mut self, suspects: &guard::Suspects) {
         reader::obey_quarantine(&mut self.fsm, &self.replica, suspects);
     }

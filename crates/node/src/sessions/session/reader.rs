@@ -3,13 +3,15 @@
 
 use std::time::Instant;
 
-use bgp::{Agreement, Decoder, Family, Message, Notification, Open, RefreshKind, Update};
+use bgp::{Agreement, Family, Message, Notification, Open, RefreshKind, Update};
 use config::Peer;
+use guard::planted::Site;
 use guard::{Cost, Suspects};
 use rib::RouteList;
 
+use super::parser::Decoder;
 use super::progress::Progress;
-use super::replica::{decode, take_update};
+use super::replica::take_update;
 use super::stale::StaleRoutes;
 use super::{Fsm, Parser, Peering, Replica, limits, opening};
 use crate::changes::Changes;
@@ -316,7 +318,7 @@ impl Core<'_> {
         let framed = replica.input.message_at(replica.parsed, &replica.phase);
         let decoded = framed.transpose()?.and_then(|bytes| {
             replica.parsed += bytes.len() as u64;
-            decode(decoder, bytes, &dialect.unwrap_or_default())
+            decoder.decode(bytes, &dialect.unwrap_or_default(), &[Site::Decoder])
         });
         decoded.map_err(|error| self.fsm.notify(&error, None)).ok()
     }
@@ -332,8 +334,12 @@ impl Core<'_> {
 /// Ends a session on whose input the parser has failed, here or on the copy that it was before.
 pub(super) fn end_if_unparsed(fsm: &mut Fsm, replica: &Replica) {
     if replica.is_unparsed {
-        fsm.notify(&Notification::reset(UNPARSED), None);
+        end_as_unparsed(fsm);
     }
+}
+
+pub(super) fn end_as_unparsed(fsm: &mut Fsm) {
+    fsm.notify(&Notification::reset(UNPARSED), None);
 }
 
 pub(super) fn obey_quarantine(fsm: &mut Fsm, replica: &Replica, suspects: &Suspects) {

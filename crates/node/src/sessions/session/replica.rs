@@ -10,13 +10,14 @@ use std::collections::VecDeque;
 use std::net::IpAddr;
 use std::time::Duration;
 
-use bgp::{Decoder, Dialect, Message, Notification, Update, WireRoute};
+use bgp::{Message, Notification, Update, WireRoute};
 use bytes::{Buf, Bytes, BytesMut};
 use guard::Pace;
 use guard::planted::{self, Site};
 use rib::{AdjIn, Cursor, SHARDS, SessionId, ShardId, Slice};
 
 use super::Parser;
+use super::parser::Decoder;
 use crate::sessions::journal::{Clocks, Hearing, Life, Origin, Phase, Record, Staleness};
 
 const LONGEST_MESSAGE_BYTES: usize = u16::MAX as usize;
@@ -329,9 +330,8 @@ impl Replica {
             };
             self.in_hand = self.parsed;
             self.parsed += bytes.len() as u64;
-            planted::spring(Site::Standby, bytes);
             self.routes.set_epoch(self.staleness.epoch_at(self.parsed));
-            work += match decode(decoder, bytes, &agreed.dialect) {
+            work += match decoder.decode(bytes, &agreed.dialect, &[Site::Standby, Site::Decoder]) {
                 Ok(Message::Update(update)) => take_update(&mut self.routes, update, |_, _, _| {}),
                 _ => 1,
             };
@@ -343,19 +343,6 @@ impl Replica {
 
 fn len(slice: &Slice) -> u64 {
     u64::from(slice.end - slice.start)
-}
-
-/// Decodes one message, and tells the watchdog that this is quick, and that what follows may not be.
-pub(super) fn decode<'d>(
-    decoder: &'d mut Decoder,
-    message: &[u8],
-    dialect: &Dialect,
-) -> Result<Message<'d>, Notification> {
-    guard::expect(Pace::Quick);
-    planted::spring(Site::Decoder, message);
-    let decoded = decoder.decode(message, dialect);
-    guard::expect(Pace::Slow);
-    decoded
 }
 
 /// Puts an UPDATE into `routes`, and reports each real change with its new attributes, if any.

@@ -3,6 +3,7 @@
 use std::net::Ipv4Addr;
 
 use bgp::{Agreement, Attributes, Cease, Families, Nlri, Prefix};
+use guard::planted::{self, Kind, Site};
 use rib::Chunk;
 use tcp::{Flags, Segment};
 
@@ -230,4 +231,43 @@ fn many_requests_for_a_refresh_make_two_records() {
     commit_and_parse(&mut session, now);
     assert_eq!(commit_and_parse(&mut session, now), 2);
     assert_eq!(session.replica.refreshed, session.replica.input.end());
+}
+
+/// Whether a peer is quarantined, and whether its routes are lost, when parsing is interrupted.
+fn after_an_interruption(site: Site, kind: Kind, is_standby: bool) -> (bool, bool) {
+    let run = move || {
+        guard::watchdog::watch_this_thread("test", std::time::Duration::from_millis(10)).unwrap();
+        let (mut input, mut attrs) = (Vec::new(), Attributes::new(PEER.into()));
+        attrs.med = Some(planted::med(site, kind));
+        let nlri = [Prefix::from(IpAddr::from(PEER)).into()];
+        bgp::write_announcements(&mut input, &attrs.to_bytes(), &nlri, &dialect()).unwrap();
+        let (now, mut parser, length) = (Instant::now(), Parser::default(), input.len() as u64);
+        let mut session = taken_over(input, now);
+        if is_standby {
+            session.replica.apply(Record::Fed(length));
+            session.replica.follow_guarded(&mut parser, usize::MAX);
+        } else {
+            session.parse(&mut parser, Some(&mut Changes::new()), usize::MAX, now);
+        }
+        assert!(guard::has_hung());
+        (
+            parser.suspects.holds_peer(PEER.into()),
+            session.replica.routes.is_empty(),
+        )
+    };
+    std::thread::spawn(run).join().unwrap()
+}
+
+#[test]
+fn a_peer_is_quarantined_only_if_parsing_is_interrupted_twice() {
+    for (site, is_standby, loses_routes) in [
+        (Site::Decoder, false, false),
+        (Site::Standby, true, false),
+        (Site::AdjIn, false, true),
+        (Site::AdjIn, true, true),
+    ] {
+        let after = |kind| after_an_interruption(site, kind, is_standby);
+        assert_eq!(after(Kind::FalseAlarm), (false, loses_routes), "{site:?}");
+        assert_eq!(after(Kind::Sleep), (true, true), "{site:?}");
+    }
 }

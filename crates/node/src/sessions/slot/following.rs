@@ -31,7 +31,12 @@ impl Slots {
                 replica.report_inherited(&mut self.parser);
                 if replica.unparsed_bytes() > 0 {
                     let share = if guard::has_hung() { 0 } else { share };
+                    let had_routes = !replica.is_unparsed();
                     replica.follow_guarded(&mut self.parser, share);
+                    if had_routes && replica.is_unparsed() {
+                        let order = Order::Unparsed(replica.id);
+                        self.links.tell_owner(id, self.view.slot(id), order);
+                    }
                     let left = replica.unparsed_bytes();
                     self.unparsed_bytes += left;
                     self.unparsed_sessions += usize::from(left > 0);

@@ -331,6 +331,12 @@ impl Slots {
                 owner.followers.handle_behind(from, sessions);
                 owner.sessions.wake_all();
             }
+            (Order::Unparsed(id), Some(owner), _) => {
+                if let Some(at) = owner.sessions.position(id) {
+                    owner.sessions[at].handle_unparsed_copy();
+                }
+                owner.sessions.wake_all();
+            }
             (order, _, Some(copy)) => copy.obey(
                 from,
                 order,

@@ -225,6 +225,29 @@ fn a_group_for_which_every_route_fails_loses_its_sessions_and_no_route_is_blamed
 }
 
 #[test]
+fn a_group_is_blamed_if_all_that_its_filters_let_through_fails_and_only_then() {
+    let fail = format!("then.med = {}", planted::med(Site::Writer, Kind::Panic));
+    let bogons = "{ match.prefix = ['192.0.2.0/24'], then.action = 'reject' }";
+    let ours = format!("{{ match.as_path = '^64500$', {fail}, then.action = 'accept' }}");
+    for (terms, is_the_groups) in [
+        (format!("{bogons}, {{ {fail} }}"), true),
+        (format!("{ours}, {{ then.action = 'reject' }}"), true),
+        (format!("{bogons}, {ours}"), false),
+    ] {
+        let mut node = Node::new(&format!("policy.out.term = [{terms}]"));
+        node.decide(&[(1, HONEST, 5)]);
+        assert_eq!(node.pull().0, Pulled::Later);
+        assert_eq!(
+            node.pull().0 == Pulled::Unencodable,
+            is_the_groups,
+            "{terms}"
+        );
+        node.log_findings();
+        assert_eq!(node.quarantine.is_empty(), is_the_groups, "{terms}");
+    }
+}
+
+#[test]
 fn no_route_is_blamed_if_the_machine_stalled() {
     let mut node = Node::new("");
     guard::watchdog::watch_this_thread("test", Duration::from_millis(10)).unwrap();

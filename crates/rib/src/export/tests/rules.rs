@@ -231,6 +231,35 @@ fn routes_flow_under_their_own_rules_while_shards_are_read_again() {
     assert!(cluster.holds_only(3));
 }
 
+/// Each pull here comes after a trim.
+#[test]
+fn a_big_pass_at_the_start_of_a_change_outlasts_trims() {
+    let mut cluster = Cluster::new();
+    cluster.apply(config(3, 0));
+    (0..crate::SHARDS / 2).for_each(|_| _ = cluster.renew_one());
+    cluster.catch_up();
+}
+
+#[test]
+fn an_operator_is_shown_each_route_under_its_own_rules() {
+    let mut cluster = Cluster::new();
+    cluster.apply(config(3, 0));
+    (0..crate::SHARDS / 2).for_each(|_| _ = cluster.renew_one());
+    cluster.catch_up();
+    assert!(!cluster.holds_only(2) && !cluster.holds_only(3));
+    let dialect = Dialect {
+        families: Families::UNICAST,
+        ..Dialect::default()
+    };
+    let groups = cluster.rules.groups(UPSTREAM, &dialect).unwrap();
+    for prefix in (0..ROUTES).map(route_prefix) {
+        let decided = cluster.node.table.decided_for(&prefix.into()).unwrap();
+        let shown = groups.preview(UPSTREAM, &decided).pop();
+        let shown = shown.map(|path| Attributes::parse(&path.attrs).unwrap());
+        assert_eq!(shown.as_ref(), cluster.held.get(&prefix));
+    }
+}
+
 #[test]
 fn a_decision_that_stays_the_same_takes_up_the_new_export_rules_too() {
     let mut cluster = Cluster::new();

@@ -226,3 +226,42 @@ fn a_shard_that_leaves_in_the_middle_of_its_review_does_not_hold_up_the_others_b
         None
     );
 }
+
+/// The route that the report is about has a backup, and its best path ends with the feed.
+#[test]
+fn a_report_waits_for_no_paced_sweep_but_for_what_that_would_do_to_its_own_routes() {
+    let mut owner = Owner::new();
+    let [feed, backup] = [1, 2].map(|host| source(Role::Client, host));
+    let announce = |owner: &mut Owner, to| {
+        owner.send(&feed, to, Some(&through(&[1])));
+        owner.send(&backup, to, Some(&through(&[2, 2])));
+        owner.settle();
+    };
+    let pass_barrier = |owner: &mut Owner, meddle: &dyn Fn(&mut Owner)| {
+        let decided = owner.table.changed();
+        assert!(owner.shards.begin_barrier_report(&owner.table));
+        owner.shards.begin_barrier();
+        meddle(owner);
+        owner.shards.finish_barrier();
+        let has_passed = (0..200).any(|_| {
+            owner.shards.begin_barrier_report(&owner.table);
+            owner.decide(100);
+            owner.table.barrier() >= decided
+        });
+        assert!(has_passed, "the report waits for the sweep");
+    };
+    let old = |number: u8| Prefix::new([20, number, 0, 0].into(), 24).unwrap();
+    (0..20).for_each(|number| announce(&mut owner, old(number)));
+    pass_barrier(&mut owner, &|_| {});
+    let new = Vec::from_iter((0..20).map(|number| prefix(&format!("20.{number}.1.0/24"))));
+    new.iter().for_each(|&to| announce(&mut owner, to));
+    pass_barrier(&mut owner, &|owner| {
+        owner.shards.limit_sweeps(Some(owner.shards.swept()));
+        owner.shards.remove_source(feed.session);
+    });
+    assert!(
+        new.iter()
+            .all(|&to| owner.best(to).unwrap().0 == backup.address)
+    );
+    assert!((0..20).all(|number| owner.best(old(number)).unwrap().0 == feed.address));
+}

@@ -85,3 +85,54 @@ fn roles_neither_mark_nor_refuse_a_vpn_route() {
         assert_eq!(left, [of_unicast, Some(attrs.others.len())]);
     }
 }
+
+/// One list has many attribute sets. The other has one, and each of its routes is of another class.
+#[test]
+fn a_step_of_import_counts_the_terms_of_the_policy() {
+    const ROUTES: u32 = 200;
+    for is_one_run in [false, true] {
+        let term = |n| {
+            let prefix = format!("prefix = ['20.{n}.0.0/24'], ").repeat(is_one_run.into());
+            format!("{{ match = {{ {prefix}as_path = '_{n}$' }}, then.action = 'reject' }},")
+        };
+        let (mut owner, from) = with_group("", &String::from_iter((0..ROUTES).map(term)));
+        let mut routes = RouteWriter::default();
+        for n in 0..ROUTES {
+            let attrs = through(&[64500, 70_000 + n * u32::from(!is_one_run)]).to_bytes();
+            names::write(
+                &mut routes,
+                Some(&attrs),
+                prefix(&format!("20.{n}.0.0/24")),
+                0,
+            );
+        }
+        owner.shards.add_source(from.clone());
+        let mut left = routes.take().to_vec();
+        while !left.is_empty() {
+            let had = owner.shards.path_count();
+            let rest = (owner.shards).apply_some(from.session, &left, |_| true, &mut 100_000);
+            left = rest.unwrap().into_owned();
+            assert!((1..=10).contains(&(owner.shards.path_count() - had)));
+        }
+        assert_eq!(owner.shards.path_count(), ROUTES as usize);
+    }
+}
+
+#[test]
+fn one_long_path_is_held_against_a_long_policy_in_several_steps() {
+    let term =
+        |n| format!("{{ match.as_path = '_{n}$', then = {{ med = {n}, action = 'accept' }} }},");
+    let (mut owner, from) = with_group("", &String::from_iter((1..=200).map(term)));
+    let (to, mut routes) = (prefix("20.0.0.0/24"), RouteWriter::default());
+    let path = [vec![64500; 250], vec![190]].concat();
+    names::write(&mut routes, Some(&through(&path).to_bytes()), to, 0);
+    owner.shards.add_source(from.clone());
+    let routes = routes.take();
+    let steps = (1..100).find(|_| {
+        let rest = (owner.shards).apply_some(from.session, &routes, |_| true, &mut 100_000);
+        rest.unwrap().is_empty()
+    });
+    owner.settle();
+    assert!(steps > Some(4), "{steps:?}");
+    assert_eq!(owner.best(to).unwrap().1.med, Some(190));
+}

@@ -1,0 +1,13 @@
+# Bug 65: during a sweep, hidden routes were kept for seconds
+
+**How it showed.** While an ended feed was swept out, a client kept a route for 1 to 5 s after it was replaced by one with NO_ADVERTISE (`testing/cases/hidden_withdrawal_in_sweep.py`).
+
+**Cause.** That withdrawal waits for the owners' reports of the [barrier](withdraw-barrier.md). A report waited for all shards that were still to be swept, and sweeps are paced.
+
+**Fix.** A report is only about decisions that have not passed yet. Those routes are looked up in the Loc-RIB, and get their turn at once if the sweep would change them. The report waits for nothing else.
+
+**Wrong guess.** Not waiting at all leaves a gap: the hidden path may be the ended session's, with a backup that the peer would be sent.
+
+**Test.** `a_report_waits_for_no_paced_sweep_but_for_what_that_would_do_to_its_own_routes`.
+
+**Cost.** During a sweep, each report scans the entries of those of its shards that have new decisions and are still to be swept.
