@@ -379,6 +379,18 @@ fn a_peer_is_refused_or_ends_right_whichever_tombstones_a_sweep_forgets() {
             model.sweep(round % 2, considered);
             while round % 3 > 0 && model.nodes[round % 2].table.tidy() {}
         }
+        // A gap may refuse a cursor at any pull, and not only at the first.
+        model.log.mark(model.log.last());
+        for _ in 0..100 {
+            while model.copy.is_some() {
+                model.copy_some();
+            }
+            for node in &mut model.nodes {
+                node.follow(&model.log, usize::MAX);
+                while node.table.tidy() | node.exporter.work(&node.table) {}
+            }
+            (0..model.peers.len()).for_each(|peer| model.pull(peer as u8));
+        }
         model.settle();
         refusals += model.refusals;
     }
