@@ -21,9 +21,11 @@ a test that asserted the bug, `a_node_that_is_short_keeps_only_the_tombstones_th
 `if_that_is_too_much_the_slow_reader_that_needs_most_is_given_up`. In export: `a_stalled_peer_pins_only_the_routes_that_it_holds`, and the model's
 `a_peer_is_refused_or_ends_right_whichever_tombstones_a_sweep_forgets`.
 
-**Cost.** Eight bytes for each entry of the Loc-RIB. Between nodes: two more indexes in a table's cursor, births and gaps in a piece of the Loc-RIB, and
+**Cost.** Eight bytes for each entry of the Loc-RIB. Between nodes: three more indexes in a table's cursor, births and gaps in a piece of the Loc-RIB, and
 `Feed::Laggards`. A peer may now churn until the rule for growth closes it. A client in a closing pass pins all that is born meanwhile, and so is
-given up sooner. One that changes its update group while it catches up across a gap loses its session.
+given up sooner. One whose withdrawals stay deferred over passes on both sides of a gap, or whose policy changes twice across one, is refused although it need not be.
+The model shows such refusals when it sweeps at every turn, and no wrong table in 300 seeds.
 
 **Wrong guesses.** We had thought that the horizon must become a set of intervals in the log. We also meant at first just to close the slowest client, but then any range
-could have had an honest one closed that pauses for a minute.
+could have had an honest one closed that pauses for a minute. And a pass that was given up at first counted as all of the log that it spanned, so one change of policy
+ended a session that was catching up (`a_pass_across_a_gap_may_be_given_up_for_another_policy`).

@@ -33,8 +33,8 @@ pub(super) struct TableCursor<F: TableFormat> {
     from: LogIndex,
     /// The newest index that has been sent or left out. No older table may serve the cursor (I5).
     seen: LogIndex,
-    /// The peer may hold routes as new as this, from a closing pass or from one that was given up.
-    sent_ahead: LogIndex,
+    /// The peer may also hold routes as of these indexes, from a closing pass or one that was given up.
+    sent_ahead: Option<Held>,
     /// Where the first pass ended whose withdrawals may still be deferred.
     deferring_since: LogIndex,
     knowledge: Knowledge,
@@ -98,12 +98,21 @@ impl<F: TableFormat> TableCursor<F> {
     /// The peer needs a tombstone only if the table had its route at one of these indexes.
     pub(super) fn held(&self) -> impl Iterator<Item = Held> {
         let needed = self.oldest_needed().filter(|_| self.from > LogIndex(0));
-        let last = needed.map(|needed| {
-            needed.max(self.deferring_since).min(self.from)..=self.from.max(self.sent_ahead)
-        });
-        let present = (self.underway.as_ref())
-            .map(|it| it.to..=if it.is_closing { self.seen } else { it.to });
-        last.into_iter().chain(present)
+        let last = needed.map(|it| it.max(self.deferring_since).min(self.from)..=self.from);
+        [last, self.sent_ahead.clone(), self.being_sent()]
+            .into_iter()
+            .flatten()
+    }
+
+    fn being_sent(&self) -> Option<Held> {
+        let underway = self.underway.as_ref()?;
+        Some(
+            underway.to..=if underway.is_closing {
+                self.seen
+            } else {
+                underway.to
+            },
+        )
     }
 
     /// The same, and what a closing pass is yet to send.
@@ -237,7 +246,9 @@ impl<F: TableFormat> TableCursor<F> {
         let Some((pass, _)) = self.underway().filter(outdated) else {
             return;
         };
-        (self.underway, self.sent_ahead) = (None, self.seen);
+        let sent = self.sent_ahead.take().into_iter().chain(self.being_sent());
+        self.sent_ahead = sent.reduce(|a, b| *a.start().min(b.start())..=*a.end().max(b.end()));
+        self.underway = None;
         self.wants_refresh |= pass.is_refresh;
         self.knowledge = self.knowledge.max(Knowledge::Blurred);
         if pass.is_first() || pass.changes_group() {
@@ -307,7 +318,7 @@ impl<F: TableFormat> TableCursor<F> {
         });
         self.group = Some(pass.group);
         let is_ahead = pass.is_closing && self.seen > pass.to;
-        self.sent_ahead = if is_ahead { self.seen } else { LogIndex(0) };
+        self.sent_ahead = is_ahead.then_some(pass.to..=self.seen);
         if !self.has_deferred() {
             self.deferring_since = LogIndex(0);
         }

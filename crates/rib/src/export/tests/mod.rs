@@ -446,6 +446,23 @@ fn a_stalled_peer_pins_only_the_routes_that_it_holds() {
 }
 
 #[test]
+fn a_pass_across_a_gap_may_be_given_up_for_another_policy() {
+    let (mut log, mut node) = loaded(20);
+    let mut peer = joined(0, Rule::All, &mut node, &log);
+    change(&mut log, &mut node, PREFIXES, Some(Route::plain(2, 1)));
+    change(&mut log, &mut node, PREFIXES, None);
+    change_all(&mut log, &mut node, 100);
+    let held = peer.cursor.held().next().unwrap();
+    node.table.begin_sweep(&[held], log.last());
+    while node.table.tidy() {}
+    assert_eq!(node.table.tombstones(), 0);
+    pull_one_chunk(&mut peer, &mut node, &log);
+    assert!(peer.cursor.is_inside_a_pass());
+    peer.set_rule(Rule::Odd);
+    peer.drain(&mut node, &log);
+}
+
+#[test]
 fn an_older_copy_does_not_bring_a_withdrawn_route_back() {
     let (mut log, donor) = loaded(20);
     let table = LocRib::skipping_to(log.last());
