@@ -65,12 +65,21 @@ pub(super) async fn recover(
              for good, and then add --force"
         )));
     }
-    let founded = !status.has_majority;
+    // It must not stop half-way if the operator hangs up.
+    let recovery = go_on_without(api, asked.without, gone, !status.has_majority);
+    let recovery = tokio::spawn(recovery).await;
+    recovery.map_err(|error| Failure::bug(error.to_string()))?
+}
+
+async fn go_on_without(
+    api: Api,
+    without: Vec<String>,
+    gone: BTreeSet<NodeId>,
+    founded: bool,
+) -> Reply<Recovered> {
+    let names = without.join(", ");
     let map = match founded {
-        // It must not stop half-way if the operator hangs up.
-        true => tokio::spawn(found_without(api.clone(), gone.clone(), names.clone()))
-            .await
-            .map_err(|error| Failure::bug(error.to_string()))??,
+        true => found_without(&api, &gone, &names).await?,
         false => await_service(&api).await?,
     }
     .map;
@@ -88,9 +97,15 @@ pub(super) async fn recover(
         .count()
         > 1;
     if removed {
-        let comment = format!("went on without {names}");
-        let removal = api.remove_nodes(&asked.without, comment, false).await;
-        drop(removal.map_err(|Failure(status, error)| {
+        let removal = async {
+            // Until they are removed, the new cluster would not outlast a loss of power.
+            if founded {
+                api.end_trial().await?;
+            }
+            let comment = format!("went on without {names}");
+            api.remove_nodes(&without, comment, true).await
+        };
+        drop(removal.await.map_err(|Failure(status, error)| {
             Failure(
                 status,
                 format!("the cluster runs, but cannot remove {names}: {error}"),
@@ -101,23 +116,28 @@ pub(super) async fn recover(
 }
 
 /// Every survivor is asked before any is told, and on a failure all are told to forget it.
-async fn found_without(api: Api, gone: BTreeSet<NodeId>, names: String) -> Result<View, Failure> {
+async fn found_without(api: &Api, gone: &BTreeSet<NodeId>, names: &str) -> Result<View, Failure> {
     let own = gone.clone();
     let survivors = api
         .handle
         .on_member(move |member, _| member.check_abandon(&own));
     let survivors = survivors.await??;
-    all_agree(&api, &survivors, || Question::CheckAbandon(gone.clone())).await?;
+    all_agree(api, &survivors, || Question::CheckAbandon(gone.clone())).await?;
     warn!("an operator has declared {names} gone for good");
     let formed = async {
-        all_agree(&api, &survivors, || Question::Abandon(gone.clone())).await?;
-        await_service(&api).await
+        all_agree(api, &survivors, || Question::Abandon(gone.clone())).await?;
+        await_service(api).await
     };
-    let formed = formed.await;
-    if formed.is_err() {
-        ask::<bool>(&api, survivors, || Question::WithdrawAbandon).await;
+    let Failure(status, mut error) = match formed.await {
+        Ok(view) => return Ok(view),
+        Err(failure) => failure,
+    };
+    for (name, answer) in ask::<bool>(api, survivors, || Question::WithdrawAbandon).await {
+        if answer.is_none() {
+            error += &format!(". {name} may still found a cluster without {names}, for a minute");
+        }
     }
-    formed
+    Err(Failure(status, error))
 }
 
 async fn all_agree(

@@ -208,6 +208,28 @@ impl Api {
         Ok(outcome)
     }
 
+    async fn undo(&self, unconfirmed: &Running, when: &str) -> Reply<Outcome> {
+        let (version, config) = unconfirmed.earlier(None)?;
+        let comment = format!("not confirmed {when}, so rolled back to version {version}");
+        let terms = Terms::Rollback {
+            has_timed_out: true,
+        };
+        self.replace(unconfirmed, &config, comment, terms).await
+    }
+
+    /// Rolls back now what awaits confirmation, as that bars every other change.
+    pub(super) async fn end_trial(&self) -> Result<(), Failure> {
+        let running = self.in_force().await?;
+        // The timer may get there first.
+        if running.awaits_confirmation()
+            && let Err(failure) = self.undo(&running, "before a recovery").await
+            && self.in_force().await?.awaits_confirmation()
+        {
+            return Err(failure);
+        }
+        Ok(())
+    }
+
     pub(super) async fn remove_nodes(
         &self,
         names: &[String],
@@ -377,18 +399,7 @@ pub(super) async fn roll_back_when_due(api: Api) {
         if !leading || !running.time_left(&view.status)?.is_zero() {
             return None;
         }
-        let (version, config) = running.earlier(None).ok()?;
-        let comment = format!("not confirmed in time, so rolled back to version {version}");
-        api.replace(
-            &running,
-            &config,
-            comment,
-            Terms::Rollback {
-                has_timed_out: true,
-            },
-        )
-        .await
-        .err()
+        api.undo(&running, "in time").await.err()
     };
     loop {
         tokio::time::sleep(Duration::from_secs(1)).await;
