@@ -24,6 +24,8 @@ mod server;
 mod settings;
 pub(crate) mod socket;
 mod unread;
+#[cfg(test)]
+mod tests;
 
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant, SystemTime};
