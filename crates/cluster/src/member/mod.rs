@@ -70,7 +70,7 @@ impl Member {
     /// Starts a new incarnation.
     pub fn new(setup: Setup, now: Instant) -> Member {
         let node = NodeId::of(&setup.name);
-        let mut admission = Admission::new(&setup.settings);
+        let mut admission = Admission::default();
         let disk = Disk::new(setup.settings, setup.disk.as_deref());
         let local = Local {
             node,
@@ -85,7 +85,7 @@ impl Member {
             output: VecDeque::new(),
         };
         let start = local.now();
-        admission.follow(local.disk.known(), None, false);
+        admission.follow(local.disk.known(), None, None);
         Member {
             local,
             membership: None,
@@ -159,9 +159,10 @@ impl Member {
                     local.send(envelope.from, members, &[]);
                 }
             }
-            Message::Members(stamp, nodes) => self.admission.handle_report(stamp, nodes),
             Message::Record(record) if self.membership.is_none() => local.disk.learn(record),
             Message::Record(_) => {}
+            _ if self.admission.is_guest(from) => {}
+            Message::Members(stamp, nodes) => self.admission.handle_report(stamp, nodes),
             _ if envelope.generation.is_none()
                 || envelope.to.is_some_and(|to| to != local.incarnation) => {}
             message => {
@@ -324,8 +325,9 @@ impl Member {
         let state = self.membership.as_ref().and_then(Membership::state);
         let finds_none =
             self.membership.is_none() && now >= self.fresh_since + formation::LONGEST_WAIT;
+        let invited = self.local.disk.newer_nodes().filter(|_| finds_none);
         self.admission
-            .follow(self.local.disk.known(), state, finds_none);
+            .follow(self.local.disk.known(), state, invited);
         self.complain_if_waiting();
         self.follow_others_turns();
         let save = self.local.disk.poll_save(now);
@@ -354,6 +356,11 @@ impl Member {
     /// The nodes that links may be kept with. Close the others' before sending this step's output.
     pub fn admitted(&self) -> &Admitted {
         &self.admission.admitted
+    }
+
+    /// Those of them that may also have links on the lanes which are not the member's.
+    pub fn trusted(&self) -> &Admitted {
+        &self.admission.trusted
     }
 
     /// The cluster as this member sees it.

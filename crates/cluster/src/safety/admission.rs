@@ -4,8 +4,9 @@
 //! is. Nothing is read from any other, nor sent to it, so a removed node learns nothing that was
 //! decided after it left.
 //!
-//! A disk may be so old that the nodes which it names have all been replaced. So a node that finds no
-//! cluster also listens to the nodes of its file, as it would with an empty disk. It tells them nothing.
+//! A disk may be so old that the nodes which it names have all been replaced. If its file has since
+//! been given other nodes in their place, a node that finds no cluster takes those as *guests*. It hears
+//! their hellos and their configuration, as it would with an empty disk, and tells them nothing.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -14,7 +15,7 @@ use ids::{MapVersion, NodeId};
 
 use crate::safety::disk::Record;
 use crate::safety::state::State;
-use crate::settings::{Settings, Stamp};
+use crate::settings::Stamp;
 
 /// The nodes with which a node keeps links.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -43,7 +44,8 @@ pub(crate) struct Admission {
     /// The nodes of a configuration that a member has told us of. A node that was cut off while
     /// the present leader was added could not hear that leader otherwise.
     reported: Option<(Stamp, Vec<NodeId>)>,
-    in_file: BTreeSet<NodeId>,
+    /// Those that are admitted, but for the guests.
+    pub(crate) trusted: Admitted,
     /// Those that are admitted only because the file names them.
     guests: BTreeSet<NodeId>,
     /// What `admitted` was worked out from.
@@ -53,13 +55,6 @@ pub(crate) struct Admission {
 type Basis = (Stamp, Option<(MapVersion, usize)>, bool);
 
 impl Admission {
-    pub(crate) fn new(file: &Settings) -> Admission {
-        Admission {
-            in_file: file.node_ids().collect(),
-            ..Admission::default()
-        }
-    }
-
     pub(crate) fn is_guest(&self, node: NodeId) -> bool {
         self.guests.contains(&node)
     }
@@ -71,9 +66,14 @@ impl Admission {
     }
 
     /// A node that is being removed stays admitted until it has neither work nor a vote.
-    pub(crate) fn follow(&mut self, known: &Record, state: Option<&State>, finds_none: bool) {
+    pub(crate) fn follow(
+        &mut self,
+        known: &Record,
+        state: Option<&State>,
+        invited: Option<&BTreeSet<NodeId>>,
+    ) {
         let members = state.map(|state| (state.map.version, state.roster.all().count()));
-        let basis = (known.stamp, members, finds_none);
+        let basis = (known.stamp, members, invited.is_some());
         if self.basis.replace(basis) == Some(basis) {
             return;
         }
@@ -84,12 +84,11 @@ impl Admission {
         }
         self.reported.take_if(|(stamp, _)| *stamp <= known.stamp);
         nodes.extend(self.reported.iter().flat_map(|(_, nodes)| nodes));
-        let guests = self.in_file.difference(&nodes).filter(|_| finds_none);
-        self.guests = guests.copied().collect();
-        nodes.extend(&self.guests);
-        self.admitted = match known.settings.is_lone() {
+        self.guests = invited.map_or_else(BTreeSet::new, |invited| invited - &nodes);
+        let only = |nodes| match known.settings.is_lone() {
             true => Admitted::All,
             false => Admitted::Only(Arc::new(nodes)),
         };
+        (self.admitted, self.trusted) = (only(&nodes | &self.guests), only(nodes));
     }
 }

@@ -1,6 +1,7 @@
 //! The configuration on disk, the only thing that outlives a generation.
 //!
-//! The file is a checksum and one [`Record`]. Anything else in its place reads as an empty disk.
+//! The file is one [`Record`], the nodes that its writer's configuration file named, and a checksum.
+//! Anything else in its place reads as an empty disk.
 //! A record is written only after the log has committed it, and each one carries a [`Stamp`] by
 //! which the founders of the next generation tell the newest.
 
@@ -53,14 +54,25 @@ impl Record {
             false => self.stamp.inherited(0),
         }
     }
+}
 
-    fn encode(&self) -> Bytes {
+/// What is to be saved. Whoever writes it also encodes it, as that takes long for a long one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskFile {
+    record: Record,
+    /// The format before does not say.
+    in_file: Option<BTreeSet<NodeId>>,
+}
+
+impl DiskFile {
+    /// The contents of the file.
+    pub fn to_bytes(&self) -> Bytes {
         let mut bytes = postcard::to_stdvec(self).expect("a record is plain data");
         bytes.extend(xxh3_64_with_seed(&bytes, FORMAT).to_le_bytes());
         bytes.into()
     }
 
-    fn decode(bytes: &[u8]) -> Option<Record> {
+    fn decode(bytes: &[u8]) -> Option<DiskFile> {
         let (body, checksum) = bytes.split_last_chunk()?;
         let is_in = |format| xxh3_64_with_seed(body, format) == u64::from_le_bytes(*checksum);
         if is_in(FORMAT) {
@@ -68,7 +80,7 @@ impl Record {
         }
         let (generations, edits, version, settings) =
             is_in(OLD_FORMAT).then(|| postcard::from_bytes(body).ok())??;
-        Some(Record {
+        let record = Record {
             stamp: Stamp {
                 generations,
                 edits,
@@ -77,23 +89,26 @@ impl Record {
             version,
             has_removed: version > FROM_FILE,
             ..Record::from_file(settings)
+        };
+        Some(DiskFile {
+            record,
+            in_file: None,
         })
     }
-}
 
-/// What is to be saved. Whoever writes it also encodes it, as that takes long for a long one.
-#[derive(Clone, Debug)]
-pub struct DiskFile(Record);
-
-impl DiskFile {
-    /// The contents of the file.
-    pub fn to_bytes(&self) -> Bytes {
-        self.0.encode()
+    /// Whether an operator has since written a file with other nodes in the place of some that are saved.
+    /// A file that is merely old shows no such change, and one that only names more is no sign of it.
+    fn is_overtaken_by(&self, in_file: &BTreeSet<NodeId>) -> bool {
+        self.in_file.as_ref().is_some_and(|then| then != in_file)
+            && (self.record.settings.node_ids()).any(|it| !in_file.contains(&it))
     }
 }
 
 pub(crate) struct Disk {
     known: Record,
+    in_file: BTreeSet<NodeId>,
+    /// The file's list of nodes has replaced the one that was found on disk.
+    has_newer_file: bool,
     /// The age of its configuration, and this process's uptime at that age.
     age: Option<(Duration, Duration)>,
     /// `known` comes from this member's own log, and is not on disk yet.
@@ -107,7 +122,11 @@ pub(crate) struct Disk {
 
 impl Disk {
     pub(crate) fn new(from_file: Settings, contents: Option<&[u8]>) -> Disk {
+        let in_file = from_file.node_ids().collect();
+        let found = contents.map(DiskFile::decode);
         let mut disk = Disk {
+            has_newer_file: (found.iter().flatten()).any(|it| it.is_overtaken_by(&in_file)),
+            in_file,
             known: Record::from_file(from_file),
             age: None,
             dirty: false,
@@ -116,7 +135,7 @@ impl Disk {
             next_ticket: 1,
             retry_at: Moment::default(),
         };
-        match contents.map(Record::decode) {
+        match found.map(|it| Some(it?.record)) {
             Some(Some(record)) if disk.has_outgrown(&record) => tracing::warn!(
                 "the saved configuration is that of a cluster of one, and is ignored: the file has \
                  several nodes"
@@ -138,6 +157,11 @@ impl Disk {
 
     pub(crate) fn known(&self) -> &Record {
         &self.known
+    }
+
+    /// The nodes of the file, for as long as that may know better than the record does.
+    pub(crate) fn newer_nodes(&self) -> Option<&BTreeSet<NodeId>> {
+        self.has_newer_file.then_some(&self.in_file)
     }
 
     pub(crate) fn saved(&self) -> Option<Stamp> {
@@ -162,7 +186,7 @@ impl Disk {
     /// Takes the record that the log has committed, to be saved.
     pub(crate) fn keep(&mut self, record: Record) {
         self.replace(record);
-        self.dirty = true;
+        (self.dirty, self.has_newer_file) = (true, false);
     }
 
     fn replace(&mut self, record: Record) {
@@ -192,7 +216,8 @@ impl Disk {
         self.next_ticket += 1;
         self.dirty = false;
         self.writing = Some((ticket, self.known.stamp));
-        Some((ticket, DiskFile(self.known.clone())))
+        let (record, in_file) = (self.known.clone(), Some(self.in_file.clone()));
+        Some((ticket, DiskFile { record, in_file }))
     }
 
     pub(crate) fn handle_saved(&mut self, ticket: u64, ok: bool, now: Moment) {
@@ -219,9 +244,10 @@ mod tests {
         bytes.extend(postcard::to_stdvec(&crate::Timing::default()).unwrap());
         bytes.extend([0, 0]);
         bytes.extend(xxh3_64_with_seed(&bytes, 2).to_le_bytes());
-        let record = Record::decode(&bytes).unwrap();
+        let file = DiskFile::decode(&bytes).unwrap();
+        let record = &file.record;
         assert_eq!((record.version, record.settings.text.as_str()), (5, "t"));
         assert_eq!(record.next_stamp().edited().generations, 4);
-        assert_eq!(Record::decode(&record.encode()), Some(record));
+        assert_eq!(DiskFile::decode(&file.to_bytes()), Some(file));
     }
 }

@@ -275,3 +275,45 @@ fn a_node_that_is_out_for_its_worker_knows_that_its_table_is_stale() {
     world.run(ms(100));
     assert!(!world.status(node).has_stale_table);
 }
+
+/// Whoever has its certificate can make it say what a member would: that there is a newer configuration.
+#[test]
+fn a_removed_node_that_an_old_file_names_changes_nothing_on_nodes_that_wait() {
+    let mut forger = World::running(4, 15);
+    (0..20).for_each(|_| forger.configure(0, settings(0..4, "forged")).unwrap());
+    forger.run(ms(300));
+    // The file is the first, or was last written when another node was added.
+    for in_file in [0..4, 0..5] {
+        let mut world = World::new(5, 15);
+        world.file = settings(0..4, "four");
+        (0..4).for_each(|node| world.start(node));
+        world.settle();
+        world.configure(0, settings(0..5, "five")).unwrap();
+        world.file = settings(in_file, "a file");
+        world.start(4);
+        world.settle();
+        remove(&mut world, 0, &[0, 1, 2, 4]);
+        world.run(ms(300));
+        (0..5).for_each(|node| world.kill(node));
+        world.machines[3].disk = forger.machines[3].disk.clone();
+        [0, 1, 3].into_iter().for_each(|node| world.start(node));
+        world.run(ms(20_000));
+        assert_eq!(world.status(0).settings.text, "fewer");
+        assert!(!world.process(0).member.admitted().contains(id(3)));
+    }
+}
+
+#[test]
+fn the_nodes_of_a_newer_file_are_trusted_only_once_a_configuration_names_them() {
+    let mut world = World::new(4, 16);
+    world.file = settings(0..3, "three");
+    (0..3).for_each(|node| world.start(node));
+    world.settle();
+    world.run(ms(300));
+    (0..3).for_each(|node| world.kill(node));
+    world.file = settings([0, 1, 3], "another");
+    world.start(0);
+    world.run(ms(7000));
+    let member = &world.process(0).member;
+    assert!(member.admitted().contains(id(3)) && !member.trusted().contains(id(3)));
+}

@@ -54,6 +54,7 @@ struct Control {
     workers: Vec<Mailbox<worker::Letter>>,
     admin: Mailbox<admin::Letter>,
     admitted: watch::Sender<Admitted>,
+    trusted: Admitted,
     saves: mpsc::SyncSender<(u64, DiskFile)>,
     outcomes: BTreeMap<Ticket, Outcome>,
     settings: watch::Sender<Arc<Settings>>,
@@ -80,6 +81,7 @@ pub(crate) fn start(
             workers,
             admin,
             admitted,
+            trusted: Admitted::All,
             saves,
             outcomes: BTreeMap::new(),
             settings,
@@ -159,13 +161,14 @@ impl Control {
 
     /// The other threads hear of it before any event that follows it in the log.
     fn follow_membership(&mut self) {
-        let admitted = self.member.admitted();
-        if *admitted != *self.admitted.borrow() {
+        let (admitted, trusted) = (self.member.admitted(), self.member.trusted());
+        if *admitted != *self.admitted.borrow() || *trusted != self.trusted {
             self.links.admit(admitted);
             for worker in &self.workers {
-                worker.send(worker::Letter::Admit(admitted.clone()));
+                worker.send(worker::Letter::Admit(trusted.clone()));
             }
-            self.admin.send(admin::Letter::Admit(admitted.clone()));
+            self.admin.send(admin::Letter::Admit(trusted.clone()));
+            self.trusted = trusted.clone();
             self.admitted.send_replace(admitted.clone());
         }
     }
