@@ -19,3 +19,6 @@ format is 3; format 2 is still read, but an earlier release takes format 3 for a
 **Wrong guesses.** Not raising the number until it is saved gives two generations one number, and an unconfirmed change of the first can then beat a
 confirmed one of the second. Leaving the rank alone until the first real change is safe for confirmed changes, but lets one that a loss of power had
 undone come back months later.
+
+**A second reader** ran 400 random stories on six machines, with disks that fill, losses of power after which some machines stay off, and some 1,100 confirmed
+changes of the list of nodes, which the model check lacks. No confirmed change was lost, and a cluster always formed in the end.

@@ -8,6 +8,8 @@
 **Fix.** Such a change is refused while a confirmation is awaited. Otherwise it has the disks save the configuration again, and succeeds once a
 majority has, if the version is still the same. `diff` asks no disk.
 
-**Test.** The case, on real processes.
+**Test.** `an_apply_that_changes_nothing_succeeds_only_if_its_file_will_last` in `stratus/src/api/tests.rs`.
 
 **Cost.** A change that changes nothing writes the configuration once on each node, and fails if most disks are full.
+
+**A second reader** added that test and saw it fail without the fix, and found no other command that succeeds without asking the disks.

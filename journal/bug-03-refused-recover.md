@@ -10,9 +10,13 @@ agreeing.
 more before it gives anything up, so that the order can be withdrawn if one refuses after all. It is also withdrawn if no cluster forms. The work goes
 on if the operator hangs up half-way.
 
-**Test.** The case shows the order of the questions. `an_abandonment_that_is_withdrawn_leaves_nothing_behind` in `cluster/tests/faults/durability.rs`
+**Test.** `a_recovery_that_a_survivor_refuses_was_ordered_nowhere` in `stratus/src/api/tests.rs` shows the order of the questions. `an_abandonment_that_is_withdrawn_leaves_nothing_behind` in `cluster/tests/faults/durability.rs`
 shows the withdrawal.
 
 **Cost.** A recovery takes 3 s longer. There are two new questions between nodes.
 
 **Wrong guesses.** Undoing alone is not enough: a node that has started afresh has already dropped its sessions.
+
+**A second reader** added the first test, and saw it fail without the first question. A withdrawal can be lost, if a survivor that has just agreed is cut off
+between the order and its withdrawal. No message can rule that out, so the error now names each node that may still found a cluster. That was not provoked.
+See also [bug 88](bug-88-recover-half-way.md).

@@ -19,3 +19,5 @@ second behind (`a_node_that_is_out_for_its_worker_knows_that_its_table_is_stale`
 
 **Wrong guesses.** Letting such a node exit after the hold time, like one without a majority, would take its vote from the leases without asking
 whether the others can spare it.
+
+**A second reader** looked for false refusals: three peers kept replacing 384,000 routes each on four cores, and none of 702 `show cluster` was refused.

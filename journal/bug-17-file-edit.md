@@ -12,3 +12,5 @@ still yields to a file with several nodes, which is how such a cluster grows.
 bug.
 
 **Cost.** A mistake in the first file is mended with `config apply`, or by emptying the data folders, and no longer by a restart.
+
+**A second reader** compared the two tests. The old one asserted what the documents deny, and the new one is as strict about the opposite.

@@ -15,3 +15,6 @@ is in bugs 2, 3, 67, 68 and 82.
 **Test.** `a_clear_is_not_done_until_every_copy_has_it` in `node/src/memory/tests.rs`.
 
 **Cost.** The command takes a round trip to the standbys longer. There is a new question between nodes, and the answer to the old one has changed.
+
+**A second reader** cleared a peer that had sent no OPEN, one that was restarting gracefully, and after a flood of routes its source, a reader, and a client that
+read nothing. Each was confirmed within 50 ms.

@@ -15,3 +15,5 @@ saved a record that names it.
 when they are freed.
 
 **Wrong guesses.** Always waiting is simpler, but costs every start 2 s for nothing.
+
+**A second reader** read the fix for removals that no disk has saved, and found nothing: the founders then go by the old list, and wait for the node that it names.

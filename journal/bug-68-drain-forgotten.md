@@ -11,3 +11,5 @@
 
 **Cost.** Each writes the configuration twice on every node, and is refused while most disks are full. SIGTERM needs no disk. The record has one more
 field.
+
+**A second reader** found that a saved drain made `cluster recover` fail half-way, which is [bug 90](bug-88-recover-half-way.md).

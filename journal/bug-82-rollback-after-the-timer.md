@@ -9,3 +9,5 @@
 **Test.** `a_rollback_does_not_undo_the_one_that_the_timer_made` in `stratus/src/api/settings.rs`.
 
 **Cost.** The history, which is JSON, has one more key.
+
+**A second reader** read it for a rollback that races the timer, which fails as a conflict. The rollback that a recovery makes is marked in the same way.

@@ -1,9 +1,16 @@
-# Open: bugs 88 and 90, a recovery that stops half-way
+# Bugs 88 and 90: a recovery stopped half-way
 
 **How it showed.** Three nodes of five were lost while a change awaited `config confirm` (88), or while a survivor was drained (90). `cluster recover` founded a
 cluster, and then failed with "the cluster runs, but cannot remove n2, n3, n4". The dead nodes stayed in the configuration, so after the next loss of power the
 survivors formed no cluster. Bug 90 came with the fix of bug 68: before that, a new generation forgot the drain.
 
-**Cause.** The second step of a recovery is an ordinary change of configuration, and is refused like one. That is from the messages; no fix has been tried.
+**Cause.** The second step of a recovery was an ordinary change of configuration, and was refused like one. By reading, it was also dropped if the operator
+hung up during the first.
 
-**Test.** `recover_before_confirm`, and the same with `drained`.
+**Fix.** A recovery that has founded a cluster rolls back what awaits confirmation, and the removal is forced, as the command is. Both steps go on if the
+operator hangs up.
+
+**Test.** `recover_before_confirm`, and the same with `drained`, on real processes. It also passed with both survivors drained and a change on trial, once with
+the command killed after 2 s, and once with the change's time running out meanwhile.
+
+**Cost.** A change on trial loses the rest of its time. The history says why.

@@ -74,6 +74,7 @@ impl Bench {
             running: Arc::default(),
             events: Arc::default(),
             listing: Arc::default(),
+            changing: Arc::default(),
         };
         (bench, api)
     }
