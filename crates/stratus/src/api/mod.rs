@@ -23,9 +23,9 @@ mod routes;
 mod server;
 mod settings;
 pub(crate) mod socket;
-mod unread;
 #[cfg(test)]
 mod tests;
+mod unread;
 
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant, SystemTime};
