@@ -23,9 +23,16 @@ All nodes use the one figure. Markers that come back together count as one.
 time with trips of 45 ms, 7% with 70 ms and 1% with 150 ms, and with them for 85 to 94%. `no_flood_takes_a_queue_for_a_long_trip_be_it_its_own_or_anothers`
 holds costly routes to the same 90 ms as before, also with floods on eight nodes.
 
-**Figures.** They are single runs of shortened workloads on 24 cores, beside other work, and want repeating on a quiet machine. With an early form of the lull
-the three feeds took 17.5 s, and all 1,260 peers were back after a partition in 27.5 s. With every core busy they took 24 and 44 s, and credit stayed
-above 90 KiB. A partition's end sends the clients 68 GB, since each prefix is decided 2.4 times as the tables come in.
+**Figures.** Each is a single run on 24 cores, and none is from a quiet machine.
+
+| | with cores to spare | while other programs filled every core, at idle priority |
+| --- | --- | --- |
+| three feeds return | 11.3 s | 24.4 s |
+| the same after a restart of every node | 11.4 s | 26.1 s |
+| all 1,260 peers return after a partition | 15.3 s | 43.9 s |
+
+In the 43.9 s credit did not collapse: trips took 100 to 540 ms, and the nodes were short of processors. That case sends the clients 68 GB, since each prefix
+is decided 2.4 times as the tables come in.
 
 **Cost.** Where trips are long anyway, other peers' changes wait behind a flood for up to 200 ms more than the trip, where they waited for next to nothing.
 A flood loses about three trips every 3 s. The feed has one more message.

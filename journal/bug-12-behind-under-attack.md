@@ -14,8 +14,8 @@ part that can be made again.
 
 **Tests.** In `rib/export/tests/bounds.rs`, `sessions_that_each_bring_a_big_pass_all_get_on_at_once_and_within_the_budget`,
 `a_group_with_many_sessions_in_big_passes_gets_no_more_room_or_planning_than_another` and `chunks_that_cost_little_do_not_take_a_step_each`. In
-`node/budget.rs`, `export_gives_way_when_the_process_nears_its_budget`. On four cores the audit's tables were right after 12 to 17 s in four runs, with a peak of
-271 to 278 MiB. Without the fix they were still wrong after 30 s, with 303 MiB.
+`node/budget.rs`, `export_gives_way_when_the_process_nears_its_budget`. On four cores the audit's tables were right after 6 to 17 s in seven runs, with a peak of
+271 to 280 MiB. Without the fix they were still wrong after 30 s, with 303 MiB.
 
 **Cost.** Each excerpt takes one more look at the table. Near the budget, more is encoded twice.
 
