@@ -71,6 +71,11 @@ short_audit() {
     STRATUS_LAB=audit-$$ timeout --foreground $scenario_timeout_s testing/audit/run three bad
 }
 
+guarding_cases() {
+    [ "$(id -u)" = 0 ] || { echo "cases: SKIPPED, as they need root"; return; }
+    CASE_LOGS=$logs/cases testing/cases/run guard
+}
+
 run_scenarios() {
     local at_once=$(($(nproc) / cores_per_scenario)) scenario name options
     for scenario in "${scenarios[@]}"; do
@@ -100,6 +105,7 @@ if check build make --no-print-directory build; then
     check "open lab" scripts/try-open-lab.sh
     check "separate machines" scripts/try-separate-machines.sh
     check audit short_audit
+    check cases guarding_cases
     run_scenarios
     # The tests' build of the program has the planted bugs, so this needs no build of its own.
     check planted env STRATUS_BIN=target/debug/stratus timeout --foreground $scenario_timeout_s \
