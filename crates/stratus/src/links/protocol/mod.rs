@@ -14,8 +14,8 @@ pub(super) struct Protocol {
 }
 
 pub(super) const PROTOCOL: Protocol = Protocol {
-    version: 4,
-    oldest: 4,
+    version: 5,
+    oldest: 5,
 };
 
 impl Protocol {
