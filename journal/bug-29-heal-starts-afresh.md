@@ -16,3 +16,5 @@ generation. It also waits until it has had no leader for the longest hold time o
 A peer without a hold timer counts as having one of 240 s.
 
 **Wrong guesses.** Asking only that the voters present are no quorum is not enough: at a heal the restarted nodes may be heard before the others.
+
+**A second reader** read the rule for two nodes and for voters that have all restarted, and ran the case again. It held.

@@ -19,6 +19,6 @@ empty disk always did. The disk also notes the nodes of the file. One in format 
 nodes on the disk would not do: they may have been added again.
 
 **A second reader** broke the first fix, which listened to the file's nodes whatever its age. Files are seldom kept up, so a removed node could hand its own
-configuration to nodes that waited after a loss of power (`a_removed_node_that_an_old_file_names_changes_nothing_on_nodes_that_wait`). By reading, it could also
-have told them to stop. The file now counts only if its list has changed since the disk was written, and lacks a node that the disk names. Such a guest is heard
+configuration to nodes that waited after a loss of power (`a_removed_node_that_an_old_file_names_changes_nothing_on_nodes_that_wait`). It could also
+tell them to stop (`removed_node_gives_orders`). The file now counts only if its list has changed since the disk was written, and lacks a node that the disk names. Such a guest is heard
 for its hellos and its configuration alone, and has no link to the API or the workers.

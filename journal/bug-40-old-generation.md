@@ -13,3 +13,5 @@ waiting to form a cluster.
 **Cost.** None.
 
 **Wrong guesses.** That another node has a leader in another generation is no proof. It may be the old leader, just woken.
+
+**A second reader** looked for a stamp that would make a member leave a living generation, found none within one bad disk, and ran the case again. It held.

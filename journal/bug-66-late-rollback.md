@@ -10,3 +10,5 @@ by the time of day at which the change was made. A wrong clock can then make the
 **Test.** `the_age_of_a_configuration_outlasts_a_restart_of_each_node` in `cluster/tests/faults/durability.rs`.
 
 **Cost.** A hello is some ten bytes longer.
+
+**A second reader** read it for a node that joins late and for a restart of all, and ran the case again. It held.

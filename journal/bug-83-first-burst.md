@@ -11,3 +11,5 @@ had filled them, so the heartbeat that said so waited behind the burst.
 **Test.** `the_first_burst_on_a_narrow_link_deposes_no_leader` in `cluster/tests/faults/narrow.rs`. All 24 seeds now pass.
 
 **Cost.** One more heartbeat at the start of such a burst.
+
+**A second reader** read the fix and ran its test. No other attack was made.
