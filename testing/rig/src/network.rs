@@ -8,7 +8,7 @@
 
 use std::collections::BTreeSet;
 use std::net::IpAddr;
-use std::sync::OnceLock;
+use std::sync::{LazyLock, OnceLock};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -30,7 +30,19 @@ pub fn set_congestion_control(name: String) {
 /// CUBIC unless another was set, whatever this machine's default. Most machines have it, and it fills
 /// any window that it is given. It is set on routes, which leaves the machine's own settings alone.
 pub fn congestion_control() -> &'static str {
-    CONGESTION_CONTROL.get().map_or("cubic", String::as_str)
+    static USUAL: LazyLock<&str> = LazyLock::new(|| {
+        let list = std::fs::read_to_string("/proc/sys/net/ipv4/tcp_available_congestion_control");
+        list.map_or("cubic", |list| usual_among(&list))
+    });
+    CONGESTION_CONTROL.get().map_or(*USUAL, String::as_str)
+}
+
+/// No route can name one that the kernel lacks. Every kernel has Reno, which also fills a window.
+fn usual_among(available: &str) -> &'static str {
+    match available.split_whitespace().any(|name| name == "cubic") {
+        true => "cubic",
+        false => "reno",
+    }
 }
 
 /// The bridge port that leads to the peers.
@@ -279,5 +291,14 @@ impl Drops {
              table bridge faults {{\nchain wires {{\n\
              type filter hook forward priority 0\n{rules}}}\n}}\n"
         )
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_kernel_without_cubic_still_has_a_lab() {
+        assert_eq!(super::usual_among("reno bbr cubic\n"), "cubic");
+        assert_eq!(super::usual_among("reno bbr\n"), "reno");
     }
 }
