@@ -12,4 +12,7 @@ and the link's queue is 2 s long. The test's client is told what we have sent. A
 | Believe the second least delay. | Two such peers defeat it, and so does one when nobody else is being sent anything. |
 | Withhold a byte now and then, and catch whoever acknowledges it. | It is the only real proof. But every honest peer then gets a hole in its stream, which stalls a far one for a round trip, and the liar still has what lies between two holes, for each new connection. It needs a source of chance in TCP, and trials against routers' stacks. |
 
+**A second reader** tried one more in code: while a lesser connection sees a queue, the ACKs of one that sends over half of all bytes neither show delay nor make room. The liar then got 42 MB beside 10 MB,
+and the queue was 246 ms, so the test still failed. And an honest fast client got 6 MB in place of 74, merely because another was behind a narrow link of its own. From here, those two look like a liar and its victim. It was not kept.
+
 **Test.** `a_blind_client_that_never_guesses_too_far_takes_no_more_of_the_link`, in `tcp/tests/budget/main.rs`, is expected to fail.

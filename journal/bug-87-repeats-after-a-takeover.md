@@ -1,18 +1,20 @@
-# Open: a takeover around a closing pass repeats announcements
+# A takeover around a closing pass repeated announcements
 
-**How it shows.** A client that is slower than the churn gets [a closing pass](end-of-rib.md) before its End-of-RIB. If its session moves during that pass or the next, routes that the closing pass sent early
-are announced again, unchanged. In the test those are all 200 routes, against under 40 without the move. The stream is unbroken and the table is right.
+**How it showed.** A client that is slower than the churn gets [a closing pass](end-of-rib.md) before its End-of-RIB. If its session moved during that pass or the next, routes that the closing pass had sent early
+were announced again, unchanged. With 20,000 prefixes and two clients, a crash just after End-of-RIB repeated 6,028. The stream was unbroken and the table was right.
 
-**Cause.** The list of those routes is the owner's own, and does not move with the session (I16).
+**Cause.** The list of those routes was the owner's own, and did not move with the session (I16).
 
-**What was weighed, on paper only.**
+**Fix.** The list is journalled, in the batch that has the output. It holds a hash of each route's key and index, with the salt of the node that made it. Export begins from the session's list
+after a takeover, and also after an offer was turned down or the Loc-RIB was replaced. The copies drop it when the cursor has left the next pass.
 
-| | why not |
-| --- | --- |
-| Put into the cursor how far the log was when each chunk was encoded. | A route that first changed after the pass was planned is older than that, and was never sent. The next pass would leave it out, which is far worse than a repeat. |
-| Journal the list. | It is exact, but takes 8 bytes for each route on every copy, and a hash whose secret all nodes share. Beyond a budget the routes would be repeated all the same. |
+**Tests.** `a_takeover_repeats_nothing_that_a_closing_pass_has_sent`, in `rib/src/export/tests/mod.rs`, failed before the fix. The model test now moves sessions both with and without the list.
+The case `closing_pass_repeats` shows it on real processes, and is the only test of the way through the journal.
 
-**Test.** `a_takeover_repeats_nothing_that_a_closing_pass_has_sent`, in `rib/src/export/tests/mod.rs`, is expected to fail.
+**Cost.** The protocol changes: the journal has a new record, `SentEarly`. It takes 8 bytes for each such route on every copy. The owner's budget bounds that, at 1.3 million routes on a node, and a standby does not count it.
+Beyond that budget routes are still repeated, with or without a takeover.
 
-**Also seen, and not traced.** ADD-PATH peers got needless withdrawals around a fault in 5 of 409 random runs. By reading, the cause is alike: the lists of deferred withdrawals do not move either, and the pass that
-finds them again withdraws every path id that the peer may hold.
+**A wrong guess.** That the cursor could say how far the log was when each chunk was encoded. A route that first changed after the pass was planned is older than that, and was never sent.
+The next pass would leave it out, which is far worse than a repeat.
+
+The needless withdrawals after a takeover have another cause: [bug 92](bug-92-withdrawals-after-a-takeover.md).

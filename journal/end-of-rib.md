@@ -27,8 +27,8 @@ in and one more.
 
 The next pass covers all that changed after the closing pass's end, and so would send again what that had sent early. A peer
 would not mind, but P1 promises no duplicates, and our own judges count them. The cursor cannot hold a moment for each chunk. So the session
-keeps eight bytes for each such route, and its next pass is encoded for it alone and leaves them out. The slow client pays for that. The list is
-not replicated: after a takeover in just those two passes, or beyond 1.3 million such routes on a node, some are repeated, as in any pass that the history does not reach.
+keeps eight bytes for each such route, and its next pass is encoded for it alone and leaves them out. The slow client pays for that. The list
+[moves with the session](bug-87-repeats-after-a-takeover.md). Beyond 1.3 million such routes on a node, some are repeated, as in any pass that the history does not reach.
 
 ## What was seen
 

@@ -7,7 +7,7 @@ use std::time::Instant;
 use bgp::Dialect;
 use bytes::Bytes;
 use cluster::{Epoch, Lane, LogIndex, MapVersion, NodeId, PeerPaths, SlotId, Tenure};
-use rib::{Chunk, Cursor, SessionId, ShardId, Slice, Weight};
+use rib::{Chunk, Cursor, EarlyRoutes, SessionId, ShardId, Slice, Weight};
 use wire::{GatewayState, Mac};
 
 use crate::directory::{Allowance, Listing};
@@ -190,6 +190,7 @@ pub(crate) struct Want {
     pub(crate) peer: IpAddr,
     pub(crate) dialect: Dialect,
     pub(crate) cursor: Cursor,
+    pub(crate) early: EarlyRoutes,
     /// Counts the session's wants, and names the last whose offer it took.
     pub(crate) number: u64,
     pub(crate) taken: u64,
@@ -204,6 +205,8 @@ pub(crate) struct Offer {
     pub(crate) slices: Vec<Slice>,
     /// What the peer holds once it has read them. None if it cannot be served, and must be closed.
     pub(crate) cursor: Option<Cursor>,
+    /// Those of its routes that are ahead of that cursor.
+    pub(crate) early: EarlyRoutes,
 }
 
 /// What one copy of a slot tells another, with the chunks of output that it refers to.

@@ -54,10 +54,10 @@ impl Subscriber {
     pub(super) fn new(want: Want) -> Subscriber {
         Subscriber {
             answered: want.taken,
+            notes: Notes::after(&want.early),
             want,
             has_moved: false,
             groups: None,
-            notes: Notes::default(),
             end_marker_due: None,
         }
     }
@@ -65,10 +65,10 @@ impl Subscriber {
     /// The notes are about the cursor that was last offered, so they are void if that was turned down.
     pub(super) fn renew(&mut self, want: Want) {
         let has_moved = std::mem::take(&mut self.has_moved);
-        if std::mem::replace(&mut self.answered, want.taken) != want.taken || has_moved {
+        self.want = want;
+        if std::mem::replace(&mut self.answered, self.want.taken) != self.want.taken || has_moved {
             self.forget_notes();
         }
-        self.want = want;
     }
 
     pub(super) fn is_waiting(&self) -> bool {
@@ -94,7 +94,7 @@ impl Subscriber {
     }
 
     pub(super) fn forget_notes(&mut self) {
-        self.notes = Notes::default();
+        self.notes = Notes::after(&self.want.early);
     }
 
     /// Takes what the peer lacks from the Loc-RIB. Its first table will be no older than `floor`.
@@ -171,6 +171,8 @@ impl Subscriber {
             ..
         } = self.want;
         (self.answered, self.has_moved) = (number, false);
+        let early = self.notes.take_early_routes();
+        self.want.early.extend(&early);
         Outcome::Offer(Box::new(Offer {
             slot,
             epoch,
@@ -178,6 +180,7 @@ impl Subscriber {
             number,
             slices,
             cursor,
+            early,
         }))
     }
 }
@@ -232,6 +235,7 @@ mod tests {
                 ..Default::default()
             },
             cursor: Cursor::default(),
+            early: Default::default(),
         });
         let mut encoder = Encoder {
             exporter: &mut Exporter::default(),

@@ -54,6 +54,7 @@ impl End {
             number,
             slices: vec![Slice { chunk, start, end }],
             cursor: None,
+            early: Default::default(),
         })));
         weak
     }

@@ -47,6 +47,7 @@ pub use self::{
     chunk::{Chunk, Slice, WeakChunk},
     cursor::Cursor,
     rules::{ExportRules, Previewed, UpdateGroups},
+    sent_early::EarlyRoutes,
     table_exporter::Pulled,
 };
 use self::{
@@ -62,13 +63,31 @@ use crate::{
     },
 };
 
-/// What a session remembers beside its cursor, to save work and repeats. It does not move with the
-/// session: the default is right for any cursor.
+/// What a session remembers beside its cursor, to save work and repeats. The default is right for
+/// any cursor, and only the [`EarlyRoutes`] move with the session.
 #[derive(Default)]
 pub struct Notes {
     tables: per_family!(TableNotes),
     /// The family that is served first in the next pull, so that none can starve another.
     first: usize,
+}
+
+impl Notes {
+    /// Those of a session that has been sent these routes early, by any node.
+    pub fn after(early: &EarlyRoutes) -> Notes {
+        let mut notes = Notes::default();
+        for_each_family!(F => if let Some(sent) = early.tables.of::<F>().as_deref() {
+            notes.tables.of_mut::<F>().sent_early = sent.clone();
+        });
+        notes
+    }
+
+    /// What has been sent early since the last call.
+    pub fn take_early_routes(&mut self) -> EarlyRoutes {
+        let mut news = EarlyRoutes::default();
+        for_each_family!(F => *news.tables.of_mut::<F>() = self.tables.of_mut::<F>().sent_early.take_news());
+        news
+    }
 }
 
 /// When a session may begin a pass. One that another session has begun is served in any case.

@@ -1,21 +1,41 @@
 //! The announcements that a closing pass sent ahead of its end, so that the next does not repeat them.
 //!
 //! The cursor cannot say which they were. So the session keeps a hash of each, and the next pass is
-//! encoded for it alone. After a takeover, or beyond a budget, they are repeated, which is harmless.
+//! encoded for it alone. Those hashes move with the session (I16). Beyond a budget none are kept, and
+//! their routes are repeated.
 
-use std::hash::BuildHasher;
+use std::{
+    hash::{BuildHasher, Hash, Hasher},
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use ids::LogIndex;
+use serde::{Deserialize, Serialize};
+use siphasher::sip::SipHasher13;
 
-use super::{pass::Pass, position::Position};
-use crate::{family::TableFormat, secret::SecretHash};
+use super::{Cursor, pass::Pass, position::Position, table_cursor::TableCursor};
+use crate::{
+    family::{TableFormat, each_family, for_each_family, per_family},
+    secret::SecretHash,
+};
 
 /// A hash of a route's key and of the index at which it last changed.
 pub(super) type Mark = [u8; 8];
 
 pub(super) fn mark<F: TableFormat>(key: &F::Key, changed: LogIndex) -> Mark {
-    SecretHash.hash_one((key, changed)).to_be_bytes()
+    salted_mark::<F>(own_salt(), key, changed)
+}
+
+/// Other nodes are told it, and no peer can guess it.
+fn own_salt() -> u64 {
+    SecretHash.hash_one("sent early")
+}
+
+fn salted_mark<F: TableFormat>(salt: u64, key: &F::Key, changed: LogIndex) -> Mark {
+    let mut hasher = SipHasher13::new_with_keys(salt, 0);
+    (key, changed).hash(&mut hasher);
+    hasher.finish().to_be_bytes()
 }
 
 /// The marks of one chunk, in order.
@@ -24,21 +44,32 @@ pub(super) fn list(mut marks: Vec<Mark>) -> Bytes {
     marks.into_flattened().into_boxed_slice().into()
 }
 
-#[derive(Default)]
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(bound = "")]
+struct Marks<F: TableFormat> {
+    /// Where their chunk ends.
+    end: Position<F>,
+    /// That of the node which made them.
+    salt: u64,
+    list: Bytes,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(bound = "")]
 pub(super) struct SentEarly<F: TableFormat> {
     /// Where the closing pass ends, and its update group.
     closing: (LogIndex, u64),
-    /// Each with the position at which its chunk ends, and in that order.
-    lists: Vec<(Position<F>, Bytes)>,
+    /// In the order of their chunks.
+    lists: Vec<Marks<F>>,
+    /// So many of the last have yet to be handed to the session.
+    #[serde(skip)]
+    untold: usize,
 }
 
 impl<F: TableFormat> SentEarly<F> {
     /// Forgets all, unless `pass` is the closing pass or the one after it.
     pub(super) fn follow(&mut self, pass: &Pass) {
-        let closing = match pass.is_closing {
-            true => (pass.to, pass.group),
-            false => (pass.from, pass.group),
-        };
+        let closing = closing_of(pass);
         let is_plain = pass.is_closing || !pass.is_full();
         if std::mem::replace(&mut self.closing, closing) != closing || !is_plain {
             self.clear();
@@ -46,11 +77,25 @@ impl<F: TableFormat> SentEarly<F> {
     }
 
     pub(super) fn clear(&mut self) {
-        self.lists = Vec::new();
+        (self.lists, self.untold) = (Vec::new(), 0);
     }
 
     pub(super) fn add(&mut self, end: Position<F>, list: Bytes) {
-        self.lists.push((end, list));
+        let salt = own_salt();
+        self.lists.push(Marks { end, salt, list });
+        self.untold += 1;
+    }
+
+    /// What has been added since the last call.
+    pub(super) fn take_news(&mut self) -> Shared<F> {
+        let news = &self.lists[self.lists.len() - std::mem::take(&mut self.untold)..];
+        (!news.is_empty()).then(|| {
+            Arc::new(SentEarly {
+                closing: self.closing,
+                lists: news.to_vec(),
+                untold: 0,
+            })
+        })
     }
 
     /// Whether the pass that it last followed can leave anything out.
@@ -58,11 +103,69 @@ impl<F: TableFormat> SentEarly<F> {
         !self.lists.is_empty() && !pass.is_closing
     }
 
+    /// Whether `cursor` has yet to finish the pass after the closing one.
+    fn is_for(&self, cursor: &TableCursor<F>) -> bool {
+        match cursor.underway() {
+            Some((pass, _)) => closing_of(&pass) == self.closing,
+            None => cursor.group().map(|group| (cursor.reached(), group)) == Some(self.closing),
+        }
+    }
+
     pub(super) fn contains(&self, key: &F::Key, changed: LogIndex) -> bool {
-        let (shard, mark) = (F::shard(key), mark::<F>(key, changed));
+        let shard = F::shard(key);
         let position = Position::new(shard.index(), shard, key);
-        let later = &self.lists[self.lists.partition_point(|(end, _)| *end <= position)..];
-        let mut of_parcel = later.iter().take_while(|(end, _)| *end == later[0].0);
-        of_parcel.any(|(_, list)| list.as_chunks().0.binary_search(&mark).is_ok())
+        let later = &self.lists[self.lists.partition_point(|it| it.end <= position)..];
+        let mut of_parcel = later.iter().take_while(|it| it.end == later[0].end);
+        of_parcel.any(|it| {
+            let mark = salted_mark::<F>(it.salt, key, changed);
+            it.list.as_chunks().0.binary_search(&mark).is_ok()
+        })
+    }
+}
+
+/// The closing pass that this one is, or would follow.
+fn closing_of(pass: &Pass) -> (LogIndex, u64) {
+    match pass.is_closing {
+        true => (pass.to, pass.group),
+        false => (pass.from, pass.group),
+    }
+}
+
+type Shared<F> = Option<Arc<SentEarly<F>>>;
+
+/// What closing passes have sent a session early, as its copies keep that. It is cheap to clone.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct EarlyRoutes {
+    pub(super) tables: per_family!(Shared),
+}
+
+impl EarlyRoutes {
+    /// Adds what has been sent early since.
+    pub fn extend(&mut self, news: &EarlyRoutes) {
+        for_each_family!(F => if let Some(news) = news.tables.of::<F>() {
+            match self.tables.of_mut::<F>() {
+                Some(old) if old.closing == news.closing => {
+                    Arc::make_mut(old).lists.extend_from_slice(&news.lists);
+                }
+                old => *old = Some(Arc::clone(news)),
+            }
+        });
+    }
+
+    /// Forgets what no pass from `cursor` on could repeat.
+    pub fn follow(&mut self, cursor: &Cursor) {
+        for_each_family!(F => {
+            let cursor = cursor.tables.of::<F>().as_deref();
+            (self.tables.of_mut::<F>()).take_if(|it| !cursor.is_some_and(|cursor| it.is_for(cursor)));
+        });
+    }
+
+    /// The size of its hashes.
+    pub fn bytes(&self) -> usize {
+        let each = each_family!(F => {
+            let lists = self.tables.of::<F>().iter().flat_map(|it| &it.lists);
+            lists.map(|it| it.list.len()).sum::<usize>()
+        });
+        each.iter().sum()
     }
 }

@@ -44,7 +44,7 @@ pub enum Pulled {
 #[derive(Default)]
 pub(super) struct TableNotes<F: TableFormat> {
     deferred: Deferred<F>,
-    sent_early: SentEarly<F>,
+    pub(super) sent_early: SentEarly<F>,
 }
 
 impl<F: TableFormat> TableNotes<F> {

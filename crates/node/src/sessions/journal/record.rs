@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bgp::{Agreement, Open};
 use bytes::Bytes;
-use rib::{Cursor, SessionId, Slice};
+use rib::{Cursor, EarlyRoutes, SessionId, Slice};
 use serde::{Deserialize, Serialize};
 
 use super::{Clocks, Staleness};
@@ -57,6 +57,8 @@ pub(crate) enum Record<P = Slice> {
     Inherited(SessionId),
     /// A peer is refused from now on, or no longer. This outlasts its sessions.
     HoldDown(Box<HoldDown>),
+    /// The last output also had these routes, which are ahead of its cursor.
+    SentEarly(EarlyRoutes),
 }
 
 /// A peer that has passed a limit, and is refused for a while (RFC 4486).
@@ -177,6 +179,7 @@ pub(super) fn translate<P, Q>(batch: &Batch<P>, mut piece: impl FnMut(&P) -> Q) 
         Record::Staleness(staleness) => Record::Staleness(staleness.clone()),
         Record::Inherited(old) => Record::Inherited(*old),
         Record::HoldDown(hold) => Record::HoldDown(hold.clone()),
+        Record::SentEarly(routes) => Record::SentEarly(routes.clone()),
     };
     batch
         .iter()

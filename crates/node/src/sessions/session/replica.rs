@@ -14,7 +14,7 @@ use bgp::{Message, Notification, Update, WireRoute};
 use bytes::{Buf, Bytes, BytesMut};
 use guard::Pace;
 use guard::planted::{self, Site};
-use rib::{AdjIn, Cursor, SHARDS, SessionId, ShardId, Slice};
+use rib::{AdjIn, Cursor, EarlyRoutes, SHARDS, SessionId, ShardId, Slice};
 
 use super::Parser;
 use super::parser::Decoder;
@@ -28,6 +28,7 @@ pub(crate) struct Replica {
     pub(crate) phase: Phase,
     pub(crate) routes: AdjIn,
     pub(crate) cursor: Cursor,
+    pub(super) early: EarlyRoutes,
     pub(crate) life: Life,
     pub(crate) staleness: Staleness,
     /// So many shards may still hold routes that have been swept.
@@ -109,6 +110,7 @@ impl Replica {
             phase: Phase::OpenSent,
             routes: AdjIn::default(),
             cursor: Cursor::default(),
+            early: EarlyRoutes::default(),
             life: Life::default(),
             staleness: Staleness::default(),
             unpurged: 0,
@@ -168,8 +170,10 @@ impl Replica {
             Record::Output { pieces, cursor } => {
                 self.written += pieces.iter().map(len).sum::<u64>();
                 self.unacked.extend(pieces);
+                self.early.follow(&cursor);
                 self.cursor = cursor;
             }
+            Record::SentEarly(routes) => self.early.extend(&routes),
             Record::Acked(offset) => self.forget_output_before(offset),
             Record::Fed(offset) => {
                 self.fed = self.fed.max(offset);
@@ -275,6 +279,7 @@ impl Replica {
             .chain(self.ttl.map(Record::Ttl))
             .chain(self.path_mtu.map(Record::PathMtu))
             .chain(self.round_trip_ms.map(Record::RoundTrip))
+            .chain((self.early.bytes() > 0).then(|| Record::SentEarly(self.early.clone())))
             .chain(self.peer_fin.then_some(Record::PeerFin))
     }
 

@@ -7,6 +7,7 @@ use rib::Cursor;
 
 use super::reader::Core;
 use crate::bus::messages::{INLINE_BYTES, Offer, Want};
+use crate::sessions::journal::Record;
 
 /// A fast peer acknowledges megabytes between two ticks, so this much is recorded with the next output.
 const PROMPTLY_NOTED_BYTES: u64 = 256 << 10;
@@ -48,6 +49,7 @@ impl Subscription {
                 .asked
                 .insert(at.fsm.proposed().cursor().clone())
                 .clone(),
+            early: at.replica.early.clone(),
             number: self.number,
             taken: self.taken,
         })
@@ -81,12 +83,16 @@ impl Subscription {
             return 0;
         };
         (self.asked, self.taken) = (None, self.number);
-        let bytes = offer.slices.len() * INLINE_BYTES as usize;
+        let early_bytes = offer.early.bytes();
+        let bytes = offer.slices.len() * INLINE_BYTES as usize + early_bytes;
         match offer.cursor {
-            Some(cursor) if offer.slices.is_empty() => proposals.move_cursor(cursor),
+            Some(cursor) if bytes == 0 => proposals.move_cursor(cursor),
             Some(cursor) => {
                 proposals.note_acked(acked, PROMPTLY_NOTED_BYTES);
                 proposals.write(offer.slices, cursor);
+                if early_bytes > 0 {
+                    proposals.push(Record::SentEarly(offer.early));
+                }
             }
             // Export cannot serve the peer from its cursor.
             None => {

@@ -116,3 +116,25 @@ fn a_takeover_does_not_withdraw_again_what_went_before_anything_was_deferred() {
     log.mark(log.last());
     assert_eq!(serve(&mut peers, &mut node, &log), [(1, 0)]);
 }
+
+/// A known issue: see journal/bug-92-withdrawals-after-a-takeover.md.
+#[test]
+#[should_panic(expected = "needless")]
+fn a_takeover_adds_no_withdrawal_to_those_that_were_deferred() {
+    let [stayed, moved] = [false, true].map(|moves| {
+        let (mut log, mut node) = loaded(5);
+        log.marks = Some(Vec::new());
+        let mut peers = [joined(2, Rule::All, &mut node, &log)];
+        log.append((1..12).map(|n| (n, Some(Route::plain(BEST, 1)))));
+        serve(&mut peers, &mut node, &log);
+        change(&mut log, &mut node, 1, hidden(3, 2));
+        log.append((2..12).map(|n| (n, None)));
+        serve(&mut peers, &mut node, &log);
+        if moves {
+            (node, peers[0].notes) = (copy_of(&node), Default::default());
+        }
+        log.mark(log.last());
+        serve(&mut peers, &mut node, &log)
+    });
+    assert_eq!(stayed, moved, "needless withdrawals");
+}

@@ -14,7 +14,7 @@ use bgp::{Family, Ipv4};
 use config::LocationId;
 
 use self::world::{Flavour, Log, Node, Peer, Route, Rule};
-use crate::{LocRib, LogIndex, Pulled, ShardId, limits::IDLE_TRIMS};
+use crate::{EarlyRoutes, LocRib, LogIndex, Notes, Pulled, ShardId, limits::IDLE_TRIMS};
 
 const PREFIXES: usize = 200;
 
@@ -334,20 +334,43 @@ fn a_peer_that_is_slower_than_the_churn_gets_its_end_markers_and_every_route_bef
 
 #[test]
 fn what_a_closing_pass_has_sent_early_is_not_sent_again() {
-    let [helped, moved] = sent_after_a_closing_pass();
+    let [helped, moved] = sent_after_a_closing_pass(|_| Notes::default());
     assert!(helped < 40 && moved == PREFIXES, "{helped} and {moved}");
 }
 
-/// A known issue: see journal/bug-87-repeats-after-a-takeover.md.
 #[test]
-#[should_panic(expected = "repeated")]
 fn a_takeover_repeats_nothing_that_a_closing_pass_has_sent() {
-    let [helped, moved] = sent_after_a_closing_pass();
+    let [helped, moved] = sent_after_a_closing_pass(Notes::after);
     assert_eq!(helped, moved, "announcements were repeated");
 }
 
+#[test]
+fn a_session_that_moves_after_every_chunk_is_sent_no_more_than_one_that_stays() {
+    let [stayed, moved] = [false, true].map(|moves| {
+        let (mut log, mut node) = load(Log::of_one_table(), 20);
+        let mut peer = Peer::new(0, Rule::All).with_only_ipv4();
+        let (mut versions, mut is_churning) = ((100..).step_by(20), true);
+        for _ in 0..60 {
+            peer.cursor.hasten_end_marker();
+            is_churning &= !peer.is_in_closing_pass();
+            pull_one_chunk(&mut peer, &mut copy_of(&node), &log);
+            if is_churning {
+                change_all(&mut log, &mut node, versions.next().unwrap());
+            }
+            if moves {
+                peer.notes = Notes::after(&peer.early);
+            }
+            if peer.cursor.reached() == log.last() {
+                return peer.sent;
+            }
+        }
+        panic!("it never caught up");
+    });
+    assert_eq!(stayed, moved);
+}
+
 /// How many routes a session is sent next, and one that has moved to another node.
-fn sent_after_a_closing_pass() -> [usize; 2] {
+fn sent_after_a_closing_pass(moved: fn(&EarlyRoutes) -> Notes) -> [usize; 2] {
     let (mut log, mut node) = load(Log::of_one_table(), 20);
     let mut peers = [0, 3].map(|number| Peer::new(number, Rule::All).with_only_ipv4());
     let mut versions = (100..).step_by(20);
@@ -361,10 +384,11 @@ fn sent_after_a_closing_pass() -> [usize; 2] {
             change_all(&mut log, &mut node, versions.next().unwrap());
         }
     }
-    peers[1].notes = Default::default();
+    peers[1].notes = moved(&peers[1].early);
     peers.map(|mut peer| {
         peer.sent = 0;
-        peer.drain(&mut node, &log);
+        peer.drain(&mut copy_of(&node), &log);
+        assert_eq!(peer.early.bytes(), 0);
         peer.sent
     })
 }

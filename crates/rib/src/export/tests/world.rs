@@ -15,8 +15,8 @@ use config::{Config, LocationId, Role};
 
 use super::super::{pass::Knowledge, table_cursor::TableCursor, update_group::UpdateGroup};
 use crate::{
-    BatchWriter, Cursor, DecisionWriter, Exporter, LocRib, LogIndex, Notes, Pace, Path, Pulled,
-    Slice, UpdateGroups,
+    BatchWriter, Cursor, DecisionWriter, EarlyRoutes, Exporter, LocRib, LogIndex, Notes, Pace,
+    Path, Pulled, Slice, UpdateGroups,
     decision::{Pick, Ranking},
     family::{TableFormat, each_family},
     loc_rib::Table,
@@ -350,6 +350,7 @@ pub(super) struct Peer {
     groups: Arc<UpdateGroups>,
     pub(super) cursor: Cursor,
     pub(super) notes: Notes,
+    pub(super) early: EarlyRoutes,
     /// The attributes of each path, followed by its label if it has one.
     pub(super) held: BTreeMap<Nlri, Vec<u8>>,
     /// The earliest state of each prefix that explains all that the peer was sent of it.
@@ -393,6 +394,7 @@ impl Peer {
             groups: groups(number, rule, outlook, &dialect),
             cursor: Cursor::default(),
             notes: Notes::default(),
+            early: EarlyRoutes::default(),
             held: BTreeMap::new(),
             explained: BTreeMap::new(),
             stale: BTreeSet::new(),
@@ -555,6 +557,9 @@ impl Peer {
         self.slices.extend(slices);
         let wire = postcard::to_stdvec(&self.cursor).unwrap();
         self.cursor = postcard::from_bytes(&wire).unwrap();
+        let wire = postcard::to_stdvec(&self.notes.take_early_routes()).unwrap();
+        self.early.follow(&self.cursor);
+        self.early.extend(&postcard::from_bytes(&wire).unwrap());
         for family in self
             .dialect
             .families
