@@ -21,3 +21,5 @@ The cases are `second_connection_holds_barrier` and `reset_holds_barrier`.
 **Cost.** A KEEPALIVE that has arrived on the first connection, and is not yet in the journal, loses the race with the second's OPEN, as if it were still on the wire.
 
 **A wrong guess.** That the barrier could pass over a connection that has no session yet. A peer may write its OPEN, KEEPALIVE and UPDATE at once, and all are acknowledged.
+
+**A second reader** read the waits for a deadlock between an OPEN, a restarting session and a replay, and found none. Both cases passed again.

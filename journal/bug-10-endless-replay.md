@@ -12,3 +12,5 @@ nothing to commit at the same instant.
 in which the client's table is now right after 0.08 s.
 
 **Cost.** None that we know of.
+
+**A second reader** checked by reading that a session which is passed over still holds the next barrier. The case passed again.

@@ -10,3 +10,5 @@ next KEEPALIVE. `config diff` did not name them, and they timed out.
 **Test.** `the_ttl_of_data_that_came_with_the_handshake_is_known`, in `node/src/sessions/slot/tests.rs`, failed before the fix. The case is `ttl_of_first_data`.
 
 **Cost.** None.
+
+**A second reader** read the paths of a handshake and of a cookie, and ran the case again. It held.

@@ -12,3 +12,5 @@ In the case `crowded_slot_flaps` the peak is now 145 MiB, and the slowest change
 
 **Cost.** The protocol changes: the feed has a new message, `SourceChanges`. In a slot of 9,000 the doors learn of a new connection up to half a second late, and police its packets until then.
 A closed connection counts that much longer towards its peer's limit of four. The owner still looks at the whole slot for each batch of changes.
+
+**A second reader** checked by reading that a list which is put off goes out after a later tick, and that a node which enters service gets the whole list of sessions. The case passed again.

@@ -14,3 +14,5 @@ further on, as the peer may be there. A peer that our narrower window holds back
 with the unacknowledged bytes that any move loses.
 
 **A wrong guess.** That 512 KiB could be honoured in place of 8 MB. For the 10,000 sessions that a range may have, that is still 5 GB.
+
+**A second reader** found the replaced test as strict about what a successor must hear. The case passed again, and so did a restart under 160 floods from 100 ms away, with a hold time of 3 s.

@@ -11,3 +11,5 @@ were left, which would now be for ever at the least credit. It asks for room for
 In the case `paced_dead_peer`, with a hold time of 3 s, the session now ends after 3.4 s.
 
 **Cost.** None beyond that of bug 21.
+
+**A second reader** ran the case again, also with the narrower window of bug 21, and checked by reading that the window always comes to have room for a segment, also for an extended message.

@@ -14,3 +14,5 @@ only when they have left the feed. A group that has no room takes checkpoints fo
 **Cost.** In such a flood a channel can hold 4 MiB more for each group, and other peers' changes wait behind that.
 
 **A wrong guess.** That the small sessions could simply wait while a takeover does. That would stop every bystander during an ordinary failover.
+
+**A second reader** only read this fix, and found no hole.

@@ -11,3 +11,5 @@ What is left for the one step is those 64 KiB, and what the owner confirmed whil
 **Test.** `a_restarted_peer_waits_for_a_standby_that_is_behind_with_its_old_session`, in `node/src/sessions/slot/link_tests.rs`, failed before the fix.
 
 **Cost.** A peer that restarts in mid-table may be established a little later, and a withdraw barrier may wait as long. No format changes.
+
+**A second reader** only read this fix: the wait ends when the standby has caught up or is dropped.

@@ -472,7 +472,7 @@ impl Session {
     pub(crate) fn handle_tick(&mut self, tick: Tick) {
         self.transport.record_path(&mut self.fsm);
         let credited = self.reader.progress.credited(&self.replica);
-        self.transport.pace_window(credited, &self.fsm, tick.now);
+        (self.transport).pace_window(credited, self.replica.input.end(), &self.fsm, tick.now);
         self.fsm.note_progress(self.transport.tcp.acked());
         let sample = self.transport.sample(&self.replica, &self.fsm, tick.now);
         let is_awaiting = self.reader.stale.get().is_waiting();

@@ -192,9 +192,14 @@ fn a_tighter_limit_ends_at_once_just_the_sessions_that_diff_lists() {
 }
 
 /// Records, commits and parses all that it may. Returns the number of records.
-pub(super) fn commit_and_parse(session: &mut Session, now: Instant) -> usize {
+fn commit_and_parse(session: &mut Session, now: Instant) -> usize {
+    commit_some_and_parse(session, usize::MAX, now)
+}
+
+/// The same, if the links have only so much `room` for input.
+pub(super) fn commit_some_and_parse(session: &mut Session, room: usize, now: Instant) -> usize {
     let mut batch = Vec::new();
-    session.poll_records(&mut batch, usize::MAX, Some(session.content()));
+    session.poll_records(&mut batch, room, Some(session.content()));
     let count = batch.len();
     for (_, record) in batch {
         session.handle_commit(record, now, WallClock::default(), now);

@@ -206,9 +206,10 @@ impl Transport {
         (self.tcp).set_receive_limit(self.window.open(credited, replica, fsm));
     }
 
-    pub(super) fn pace_window(&mut self, credited: u64, fsm: &Fsm, now: Instant) {
+    pub(super) fn pace_window(&mut self, credited: u64, committed: u64, fsm: &Fsm, now: Instant) {
         let (received, round_trip) = (fsm.proposed().received(), self.round_trip());
-        self.window.pace(credited, received, round_trip, now);
+        self.window
+            .pace(credited, committed..received, round_trip, now);
     }
 
     /// Whether its peer answers, but only since a standby has been sending for it.

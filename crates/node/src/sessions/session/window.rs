@@ -5,8 +5,10 @@
 //!
 //! It also ends soon after the session's credit, so a flood waits in its peer's own buffer. Bytes that
 //! waited here would count as a round trip, the peer's retransmission timeout would grow to match
-//! (RFC 6298), and it would not resend within the hold time what a move has lost.
+//! (RFC 6298), and it would not resend within the hold time what a move has lost. The same goes for
+//! bytes that would wait for a narrow link to a standby.
 
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use super::{Fsm, Replica};
@@ -44,12 +46,16 @@ pub(crate) struct Window {
     segment_bytes: u64,
     /// How far the window goes beyond the credit, to keep the path full.
     lead_bytes: u64,
-    /// How much input had been received and had credit, when that was last worked out.
+    /// How much input had committed and had credit, when that was last worked out.
     paced: Option<(Instant, u64)>,
     /// Since when the input up to some offset has been waiting for credit.
     waiting: Option<(Instant, u64)>,
     /// The input up to here has waited too long, and needs no credit.
     pub(super) overdue: u64,
+    /// Credit opens the window only this far beyond what has committed.
+    reach_bytes: u64,
+    /// Since when some input has been waiting for nothing but the journal.
+    committing: Option<(Instant, Range<u64>)>,
 }
 
 impl Window {
@@ -67,6 +73,8 @@ impl Window {
             paced: None,
             waiting: None,
             overdue: 0,
+            reach_bytes: WIDEST_BYTES,
+            committing: None,
         }
     }
 
@@ -76,9 +84,10 @@ impl Window {
         self.allowed_bytes = allowed_bytes;
     }
 
-    /// Follows the pace of the input, of which that up to `credited` has credit.
-    pub(super) fn pace(&mut self, credited: u64, received: u64, trip: Duration, now: Instant) {
-        let taken = credited.min(received);
+    /// Follows the pace of the input, of which that up to `credited` has credit, and `held` has no ACK yet.
+    pub(super) fn pace(&mut self, credited: u64, held: Range<u64>, trip: Duration, now: Instant) {
+        let (committed, received) = (held.start, held.end);
+        let taken = credited.min(committed);
         let (since, before) = *self.paced.get_or_insert((now, taken));
         if now >= since + trip.max(TICK) {
             // Twice what the path holds, or a peer could not speed up. Both ends take a moment, too.
@@ -95,6 +104,24 @@ impl Window {
         if received > credited.max(self.overdue) {
             self.waiting.get_or_insert((now, received));
         }
+        self.follow_journal(committed, received.min(credited.max(self.overdue)), now);
+    }
+
+    /// Follows the pace of the journal, which may take the input up to `taken`.
+    fn follow_journal(&mut self, committed: u64, taken: u64, now: Instant) {
+        if let Some((since, input)) = &self.committing {
+            let (took, is_through) = (now - *since, committed >= input.end);
+            // So much gets through in the longest wait, at the present pace.
+            let share = CREDIT_WAIT.div_duration_f64(took).min(2.0);
+            let bytes = ((committed - input.start) as f64 * share) as u64;
+            if took < CREDIT_WAIT && is_through {
+                self.reach_bytes = self.reach_bytes.max(bytes);
+            } else if took >= CREDIT_WAIT && input.end > input.start + 2 * self.segment_bytes {
+                self.reach_bytes = bytes / 2;
+            }
+        }
+        self.committing.take_if(|it| committed >= it.1.end);
+        self.committing.get_or_insert((now, committed..taken));
     }
 
     /// Opens as far as it may. Returns the offset up to which the peer may send, which never falls.
@@ -110,7 +137,8 @@ impl Window {
                 false => replica.parsed,
             };
             // A peer that sends only whole segments can still use all its credit, and is told so.
-            let paced = credited + self.lead_bytes + 2 * self.segment_bytes;
+            let reach = credited.min(replica.input.end() + self.reach_bytes);
+            let paced = reach + self.lead_bytes + 2 * self.segment_bytes;
             self.limit = self.limit.max(paced.min(start + bytes));
         }
         self.limit

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tcp::{Flags, Segment};
 
-use super::tests::{CONFIG, commit_and_parse, taken_over};
+use super::tests::{CONFIG, commit_some_and_parse, taken_over};
 use super::*;
 use crate::clock::TICK;
 use crate::sessions::journal::Phase;
@@ -20,6 +20,8 @@ struct Flood {
     /// How long a marker takes, and how late the peer hears us.
     trip: Duration,
     delay: Duration,
+    /// How much input the links to the standbys take in a step.
+    link_bytes: usize,
     markers: VecDeque<(Instant, Marker)>,
     marker: Marker,
     /// The ACK and the end of the window in each of our segments, with when it arrives.
@@ -46,6 +48,7 @@ impl Flood {
             last_tick: now,
             trip,
             delay,
+            link_bytes: usize::MAX,
             markers: VecDeque::new(),
             marker: Marker::default(),
             on_the_way: VecDeque::new(),
@@ -93,7 +96,7 @@ impl Flood {
         while let Some((_, marker)) = self.markers.pop_front_if(|it| it.0 + self.trip <= now) {
             session.handle_passed(Passed::near(marker), now);
         }
-        commit_and_parse(session, now);
+        commit_some_and_parse(session, self.link_bytes, now);
         session.begin_checkpoint();
         session.end_checkpoint();
         if session.take_marker(self.marker.next(), now) {
@@ -142,6 +145,24 @@ fn a_paced_peers_bytes_never_wait_so_long_that_it_would_resend_too_late() {
         let bytes = flood.run(Duration::from_secs(3));
         assert!((50_000..200_000).contains(&bytes), "it is paced: {bytes}");
         assert!(!flood.session.fsm.has_ended());
+    }
+}
+
+#[test]
+fn nor_do_they_wait_for_a_narrow_link_between_nodes() {
+    for delay_ms in [0, 100] {
+        let mut flood = Flood::new(Duration::from_millis(delay_ms), STEP);
+        flood.link_bytes = 80;
+        flood.run(Duration::from_secs(10));
+        flood.longest_wait = Duration::ZERO;
+        let bytes = flood.run(Duration::from_secs(10));
+        let wait = flood.longest_wait;
+        assert!(wait <= HOLD_TIME / 2, "{wait:?} at {delay_ms} ms");
+        assert!(bytes > 140_000, "the link is kept busy: {bytes}");
+        flood.link_bytes = usize::MAX;
+        flood.run(Duration::from_secs(2));
+        let bytes = flood.run(Duration::from_secs(1));
+        assert!(bytes > 30_000_000, "{bytes} once it is wide again");
     }
 }
 
