@@ -9,3 +9,5 @@
 **Test.** `a_peer_that_never_admits_to_the_first_byte_is_not_sent_everything`, in `tcp/tests/lying_acks.rs`, failed before the fix. It tries SACKs, and duplicate ACKs without them.
 
 **Cost.** None for a peer that tells the truth.
+
+**A second reader** only read this fix. A connection at the limit says that it has nothing to send, so it does not spin.

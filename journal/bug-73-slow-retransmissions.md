@@ -9,3 +9,5 @@
 **Test.** `whatever_a_peer_has_said_the_stream_ends_once_it_tells_the_truth`, in `tcp/tests/lying_acks.rs`, failed before the fix with its seed 6.
 
 **Cost.** None that the tests of far and narrow paths show.
+
+**A second reader** only read this fix. What then goes at once is still bounded by a frame and the congestion window.
