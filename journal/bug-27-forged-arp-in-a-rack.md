@@ -12,8 +12,12 @@ cluster, which alone can change the pin. Our entries are marked: an operator's a
 **Tests.** `the_kernel_believes_no_forged_arp_for_a_pinned_gateway` in `stratus/src/threads/pins.rs`, which fails if no entry is made, and
 `the_kernel_is_given_a_pin_only_while_the_gateway_answers_at_that_mac` in `node/src/steering/door/tests.rs`. Only the case shows the two together.
 
-**Cost.** It takes CAP_NET_ADMIN and a netlink socket, which the packaged unit now allows. A node without them, as in the container, logs an error that says how to
-add the entries by hand. A node that has stopped leaves its entries behind. One that has not joined its cluster yet pins nothing.
+**Cost.** It takes CAP_NET_ADMIN and a netlink socket. The packaged unit allows the socket, and [routed.md](../docs/routed.md#the-nodes) shows how to add the capability.
+A node without it logs an error that says so, or how to add the entries by hand. A node that has stopped leaves its entries behind. One that has not joined its cluster yet pins nothing.
 
 **Not taken.** With CAP_NET_RAW alone we could watch for the kernel's frames to a wrong MAC, and send each again. The stranger would still get
 the originals, and with them BFD's discriminators.
+
+**A second reader** found that the unit gave CAP_NET_ADMIN to every node, against the promise of CAP_NET_RAW alone. Now only who pins under `routed` adds it.
+A node that restarted also removed its pins before it had joined, and it may need them for that. It now keeps them for up to 20 s
+(`a_node_that_starts_keeps_the_pins_of_its_last_process_until_it_knows_better`), so a router that was replaced meanwhile delays it by that long. After a reboot nothing is pinned until the node has joined.

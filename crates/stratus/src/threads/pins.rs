@@ -22,6 +22,9 @@ use crate::{
 
 /// The kernel forgets the entries of an interface that is set down, however briefly.
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// A node learns its pins from the cluster, which it may reach only through those of its last process.
+/// But they may be wrong by now.
+const INHERITED_FOR: Duration = Duration::from_secs(20);
 /// The attribute that says who has made an entry, and a number that no routing daemon has registered.
 const MARK: (u16, &[u8]) = (12, &[179]);
 /// The lengths of `nlmsghdr` and `ndmsg`.
@@ -36,18 +39,21 @@ pub(crate) fn start(interface: i32) -> io::Result<Mailbox<Pins>> {
     let mailbox = reactor.mailbox();
     spawn("pins", move || {
         let (mut inbox, mut pins, mut has_complained) = (Vec::new(), Pins::new(), false);
+        let mut next = Some(Instant::now() + INHERITED_FOR);
         loop {
+            while inbox.is_empty() && next.is_none_or(|at| Instant::now() < at) {
+                reactor.wait(next, &mut inbox)?;
+            }
+            pins = inbox.drain(..).next_back().unwrap_or(pins);
             let failure = set(interface, &pins).err().filter(|_| !pins.is_empty());
             if let Some(error) = failure.as_ref().filter(|_| !has_complained) {
                 error!(
                     "cannot pin the gateways in the kernel, so forged ARP can end the uplinks: {error}; \
-                     give the node CAP_NET_ADMIN, or add them with `ip neighbour replace ... nud permanent`"
+                     give the node CAP_NET_ADMIN as docs/routed.md shows, or add them with `ip neighbour replace ... nud permanent`"
                 );
             }
             has_complained = failure.is_some();
-            let next = (!pins.is_empty()).then(|| Instant::now() + CHECK_INTERVAL);
-            reactor.wait(next, &mut inbox)?;
-            pins = inbox.drain(..).next_back().unwrap_or(pins);
+            next = (!pins.is_empty()).then(|| Instant::now() + CHECK_INTERVAL);
         }
     })?;
     Ok(mailbox)
@@ -209,5 +215,23 @@ mod tests {
         assert_eq!(table(), ["02", "08"]);
         set(node.index(), &[]).unwrap();
         assert_eq!(table(), ["08"]);
+    }
+
+    #[test]
+    fn a_node_that_starts_keeps_the_pins_of_its_last_process_until_it_knows_better() {
+        if run_in_namespace("keeps_the_pins_of_its_last_process") {
+            return;
+        }
+        let (_stranger, [node, _]) = veth();
+        let router = IpAddr::from([192, 0, 2, 1]);
+        set(node.index(), &[(router, Mac([4; 6]))]).unwrap();
+        let mailbox = start(node.index()).unwrap();
+        std::thread::sleep(Duration::from_millis(300));
+        assert_eq!(table(), ["04"]);
+        mailbox.send(vec![(router, Mac([2; 6]))]);
+        let give_up_at = Instant::now() + INHERITED_FOR / 2;
+        while table() != ["02"] {
+            assert!(Instant::now() < give_up_at);
+        }
     }
 }
