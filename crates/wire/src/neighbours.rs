@@ -28,6 +28,8 @@ const EVENT_GAP: Duration = Duration::from_secs(1);
 const PEER_RETRY: Duration = Duration::from_secs(2);
 /// It is long because there may be thousands, and each question is a broadcast.
 const PEER_REFRESH: Duration = Duration::from_secs(30);
+/// A peer's MAC gives way to another after so many questions. The last may have had no time to be answered.
+const REPLACED_AFTER: u8 = 2;
 
 /// What an ARP or neighbour discovery message says: `address` is at `mac`, and perhaps a question.
 #[derive(Clone, Copy, Debug)]
@@ -68,6 +70,8 @@ struct Entry {
     /// `None` if we have never asked.
     ask_at: Option<Instant>,
     asked_at: Option<Instant>,
+    /// For a peer: the questions since one was promptly answered from `mac`.
+    unanswered: u8,
 }
 
 impl Entry {
@@ -76,6 +80,7 @@ impl Entry {
         let due = self.ask_at.is_none_or(|at| now >= at);
         if due {
             self.asked_at = Some(now);
+            self.unanswered = self.unanswered.saturating_add(1);
             self.ask_at = Some(
                 now + if self.mac.is_some() {
                     PEER_RETRY
@@ -186,7 +191,7 @@ impl Neighbours {
         let fresh = |refresh| Entry {
             mac: Some(mac),
             ask_at: Some(now + refresh),
-            asked_at: None,
+            ..Entry::default()
         };
         if let Some(gateway) = self.gateways.iter_mut().find(|it| it.address == address) {
             if let Some(known) = gateway.entry.mac.filter(|&known| known != mac) {
@@ -210,11 +215,15 @@ impl Neighbours {
         let has_room = self.peers.len() < MAX_ON_LINK || self.peers.contains_key(&address);
         if has_room && self.is_on_link(address) {
             let entry = self.peers.entry(address).or_default();
-            let is_change = entry.mac.replace(mac).is_some_and(|known| known != mac);
-            entry.ask_at = Some(now + PEER_REFRESH);
-            // Anybody can say so. The peer itself will answer.
-            if is_change {
-                self.doubt(address, now);
+            let is_rival = entry.mac.is_some_and(|known| known != mac);
+            // Anybody can claim an address, and as often as it likes. The peer answers when it is asked.
+            let is_answer = !is_rival && entry.asked_at.is_some_and(|at| now < at + RETRY);
+            if entry.mac.is_none() || is_answer || is_rival && entry.unanswered >= REPLACED_AFTER {
+                (entry.mac, entry.unanswered) = (Some(mac), 0);
+            }
+            match is_rival {
+                true => self.doubt(address, now),
+                false => entry.ask_at = Some(now + PEER_REFRESH),
             }
             self.heard = Some((address, mac));
         }
@@ -389,13 +398,43 @@ mod tests {
         neighbours.configure(&[], vec!["10.0.0.0/8".parse().unwrap()]);
         neighbours.learn(answer(peer, own), now);
         neighbours.learn(answer(peer, forged), now);
-        assert_eq!(neighbours.route(peer, now), (Some(forged), true));
-        neighbours.learn(answer(peer, forged), now);
-        assert_eq!(neighbours.route(peer, later), (Some(forged), false));
+        assert_eq!(neighbours.route(peer, now), (Some(own), true));
+        neighbours.learn(answer(peer, own), now);
+        assert_eq!(neighbours.route(peer, later), (Some(own), false));
         neighbours.doubt(peer, now);
         assert_eq!(
             [now, later].map(|at| neighbours.route(peer, at).1),
             [false, true]
         );
+    }
+
+    /// For two seconds a packet is sent every 200 ms, and the peer answers each question at once.
+    /// A stranger claims its address every `gap_ms`. Returns where the packets went.
+    fn contest(first: Mac, peers: Mac, gap_ms: u64) -> Vec<Mac> {
+        let (start, peer) = (Instant::now(), IpAddr::from([10, 0, 0, 1]));
+        let (mut neighbours, mut used) = (Neighbours::default(), Vec::new());
+        neighbours.configure(&[], vec!["10.0.0.0/8".parse().unwrap()]);
+        neighbours.learn(answer(peer, first), start);
+        for ms in 1..=2000 {
+            let now = start + Duration::from_millis(ms);
+            if ms % gap_ms == gap_ms * 3 / 4 {
+                neighbours.learn(answer(peer, Mac([4; 6])), now);
+            }
+            if ms % 200 == 0 {
+                let (mac, asks) = neighbours.route(peer, now);
+                used.extend(mac);
+                if asks {
+                    neighbours.learn(answer(peer, peers), now);
+                }
+            }
+        }
+        used
+    }
+
+    #[test]
+    fn a_peer_keeps_its_mac_for_as_long_as_it_answers_there() {
+        let [own, new] = [2, 6].map(|it| Mac([it; 6]));
+        assert_eq!(contest(own, own, 2), [own; 10]);
+        assert_eq!(contest(own, new, 100)[2..], [new; 8]);
     }
 }
