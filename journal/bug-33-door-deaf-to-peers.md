@@ -11,7 +11,7 @@ After a cluster's first trial its doors no longer go back to their homes, unless
 
 A dead peer is silent too, and any peer can pretend. So:
 
-- A peer may accuse two nodes in a minute. Those it may accuse again and again, so nobody can use up another's turn.
+- A peer may accuse two nodes in a minute. Those it may accuse again and again, so nobody can use up another's turn, but after two moves it must be heard first.
 - No accusation counts for 1.5 s after a door has moved, so every peer is heard wherever the door rests.
 - The fault counts as no failure, and has no hold-down. It ends at once if fewer than two other nodes could take a door, and never keeps a door on a node that probes have found deaf.
 
@@ -24,4 +24,8 @@ The protocol has two new messages, a new path, a new fault and a flag in the map
 
 **Not taken.** Probes in the peer's name would need no trust in silence, but would miss an ACL for TCP or for port 179. Reusing the fault `NoIngress` would let peers raise every node's hold-down to 20 s.
 
-**What is left.** Under `routed` nothing moves for a peer's silence: that would let any peer flap a rack's route until the routers damp it. A peer that has no session yet accuses nobody.
+**What is left.** Under `routed` nothing moves for a peer's silence: that is [bug 93](bug-93-routed-port-deaf-to-peers.md). A peer that has no session yet accuses nobody.
+
+**A second reader** found that one dead peer kept a door on the move until its hold time ended, wherever a door comes back to a node that was accused: with three doors, or with two nodes in service (six moves in 11 s).
+It now takes a packet from the peer to earn more than two (`a_peer_that_stays_silent_moves_no_door_that_comes_back`). With three doors, a port deaf to nine peers and twelve others falling silent in turn, none of the nine lost its session.
+By reading: peers that fall silent in turn, or one that answers in between, can still keep the cluster `degraded`, and so `wait --redundant` waiting. They cannot hold a drain up.

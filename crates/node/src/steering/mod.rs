@@ -277,12 +277,8 @@ impl Stage for Steering {
                 self.tell(holder, Relayed::Silent(peer), bus, now);
             }
             ToSteering::Answered(peer) => {
-                self.tell(
-                    self.trials.last_accused(peer),
-                    Relayed::Answered(peer),
-                    bus,
-                    now,
-                );
+                let accused = self.trials.hear(peer);
+                self.tell(accused, Relayed::Answered(peer), bus, now);
             }
             ToSteering::Listing(Listed {
                 owner,

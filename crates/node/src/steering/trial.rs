@@ -4,7 +4,8 @@
 //! But a dead peer is silent too, and any peer can pretend. So silence only *accuses* a door's holder,
 //! which then gives its doors up for a while, and keeps all else:
 //!
-//! - A peer may accuse only two nodes, so it cannot keep a door on the move.
+//! - A peer may accuse only two nodes, and move their doors only twice without being heard, so it
+//!   cannot keep a door on the move.
 //! - No accusation counts until the doors have rested, and every peer has had time to be heard.
 //! - A trial ends as soon as the node is needed, and never counts as a failure of that node.
 
@@ -27,12 +28,23 @@ const MOST_ACCUSED: usize = 2;
 /// How long an accusation counts against its peer. Also the first gap between trials of an unproven door.
 const MEMORY: Duration = Duration::from_secs(60);
 
+/// What one peer's silence has done lately.
+struct Accusations {
+    /// The last one last.
+    nodes: Vec<NodeId>,
+    /// The last one, until it has given its doors up or the peer is heard.
+    pending: Option<NodeId>,
+    /// How many have given their doors up since it was heard.
+    moves: usize,
+    until: Instant,
+}
+
 #[derive(Default)]
 pub(super) struct Trials {
     doors: Vec<NodeId>,
     rested_at: Option<Instant>,
-    /// For the sessions here: whom each peer has accused, the last one last, and until when that counts.
-    accused: BTreeMap<IpAddr, (Vec<NodeId>, Instant)>,
+    /// For the sessions here.
+    accused: BTreeMap<IpAddr, Accusations>,
     /// By IP version: until when this node is to hold no door.
     until: [Option<Instant>; 2],
     /// By IP version: since when its door is unproven, and how often it has been tried for that, last when.
@@ -58,6 +70,10 @@ impl Trials {
     pub(super) fn follow(&mut self, view: &View, now: Instant) {
         if self.doors != view.map.doors {
             (self.doors, self.rested_at) = (view.map.doors.clone(), Some(now + REST));
+            for it in self.accused.values_mut() {
+                let has_moved = it.pending.take_if(|node| !self.doors.contains(node));
+                it.moves += usize::from(has_moved.is_some());
+            }
         }
     }
 
@@ -79,22 +95,30 @@ impl Trials {
             .flatten()
             .filter_map(|&mac| view.map.nodes.keys().find(|id| has(id, mac)));
         let last_door = nodes.next().filter(|it| holders.contains(it));
-        let (accused, _) = self
-            .accused
-            .entry(peer)
-            .or_insert((Vec::new(), now + MEMORY));
-        let untried = holders.iter().find(|it| !accused.contains(it));
+        let accused = self.accused.entry(peer).or_insert(Accusations {
+            nodes: Vec::new(),
+            pending: None,
+            moves: 0,
+            until: now + MEMORY,
+        });
+        if accused.moves >= MOST_ACCUSED {
+            return None;
+        }
+        let untried = holders.iter().find(|it| !accused.nodes.contains(it));
         let holder = *last_door.or(untried).or(holders.first())?;
-        accused.retain(|&it| it != holder);
-        (accused.len() < MOST_ACCUSED).then(|| {
-            accused.push(holder);
+        accused.nodes.retain(|&it| it != holder);
+        (accused.nodes.len() < MOST_ACCUSED).then(|| {
+            accused.nodes.push(holder);
+            accused.pending = Some(holder);
             holder
         })
     }
 
     /// The node to be told that `peer` has been heard again.
-    pub(super) fn last_accused(&self, peer: IpAddr) -> Option<NodeId> {
-        self.accused.get(&peer)?.0.last().copied()
+    pub(super) fn hear(&mut self, peer: IpAddr) -> Option<NodeId> {
+        let accused = self.accused.get_mut(&peer)?;
+        (accused.pending, accused.moves) = (None, 0);
+        accused.nodes.last().copied()
     }
 
     pub(super) fn handle_silent(&mut self, peer: IpAddr, view: &View, now: Instant) {
@@ -115,7 +139,7 @@ impl Trials {
     /// Takes in whether this node has a door that neither a probe nor a session has proved. Returns
     /// whether it is to do without its doors. Both are by IP version.
     pub(super) fn tick(&mut self, is_unproven: [bool; 2], view: &View, now: Instant) -> [bool; 2] {
-        self.accused.retain(|_, (_, until)| now < *until);
+        self.accused.retain(|_, it| now < it.until);
         let is_spare = |&id: &NodeId| id != view.me && view.map.attracts_traffic(id);
         // One of them may be accused next, or fail.
         let is_needed = view.map.in_service().filter(is_spare).count() < 2
@@ -131,5 +155,31 @@ impl Trials {
             self.until[ip].take_if(|until| is_needed || now >= *until);
             self.until[ip].is_some()
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+
+    /// With several doors, or only two nodes in service, a door comes back to a node that was accused.
+    #[test]
+    fn a_peer_that_stays_silent_moves_no_door_that_comes_back() {
+        let router = "router = { asn = 1, router_id = '1.1.1.1', addresses = ['1.1.1.1'] }";
+        let mut view = View::lone(config::Config::parse(router).unwrap());
+        let (mut trials, mut now) = (Trials::default(), Instant::now());
+        let peer = IpAddr::from([10, 0, 0, 1]);
+        let mut is_accused = |trials: &mut Trials, holder| {
+            Arc::make_mut(&mut view.map).doors = vec![NodeId(holder)];
+            trials.follow(&view, now);
+            now += REST;
+            trials.accuse(peer, None, &view, now) == Some(NodeId(holder))
+        };
+        let counted = [1, 1, 2, 1, 2].map(|holder| is_accused(&mut trials, holder));
+        assert_eq!(counted, [true, true, true, false, false]);
+        assert_eq!(trials.hear(peer), Some(NodeId(2)));
+        assert!(is_accused(&mut trials, 1));
     }
 }
