@@ -19,3 +19,5 @@
 **Tests.** Only real processes show it, so the case is the test. The pulse has a unit test.
 
 **Cost.** An idle forwarder wakes 20 times a second.
+
+**A second reader** ran the case again, which passed, and read each thread's loop for a sleep that its pulse does not end. None was found.

@@ -11,3 +11,5 @@ the frames that a door forwards, the packets that it carries ([bug 69](bug-69-do
 **A wrong guess.** [The links' credit](link-credit.md) was blamed first. It was not changed.
 
 **What is left.** The bounds are still separate, and add up. On a card much narrower than 30 Mbit/s, or with many links that all start at once, their sum can pass `dead_after_ms`.
+
+**A second reader** replayed seed 2347 and ran 150 seeds with partial faults, which passed. The story under `routed` is deterministic, but has only 17 ms to spare, so a change of timing may fail it.

@@ -12,3 +12,5 @@
 `connections_hold_replay.py`, `crowded_slot_flaps.py`, the stories of full links and the audit's check of P4 across sessions.
 
 **What is left.** Every linear hash has bad spacings, and peers 65,327 apart share a slot.
+
+**A second reader** ran the two cases as they were before the change, and both pass. Their new addresses do share a slot, so they are as strict as they were.

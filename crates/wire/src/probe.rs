@@ -3,7 +3,8 @@
 //! A probe is a UDP datagram from a service address that fills a whole frame, so a port, a switch or a
 //! router treats it as it would a full segment. It uses the port of BFD's echo (RFC 5881), which
 //! routers are used to sending back out of the interface that it came in on. Its source port
-//! changes with its body, so that probes take all of several equal paths, as peers' flows do.
+//! and its IPv6 flow label change with its body, so that probes take all of several equal paths, as
+//! peers' flows do.
 
 use std::net::IpAddr;
 
@@ -15,6 +16,8 @@ pub const PROBE_PORT: u16 = 3785;
 
 /// The first of the range, and the bits that all in it have.
 const DYNAMIC_PORTS: u16 = 0xc000;
+/// Where the last two bytes of the flow label begin, from the end of an IPv6 header.
+const FLOW_LABEL_FROM_END: usize = 38;
 const UDP: u8 = 17;
 const UDP_BYTES: usize = 8;
 
@@ -37,6 +40,10 @@ pub(crate) fn encode(hop: Hop, src: IpAddr, dst: IpAddr, mtu: u16, body: &[u8]) 
     };
     message[6..UDP_BYTES].copy_from_slice(&checksum);
     let mut frame = header.frame(hop, len);
+    if dst.is_ipv6() {
+        let label_at = frame.head.len() - FLOW_LABEL_FROM_END;
+        frame.head[label_at..][..2].copy_from_slice(&source_port.to_be_bytes());
+    }
     frame.payload.push(message.into());
     frame
 }
@@ -68,5 +75,17 @@ mod tests {
                 .to_vec()
         };
         assert_eq!(BTreeSet::from_iter((0..100).map(source_port)).len(), 100);
+    }
+
+    #[test]
+    fn probes_over_ipv6_are_many_flows_to_a_router_that_ignores_ports() {
+        let (address, mac) = ("2001:db8::1".parse().unwrap(), Mac([2; 6]));
+        let flow_label = |number: u16| {
+            let hop = Hop { from: mac, to: mac };
+            let frame = encode(hop, address, address, 1500, &number.to_be_bytes()).to_vec();
+            assert!(probe_in(&frame).is_some());
+            frame[frame.len() - 1500..][1..4].to_vec()
+        };
+        assert_eq!(BTreeSet::from_iter((0..100).map(flow_label)).len(), 100);
     }
 }

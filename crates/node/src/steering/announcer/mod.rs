@@ -90,7 +90,11 @@ impl Announcer {
             warn!(%router, "probes do not get through this router, so only the other is used");
         }
         self.worse_routers = worse_routers;
-        let broken = paths.map(|path| !matches!(path, PeerPath::Up | PeerPath::Unused));
+        let mut broken = paths.map(|path| !matches!(path, PeerPath::Up | PeerPath::Unused));
+        // A spine that ignores ports sends all our IPv4 probes down one of its links into the rack.
+        // Only those over IPv6, with their flow labels, then meet a fault of the other.
+        let over_ipv4 = self.uplinks.iter().filter(|it| it.terms.router.is_ipv4());
+        broken[0] |= paths[1] == PeerPath::NoIngress && over_ipv4.count() > 1;
         if broken.contains(&true) {
             self.affected = broken;
         }

@@ -204,6 +204,23 @@ fn a_limited_node_withdraws_only_in_the_family_that_is_broken_and_until_it_is_re
 }
 
 #[test]
+fn behind_two_routers_a_node_that_loses_ipv6_probes_withdraws_in_ipv4_too() {
+    use PeerPath::{Down, NoIngress, Up};
+    let two = CONFIG.replace("['192.0.2.1']", "['192.0.2.1', '192.0.2.2']");
+    for (config, path, stays) in [
+        (CONFIG, NoIngress, true),
+        (&two, Down, true),
+        (&two, NoIngress, false),
+    ] {
+        let mut rack = Rack::new();
+        rack.open(65200, 3).config = Config::parse(config).unwrap();
+        rack.pass(10).announcer.tick([Up, path], Vec::new());
+        rack.node("a").fault = Some(cluster::Fault::NoIngress);
+        assert_eq!(rack.pass(10).route.is_some(), stays);
+    }
+}
+
+#[test]
 fn a_new_password_waits_for_the_next_connection() {
     let mut rack = Rack::new();
     let signed = CONFIG.replace("asn = 65100,", "asn = 65100, password = 'new',");
