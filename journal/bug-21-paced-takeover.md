@@ -22,6 +22,6 @@ was not paced at all. The test found that. We also weighed a longer hold timer f
 
 **A second reader** ran the case with peers 100 ms away, which passed, and with 30 Mbit/s for each node, which did not. Input then waited for the links and not for credit: the median timeout was 8 s,
 and 86 of the 180 sessions ended, as our KEEPALIVEs waited behind that input. Now, once input has waited 0.4 s for the journal, the window reaches only as far beyond what has committed as gets through in 0.2 s, and at most doubles
-with each prompt commit. The lead is earned by what has committed. `nor_do_they_wait_for_a_narrow_link_between_nodes` saw a wait of 4.4 s before, and the case is `narrow_paced_takeover`. Its median timeout is now 1.4 to 1.8 s, and the longest
+with each prompt commit. The lead is earned by what has committed. `nor_do_they_wait_for_a_narrow_link_between_nodes` saw a wait of 4.4 s before, and the case is `narrow_paced_takeover`. Its median timeout is now 1.4 to 2.0 s, and the longest
 silence about 2.2 s, so a hold time of 3 s has little to spare there. A session's first 64 KiB are promised before anything is known of the links. The cost is that a flood starts again from a small window after a stall of its journal.
 A first try took the rest of a late batch for a prompt one, and still lost sessions.

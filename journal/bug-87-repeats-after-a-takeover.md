@@ -8,7 +8,7 @@ were announced again, unchanged. With 20,000 prefixes and two clients, a crash j
 **Fix.** The list is journalled, in the batch that has the output. It holds a hash of each route's key and index, with the salt of the node that made it. Export begins from the session's list
 after a takeover, and also after an offer was turned down or the Loc-RIB was replaced. The copies drop it when the cursor has left the next pass.
 
-**Tests.** `a_takeover_repeats_nothing_that_a_closing_pass_has_sent`, in `rib/src/export/tests/mod.rs`, failed before the fix. The model test now moves sessions both with and without the list.
+**Tests.** `a_takeover_repeats_nothing_that_a_closing_pass_has_sent`, in `rib/src/export/tests/mod.rs`, failed before the fix, and `a_session_that_moves_after_every_chunk_is_sent_no_more_than_one_that_stays` fails without the list. The model test now moves sessions both with and without the list.
 The case `closing_pass_repeats` shows it on real processes, and is the only test of the way through the journal.
 
 **Cost.** The protocol changes: the journal has a new record, `SentEarly`. It takes 8 bytes for each such route on every copy. The owner's budget bounds that, at 1.3 million routes on a node, and a standby does not count it.
