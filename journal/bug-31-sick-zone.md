@@ -27,4 +27,15 @@ In the lab the leader's zone of 16 nodes was out after 2.5 s, and a deaf one of 
 **Cost.** While a link is in doubt, each node sends each other 10 KiB a second, to four at a time. A late link also ends `settled`.
 A datagram has one more duration, a heartbeat one more flag, and an answer two more kinds of fault.
 
-**What is left.** A new leader times each fault afresh. So a deaf zone that has the leader is out within 1 s, and any other within 0.5 s.
+**A second reader** broke a zone in some 450 random ways on virtual time: 3 to 16 nodes in 2 to 4 zones, each direction, with a dead node, a second death,
+or two recent changes of leader. Two faults took twice the promised 0.5 s:
+
+- A deaf zone that had the leader took 0.66 to 0.79 s, as the next leader timed the fault afresh. It now counts the time for which a node has already been deaf
+  to it, less one hello for the others' reports. And a deaf node gets no turn in the election.
+- A zone of three or more that nobody heard took 1 s, since so many silent nodes were taken to be starved. Nodes that are just those of one zone now get
+  the 80 ms more that two nodes get. The cost is that such a zone is taken out for an outage of 0.25 to 1 s, which it used to sit out.
+
+`zones::a_zone_that_cannot_receive_leaves_together_within_half_a_second` and `a_zone_that_nobody_hears_leaves_within_half_a_second` show them.
+
+**What is left.** Between zones a round trip of 30 ms apart, an election adds up to 0.1 s to the 0.5 s. A silent zone beside one more silent node still takes 1 s.
+Once, when both nodes of a zone of five lost 60% of their packets, a healthy node was taken out with them.

@@ -45,6 +45,8 @@ pub(super) struct Monitor {
     nodes: BTreeMap<NodeId, History>,
     /// When each complaint began, unless it is over, and when it was last made.
     complaints: BTreeMap<Complaint, (Option<Moment>, Moment)>,
+    /// When it first judged.
+    began: Option<Moment>,
     quorum_late: Option<Moment>,
     quorum_stalled: Option<Moment>,
     overloaded_at: Option<Moment>,
@@ -203,6 +205,7 @@ impl Monitor {
         NodeEvidence {
             role,
             fault: view.state.map.nodes.get(&id).and_then(|it| it.fault),
+            zone: zone(id, view),
             contact: contact(id, follower, view),
             silence: now.since(follower.heard),
             delay: follower.delay,
@@ -235,8 +238,11 @@ impl Monitor {
         }
         let is_member = |id| view.followers.get(id).is_some();
         present.retain(|&(by, of, _)| by != of && is_member(by) && is_member(of));
-        for &complaint in &present {
-            self.complaints.entry(complaint).or_insert((None, now)).1 = now;
+        let is_new = now.since(*self.began.get_or_insert(now)) < view.local.clock.timing().hello();
+        for &complaint @ (by, of, fault) in &present {
+            let is_inherited = is_new && (of, fault) == (leader, LinkFault::Silent);
+            let began = deaf_since(by, view).filter(|_| is_inherited);
+            self.complaints.entry(complaint).or_insert((began, now)).1 = now;
         }
         // A node that was taken out for a link falls quiet, which must not clear the link's other end.
         let was_blamed = |id| {
@@ -279,6 +285,21 @@ fn measurements(view: &View) -> Vec<Measurement> {
         links.map(move |&(of, quality)| Measurement { by, of, quality })
     });
     all.collect()
+}
+
+fn zone(id: NodeId, view: &View) -> Option<usize> {
+    let nodes = &view.state.map.settings.nodes;
+    let zone = (nodes.iter().find(|it| it.name == view.name(id))?.zone).as_ref()?;
+    nodes.iter().position(|it| it.zone.as_ref() == Some(zone))
+}
+
+/// When a node that was deaf to this one before its election began to be so. The leader leaves
+/// the others time to report their own links, without which it would seem to be the faulty end.
+fn deaf_since(id: NodeId, view: &View) -> Option<Moment> {
+    let (meters, timing) = (&view.local.meters, view.local.clock.timing());
+    let lasted = meters.unheard_for(id).checked_sub(timing.missed_after())?;
+    let most = (timing.dead_after() * 2).saturating_sub(timing.hello() + meters.distance());
+    Some(view.local.now().earlier_by(lasted.min(most)))
 }
 
 fn contact(id: NodeId, follower: &Follower, view: &View) -> Contact {

@@ -262,9 +262,12 @@ impl Election {
 impl PreVote {
     fn new(state: &State, last_leader: Option<NodeId>, local: &Local) -> PreVote {
         let successors = succession(state, last_leader);
+        // One that is deaf would not hear the answers, so it gets no turn.
+        let is_deaf = |node| local.meters.unheard_for(node) >= local.clock.timing().missed_after();
         let earlier = successors
             .iter()
-            .take_while(|&&successor| successor != local.incarnation);
+            .take_while(|&&successor| successor != local.incarnation)
+            .filter(|&&successor| !local.neighbours.node_of(successor).is_some_and(is_deaf));
         let begins = local.now() + turn(local) * earlier.count() as u32;
         PreVote {
             begins,

@@ -21,6 +21,10 @@ impl Moment {
     pub(crate) fn since(self, earlier: Moment) -> Duration {
         self.0.saturating_sub(earlier.0)
     }
+
+    pub(crate) fn earlier_by(self, span: Duration) -> Moment {
+        Moment(self.0.saturating_sub(span))
+    }
 }
 
 impl Add<Duration> for Moment {

@@ -68,34 +68,51 @@ fn expect_one_side_out(world: &mut World, sides: &[BTreeSet<usize>], within: Dur
 }
 
 /// For each size of cluster and each zone, one of which has the leader.
-fn sicken_each_zone(loss: Loss, [outward, inward]: [bool; 2], within: [u64; 2]) {
+fn sicken_each_zone(loss: Loss, [outward, inward]: [bool; 2], within_ms: u64) {
     for (nodes, number) in SIZES.into_iter().flat_map(|n| (0..3).map(move |z| (n, z))) {
         println!("zone {number} of {nodes} nodes");
         let mut world = in_zones(nodes, (nodes + number) as u64);
         let sick = zone(&world, number);
         let rest = &zone(&world, number + 1) | &zone(&world, number + 2);
-        let within = ms(within[usize::from(sick.contains(&world.leader()))]);
         if outward {
             lose(&mut world, loss, &sick, &rest);
         }
         if inward {
             lose(&mut world, loss, &rest, &sick);
         }
-        expect_one_side_out(&mut world, &[sick], within);
+        expect_one_side_out(&mut world, &[sick], ms(within_ms));
     }
 }
 
 #[test]
 fn a_zone_that_loses_large_packets_leaves_together_within_3_s() {
     for ways in [[true, true], [true, false], [false, true]] {
-        sicken_each_zone(Loss::Large, ways, [3000; 2]);
+        sicken_each_zone(Loss::Large, ways, 3000);
     }
 }
 
-/// A leader's zone takes twice as long: first the leader steps down, and then the next one judges.
 #[test]
 fn a_zone_that_cannot_receive_leaves_together_within_half_a_second() {
-    sicken_each_zone(Loss::All, [false, true], [500, 1000]);
+    sicken_each_zone(Loss::All, [false, true], 500);
+}
+
+/// A leader among them may go first, as its silence is the first to be noticed.
+#[test]
+fn a_zone_that_nobody_hears_leaves_within_half_a_second() {
+    for (nodes, number) in SIZES.into_iter().flat_map(|n| (0..6).map(move |z| (n, z))) {
+        println!("zone {number} of {nodes} nodes");
+        let mut world = in_zones(nodes, (nodes + number) as u64);
+        let sick = zone(&world, number);
+        let rest = &zone(&world, number + 1) | &zone(&world, number + 2);
+        lose(&mut world, Loss::All, &sick, &rest);
+        if number < 3 {
+            lose(&mut world, Loss::All, &rest, &sick);
+        }
+        world.run(ms(500));
+        let map = world.map((number + 1) % 3);
+        let serving = (0..nodes).filter(|&it| map.tenure(id(it)).is_some());
+        assert_eq!(BTreeSet::from_iter(serving), rest);
+    }
 }
 
 #[test]

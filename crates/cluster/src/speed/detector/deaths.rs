@@ -60,16 +60,21 @@ pub(super) fn dead(
     }
 }
 
-/// Several nodes are more often starved at once than dead at once, and a last copy is worth a wait.
+/// Several nodes are more often starved at once than dead at once, unless they are just those of
+/// one zone. And a last copy is worth a wait.
 fn extra_tolerance(evidence: &Evidence, timing: Timing) -> Duration {
     let quiet: BTreeMap<NodeId, Contact> = (evidence.in_service())
         .filter(|(_, it)| !it.is_responsive(timing))
         .map(|(id, it)| (id, it.contact))
         .collect();
+    let zone = quiet.keys().find_map(|id| evidence.nodes[id].zone);
+    let is_one_zone = zone.is_some()
+        && (evidence.in_service()).all(|(id, it)| quiet.contains_key(&id) == (it.zone == zone));
     match quiet.values().filter(|&&it| it == Contact::Open).count() {
         _ if evidence.holds_last_copies(|id| quiet.contains_key(&id)) => MAX_TOLERANCE,
         0 | 1 => Duration::ZERO,
         2 => timing.hello(),
+        _ if is_one_zone => timing.hello(),
         _ => MAX_TOLERANCE,
     }
 }

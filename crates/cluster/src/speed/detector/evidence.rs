@@ -39,6 +39,8 @@ pub(crate) struct NodeEvidence {
     pub(crate) role: Role,
     /// Why it last lost its role, or a part of it, unless it has it back.
     pub(crate) fault: Option<Fault>,
+    /// The same number for all nodes that are configured with the same zone.
+    pub(crate) zone: Option<usize>,
     pub(crate) contact: Contact,
     /// Since it last answered a heartbeat.
     pub(crate) silence: Duration,

@@ -28,6 +28,7 @@ fn of(count: u64) -> Evidence {
     let node = NodeEvidence {
         role: Role::Full,
         fault: None,
+        zone: None,
         contact: Contact::Open,
         silence: ms(0),
         delay: ms(0),
@@ -182,6 +183,7 @@ fn check(table: Vec<(&str, Evidence, &[Remedy])>) {
 #[test]
 #[rustfmt::skip]
 fn deaths() {
+    let zone = |ids: &[NodeId]| of(16).each(ids, |it| it.zone = Some(0));
     let closed = |by: &[NodeId]| of(5).each(&[B], |it| it.contact = Contact::Closed).bad(by, &[B], LinkFault::Closed, 0);
     check(vec![
         ("all is well", of(5), &[]),
@@ -196,6 +198,10 @@ fn deaths() {
         ("three are given much longer", of(16).silent(&[B, C, E], 900), &[]),
         ("so is a last copy", of(5).last_copy(B).silent(&[B], 900), &[]),
         ("but not for ever", of(5).last_copy(B).silent(&[B], 960), &[TakeOut(B, Silent)]),
+        ("a whole zone", zone(&[B, C, E]).silent(&[B, C, E], 240), &[B, C, E].map(|it| TakeOut(it, Silent))),
+        ("but it too gets a little longer", zone(&[B, C, E]).silent(&[B, C, E], 239), &[]),
+        ("three of a zone of four", zone(&[B, C, D, E]).silent(&[B, C, E], 900), &[]),
+        ("a zone with all copies of a slot", zone(&[B, C, D]).silent(&[B, C, D], 900), &[]),
         ("a pause is no excuse", of(5).delayed(&[B], 400).silent(&[B], 160), &[TakeOut(B, Silent)]),
         ("nor is another's pause", of(5).delayed(&[C], 400).silent(&[B], 160), &[TakeOut(B, Silent)]),
         ("starved like another", of(5).delayed(&[B, C], 100).silent(&[B], 399), &[]),
