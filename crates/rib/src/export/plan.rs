@@ -225,8 +225,10 @@ impl<F: TableFormat> Plan<F> {
         }
     }
 
+    /// It keeps its turn, or one that begins again and again would get every slice of work.
     fn begin_again(&mut self, table: &Table<F>) {
-        let whole = Plan::new(self.span, table);
+        let mut whole = Plan::new(self.span, table);
+        whole.last_turn = self.last_turn;
         *self = match self.excerpt.take() {
             None => whole,
             Some(it) => whole.into_excerpt(&it.range.start, Self::bytes_of(it.most_items)),
@@ -266,9 +268,9 @@ impl<F: TableFormat> Plan<F> {
         self.shards_done == SHARDS
     }
 
-    /// About how much memory it takes when ready. An excerpt takes none until its turn comes.
+    /// About how much memory it takes when ready. An excerpt takes none until its first turn comes.
     pub(super) fn bytes(&self) -> usize {
-        match self.is_excerpt() && !self.is_begun() {
+        match self.is_excerpt() && self.last_turn == 0 {
             true => 0,
             false => Self::bytes_of(self.size),
         }

@@ -23,6 +23,8 @@ struct Kept<F: TableFormat> {
     /// The update group that first asked for it.
     group: u64,
     asked_at: Moment,
+    /// Its place among its group's excerpts. One that has lost its work goes to the back.
+    queued_at: Moment,
 }
 
 #[derive(Default)]
@@ -59,20 +61,25 @@ impl<F: TableFormat> Plans<F> {
             self.all
                 .retain(|&(other, _), it| other != span || !it.plan.ends_at(start));
             let plan = self.fit(Plan::new(span, table), (group, start), lately, resources);
-            let asked_at = now;
+            let (asked_at, queued_at) = (now, now);
             self.all.insert(
                 key,
                 Kept {
                     plan,
                     group,
                     asked_at,
+                    queued_at,
                 },
             );
             resources.plans[F::FAMILY as usize] = self.room();
         }
         let kept = self.all.get_mut(&key).expect("it was found or made");
         kept.asked_at = now;
+        let was_begun = kept.plan.is_begun();
         kept.plan.follow(table);
+        if was_begun && !kept.plan.is_begun() {
+            kept.queued_at = now;
+        }
         &mut kept.plan
     }
 
@@ -119,11 +126,11 @@ impl<F: TableFormat> Plans<F> {
     pub(super) fn unfinished(&mut self) -> Option<&mut Plan<F>> {
         let excerpts =
             (self.all.iter()).filter(|(_, it)| it.plan.is_excerpt() && !it.plan.is_ready());
-        let first = excerpts.min_by_key(|((_, begun), it)| {
+        let first = excerpts.min_by_key(|(_, it)| {
             (
                 !it.plan.is_begun(),
                 it.group.wrapping_sub(self.turn),
-                *begun,
+                it.queued_at,
             )
         });
         if let Some((_, it)) = first.filter(|(_, it)| it.plan.is_begun()) {

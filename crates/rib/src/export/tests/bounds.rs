@@ -285,3 +285,59 @@ fn chunks_that_cost_little_do_not_take_a_step_each() {
     pull_one_chunk(&mut peer, &mut node, &log);
     assert_eq!(peer.pull(&mut node, &log, true), Pulled::Slices);
 }
+
+/// Returns the steps that a peer that is far behind and a newcomer each take, if they get through, while
+/// a tombstone that the first never needed is forgotten at every `sweep_steps`.
+fn steps_among_sweeps(sweep_steps: usize, export_bytes: usize) -> [Option<usize>; 2] {
+    const ROUTES: usize = 3000;
+    const STEPS: usize = 3000;
+    let (mut log, mut node) = (Log::of_one_table(), Node::default());
+    announce(&mut log, &mut node, [(0, Route::plain(2, 0))].into_iter());
+    let behind = joined(0, Rule::All, &mut node, &log);
+    let held = behind.cursor.held().next().unwrap();
+    let route = |n: usize| (n, Route::plain(2, (n % 99) as u32));
+    announce(&mut log, &mut node, (0..ROUTES).map(route));
+    let come_and_go = |n| {
+        change(&mut log, &mut node, ROUTES + n, Some(Route::plain(2, 0)));
+        change(&mut log, &mut node, ROUTES + n, None);
+        log.last()
+    };
+    let withdrawn = Vec::from_iter((0..STEPS / sweep_steps).map(come_and_go));
+    node.exporter.limit(export_bytes);
+    let (mut peers, mut taken) = ([behind, Peer::new(0, Rule::All)], [None; 2]);
+    for step in 0..STEPS {
+        if step % sweep_steps == 0 {
+            (node.table).begin_sweep(std::slice::from_ref(&held), withdrawn[step / sweep_steps]);
+            while node.table.tidy() {}
+        }
+        for (peer, taken) in std::iter::zip(&mut peers, &mut taken) {
+            peer.pull(&mut node, &log, true);
+            *taken = taken.or((peer.cursor.reached() == log.last()).then_some(step));
+        }
+        node.exporter.work(&node.table);
+    }
+    taken
+}
+
+#[test]
+fn a_plan_that_begins_again_and_again_holds_up_no_other() {
+    for share in [1, 2, 3] {
+        for sweep_steps in [1, 5] {
+            let [_, newcomer] = steps_among_sweeps(sweep_steps, crate::EXPORT_BYTES / share);
+            assert!(newcomer.is_some(), "every {sweep_steps} with 1/{share}");
+        }
+    }
+}
+
+#[test]
+fn a_peer_that_is_far_behind_catches_up_between_sweeps() {
+    assert!(steps_among_sweeps(100, crate::EXPORT_BYTES)[0].is_some());
+    assert!(steps_among_sweeps(100, crate::EXPORT_BYTES / 3)[0].is_some());
+}
+
+#[test]
+#[should_panic = "never catches up"]
+fn a_peer_that_is_far_behind_catches_up_however_often_tombstones_are_swept() {
+    let [behind, _] = steps_among_sweeps(5, crate::EXPORT_BYTES);
+    assert!(behind.is_some(), "it never catches up");
+}
