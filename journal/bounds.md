@@ -65,7 +65,7 @@ is slowed or closed when the bound is reached.
 | A message between nodes | `node/src/replication/outbox.rs`, `feed.rs`, `cluster/src/links/pipes.rs` | Parts of 8 KiB, and in the feed up to two attribute sets more | Nobody: there are more parts |
 | Output that waits for a link | `node/src/replication/mod.rs`, `sessions/journal/followers.rs` | One offer for each session, and a quarter of the credit in records for each slot | That session asks for no more, and its changes merge |
 | A queue between two stages | `node/src/bus` | Packets and reports up to 2 MiB, routes 128 KiB, a standby's records 8 MiB; one want for each session | Packets are dropped, parsing stops, and the links are not read. Only a stuck thread fills one, and its node is taken out |
-| A session's input that is acknowledged and not yet exported, and a sweep's routes | `node/src/pacing.rs` | What comes through in six round trips and 50 ms, or in the trip that a lull has measured and up to 200 ms; outside a lull at least 8 KiB and one message, or 64 routes | The peer: it is not acknowledged yet. The sweep pauses, for 8 s at most |
+| A session's input that is acknowledged and not yet exported, and a sweep's routes | `node/src/pacing.rs` | What comes through in six round trips and 50 ms, or in the trip that a lull has measured and up to 200 ms or six round trips; outside a lull at least 8 KiB and one message, or 64 routes | The peer: it is not acknowledged yet. The sweep pauses, for 8 s at most |
 | Input that is not in the journal yet | `node/src/sessions/session/proposals.rs` | A quarter of the credit for each slot waits for a link. The rest is inside the peer's window, which ends two segments and two round trips' input after the session's credit. It waits for credit for 0.8 s at most | The peer: it is not acknowledged yet |
 | What goes into a feed that stays full, for takeovers, sweeps and barriers | `node/src/sessions/feeder.rs` | 4 MiB for each group of sessions, until the shards have taken it in | Nobody: each such piece of work has an end |
 | The lists of a slot's sessions and connections | `node/src/sessions/slot/feeding.rs`, `listing.rs` | Sessions go as changes. Connections go whole, and beyond 64 of them at most once in 50 µs for each | That slot's peers: the doors learn of a new connection later |

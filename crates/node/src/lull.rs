@@ -17,13 +17,15 @@ use crate::pacing::{Marker, Passed, TRICKLE_SHARE, Trips};
 
 /// Lulls are so many ticks apart, and what one has found holds for twice as long.
 const APART_TICKS: u32 = 60;
+/// Between far sites they are so many trips apart, as each costs five, and credit grows only in the rest.
+const APART_TRIPS: u32 = 24;
 
 /// A lull lasts for so many markers, one after the other. The first goes with the call, the second
 /// follows all that was fed before the other nodes heard it, and the rest are timed.
 const MARKERS: u8 = 4;
 const UNTIMED_MARKERS: u8 = 2;
 
-/// A flood may queue for so many ticks at most, however long the trip is without it.
+/// A flood may queue for so many ticks at most, unless the links alone take longer.
 const MOST_QUEUE_TICKS: u32 = 4;
 
 /// What the node that calls a lull says to all.
@@ -80,9 +82,10 @@ impl Lulls {
     /// Calls a lull if one `is_wanted`, or ends ours. Returns what all must be told.
     pub(crate) fn step(&mut self, is_wanted: bool, passed: Passed, now: Instant) -> Option<Lull> {
         let age = (self.span).map(|_| now - *self.ended_at.get_or_insert(now));
-        self.span.take_if(|_| age >= Some(TICK * 2 * APART_TICKS));
+        let apart = (TICK * APART_TICKS).max(passed.distance() * APART_TRIPS);
+        self.span.take_if(|_| age >= Some(2 * apart));
         let Some(ours) = &mut self.ours else {
-            let is_due = age.is_none_or(|age| age >= TICK * APART_TICKS);
+            let is_due = age.is_none_or(|age| age >= apart);
             self.ours = (is_wanted && is_due && self.callers.is_empty()).then_some(Called {
                 passed: 0,
                 awaited: None,
@@ -130,7 +133,9 @@ fn span_for(trip: Duration, distance: Duration) -> Duration {
         true => trip.saturating_sub(distance),
         false => trip,
     };
-    trip + (busy * (TRICKLE_SHARE / 2 - 1)).min(TICK * MOST_QUEUE_TICKS)
+    let queue = (busy * (TRICKLE_SHARE / 2 - 1)).min(TICK * MOST_QUEUE_TICKS);
+    // Credit grows by the share of a trip that is to spare, so a far flood needs more than a fixed time.
+    trip + queue.max(trip.min(distance))
 }
 
 #[cfg(test)]

@@ -297,6 +297,18 @@ mod tests {
         }
     }
 
+    /// Such a trip is at or a little over what the links explain.
+    #[test]
+    fn a_flood_between_far_sites_is_not_starved() {
+        for trip_and_link_ms in [[160, 20], [300, 50], [400, 50], [700, 100]] {
+            let (busy_percent, queue_ms) =
+                floods(1, |_| 2000, trip_and_link_ms, 0..0, 10_000..30_000);
+            let case = format!("{busy_percent}% and {queue_ms} ms for {trip_and_link_ms:?}");
+            assert!(busy_percent >= 60, "{case}");
+            assert!(queue_ms <= 2 * trip_and_link_ms[0] + 50, "{case}");
+        }
+    }
+
     #[test]
     fn no_flood_takes_a_queue_for_a_long_trip_be_it_its_own_or_anothers() {
         for (nodes, rate) in [(1, 100), (1, 400), (4, 400), (8, 3000)] {
