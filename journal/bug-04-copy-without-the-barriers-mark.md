@@ -14,3 +14,5 @@ the highest path id, `changed`, `forgotten`, and what has passed are in the piec
 gives the simulator the moment, but its sweeps are too short to show this bug.
 
 **Cost.** Eight bytes in each piece, for each family. That changes the protocol.
+
+**A second reader** reran the case with the new sweep of tombstones in place, and read how the two meet in a piece. Nothing came of it.

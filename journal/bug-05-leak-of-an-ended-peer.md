@@ -19,3 +19,13 @@ in the same way. Having import compare each session's terms with the configurati
 
 **Cost.** Such a change, `peer disable` too, has every shard [read again](reimport.md). No peer is sent anything for that, but a node that restarts meanwhile waits for the end.
 The `import_fingerprint` in the log and on disk keeps its form, and now counts up from one configuration to the next.
+
+**A second reader** found two holes, and both are mended.
+
+- The fix had opened the opposite leak. After `peer disable`, an `apply` let the peer in again and added a term that held its routes back. Shards that had not been read again gave the new session's routes
+  the old export rules: 235 of 256 leaked, with 1.5 million paths on real processes. A shard now halts for a new session if any export policy has been replaced, as it does for that peer's
+  [import policy](reimport.md). That delays others' changes in those shards until they are read. Test: `the_routes_of_a_new_session_get_no_export_policy_that_was_replaced_before_it_began`.
+- A new owner judged `max_prefixes` only if it had something to replay. So a limit that was lowered while the old owner died ended the session only at its next announcement. It is now judged before any read is
+  answered, unless stale routes are still being purged. Test: `a_limit_that_was_lowered_before_a_takeover_ends_the_session_before_any_read`.
+
+One doubt was not tried: a lowered `send_hold_time` ends a session at the next tick, and a read does not wait for that.

@@ -13,3 +13,5 @@ encoded for one of them with the MED off, and if that was the third, the route p
 **Test.** `export_policy_sees_a_med_that_does_not_leave_the_as`.
 
 **Cost.** Such a term now rejects what it says.
+
+**A second reader** reran the case, and held what the shared encoder asks against what each group encodes. Nothing came of it.

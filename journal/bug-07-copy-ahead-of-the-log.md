@@ -11,3 +11,5 @@ brought the new rules, nothing dropped the old. So the node took the change for 
 **Test.** `a_node_whose_table_was_ahead_of_its_log_serves_a_new_session`, and the story `a_node_whose_copy_was_ahead_of_its_log_serves_new_sessions`.
 
 **Cost.** None.
+
+**A second reader** reran the case, and read when versions are dropped. Nothing came of it.

@@ -14,3 +14,5 @@ wait at the row lets one peer stop a whole group. Sending again only the indexes
 **Test.** `a_route_that_is_released_before_its_shard_has_chosen_again_is_tried_again`, and `a_sound_route_that_was_withheld_is_sent_after_the_release_by_any_node`.
 
 **Cost.** A release can cost the peers that were concerned as much as a route refresh, and needless withdrawals. The cursor and the quarantine have new fields, which changes the protocol.
+
+**A second reader** read how a release wakes idle sessions, and meets cached parcels and deferred withdrawals, and found no hole. A cursor forgets what was withheld as it follows a release, so a later one costs it nothing unless something is withheld again.

@@ -11,3 +11,5 @@
 **Test.** A row of `the_import_fingerprint_follows_what_decisions_depend_on`.
 
 **Cost.** Such a change has every shard read again.
+
+**A second reader** reran the case, and held what import reads against the fingerprint. Nothing came of it.

@@ -10,3 +10,5 @@
 **Test.** `roles_neither_mark_nor_refuse_a_vpn_route` and `roles_neither_mark_nor_withhold_a_vpn_route`.
 
 **Cost.** None.
+
+**A second reader** reran the case, and read the changes to the simulator's checkers, which are as strict as before for unicast. Nothing came of it.

@@ -10,3 +10,5 @@
 **Test.** `a_route_goes_out_as_it_came_but_always_with_the_bottom_of_stack_bit`, which used to assert the bug.
 
 **Cost.** None.
+
+**A second reader** reran the case. The changed test still compares every byte.

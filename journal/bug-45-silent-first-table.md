@@ -11,3 +11,5 @@ that its first pass had begun, and reported that it held nothing.
 **Test.** `a_session_hears_at_once_of_a_first_table_that_has_nothing_for_it`.
 
 **Cost.** One more trip through the journal for such a client.
+
+**A second reader** reran the case and read the change. Nothing came of it.

@@ -13,6 +13,8 @@ the run then uses what those found. Each expression is a unit of work, and the t
 
 **Cost.** `config` now depends on `guard`. Routes that come from the same node behind such a path still wait for it, as far as that peer's credit reaches.
 
+**A second reader** reran the case at its own size, and it passed. The larger ones were not tried.
+
 ## Open
 
 The case passes at its own size, with other peers' changes 0.3 s late at most. With 8,000 terms it does not. With paths of 4 ASes, nodes were taken out four times, for faulty links, and a change took 27 s. With

@@ -14,3 +14,5 @@ the group when any one way fails would do the same for a peer that finds a fault
 **Test.** `a_group_is_blamed_if_all_that_its_filters_let_through_fails_and_only_then`.
 
 **Cost.** A search for a faulty route encodes one more plain route for each group in hand.
+
+**A second reader** read the change. A faulty edit in a term that has a condition and no action still has the routes blamed, as some routes escape it.

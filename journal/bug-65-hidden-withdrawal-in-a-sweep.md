@@ -11,3 +11,5 @@
 **Test.** `a_report_waits_for_no_paced_sweep_but_for_what_that_would_do_to_its_own_routes`.
 
 **Cost.** During a sweep, each report scans the entries of those of its shards that have new decisions and are still to be swept.
+
+**A second reader** reran the case, and read how a report meets a review that is half done. Nothing came of it.

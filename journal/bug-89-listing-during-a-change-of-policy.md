@@ -9,3 +9,5 @@
 **Test.** `an_operator_is_shown_each_route_under_its_own_rules`.
 
 **Cost.** None.
+
+**A second reader** reran the case. Nothing came of it.

@@ -10,3 +10,5 @@ plan that took longer than 250 ms began again until the change was over.
 **Test.** `a_big_pass_at_the_start_of_a_change_outlasts_trims`.
 
 **Cost.** One empty offer for each such client.
+
+**A second reader** read the change. Nothing came of it.

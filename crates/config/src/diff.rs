@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use toml::{Table, Value};
 
 use crate::secret::HIDDEN;
-use crate::{Config, Secret, fingerprint, is_one_address, reach};
+use crate::{Config, Peer, Secret, fingerprint, is_one_address, reach};
 
 /// How many entries that come into a list, or leave it, are shown.
 const LISTED: usize = 20;
@@ -119,6 +119,14 @@ impl Config {
         };
         old.import_fingerprint() != new.import_fingerprint()
             || ranges_with_sessions(old, new).any(may_end)
+    }
+
+    /// Whether some peer that both configurations allow for has another export policy in `new`.
+    pub fn changes_export(old: &Config, new: &Config) -> bool {
+        let export = |peer: &Peer| peer.group.export.fingerprint();
+        (old.peers().chain(new.peers()))
+            .filter_map(|(range, _)| old.entry_for(range).zip(new.entry_for(range)))
+            .any(|(was, is)| export(was) != export(is))
     }
 
     /// Why the limits of this configuration end a session of `peer` that has done so much.

@@ -74,7 +74,7 @@ impl Config {
         let folder = path.parent().unwrap_or(Path::new(""));
         let text = std::fs::read_to_string(path).map_err(|e| Error::unreadable(path, &e))?;
         let mut config = inline::inline(&text, folder)
-            .and_then(|text| Config::parse(&text))
+            .and_then(|text| Config::parse_new(&text))
             .map_err(|error| error.in_file(path))?;
         config.certificates = folder.join(&config.certificates);
         Ok(config)
@@ -83,6 +83,14 @@ impl Config {
     /// Reads a text that names no other file.
     pub fn parse(text: &str) -> Result<Config, Error> {
         build::config(&file::File::parse(text)?, text).map_err(|mistake| mistake.locate(text))
+    }
+
+    /// The same for a text that is not in force yet. A filter that can never match is refused only
+    /// here, as a node must be able to read what it has saved.
+    pub fn parse_new(text: &str) -> Result<Config, Error> {
+        let file = file::File::parse(text)?;
+        let checked = policy::check_matchable(&file).and_then(|()| build::config(&file, text));
+        checked.map_err(|mistake| mistake.locate(text))
     }
 
     /// The text of this configuration with prefix lists inlined. It holds the secrets.

@@ -342,8 +342,13 @@ fn a_change_that_may_end_a_session_begins_a_policy_version() {
 #[test]
 fn a_filter_for_an_attribute_that_no_route_has_is_refused() {
     for code in [3, 14, 15] {
-        assert!(changed("hold_time = 9", &format!("attributes.withdraw = [{code}]")).is_err());
-        assert!(changed("as_path = \"_1_\"", &format!("attribute = [8, {code}]")).is_err());
+        for (from, to) in [
+            ("hold_time = 9", format!("attributes.withdraw = [{code}]")),
+            ("as_path = \"_1_\"", format!("attribute = [8, {code}]")),
+        ] {
+            let saved = changed(from, &to).expect("one that is in force stays readable");
+            assert!(Config::parse_new(saved.text()).is_err());
+        }
     }
 }
 

@@ -37,7 +37,7 @@ pub(crate) fn write_dropped(out: &mut Vec<u8>, dropped: &[[u8; 3]]) {
 }
 
 fn lists_dropped(raw: &Raw<'_>) -> bool {
-    (raw.flags, raw.code) == DROPPED
+    (raw.flags & !wire::EXTENDED_LENGTH, raw.code) == DROPPED
 }
 
 /// An attribute that is passed on as it came.

@@ -33,7 +33,7 @@ pub(crate) mod code {
 pub(crate) const OPTIONAL: u8 = 0x80;
 pub(crate) const TRANSITIVE: u8 = 0x40;
 pub(crate) const PARTIAL: u8 = 0x20;
-const EXTENDED_LENGTH: u8 = 0x10;
+pub(crate) const EXTENDED_LENGTH: u8 = 0x10;
 
 /// One attribute, not yet interpreted.
 #[derive(Clone, Copy, Debug)]

@@ -164,7 +164,7 @@ fn conditions(written: &file::Match) -> Checked<Vec<Condition>> {
         let codes = written.attribute.as_ref().map(items).transpose()?;
         let longest = written.attribute_longer_than.map(usize::from);
         all.push(Condition::Attribute {
-            codes: super::filter::matchable(codes.map_or(&[], Vec::as_slice))?,
+            codes: codes.into_iter().flatten().map(|code| **code).collect(),
             least_bytes: longest.map_or(0, |bytes| bytes + 1),
         });
     }

@@ -36,7 +36,7 @@ impl Filter {
         }
         Ok(Filter {
             enforce_first_as: *group.enforce_first_as.as_deref().unwrap_or(&by_default),
-            withdraw: matchable(&written.withdraw)?,
+            withdraw: written.withdraw.iter().map(|code| **code).collect(),
             discard,
             discard_internal_communities: external
                 && !written.allow.contains(&EXTENDED_COMMUNITIES),
@@ -83,12 +83,14 @@ pub(super) fn removable(codes: &[At<u8>]) -> Checked<Vec<u8>> {
     codes.iter().map(check).collect()
 }
 
-/// Type codes, each of which a route may have.
-pub(super) fn matchable(codes: &[At<u8>]) -> Checked<Vec<u8>> {
-    let check = |code: &At<u8>| {
+/// Refuses a filter or a term that names an attribute which no route has.
+pub(crate) fn check_matchable(file: &file::File) -> Checked<()> {
+    let of_groups = file.group.values().map(|group| &group.attributes.withdraw);
+    let terms = file.policy.values().flat_map(|policy| &policy.term);
+    let of_terms = terms.filter_map(|term| term.conditions.attribute.as_deref());
+    of_groups.chain(of_terms).flatten().try_for_each(|code| {
         let problem = "this attribute carries routes or their next hop, and no route has it";
         let remedy = "match on `family` or `next_hop` in a policy";
-        require(bgp::is_of_a_route(**code), code, problem, remedy).map(|()| **code)
-    };
-    codes.iter().map(check).collect()
+        require(bgp::is_of_a_route(**code), code, problem, remedy)
+    })
 }

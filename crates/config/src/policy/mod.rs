@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use as_path::{Expression, Text};
 use community::Pattern;
 pub(crate) use compile::compile;
-pub(crate) use filter::Filter;
+pub(crate) use filter::{Filter, check_matchable};
 use prefix_set::PrefixSet;
 
 /// What becomes of a route.

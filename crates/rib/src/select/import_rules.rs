@@ -16,6 +16,8 @@ pub(super) struct ImportRules {
     pub(super) config: Arc<Config>,
     pub(super) ranker: Option<Ranker>,
     pub(super) depths: Depths,
+    /// Its decisions are exported by a policy that has been replaced.
+    pub(super) has_old_export: bool,
 }
 
 impl ImportRules {
@@ -24,6 +26,7 @@ impl ImportRules {
             id,
             ranker: Ranker::new(&config, secret),
             depths: Depths::of(&config),
+            has_old_export: false,
             config,
         }
     }
@@ -47,11 +50,19 @@ impl RulesByVersion {
 
     pub(super) fn amend(&mut self, config: Arc<Config>) {
         self.newest = ImportRules::new(self.newest.id, config, self.secret);
+        self.compare_export();
     }
 
     pub(super) fn push(&mut self, config: Arc<Config>, id: PolicyVersion) {
         let next = ImportRules::new(id, config, self.secret);
         self.older.push(std::mem::replace(&mut self.newest, next));
+        self.compare_export();
+    }
+
+    fn compare_export(&mut self) {
+        for older in &mut self.older {
+            older.has_old_export = Config::changes_export(&older.config, &self.newest.config);
+        }
     }
 
     pub(super) fn has_older(&self) -> bool {

@@ -120,12 +120,15 @@ impl Intake<'_> {
             let import = if version == rules.newest.id {
                 newest.as_ref()
             } else {
-                *older = Import::of(source, &rules.get(version).config);
+                let former = rules.get(version);
+                *older = Import::of(source, &former.config);
                 // A session never gets a policy that was replaced before it began. But the shard
                 // may not decide without its routes either (I8), so it halts until it is read again.
                 let rules = |import: &Option<Import<'_>>| import.as_ref().map(Import::rules);
                 let is_new = version < store.since(*id) || older.is_none();
-                if is_new && rules(older) != rules(newest) {
+                // The version of a decision also names the export policy that it gets.
+                let has_old_export = former.has_old_export && attrs.is_some();
+                if is_new && (has_old_export || rules(older) != rules(newest)) {
                     held.halt();
                 }
                 older.as_ref()

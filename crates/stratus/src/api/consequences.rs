@@ -48,7 +48,7 @@ impl Api {
             let (_, nodes): (Vec<_>, Vec<_>) = self.all_stats().await?.into_iter().unzip();
             refuse(forecast::why_too_long(old.text().len(), text.len(), &nodes))?;
         }
-        let new = Config::parse(text)?;
+        let new = Config::parse_new(text)?;
         if let Some(budget_bytes) = new.memory_budget_bytes
             && (old.memory_budget_bytes).is_none_or(|before| budget_bytes < before)
         {

@@ -362,7 +362,10 @@ impl Session {
 
     /// Gives out the present state of the routes that the replay touched. Returns the work done.
     pub(crate) fn refeed(&mut self, out: &mut Changes, budget: usize) -> usize {
-        self.reader.refeed(core_of!(self), out, budget)
+        let work = self.reader.refeed(core_of!(self), out, budget);
+        // After a takeover, this is where `max_prefixes` is applied.
+        self.is_shut_out |= self.fsm.has_ended();
+        work
     }
 
     pub(crate) fn has_refed(&self) -> bool {

@@ -257,7 +257,9 @@ impl Reader {
         let rest = self.replayed.len().saturating_sub(budget);
         let work = self.replayed.len() - rest;
         // Only now can the limits be judged: a replay passes through states that never were.
-        if work > 0 && limits::enforce(&mut at) {
+        // With nothing replayed, a limit may still have been lowered that no owner has applied. But
+        // routes that the last owner had purged must not count.
+        if (work > 0 || !at.replica.is_purging()) && limits::enforce(&mut at) {
             return 0;
         }
         let mut buffer = Vec::new();

@@ -191,6 +191,26 @@ fn a_tighter_limit_ends_at_once_just_the_sessions_that_diff_lists() {
     }
 }
 
+/// The owner died before it had the change, or before its Cease had committed. Nothing is left to replay.
+#[test]
+fn a_limit_that_was_lowered_before_a_takeover_ends_the_session_before_any_read() {
+    for (limit, ends) in [("max_prefixes = 3", false), ("max_prefixes = 2", true)] {
+        let routes = [1, 2, 3].map(|host| Prefix::from(IpAddr::from([192, 0, 2, host])).into());
+        let (mut input, attrs) = (Vec::new(), Attributes::new(PEER.into()).to_bytes());
+        bgp::write_announcements(&mut input, &attrs, &routes, &dialect()).unwrap();
+        let (now, length) = (Instant::now(), input.len() as u64);
+        let mut replica = taken_over(input, now).step_down(now);
+        replica.apply(Record::Fed(length));
+        let new = Config::parse(&CONFIG.replace("max_prefixes = 2000", limit)).unwrap();
+        let mut session = Session::resume(replica, &new, 1500, now);
+        session.replay(now);
+        assert_eq!(session.replica.routes.len(), 3);
+        session.refeed(&mut Changes::new(), usize::MAX);
+        let is_ending = [session.fsm.has_ended(), session.outlasts_its_config()];
+        assert_eq!(is_ending, [ends; 2], "{limit}");
+    }
+}
+
 /// Records, commits and parses all that it may. Returns the number of records.
 fn commit_and_parse(session: &mut Session, now: Instant) -> usize {
     commit_some_and_parse(session, usize::MAX, now)

@@ -68,6 +68,24 @@ fn filters_see_the_attributes_that_are_never_passed_on() {
     }
 }
 
+/// The list of more than 85 has a longer header, with other flags.
+#[test]
+fn any_number_of_dropped_attributes_is_seen_and_leaves_no_trace() {
+    for count in [1, 85, 86, 200] {
+        let codes = (41..=255).filter(|&code| code != 128).rev().take(count);
+        let many = Vec::from_iter(codes.flat_map(|code| [0x80, code, 0]));
+        assert_eq!(imported("", "", &many), Some(vec![]), "{count}");
+        assert_eq!(imported("attributes.withdraw = [255]", "", &many), None);
+        let kept = [0xe0, 39, 1, 7];
+        let left = imported(
+            "attributes.discard = [255]",
+            "",
+            &[&many[..], &kept].concat(),
+        );
+        assert_eq!(left, Some(kept.to_vec()), "{count}");
+    }
+}
+
 #[test]
 fn roles_neither_mark_nor_refuse_a_vpn_route() {
     let (unicast, mark) = (prefix("20.0.0.0/24"), vec![0xc0, 35, 4, 0, 0, 0, 9]);

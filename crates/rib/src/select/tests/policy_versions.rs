@@ -64,6 +64,29 @@ fn a_session_never_gets_a_policy_that_was_replaced_before_it_began() {
     assert_eq!(owner.shards.most_outdated(), Some(shard_of(to)));
 }
 
+/// A peer is disabled, a term is added that holds its routes back, and it is let in again.
+#[test]
+fn the_routes_of_a_new_session_get_no_export_policy_that_was_replaced_before_it_began() {
+    let upstream = |default| {
+        format!(
+            "[[peer]]\naddress = '10.0.3.1'\ngroup = 'far'
+            [group.far]\nrole = 'client'\nexport = 'out'\n[policy.out]\ndefault = '{default}'"
+        )
+    };
+    let (mut owner, to) = (Owner::with(&upstream("accept")), prefix("20.0.0.0/24"));
+    let [old, new] = [1, 2].map(|host| source(Role::Client, host));
+    owner.shards.add_source(old.clone());
+    owner.renew(&upstream("accept"));
+    owner.send(&new, to, Some(&through(&[1, 2, 3])));
+    assert_eq!(owner.settle(), 1, "no policy has changed");
+    owner.shards.amend_config(config(&upstream("reject")));
+    owner.send(&old, to, Some(&through(&[1, 2])));
+    assert_eq!(owner.settle(), 1, "this session is as old as the policy");
+    owner.send(&new, to, Some(&through(&[1])));
+    assert_eq!(owner.settle(), 0);
+    assert_eq!(owner.shards.most_outdated(), Some(shard_of(to)));
+}
+
 #[test]
 fn a_session_that_ended_while_a_shard_was_read_gets_no_decision_under_the_new_version() {
     let (mut owner, to) = (Owner::new(), prefix("20.0.0.0/24"));
