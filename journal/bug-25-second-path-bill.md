@@ -14,4 +14,8 @@ feed's attributes. So the growth of decisions that have several peers' paths cou
 
 **Wrong guess.** To charge the peer whose change made the decision. The feed would then pay for all as soon as it changed its own attributes.
 
-**Not shown either way.** Where no peer's own routes have grown, each still pays for the copies of its own paths.
+**A second reader** broke it. The other peer first announced its paths all alike, and then only varied them, against a feed with sets of 700 bytes. No table grew, and the feed was closed (`second_path_varied`).
+Now growth that new routes cannot explain goes to those who were announcing while it came about, by their numbers of paths. The new case then passed three times of three.
+The test is `nor_does_it_or_a_newcomer_if_the_other_only_varies_the_routes_that_it_has`. It costs a count for each path that is imported.
+
+**Not shown either way.** A feed that replaces paths faster than the other peer varies them gets most of that blame.

@@ -212,6 +212,8 @@ impl Memory {
             output_bytes,
             charges: BTreeMap::new(),
             unread: Vec::new(),
+            announced: holders.shards.take_announced(),
+            undecided: holders.shards.backlog(),
             is_taking_on_work: std::mem::take(&mut self.has_joined) || holders.has_read,
             is_copying: !table.is_ready(),
         };

@@ -51,6 +51,8 @@ struct Known {
     number: u64,
     ended: bool,
     paths: usize,
+    /// How many paths it has added or replaced since that was last asked.
+    announced: usize,
     /// What the keys of its paths take on the heap.
     key_bytes: usize,
     /// For each family, a bit for each shard in which it has had a path.
@@ -95,6 +97,7 @@ impl Store {
             number: self.added,
             ended: false,
             paths: 0,
+            announced: 0,
             key_bytes: 0,
             shards: Default::default(),
         };
@@ -181,6 +184,7 @@ impl Store {
     ) -> Candidate<F::Payload> {
         let known = &mut self.sources[source.0 as usize];
         known.paths += 1;
+        known.announced += 1;
         self.all_paths += 1;
         known.key_bytes += F::heap_bytes(&route.key);
         known.shards[F::FAMILY as usize][shard.index() / 64] |= 1 << (shard.index() % 64);
@@ -315,6 +319,10 @@ impl Store {
         self.sources
             .iter()
             .map(|it| (&it.source, it.paths, it.key_bytes))
+    }
+
+    pub(super) fn take_announced(&mut self) -> impl Iterator<Item = (IpAddr, usize)> {
+        (self.sources.iter_mut()).map(|it| (it.source.address, std::mem::take(&mut it.announced)))
     }
 
     pub(super) fn sets(&self) -> &Pool<Ties> {

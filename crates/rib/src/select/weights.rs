@@ -37,6 +37,11 @@ impl Shards {
         paths.chain(self.store.set_charges())
     }
 
+    /// How many paths each session's peer has added or replaced since the last call, if any.
+    pub fn take_announced(&mut self) -> Vec<(IpAddr, usize)> {
+        Vec::from_iter(self.store.take_announced().filter(|&(_, paths)| paths > 0))
+    }
+
     /// Does [`Shards::remove_source`] for each session of a peer, and returns them. The caller must
     /// see to it that they really end.
     pub fn remove_peer(&mut self, peer: IpAddr) -> Vec<SessionId> {

@@ -28,7 +28,7 @@ use rib::Weight;
 
 use crate::feed::Excess;
 
-use growth::Baseline;
+use growth::{Baseline, Speakers};
 
 /// A real table has a few oversized sets. Less than this of them counts as ordinary.
 const FEW_OVERSIZED_BYTES: usize = 1 << 20;
@@ -85,6 +85,7 @@ pub(super) struct Payers {
     baselines: [Option<Baseline>; 2],
     /// As of the last census.
     last: Baseline,
+    speakers: Speakers,
     /// Each peer's growth when it last was less than the room that was left.
     allowed_bytes: BTreeMap<IpAddr, usize>,
     /// The entries that are to take no further addresses.
@@ -101,6 +102,10 @@ pub(super) struct Census {
     pub(super) charges: BTreeMap<IpAddr, Charge>,
     /// What each slow reader has yet to read.
     pub(super) unread: Vec<(usize, IpAddr)>,
+    /// How many paths peers have added or replaced in this node's shards since the last census.
+    pub(super) announced: Vec<(IpAddr, usize)>,
+    /// The changed routes that wait there to be decided.
+    pub(super) undecided: usize,
     /// The node has been given slots or shards since the last census, which is no peer's doing.
     pub(super) is_taking_on_work: bool,
     /// Nor is the Loc-RIB's growth while it is copied from other nodes.
@@ -132,11 +137,12 @@ impl Payers {
     }
 
     fn note_growth(&mut self, census: &Census, ordinary_bytes: usize) {
+        self.speakers.follow(census);
         let levels = [census.room_bytes / 2, census.room_bytes / 4 * 3];
         for (baseline, level) in self.baselines.iter_mut().zip(levels) {
             match baseline {
                 _ if ordinary_bytes <= level || census.is_copying => *baseline = None,
-                Some(baseline) => baseline.follow(census, &self.last),
+                Some(baseline) => baseline.follow(census, &self.last, &self.speakers),
                 None => *baseline = Some(Baseline::at(census)),
             }
         }

@@ -11,6 +11,7 @@ struct Node {
     charges: BTreeMap<IpAddr, Charge>,
     closed: Vec<(u8, Excess)>,
     unread: Vec<(usize, IpAddr)>,
+    announced: Vec<(IpAddr, usize)>,
     is_taking_on_work: bool,
     is_copying: bool,
     entry_of: Option<fn(u8) -> Entry>,
@@ -57,6 +58,8 @@ impl Node {
             used_bytes: self.used_bytes() + output_bytes,
             output_bytes,
             unread: self.unread.clone(),
+            announced: self.announced.clone(),
+            undecided: 0,
             charges: self.charges.clone(),
             is_taking_on_work: self.is_taking_on_work,
             is_copying: self.is_copying,
@@ -210,6 +213,26 @@ fn a_silent_feed_does_not_pay_for_the_copies_that_anothers_paths_make_of_its_own
         node.add(&[2], MIB / 8, MIB / 8, false);
     }
     assert_eq!(node.closed, [(2, Excess::Growth)]);
+}
+
+#[test]
+fn nor_does_it_or_a_newcomer_if_the_other_only_varies_the_routes_that_it_has() {
+    for newcomer_bytes in [0, 100] {
+        let mut node = Node::default();
+        node.add(&[1, 2], 15 * MIB, MIB, false);
+        let address = |number| IpAddr::from([10, 0, 0, number]);
+        node.announced = vec![(address(1), 10), (address(2), 1000)];
+        while node.closed.is_empty() {
+            for (number, bytes) in [(1, MIB), (2, MIB / 8), (3, newcomer_bytes)] {
+                let charge = node.charges.entry(address(number)).or_default();
+                charge.everywhere += Weight::ordinary(bytes);
+                charge.joint_bytes += bytes;
+            }
+            node.charges.entry(address(3)).or_default().placed += Weight::ordinary(newcomer_bytes);
+            node.review();
+        }
+        assert_eq!(node.closed, [(2, Excess::Growth)]);
+    }
 }
 
 #[test]
