@@ -11,7 +11,7 @@ been sent: the [exact cure](tombstones.md). Each entry has the index of its birt
 Nodes tell each other the spans of sessions that are behind, and of cursors that export has moved on in a pass with nothing to send. A sweep forgets a tombstone of over 36 s whose route lived in none of them.
 
 The nodes need not agree on that. A table remembers the gaps in which it has forgotten something, copies carry them, and a cursor that lies in
-one is refused like one behind the horizon. So a lost report can cost a lagging session, and never gives a wrong table.
+one is refused like one behind the horizon. So a lost report can cost a lagging session.
 
 Clients that stall at different times each pin a table. If those take more than is left, the slow readers that need most are given up. They may always have a sixteenth of the share
 for routes, which counts against no peer that grows.
@@ -29,3 +29,16 @@ The model shows such refusals when it sweeps at every turn, and no wrong table i
 **Wrong guesses.** We had thought that the horizon must become a set of intervals in the log. We also meant at first just to close the slowest client, but then any range
 could have had an honest one closed that pauses for a minute. And a pass that was given up at first counted as all of the log that it spanned, so one change of policy
 ended a session that was catching up (`a_pass_across_a_gap_may_be_given_up_for_another_policy`).
+
+**A second reader** ran the case once, which passed, and found two holes by reading.
+
+1. The nodes do need to agree a little. One gave a slow reader up and forgot a withdrawal, and its owner did not. The route flapped, so the owner's pass left it out and took the cursor
+   past the gap. After a takeover the first node had no tombstone and no reason to refuse, and the client would have kept the route for good. Now a cursor says since when its passes have left something out,
+   and a table up to where it has swept while it gave a reader up or was out of service. It refuses such a cursor when that first comes to it
+   (`a_node_that_gave_a_peer_up_refuses_it_though_another_has_taken_it_past_the_gap`). That costs an index in a cursor and in a piece, and may end a session needlessly that is behind, at a takeover by such a node.
+   To hold all from the cursor to what it left out would have refused every stalled client when it reads on.
+2. A client stalled in a closing pass made one span of all who paused after it, and they were given up with it. Now those that hold a stretch go first
+   (`a_client_that_stalls_in_a_closing_pass_takes_no_other_with_it`).
+
+**Not covered.** A node in service that sweeps while the reports of all three holders of a session have been lost for 3 s does not know that it has left one out. With the flap and the takeover of the first hole, that
+could still leave a stale route. No run has shown it.

@@ -16,3 +16,5 @@ table and expected it to give up. One now expects it to serve on, and the other 
 **Cost.** That last resort is one step of some seconds, and ends every session of that family that is behind at all. No run has reached it.
 
 **Wrong guess.** Closing the connected addresses sooner cannot bound this: each has sent its prefixes before the order reaches its slot.
+
+**A second reader** read the last resort for nodes that differ in their tombstones, and found that all leave out the same routes. A route that is left out so stays missing until it changes. The case was not run again.

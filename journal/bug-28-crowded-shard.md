@@ -12,3 +12,5 @@ for memory. Tombstones of over 36 s count against nobody.
 **Cost.** One address may have a million entries in a shard, where it had half of that. A crowded shard is counted at least once a second.
 
 **Wrong guess.** A floor under the share. Thousands of addresses can each stay below it, and a feed with more would be closed in their place.
+
+**A second reader** ran the case once, which passed. By reading, attackers that each have a group of their own still go before any smaller feed. With fewer prefixes each than the feed, they are [bug 46](bug-46-same-range.md).

@@ -19,3 +19,5 @@ Let 400 addresses connect first and then announce 2,000 prefixes each, and one m
 connected. We prefer an established session to a new one. Only `max_prefixes`, or an entry of its own, tells the honest apart.
 
 **Wrong guess.** To close the youngest session first. An attacker need only be early.
+
+**A second reader** read the rule for capped ranges and found no hole. The cases were not run again.

@@ -12,3 +12,5 @@ the forecast allows for that, and for a decision for each prefix. If that could 
 **Cost.** It is the worst case, so `diff` warns more often than sessions end, above all with two paths of many. `Stats` has one more field, between nodes and in the API.
 
 **Wrong guess.** To scale by the number of paths that are sent. The chosen paths may be the long ones.
+
+**A second reader** read the forecast and found no hole. The case was not run again.

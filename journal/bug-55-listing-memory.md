@@ -16,3 +16,5 @@ the MRT dump.
 
 **Wrong guesses.** To list a shard's keys once and then page through those. A reader that stalls would keep that list. And our first listing never ended, as
 `ShardId::index` wraps round. The case showed that only by its time.
+
+**A second reader** read the paging for keys that are lost or repeated between pages, also where export sends nothing of a page, and found none. The case was not run again.

@@ -12,3 +12,5 @@ for longest, and its connection breaks when it asks for more. At most 16 answers
 **Cost.** One more copy of each long answer. A request's header may now take 32 KiB.
 
 **Wrong guesses.** A timeout for writing would break `show route` in a pager, and bounds no bytes. Refusing new requests would let a reader's token shut everybody else out.
+
+**A second reader** read the bound and found no hole. The case was not run again.

@@ -14,3 +14,5 @@ if that would be over half of some node's share, or more than its routes leave. 
 **Not bounded by this.** The file that a node starts from is not refused, and several changes at once are parsed side by side.
 
 **Wrong guess.** To compare with the resident size. A node that had since filled with routes could then not even be given a larger budget.
+
+**A second reader** read who asks. Only a file does, so `peer disable`, `node remove` and a rollback work under one that is too long, and so does that file with a larger budget. The case was not run again.

@@ -12,3 +12,5 @@ of the budget the process ends, as it did at the limit of letters. It copies the
 **Cost.** A node that is out of service and far behind is restarted, where it might have caught up. The quarter is not set aside: such a node encodes nothing, and has no sessions to hold.
 
 **Wrong guess.** To drop the letters and have the worker copy the table. A thread that is stuck does not come back to do so.
+
+**A second reader** looked for a burst that ends healthy nodes. The leader waits when a node in service is 4 MiB behind, and the limit is at least 64. The case was not run again.

@@ -9,3 +9,5 @@
 **Test.** `the_memory_is_known_though_proc_shows_only_processes`.
 
 **Cost.** None. We had no wrong guess.
+
+**A second reader** read it and found no hole. The case was not run again.

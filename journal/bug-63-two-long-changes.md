@@ -11,3 +11,5 @@
 **Cost.** The memory of the parsed losers. The last of them stays until the next change, as it may be that one, on a node that is behind.
 
 **Wrong guess.** To refuse a second change while one is being parsed. Each could refuse the other, and one that had failed would keep a rollback out.
+
+**A second reader** read it and found no hole. The case was not run again.

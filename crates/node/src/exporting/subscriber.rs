@@ -67,7 +67,7 @@ impl Subscriber {
         let has_moved = std::mem::take(&mut self.has_moved);
         self.want = want;
         if std::mem::replace(&mut self.answered, self.want.taken) != self.want.taken || has_moved {
-            self.forget_notes();
+            self.notes.go_back(&self.want.early);
         }
     }
 

@@ -415,6 +415,21 @@ fn if_that_is_too_much_the_slow_reader_that_needs_most_is_given_up() {
 }
 
 #[test]
+fn a_client_that_stalls_in_a_closing_pass_takes_no_other_with_it() {
+    let mut node = Judged::new("memory.budget_mib = 256");
+    node.change(Some(PEER), 0..1000);
+    node.stall_a_client(true);
+    node.laggards[0].last = LogIndex(u64::MAX);
+    node.change(Some(PEER), 1000..2000);
+    node.stall_a_client(true);
+    node.change(None, 0..2000);
+    node.change(Some(PEER), 2000..900_000);
+    node.change(None, 2000..900_000);
+    assert!(node.run(45).is_empty());
+    assert_eq!(node.table.tombstones(), 2000);
+}
+
+#[test]
 fn a_range_that_crowds_a_shard_pays_and_not_a_larger_feed() {
     let mut node = Judged::new("");
     node.change(Some(PEER), 0..300_000);

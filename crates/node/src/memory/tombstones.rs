@@ -93,7 +93,7 @@ impl Tombstones {
     pub(crate) fn review(&mut self, table: &mut LocRib, view: &View, now: Instant) -> Vec<IpAddr> {
         if self.past.note(table.changed(), now) {
             self.laggards.retain(|_, (_, at)| now < *at + TOLD_FOR);
-            self.sweep(table, view.budget.routes_bytes);
+            self.sweep(table, view);
         }
         let payers = |crowd: &[(usize, IpAddr)]| {
             let entries: usize = crowd.iter().map(|&(entries, _)| entries).sum();
@@ -107,7 +107,8 @@ impl Tombstones {
     }
 
     /// Judges the last sweep, and begins another if room is short.
-    fn sweep(&mut self, table: &mut LocRib, room_bytes: usize) {
+    fn sweep(&mut self, table: &mut LocRib, view: &View) {
+        let room_bytes = view.budget.routes_bytes;
         let Some(kept) = table.kept_by_sweep() else {
             return;
         };
@@ -129,6 +130,9 @@ impl Tombstones {
         if is_short && table.horizon() < old {
             self.swept = spans(&all);
             table.begin_sweep(&self.swept, old);
+            if !self.given_up.is_empty() || view.tenure().is_none() {
+                table.abandon_up_to(old);
+            }
         }
     }
 
@@ -151,10 +155,11 @@ impl Tombstones {
         self.given_up.retain(|it| all.contains(it));
         let mut costs = Vec::from_iter(kept.into_iter().zip(std::mem::take(&mut self.swept)));
         let slow_in = |span: &Held| {
-            Vec::from_iter(
-                all.iter()
-                    .filter(|it| it.is_slow && span.contains(&it.first)),
-            )
+            let slow = || (all.iter()).filter(|it| it.is_slow && span.contains(&it.first));
+            // One that holds a stretch of the log makes one span of all within it, who may cost nothing.
+            let is_wide = |it: &Laggard| it.first < it.last;
+            let has_wide = slow().any(is_wide);
+            Vec::from_iter(slow().filter(|it| is_wide(it) || !has_wide))
         };
         costs.retain(|(_, span)| !slow_in(span).is_empty());
         costs.sort_by_key(|&(kept, _)| kept);

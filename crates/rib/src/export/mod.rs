@@ -63,7 +63,7 @@ use crate::{
     },
 };
 
-/// What a session remembers beside its cursor, to save work and repeats. The default is right for
+/// What a session remembers beside its cursor, to save work and repeats. The default is safe for
 /// any cursor, and only the [`EarlyRoutes`] move with the session.
 #[derive(Default)]
 pub struct Notes {
@@ -80,6 +80,12 @@ impl Notes {
             notes.tables.of_mut::<F>().sent_early = sent.clone();
         });
         notes
+    }
+
+    /// The same, for a session that stays with this Loc-RIB and has not taken what was last pulled.
+    pub fn go_back(&mut self, early: &EarlyRoutes) {
+        let old = std::mem::replace(self, Notes::after(early));
+        for_each_family!(F => self.tables.of_mut::<F>().has_served = old.tables.of::<F>().has_served);
     }
 
     /// What has been sent early since the last call.

@@ -37,6 +37,8 @@ pub(super) struct TableCursor<F: TableFormat> {
     sent_ahead: Option<Held>,
     /// Where the first pass ended whose withdrawals may still be deferred.
     deferring_since: LogIndex,
+    /// Every pass since here has left something out, of which the peer may hold a route as old as this.
+    blurred_since: Option<LogIndex>,
     knowledge: Knowledge,
     group: Option<u64>,
     underway: Option<Underway<F>>,
@@ -102,6 +104,11 @@ impl<F: TableFormat> TableCursor<F> {
         [last, self.sent_ahead.clone(), self.being_sent()]
             .into_iter()
             .flatten()
+    }
+
+    /// Whether the peer may still hold a route from before its last pass, and from before `index`.
+    pub(super) fn is_blurred_since_before(&self, index: LogIndex) -> bool {
+        (self.blurred_since).is_some_and(|since| since < index.min(self.from))
     }
 
     fn being_sent(&self) -> Option<Held> {
@@ -305,6 +312,9 @@ impl<F: TableFormat> TableCursor<F> {
     /// Leaves a pass at its end, and returns the markers that go after it. They tell the peer to
     /// drop the routes that it was not sent, so they wait until no announcement has been left out.
     pub(super) fn finish(&mut self, pass: &Pass, group: &UpdateGroup) -> Vec<u8> {
+        self.blurred_since = (self.seen > pass.to)
+            .then(|| (self.blurred_since).or_else(|| self.held().map(|it| *it.start()).min()))
+            .flatten();
         let underway = self.underway.take();
         self.from = pass.to;
         // What it has left out is still to be found again.

@@ -45,6 +45,8 @@ pub enum Pulled {
 pub(super) struct TableNotes<F: TableFormat> {
     deferred: Deferred<F>,
     pub(super) sent_early: SentEarly<F>,
+    /// This table has served the cursor, and would have refused it in a gap.
+    pub(super) has_served: bool,
 }
 
 impl<F: TableFormat> TableNotes<F> {
@@ -184,6 +186,11 @@ impl<F: TableFormat> Turn<'_, F> {
         let suspects = &self.resources.suspects;
         let released = Some(suspects.releases())
             .filter(|&it| before.has_missed_a_release(it) && !suspects.is_ahead_of_log());
+        // Another node may have taken it out of one of this table's gaps, and left out a route that flapped.
+        if !notes.has_served && before.is_blurred_since_before(table.abandoned()) {
+            return Pulled::BehindHorizon;
+        }
+        notes.has_served = true;
         if released.is_none() && before.is_at_rest(table.changed(), group) {
             notes.sent_early.clear();
             return self.admit(group, request.peer).unwrap_or(Pulled::UpToDate);

@@ -6,8 +6,8 @@
 //!
 //! A piece is sent as the sender's `changed` and `forgotten`, the index that awaits the withdraw
 //! barrier, its highest path id, each [`Since`] that it has, who is charged for which tombstones,
-//! when its younger entries were made, its gaps, the indexes of its depths and its entries, and a
-//! part of a batch that has those in the same order.
+//! when its younger entries were made, its gaps and what it has abandoned, the indexes of its
+//! depths and its entries, and a part of a batch that has those in the same order.
 
 use std::{collections::BTreeMap, net::IpAddr};
 
@@ -98,7 +98,8 @@ impl<F: TableFormat> Table<F> {
         let awaiting = self.barrier.awaiting(shard).unwrap_or_default();
         out.extend(awaiting.0.to_be_bytes());
         out.push(slab.highest_id);
-        *out = postcard::to_extend(&(since, payers, births, &self.gaps), std::mem::take(out))
+        let swept = (&self.gaps, self.abandoned);
+        *out = postcard::to_extend(&(since, payers, births, swept), std::mem::take(out))
             .expect("plain values serialise");
         out.extend((1 + written as u32).to_be_bytes());
         out.extend(indexes);
@@ -119,8 +120,10 @@ impl<F: TableFormat> Table<F> {
             postcard::take_from_bytes(rest).map_err(|_| Malformed)?;
         let (births, rest): (Vec<(F::Key, LogIndex)>, _) =
             postcard::take_from_bytes(rest).map_err(|_| Malformed)?;
-        let (gaps, rest): (Gaps, _) = postcard::take_from_bytes(rest).map_err(|_| Malformed)?;
+        let ((gaps, abandoned), rest): ((Gaps, LogIndex), _) =
+            postcard::take_from_bytes(rest).map_err(|_| Malformed)?;
         self.gaps.merge(gaps);
+        self.abandon_up_to(abandoned);
         let mut reader = Reader::new(rest);
         let count = reader.u32().ok_or(Malformed)? as usize;
         let mut indexes = Reader::new(reader.bytes(count * 8).ok_or(Malformed)?);

@@ -313,6 +313,11 @@ impl LocRib {
         for_each_family!(F => self.tables.of_mut::<F>().begin_sweep(spans, index));
     }
 
+    /// Says that a sweep up to `index` may lack the span of some peer that is behind.
+    pub fn abandon_up_to(&mut self, index: LogIndex) {
+        for_each_family!(F => self.tables.of_mut::<F>().abandon_up_to(index));
+    }
+
     /// How many tombstones the last sweep has kept for each of its spans, once it is over.
     pub fn kept_by_sweep(&self) -> Option<Vec<usize>> {
         let mut all = Vec::new();

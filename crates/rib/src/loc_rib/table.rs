@@ -45,6 +45,8 @@ pub(crate) struct Table<F: TableFormat> {
     /// How often a sweep has forgotten something.
     pub(super) sweepings: u64,
     pub(super) gaps: Gaps,
+    /// Up to here it may have forgotten tombstones that some peer needed, and that other nodes kept.
+    pub(super) abandoned: LogIndex,
     /// What the decisions of all shards are ranked for.
     pub(super) depths: Depths,
     pub(super) versions: Versions,
@@ -82,6 +84,7 @@ impl<F: TableFormat> Default for Table<F> {
             sweep: Sweep::default(),
             sweepings: 0,
             gaps: Gaps::default(),
+            abandoned: LogIndex(0),
             barrier: Barrier::default(),
             depths: Depths::default(),
             versions: Versions::default(),

@@ -4,8 +4,10 @@
 //! will. A route that came and went between two such spans was never sent to it. So a client that
 //! stops reading pins one table at most, however long others churn.
 //!
-//! Nothing rests on the spans being complete. The table remembers the *gaps* of the log in which it
-//! has forgotten something, and refuses to serve a cursor that lies in one.
+//! The spans need not be complete. The table remembers the *gaps* of the log in which it has
+//! forgotten something, and refuses to serve a cursor that lies in one. Another node may still take
+//! that cursor past the gap, so a table that has *abandoned* a peer also refuses those that come to
+//! it with routes left over from then.
 
 use std::ops::{Range, RangeInclusive};
 
@@ -62,6 +64,10 @@ pub(super) struct Sweep {
 }
 
 impl<F: TableFormat> Table<F> {
+    pub(super) fn abandon_up_to(&mut self, index: LogIndex) {
+        self.abandoned = self.abandoned.max(index);
+    }
+
     pub(super) fn begin_sweep(&mut self, spans: &[Held], up_to: LogIndex) {
         self.sweep = Sweep {
             spans: spans.to_vec(),
@@ -124,6 +130,10 @@ impl<F: TableFormat> Table<F> {
     pub(crate) fn has_gap_in(&self, span: &Held) -> bool {
         let next = self.gaps.0.partition_point(|it| it.end <= *span.start());
         (self.gaps.0.get(next)).is_some_and(|it| it.start <= *span.end())
+    }
+
+    pub(crate) fn abandoned(&self) -> LogIndex {
+        self.abandoned
     }
 
     /// A pass that ends here or later leaves its cursor in no gap.

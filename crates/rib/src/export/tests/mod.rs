@@ -487,6 +487,42 @@ fn a_pass_across_a_gap_may_be_given_up_for_another_policy() {
 }
 
 #[test]
+fn a_node_that_gave_a_peer_up_refuses_it_though_another_has_taken_it_past_the_gap() {
+    let (mut log, mut owner) = load(Log::of_one_table(), 20);
+    let mut peer = joined(0, Rule::All, &mut owner, &log);
+    let mut other = copy_of(&owner);
+    change(&mut log, &mut owner, 0, None);
+    log.append((1..PREFIXES).map(|n| (n, Some(Route::plain(2, 100 + n as u32 % 20)))));
+    owner.follow(&log, 1);
+    assert_eq!(peer.pull(&mut owner, &log, true), Pulled::Later);
+    let to = log.last();
+    // The other node forgets the route that the peer holds, and then takes it for a new one.
+    let mut sweep = |log: &Log, spans: &[crate::Held]| {
+        other.follow(log, usize::MAX);
+        other.table.begin_sweep(spans, log.last());
+        other.table.abandon_up_to(log.last());
+        while other.table.tidy() {}
+    };
+    sweep(&log, &[to..=to]);
+    change(&mut log, &mut owner, 0, Some(Route::plain(2, 1)));
+    change(&mut log, &mut owner, 0, None);
+    sweep(&log, &[to..=to]);
+    while peer.cursor.reached() < to {
+        pull_one_chunk(&mut peer, &mut owner, &log);
+    }
+    assert_eq!((peer.held.len(), other.table.tombstones()), (PREFIXES, 0));
+    let notes = std::mem::take(&mut peer.notes);
+    for mut node in [copy_of(&other), other] {
+        assert_eq!(peer.pull(&mut node, &log, true), Pulled::BehindHorizon);
+    }
+    // A node that has served it all along is in no doubt.
+    peer.notes = notes;
+    peer.notes.go_back(&Default::default());
+    owner.table.abandon_up_to(log.last());
+    peer.drain(&mut owner, &log);
+}
+
+#[test]
 fn an_older_copy_does_not_bring_a_withdrawn_route_back() {
     let (mut log, donor) = loaded(20);
     let table = LocRib::skipping_to(log.last());
