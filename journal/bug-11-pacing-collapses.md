@@ -43,3 +43,7 @@ A flood loses about three trips every 3 s. The feed has one more message.
 - A lull of one producer alone would take the others' queue for the trip, and each would raise the next one's. This one is from thought only.
 - Timing a marker of the lull's own gave 5 to 37 ms, as it often had no routes before it and waited for no pass.
 - Taking six round trips off before multiplying made the figure jump between 34 and 224 ms: on one site a link's round trip is mostly busy threads.
+
+**A second reader** ran floods on one node, and on six with 25 ms each way between zones, where a zone was killed in a flood. No session ended. Credit still
+collapsed between far sites, which [bug 80](bug-80-credit.md) mends. From reading only: a peer can stretch a lull of its own node to four markers and no
+further, a lull ends with its caller's tenure, and input that a lull leaves unacknowledged waits for 0.8 s at most.

@@ -20,3 +20,7 @@ part that can be made again.
 **Cost.** Each excerpt takes one more look at the table. Near the budget, more is encoded twice.
 
 **Wrong guesses.** More room for plans mends the lag, and breaks the budget. A thread of its own for steering was not needed.
+
+**A second reader** ran export's random model for 60 seeds with up to 500 prefixes and a budget that jumped between a half and less than a tenth, so that plans seldom
+fit. It has moves, refreshes, several paths, changes of policy and sweeps. No peer got a wrong table, and every one caught up or was refused. The audit's part passed once more,
+with tables right after 14.9 s and a peak of 279 MiB. Sweeps of tombstones could starve plans, which is [bug 94](bug-94-plans-among-sweeps.md).

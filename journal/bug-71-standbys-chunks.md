@@ -14,3 +14,5 @@ named longest ago. They count as the links' memory.
 up to 176 MiB less.
 
 **Wrong guesses.** None.
+
+**A second reader** looked for a chunk that is forgotten while it is half sent, goes ahead or is named by a waiting order, and found no harm. That was by reading only.

@@ -1,7 +1,21 @@
 # Bug 80: pacing's collapse, and credit that is earned for nothing
 
 **The collapse** under overload and between sites is [bug 11](bug-11-pacing-collapses.md), and has the same fix and test. Between sites a lull measures
-what the links do not explain. We did not run that case in the lab.
+what the links do not explain.
+
+**A second reader** found that not enough between far sites. Credit grows by the share of a trip that is to spare, which was small, and lulls took two
+fifths of the time. In pacing's model, with links of 50 ms and trips of 300, the slowest stage was busy for 4% of the time, no more than without lulls. Now a
+flood may queue for as long as the links explain of its trip, and lulls are at least 24 such times apart. That gives 86%, in
+`a_flood_between_far_sites_is_not_starved`. These are single runs of the first phases of `sites` on four cores, with 100,000 prefixes, 400,000 paths and a delay of 25 ms each way:
+
+| | without lulls | with the first lulls | now |
+| --- | --- | --- | --- |
+| load | 57.9 s | 19.7 s | 10.6 s |
+| one feed announces | 26.4 s | 17.0 s | 7.6 s |
+| a flood, in which the leader's zone dies | 19.3 s | 14.8 s | 7.9 s |
+
+The cost is that other peers' changes may wait up to one more trip behind a flood that fills a far cluster. The bystanders of these runs did not.
+With links of 100 ms the model still takes over ten seconds to earn its credit. The reader saw no small fix for what follows.
 
 ## Open: credit that is earned with cheap input
 
