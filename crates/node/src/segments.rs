@@ -33,8 +33,8 @@ pub(crate) enum Outbound {
     Detour(usize, tcp::Transmit, Option<Arc<[u8]>>),
     /// Word to the doors that this peer's session is stalled.
     Stalled(IpAddr),
-    /// Word to its door that the peer stays silent, with the MACs of its last frame.
-    Silent(IpAddr, Option<[wire::Mac; 2]>),
+    /// Word to its door that the peer stays silent, with the MACs and the time of its last frame.
+    Silent(IpAddr, Option<([wire::Mac; 2], std::time::Instant)>),
     /// Word that it has ceased to.
     Answered(IpAddr),
     /// An ICMP message that makes a peer which has backed off resend from `sequence` (RFC 6069).

@@ -28,8 +28,8 @@ pub(crate) enum ToSteering {
     Detour(NodeId, Tenure, Bytes),
     /// The session of this peer has stalled.
     Stalled(IpAddr),
-    /// Nothing comes from this peer, despite its detours. Its last frame had these MACs.
-    Silent(IpAddr, Option<[Mac; 2]>),
+    /// Nothing comes from this peer, despite its detours. Its last frame had these MACs, and came then.
+    Silent(IpAddr, Option<([Mac; 2], Instant)>),
     /// Something has come from it again.
     Answered(IpAddr),
     Listing(Listed),

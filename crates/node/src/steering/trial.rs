@@ -24,6 +24,8 @@ const REST: Duration = Duration::from_millis(1500);
 const TRIAL: Duration = Duration::from_secs(5);
 /// If a peer has answered at the next holder, or none can have.
 const LONG_TRIAL: Duration = Duration::from_secs(20);
+/// For so long after a door has moved, frames may still come through its last holder.
+const IN_FLIGHT: Duration = Duration::from_millis(250);
 const MOST_ACCUSED: usize = 2;
 /// How long an accusation counts against its peer. Also the first gap between trials of an unproven door.
 const MEMORY: Duration = Duration::from_secs(60);
@@ -42,6 +44,8 @@ struct Accusations {
 #[derive(Default)]
 pub(super) struct Trials {
     doors: Vec<NodeId>,
+    /// When each door, by its number, last left each node.
+    left: BTreeMap<(usize, NodeId), Instant>,
     rested_at: Option<Instant>,
     /// For the sessions here.
     accused: BTreeMap<IpAddr, Accusations>,
@@ -56,19 +60,24 @@ fn version(peer: IpAddr) -> usize {
     usize::from(peer.is_ipv6())
 }
 
-/// The holders of the doors that the router uses in an IP version.
-fn holders(ip: usize, view: &View) -> Vec<NodeId> {
+/// The numbers and holders of the doors that the router uses in an IP version.
+fn used_doors(ip: usize, view: &View) -> Vec<(usize, NodeId)> {
     let next_hops = &view.config.steering.doors;
     let has_next_hops = next_hops.iter().any(|&it| version(it) == ip);
     let is_used = |door| version(door) == ip && next_hops.contains(&door) == has_next_hops;
     let all = view.config.doors().into_iter().zip(&view.map.doors);
-    all.filter_map(|(door, &holder)| is_used(door).then_some(holder))
+    (all.enumerate())
+        .filter_map(|(number, (door, &holder))| is_used(door).then_some((number, holder)))
         .collect()
 }
 
 impl Trials {
     pub(super) fn follow(&mut self, view: &View, now: Instant) {
         if self.doors != view.map.doors {
+            let moved = (0..).zip(self.doors.iter().zip(&view.map.doors));
+            let moved = moved.filter(|(_, (old, new))| old != new);
+            (self.left).extend(moved.map(|(door, (&old, _))| ((door, old), now)));
+            (self.left).retain(|(_, node), _| view.map.nodes.contains_key(node));
             (self.doors, self.rested_at) = (view.map.doors.clone(), Some(now + REST));
             for it in self.accused.values_mut() {
                 let has_moved = it.pending.take_if(|node| !self.doors.contains(node));
@@ -77,24 +86,42 @@ impl Trials {
         }
     }
 
-    /// The node to be told that `peer` is silent. Its last frame had these `macs`, one of them its door's.
+    /// Who now holds the doors through which a frame with these `macs` may have come `at` that time.
+    /// The door that has rested longest is first. With each, whether it has moved since the frame.
+    fn suspects(
+        &self,
+        doors: &[(usize, NodeId)],
+        (macs, at): ([Mac; 2], Instant),
+        view: &View,
+    ) -> Vec<(NodeId, bool)> {
+        let with = |mac: &Mac| view.map.nodes.iter().find(|(_, it)| it.mac == mac.0);
+        let Some((&entry, _)) = macs.iter().find_map(with) else {
+            return Vec::new();
+        };
+        let has_left =
+            |door| (self.left.get(&(door, entry))).is_some_and(|&it| at < it + IN_FLIGHT);
+        let mut doors = Vec::from(doors);
+        doors.retain(|&(door, holder)| holder == entry || has_left(door));
+        doors.sort_by_key(|&(door, _)| {
+            let moves = self.left.range((door, NodeId(0))..(door + 1, NodeId(0)));
+            moves.map(|(_, &at)| at).max()
+        });
+        Vec::from_iter(doors.into_iter().map(|(_, it)| (it, it != entry)))
+    }
+
+    /// The node to be told that `peer` is silent, given the MACs and the time of its `last` frame.
     pub(super) fn accuse(
         &mut self,
         peer: IpAddr,
-        macs: Option<[Mac; 2]>,
+        last: Option<([Mac; 2], Instant)>,
         view: &View,
         now: Instant,
     ) -> Option<NodeId> {
         if self.rested_at > Some(now) {
             return None;
         }
-        let holders = holders(version(peer), view);
-        let has = |id: &NodeId, mac: Mac| view.map.nodes.get(id).is_some_and(|it| it.mac == mac.0);
-        let mut nodes = macs
-            .iter()
-            .flatten()
-            .filter_map(|&mac| view.map.nodes.keys().find(|id| has(id, mac)));
-        let last_door = nodes.next().filter(|it| holders.contains(it));
+        let doors = used_doors(version(peer), view);
+        let mut suspects = last.map_or_else(Vec::new, |last| self.suspects(&doors, last, view));
         let accused = self.accused.entry(peer).or_insert(Accusations {
             nodes: Vec::new(),
             pending: None,
@@ -104,14 +131,20 @@ impl Trials {
         if accused.moves >= MOST_ACCUSED {
             return None;
         }
-        let untried = holders.iter().find(|it| !accused.nodes.contains(it));
-        let holder = *last_door.or(untried).or(holders.first())?;
+        if suspects.is_empty() {
+            suspects.extend(doors.iter().map(|&(_, holder)| (holder, false)));
+            suspects.sort_by_key(|(holder, _)| accused.nodes.contains(holder));
+        } else if accused.moves == 0 {
+            // A door may have gone back to where it failed, while its last holder keeps another.
+            suspects.sort_by_key(|&(_, has_moved)| !has_moved);
+        }
+        let is_allowed =
+            |it: &NodeId| accused.nodes.len() < MOST_ACCUSED || accused.nodes.contains(it);
+        let holder = suspects.into_iter().map(|it| it.0).find(is_allowed)?;
         accused.nodes.retain(|&it| it != holder);
-        (accused.nodes.len() < MOST_ACCUSED).then(|| {
-            accused.nodes.push(holder);
-            accused.pending = Some(holder);
-            holder
-        })
+        accused.nodes.push(holder);
+        accused.pending = Some(holder);
+        Some(holder)
     }
 
     /// The node to be told that `peer` has been heard again.
@@ -123,7 +156,7 @@ impl Trials {
 
     pub(super) fn handle_silent(&mut self, peer: IpAddr, view: &View, now: Instant) {
         let ip = version(peer);
-        if self.rested_at <= Some(now) && holders(ip, view).contains(&view.me) {
+        if self.rested_at <= Some(now) && used_doors(ip, view).iter().any(|it| it.1 == view.me) {
             self.until[ip].get_or_insert(now + TRIAL);
         }
     }
@@ -181,5 +214,24 @@ mod tests {
         assert_eq!(counted, [true, true, true, false, false]);
         assert_eq!(trials.hear(peer), Some(NodeId(2)));
         assert!(is_accused(&mut trials, 1));
+    }
+
+    #[test]
+    fn a_peer_accuses_the_node_that_its_door_has_gone_to() {
+        let config = "router = { asn = 1, router_id = '1.1.1.1', addresses = ['1.1.1.1'] }
+            steering = { doors = ['1.1.1.2', '1.1.1.3', '1.1.1.4'] }";
+        let mut view = View::lone(config::Config::parse(config).unwrap());
+        let (mut trials, start) = (Trials::default(), Instant::now());
+        let [sound, other, deaf] = [view.me, NodeId(1), NodeId(2)];
+        Arc::make_mut(&mut view.map).doors = vec![sound, other, sound, sound];
+        trials.follow(&view, start);
+        Arc::make_mut(&mut view.map).doors[3] = deaf;
+        trials.follow(&view, start + REST);
+        let mut accuse = |peer, heard_at| {
+            let last = Some(([Mac([2; 6]), Mac([4; 6])], heard_at));
+            trials.accuse([10, 0, 0, peer].into(), last, &view, start + REST * 4)
+        };
+        assert_eq!(accuse(1, start), Some(deaf));
+        assert_eq!(accuse(2, start + REST * 2), Some(sound));
     }
 }

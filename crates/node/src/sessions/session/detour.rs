@@ -22,8 +22,8 @@ pub(super) struct Detour {
     stalls: u32,
     /// How often the way has been changed, and until when that holds.
     turn: Option<(usize, Instant)>,
-    /// Those of the peer's last frame, and the stalls since.
-    macs: Option<[Mac; 2]>,
+    /// Those of the peer's last frame with its time, and the stalls since.
+    macs: Option<([Mac; 2], Instant)>,
     silent_stalls: u32,
     is_reported: bool,
 }
@@ -40,8 +40,8 @@ impl Detour {
         has_stalled
     }
 
-    pub(super) fn hear(&mut self, macs: [Mac; 2]) {
-        (self.macs, self.silent_stalls) = (Some(macs), 0);
+    pub(super) fn hear(&mut self, macs: [Mac; 2], now: Instant) {
+        (self.macs, self.silent_stalls) = (Some((macs, now)), 0);
     }
 
     /// Says at each stall that the peer is silent, if it is, and once that it no longer is.

@@ -237,7 +237,7 @@ impl Session {
         let password = self.replica.origin.password.as_deref();
         let checked = segments::check(packet, self.peer.as_ref(), password);
         let segment = checked.ok().map(|()| &packet.segment);
-        self.transport.detour.hear(packet.macs);
+        self.transport.detour.hear(packet.macs, now);
         let had = self.received_bytes();
         (self.reader.progress.credit).pass_time(self.replica.parsed, now);
         (self.transport).handle_segment(segment, &mut self.fsm, &self.replica, now);

@@ -351,6 +351,34 @@ fn a_door_that_does_not_get_one_peers_packets_moves() {
     tell(3, |_| {}, |script| script.lose_flow_before_its_door(0));
 }
 
+/// Doors are shared out evenly again after each trial, so one returns to the node that loses the flow.
+#[test]
+fn a_peer_is_heard_again_each_time_that_one_of_many_doors_goes_back() {
+    let many_doors = |plan: &mut Plan| {
+        plan.doors = Vec::from_iter((2..8).map(|it| [198, 18, 0, 100 + it].into()));
+        while plan.peers.len() < plan.doors.len() {
+            let mut more = plan.peers[3];
+            more.address = [198, 19, 100, plan.peers.len() as u8].into();
+            plan.peers.push(more);
+        }
+    };
+    tell(3, many_doors, |script| {
+        let holder = script.world.router.door_holder(5);
+        let mut machines = script.world.machines.iter();
+        script.world.defect = Some(Defect {
+            nodes: Vec::from_iter(machines.position(|it| Some(it.mac) == holder)),
+            outward: false,
+            inward: true,
+            scope: Scope::FlowToDoor(script.world.peers[5].profile.end()),
+            over: 0,
+            percent: 100,
+        });
+        script.world.run_for(seconds(90))?;
+        script.world.defect = None;
+        script.world.run_for(seconds(21))
+    });
+}
+
 /// The other peer is heard nowhere, and chases the door for as long as it can.
 #[test]
 fn a_silent_peer_moves_a_door_twice_at_most_and_keeps_no_other_from_being_heard() {
