@@ -14,3 +14,5 @@ Each fails without its check.
 **Cost.** The protocol changes: a detoured frame has a tenure before it.
 
 **A wrong guess.** That the owner's lease is enough. A thread can stop between that check and its write.
+
+**A second reader** read the fix beside the queue that detoured frames now wait in. The standby's check comes after it, so no hole was found.

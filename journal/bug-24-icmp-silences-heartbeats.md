@@ -13,3 +13,5 @@ Both forge the ICMP in a namespace, and fail without the fix.
 **Cost.** One more socket for each other node. A forged error still wakes the control thread, as a forged datagram does.
 
 **Not taken.** Trying a send a few times. A faster flood would win that race.
+
+**A second reader** read the fix, and found no hole.

@@ -21,3 +21,5 @@ the originals, and with them BFD's discriminators.
 **A second reader** found that the unit gave CAP_NET_ADMIN to every node, against the promise of CAP_NET_RAW alone. Now only who pins under `routed` adds it.
 A node that restarted also removed its pins before it had joined, and it may need them for that. It now keeps them for up to 20 s
 (`a_node_that_starts_keeps_the_pins_of_its_last_process_until_it_knows_better`), so a router that was replaced meanwhile delays it by that long. After a reboot nothing is pinned until the node has joined.
+
+The case passed again on the merged code, before these two changes.

@@ -29,3 +29,6 @@ The protocol has two new messages, a new path, a new fault and a flag in the map
 **A second reader** found that one dead peer kept a door on the move until its hold time ended, wherever a door comes back to a node that was accused: with three doors, or with two nodes in service (six moves in 11 s).
 It now takes a packet from the peer to earn more than two (`a_peer_that_stays_silent_moves_no_door_that_comes_back`). With three doors, a port deaf to nine peers and twelve others falling silent in turn, none of the nine lost its session.
 By reading: peers that fall silent in turn, or one that answers in between, can still keep the cluster `degraded`, and so `wait --redundant` waiting. They cannot hold a drain up.
+
+With several doors a session could still end. After a trial the doors are shared out again, and one went back to the deaf node. Its peer then accused the node at which it was last heard, which had kept
+another door, and had no accusation left for the right one. A peer now accuses whoever holds the door that it last came through. The story `a_peer_is_heard_again_each_time_that_one_of_many_doors_goes_back` lost its session without that.

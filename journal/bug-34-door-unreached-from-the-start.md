@@ -10,3 +10,5 @@ It does so again after a minute, and then ever more seldom, in case the router w
 **Test.** The story `a_door_that_the_router_has_never_reached_moves`.
 
 **Cost.** Behind a router that sends no probe back, an IP version without any session has its door moved now and then, and `show cluster` names a node meanwhile.
+
+**A second reader** ran the case again, which passed, and read the fix. No hole was found.

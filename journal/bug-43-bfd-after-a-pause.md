@@ -10,3 +10,5 @@ It said so to the router, and was then dropped. So the router came up with a ses
 **Test.** `a_session_that_has_failed_does_not_begin_anew_on_the_packets_that_waited` in `bfd/src/tests.rs`, which fails without it.
 
 **Cost.** None.
+
+**A second reader** read the fix, and found no hole.

@@ -10,3 +10,5 @@ Until a second after the last such tick, the node judges no probe.
 **Test.** `a_flood_of_one_recorded_probe_moves_nothing_and_hides_no_fault` in `node/src/steering/probes/tests.rs`.
 
 **Cost.** A real fault is found a second later during such a flood. A stranger who sees every new probe can keep one node from judging at all; [silent peers](bug-33-door-deaf-to-peers.md) then still move its door.
+
+**A second reader** read the kernel's filter: a probe without the present mark is dropped there, so only a stranger who sees probes can stop a node from judging.

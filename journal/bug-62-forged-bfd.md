@@ -12,3 +12,5 @@ Some routers count theirs up from 1 or another round number, so one with fewer t
 **Cost.** A router that has restarted, or that counts its discriminators and has timed us out, is noticed after the detection time, 0.3 s, and not at its first packet. This departs from section 6.8.6.
 
 **A wrong guess.** That no such packet need be taken while the session is up. A router that has stopped hearing us says so with one, and a test rightly wants that heeded at once.
+
+**A second reader** read the fix. A session that is not up yet still believes a stranger, but has no uplink to end.

@@ -15,3 +15,5 @@ Up to 4 MiB wait for each node, for a second at most. A peer that has nothing wa
 
 **Cost.** The protocol has two new messages, `Mark` and `Echo`. A carried flood starts with 64 KiB in flight, and doubles that each round trip.
 128 KiB should let a door forward some Gbit/s, which we have not measured on a real card. A bystander's frame may be lost at a door that is full.
+
+**A second reader** read the carrier for credit that is never freed. Marks are repeated, and the bytes after the last are fewer than any credit, so none was found.

@@ -11,3 +11,5 @@
 **Cost.** While only peers behind long queues of their own are being served, a near client may wait some tens of milliseconds longer for its turn.
 
 **What is left.** One whole window still goes out before anything is known, and that may be large if the card was fast a moment ago.
+
+**A second reader** read the fix, and found no hole.
