@@ -25,3 +25,5 @@ and 86 of the 180 sessions ended, as our KEEPALIVEs waited behind that input. No
 with each prompt commit. The lead is earned by what has committed. `nor_do_they_wait_for_a_narrow_link_between_nodes` saw a wait of 4.4 s before, and the case is `narrow_paced_takeover`. Its median timeout is now 1.4 to 2.0 s, and the longest
 silence about 2.2 s, so a hold time of 3 s has little to spare there. A session's first 64 KiB are promised before anything is known of the links. The cost is that a flood starts again from a small window after a stall of its journal.
 A first try took the rest of a late batch for a prompt one, and still lost sessions.
+
+Another second reader only read that change. The window always reaches two segments beyond what has committed and has credit, so it cannot stay shut, and it widens again with prompt commits.

@@ -22,3 +22,5 @@ nodes on the disk would not do: they may have been added again.
 configuration to nodes that waited after a loss of power (`a_removed_node_that_an_old_file_names_changes_nothing_on_nodes_that_wait`). It could also
 tell them to stop (`removed_node_gives_orders`). The file now counts only if its list has changed since the disk was written, and lacks a node that the disk names. Such a guest is heard
 for its hellos and its configuration alone, and has no link to the API or the workers.
+
+Another second reader only read that change, and found no way from a guest to an order or a route.

@@ -18,3 +18,6 @@ Beyond that budget routes are still repeated, with or without a takeover.
 The next pass would leave it out, which is far worse than a repeat.
 
 The needless withdrawals after a takeover have another cause: [bug 92](bug-92-withdrawals-after-a-takeover.md).
+
+**A second reader** looked by reading for a list that outlives its pass and leaves a route out, and found none. The case passed four times of four, and once on five nodes with withdrawals and one more crash before End-of-RIB.
+A list that a new owner inherits is not counted either. It holds 8 bytes for each route at most, and goes with the next pass.

@@ -14,3 +14,5 @@ operator hangs up.
 the command killed after 2 s, and once with the change's time running out meanwhile.
 
 **Cost.** A change on trial loses the rest of its time. The history says why.
+
+**A second reader** only read this fix. A change on trial cannot alter the nodes, so its rollback cannot undo the removal or fail on a name.
