@@ -40,7 +40,7 @@ impl Budget {
         let mut budget = Budget::of(config.memory_budget_bytes.unwrap_or(default));
         // The next change must fit however many routes there are by then.
         let configuration_bytes = CONFIGURATION_FACTOR * config.text().len();
-        budget.routes_bytes -= configuration_bytes.min(budget.routes_bytes / 2);
+        budget.routes_bytes -= configuration_bytes.min(budget.routes_bytes / 4 * 3);
         budget
     }
 

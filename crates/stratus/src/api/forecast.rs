@@ -82,7 +82,7 @@ pub(super) fn why_too_long_for(
 ) -> Option<String> {
     // A node that has no configuration yet does not know its budget.
     let share = (budget_bytes > 0).then(|| node::routes_share_bytes(budget_bytes))?;
-    let room = (share / 2).min(share.saturating_sub(routes_bytes / 3 * 4));
+    let room = (share / 4 * 3).min(share.saturating_sub(routes_bytes / 3 * 4));
     let needed = node::CONFIGURATION_FACTOR * bytes;
     (needed > room).then(|| {
         format!(
@@ -152,6 +152,7 @@ mod tests {
         let mut nodes = vec![Stats::default(); 3];
         (nodes.iter_mut()).for_each(|it| it.memory.budget_bytes = 1 << 30);
         assert_eq!(why_too_long(0, 8 << 20, &nodes), None);
+        assert_eq!(why_too_long_for(47 << 20, 3712 << 20, 100 << 20), None);
         assert!(why_too_long(0, 17 << 20, &nodes).is_some());
         nodes[2].memory.loc_rib_bytes = 400 << 20;
         assert!(why_too_long(0, 8 << 20, &nodes).is_some());
