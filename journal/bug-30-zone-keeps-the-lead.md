@@ -17,3 +17,5 @@ also if only the reluctance is taken out.
 **Cost.** An election that only a reluctant node can win takes 0.48 s longer. A heartbeat and the reply to a pre-vote each have one more flag.
 
 **A wrong guess.** Barring only the node that stepped down is not enough: each of its five neighbours, on 16 nodes, would have its turn first.
+
+**A second reader** reran `zone_leaders_take_turns`, and broke zones at random as [bug 31](bug-31-sick-zone.md) tells. With large packets lost, the lead changed once at most. With heavy loss it changed up to twice.

@@ -13,3 +13,5 @@ It stays if every link between its followers is known to be slow too, as no othe
 **Cost.** None. But the news of the resignation waits in the same queue, so the leases may lapse for a moment before the next leader renews them.
 
 **A wrong guess.** "Step down whenever no lease is granted" would be too much. Leases also need half of the configured nodes, which no leader can help.
+
+**A second reader** reran the case, and delayed the ways of a zone by 0.15 to 1.2 s on virtual time, with and without the leader. No healthy node's lease lapsed.

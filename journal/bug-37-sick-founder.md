@@ -14,3 +14,5 @@ With five of 16, which reach each other and so lead in turn, it takes 19 s.
 **Cost.** After such a failure, a cluster that only this node can found forms 3 s later, and 1 s more for each node.
 
 **A wrong guess.** Stepping down is not enough. Nodes that have no state cannot be elected, and when all start afresh the lowest id founds again.
+
+**A second reader** read the fix and reran the case, which passed.

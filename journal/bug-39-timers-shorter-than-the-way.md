@@ -15,3 +15,5 @@ starts all nodes again with those settings on their disks.
 **Cost.** Between distant nodes, each successor that fails to act, and each split vote, costs one round trip more.
 
 **A wrong guess.** Backing off from term to term would not do alone. Each winner ends the backoff, and then steps down.
+
+**A second reader** read the fix and reran the case, which passed.

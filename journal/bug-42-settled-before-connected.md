@@ -14,3 +14,5 @@ connected: the log, the journals, the feed and the packets. The checker's excuse
 **Cost.** None between nodes. `settled` ends for as long as a lane is being made anew.
 
 **What no node can know.** A connection that was made, is idle, and has since stopped working, shows only when it is used or probed.
+
+**A second reader** read the fix, and ran its story and 200 seeds without the excuse. None failed.

@@ -12,3 +12,5 @@ last 128 datagrams, where 6.1 are expected. Between followers those took 10 s to
 **Cost.** A datagram has one more flag. A link with losses carries up to four times as many hellos.
 
 **A wrong guess.** More datagrams alone brought the median to 4.9 s, but left the worst at 19 s.
+
+**A second reader** let a zone lose 5% on virtual time, 18 times on 3 to 16 nodes. It was out within 4.3 s, and no healthy node with it.

@@ -9,3 +9,5 @@
 **The test.** `zones::a_leader_that_receives_no_large_packet_is_the_only_one_to_go`, in the cluster's tests. The old code takes the follower out.
 
 **Cost.** Nothing beyond that fix's.
+
+**A second reader** kept large packets from the leader's zone on virtual time, on 5 to 16 nodes. No healthy node was taken out.

@@ -9,3 +9,5 @@
 **The test.** `zones::zones_that_are_far_apart_from_the_start_have_no_slow_node`, in the cluster's tests, on 6 to 16 nodes.
 
 **Cost.** No node is called lossy or slow while more than a quarter of the links between the others are cut. Cut links have a remedy of their own.
+
+**A second reader** read the fix, and found nothing against it.

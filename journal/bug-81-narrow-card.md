@@ -8,3 +8,6 @@ and this node has neither. If it is taken out for something else, it has nothing
 
 **Why it is open.** No change was made. Nothing that is measured today tells a narrow card from clients that read slowly, and no peer may be able to have a
 node taken out (P6). So a fix needs a new measurement: of each link's width, also while it is idle.
+
+**A second reader** added the control `a_wide_card_does_not_keep_its_clients_behind`, which passes, while the narrow card took 3.7 s. No row of the guarantees
+gives a time for a narrow card, and P3's 30 s hold, so the story breaks no promise.

@@ -149,11 +149,16 @@ fn find_the_sick(
     }
     let explained = missing.iter().chain(sick.keys()).copied().collect();
     let blamed = links::blame(evidence, &explained, timing);
-    let is_proven = |own: &[_]| own.iter().any(|it| links::is_proven(evidence, it, timing));
+    // Where most nodes wait this long for a processor, any link may look faulty.
+    let starved = (evidence.in_service()).filter(|(_, it)| it.delay >= timing.dead_after());
+    let are_most_starved = evidence.is_most(starved.count());
+    let is_proven = |own: &[_]| {
+        !are_most_starved && own.iter().any(|it| links::is_proven(evidence, it, timing))
+    };
     // One fault may have struck all that are proven, so they count as one.
     let proven = blamed.values().filter(|own| is_proven(own)).count();
     let are_most_links_flaky = evidence.is_most(blamed.len() - proven.saturating_sub(1));
-    let wait = RECENT * u32::from(are_most_links_flaky);
+    let wait = RECENT * u32::from(are_most_links_flaky || are_most_starved);
     for (id, own) in blamed {
         let overdue = own.iter().map(|it| links::overdue(evidence, it, timing));
         let sickness = Sickness {

@@ -330,10 +330,19 @@ fn an_owner_that_loses_one_flow_keeps_that_session_through_a_standby() {
 #[test]
 #[ignore = "bug 81"]
 fn one_narrow_card_does_not_keep_its_clients_behind() {
+    tell_of_card(30);
+}
+
+#[test]
+fn a_wide_card_does_not_keep_its_clients_behind() {
+    tell_of_card(10_000);
+}
+
+fn tell_of_card(mbit_s: u64) {
     tell(5, large_table, |script| {
         let narrow = script.owner_of(script.world.peers.len() - 1);
         let card = &mut script.world.links.cards[narrow];
-        (card.mbit_s, card.serves_peers) = (Some(30), true);
+        (card.mbit_s, card.serves_peers) = (Some(mbit_s), true);
         let mut took = seconds(0);
         for _ in 0..4 {
             let began = script.world.now;
