@@ -88,3 +88,40 @@ fn a_crowd_of_far_and_lossy_clients_costs_a_near_one_little() {
     println!("{alone:.3} s alone, {beside:.3} s in the crowd");
     assert!(beside < 1.2 * alone);
 }
+
+/// A known issue: see journal/bug-74-one-narrow-client.md.
+#[test]
+#[should_panic(expected = "is_good")]
+fn a_client_behind_a_narrow_link_of_its_own_costs_a_near_one_little() {
+    let near_s = |narrow: Option<(Duration, f64, Duration)>, bytes| {
+        let mut world = world(narrow.map_or(ms(1), |it| it.0), 0.0);
+        if let Some((_, mbit_s, queue_limit)) = narrow {
+            world.clients[1].bottleneck = Some(Bottleneck {
+                bytes_per_s: mbit_s * 125e3,
+                queue_limit,
+                free_at: world.now,
+                longest_queue: Duration::ZERO,
+            });
+            world.write(1, TABLE_BYTES * 5);
+        }
+        world.run_for(ms(3000));
+        world.clients[0].window_bytes = 256 << 10;
+        send_table(&mut world, 0, bytes).0
+    };
+    let mut is_good = true;
+    for bytes in [2000, TABLE_BYTES] {
+        let alone = near_s(None, bytes);
+        for narrow in [
+            (ms(100), 50.0, ms(10)),
+            (ms(100), 10.0, ms(10)),
+            (ms(10), 10.0, ms(10)),
+            (ms(1), 100.0, ms(10)),
+            (ms(1), 100.0, ms(2)),
+        ] {
+            let beside = near_s(Some(narrow), bytes);
+            println!("{bytes} bytes: {alone:.4} s alone, {beside:.4} s beside {narrow:?}");
+            is_good &= beside < 1.2 * alone + 0.005;
+        }
+    }
+    assert!(is_good);
+}
