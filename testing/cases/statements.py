@@ -50,12 +50,13 @@ def out_of_reach(lab):
     lab.fault("kill", *lost)
     began = time.monotonic()
     near.send(near.withdrawal(keys(17)) + near.announcement(keys(18)))
-    time.sleep(8)
-    say(f"after 8 s the client holds {held(16)}, {held(17)} and {held(18)}")
-    found += ["a last path went while the session might still have returned"] * (held(16) + held(17) < 400)
-    found += ["announcements stood still in more shards than those nodes owned"] * (held(18) < 80)
-    if not wait_for(lambda: (held(16), held(17), held(18)) == (0, 0, 200), 6):
-        found.append(f"the session was not given up after 14 s: {held(16)}, {held(17)}, {held(18)}")
+    went = wait_for(lambda: held(16) + held(17) < 400, 9)
+    say(f"after 9 s the client holds {held(16)}, {held(17)} and {held(18)}")
+    found += ["a last path went while the session might still have returned"] * bool(went)
+    # Three nodes of nine own the shards of about 67 of the 200.
+    found += ["announcements stood still in more shards than those nodes owned"] * (held(18) < 110)
+    if not wait_for(lambda: (held(16), held(17), held(18)) == (0, 0, 200), 3):
+        found.append(f"the session was not given up after 12 s: {held(16)}, {held(17)}, {held(18)}")
     say(f"given up after {time.monotonic() - began:.1f} s")
     far.hang_up(True)
     again = Speaker(far.address)
@@ -66,29 +67,29 @@ def out_of_reach(lab):
 
 def lone_file(lab):
     """G39, G38: a member is started from a file that names only itself, with an empty disk and then with its own. It founds nothing.
-    Cut off and with an empty disk it does, and must give that cluster up when it is called."""
+    Nor does it when cut off, with its own. Cut off and with an empty disk it does, and must give that cluster up when it is called."""
     load, whole, found = standard_load(4), first_file(lab), []
     head, *nodes = whole.split("[[node]]")
+    is_lone = lambda: len((cluster(lab, 2) or {"nodes": []})["nodes"]) == 1
     for how in ("wipe-restart", "restart"):
         load.start()
         open(f"{lab.files}/stratus.toml", "w").write(head + "[[node]]" + nodes[2])
         lab.fault(how, 2)
-        time.sleep(5)
-        shown = cluster(lab, 2)
-        found += [f"after {how} it is a cluster of its own"] * bool(shown and len(shown["nodes"]) == 1)
+        found += [f"after {how} it is a cluster of its own"] * bool(wait_for(is_lone, 5))
         open(f"{lab.files}/stratus.toml", "w").write(whole)
         lab.fault("restart", 2)
         found += ["the cluster does not settle"] * (not settle(lab, 30)) + load.verdict()
     load.close()
     open(f"{lab.files}/stratus.toml", "w").write(head + "[[node]]" + nodes[2])
     lab.fault("partition", 2)
+    lab.fault("restart", 2)
+    found += ["cut off, it is a cluster of its own despite its disk"] * bool(wait_for(is_lone, 10))
     began = time.monotonic()
     lab.fault("wipe-restart", 2)
     assert wait_for(lambda: (cluster(lab, 2) or {}).get("leader"), 10)
     found += ["it led before it had listened for 2 s"] * (time.monotonic() < began + 2)
     lab.fault("heal")
-    is_lone = lambda: len((cluster(lab, 2) or {"nodes": []})["nodes"]) == 1
-    return found + ["it went on by itself when it was called"] * (not wait_for(lambda: not is_lone(), 10))
+    return found + ["it went on by itself when it was called"] * (not wait_for(lambda: not is_lone(), 5))
 
 
 def history(lab):
