@@ -56,17 +56,19 @@ configure() {
     stratus init --config stratus.toml
     install -m 640 -g stratus stratus.toml /etc/stratus/
     install -m 640 -g stratus certs/ca.pem certs/n?.* /etc/stratus/certs/
-    install -d -m 700 -o stratus /var/lib/stratus
+    install -d -m 700 -o stratus /var/lib/stratus /run/stratus
     mount --bind /var/lib/stratus /var/lib/stratus
 }
 
 start() {
     local command
-    command=$(sed -n "s/^ExecStart=//p" $unit | sed "s/\${STRATUS_NODE}/$1/")
+    command=$(sed -n "s/^ExecStart=//p" $unit | sed "s/\${STRATUS_NODE}/$1/; s|/var/lib/stratus|&/$1|")
+    # The commands below find n0 at the usual socket.
+    [ "$1" = n0 ] || command=${command/api.sock/$1.sock}
     strace -f -qq -o "$1.calls" -e signal=none \
         setpriv --reuid stratus --regid stratus --init-groups --no-new-privs \
         --bounding-set -all,+net_raw --inh-caps -all,+net_raw --ambient-caps +net_raw \
-        $command/"$1" 2>"$1.log" &
+        $command 2>"$1.log" &
 }
 
 use_the_cluster() {
