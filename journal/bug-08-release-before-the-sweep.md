@@ -15,4 +15,4 @@ wait at the row lets one peer stop a whole group. Sending again only the indexes
 
 **Cost.** A release can cost the peers that were concerned as much as a route refresh, and needless withdrawals. The cursor and the quarantine have new fields, which changes the protocol.
 
-**A second reader** read how a release wakes idle sessions, and meets cached parcels and deferred withdrawals, and found no hole. A cursor forgets what was withheld as it follows a release, so a later one costs it nothing unless something is withheld again.
+**A second reader** reran both cases, read how a release wakes idle sessions, and meets cached parcels and deferred withdrawals, and found no hole. A cursor forgets what was withheld as it follows a release, so a later one costs it nothing unless something is withheld again.

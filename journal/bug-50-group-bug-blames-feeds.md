@@ -15,4 +15,4 @@ the group when any one way fails would do the same for a peer that finds a fault
 
 **Cost.** A search for a faulty route encodes one more plain route for each group in hand.
 
-**A second reader** read the change. A faulty edit in a term that has a condition and no action still has the routes blamed, as some routes escape it.
+**A second reader** reran the case and read the change. A faulty edit in a term that has a condition and no action still has the routes blamed, as some routes escape it.

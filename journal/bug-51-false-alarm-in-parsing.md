@@ -13,4 +13,4 @@ the peer is quarantined only if the message fails again on an empty one, or if i
 
 **Cost.** One more guarded call for each message, and a real loop is met twice. The standby's new message changes the protocol.
 
-**A second reader** read the change. A false alarm inside the Adj-RIB-In still costs the session, and no test sends `Order::Unparsed`.
+**A second reader** reran the case and read the change. A false alarm inside the Adj-RIB-In still costs the session, and no test sends `Order::Unparsed`.
