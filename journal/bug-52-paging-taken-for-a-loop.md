@@ -8,7 +8,7 @@ during which a signal comes is tried again, and then counts as minor. So its own
 **Fix.** It also counts the bytes that the thread has read from a disk, from `/proc/thread-self/io`. Where that file cannot be opened, it counts those of the process.
 
 **Test.** `a_page_that_comes_in_without_a_major_fault_is_counted` in `guard/src/watchdog/thread.rs` fails without either half of the fix, on a file system with a disk behind it.
-The older test fails only by chance.
+The older test fails only by chance. It also failed on tmpfs, where no page comes from a disk, and now says so and ends if none has left memory.
 
 **Cost.** One more open file for each watched thread, and one more read each millisecond while a long unit is followed. A loop that waits for a disk all the time is caught late,
 or with a steady disk perhaps never: one that evicted a page and read it again was caught after 1.6 to 3.9 s. No stage is meant to read files.

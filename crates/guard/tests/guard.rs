@@ -99,6 +99,14 @@ fn a_stage_whose_memory_comes_in_from_a_disk_is_left_alone() {
         assert_eq!(libc::madvise(start, BYTES, libc::MADV_RANDOM), 0);
         std::slice::from_raw_parts(start.cast::<u8>(), BYTES)
     };
+    let mut in_memory = vec![1; BYTES / 4096];
+    let start = pages.as_ptr().cast_mut().cast();
+    // SAFETY: the vector has a byte for each page.
+    let result = unsafe { libc::mincore(start, BYTES, in_memory.as_mut_ptr()) };
+    assert_eq!(result, 0);
+    if in_memory.iter().all(|page| page & 1 == 1) {
+        return eprintln!("not tested: {path} has no disk behind it, as on tmpfs");
+    }
     watched();
     assert!(
         run(|| spin(Duration::MAX)).is_err(),
