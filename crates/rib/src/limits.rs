@@ -14,6 +14,8 @@ pub(crate) const SLICE: usize = sized(32_768, 64);
 pub const CROWDED_SHARD: usize = sized(1 << 19, 512);
 /// The most entries that a shard can hold. Peers that crowd it are closed long before.
 pub const MOST_ENTRIES: usize = 32 * CROWDED_SHARD;
+/// Beyond so many entries, a shard's hash index is kept in parts.
+pub(crate) const WHOLE_INDEX: usize = CROWDED_SHARD / 4;
 
 /// The changes in a block of the history, and so in one slice of forgetting it.
 pub(crate) const HISTORY_BLOCK: usize = sized(4096, 8);

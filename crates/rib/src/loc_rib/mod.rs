@@ -11,6 +11,7 @@ mod accounts;
 mod barrier;
 mod copy;
 mod history;
+mod offsets;
 mod since;
 mod slab;
 mod store;

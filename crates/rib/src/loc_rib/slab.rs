@@ -7,10 +7,11 @@
 use std::hash::BuildHasher;
 
 use foldhash::fast::FixedState;
-use hashbrown::{HashMap, HashTable};
+use hashbrown::HashMap;
 
 use super::{
     accounts::{AccountId, Accounts},
+    offsets::Offsets,
     since::Since,
     store::{ChoiceId, DecisionId},
 };
@@ -97,13 +98,17 @@ pub(crate) struct Slab<F: TableFormat> {
     pub(super) depths: (Depths, LogIndex),
     /// By offset, for the entries whose last change left some location's best path as it was.
     pub(super) since: HashMap<u32, Since, FixedState>,
-    offsets: HashTable<u32>,
+    offsets: Offsets,
     vacant: Vec<u32>,
     pub(super) tombstones: usize,
     /// Who is charged for the tombstone at each offset. The list ends at the last offset that has had one.
     payers: Vec<AccountId>,
     /// No tombstone of the shard is older than this index.
     oldest_tombstone: LogIndex,
+    /// Forgetting goes on at this offset.
+    walked: usize,
+    /// No tombstone before that offset is older than this index.
+    oldest_walked: LogIndex,
 }
 
 impl<F: TableFormat> Slab<F> {
@@ -115,13 +120,15 @@ impl<F: TableFormat> Slab<F> {
     #[inline]
     pub(crate) fn find(&self, key: &F::Key) -> Option<usize> {
         let same = |&offset: &u32| self.entries[offset as usize].key == *key;
-        (self.offsets.find(SecretHash.hash_one(key), same)).map(|&offset| offset as usize)
+        let hash = SecretHash.hash_one(key);
+        (self.offsets.table(hash).find(hash, same)).map(|&offset| offset as usize)
     }
 
     /// Reads the memory that [`Slab::find`] most likely will, and gives the decision that is there.
     #[inline]
     pub(super) fn touch(&self, key: &F::Key) -> (u8, Option<DecisionId>) {
-        let likely = self.offsets.iter_hash(SecretHash.hash_one(key)).next();
+        let hash = SecretHash.hash_one(key);
+        let likely = self.offsets.table(hash).iter_hash(hash).next();
         likely.map_or((0, None), |&offset| {
             // An entry may lie across two cache lines.
             let entry = &self.entries[offset as usize];
@@ -155,7 +162,7 @@ impl<F: TableFormat> Slab<F> {
             return None;
         }
         let rehash = |&offset: &u32| entries[offset as usize].hash();
-        (self.offsets).insert_unique(hash, offset as u32, rehash);
+        self.offsets.insert(hash, offset as u32, rehash);
         self.heap_bytes += F::heap_bytes(&entries[offset].key);
         Some(offset)
     }
@@ -178,6 +185,7 @@ impl<F: TableFormat> Slab<F> {
             if self.tombstones == 0 || index < self.oldest_tombstone {
                 self.oldest_tombstone = index;
             }
+            self.oldest_walked = self.oldest_walked.min(index);
             self.tombstones += 1;
         }
         old
@@ -242,11 +250,9 @@ impl<F: TableFormat> Slab<F> {
         self.payers.truncate(len);
         self.payers.shrink_to_fit();
         self.since.shrink_to_fit();
-        self.offsets = HashTable::with_capacity(len);
+        self.walked = 0;
         let hash = |&offset: &u32| self.entries[offset as usize].hash();
-        for offset in 0..len as u32 {
-            self.offsets.insert_unique(hash(&offset), offset, hash);
-        }
+        self.offsets = Offsets::of(0..len as u32, hash);
         moves
     }
 
@@ -255,7 +261,7 @@ impl<F: TableFormat> Slab<F> {
             + self.born.capacity() * size_of::<LogIndex>()
             + self.heap_bytes
             + (self.payers.capacity() + self.vacant.capacity()) * size_of::<u32>()
-            + self.offsets.allocation_size()
+            + self.offsets.bytes()
             + self.since.allocation_size()
     }
 
@@ -265,19 +271,36 @@ impl<F: TableFormat> Slab<F> {
 
     /// Forgets the tombstones up to `horizon`, and returns the index of the newest of them.
     pub(super) fn forget(&mut self, horizon: LogIndex, accounts: &mut Accounts) -> LogIndex {
+        self.walked = 0;
+        self.forget_some(horizon, self.entries.len(), accounts)
+    }
+
+    /// Does the same among the next `most` entries only.
+    pub(super) fn forget_some(
+        &mut self,
+        horizon: LogIndex,
+        most: usize,
+        accounts: &mut Accounts,
+    ) -> LogIndex {
         let mut newest = LogIndex(0);
-        self.oldest_tombstone = self.changed;
-        for offset in 0..self.entries.len() {
+        if self.walked == 0 {
+            self.oldest_walked = self.changed;
+        }
+        let end = self.entries.len().min(self.walked + most);
+        for offset in std::mem::replace(&mut self.walked, end)..end {
             let entry = &self.entries[offset];
             if !entry.is_tombstone() {
                 continue;
             }
             if entry.index > horizon {
-                self.oldest_tombstone = self.oldest_tombstone.min(entry.index);
+                self.oldest_walked = self.oldest_walked.min(entry.index);
                 continue;
             }
             newest = newest.max(entry.index);
             self.vacate(offset, accounts);
+        }
+        if end == self.entries.len() {
+            (self.walked, self.oldest_tombstone) = (0, self.oldest_walked);
         }
         newest
     }
@@ -286,9 +309,7 @@ impl<F: TableFormat> Slab<F> {
     #[inline]
     pub(super) fn vacate(&mut self, offset: usize, accounts: &mut Accounts) {
         let hash = self.entries[offset].hash();
-        if let Ok(found) = self.offsets.find_entry(hash, |&it| it as usize == offset) {
-            found.remove();
-        }
+        self.offsets.remove(hash, offset as u32);
         self.entries[offset].index = LogIndex(0);
         self.vacant.push(offset as u32);
         self.refund(offset, accounts);

@@ -9,7 +9,7 @@ use super::*;
 use crate::{
     BatchWriter, DecisionWriter, Path,
     decision::{Pick, Ranking},
-    limits::{CROWDED_SHARD, IDLE_TRIMS, MOST_ENTRIES, SPARE_VACANCIES},
+    limits::{CROWDED_SHARD, IDLE_TRIMS, MOST_ENTRIES, SLICE, SPARE_VACANCIES},
     shard_of,
 };
 
@@ -143,6 +143,24 @@ fn a_shard_that_overflows_costs_its_tombstones_and_never_the_table() {
     assert_eq!(counts(&table), [(peer(1), 10, 0), (peer(2), 1, 0)]);
     announce(&mut table, 1, 0..MOST_ENTRIES, 40);
     assert!(table.is_ready() && table.len() == MOST_ENTRIES);
+}
+
+#[test]
+fn a_crowded_shard_forgets_a_slice_at_a_time_and_misses_nothing_that_changes_meanwhile() {
+    let (mut table, many) = (small_table(), 20 * SLICE);
+    announce(&mut table, 1, 0..many, 40);
+    withdraw(&mut table, 2..many);
+    table.set_horizon(table.applied());
+    withdraw(&mut table, 0..1);
+    table.tidy();
+    assert!(table.tombstones() >= many - SLICE);
+    // Both lie where the walk has been.
+    table.set_horizon(table.applied());
+    withdraw(&mut table, 1..2);
+    while table.tidy() {}
+    assert_eq!(table.tombstones(), 1);
+    rest(&mut table);
+    assert_eq!(table.tombstones(), 0);
 }
 
 #[test]

@@ -78,9 +78,12 @@ impl<F: TableFormat> Table<F> {
                 return true;
             }
             effort += slab.entries.len();
-            let newest = slab.forget(self.horizon, &mut self.store.accounts);
+            let newest = slab.forget_some(self.horizon, SLICE, &mut self.store.accounts);
             self.forgotten = self.forgotten.max(newest);
             self.may_be_sparse = true;
+            if slab.may_forget(self.horizon) {
+                return true;
+            }
         }
         self.forgotten = self.forgotten.max(self.gaps.close_up_to(self.horizon));
         // Later tombstones may still come below a horizon that is ahead of the table.
