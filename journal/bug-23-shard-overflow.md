@@ -18,3 +18,30 @@ table and expected it to give up. One now expects it to serve on, and the other 
 **Wrong guess.** Closing the connected addresses sooner cannot bound this: each has sent its prefixes before the order reaches its slot.
 
 **A second reader** read the last resort for nodes that differ in their tombstones, and found that all leave out the same routes. A route that is left out so stays missing until it changes. The case was not run again.
+
+## Long steps in a crowded shard
+
+**How it showed.** The case passed three times, and then failed once on a busy machine: a node was taken out because its worker was stuck for 1.2 s,
+while the shard held two to five million entries. The log does not say in which step.
+
+**Cause.** Some steps took a whole shard at once. These were the longest, with five million entries in one shard, on a busy machine:
+
+| Step | Before | After |
+|---|---|---|
+| forgetting the tombstones below the horizon | 947 ms | 24 ms |
+| a batch that makes the hash index grow, at 3.7 million | 312 ms | 24 ms |
+| packing, with two million entries left | 145 ms | 285 ms |
+| one piece of a copy | 122 ms | 207 ms |
+| a slice of the sweep | 9 ms | 12 ms |
+| counting the crowd | 8 ms | 17 ms |
+
+Each was measured once. The machine was busier the second time: the last three steps, which are unchanged, took up to twice as long.
+
+**Fix.** Forgetting walks a shard in slices. Beyond 131,072 entries a shard's index is kept in 64 parts, of unequal sizes so that they do not all grow in the same batch.
+
+**Tests.** `a_crowded_shard_forgets_a_slice_at_a_time_and_misses_nothing_that_changes_meanwhile` and `a_big_index_grows_a_little_at_a_time`. Both fail without the fix.
+
+**Cost.** One more branch in each lookup. Packing a shard with such an index hashes its keys twice.
+
+**Not covered.** Packing, a piece of a copy and the last resort above still take a whole shard in one step. At the case's sizes the first two stay well under the second after which
+a worker is stuck. With eight million entries left in a shard, packing might not.
