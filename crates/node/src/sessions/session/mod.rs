@@ -420,6 +420,7 @@ impl Session {
 
     pub(crate) fn handle_passed(&mut self, passed: Passed, now: Instant) {
         self.reader.progress.credit.handle_passed(passed, now);
+        self.transport.window.note_links(passed.round_trip);
         self.open_window();
     }
 

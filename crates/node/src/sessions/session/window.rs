@@ -25,6 +25,9 @@ const SPARE_BYTES: u64 = 12 << 10;
 const SEGMENT_BYTES: (u64, u64) = (1460, 9 << 10);
 /// Credit can fall after a window has been promised. Input then waits for one to two of these at most.
 const CREDIT_WAIT: Duration = TICK.saturating_mul(8);
+/// How long input may wait for near standbys. A takeover can leave the journal a fifth of a narrow
+/// link, and the shortest hold time must outlast what is queued by then, as KEEPALIVEs wait behind it.
+const JOURNAL_WAIT: Duration = TICK.saturating_mul(4);
 
 /// The window that a path with this round trip can use.
 pub(super) fn window_for(round_trip: Duration) -> u64 {
@@ -54,6 +57,8 @@ pub(crate) struct Window {
     pub(super) overdue: u64,
     /// Credit opens the window only this far beyond what has committed.
     reach_bytes: u64,
+    /// Input that waits so long for the journal narrows the reach.
+    journal_wait: Duration,
     /// Since when some input has been waiting for nothing but the journal.
     committing: Option<(Instant, Range<u64>)>,
 }
@@ -74,6 +79,7 @@ impl Window {
             waiting: None,
             overdue: 0,
             reach_bytes: WIDEST_BYTES,
+            journal_wait: JOURNAL_WAIT,
             committing: None,
         }
     }
@@ -107,16 +113,22 @@ impl Window {
         self.follow_journal(committed, received.min(credited.max(self.overdue)), now);
     }
 
+    /// Distance is no queue, so input may wait longer for nodes that are a long `round_trip` away.
+    pub(super) fn note_links(&mut self, round_trip: Duration) {
+        self.journal_wait = (2 * (round_trip + TICK)).clamp(JOURNAL_WAIT, CREDIT_WAIT);
+    }
+
     /// Follows the pace of the journal, which may take the input up to `taken`.
     fn follow_journal(&mut self, committed: u64, taken: u64, now: Instant) {
         if let Some((since, input)) = &self.committing {
             let (took, is_through) = (now - *since, committed >= input.end);
             // So much gets through in the longest wait, at the present pace.
-            let share = CREDIT_WAIT.div_duration_f64(took).min(2.0);
+            let share = self.journal_wait.div_duration_f64(took).min(2.0);
             let bytes = ((committed - input.start) as f64 * share) as u64;
-            if took < CREDIT_WAIT && is_through {
+            if took < self.journal_wait && is_through {
                 self.reach_bytes = self.reach_bytes.max(bytes);
-            } else if took >= CREDIT_WAIT && input.end > input.start + 2 * self.segment_bytes {
+            } else if took >= self.journal_wait && input.end > input.start + 2 * self.segment_bytes
+            {
                 self.reach_bytes = bytes / 2;
             }
         }

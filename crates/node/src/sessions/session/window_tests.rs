@@ -22,6 +22,9 @@ struct Flood {
     delay: Duration,
     /// How much input the links to the standbys take in a step.
     link_bytes: usize,
+    /// Their round trip. They take input only once in that time.
+    link_trip: Duration,
+    last_commit: Instant,
     markers: VecDeque<(Instant, Marker)>,
     marker: Marker,
     /// The ACK and the end of the window in each of our segments, with when it arrives.
@@ -49,6 +52,8 @@ impl Flood {
             trip,
             delay,
             link_bytes: usize::MAX,
+            link_trip: Duration::ZERO,
+            last_commit: now,
             markers: VecDeque::new(),
             marker: Marker::default(),
             on_the_way: VecDeque::new(),
@@ -94,9 +99,14 @@ impl Flood {
     fn step_node(&mut self) {
         let (session, now) = (&mut self.session, self.now);
         while let Some((_, marker)) = self.markers.pop_front_if(|it| it.0 + self.trip <= now) {
-            session.handle_passed(Passed::near(marker), now);
+            let mut passed = Passed::near(marker);
+            passed.round_trip = self.link_trip;
+            session.handle_passed(passed, now);
         }
-        commit_some_and_parse(session, self.link_bytes, now);
+        if now >= self.last_commit + self.link_trip {
+            self.last_commit = now;
+            commit_some_and_parse(session, self.link_bytes, now);
+        }
         session.begin_checkpoint();
         session.end_checkpoint();
         if session.take_marker(self.marker.next(), now) {
@@ -164,6 +174,29 @@ fn nor_do_they_wait_for_a_narrow_link_between_nodes() {
         let bytes = flood.run(Duration::from_secs(1));
         assert!(bytes > 30_000_000, "{bytes} once it is wide again");
     }
+}
+
+/// A takeover leaves the journal a small part of a narrow link, and a KEEPALIVE waits behind the input.
+#[test]
+fn input_gets_through_in_half_a_hold_time_when_its_link_falls_to_a_fifth() {
+    for steps in (0..200).step_by(10) {
+        let mut flood = Flood::new(Duration::ZERO, STEP);
+        flood.link_bytes = 500;
+        flood.run(Duration::from_secs(5) + STEP * steps);
+        (flood.link_bytes, flood.longest_wait) = (100, Duration::ZERO);
+        flood.run(Duration::from_secs(5));
+        let wait = flood.longest_wait;
+        assert!(wait <= HOLD_TIME / 2, "{wait:?} after {steps} steps");
+    }
+}
+
+#[test]
+fn a_far_standby_is_not_taken_for_a_narrow_link() {
+    let mut flood = Flood::new(Duration::ZERO, STEP);
+    flood.link_trip = Duration::from_millis(250);
+    flood.run(Duration::from_secs(5));
+    let bytes = flood.run(Duration::from_secs(1));
+    assert!(bytes > 1_000_000, "{bytes}");
 }
 
 #[test]
