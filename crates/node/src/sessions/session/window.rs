@@ -28,6 +28,8 @@ const CREDIT_WAIT: Duration = TICK.saturating_mul(8);
 /// How long input may wait for near standbys. A takeover can leave the journal a fifth of a narrow
 /// link, and the shortest hold time must outlast what is queued by then, as KEEPALIVEs wait behind it.
 const JOURNAL_WAIT: Duration = TICK.saturating_mul(4);
+/// A takeover starts many floods at once, before any has shown what the links can take.
+const FIRST_REACH_BYTES: u64 = 8 << 10;
 
 /// The window that a path with this round trip can use.
 pub(super) fn window_for(round_trip: Duration) -> u64 {
@@ -78,7 +80,7 @@ impl Window {
             paced: None,
             waiting: None,
             overdue: 0,
-            reach_bytes: WIDEST_BYTES,
+            reach_bytes: FIRST_REACH_BYTES,
             journal_wait: JOURNAL_WAIT,
             committing: None,
         }

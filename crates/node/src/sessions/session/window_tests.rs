@@ -191,6 +191,15 @@ fn input_gets_through_in_half_a_hold_time_when_its_link_falls_to_a_fifth() {
 }
 
 #[test]
+fn a_flood_that_has_just_moved_is_promised_little_until_its_input_commits() {
+    let mut flood = Flood::new(Duration::ZERO, STEP);
+    flood.link_bytes = 80;
+    flood.run(Duration::from_secs(5));
+    let wait = flood.longest_wait;
+    assert!(wait <= HOLD_TIME / 2, "{wait:?}");
+}
+
+#[test]
 fn a_far_standby_is_not_taken_for_a_narrow_link() {
     let mut flood = Flood::new(Duration::ZERO, STEP);
     flood.link_trip = Duration::from_millis(250);
