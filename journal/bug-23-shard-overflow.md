@@ -40,6 +40,7 @@ Each was measured once. The machine was busier the second time: the last three s
 **Fix.** Forgetting walks a shard in slices. Beyond 131,072 entries a shard's index is kept in 64 parts, of unequal sizes so that they do not all grow in the same batch.
 
 **Tests.** `a_crowded_shard_forgets_a_slice_at_a_time_and_misses_nothing_that_changes_meanwhile` and `a_big_index_grows_a_little_at_a_time`. Both fail without the fix.
+The unchanged case then passed four times of four. It had mostly passed before too, so that does not prove which step it was.
 
 **Cost.** One more branch in each lookup. Packing a shard with such an index hashes its keys twice.
 
