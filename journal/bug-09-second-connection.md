@@ -1,4 +1,4 @@
-# A peer's second connection stopped every withdrawal
+# Bug 9: a peer's second connection stopped every withdrawal
 
 **How it showed.** A peer trickled a long message into a connection in OpenConfirm, and sent an OPEN on a second one. No prefix was withdrawn
 anywhere for over 40 s. An honest peer that reset its connection in mid-table and called again did the same for 14 to 17 s.

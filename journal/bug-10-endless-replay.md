@@ -1,4 +1,4 @@
-# Connections that came and went kept a takeover from ending
+# Bug 10: connections that came and went kept a takeover from ending
 
 **How it showed.** Some addresses of one slot connected and hung up 2,000 times a second, and the slot's owner crashed. After 35 s a client still had a
 withdrawn prefix, and lacked a third of the new ones.

@@ -1,4 +1,4 @@
-# A standby sent a frame from before its owner was taken out
+# Bug 20: a standby sent a frame from before its owner was taken out
 
 **How it showed.** Simulator seed 77003054: one thread of a node stood still, the node was taken out, and its sessions went on elsewhere.
 When the thread woke, a peer got an ACK for less than had been acknowledged two seconds before.

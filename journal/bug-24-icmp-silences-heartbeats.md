@@ -1,4 +1,4 @@
-# A stranger's ICMP silenced the heartbeats
+# Bug 24: a stranger's ICMP silenced the heartbeats
 
 **How it showed.** `testing/cases/icmp_silences_heartbeats.py`: 17 Mbit/s of "port unreachable" took a healthy node out, and ten times that ended every session.
 

@@ -1,4 +1,4 @@
-# Forged ARP in each rack ended every session, although the routers were pinned
+# Bug 27: forged ARP in each rack ended every session, although the routers were pinned
 
 **How it showed.** `testing/cases/rack_stranger.py`: under `routed`, a stranger claimed the router's address, and every uplink went down.
 

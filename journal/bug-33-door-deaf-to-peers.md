@@ -1,4 +1,4 @@
-# A door that dropped the peers' packets ended their sessions
+# Bug 33: a door that dropped the peers' packets ended their sessions
 
 **How it showed.** `testing/cases/door_deaf_to_peers.py`: the port of the door's holder dropped the peers' range, as a wrong ACL would. All 42 sessions ended while the cluster said `settled`.
 `door_flow.py` loses one peer's flow in the same way. The simulator had been made to leave this out.

@@ -1,4 +1,4 @@
-# A door that the router had never reached stayed where it was
+# Bug 34: a door that the router had never reached stayed where it was
 
 **How it showed.** `testing/cases/door_from_start.py`: after a loss of power no peer could connect, and the cluster said that all was well.
 

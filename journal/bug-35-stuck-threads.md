@@ -1,4 +1,4 @@
-# A stopped forwarder ended sessions while the node said that it was live
+# Bug 35: a stopped forwarder ended sessions while the node said that it was live
 
 **How it showed.** `testing/cases/stuck_forwarder.py` stops that one thread on the door's holder. A third of the sessions or more ended.
 

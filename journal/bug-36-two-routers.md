@@ -1,4 +1,4 @@
-# With two routers in a rack, one sick link was seen by only some nodes
+# Bug 36: with two routers in a rack, one sick link was seen by only some nodes
 
 **How it showed.** `testing/cases/two_routers.py`: one of the spine's two links into a rack loses large packets. UPDATEs were seconds late, and a session ended if peers filter ICMP.
 

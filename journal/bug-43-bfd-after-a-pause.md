@@ -1,4 +1,4 @@
-# After a pause a healthy node had no BFD, and its route flapped again
+# Bug 43: after a pause a healthy node had no BFD, and its route flapped again
 
 **How it showed.** `testing/cases/bfd_after_pause.py`: within seven pauses, a node's uplinks came back and were ended once more.
 

@@ -1,4 +1,4 @@
-# On cards of 30 Mbit/s, one peer's flood had a healthy node taken out
+# Bug 44: on cards of 30 Mbit/s, one peer's flood had a healthy node taken out
 
 **How it showed.** Simulator seeds 88032456 and 99000682, about one seed in 2,000. In the second, a node was called silent 160 ms after the flood began.
 

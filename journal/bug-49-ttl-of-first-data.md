@@ -1,4 +1,4 @@
-# `diff` missed sessions that `ttl_security` would end
+# Bug 49: `diff` missed sessions that `ttl_security` would end
 
 **How it showed.** Peers with a TTL of 64 wrote their OPEN and first KEEPALIVE as soon as they were connected. `ttl_security` was turned on before their
 next KEEPALIVE. `config diff` did not name them, and they timed out.

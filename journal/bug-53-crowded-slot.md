@@ -1,4 +1,4 @@
-# A few flapping peers in a crowded slot stalled the feed
+# Bug 53: a few flapping peers in a crowded slot stalled the feed
 
 **How it showed.** 9,000 addresses of one slot had idle sessions, and 20 more connected and hung up 400 times a second. A node passed 2,600 MiB, and other peers' changes took over 30 s.
 

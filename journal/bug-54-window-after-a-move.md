@@ -1,4 +1,4 @@
-# After a move, each session could park 8 MB
+# Bug 54: after a move, each session could park 8 MB
 
 **How it showed.** 80 idle sessions moved, and each peer then sent 8 MB beyond a gap. A node held 370 MiB of a budget of 256.
 

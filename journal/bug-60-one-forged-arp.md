@@ -1,4 +1,4 @@
-# One forged ARP request ended an on-link peer's session
+# Bug 60: one forged ARP request ended an on-link peer's session
 
 **How it showed.** `testing/cases/on_link_one_arp.py`: a stranger asked a question in a peer's name, and that peer heard nothing more.
 

@@ -1,4 +1,4 @@
-# A flood of one recorded probe moved doors and sessions
+# Bug 61: a flood of one recorded probe moved doors and sessions
 
 **How it showed.** `testing/cases/replayed_probes.py`: healthy nodes were given faults.
 

@@ -1,4 +1,4 @@
-# One forged BFD packet ended an uplink
+# Bug 62: one forged BFD packet ended an uplink
 
 **How it showed.** `testing/cases/rack_stranger.py bfd`: a stranger in the rack said "Down" in the router's name, with no discriminator of ours.
 

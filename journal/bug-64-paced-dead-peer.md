@@ -1,4 +1,4 @@
-# A paced peer that died kept its routes for six hold times
+# Bug 64: a paced peer that died kept its routes for six hold times
 
 **How it showed.** One of 160 peers with CUBIC fell silent in mid-table. Three hold times are promised.
 

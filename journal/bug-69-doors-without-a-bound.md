@@ -1,4 +1,4 @@
-# What a door handed on had no bound in its card
+# Bug 69: what a door handed on had no bound in its card
 
 **How it showed.** In the simulator, peers flood through doors whose cards carry 30 Mbit/s. With 20 of them under `link`, the longest queue was 332 ms, and is now 113.
 With 36 a healthy node was taken out. With 36 under `routed` it was 245 ms, and is now 143.

@@ -1,4 +1,4 @@
-# A peer that SACKed all but one byte was sent all that we had
+# Bug 72: a peer that SACKed all but one byte was sent all that we had
 
 **How it showed.** On virtual time, such a peer was sent all of a stream of 40 MiB. Export goes on while TCP has little unsent, and all that is unacknowledged must be kept.
 

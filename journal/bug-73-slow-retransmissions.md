@@ -1,4 +1,4 @@
-# Retransmissions kept the pace of ACKs that had long been quick again
+# Bug 73: retransmissions kept the pace of ACKs that had long been quick again
 
 **How it showed.** On virtual time, a peer acknowledged slowly for a while, and then promptly from 2 ms away. Ten seconds later it had 165 KB of a stream of 1 MiB.
 

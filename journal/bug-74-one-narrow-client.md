@@ -1,4 +1,4 @@
-# Open: one client's narrow link cuts the whole node's window
+# Open: bug 74, one client's narrow link cuts the whole node's window
 
 **How it shows.** On virtual time, behind a link of 10 Gbit/s, a near client's table takes 0.16 s alone. It takes 0.53 s beside one client with a link of its own of 100 Mbit/s and a queue of 10 ms,
 although a slow client must delay no other. Four other narrow links cost that table 1% at most, and a small write waited a millisecond longer at most.

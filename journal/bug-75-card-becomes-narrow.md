@@ -1,4 +1,4 @@
-# When a card became narrow, the next burst took a healthy node out
+# Bug 75: when a card became narrow, the next burst took a healthy node out
 
 **How it showed.** On virtual time, 60 sessions with one [common window](one-window.md) sent a burst after their link fell to 30 Mbit/s. The queue reached 759 ms, and a node is dead after 160.
 

@@ -1,4 +1,4 @@
-# Peers numbered 251 apart all shared one node
+# Bug 78: peers numbered 251 apart all shared one node
 
 **How it showed.** The audit's `spread`: of 96 such peers on 16 nodes, one node had all.
 

@@ -1,4 +1,4 @@
-# Enough small floods could keep a takeover waiting for room in the feed
+# Bug 84: enough small floods could keep a takeover waiting for room in the feed
 
 **How it showed.** By reading, in a search for waits like those of bugs [9](bug-09-second-connection.md) and [10](bug-10-endless-replay.md). A test then showed that a takeover and a barrier never end while the
 feed stays full. We have not made real peers keep it so. By our arithmetic that takes some hundreds, whose routes are slow to import.

@@ -1,4 +1,4 @@
-# A standby parsed the rest of a restarted peer's input in one step
+# Bug 85: a standby parsed the rest of a restarted peer's input in one step
 
 **How it showed.** By reading, and then in a test: a peer's new session could take over the old one's routes while a standby had 3.8 MB of the old one's input left.
 We did not measure the stall on real processes.

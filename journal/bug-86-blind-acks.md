@@ -1,4 +1,4 @@
-# Open: a peer that acknowledges blindly takes a node's link
+# Open: bug 86, a peer that acknowledges blindly takes a node's link
 
 **How it shows.** On virtual time, behind a link of 200 Mbit/s, one client acknowledges each byte as soon as we have sent it, and never one more. In 3 s it is sent 200 MB, an honest client 0.65 MB,
 and the link's queue is 2 s long. The test's client is told what we have sent. A real one must guess, and is found out if it guesses too far once.

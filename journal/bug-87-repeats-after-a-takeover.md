@@ -1,4 +1,4 @@
-# A takeover around a closing pass repeated announcements
+# Bug 87: a takeover around a closing pass repeated announcements
 
 **How it showed.** A client that is slower than the churn gets [a closing pass](end-of-rib.md) before its End-of-RIB. If its session moved during that pass or the next, routes that the closing pass had sent early
 were announced again, unchanged. With 20,000 prefixes and two clients, a crash just after End-of-RIB repeated 6,028. The stream was unbroken and the table was right.

@@ -1,4 +1,4 @@
-# Open: a takeover repeats withdrawals while one is deferred
+# Open: bug 92, a takeover repeats withdrawals while one is deferred
 
 **How it shows.** ADD-PATH peers got needless withdrawals around a fault in 5 of 409 random runs. A test shows what is probably the same, without ADD-PATH: one withdrawal waits for the barrier, others are
 sent meanwhile, and the session moves. It is then sent 8 withdrawals where it would have had one. Its table is right, and no route that it should hold is withdrawn.

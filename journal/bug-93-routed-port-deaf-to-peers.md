@@ -1,4 +1,4 @@
-# Open: under `routed`, a port that drops the peers' packets ends their sessions
+# Open: bug 93, under `routed`, a port that drops the peers' packets ends their sessions
 
 **How it shows.** `testing/cases/routed_port_deaf_to_peers.py`: one node's port drops the peers' range, as a wrong ACL would. The sessions whose packets the fabric
 brings to that node end, 8 of 24, while the cluster says `settled`.
