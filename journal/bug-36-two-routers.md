@@ -13,7 +13,9 @@ So behind two IPv4 routers, a node that does not get its IPv6 probes withdraws i
 
 **A wrong guess.** That ports were enough. We had guessed that the lab's spine hashed them, like the racks' routers. The flow label was a second reader's.
 
-**What is left.** If the spine ignores ports, and either the cluster serves only IPv4 or the link fails only in IPv4, some nodes still see nothing. A probe's destination is the node's one address, so only its source could vary.
+## Open
+
+`two_routers_ipv4` is expected to fail: it ended a session at its first try. If the spine ignores ports, and either the cluster serves only IPv4 or the link fails only in IPv4, some nodes still see nothing. A probe's destination is the node's one address, so only its source could vary.
 
 - Other addresses of the sender's subnet may be its router's own, which would drop them. That would look like a mute rack.
 - Other nodes' addresses are too few: with five sources, one node in 32 still sees nothing. A spine that filters sources by rack would drop them too.
