@@ -1,4 +1,4 @@
-# One node's restart ended the sessions of peers that were being paced
+# Bug 21: one node's restart ended the sessions of peers that were being paced
 
 **How it showed.** 160 peers with CUBIC sent tables, with a hold time of 3 s, and a node was restarted. 12 to 22 of them got our "hold timer expired".
 

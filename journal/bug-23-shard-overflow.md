@@ -46,3 +46,5 @@ The unchanged case then passed four times of four. It had mostly passed before t
 
 **Not covered.** Packing, a piece of a copy and the last resort above still take a whole shard in one step. At the case's sizes the first two stay well under the second after which
 a worker is stuck. With eight million entries left in a shard, packing might not.
+
+**A second reader** read the slices and the parts, for a walk that meets a sweep, packing or a new horizon, and found no hole.
