@@ -34,6 +34,9 @@ holds costly routes to the same 90 ms as before, also with floods on eight nodes
 In the 43.9 s credit did not collapse: trips took 100 to 540 ms, and the nodes were short of processors. That case sends the clients 68 GB, since each prefix
 is decided 2.4 times as the tables come in.
 
+At 5a9fe9b both whole workloads ran once each on 24 quiet cores, and the outside checker passed them. The three feeds returned in 10.1 s after a night of restarts, and
+all 1,260 peers in 14.7 s after a partition. That is under the 20 s that we aim for, but five runs of each are still to be made.
+
 **Cost.** Where trips are long anyway, other peers' changes wait behind a flood for up to 200 ms more than the trip, where they waited for next to nothing.
 A flood loses about three trips every 3 s. The feed has one more message.
 

@@ -1,4 +1,4 @@
-# Open: on a narrow card, a restart keeps KEEPALIVEs waiting for seconds
+# Open: bug 97, on a narrow card, a restart keeps KEEPALIVEs waiting for seconds
 
 **How it showed.** In `narrow_paced_takeover`, 160 peers flood three nodes that have 30 Mbit/s each, and one node is restarted. On a busy machine, one peer's hold timer of 3 s expired, 8 s after the restart.
 

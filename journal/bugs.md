@@ -1,0 +1,122 @@
+# The bugs
+
+Bugs 1 to 68 were found at e0e26f4, worst first. 69 to 81 were named by [the shelved work](shelved-work.md), and the rest were found while mending these.
+Each file says how the bug showed, its cause, its fix, its test and its cost, and what a second reader tried against the fix. Some fixes were only read.
+[The cases](../testing/cases) reproduce them on real processes, and [the README](../README.md#known-issues) describes the open ones.
+
+| bug | | |
+| --- | --- | --- |
+| 1 | [a confirmed configuration was lost](bug-01-lost-configuration.md) | mended |
+| 2 | [`apply` reported success for a file that would not last](bug-02-second-apply.md) | mended |
+| 3 | [a refused `cluster recover` founded a cluster](bug-03-refused-recover.md) | mended |
+| 4 | [a copy of the Loc-RIB forgot what awaited the barrier](bug-04-copy-without-the-barriers-mark.md) | mended |
+| 5 | [the routes of a peer that was shut out leaked](bug-05-leak-of-an-ended-peer.md) | mended |
+| 6 | [one group's export policy leaked routes to others](bug-06-export-leak-by-med.md) | mended |
+| 7 | [a restarted node sent new clients nothing](bug-07-copy-ahead-of-the-log.md) | mended |
+| 8 | [a quarantine that ended before its sweep left stale routes](bug-08-release-before-the-sweep.md) | mended |
+| 9 | [a peer's second connection stopped every withdrawal](bug-09-second-connection.md) | mended |
+| 10 | [connections that came and went kept a takeover from ending](bug-10-endless-replay.md) | mended |
+| 11 | [three returning feeds took two minutes](bug-11-pacing-collapses.md) | mended |
+| 12 | [under attack, honest clients were over 30 s behind](bug-12-behind-under-attack.md) | mended |
+| 13 | [a new service address was not applied to old routes](bug-13-service-address-and-import.md) | mended |
+| 14 | [roles marked and withheld VPN routes](bug-14-roles-on-vpn-routes.md) | mended |
+| 15 | [filters never saw the attributes that we drop](bug-15-attributes-that-filters-never-saw.md) | mended |
+| 16 and 41 | [a node without the log answered, and never stopped](bug-16-stale-node-answers.md) | mended |
+| 17 | [a draft in the file was in force after a loss of power](bug-17-file-edit.md) | mended |
+| 18 | [`peer clear` reported a change that never committed](bug-18-clear-is-lost.md) | mended |
+| 19 | [two generations held leases](bug-19-two-generations-hold-leases.md) | mended |
+| 20 | [a standby sent a frame from before its owner was taken out](bug-20-stale-detour.md) | mended |
+| 21 | [one node's restart ended the sessions of peers that were being paced](bug-21-paced-takeover.md) | mended |
+| 22 | [a stalled client had an honest feed closed](bug-22-stalled-client-closes-source.md) | mended |
+| 23 | [one range reset every session](bug-23-shard-overflow.md) | mended |
+| 24 | [a stranger's ICMP silenced the heartbeats](bug-24-icmp-silences-heartbeats.md) | mended |
+| 25 | [a feed paid for another peer's losing paths](bug-25-second-path-bill.md) | mended |
+| 26 | [one VPN route reset BIRD clients](bug-26-label-without-bottom-of-stack.md) | mended |
+| 27 | [forged ARP in each rack ended every session, although the routers were pinned](bug-27-forged-arp-in-a-rack.md) | mended |
+| 28 | [a range that crowded a shard had silent feeds closed](bug-28-crowded-shard.md) | mended |
+| 29 | [the heal of an outage reset the sessions](bug-29-heal-starts-afresh.md) | mended |
+| 30 | [the nodes of a sick zone passed the lead to each other](bug-30-zone-keeps-the-lead.md) | mended |
+| 31 | [a sick zone left too slowly, and took healthy nodes with it](bug-31-sick-zone.md) | mended |
+| 32 | [a leader that could grant no lease went on leading](bug-32-leader-without-leases.md) | mended |
+| 33 | [a door that dropped the peers' packets ended their sessions](bug-33-door-deaf-to-peers.md) | mended |
+| 34 | [a door that the router had never reached stayed where it was](bug-34-door-unreached-from-the-start.md) | mended |
+| 35 | [a stopped forwarder ended sessions while the node said that it was live](bug-35-stuck-threads.md) | mended |
+| 36 | [with two routers in a rack, one sick link was seen by only some nodes](bug-36-two-routers.md) | **open in part** |
+| 37 | [a founder that lost its large packets kept the cluster from forming](bug-37-sick-founder.md) | mended |
+| 38 | [a node with an old disk never joined](bug-38-old-disk.md) | mended |
+| 39 | [timers shorter than a round trip let no leader be elected](bug-39-timers-shorter-than-the-way.md) | mended |
+| 40 | [a node stayed in an old generation](bug-40-old-generation.md) | mended |
+| 42 | [`settled` was said while a lane had not connected](bug-42-settled-before-connected.md) | mended |
+| 43 | [after a pause a healthy node had no BFD, and its route flapped again](bug-43-bfd-after-a-pause.md) | mended |
+| 44 | [on cards of 30 Mbit/s, one peer's flood had a healthy node taken out](bug-44-flood-on-narrow-cards.md) | mended |
+| 45 | [a client was closed for another peer's withdrawals](bug-45-silent-first-table.md) | mended |
+| 46 | [attackers in a range harmed its honest clients](bug-46-same-range.md) | mended |
+| 47 | [a long import policy had nodes taken out](bug-47-long-import-policy.md) | **open in part** |
+| 48 | [`diff` missed what more paths take](bug-48-more-paths-diff.md) | mended |
+| 49 | [`diff` missed sessions that `ttl_security` would end](bug-49-ttl-of-first-data.md) | mended |
+| 50 | [a bug in one group's export quarantined the honest feeds](bug-50-group-bug-blames-feeds.md) | mended |
+| 51 | [one false alarm in parsing quarantined a peer](bug-51-false-alarm-in-parsing.md) | mended |
+| 52 | [the watchdog took paging for a loop](bug-52-paging-taken-for-a-loop.md) | mended |
+| 53 | [a few flapping peers in a crowded slot stalled the feed](bug-53-crowded-slot.md) | mended |
+| 54 | [after a move, each session could park 8 MB](bug-54-window-after-a-move.md) | mended |
+| 55 | [`show route` took gigabytes](bug-55-listing-memory.md) | mended |
+| 56 | [unread answers of the API filled a node](bug-56-stalled-readers.md) | mended |
+| 57 | [a long configuration passed the budget on all nodes at once](bug-57-config-memory.md) | mended |
+| 58 | [the log piled up behind a stuck worker](bug-58-log-piles-up.md) | mended |
+| 59 | [under the packaged unit the budget was always 6,144 MiB](bug-59-unit-budget.md) | mended |
+| 60 | [one forged ARP request ended an on-link peer's session](bug-60-one-forged-arp.md) | mended |
+| 61 | [a flood of one recorded probe moved doors and sessions](bug-61-replayed-probes.md) | mended |
+| 62 | [one forged BFD packet ended an uplink](bug-62-forged-bfd.md) | mended |
+| 63 | [two changes at once had a healthy node taken out](bug-63-two-long-changes.md) | mended |
+| 64 | [a paced peer that died kept its routes for six hold times](bug-64-paced-dead-peer.md) | mended |
+| 65 | [during a sweep, hidden routes were kept for seconds](bug-65-hidden-withdrawal-in-a-sweep.md) | mended |
+| 66 | [restarts set back the clock of `--confirm-within`](bug-66-late-rollback.md) | mended |
+| 67 | [`cluster stop` without a majority told no peer](bug-67-stop-without-cease.md) | mended |
+| 68 | [a drain was forgotten when all nodes restarted](bug-68-drain-forgotten.md) | mended |
+| 69 | [what a door handed on had no bound in its card](bug-69-doors-without-a-bound.md) | mended |
+| 70 | [a flood from its own range keeps a new peer waiting](bug-70-flood-from-own-range.md) | **open** |
+| 71 | [a standby kept its owners' export caches, outside any budget](bug-71-standbys-chunks.md) | mended |
+| 72 | [a peer that SACKed all but one byte was sent all that we had](bug-72-endless-sacks.md) | mended |
+| 73 | [retransmissions kept the pace of ACKs that had long been quick again](bug-73-slow-retransmissions.md) | mended |
+| 74 | [one client's narrow link cuts the whole node's window](bug-74-one-narrow-client.md) | **open** |
+| 75 | [when a card became narrow, the next burst took a healthy node out](bug-75-card-becomes-narrow.md) | mended |
+| 76 | [among three nodes, 5% of loss was found late](bug-76-loss-among-three.md) | mended |
+| 77 | [a healthy node was taken out for the leader's fault](bug-77-verdict-on-one-link.md) | mended |
+| 78 | [peers numbered 251 apart all shared one node](bug-78-peers-251-apart.md) | mended |
+| 79 | [distant zones looked slow while they were first measured](bug-79-far-zones-called-slow.md) | mended |
+| 80 | [pacing's collapse, and credit that is earned for nothing](bug-80-credit.md) | **open in part** |
+| 81 | [a node with a narrow card keeps its clients behind](bug-81-narrow-card.md) | **open** |
+| 82 | [`config rollback` undid the rollback of the timer](bug-82-rollback-after-the-timer.md) | mended |
+| 83 | [the first burst on a narrow card deposed the leader](bug-83-first-burst.md) | mended |
+| 84 | [enough small floods could keep a takeover waiting for room in the feed](bug-84-feed-that-stays-full.md) | mended |
+| 85 | [a standby parsed the rest of a restarted peer's input in one step](bug-85-unsliced-inheritance.md) | mended |
+| 86 | [a peer that acknowledges blindly takes a node's link](bug-86-blind-acks.md) | **open** |
+| 87 | [a takeover around a closing pass repeated announcements](bug-87-repeats-after-a-takeover.md) | mended |
+| 88 and 90 | [a recovery stopped half-way](bug-88-recover-half-way.md) | mended |
+| 89 | [`show route --to` showed what no peer was sent](bug-89-listing-during-a-change-of-policy.md) | mended |
+| 91 | [a client's plan was dropped again and again at the start of a change](bug-91-plan-dropped-at-the-start-of-a-change.md) | mended |
+| 92 | [a takeover repeats withdrawals while one is deferred](bug-92-withdrawals-after-a-takeover.md) | **open** |
+| 93 | [under `routed`, a port that drops the peers' packets ends their sessions](bug-93-routed-port-deaf-to-peers.md) | **open** |
+| 94 | [a plan that began again and again took all the planning](bug-94-plans-among-sweeps.md) | **open in part** |
+| 95 | [a long list of dropped attributes was sent to peers](bug-95-long-list-of-dropped-attributes.md) | mended |
+| 96 | [a starved majority still costs some nodes their service](bug-96-starved-majority.md) | **open** |
+| 97 | [on a narrow card, a restart keeps KEEPALIVEs waiting for seconds](bug-97-keepalive-behind-copies.md) | **open** |
+| 98 | [under heavy churn a far node can take over a minute to return](bug-98-far-node-rejoins.md) | **open** |
+
+## Doubts that no run has shown
+
+Each is still to be tried, and gets a number if it shows.
+
+- A stale route, if a node sweeps tombstones while the reports of all of a lagging session's holders are lost, and then takes it over (22).
+- A leak, if a change lowers `send_hold_time` and alters export (5). `attributes.max_bytes` does not count attributes that we drop (15).
+- A founding after `cluster recover` has failed, if a survivor is cut off just as the order is withdrawn (3). The error names that node.
+- A feed blamed for a peer that varies its attributes more slowly than the feed churns (25).
+- The budget, with a file that is too long at the start, or one prefix with thousands of long paths (55, 57).
+- A stuck worker, when a shard with eight million entries is packed or copied in one step (23).
+- At Kestrel's size, an outside checker counted 9,208 and 29,527 advertisements of what a client already held, among billions. They have not been traced.
+- A loop that allocates, or gets a starved node taken out; a flood by one who can read sequence numbers; a flooder's growth during a re-import.
+- Only one door of a node is probed. A hold time of 3 s is accepted, and some remedies take 3.2 s.
+- Delays of 4.5 s in `chaos`, and [four failed rolling restarts](replay-buffer.md).
+
+Two times of the guarantees are still missed in places, and have no test of their own: the half second for a deaf zone, under `routed` or between far zones (31),
+and the 30 ms for a hidden route during a sweep, which took 98 to 151 ms on a busy machine (65).
