@@ -1,4 +1,4 @@
-# Bugs 16 and 41: a node without the log answered, and never stopped
+# Bug 16: a node without the log answered with withdrawn routes
 
 **How it showed.** A follower lost its large packets. It showed a withdrawn route for as long as that lasted (`stale_node_answers`), and ignored
 SIGTERM (`stale_node_never_stops`).

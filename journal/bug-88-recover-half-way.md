@@ -1,4 +1,4 @@
-# Bugs 88 and 90: a recovery stopped half-way
+# Bug 88: a recovery stopped half-way
 
 **How it showed.** Three nodes of five were lost while a change awaited `config confirm` (88), or while a survivor was drained (90). `cluster recover` founded a
 cluster, and then failed with "the cluster runs, but cannot remove n2, n3, n4". The dead nodes stayed in the configuration, so after the next loss of power the

@@ -21,7 +21,7 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 13 | [a new service address was not applied to old routes](bug-13-service-address-and-import.md) | mended |
 | 14 | [roles marked and withheld VPN routes](bug-14-roles-on-vpn-routes.md) | mended |
 | 15 | [filters never saw the attributes that we drop](bug-15-attributes-that-filters-never-saw.md) | mended |
-| 16 and 41 | [a node without the log answered, and never stopped](bug-16-stale-node-answers.md) | mended |
+| 16 | [a node without the log answered with withdrawn routes](bug-16-stale-node-answers.md) | mended |
 | 17 | [a draft in the file was in force after a loss of power](bug-17-file-edit.md) | mended |
 | 18 | [`peer clear` reported a change that never committed](bug-18-clear-is-lost.md) | mended |
 | 19 | [two generations held leases](bug-19-two-generations-hold-leases.md) | mended |
@@ -46,6 +46,7 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 38 | [a node with an old disk never joined](bug-38-old-disk.md) | mended |
 | 39 | [timers shorter than a round trip let no leader be elected](bug-39-timers-shorter-than-the-way.md) | mended |
 | 40 | [a node stayed in an old generation](bug-40-old-generation.md) | mended |
+| 41 | [a node without the log ignored SIGTERM](bug-41-stale-node-never-stops.md) | mended |
 | 42 | [`settled` was said while a lane had not connected](bug-42-settled-before-connected.md) | mended |
 | 43 | [after a pause a healthy node had no BFD, and its route flapped again](bug-43-bfd-after-a-pause.md) | mended |
 | 44 | [on cards of 30 Mbit/s, one peer's flood had a healthy node taken out](bug-44-flood-on-narrow-cards.md) | mended |
@@ -92,8 +93,9 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 85 | [a standby parsed the rest of a restarted peer's input in one step](bug-85-unsliced-inheritance.md) | mended |
 | 86 | [a peer that acknowledges blindly takes a node's link](bug-86-blind-acks.md) | **open** |
 | 87 | [a takeover around a closing pass repeated announcements](bug-87-repeats-after-a-takeover.md) | mended |
-| 88 and 90 | [a recovery stopped half-way](bug-88-recover-half-way.md) | mended |
+| 88 | [a recovery stopped half-way](bug-88-recover-half-way.md) | mended |
 | 89 | [`show route --to` showed what no peer was sent](bug-89-listing-during-a-change-of-policy.md) | mended |
+| 90 | [a drained survivor stopped a recovery half-way](bug-90-recover-with-a-drain.md) | mended |
 | 91 | [a client's plan was dropped again and again at the start of a change](bug-91-plan-dropped-at-the-start-of-a-change.md) | mended |
 | 92 | [a takeover repeats withdrawals while one is deferred](bug-92-withdrawals-after-a-takeover.md) | **open** |
 | 93 | [under `routed`, a port that drops the peers' packets ends their sessions](bug-93-routed-port-deaf-to-peers.md) | **open** |
