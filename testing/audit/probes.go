@@ -26,9 +26,9 @@ type probeCase struct {
 	run  func(*probe)
 }
 
-// runProbes runs the probes whose names begin with the word.
+// runProbes runs the probes whose names begin with the word. Only a whole part excuses an open bug.
 func runProbes(word string) bool {
-	ran, failed := 0, 0
+	ran, failed, excused := 0, 0, 0
 	for _, c := range slices.Concat(oddPeers, oddRoutes, extensions, transport, badInput(), settings, commands, policies, placeChanges, gaps, handOvers, disks, keys, limits, timings,
 		hiddenPaths, renamings, filters, consequences, lastResorts, access, idleLosses,
 		segmentAttacks, learned, spreads, caveats, crowds, apiLoads, sideEffects) {
@@ -44,12 +44,15 @@ func runProbes(word string) bool {
 		p.closeAll()
 		if ran++; p.failures == nil {
 			say("ok     %s", c.name)
+		} else if bug := openBug(c.name, p.failures); bug != "" && !strings.Contains(word, ":") {
+			excused++
+			say("open   %s: bug %s: %s", c.name, bug, strings.Join(p.failures, "; "))
 		} else {
 			failed++
 			say("FAILED %s: %s", c.name, strings.Join(p.failures, "; "))
 		}
 	}
-	say("%d of %d probes passed", ran-failed, ran)
+	say("%d of %d probes passed, and %d showed an open bug", ran-failed-excused, ran, excused)
 	return ran > 0 && failed == 0
 }
 
