@@ -341,4 +341,5 @@ def check(lab):
     return found
 
 
-run_lab(check, rules(**FIRST), nodes=NODES)
+if __name__ == "__main__":
+    run_lab(check, rules(**FIRST), nodes=NODES)
