@@ -1,11 +1,25 @@
-# Open: bug 96, a starved majority still costs some nodes their service
+# Bug 96: a starved majority cost some nodes their service
 
-**How it shows.** Five of seven nodes are starved for 14 s. In three tries, none, two and one were taken out, once with a healthy node among them.
-No session ended. Before the fix of [bug 31](bug-31-sick-zone.md) none was, in four tries. Trouble that most nodes share should take no node out (I15).
-`starved_majority` shows it, though not every time.
+**How it showed.** Five of seven nodes were starved for 20 s, and up to two were taken out, at times a healthy one (`starved_majority`). Trouble that most nodes
+share should take no node out (I15). On virtual time, a quarter of such runs lost a node.
 
-**The likely cause.** That fix probes all links at the first doubt and reports more kinds of fault. A starved node's links then look faulty, most of all
-to a node that runs well enough to complain. This was not confirmed.
+**The causes.** A dump of the evidence showed a link that had been "silent" for 1.9 s, between two nodes that heard each other several times a second.
 
-**What was tried.** While most nodes are starved, no fault of a link counts as proven, and a removal waits 2 s longer. Within 14 s, at most two then went, against three to five. But over the case's 20 s, three or four still did, so it may only delay them.
-The fix of bug 31 stays, since without it a sick zone ends sessions.
+- Since [bug 31](bug-31-sick-zone.md), a node reports those that say they have not heard it. A starved node wakes to datagrams which all say so, of its own pause.
+  It reported that while it ran, and the other end reported its silence while it did not. Both count as one complaint, which so never ended.
+- Hellos were timed on the clock that stands still while a node waits for a processor. So a starved node often ran without sending one, and was silent for several pauses on end.
+- An older one: a node cannot report its first pause until that is over, so it got no more time than on a healthy cluster.
+
+**The fix.** A node does not report the silence that its own scheduling delay explains, and nor does it hold that against others in an election. Hellos go by real time.
+And where most nodes are late or quiet, each is taken to have the worst delay, as far as a second node bears that out.
+
+**The tests.** `detection::a_cluster_in_which_most_nodes_are_throttled_keeps_its_nodes`, on 5 to 16 nodes, and three rows of the detector's `deaths`.
+Of 600 such runs, two still lost a node for its links until the hellos were mended, and none after that.
+
+**Cost.** A node that has lately waited for a processor reports a deaf neighbour later by that wait, 0.4 s at most. While most nodes are late, a death may take 0.8 s to declare,
+though the leader and the dead node were not late themselves.
+
+**Wrong guesses.** The probes were blamed first, and they play no part. Waiting 2 s longer while most nodes are starved only put the removals off.
+
+**What no fix can do.** If a node's very first pause outlasts `dead_after_ms` before any two others have been late, all that can be seen is a death, and it is treated as one.
+When two of three nodes were starved at the same instant, that took one out in about one run of ten, always in the first 0.3 s.

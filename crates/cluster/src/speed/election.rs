@@ -263,7 +263,7 @@ impl PreVote {
     fn new(state: &State, last_leader: Option<NodeId>, local: &Local) -> PreVote {
         let successors = succession(state, last_leader);
         // One that is deaf would not hear the answers, so it gets no turn.
-        let is_deaf = |node| local.meters.unheard_for(node) >= local.clock.timing().missed_after();
+        let is_deaf = |node| local.deaf_for(node).is_some();
         let earlier = successors
             .iter()
             .take_while(|&&successor| successor != local.incarnation)

@@ -33,7 +33,7 @@ pub const GIVE_UP_AFTER: Duration = Duration::from_secs(10);
 pub(crate) const DAMPING_DECAY: Duration = Duration::from_secs(30);
 
 /// A node is given this many times the scheduling delay that it has lately had.
-const DELAY_FACTOR: u32 = 4;
+pub(crate) const DELAY_FACTOR: u32 = 4;
 
 /// How quickly failures are detected.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -283,27 +283,44 @@ fn a_starved_cluster_keeps_its_nodes() {
     }
 }
 
-/// As in the lab's `starved`: without warning, each node on its own runs for a tenth of the time.
+/// As in the lab's `starved`: without warning, each of the first `nodes` runs for a tenth of the time.
+fn throttle(world: &mut World, nodes: usize, millis: u64) {
+    let mut turns = vec![(0, 0); nodes];
+    for now in 0..millis {
+        for (node, (wakes, stops)) in turns.iter_mut().enumerate() {
+            if now == *stops {
+                let turn = world.rng.random_range(2..30);
+                (*wakes, *stops) = (now + 9 * turn, now + 10 * turn);
+            }
+            world.process(node).paused = now < *wakes;
+        }
+        world.run(ms(1));
+    }
+}
+
 #[test]
 fn a_cluster_that_is_suddenly_throttled_keeps_its_nodes() {
     let deposes = |&seed: &u64| {
         let nodes = [3, 5, 5, 16][seed as usize % 4];
         let mut world = World::running(nodes, seed);
         world.run(ms(200 + seed));
-        let mut turns = vec![(0, 0); nodes];
-        for now in 0..5000 {
-            for (node, (wakes, stops)) in turns.iter_mut().enumerate() {
-                if now == *stops {
-                    let turn = world.rng.random_range(2..30);
-                    (*wakes, *stops) = (now + 9 * turn, now + 10 * turn);
-                }
-                world.process(node).paused = now < *wakes;
-            }
-            world.run(ms(1));
-        }
+        throttle(&mut world, nodes, 5000);
         world.checker.tenures_ended > 0
     };
     assert_eq!((0..200).filter(deposes).collect::<Vec<_>>(), [0; 0]);
+}
+
+/// The others run well enough to complain of them.
+#[test]
+fn a_cluster_in_which_most_nodes_are_throttled_keeps_its_nodes() {
+    let deposes = |&seed: &u64| {
+        let (most, nodes) = [(5, 7), (4, 7), (3, 5), (4, 5), (6, 9), (9, 16)][seed as usize % 6];
+        let mut world = World::running(nodes, seed);
+        world.run(ms(200 + seed));
+        throttle(&mut world, most, 20_000);
+        world.checker.tenures_ended > 0
+    };
+    assert_eq!((0..62).filter(deposes).collect::<Vec<_>>(), [0; 0]);
 }
 
 #[test]

@@ -127,9 +127,8 @@ impl Membership {
         let nodes = self.state.iter().flat_map(|state| state.map.nodes.keys());
         let others = nodes.filter(|&&node| node != local.node);
         let unheard = others.filter_map(|&it| {
-            let is_deaf = local.meters.unheard_for(it) >= timing.missed_after();
-            let fault = local.neighbours.fault(it, timing, now);
-            Some((it, fault.or(is_deaf.then_some(LinkFault::Unheard))?))
+            let deafness = local.deaf_for(it).map(|_| LinkFault::Unheard);
+            Some((it, local.neighbours.fault(it, timing, now).or(deafness)?))
         });
         let stalled = local.pipes.faults(local.real_time());
         let unanswered = waiting_for.iter().map(|&it| (it, LinkFault::Unanswered));

@@ -11,7 +11,7 @@ use ids::NodeId;
 
 use super::evidence::{Contact, Evidence, Worker};
 use crate::health::{Fault, LinkFault};
-use crate::timing::{MAX_TOLERANCE, Timing};
+use crate::timing::{DELAY_FACTOR, MAX_TOLERANCE, Timing, stretch};
 
 /// The nodes that neither the leader nor most of its witnesses hear just now.
 pub(super) fn missing(evidence: &Evidence, timing: Timing) -> BTreeSet<NodeId> {
@@ -44,12 +44,13 @@ pub(super) fn dead(
     timing: Timing,
 ) -> BTreeMap<NodeId, Fault> {
     let extra = extra_tolerance(evidence, timing);
+    let least = stretch(timing.dead_after(), common_delay(evidence, timing));
+    let tolerance = |id| evidence.tolerance(id, timing).max(least) + extra;
     let overdue = |slack: Duration| -> BTreeMap<NodeId, Fault> {
         let candidates = evidence.in_service().filter(|(id, _)| missing.contains(id));
         let fault = candidates.filter_map(|(id, it)| match it.contact {
             Contact::Closed | Contact::Replaced => Some((id, Fault::Crashed)),
-            Contact::Open => (it.silence + slack >= evidence.tolerance(id, timing) + extra)
-                .then_some((id, Fault::Silent)),
+            Contact::Open => (it.silence + slack >= tolerance(id)).then_some((id, Fault::Silent)),
         });
         fault.collect()
     };
@@ -57,6 +58,19 @@ pub(super) fn dead(
     match overdue(Duration::ZERO).is_empty() {
         true => BTreeMap::new(),
         false => overdue(timing.heartbeat()),
+    }
+}
+
+/// A node cannot report its first wait for a processor until that is over. So where most nodes are
+/// late or quiet, each is taken to have the worst delay, as far as a second node bears that out.
+fn common_delay(evidence: &Evidence, timing: Timing) -> Duration {
+    let troubled = (evidence.in_service())
+        .filter(|(_, it)| it.delay >= timing.heartbeat() || it.silence >= timing.suspect_after());
+    let mut delays = Vec::from_iter(troubled.map(|(_, it)| it.delay));
+    delays.sort_unstable();
+    match delays[..] {
+        [.., second, worst] if evidence.is_most(delays.len()) => worst.min(second * DELAY_FACTOR),
+        _ => Duration::ZERO,
     }
 }
 
