@@ -15,4 +15,4 @@ off when they are done. Types 3, 14 and 15 carry routes and next hops, so no rou
 **Cost.** Three bytes for each dropped attribute and three for the list, in the Adj-RIB-In and between nodes. A file that filters on 3, 14 or 15 is no longer accepted.
 
 **A second reader** found [bug 95](bug-95-long-list-of-dropped-attributes.md). Also, a saved configuration that filtered on 3, 14 or 15 could no longer be read. Now only a file or a proposed text is refused for that,
-which `a_filter_for_an_attribute_that_no_route_has_is_refused` shows. `attributes.max_bytes` still does not count what the decoder drops.
+which `a_filter_for_an_attribute_that_no_route_has_is_refused` shows. `attributes.max_bytes` was left out: [bug 102](bug-102-max-bytes.md).

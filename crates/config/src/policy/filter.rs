@@ -57,8 +57,9 @@ impl Filter {
         if self.discard_internal_communities {
             attrs.remove_internal_communities();
         }
+        let mut lengths = attrs.lengths().chain(attrs.dropped());
         match self.max_bytes {
-            Some(most) if attrs.lengths().any(|(_, len)| len > most.into()) => Verdict::Reject,
+            Some(most) if lengths.any(|(_, len)| len > most.into()) => Verdict::Reject,
             _ => Verdict::Accept,
         }
     }

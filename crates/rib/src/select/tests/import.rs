@@ -68,6 +68,19 @@ fn filters_see_the_attributes_that_are_never_passed_on() {
     }
 }
 
+#[test]
+fn max_bytes_counts_the_attributes_that_are_never_passed_on() {
+    for code in [26, 200] {
+        let attribute = [&[0x80, code, 50][..], &[0; 50]].concat();
+        let passes = |keys: &str| imported(keys, "", &attribute).is_some();
+        assert!(passes("attributes.max_bytes = 50"));
+        assert!(!passes("attributes.max_bytes = 49"));
+        assert!(passes(&format!(
+            "attributes = {{ max_bytes = 49, discard = [{code}] }}"
+        )));
+    }
+}
+
 /// The list of more than 85 has a longer header, with other flags.
 #[test]
 fn any_number_of_dropped_attributes_is_seen_and_leaves_no_trace() {
