@@ -28,4 +28,4 @@ The `import_fingerprint` in the log and on disk keeps its form, and now counts u
 - A new owner judged `max_prefixes` only if it had something to replay. So a limit that was lowered while the old owner died ended the session only at its next announcement. It is now judged before any read is
   answered, unless stale routes are still being purged. Test: `a_limit_that_was_lowered_before_a_takeover_ends_the_session_before_any_read`.
 
-One doubt was not tried: a lowered `send_hold_time` ends a session at the next tick, and a read does not wait for that.
+Sessions that a change left to a timer were [bug 101](bug-101-leak-before-a-timeout.md).

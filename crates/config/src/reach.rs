@@ -15,7 +15,7 @@ impl Config {
     }
 
     /// Whether any node has a way to send to some of `peers`.
-    pub(crate) fn reaches(&self, peers: IpNet) -> bool {
+    pub fn reaches(&self, peers: IpNet) -> bool {
         let mut segments = self.steering.on_link.iter();
         segments.any(|segment| segment.contains(&peers) || peers.contains(segment))
             || self
@@ -28,6 +28,20 @@ impl Config {
 fn gateways(node: &Node, peers: IpNet) -> Vec<IpAddr> {
     let fits = |gateway: &IpAddr| gateway.is_ipv4() == peers.addr().is_ipv4();
     node.gateways.iter().copied().filter(fits).collect()
+}
+
+/// Whether the change may leave no way to some of `peers`.
+pub(crate) fn may_cut_off(old: &Config, new: &Config, peers: IpNet) -> bool {
+    let has_gateway = |it: &Config| {
+        it.nodes
+            .iter()
+            .any(|node| !gateways(node, peers).is_empty())
+    };
+    let is_lost = |&segment: &IpNet| {
+        (segment.contains(&peers) || peers.contains(&segment)) && !new.is_on_link(segment)
+    };
+    !(has_gateway(new) || new.is_on_link(peers))
+        && (has_gateway(old) || old.steering.on_link.iter().any(is_lost))
 }
 
 /// Why the sessions of `peers` may end, although nothing that the two ends agreed on changes.

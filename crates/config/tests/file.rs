@@ -328,6 +328,14 @@ fn a_change_that_may_end_a_session_begins_a_policy_version() {
         ("hunter2", "hunter3", true, true),
         ("hold_time = 9", "max_prefixes = 1", true, false),
         ("hold_time = 9", "ttl_security = 1", true, false),
+        ("hold_time = 9", "send_hold_time = 100", true, false),
+        ("# the first", "\ngateways = ['198.18.0.254']", false, true),
+        (
+            "[steering]",
+            "[steering]\non_link = ['198.19.0.0/24']",
+            false,
+            true,
+        ),
     ] {
         let (old, new) = (base(), changed(from, to).unwrap());
         assert_eq!(Config::begins_policy_version(&old, &new), begins, "{to}");

@@ -9,11 +9,46 @@ use crate::sessions::journal::{HoldDown, Record};
 
 /// What `config diff` judges a session by, and so what a change must judge it by too (P7).
 pub(super) fn conduct(replica: &Replica, fsm: &Fsm) -> Conduct {
-    let stalled = replica.clocks.send_hold;
     Conduct {
         least_max_prefixes: replica.routes.least_max_prefixes() as u64,
         ttl: replica.ttl.filter(|_| fsm.has_connection()),
-        stalled_s: stalled.map_or(0, |(_, time)| time.counted.as_secs()),
+        stalled_s: stalled_s(replica),
+    }
+}
+
+fn stalled_s(replica: &Replica) -> u64 {
+    let stalled = (replica.clocks.send_hold).filter(|_| !replica.phase.is_restarting());
+    stalled.map_or(0, |(_, time)| time.counted.as_secs())
+}
+
+/// The reasons for which a session's timers would end it, some time after its routes have come under
+/// new export rules. Those that a change brings about end it at once.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Timeouts {
+    is_cut_off: bool,
+    is_stalled: bool,
+}
+
+impl Timeouts {
+    fn under(config: &Config, replica: &Replica) -> Timeouts {
+        let limit = config
+            .peer(replica.peer())
+            .map(|it| it.group.send_hold_time);
+        Timeouts {
+            is_cut_off: !config.reaches(replica.peer().into()),
+            is_stalled: limit.is_some_and(|limit| stalled_s(replica) >= limit.into()),
+        }
+    }
+}
+
+impl Replica {
+    /// Every copy notes a change for itself, as the owner may die before it has acted. A successor could
+    /// not tell: its count of the send hold timer includes the outage.
+    pub(crate) fn note_config(&mut self, old: &Config, new: &Config) {
+        let (was, is) = (Timeouts::under(old, self), Timeouts::under(new, self));
+        let noted = &mut self.brought_about;
+        noted.is_cut_off = is.is_cut_off && (noted.is_cut_off || !was.is_cut_off);
+        noted.is_stalled = is.is_stalled && (noted.is_stalled || !was.is_stalled);
     }
 }
 
@@ -45,8 +80,14 @@ pub(super) fn handle_config(at: &mut Core<'_>, config: &Config, before: Option<&
             let cease = Notification::cease(Cease::ConfigurationChange);
             at.fsm.notify(&cease, Some(&unfit.to_string()));
         }
-        // The send hold timer sees to that at the next tick.
+        Some(Unfit::SendHold) if at.replica.brought_about.is_stalled => {
+            (at.fsm).notify(&Notification::send_hold_timer_expired(), None);
+        }
         Some(Unfit::SendHold) | None => {}
+    }
+    if at.replica.brought_about.is_cut_off {
+        let cease = Notification::cease(Cease::ConfigurationChange);
+        (at.fsm).notify(&cease, Some("no gateway leads to it any more"));
     }
 }
 

@@ -335,3 +335,36 @@ fn a_copy_that_is_made_while_the_session_sleeps_has_the_time_on_its_timers() {
     });
     assert!((90.0..91.0).contains(&lifetime_s), "{lifetime_s}");
 }
+
+/// Whether a peer that has read nothing for 15 s is shut out by a change, and if its owner dies first.
+fn is_shut_out_by(old: &str, new: &str, outage_s: f64) -> [bool; 2] {
+    let config = |text: &str| {
+        let (limit, on_link) = text.split_once(' ').unwrap();
+        let keys = format!("hold_time = 9, send_hold_time = {limit}, role =");
+        let steering = format!("steering = {{ interface = 'eth1', on_link = [{on_link}] }}");
+        Config::parse(&format!("{}\n{steering}", CONFIG.replace("role =", &keys))).unwrap()
+    };
+    [false, true].map(|dies| {
+        let mut cluster = Cluster::new(0, Answer::Stuck);
+        cluster.owner.fsm.send(bgp::KEEPALIVE);
+        assert!(cluster.run(15.0));
+        cluster.config = config(new);
+        for replica in [&mut cluster.owner.replica, &mut cluster.standby] {
+            replica.note_config(&config(old), &cluster.config);
+        }
+        match dies {
+            true => cluster.fail_over(outage_s),
+            false => cluster.owner.handle_config(&cluster.config),
+        }
+        cluster.owner.outlasts_its_config()
+    })
+}
+
+#[test]
+fn a_session_that_a_change_would_leave_to_time_out_is_shut_out_before_any_read() {
+    let old = "20 '10.0.0.0/24'";
+    assert_eq!(is_shut_out_by(old, "12 '10.0.0.0/24'", 0.2), [true; 2]);
+    assert_eq!(is_shut_out_by(old, "20 '10.0.1.0/24'", 0.2), [true; 2]);
+    // The peer may have read on during the outage.
+    assert_eq!(is_shut_out_by(old, "18 '10.0.0.0/16'", 6.0), [false; 2]);
+}
