@@ -11,7 +11,7 @@ been sent: the [exact cure](tombstones.md). Each entry has the index of its birt
 Nodes tell each other the spans of sessions that are behind, and of cursors that export has moved on in a pass with nothing to send. A sweep forgets a tombstone of over 36 s whose route lived in none of them.
 
 The nodes need not agree on that. A table remembers the gaps in which it has forgotten something, copies carry them, and a cursor that lies in
-one is refused like one behind the horizon. So a lost report can cost a lagging session.
+one is refused like one behind the horizon.
 
 Clients that stall at different times each pin a table. If those take more than is left, the slow readers that need most are given up. They may always have a sixteenth of the share
 for routes, which counts against no peer that grows.
@@ -40,5 +40,4 @@ ended a session that was catching up (`a_pass_across_a_gap_may_be_given_up_for_a
 2. A client stalled in a closing pass made one span of all who paused after it, and they were given up with it. Now those that hold a stretch go first
    (`a_client_that_stalls_in_a_closing_pass_takes_no_other_with_it`).
 
-**Not covered.** A node in service that sweeps while the reports of all three holders of a session have been lost for 3 s does not know that it has left one out. With the flap and the takeover of the first hole, that
-could still leave a stale route. No run has shown it.
+Reports that were lost could still leave a stale route: [bug 100](bug-100-unheard-laggards.md).

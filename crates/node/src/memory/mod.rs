@@ -139,11 +139,9 @@ impl Memory {
             return;
         }
         let held = self.usages.iter().flat_map(|it| &it.held);
-        let all = tombstones::laggards(held.chain(&self.unreported), &self.past);
-        if !all.is_empty() {
-            let message = Feed::Laggards(all);
-            (view.map.in_service()).for_each(|node| _ = mesh.send(node, &message));
-        }
+        let told = tombstones::laggards(held.chain(&self.unreported), &self.past);
+        let message = Feed::Laggards(told);
+        (view.map.in_service()).for_each(|node| _ = mesh.send(node, &message));
     }
 
     /// Counts what routes take, and closes the peers that cost too much.

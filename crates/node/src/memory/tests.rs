@@ -9,7 +9,7 @@ use cluster::{Epoch, Event, Holder, LogIndex, Map, MapVersion, NodeId, Request};
 use config::Config;
 
 use super::*;
-use crate::feed::Laggard;
+use crate::feed::{Laggard, Laggards};
 use crate::observe::HoldDownInfo;
 use crate::sessions::session::Session;
 use crate::sessions::session::tests::{CONFIG, dialect, taken_over};
@@ -364,7 +364,8 @@ impl Judged {
                 ..
             } = self;
             tombstones.routes_bytes = table.weight().bytes;
-            tombstones.note(view.me, self.laggards.clone(), self.now);
+            let (all, others_from) = (self.laggards.clone(), table.changed());
+            tombstones.note(view.me, Laggards { all, others_from }, self.now);
             named.extend(tombstones.review(table, view, self.now));
             while table.tidy() {}
         }
@@ -412,6 +413,35 @@ fn if_that_is_too_much_the_slow_reader_that_needs_most_is_given_up() {
     }
     assert!(node.run(40).is_empty());
     assert_eq!(node.table.tombstones(), 3000);
+}
+
+/// Otherwise it could not tell, at a takeover, that the client holds a route which it has forgotten.
+#[test]
+fn a_node_keeps_the_tombstones_of_clients_whose_holders_it_does_not_hear() {
+    for has_heard_once in [false, true] {
+        let (mut node, holder) = (Judged::new("memory.budget_mib = 256"), NodeId::of("b"));
+        let map = Arc::make_mut(&mut node.view.map);
+        map.nodes.insert(holder, map.nodes[&node.view.me].clone());
+        node.change(Some(PEER), 0..10);
+        node.stall_a_client(true);
+        node.change(Some(PEER), 10..1000);
+        let held = node.table.changed();
+        let hear = |node: &mut Judged| {
+            let (all, others_from) = (vec![Laggard::new(held..=held, true)], node.table.changed());
+            (node.tombstones).note(holder, Laggards { all, others_from }, node.now);
+        };
+        if has_heard_once {
+            hear(&mut node);
+        }
+        node.change(None, 0..1000);
+        node.change(Some(PEER), 1000..500_000);
+        node.change(None, 1000..500_000);
+        node.run(45);
+        assert_eq!(node.table.tombstones(), 500_000);
+        hear(&mut node);
+        node.run(10);
+        assert_eq!(node.table.tombstones(), 1000);
+    }
 }
 
 #[test]

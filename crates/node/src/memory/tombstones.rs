@@ -13,7 +13,7 @@ use cluster::{LogIndex, NodeId};
 use rib::{CROWDED_SHARD, ENTRY_BYTES, Held, LocRib, MOST_ENTRIES};
 
 use super::payers::{Entry, largest};
-use crate::feed::Laggard;
+use crate::feed::{Laggard, Laggards};
 use crate::view::View;
 
 /// A session that is so many seconds behind is told of.
@@ -22,7 +22,7 @@ const BEHIND_S: usize = 4;
 const OLD_S: usize = 36;
 /// What stands in for that when a shard is about to overflow.
 const OLD_IN_HASTE_S: usize = 2 * BEHIND_S;
-/// What a node has said of its laggards counts for so long. Each session is on three nodes.
+/// What a node has said of its laggards counts for so long, if it or this one is out of service.
 const TOLD_FOR: Duration = Duration::from_secs(3);
 /// Beyond so many in one message, neighbours are told of as one.
 const MOST_LAGGARDS: usize = 400;
@@ -60,8 +60,9 @@ pub(super) fn least_for_laggards(room_bytes: usize) -> usize {
 }
 
 /// Those of a node's sessions that the others must know of.
-pub(super) fn laggards<'a>(all: impl Iterator<Item = &'a Laggard>, past: &Past) -> Vec<Laggard> {
-    let behind = all.filter(|it| it.first < past.ago(BEHIND_S));
+pub(super) fn laggards<'a>(all: impl Iterator<Item = &'a Laggard>, past: &Past) -> Laggards {
+    let others_from = past.ago(BEHIND_S);
+    let behind = all.filter(|it| it.first < others_from);
     let behind = Vec::from_iter(BTreeSet::from_iter(behind.copied()));
     let runs = behind.chunks(behind.len().div_ceil(MOST_LAGGARDS).max(1));
     let as_one = |run: &[Laggard]| Laggard {
@@ -69,7 +70,8 @@ pub(super) fn laggards<'a>(all: impl Iterator<Item = &'a Laggard>, past: &Past) 
         last: run.iter().map(|it| it.last).fold(run[0].last, Ord::max),
         is_slow: run.iter().any(|it| it.is_slow),
     };
-    runs.map(as_one).collect()
+    let all = runs.map(as_one).collect();
+    Laggards { all, others_from }
 }
 
 #[derive(Default)]
@@ -77,7 +79,7 @@ pub(crate) struct Tombstones {
     /// What routes take of the node's memory.
     pub(crate) routes_bytes: usize,
     past: Past,
-    laggards: BTreeMap<NodeId, (Vec<Laggard>, Instant)>,
+    laggards: BTreeMap<NodeId, (Laggards, Instant)>,
     /// Nothing is kept for these. Their sessions end when they next ask for what has been forgotten.
     given_up: BTreeSet<Laggard>,
     /// The spans of the last sweep, until its outcome has been judged.
@@ -85,14 +87,15 @@ pub(crate) struct Tombstones {
 }
 
 impl Tombstones {
-    pub(crate) fn note(&mut self, node: NodeId, laggards: Vec<Laggard>, now: Instant) {
+    pub(crate) fn note(&mut self, node: NodeId, laggards: Laggards, now: Instant) {
         self.laggards.insert(node, (laggards, now));
     }
 
     /// Returns the peers that crowd a shard.
     pub(crate) fn review(&mut self, table: &mut LocRib, view: &View, now: Instant) -> Vec<IpAddr> {
         if self.past.note(table.changed(), now) {
-            self.laggards.retain(|_, (_, at)| now < *at + TOLD_FOR);
+            let is_linked = |node| view.tenure().and(view.map.tenure(node)).is_some();
+            (self.laggards).retain(|&node, (_, at)| is_linked(node) || now < *at + TOLD_FOR);
             self.sweep(table, view);
         }
         let payers = |crowd: &[(usize, IpAddr)]| {
@@ -126,18 +129,28 @@ impl Tombstones {
             true => OLD_IN_HASTE_S,
             false => OLD_S,
         });
+        let old = old.min(self.told_up_to(view));
         let is_short = table.tombstones() > allowed / 4 || in_a_shard > CROWDED_SHARD;
         if is_short && table.horizon() < old {
             self.swept = spans(&all);
             table.begin_sweep(&self.swept, old);
-            if !self.given_up.is_empty() || view.tenure().is_none() {
+            let is_unheard =
+                |slot: &cluster::Slot| view.tenure().and(view.map.tenure(slot.owner)).is_none();
+            if !self.given_up.is_empty() || view.map.slots.iter().any(is_unheard) {
                 table.abandon_up_to(old);
             }
         }
     }
 
+    /// How far all nodes in service have said who needs tombstones. Silence does not mean that nobody does.
+    fn told_up_to(&self, view: &View) -> LogIndex {
+        let linked = view.map.in_service().filter(|_| view.tenure().is_some());
+        let told = |node| (self.laggards.get(&node)).map_or(LogIndex(0), |it| it.0.others_from);
+        linked.map(told).min().unwrap_or(LogIndex(u64::MAX))
+    }
+
     fn all_laggards(&self, horizon: LogIndex) -> BTreeSet<Laggard> {
-        let told = self.laggards.values().flat_map(|(all, _)| all).copied();
+        let told = self.laggards.values().flat_map(|(it, _)| &it.all).copied();
         let mut all = BTreeSet::from_iter(told);
         // A node that is out of service hears of none, but the horizon stands just before the last.
         if all.is_empty() {

@@ -1,0 +1,16 @@
+# Bug 100: a node took silence to mean that no client was behind
+
+**How it showed.** It was a doubt about [bug 22](bug-22-stalled-client-closes-source.md), and only a unit test has shown it. A node in service heard nothing from the holders of a stalled session,
+and swept 990 of the 1,000 tombstones that its client needed, without noting that it had left anybody out. If one of those routes then flaps while the owner takes the client past the gap, and that node takes
+the session over, it has neither the tombstone nor a reason to refuse the cursor. The client keeps the route for good.
+
+**Cause.** A node reported only when it had sessions that were behind, and a report counted for 3 s.
+
+**Fix.** Every node reports once a second, and says up to which index its report is complete. A sweep goes no further than all nodes in service have said, and their last reports stand until the next.
+So a late or lost report now only keeps tombstones longer. If a slot's owner is out of service, nobody can speak for its sessions: the node sweeps on, and notes that it may have left some out.
+
+**Test.** `a_node_keeps_the_tombstones_of_clients_whose_holders_it_does_not_hear`, in `node/src/memory/tests.rs`.
+
+**Cost.** The protocol changes: `Feed::Laggards` has one more index, and is also sent when idle. A process that has just started holds all sweeps up for its first 5 s.
+
+**Wrong guess.** To note at every sweep that somebody may have been left out is safe too, and is one line. But then each takeover by a node that is short would end the sessions of slow clients.
