@@ -10,19 +10,23 @@ another's whole plan was let in and dropped again at each step.
 
 **Fix.** A plan that begins again keeps its last turn and its memory, and goes to the back of its group's excerpts (`rib/export/plan.rs`, `plans.rs`).
 
-**Test.** `a_plan_that_begins_again_and_again_holds_up_no_other` in `rib/export/tests/bounds.rs`.
+**Test.** `a_plan_among_sweeps_holds_up_no_other` in `rib/export/tests/bounds.rs`.
 
 **Cost.** The client that is behind waits longer for its excerpts while others want some.
 
 **Wrong guesses.** That the turn and the place were all. With half the budget the newcomer still stood still, because of the memory.
 
-## Open: the client that is behind may itself get nowhere
+## The client that is behind got nowhere itself
 
-A sweep begins every second while memory is short, and a plan needs a step for every 32,768 entries. If a node takes too few steps between two sweeps,
-the plan is never ready until the churn ends or the sweeps do. `a_peer_that_is_far_behind_catches_up_however_often_tombstones_are_swept` is expected to fail.
+A sweep begins every second while memory is short, and a plan needs a step for every 32,768 entries. If a node took too few steps between two sweeps,
+the plan was never ready until the churn ended. That has not shown on real processes.
 
-It has not shown on real processes. Three clients stopped reading for about a minute, beside 100,000 routes and 10,000 new ones a second. All had caught up 4 s after
-they read again, while the churn went on. We did not check that sweeps were under way then.
+**Fix.** A sweep no longer makes a plan begin again; only a packing does. Before the keys of a bucket are looked at, the plan drops its items whose entries are vacant, or were born after
+the end of the pass (`rib/export/forgotten.rs`).
 
-Nothing was built. Rarer sweeps keep more tombstones, which is bug 22. A plan could instead drop the items whose entries are vacant or were born after it, cell by cell as it
-offers them.
+**Tests.** `a_peer_that_is_far_behind_catches_up_however_often_tombstones_are_swept` failed before. `a_plan_loses_no_route_when_others_take_the_offsets_of_its_tombstones`
+leaves a stale route if the items are not dropped.
+
+**Cost.** A bucket is gone through once more after each sweep, in one step however large it is. And the client that is behind now takes its equal share of the planning, so the first test
+had to change. With a sweep at every step and a half or a third of the budget, the newcomer had finished in 3,000 steps only because the other got nothing. There the test now asks that the newcomer is no worse off than the other,
+and that both are half through. Its other four cases are as they were.

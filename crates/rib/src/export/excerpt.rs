@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use ids::ShardId;
 
-use super::{position::Position, rows::Item};
+use super::{forgotten::Forgotten, position::Position, rows::Item};
 use crate::{family::TableFormat, limits::SLICE, loc_rib::Table};
 
 #[derive(Clone)]
@@ -30,9 +30,17 @@ impl<F: TableFormat> Excerpt<F> {
     }
 
     /// Drops the last items that are too many. It ends between two cells, unless one is all it has.
-    pub(super) fn cut_back(&mut self, buckets: &mut [Vec<Item<F>>], table: &Table<F>) {
+    pub(super) fn cut_back(
+        &mut self,
+        buckets: &mut [Vec<Item<F>>],
+        forgotten: &Forgotten,
+        table: &Table<F>,
+    ) {
         let mut before = 0;
-        let Some(bucket) = buckets.iter().position(|items| {
+        let Some(bucket) = buckets.iter_mut().position(|items| {
+            if before + items.len() > self.most_items {
+                forgotten.drop_from(items, table);
+            }
             before += items.len();
             before > self.most_items
         }) else {

@@ -14,7 +14,7 @@ use std::ops::{Range, RangeInclusive};
 use ids::{LogIndex, SHARDS};
 use serde::{Deserialize, Serialize};
 
-use super::table::Table;
+use super::{slab::EntryId, table::Table};
 use crate::{family::TableFormat, limits::SLICE};
 
 /// A peer may hold any route that the table had at one of these indexes.
@@ -141,8 +141,18 @@ impl<F: TableFormat> Table<F> {
         self.forgotten.max(self.gaps.end())
     }
 
-    /// Rises whenever an entry that changed after `index` may have lost its id.
-    pub(crate) fn packings_after(&self, index: LogIndex) -> u64 {
-        self.packings + u64::from(index < self.whole_from()) * self.sweepings
+    /// Rises whenever entries or decisions have moved.
+    pub(crate) fn packings(&self) -> u64 {
+        self.packings
+    }
+
+    /// Rises whenever an entry that changed after `index` may have been forgotten.
+    pub(crate) fn sweepings_after(&self, index: LogIndex) -> u64 {
+        u64::from(index < self.whole_from()) * self.sweepings
+    }
+
+    /// Whether `id` names an entry that has been there since `index`.
+    pub(crate) fn has_since(&self, id: EntryId, index: LogIndex) -> bool {
+        !self.entry(id).is_vacant() && self.slab(id.shard()).born[id.index()] <= index
     }
 }

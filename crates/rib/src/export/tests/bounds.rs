@@ -286,9 +286,9 @@ fn chunks_that_cost_little_do_not_take_a_step_each() {
     assert_eq!(peer.pull(&mut node, &log, true), Pulled::Slices);
 }
 
-/// Returns the steps that a peer that is far behind and a newcomer each take, if they get through, while
-/// a tombstone that the first never needed is forgotten at every `sweep_steps`.
-fn steps_among_sweeps(sweep_steps: usize, export_bytes: usize) -> [Option<usize>; 2] {
+/// Returns the steps that a peer that is far behind and a newcomer each take, or else how many routes they
+/// were sent, while a tombstone that the first never needed is forgotten at every `sweep_steps`.
+fn steps_among_sweeps(sweep_steps: usize, export_bytes: usize) -> [Result<usize, usize>; 2] {
     const ROUTES: usize = 3000;
     const STEPS: usize = 3000;
     let (mut log, mut node) = (Log::of_one_table(), Node::default());
@@ -316,28 +316,83 @@ fn steps_among_sweeps(sweep_steps: usize, export_bytes: usize) -> [Option<usize>
         }
         node.exporter.work(&node.table);
     }
-    taken
+    [0, 1].map(|n| taken[n].ok_or(peers[n].sent))
 }
 
 #[test]
-fn a_plan_that_begins_again_and_again_holds_up_no_other() {
+fn a_plan_among_sweeps_holds_up_no_other() {
     for share in [1, 2, 3] {
         for sweep_steps in [1, 5] {
-            let [_, newcomer] = steps_among_sweeps(sweep_steps, crate::EXPORT_BYTES / share);
-            assert!(newcomer.is_some(), "every {sweep_steps} with 1/{share}");
+            let both = steps_among_sweeps(sweep_steps, crate::EXPORT_BYTES / share);
+            // With twice the entries and the least excerpts, there are not steps enough for both.
+            let is_even =
+                matches!(both, [Err(behind), Err(newcomer)] if (1500..=newcomer).contains(&behind));
+            assert!(
+                both[1].is_ok() || is_even,
+                "every {sweep_steps} with 1/{share}: {both:?}"
+            );
         }
     }
 }
 
 #[test]
 fn a_peer_that_is_far_behind_catches_up_between_sweeps() {
-    assert!(steps_among_sweeps(100, crate::EXPORT_BYTES)[0].is_some());
-    assert!(steps_among_sweeps(100, crate::EXPORT_BYTES / 3)[0].is_some());
+    assert!(steps_among_sweeps(100, crate::EXPORT_BYTES)[0].is_ok());
+    assert!(steps_among_sweeps(100, crate::EXPORT_BYTES / 3)[0].is_ok());
 }
 
 #[test]
-#[should_panic = "never catches up"]
 fn a_peer_that_is_far_behind_catches_up_however_often_tombstones_are_swept() {
-    let [behind, _] = steps_among_sweeps(5, crate::EXPORT_BYTES);
-    assert!(behind.is_some(), "it never catches up");
+    for (sweep_steps, share) in [(5, 1), (1, 1), (5, 3)] {
+        let [behind, _] = steps_among_sweeps(sweep_steps, crate::EXPORT_BYTES / share);
+        assert!(behind.is_ok(), "it never catches up");
+    }
+}
+
+/// All lie in one shard, so that chunks and excerpts are cut by key.
+#[test]
+fn a_plan_loses_no_route_when_others_take_the_offsets_of_its_tombstones() {
+    let shard = ShardId(7);
+    let crowd = (1..64_000).filter(|&n| n % 3 > 0 && crate::shard_of(world::prefix(n)) == shard);
+    let crowd = Vec::from_iter(crowd);
+    let part = |nth: usize| crowd.iter().copied().skip(nth).step_by(4);
+    for (is_refresh, share, first_sweep) in (0..48).map(|n| (n % 2 > 0, [1, 50][n / 2 % 2], n / 4))
+    {
+        let (mut log, mut node) = (Log::default(), Node::default());
+        let route = Route::plain(2, 0);
+        announce(
+            &mut log,
+            &mut node,
+            part(0).chain(part(1)).map(|n| (n, route)),
+        );
+        let mut peer = joined(0, Rule::All, &mut node, &log);
+        let held = peer.cursor.held().next().unwrap();
+        announce(&mut log, &mut node, part(2).map(|n| (n, route)));
+        for n in part(2) {
+            change(&mut log, &mut node, n, None);
+        }
+        let last = log.last();
+        log.append(part(0).chain(part(1)).map(|n| (n, None)));
+        node.follow(&log, 1);
+        node.exporter.limit(crate::EXPORT_BYTES / share);
+        if is_refresh {
+            peer.cursor.request_refresh(Family::Ipv4);
+        }
+        let mut newcomers = part(3);
+        for step in 0..200u64 {
+            if let Some(since) = step.checked_sub(first_sweep as u64) {
+                let up_to = (last.0 + 12 * since).saturating_sub(2 * part(2).count() as u64);
+                (node.table).begin_sweep(std::slice::from_ref(&held), LogIndex(up_to).min(last));
+                while node.table.tidy() {}
+                announce(
+                    &mut log,
+                    &mut node,
+                    newcomers.by_ref().take(3).map(|n| (n, route)),
+                );
+            }
+            peer.pull(&mut node, &log, true);
+            node.exporter.work(&node.table);
+        }
+        peer.drain(&mut node, &log);
+    }
 }
