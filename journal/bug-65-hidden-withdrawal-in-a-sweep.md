@@ -13,3 +13,13 @@
 **Cost.** During a sweep, each report scans the entries of those of its shards that have new decisions and are still to be swept.
 
 **A second reader** reran the case, and read how a report meets a review that is half done. Nothing came of it.
+
+## It still took too long
+
+The promised 30 ms were measured at 98 to 151 ms on a busy machine. On virtual time, with a millisecond for each step, a change waited up to 42 ms for its report during a sweep. So part of it was the code.
+
+**Cause.** A report overtook the sweep only when the next report was due, 20 ms after it had begun. A change that just missed one thus waited for two whole intervals.
+
+**Fix.** It overtakes the sweep as soon as its barrier has finished. That costs nothing more.
+
+**Test.** `a_hidden_route_waits_no_more_than_30_ms_for_its_report_also_in_a_sweep`.

@@ -42,6 +42,7 @@ struct Lone {
     mesh: Mesh,
     table: SharedLocRib,
     now: Instant,
+    step_time: Duration,
     /// The MED of each route of session 1, which is in slot 0.
     routes: BTreeMap<Prefix, u32>,
     proposals: VecDeque<Request>,
@@ -59,6 +60,7 @@ impl Lone {
             table: SharedLocRib::default(),
             view,
             now: Instant::now(),
+            step_time: Duration::from_millis(4),
             routes: prefixes().map(|prefix| (prefix, 1)).collect(),
             proposals: VecDeque::new(),
             questions: Vec::new(),
@@ -99,7 +101,7 @@ impl Lone {
     }
 
     fn step(&mut self) {
-        self.now += Duration::from_millis(4);
+        self.now += self.step_time;
         let (mesh, now) = (&mut self.mesh, self.now);
         (self.decider).step(&self.table, mesh, &self.view, &mut self.proposals, now);
         mesh.flush(now);
@@ -261,4 +263,34 @@ fn a_round_does_not_wait_for_a_node_that_has_left_service() {
     node.unwrap().tenure = None;
     barrier.follow(view, &[]);
     assert!(!barrier.is_running());
+}
+
+/// The longest that a change takes to pass the barrier, if one comes every millisecond and each message takes as long.
+fn longest_wait_for_a_report(is_sweeping: bool) -> Duration {
+    let (mut lone, prefix) = (Lone::new(), prefixes().next().unwrap());
+    lone.step_time = Duration::from_millis(1);
+    if is_sweeping {
+        (lone.decider.shards).limit_sweeps(None);
+        (lone.decider.shards).limit_sweeps(Some(lone.decider.shards.swept()));
+        lone.decider.shards.sweep_quarantined();
+    }
+    let (mut waiting, mut longest) = (VecDeque::new(), Duration::ZERO);
+    for med in 2..300 {
+        let sent = lone.now;
+        lone.send(prefix, Some(med));
+        lone.turn();
+        waiting.push_back((lone.table.read().changed(), sent));
+        waiting.retain(|&(index, _)| index > lone.table.read().barrier());
+        longest = longest.max(waiting.front().map_or(longest, |it| lone.now - it.1));
+    }
+    assert_eq!(lone.decider.shards.is_sweeping(), is_sweeping);
+    longest
+}
+
+#[test]
+fn a_hidden_route_waits_no_more_than_30_ms_for_its_report_also_in_a_sweep() {
+    for is_sweeping in [false, true] {
+        let longest = longest_wait_for_a_report(is_sweeping);
+        assert!(longest <= Duration::from_millis(30), "{longest:?}");
+    }
 }

@@ -244,7 +244,7 @@ fn a_report_waits_for_no_paced_sweep_but_for_what_that_would_do_to_its_own_route
         meddle(owner);
         owner.shards.finish_barrier();
         let has_passed = (0..200).any(|_| {
-            owner.shards.begin_barrier_report(&owner.table);
+            owner.shards.hasten_barrier_report(&owner.table);
             owner.decide(100);
             owner.table.barrier() >= decided
         });
