@@ -24,7 +24,7 @@ The protocol has two new messages, a new path, a new fault and a flag in the map
 
 **Not taken.** Probes in the peer's name would need no trust in silence, but would miss an ACL for TCP or for port 179. Reusing the fault `NoIngress` would let peers raise every node's hold-down to 20 s.
 
-**What is left.** Under `routed` nothing moves for a peer's silence: that is [bug 93](bug-93-routed-port-deaf-to-peers.md). A peer that has no session yet accuses nobody.
+**What is left.** `routed` has no doors: that was [bug 93](bug-93-routed-port-deaf-to-peers.md). A peer that has no session yet accuses nobody.
 
 **A second reader** found that one dead peer kept a door on the move until its hold time ended, wherever a door comes back to a node that was accused: with three doors, or with two nodes in service (six moves in 11 s).
 It now takes a packet from the peer to earn more than two (`a_peer_that_stays_silent_moves_no_door_that_comes_back`). With three doors, a port deaf to nine peers and twelve others falling silent in turn, none of the nine lost its session.

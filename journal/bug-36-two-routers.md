@@ -13,11 +13,16 @@ So behind two IPv4 routers, a node that does not get its IPv6 probes withdraws i
 
 **A wrong guess.** That ports were enough. We had guessed that the lab's spine hashed them, like the racks' routers. The flow label was a second reader's.
 
-## Open
+## In IPv4 alone
 
-`two_routers_ipv4` is expected to fail: it ended a session at its first try. If the spine ignores ports, and either the cluster serves only IPv4 or the link fails only in IPv4, some nodes still see nothing. A probe's destination is the node's one address, so only its source could vary.
+`two_routers_ipv4` still ended a session. If the spine ignores ports, and either the cluster serves only IPv4 or the link fails only in IPv4, some nodes' probes see nothing.
+A probe's destination is the node's one address, so only its source could vary: other addresses of the subnet may be the router's own, and other nodes' are too few.
 
-- Other addresses of the sender's subnet may be its router's own, which would drop them. That would look like a mute rack.
-- Other nodes' addresses are too few: with five sources, one node in 32 still sees nothing. A spine that filters sources by rack would drop them too.
+**Fix.** The sessions see it. The peer's ACKs arrive, and show that data is missing. When that has lasted for 1 s, in spite of two ICMP messages, the peer counts as silent,
+and its rack [withdraws on trial](bug-93-routed-port-deaf-to-peers.md). Under `link` its door moves in the same way. A peer that had not been heard at all is given as long again, since it may be backing off.
 
-Evidence from the sessions would see it: frames name the router that brought them. But any peer could then flap a rack's route.
+**Test.** The story `a_way_in_that_loses_only_the_peers_large_packets_ends_no_session`, under both kinds of steering.
+
+**Cost.** That of bug 93. A peer that loses its large packets elsewhere and ignores ICMP has one trial made in vain.
+
+**A wrong guess.** That the ICMP messages could be counted. Each node that withdraws has all sessions nudged for 4 s, and a nudge starts that count again, so the gap has a clock of its own.

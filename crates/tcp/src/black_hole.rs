@@ -35,8 +35,8 @@ impl BlackHole {
             Some(gap) if Some(gap.offset) == missing => {
                 self.owed = Some(MTUS[gap.claims.min(MTUS.len() - 1)].max(least_mtu));
                 gap.claims = gap.claims.saturating_add(1);
-                // A peer that believes a claim resends at once.
-                (gap.due_at, gap.is_probed) = (now + MIN_RTO, gap.claims >= MTUS.len());
+                // A peer that believes a claim resends at once. One more probe shows if it has believed none.
+                (gap.due_at, gap.is_probed) = (now + MIN_RTO, gap.claims > MTUS.len());
             }
             _ => {
                 self.gap = missing.map(|offset| Gap {

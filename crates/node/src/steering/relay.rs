@@ -22,9 +22,9 @@ pub(crate) enum Relayed<B> {
     /// It follows some packets, and asks for an `Echo` with its number.
     Mark(u64),
     Echo(u64),
-    /// From its owner to one door: nothing has come from this peer, despite the detours.
+    /// From its owner to one door or rack: this peer's packets do not come, despite the detours.
     Silent(IpAddr),
-    /// Something has, after all.
+    /// They do, after all.
     Answered(IpAddr),
 }
 

@@ -19,14 +19,14 @@ use wire::Mac;
 use crate::view::View;
 
 /// Longer than our TCP ever waits between two tries.
-const REST: Duration = Duration::from_millis(1500);
+pub(super) const REST: Duration = Duration::from_millis(1500);
 /// Long enough for the next holder to be accused, so that the door goes on to a third.
-const TRIAL: Duration = Duration::from_secs(5);
+pub(super) const TRIAL: Duration = Duration::from_secs(5);
 /// If a peer has answered at the next holder, or none can have.
-const LONG_TRIAL: Duration = Duration::from_secs(20);
+pub(super) const LONG_TRIAL: Duration = Duration::from_secs(20);
 /// For so long after a door has moved, frames may still come through its last holder.
 const IN_FLIGHT: Duration = Duration::from_millis(250);
-const MOST_ACCUSED: usize = 2;
+pub(super) const MOST_ACCUSED: usize = 2;
 /// How long an accusation counts against its peer. Also the first gap between trials of an unproven door.
 const MEMORY: Duration = Duration::from_secs(60);
 
@@ -56,7 +56,7 @@ pub(super) struct Trials {
     tried: [Option<(u32, Instant)>; 2],
 }
 
-fn version(peer: IpAddr) -> usize {
+pub(super) fn version(peer: IpAddr) -> usize {
     usize::from(peer.is_ipv6())
 }
 

@@ -19,6 +19,9 @@ pub(crate) enum Scope {
     Flow(IpAddr),
     /// The same, also on their way from the router to a door.
     FlowToDoor(IpAddr),
+    /// Every peer's, as under a wrong ACL. Probes pass.
+    #[cfg(test)]
+    Peers,
 }
 
 #[derive(Clone, Debug)]
@@ -59,6 +62,8 @@ impl Defect {
             Scope::Ipv6 => ends.is_some_and(|[from, _]| from.is_ipv6()),
             Scope::With(mac) => macs.contains(&mac),
             Scope::FlowToDoor(peer) => ends.is_some_and(|it| it.contains(&peer)),
+            #[cfg(test)]
+            Scope::Peers => matches!(frame::parse(frame), Some(frame::Contents::Tcp(_))),
             Scope::Flow(peer) => {
                 macs[1] != super::router::MAC && ends.is_some_and(|it| it.contains(&peer))
             }

@@ -114,6 +114,14 @@ impl Fabric {
         self.sessions.retain(|&(other, _), _| other != node);
     }
 
+    /// The racks that have a route.
+    #[cfg(test)]
+    pub(crate) fn open_racks(&self, family: Family, now: Time) -> Vec<usize> {
+        let routes = (self.sessions.iter())
+            .filter(|(uplink, it)| uplink.1 == family && it.has_route && it.is_alive(now));
+        routes.map(|(&(node, _), _)| node % RACKS).collect()
+    }
+
     /// The node that gets this peer's packets, dead or alive.
     pub(crate) fn next_hop(&self, peer: usize, family: Family, now: Time) -> Option<usize> {
         let chosen_in = |rack| {

@@ -38,25 +38,28 @@ fn ways_of(ip: usize) -> [usize; 2] {
     [ip, 2 + ip]
 }
 
+/// Each node, with the first node of its rack. Nodes share a rack if they have the same zone and routers.
+/// If all do, there is no spine between them, and each counts as a rack of its own.
+pub(crate) fn racks(view: &View) -> BTreeMap<NodeId, NodeId> {
+    let nodes = &view.config.nodes;
+    let is_alike =
+        |a: &config::Node, b: &config::Node| a.zone == b.zone && a.gateways == b.gateways;
+    let has_spine = nodes.iter().any(|it| !is_alike(it, &nodes[0]));
+    let with_rack = |node| {
+        let first = nodes.iter().find(|it| has_spine && is_alike(it, node));
+        (
+            NodeId::of(&node.name),
+            NodeId::of(&first.unwrap_or(node).name),
+        )
+    };
+    nodes.iter().map(with_rack).collect()
+}
+
 impl Fabric {
-    /// Nodes share a rack if they have the same zone and routers. If all do, there is no spine between
-    /// them, and each is a witness of its own.
     pub(super) fn follow(&mut self, view: &View) {
-        let nodes = &view.config.nodes;
-        let rack_of = |node: &config::Node| {
-            let is_alike =
-                |it: &&config::Node| it.zone == node.zone && it.gateways == node.gateways;
-            NodeId::of(&nodes.iter().find(is_alike).unwrap_or(node).name)
-        };
-        self.racks = nodes
-            .iter()
-            .map(|it| (NodeId::of(&it.name), rack_of(it)))
-            .collect();
+        self.racks = racks(view);
         let own = self.racks.get(&view.me).copied();
-        match self.racks.values().all(|&rack| Some(rack) == own) {
-            true => self.racks.iter_mut().for_each(|(&id, rack)| *rack = id),
-            false => self.racks.retain(|_, rack| Some(*rack) != own),
-        }
+        self.racks.retain(|_, rack| Some(*rack) != own);
     }
 
     pub(super) fn set_routers(&mut self, routers: &[Router]) {

@@ -28,7 +28,7 @@ use crate::clock::TICK;
 use crate::observe::BrokenWay;
 use crate::view::View;
 use fabric::Fabric;
-pub(crate) use fabric::Router;
+pub(crate) use fabric::{Router, racks};
 use stamp::{Keeper, Key, Stamp};
 use way::{State, Way};
 

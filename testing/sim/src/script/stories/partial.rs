@@ -284,7 +284,7 @@ fn tell_of_port(outward: bool, over: usize, choose: fn(&Script) -> (usize, Scope
 }
 
 impl Script {
-    fn door(&self) -> usize {
+    pub(super) fn door(&self) -> usize {
         let holder = self.world.router.door_holder(0);
         let mut machines = self.world.machines.iter();
         (machines.position(|it| Some(it.mac) == holder)).expect("a settled cluster")

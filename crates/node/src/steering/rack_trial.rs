@@ -1,0 +1,295 @@
+//! A rack that peers do not seem to reach withdraws its routes on trial, under `routed` steering (I14).
+//!
+//! It is to a rack what a [`trial`](super::trial) is to a door. It takes the whole rack, since the fault may
+//! lie in a router or in one of the spine's links, and both IP versions. But a route is not a door: every
+//! change of it crosses the fabric, and we can only guess which rack a silent peer's packets go to. So:
+//!
+//! - The peer's owner is the [`Accuser`]. It waits for the fabric to converge, and lets one peer have only
+//!   two racks tried, so that a third keeps a steady route.
+//! - Each node of the rack keeps its own [`Record`]. Trials that follow each other grow longer, and after
+//!   one that did not help it takes two peers to begin the next.
+//! - The failure detector limits a node only while another is better, so the last routes stay.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
+use std::time::{Duration, Instant};
+
+use cluster::{Fault, NodeId};
+use wire::Mac;
+
+use super::announcer::{CONVERGENCE, LONGEST_CONVERGENCE};
+use super::probes::racks;
+use super::trial::{LONG_TRIAL, MOST_ACCUSED, REST, TRIAL, version};
+use crate::view::View;
+
+/// How long a trial counts against its rack and its peer. Routers that damp routes have by then
+/// forgotten more than half of a flap.
+const MEMORY: Duration = Duration::from_secs(20 * 60);
+/// So many trials in a row have the shortest length. Each further one doubles it,
+const SHORT_TRIALS: u32 = 3;
+/// but only so often.
+const MOST_DOUBLINGS: u32 = 6;
+/// A session reports its peer's silence more often than this.
+const REPORT_LASTS: Duration = Duration::from_secs(3);
+
+/// It goes by its first node.
+type Rack = NodeId;
+
+/// What one peer's silence has done lately.
+struct Accusations {
+    /// The racks that are still to be tried in this silence, the next one last.
+    suspects: Option<Vec<Rack>>,
+    reported_at: Instant,
+    /// The last one that was told.
+    accused: Option<Rack>,
+    /// Those that have withdrawn for it, and when.
+    tried: BTreeMap<Rack, Instant>,
+}
+
+#[derive(Default)]
+pub(super) struct Accuser {
+    racks: BTreeMap<NodeId, Rack>,
+    /// The nodes that announce, and since when.
+    announcing: BTreeMap<NodeId, Instant>,
+    /// When a rack last gained its first route or lost its last.
+    changed_at: Option<Instant>,
+    /// When a node last stopped announcing for a fault, which the routers may have yet to notice.
+    failed_at: Option<Instant>,
+    /// For the sessions here.
+    peers: BTreeMap<IpAddr, Accusations>,
+}
+
+impl Accuser {
+    fn open_racks(&self) -> BTreeSet<Rack> {
+        let racks = self.announcing.keys().filter_map(|it| self.racks.get(it));
+        racks.copied().collect()
+    }
+
+    fn nodes_of(&self, rack: Option<Rack>) -> Vec<NodeId> {
+        let nodes = self.racks.iter().filter(|&(_, &it)| Some(it) == rack);
+        nodes.map(|(&node, _)| node).collect()
+    }
+
+    pub(super) fn follow(&mut self, view: &View, now: Instant) {
+        let before = self.open_racks();
+        self.racks = racks(view);
+        let has_left = |id: &NodeId, _: &mut Instant| !view.map.attracts_traffic(*id);
+        for (id, _) in self.announcing.extract_if(.., has_left) {
+            let fault = view.map.nodes.get(&id).and_then(|it| it.fault);
+            if fault.is_some_and(|it| it != Fault::Unheard) {
+                self.failed_at = Some(now);
+            }
+        }
+        for id in (view.map.in_service()).filter(|&it| view.map.attracts_traffic(it)) {
+            self.announcing.entry(id).or_insert(now);
+        }
+        let open = self.open_racks();
+        if open != before {
+            self.changed_at = Some(now);
+        }
+        for peer in self.peers.values_mut() {
+            if let Some(rack) = peer.accused.filter(|it| !open.contains(it)) {
+                peer.tried.insert(rack, now);
+            }
+            (peer.suspects.iter_mut()).for_each(|all| all.retain(|it| open.contains(it)));
+        }
+    }
+
+    /// Whether every other rack has withdrawn.
+    pub(super) fn is_last_rack(&self, node: NodeId) -> bool {
+        (self.open_racks().iter()).all(|it| Some(it) == self.racks.get(&node))
+    }
+
+    /// Where a peer's packets may be going, the likeliest rack last. It was last heard through an
+    /// `entry` at some time, unless that was at another owner.
+    fn suspects(&self, entry: Option<(NodeId, Instant)>, me: NodeId) -> Vec<Rack> {
+        let is_since = |it: Instant| entry.is_none_or(|(_, at)| at < it + CONVERGENCE);
+        let entry = entry.and_then(|(node, _)| self.racks.get(&node));
+        let mut suspects = Vec::from_iter(self.open_racks());
+        suspects.retain(|it| Some(it) == entry || self.changed_at.is_some_and(is_since));
+        suspects.sort_by_key(|rack| {
+            let nodes = self.nodes_of(Some(*rack));
+            let began = nodes.iter().filter_map(|it| self.announcing.get(it)).max();
+            let news = began.filter(|&&it| is_since(it));
+            (news, Some(rack) == entry, began, nodes.contains(&me))
+        });
+        suspects.split_off(suspects.len().saturating_sub(MOST_ACCUSED))
+    }
+
+    /// The nodes to be told that `peer` is silent, given the MACs and the time of its `last` frame.
+    pub(super) fn accuse(
+        &mut self,
+        peer: IpAddr,
+        last: Option<([Mac; 2], Instant)>,
+        view: &View,
+        now: Instant,
+    ) -> Vec<NodeId> {
+        let with = |mac: &Mac| view.map.nodes.iter().find(|(_, it)| it.mac == mac.0);
+        let entry = last.and_then(|(macs, at)| Some((*macs.iter().find_map(with)?.0, at)));
+        // Without BFD, the fabric may take a third of the hold time to give a dead rack up.
+        let hold_time = view.config.peer(peer).map_or(0, |it| it.group.hold_time);
+        let patience = LONGEST_CONVERGENCE.max(Duration::from_secs(hold_time.into()) / 3);
+        let is_explained = self.failed_at.is_some_and(|at| now < at + patience)
+            && entry.is_none_or(|(node, _)| !self.announcing.contains_key(&node));
+        if let Some(known) = self.peers.get_mut(&peer) {
+            known.reported_at = now;
+        }
+        if is_explained || self.changed_at.is_some_and(|at| now < at + REST) {
+            return Vec::new();
+        }
+        let suspects = self.suspects(entry, view.me);
+        let known = self.peers.entry(peer).or_insert(Accusations {
+            suspects: None,
+            reported_at: now,
+            accused: None,
+            tried: BTreeMap::new(),
+        });
+        let is_allowed =
+            |it: &Rack| known.tried.len() < MOST_ACCUSED || known.tried.contains_key(it);
+        let suspects = known.suspects.get_or_insert(suspects);
+        let rack = suspects.iter().copied().rfind(is_allowed);
+        known.accused = rack.or(known.accused);
+        self.nodes_of(rack)
+    }
+
+    /// The nodes to be told that `peer` has been heard again.
+    pub(super) fn hear(&mut self, peer: IpAddr) -> Vec<NodeId> {
+        let accused = self.peers.get_mut(&peer).and_then(|it| {
+            it.suspects = None;
+            it.accused
+        });
+        self.nodes_of(accused)
+    }
+
+    pub(super) fn tick(&mut self, now: Instant) {
+        self.peers.retain(|_, it| {
+            it.tried.retain(|_, at| now < *at + MEMORY);
+            // Its session has ended, or moved.
+            if now >= it.reported_at + REPORT_LASTS {
+                it.suspects = None;
+            }
+            if now >= it.reported_at + TRIAL {
+                it.accused = None;
+            }
+            it.suspects.is_some() || it.accused.is_some() || !it.tried.is_empty()
+        });
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Trial {
+    /// When it began, and from then on when the routes were withdrawn.
+    since: Instant,
+    has_withdrawn: bool,
+    has_helped: bool,
+}
+
+/// This node's own trials.
+#[derive(Default)]
+pub(super) struct Record {
+    trial: Option<Trial>,
+    /// How many have followed each other, and of the last one when it ended and whether it helped.
+    count: u32,
+    last: Option<(Instant, bool)>,
+    /// By IP version, since one dead router may have a session in each: the last peer that was silent.
+    witnesses: [Option<(IpAddr, Instant)>; 2],
+    /// Until when it is not tried while its rack is the last that announces.
+    spared_until: Option<Instant>,
+}
+
+impl Record {
+    fn stretch(&self, length: Duration) -> Duration {
+        length
+            * (1 << (self.count + 1)
+                .saturating_sub(SHORT_TRIALS)
+                .min(MOST_DOUBLINGS))
+    }
+
+    /// The trial of the last rack has the others announce again, which ends theirs.
+    pub(super) fn handle_silent(&mut self, peer: IpAddr, is_last_rack: bool, now: Instant) {
+        let before = self.witnesses[version(peer)].replace((peer, now));
+        let are_several = before.is_some_and(|(it, at)| it != peer && now < at + REPORT_LASTS);
+        let is_due = match is_last_rack {
+            true => are_several && self.spared_until <= Some(now),
+            false => are_several || self.last.is_none_or(|(_, has_helped)| has_helped),
+        };
+        if is_due && self.trial.is_none() {
+            if is_last_rack {
+                self.spared_until = Some(now + self.stretch(LONG_TRIAL));
+            }
+            self.trial = Some(Trial {
+                since: now,
+                has_withdrawn: false,
+                has_helped: false,
+            });
+        }
+    }
+
+    pub(super) fn handle_answered(&mut self, may_announce: bool) {
+        if let Some(trial) = &mut self.trial {
+            trial.has_helped |= !may_announce;
+        }
+    }
+
+    /// Takes in whether the map lets this node announce, and whether probes or its uplinks explain
+    /// the silence. Returns whether it is to do without its routes.
+    pub(super) fn tick(&mut self, may_announce: bool, is_explained: bool, now: Instant) -> bool {
+        if self.last.take_if(|(at, _)| now >= *at + MEMORY).is_some() {
+            self.count = 0;
+        }
+        let Some(mut trial) = self.trial.take() else {
+            return false;
+        };
+        if !trial.has_withdrawn && !may_announce && !is_explained {
+            (trial.since, trial.has_withdrawn) = (now, true);
+        }
+        let length = match (trial.has_withdrawn, trial.has_helped) {
+            (false, _) => TRIAL,
+            (true, false) => self.stretch(TRIAL),
+            (true, true) => self.stretch(LONG_TRIAL),
+        };
+        let is_needed = trial.has_withdrawn && may_announce;
+        if now < trial.since + length && !is_needed && !is_explained {
+            self.trial = Some(trial);
+            (self.last.iter_mut()).for_each(|(at, _)| *at = now.max(*at));
+        } else if trial.has_withdrawn {
+            (self.count, self.last) = (self.count + 1, Some((now, trial.has_helped)));
+        }
+        self.trial.is_some()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::clock::TICK;
+
+    /// The withdrawals in the second hour, if so many peers accuse the node whenever it announces.
+    fn flaps(peers: u8, do_answer: bool, is_last_rack: bool) -> usize {
+        let (mut record, start) = (Record::default(), Instant::now());
+        let (mut may_announce, mut flaps) = (true, 0);
+        let hour = Duration::from_secs(3600).div_duration_f64(TICK) as u32;
+        for tick in 0..2 * hour {
+            let now = start + TICK * tick;
+            for peer in (0..peers).filter(|_| may_announce) {
+                record.handle_silent([10, 0, 0, peer].into(), is_last_rack, now);
+            }
+            if do_answer {
+                record.handle_answered(may_announce);
+            }
+            let is_on_trial = record.tick(may_announce, false, now);
+            flaps += usize::from(may_announce && is_on_trial && tick >= hour);
+            may_announce = !is_on_trial;
+        }
+        flaps
+    }
+
+    #[test]
+    fn peers_cannot_keep_a_route_flapping() {
+        assert_eq!(flaps(1, false, false), 3);
+        assert_eq!(flaps(1, true, false), 3);
+        assert!(flaps(5, false, false) <= 12);
+        assert_eq!(flaps(1, true, true), 0);
+        assert!(flaps(5, false, true) <= 3);
+    }
+}

@@ -1,0 +1,208 @@
+//! Under `routed`, faults that only the sessions can show, and peers that pretend to have one (I14).
+
+use std::time::Duration;
+
+use bgp::Family;
+use cluster::Fault;
+
+use super::tell;
+use crate::{
+    check::{Verdict, require},
+    network::{
+        defect::{Defect, Scope},
+        fabric::RACKS,
+    },
+    plan::Plan,
+    script::Script,
+    time::{millis, seconds},
+};
+
+/// Three peers come in by each rack, and one of rack 1 over IPv6.
+fn routed(plan: &mut Plan) {
+    (plan.routed, plan.near_rack, plan.dual_stack) = (true, None, true);
+    plan.zones = Some(RACKS);
+    while plan.peers.len() < 9 {
+        let mut more = plan.peers[3];
+        more.address = [198, 19, 100, plan.peers.len() as u8].into();
+        plan.peers.push(more);
+    }
+    plan.peers[4].extras.over_ipv6 = true;
+}
+
+fn deaf(nodes: Vec<usize>, scope: Scope, over: usize) -> Defect {
+    Defect {
+        nodes,
+        outward: false,
+        inward: true,
+        scope,
+        over,
+        percent: 100,
+    }
+}
+
+impl Script {
+    fn entry(&self, peer: usize) -> Option<usize> {
+        let family = self.world.peers[peer].profile.family();
+        self.world.fabric.next_hop(peer, family, self.world.now)
+    }
+
+    /// Lets time pass, and adds up how often each rack withdraws. One must always announce.
+    fn count_flaps(&mut self, time: Duration, flaps: &mut [usize; RACKS]) -> Verdict {
+        let open = |script: &Script| {
+            script
+                .world
+                .fabric
+                .open_racks(Family::Ipv4, script.world.now)
+        };
+        let until = self.world.now + time;
+        while self.world.now < until {
+            let before = open(self);
+            self.world.run_for(millis(20))?;
+            let after = open(self);
+            require!(!after.is_empty(), "P8", "no rack announces");
+            (0..RACKS).for_each(|it| {
+                flaps[it] += usize::from(before.contains(&it) && !after.contains(&it))
+            });
+        }
+        Ok(())
+    }
+
+    /// Loses these packets wherever they come in.
+    fn silence(&mut self, scope: Scope) {
+        self.world.defect = Some(deaf(Vec::from_iter(0..self.world.plan.nodes), scope, 0));
+    }
+
+    fn is_blamed(&self, node: usize) -> bool {
+        let machine = &self.world.machines[node];
+        let map = machine.map(self.world.now).expect("a running node");
+        map.nodes[&machine.id].fault == Some(Fault::Unheard)
+    }
+}
+
+/// The fault outlasts the first trial, so the rack's route comes back to it.
+#[test]
+fn a_port_that_drops_only_the_peers_packets_ends_no_session() {
+    for (nodes, near_rack) in [(3, None), (7, Some(1))] {
+        let adjust = |plan: &mut Plan| {
+            routed(plan);
+            plan.near_rack = near_rack;
+        };
+        tell(nodes, adjust, |script| {
+            let (node, mut flaps) = (script.entry(1).expect("a route"), [0; RACKS]);
+            script.world.run_for(seconds(2))?;
+            script.world.defect = Some(deaf(vec![node], Scope::Peers, 0));
+            script.world.run_for(seconds(10))?;
+            require!(script.is_blamed(node), "P8", "the map does not say so");
+            script.count_flaps(seconds(25), &mut flaps)?;
+            require!(
+                flaps[0] + flaps[2] == 0,
+                "I15",
+                "sound racks withdrew: {flaps:?}"
+            );
+            script.world.defect = None;
+            Ok(())
+        });
+    }
+}
+
+/// Its peers were last heard elsewhere, or by another owner.
+#[test]
+fn a_node_that_starts_behind_such_a_port_ends_no_session() {
+    tell(3, routed, |script| {
+        script.kill(1);
+        script.world.run_for(seconds(2))?;
+        script.world.defect = Some(deaf(vec![1], Scope::Peers, 0));
+        script.start_all()?;
+        script.world.run_for(seconds(20))?;
+        script.world.defect = None;
+        Ok(())
+    });
+}
+
+/// The probes take another link. No ICMP makes the peer send smaller segments.
+#[test]
+fn a_way_in_that_loses_only_the_peers_large_packets_ends_no_session() {
+    for (nodes, is_routed) in [(7, true), (3, false)] {
+        let adjust = |plan: &mut Plan| {
+            (plan.routed, plan.near_rack, plan.wake_peers) = (is_routed, Some(0), false);
+            plan.zones = Some(RACKS);
+            plan.prefixes = (0..600).map(crate::plan::prefix).collect();
+        };
+        tell(nodes, adjust, |script| {
+            let nodes = match is_routed {
+                true => vec![0, 3, 6],
+                false => vec![script.door()],
+            };
+            script.endure(deaf(nodes, Scope::Peers, 1000))
+        });
+    }
+}
+
+#[test]
+fn peers_that_die_one_by_one_have_a_rack_tried_once_and_a_fault_is_still_found() {
+    let patient = |plan: &mut Plan| {
+        routed(plan);
+        (plan.peers[3].hold_time, plan.peers[6].hold_time) = (90, 90);
+    };
+    tell(3, patient, |script| {
+        let mut flaps = [0; RACKS];
+        script.world.run_for(seconds(2))?;
+        for peer in [3, 6] {
+            let port = script.world.peers[peer]
+                .tcp()
+                .expect("a session")
+                .header()
+                .from;
+            script.world.detention = Some((port, Vec::new()));
+            script.count_flaps(seconds(25), &mut flaps)?;
+        }
+        script.world.detention = None;
+        require!(
+            flaps == [1, 0, 0],
+            "P6",
+            "the racks withdrew {flaps:?} times"
+        );
+        script.endure(deaf(vec![0], Scope::Peers, 0))
+    });
+}
+
+/// It answers as soon as a rack has withdrawn, as it would if the fault were real.
+#[test]
+fn a_peer_that_pretends_leaves_one_rack_a_steady_route() {
+    tell(3, routed, |script| {
+        let (peer, mut flaps) = (script.world.peers[3].profile.end(), [0; RACKS]);
+        for _ in 0..9 {
+            script.silence(Scope::FlowToDoor(peer));
+            script.count_flaps(millis(3500), &mut flaps)?;
+            script.world.defect = None;
+            script.count_flaps(millis(4000), &mut flaps)?;
+        }
+        require!(
+            flaps.contains(&0),
+            "P6",
+            "the racks withdrew {flaps:?} times"
+        );
+        Ok(())
+    });
+}
+
+#[test]
+fn one_rack_goes_on_announcing_while_all_peers_are_silent() {
+    let patient = |plan: &mut Plan| {
+        routed(plan);
+        plan.peers.iter_mut().for_each(|peer| peer.hold_time = 90);
+    };
+    tell(3, patient, |script| {
+        let mut flaps = [0; RACKS];
+        script.world.run_for(seconds(2))?;
+        script.silence(Scope::Peers);
+        script.count_flaps(seconds(30), &mut flaps)?;
+        script.world.defect = None;
+        require!(
+            flaps.iter().all(|&it| it <= 2),
+            "I15",
+            "{flaps:?} withdrawals"
+        );
+        Ok(())
+    });
+}
