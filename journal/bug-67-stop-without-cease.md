@@ -18,8 +18,8 @@ reading a large table. Those wait for their hold timers, and the command says th
 
 **Test.** `every_copy_can_reset_a_connection_that_no_cease_has_ended` in `node/src/memory/tests.rs`, and `stop_resets` on real processes.
 
-**Cost.** A node without a lease sends these resets, and so may end sessions that a majority out of its reach still serves. That is what it was
-ordered to do. The answer of the API has one more field.
+**Cost.** A node without a lease sends these resets. The answer of the API has one more field.
 
 **A second reader** tried it with TCP-MD5 over both IP versions, under `link` and `routed`, and under `link` also 0.1 s after the deaths. All twelve peers were reset each
 time. These resets are the one thing that a node without a lease sends, which P5 says under "Beyond that".
+They also hit sessions that a majority still served, which is [bug 107](bug-107-stop-in-a-minority.md).

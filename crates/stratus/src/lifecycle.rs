@@ -5,17 +5,21 @@
 
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use cluster::{Change, NodeId, Refusal};
+use cluster::{Change, NodeId, Refusal, Status};
 use tokio::signal::unix::{Signal, SignalKind, signal};
-use tokio::time::{sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 use tracing::{info, warn};
 
 use crate::handle::Handle;
 
 /// Time for a takeover, and for the NOTIFICATIONs to be committed and sent, before the standbys stop too.
 const CEASE_TIME: Duration = Duration::from_secs(1);
+/// By then a majority that is out of reach has taken over all that it can.
+const TAKEN_OVER_AFTER: Duration = Duration::from_secs(3);
+/// A stop waits no longer than this for the KEEPALIVEs of such a majority.
+const LONGEST_KEEPALIVE: Duration = Duration::from_secs(30);
 
 /// Tells systemd that the node is ready once it has joined and is a standby for its share of the sessions.
 ///
@@ -171,6 +175,19 @@ pub(crate) async fn end_sessions(handle: &Handle) {
 
 /// A Cease must commit, which it cannot without a majority. Returns whether any connection was left.
 pub(crate) async fn reset_the_rest(handle: &Handle) -> bool {
+    let open = handle.on_workers(|worker, _| worker.has_open_connections());
+    if open.await.is_ok_and(|it| it.contains(&true))
+        && let Ok(status) = handle.status().await
+        && let Some(time) = time_until_resets_are_harmless(&status)
+    {
+        warn!(
+            "waiting {time:.0?}, so as to reset no session that a majority out of reach still serves"
+        );
+        sleep(time).await;
+        if handle.status().await.is_ok_and(|it| it.has_majority) {
+            end_sessions(handle).await;
+        }
+    }
     let reset = handle.on_workers(|worker, now| worker.reset_all(now)).await;
     let any = reset.is_ok_and(|it| it.contains(&true));
     if any {
@@ -178,6 +195,16 @@ pub(crate) async fn reset_the_rest(handle: &Handle) -> bool {
         sleep(crate::handle::STATUS_POLL * 5).await;
     }
     any
+}
+
+/// The other nodes may be alive, and have heard no order. A RST counts only at the peer's exact position,
+/// so once they have sent each peer a KEEPALIVE, ours hit only connections that nobody serves.
+fn time_until_resets_are_harmless(status: &Status) -> Option<Duration> {
+    let keepalive = status.longest_hold_time / node::KEEPALIVES_PER_HOLD_TIME;
+    let time = TAKEN_OVER_AFTER + keepalive.min(LONGEST_KEEPALIVE);
+    // A majority that lasted until the Ceases had had their time is stopping too.
+    let is_apart = status.leaderless_for > CEASE_TIME / 2;
+    time.checked_sub(status.leaderless_for).filter(|_| is_apart)
 }
 
 /// Does nothing unless systemd started the process. See sd_notify(3).

@@ -34,6 +34,11 @@ impl Worker {
         sessions.for_each(|session| session.fsm.notify(&Notification::shutdown(message), None));
     }
 
+    /// Whether [`Self::reset_all`] would find any.
+    pub fn has_open_connections(&mut self) -> bool {
+        (self.slots_mut()).is_some_and(|it| it.resets().next().is_some())
+    }
+
     /// Resets the connections that [`Self::shut_down`] could not end, and returns whether there were any.
     /// This needs no lease, so the process must exit next.
     pub fn reset_all(&mut self, now: Instant) -> bool {
