@@ -18,5 +18,5 @@ shows the withdrawal.
 **Wrong guesses.** Undoing alone is not enough: a node that has started afresh has already dropped its sessions.
 
 **A second reader** added the first test, and saw it fail without the first question. A withdrawal can be lost, if a survivor that has just agreed is cut off
-between the order and its withdrawal. No message can rule that out, so the error now names each node that may still found a cluster. That was not provoked.
+between the order and its withdrawal. That is [bug 105](bug-105-founding-after-a-failed-recover.md).
 See also [bug 88](bug-88-recover-half-way.md).

@@ -24,3 +24,4 @@ tell them to stop (`removed_node_gives_orders`). The file now counts only if its
 for its hellos and its configuration alone, and has no link to the API or the workers.
 
 Another second reader only read that change, and found no way from a guest to an order or a route.
+A third found one for a configuration, which is [bug 106](bug-106-removed-node-in-a-rewritten-file.md).

@@ -5,10 +5,12 @@
 //! decided after it left.
 //!
 //! A disk may be so old that the nodes which it names have all been replaced. If its file has since
-//! been given other nodes in their place, a node that finds no cluster takes those as *guests*. It hears
-//! their hellos and their configuration, as it would with an empty disk, and tells them nothing.
+//! been given other nodes in their place, a node that finds no cluster takes those as *guests*. It greets
+//! them, and hears nothing from them but which nodes they take for the members. A file may still name a
+//! removed node, so that counts only once most of the file's other nodes say the same. Any cluster that
+//! runs without this node, or waits only for it, has so many.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use ids::{MapVersion, NodeId};
@@ -48,6 +50,8 @@ pub(crate) struct Admission {
     pub(crate) trusted: Admitted,
     /// Those that are admitted only because the file names them.
     guests: BTreeSet<NodeId>,
+    /// What each of them has last reported.
+    claims: BTreeMap<NodeId, (Stamp, Vec<NodeId>)>,
     /// What `admitted` was worked out from.
     basis: Option<Basis>,
 }
@@ -57,6 +61,24 @@ type Basis = (Stamp, Option<(MapVersion, usize)>, bool);
 impl Admission {
     pub(crate) fn is_guest(&self, node: NodeId) -> bool {
         self.guests.contains(&node)
+    }
+
+    pub(crate) fn guests(&self) -> &BTreeSet<NodeId> {
+        &self.guests
+    }
+
+    /// Takes a guest's report. The file names so many nodes, this one among them.
+    pub(crate) fn handle_claim(
+        &mut self,
+        guest: NodeId,
+        claim: (Stamp, Vec<NodeId>),
+        in_file: usize,
+    ) {
+        self.claims.insert(guest, claim.clone());
+        let agreeing = self.claims.values().filter(|it| **it == claim).count();
+        if agreeing * 2 >= in_file {
+            self.handle_report(claim.0, claim.1);
+        }
     }
 
     pub(crate) fn handle_report(&mut self, stamp: Stamp, nodes: Vec<NodeId>) {
@@ -85,6 +107,7 @@ impl Admission {
         self.reported.take_if(|(stamp, _)| *stamp <= known.stamp);
         nodes.extend(self.reported.iter().flat_map(|(_, nodes)| nodes));
         self.guests = invited.map_or_else(BTreeSet::new, |invited| invited - &nodes);
+        self.claims.retain(|node, _| self.guests.contains(node));
         let only = |nodes| match known.settings.is_lone() {
             true => Admitted::All,
             false => Admitted::Only(Arc::new(nodes)),

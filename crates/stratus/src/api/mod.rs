@@ -5,6 +5,8 @@
 //! pieces (`questions`), and turned into text here. `operations` lists everything that is served.
 
 mod access;
+#[cfg(test)]
+mod bench;
 mod cluster;
 mod consequences;
 mod event_log;
@@ -28,13 +30,14 @@ mod tests;
 mod unread;
 
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, SystemTime};
 
 use ::cluster::{Map, NodeId, Refusal, Status};
 use axum::Json;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use tokio::sync::mpsc;
+use tokio::time::Instant;
 
 pub(crate) use access::{ADMIN_TOKEN, READER_TOKEN};
 pub(crate) use server::{LARGEST_REQUEST_BYTES, Server, too_long};
@@ -70,13 +73,7 @@ pub(crate) async fn serve(
     handle: Handle,
     questions: mpsc::Receiver<Question>,
 ) -> anyhow::Result<()> {
-    let api = Api {
-        handle,
-        running: Arc::default(),
-        events: Arc::default(),
-        listing: Arc::default(),
-        changing: Arc::default(),
-    };
+    let api = Api::new(handle);
     tokio::spawn(answer_others(api.clone(), questions));
     tokio::spawn(keep_house(api.clone()));
     tokio::spawn(events::watch(api.clone()));
@@ -107,6 +104,16 @@ async fn keep_house(api: Api) {
 }
 
 impl Api {
+    fn new(handle: Handle) -> Api {
+        Api {
+            handle,
+            running: Arc::default(),
+            events: Arc::default(),
+            listing: Arc::default(),
+            changing: Arc::default(),
+        }
+    }
+
     async fn view(&self) -> Result<View, Failure> {
         let mut status = self.handle.status_after_election().await?;
         // A node that has just joined, or woken, catches up in a moment.

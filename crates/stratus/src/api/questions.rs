@@ -45,7 +45,7 @@ pub(super) enum Question {
     Prepare(String),
     /// Ends the node's sessions and its process.
     Stop,
-    /// Answered with the reason, if the node will not found a cluster without these.
+    /// Answered with the reason, if the node will not make way for a cluster without these.
     Abandon(BTreeSet<NodeId>),
     /// The peers, and the slots of which they are all.
     PeersOfSlots,
@@ -123,10 +123,10 @@ pub(super) async fn answer(api: &Api, question: &[u8]) -> Bytes {
         }
         Question::WithdrawAbandon => {
             let withdrawn = handle.on_member(|member, _| member.withdraw_abandon());
-            encode_answer(withdrawn.await.map(|()| true))
+            encode_answer(withdrawn.await)
         }
         Question::Abandon(gone) => {
-            let refusal = handle.on_member(|member, now| member.abandon(gone, now).err());
+            let refusal = handle.on_member(|member, now| member.make_way(gone, now).err());
             refusal.await.map(|it| encode(&it)).unwrap_or_default()
         }
     }

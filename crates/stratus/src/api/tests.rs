@@ -1,183 +1,140 @@
-//! Commands against real members that have no workers. Their time passes only when a test says so, or
-//! while a change is awaited.
+//! Commands against whole nodes, while those fail.
 
-use ::cluster::{Member, Output, Setup};
-use axum::extract::State;
-use serde_json::json;
+mod stories;
 
+use axum::extract::{Path, Query, State};
+use serde_json::{from_value, json};
+
+use super::bench::{Bench, file, id};
+use super::model::{Force, Outcome, Recovered};
+use super::questions::Question;
 use super::*;
-use crate::reactor::Reactor;
-use crate::threads::{admin, control};
 
-/// The API is that of the first member.
-struct Bench {
-    members: Vec<Member>,
-    now: Instant,
-    is_disk_full: bool,
-    outcome: Option<Result<(), Refusal>>,
-    control: Reactor<control::Letter>,
-    admin: Reactor<admin::Letter>,
-    /// What other nodes were asked. They refuse everything.
-    questions: Vec<questions::Question>,
+async fn apply(api: State<Api>, text: &str, within: Option<u64>) -> Reply<Outcome> {
+    let asked = json!({"source": {"text": text}, "force": true, "confirm_within_s": within});
+    settings::propose(api, Json(from_value(asked).unwrap())).await
 }
 
-fn file(nodes: usize) -> String {
-    let node = |n| {
-        format!(
-            "[[node]]\nname = 'n{n}'\naddress = '10.0.0.{}:7179'\n",
-            n + 1
-        )
-    };
-    "router = { asn = 65000, router_id = '192.0.2.1', addresses = ['192.0.2.1'] }\n\
-     steering.interface = 'eth0'\n"
-        .to_owned()
-        + &String::from_iter((0..nodes).map(node))
+async fn recover(api: State<Api>, without: &[&str]) -> Reply<Recovered> {
+    let asked = json!({"without": without, "force": true});
+    last_resort::recover(api, Json(from_value(asked).unwrap())).await
 }
 
-fn id(n: usize) -> NodeId {
-    NodeId::of(&format!("n{n}"))
+async fn drain(api: State<Api>, n: usize) -> Reply<model::Cluster> {
+    cluster::drain(api, Path(format!("n{n}")), Query(Force { force: false })).await
 }
 
-impl Bench {
-    fn new(configured: usize, running: usize) -> (Bench, Api) {
-        let (now, config) = (
-            Instant::now(),
-            config::Config::parse(&file(configured)).unwrap(),
-        );
-        let setup = |n| Setup {
-            name: format!("n{n}"),
-            mac: [2, 0, 0, 0, 0, n as u8],
-            seed: 1,
-            settings: node::settings(&config),
-            disk: None,
-        };
-        let mut bench = Bench {
-            members: (0..running).map(|n| Member::new(setup(n), now)).collect(),
-            now,
-            is_disk_full: false,
-            outcome: None,
-            control: Reactor::new("control").unwrap(),
-            admin: Reactor::new("admin").unwrap(),
-            questions: Vec::new(),
-        };
-        (0..500).for_each(|_| bench.tick());
-        let handle = Handle {
-            name: "n0".into(),
-            control: bench.control.mailbox(),
-            threads: node::Threads::new(1),
-            workers: Vec::new(),
-            admin: bench.admin.mailbox(),
-            stop: Arc::default(),
-        };
-        let api = Api {
-            handle,
-            running: Arc::default(),
-            events: Arc::default(),
-            listing: Arc::default(),
-            changing: Arc::default(),
-        };
-        (bench, api)
-    }
-
-    fn tick(&mut self) {
-        self.now += Duration::from_millis(10);
-        for from in 0..self.members.len() {
-            self.members[from].step(self.now);
-            while let Some(output) = self.members[from].poll_output() {
-                match output {
-                    Output::Send { to, lane, bytes } => {
-                        if let Some(to) = (0..self.members.len()).find(|&n| id(n) == to) {
-                            self.members[to].handle_message(id(from), lane, bytes, self.now);
-                        }
-                    }
-                    Output::Save { ticket, .. } => {
-                        self.members[from].handle_saved(ticket, !self.is_disk_full, self.now)
-                    }
-                    Output::Done { result, .. } => self.outcome = Some(result),
-                    Output::Event(_) => {}
-                }
-            }
-        }
-    }
-
-    fn read_letters(&mut self) {
-        let (mut orders, mut questions) = (Vec::new(), Vec::new());
-        self.control.wait(Instant::now(), &mut orders).unwrap();
-        for letter in orders {
-            match letter {
-                control::Letter::Call(call) => call(&mut self.members[0], self.now),
-                control::Letter::Submit { change, reply, .. } => {
-                    self.members[0].submit(change, self.now);
-                    while self.outcome.is_none() {
-                        self.tick();
-                    }
-                    _ = reply.send(self.outcome.take().unwrap());
-                }
-                _ => {}
-            }
-        }
-        self.admin.wait(Instant::now(), &mut questions).unwrap();
-        for letter in questions {
-            if let admin::Letter::Ask(_, question, reply) = letter {
-                self.questions
-                    .push(postcard::from_bytes(&question).unwrap());
-                let refusal = Some(Refusal::Unsafe("n2 is running".into()));
-                _ = reply.send(postcard::to_stdvec(&refusal).unwrap().into());
-            }
-        }
-    }
-
-    async fn serve<T>(&mut self, command: impl Future<Output = T>) -> T {
-        let serve = async {
-            loop {
-                self.read_letters();
-                tokio::task::yield_now().await;
-            }
-        };
-        tokio::select! {
-            biased;
-            answer = command => answer,
-            never = serve => never,
-        }
-    }
-
-    async fn apply(&mut self, api: &Api, text: &str, within: Option<u64>) -> StatusCode {
-        let asked = json!({"source": {"text": text}, "force": true, "confirm_within_s": within});
-        let asked = Json(serde_json::from_value(asked).unwrap());
-        let answer = self
-            .serve(settings::propose(State(api.clone()), asked))
-            .await;
-        answer.map_or_else(|failure| failure.0, |_| StatusCode::OK)
-    }
+fn error<T>(answer: Reply<T>) -> String {
+    answer.err().expect("a failure").1
 }
 
-#[tokio::test]
+/// Five nodes of which n0 and n1 have restarted, and do not reach the others.
+async fn two_survivors() -> Bench {
+    let mut bench = Bench::running(5).await;
+    (2..5).for_each(|n| bench.kill(n));
+    (0..2).for_each(|n| bench.start(n));
+    bench.run(3).await;
+    bench
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_apply_that_changes_nothing_succeeds_only_if_its_file_will_last() {
-    let (mut bench, api) = Bench::new(1, 1);
-    assert_eq!(bench.apply(&api, &file(1), None).await, StatusCode::OK);
-    bench.is_disk_full = true;
-    let unsaved = bench.apply(&api, &file(1), None).await;
+    let mut bench = Bench::running(1).await;
+    let status = async |bench: &mut Bench, text: &str, within| {
+        let answer = bench.serve(apply(bench.api(0), text, within)).await;
+        answer.map_or_else(|failure| failure.0, |_| StatusCode::OK)
+    };
+    assert_eq!(status(&mut bench, &file(1), None).await, StatusCode::OK);
+    bench.machines[0].is_disk_full = true;
+    let unsaved = status(&mut bench, &file(1), None).await;
     assert_eq!(unsaved, StatusCode::INSUFFICIENT_STORAGE);
-    bench.is_disk_full = false;
+    bench.machines[0].is_disk_full = false;
     let on_trial = file(1) + "[policy.p]\n";
-    assert_eq!(bench.apply(&api, &on_trial, Some(60)).await, StatusCode::OK);
-    assert_eq!(
-        bench.apply(&api, &on_trial, None).await,
-        StatusCode::CONFLICT
-    );
+    let first = status(&mut bench, &on_trial, Some(60)).await;
+    let second = status(&mut bench, &on_trial, None).await;
+    assert_eq!((first, second), (StatusCode::OK, StatusCode::CONFLICT));
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_recovery_that_a_survivor_refuses_was_ordered_nowhere() {
-    let (mut bench, api) = Bench::new(5, 2);
-    let asked = json!({"without": ["n2", "n3", "n4"], "force": true});
-    let asked = Json(serde_json::from_value(asked).unwrap());
-    let answer = bench.serve(last_resort::recover(State(api), asked)).await;
-    assert!(answer.is_err_and(|it| it.1.starts_with("n1 refuses")));
-    assert!(matches!(
-        bench.questions[..],
-        [questions::Question::CheckAbandon(_)]
-    ));
-    (0..1000).for_each(|_| bench.tick());
-    assert!(bench.members[0].status(bench.now).map.is_none());
+    let mut bench = Bench::new(5);
+    bench.cut(0, 2);
+    (0..3).for_each(|n| bench.start(n));
+    bench.run(5).await;
+    let recovery = recover(bench.api(0), &["n2", "n3", "n4"]);
+    assert!(error(bench.serve(recovery).await).starts_with("n1 refuses"));
+    let asked = &bench.questions[..];
+    assert!(matches!(asked, [(1, Question::CheckAbandon(_))]));
+    bench.run(10).await;
+    assert!(bench.status(0).map.is_none());
+}
+
+/// A survivor is cut off at each moment of a recovery, and comes back once that has failed.
+#[tokio::test(start_paused = true)]
+async fn a_recovery_that_fails_founds_no_cluster_unless_it_says_so() {
+    let mut outcomes = std::collections::BTreeSet::new();
+    let moments = [8, 300, 510, 515, 610, 615];
+    for (asked, cut_at) in (0..2).flat_map(|n| moments.map(|it| (n, it))) {
+        let (mut bench, mut ticks) = (two_survivors().await, 0);
+        let recovery = recover(bench.api(asked), &["n2", "n3", "n4"]);
+        let cut = |bench: &mut Bench| {
+            ticks += 1;
+            if ticks == cut_at {
+                bench.cut(0, 1);
+            }
+        };
+        let Err(Failure(_, error)) = bench.serve_with(recovery, cut).await else {
+            continue;
+        };
+        bench.heal();
+        bench.run(10).await;
+        let is_founded = (0..2).any(|n| bench.status(n).has_majority);
+        let says_so = error.contains("has been founded") || error.contains("the cluster runs");
+        assert_eq!(is_founded, says_so, "{error}");
+        outcomes.insert(is_founded);
+    }
+    assert_eq!(outcomes.len(), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_recovery_ends_a_trial_and_removes_the_dead_although_a_survivor_is_drained() {
+    for (is_drained, is_on_trial, lost) in [(true, false, 3), (false, true, 3), (true, true, 4)] {
+        let mut bench = Bench::running(5).await;
+        if is_drained {
+            _ = bench.serve(drain(bench.api(0), 1)).await.unwrap();
+        }
+        let within = is_on_trial.then_some(600);
+        let text = file(5) + "[policy.tried]\n";
+        _ = (bench.serve(apply(bench.api(0), &text, within)).await).unwrap();
+        let left = 5 - lost;
+        (left..5).for_each(|n| bench.kill(n));
+        bench.run(2).await;
+        let recovery = recover(bench.api(0), &["n1", "n2", "n3", "n4"][left - 1..]);
+        assert_eq!(bench.serve(recovery).await.unwrap().removed, left > 1);
+        let is_kept = bench.status(0).settings.text.contains("tried");
+        assert_eq!(is_kept, !is_on_trial);
+        if left > 1 {
+            (0..left).for_each(|n| bench.start(n));
+            bench.settle().await;
+            let map = bench.status(0).map.unwrap();
+            assert_eq!(map.nodes.len(), 2);
+            assert_eq!(
+                map.state(id(1)) == ::cluster::NodeState::Drained,
+                is_drained
+            );
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stop_goes_on_if_the_operator_hangs_up() {
+    let mut bench = Bench::running(3).await;
+    let stop = last_resort::stop(bench.api(0), Query(Force { force: true }));
+    let hung_up = tokio::time::timeout(Duration::from_millis(300), stop);
+    assert!(bench.serve(hung_up).await.is_err());
+    bench.run(2).await;
+    for n in 0..3 {
+        let stop = bench.api(n).handle.stop.clone();
+        assert!(futures_util::FutureExt::now_or_never(stop.notified()).is_some());
+    }
 }

@@ -1,0 +1,19 @@
+# Bug 106: a removed node was believed if a rewritten file named it
+
+**How it showed.** n3 had been removed. The file was later rewritten without n4, but still had n3. While two nodes waited for a third after a loss of power,
+n3 gave them a configuration of its own, and they took it.
+
+**Cause.** The fix of [bug 38](bug-38-old-disk.md) took a configuration from any one node of a file that seemed newer than the disk. It also counted that node's hellos, which can keep others from founding.
+
+**Fix.** Nothing is heard from such a guest but which nodes it takes for the members. That counts only once most of the file's other nodes report the same
+list with the same stamp. A cluster that runs without this node, or waits only for it, always has so many.
+
+**Test.** `a_removed_node_that_a_rewritten_file_names_is_not_believed` in `cluster/tests/faults/durability.rs` failed before the fix.
+
+**Cost.** A node whose disk names no present member joins only if most of the other nodes in its file are members. Fresh nodes are sent the list of members as well. No message has changed its form.
+
+**What a name cannot show.** If most of the file's other nodes are removed ones, and all lie alike, they are believed. That is the very file of `old_disk_never_joins`, where the
+two names have been given out again and must be believed, and an empty disk believes any one of them. To tell the two apart would take a secret on every disk, drawn anew after each
+removal. That was not built.
+
+**Wrong guess.** To ask that the guests' hellos agree. A liar can repeat the stamp of the others, and send another text.
