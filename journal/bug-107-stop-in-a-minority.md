@@ -14,7 +14,7 @@ KEEPALIVE of 19 bytes at its position, the peer takes the rest of the Cease for 
 
 **What is left.** The wait is 33 s at most, so a session with a hold time over 270 s, or with none, can still be hit. Those are the peers that would otherwise wait longest.
 
-**Test.** Only real processes show it, so the case is the test.
+**Test.** Only real processes show it, so the case is the test. It also passes with two of five cut off, and with the command given at the moment of the cut.
 
 **Cost.** Just after the loss of a majority the command takes longer: up to 13 s with a hold time of 90 s. Peers with much shorter hold times than the longest time out first.
 

@@ -175,7 +175,7 @@ pub(crate) async fn end_sessions(handle: &Handle) {
 
 /// A Cease must commit, which it cannot without a majority. Returns whether any connection was left.
 pub(crate) async fn reset_the_rest(handle: &Handle) -> bool {
-    let open = handle.on_workers(|worker, _| worker.has_open_connections());
+    let open = handle.on_workers(|worker, _| worker.awaits_resets());
     if open.await.is_ok_and(|it| it.contains(&true))
         && let Ok(status) = handle.status().await
         && let Some(time) = time_until_resets_are_harmless(&status)

@@ -34,9 +34,9 @@ impl Worker {
         sessions.for_each(|session| session.fsm.notify(&Notification::shutdown(message), None));
     }
 
-    /// Whether [`Self::reset_all`] would find any.
-    pub fn has_open_connections(&mut self) -> bool {
-        (self.slots_mut()).is_some_and(|it| it.resets().next().is_some())
+    /// Whether [`Self::reset_all`] has yet to be called, and would find any.
+    pub fn awaits_resets(&mut self) -> bool {
+        (self.sessions.as_mut()).is_some_and(|it| it.touch().awaits_resets())
     }
 
     /// Resets the connections that [`Self::shut_down`] could not end, and returns whether there were any.
