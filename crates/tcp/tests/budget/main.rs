@@ -129,6 +129,9 @@ struct World {
     budgets: Vec<Budget>,
     clients: Vec<Client>,
     queue_limit: Duration,
+    /// The queue is in our own card, and not in a switch, so the kernel tells of it.
+    is_in_card: bool,
+    has_refused: bool,
     /// By when each leaves the link.
     queue: BTreeMap<Instant, (usize, Transmit)>,
     longest_queue: Duration,
@@ -159,6 +162,8 @@ impl World {
             budgets: vec![Budget::default()],
             clients: (0..CLIENTS).map(client).collect(),
             queue_limit,
+            is_in_card: false,
+            has_refused: false,
             queue: BTreeMap::new(),
             longest_queue: Duration::ZERO,
             sent_bytes: 0,
@@ -168,6 +173,11 @@ impl World {
         world.finish();
         world.run_for(FAR);
         world
+    }
+
+    fn in_card(mut self) -> Self {
+        self.is_in_card = true;
+        self
     }
 
     fn write(&mut self, client: usize, bytes: usize) {
@@ -194,6 +204,11 @@ impl World {
 
     fn transmit(&mut self, thread: usize) {
         let (now, threads) = (self.now, self.budgets.len());
+        if self.is_in_card {
+            let held = self.queue.values().map(|it| it.1.payload_len() as u64);
+            let has_refused = std::mem::take(&mut self.has_refused);
+            self.budgets[thread].handle_card(held.sum(), has_refused, now);
+        }
         let is_ours = |client: &usize| thread == client % 2 * (client / 2 % threads);
         let all = self.clients.iter_mut().enumerate();
         let ours = all.filter_map(|(number, it)| is_ours(&number).then_some(&mut it.ours));
@@ -214,6 +229,7 @@ impl World {
         self.sent_bytes += bytes;
         if leaves_at > self.now + self.queue_limit {
             self.dropped_bytes += bytes;
+            self.has_refused = true;
         } else {
             self.longest_queue = self.longest_queue.max(leaves_at - self.now);
             self.queue.insert(leaves_at, (client, frame));
@@ -271,19 +287,45 @@ fn threads_keep_one_queue_short_and_serve_their_clients_evenly() {
 
 #[test]
 fn a_client_that_acknowledges_blindly_hides_no_queue_and_takes_no_more_of_the_link() {
-    acknowledge_blindly(10);
+    check_blind_client(World::new(DEEP, |_| NEAR), 10);
+}
+
+#[test]
+fn a_blind_client_that_never_guesses_too_far_takes_no_more_of_the_card() {
+    check_blind_client(World::new(DEEP, |_| NEAR).in_card(), 0);
 }
 
 /// A known issue: see journal/bug-86-blind-acks.md.
 #[test]
 #[should_panic(expected = "longest_queue")]
 fn a_blind_client_that_never_guesses_too_far_takes_no_more_of_the_link() {
-    acknowledge_blindly(0);
+    check_blind_client(World::new(DEEP, |_| NEAR), 0);
 }
 
-fn acknowledge_blindly(first_overshoot: u64) {
-    let mut world = World::new(DEEP, |_| NEAR);
-    (1..4).for_each(|client| world.write(client, 30_000_000));
+#[test]
+fn a_blind_client_alone_neither_fills_a_narrow_card_nor_overflows_a_short_queue() {
+    for (queue_limit, mbit_s) in [(DEEP, 30.0), (DEEP, 200.0), (ms(4), 200.0), (ms(10), 30.0)] {
+        for first_overshoot in [0, 10] {
+            let mut world = World::new(queue_limit, |_| NEAR).in_card();
+            world.link_bytes_per_s = mbit_s * 125e3;
+            acknowledge_blindly(&mut world, first_overshoot);
+            let lost = world.dropped_bytes as f64 / world.sent_bytes as f64;
+            let queue = world.longest_queue;
+            println!("{mbit_s} Mbit/s, {queue_limit:?}: lost {lost:.3}, longest queue {queue:?}");
+            assert!(queue < ms(100) && lost < 0.9);
+        }
+    }
+}
+
+#[test]
+fn honest_clients_fill_a_card_that_tells_of_its_queue() {
+    World::new(DEEP, |_| NEAR).in_card().check_join(0.95);
+    World::new(ms(4), |_| NEAR).in_card().check_join(0.9);
+    World::new(DEEP, |_| FAR).in_card().check_join(0.85);
+    World::new(ms(10), |_| FAR).in_card().check_join(0.6);
+}
+
+fn acknowledge_blindly(world: &mut World, first_overshoot: u64) {
     world.write(0, 200_000_000);
     world.clients[0].is_dead = true;
     let mut ack = world.clients[0].theirs.abort();
@@ -296,6 +338,11 @@ fn acknowledge_blindly(first_overshoot: u64) {
         liar.handle_segment(&ack.as_segment(&[]), now);
         world.step();
     }
+}
+
+fn check_blind_client(mut world: World, first_overshoot: u64) {
+    (1..4).for_each(|client| world.write(client, 30_000_000));
+    acknowledge_blindly(&mut world, first_overshoot);
     let [liar, honest] = [0, 1].map(|it| world.clients[it].ours.stats().sent_bytes);
     println!(
         "{liar} beside {honest}, longest queue {:?}",
