@@ -3,6 +3,9 @@
 //! Our initial sequence number holds what the SYN offered, and a keyed hash of that, the addresses
 //! and the peer's own number. The peer's ACK brings it all back. Any node that has the key can
 //! answer, so a flood need not be carried to the peer's owner.
+//!
+//! The first few bits of the hash are a *tag*, which is so simple to compute that a packet filter can
+//! tell the peer's ACK from a blind flood.
 
 use std::hash::Hasher;
 use std::net::{IpAddr, SocketAddr};
@@ -23,11 +26,61 @@ const OFFER_MASK: u32 = 0x7f;
 /// The part of a marked sequence number that is random. The rest is a hash of it.
 const UNMARKED_MASK: u32 = 0xffff;
 
-/// The secret behind cookies. It must be random, and replaced from time to time.
+/// The secret behind tags. All slots have the same, as a filter has no room for more.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct TagKey([u32; 2]);
+
+impl TagKey {
+    /// The bits of our initial sequence numbers that are their tag.
+    pub const MASK: u32 = 0xfc00_0000;
+    /// That of each round of [`Self::tag`].
+    pub const MULTIPLIER: u32 = 0x9e37_79b1;
+
+    /// The key that follows from a secret, and tells nothing of it.
+    pub fn derive(secret: u64) -> TagKey {
+        let bits = SipHasher13::new_with_keys(secret, 0).hash(b"tag");
+        TagKey([bits as u32, (bits >> 32) as u32])
+    }
+
+    /// What a tag's hash begins with, and the words that it takes in after the address and the ports.
+    pub fn words(self) -> (u32, [u32; 4]) {
+        let [first, second] = self.0;
+        (first, [second, first, !second, !first])
+    }
+
+    /// The tag of the connection from `remote` to a port of ours.
+    pub fn tag(self, remote: SocketAddr, local_port: u16) -> u32 {
+        let (address, length) = match remote.ip() {
+            IpAddr::V4(address) => (address.to_bits().into(), 1),
+            IpAddr::V6(address) => (address.to_bits(), 4),
+        };
+        let address = (0..length).rev().map(|at| (address >> (32 * at)) as u32);
+        let ports = u32::from(remote.port()) << 16 | u32::from(local_port);
+        let (seed, last) = self.words();
+        let round = |hash: u32, word: u32| {
+            let product = (hash ^ word).wrapping_mul(Self::MULTIPLIER);
+            product ^ product >> 15
+        };
+        address.chain([ports]).chain(last).fold(seed, round) & Self::MASK
+    }
+}
+
+/// The secret behind cookies, which ends in that of tags. It must be replaced from time to time.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CookieKey(pub [u8; 16]);
 
 impl CookieKey {
+    /// A key of the first half of `random`, and of `tags`.
+    pub fn new(mut random: [u8; 16], tags: TagKey) -> CookieKey {
+        random[8..].copy_from_slice(tags.0.map(u32::to_be_bytes).as_flattened());
+        CookieKey(random)
+    }
+
+    fn tags(&self) -> TagKey {
+        let bits = u128::from_be_bytes(self.0);
+        TagKey([(bits >> 32) as u32, bits as u32])
+    }
+
     /// The SYN-ACK for `syn`.
     pub fn answer(&self, syn: &Segment, settings: Settings) -> Transmit {
         let (offer, scaled) = handshake::negotiate(syn.dst, syn.src, 0, syn.seq, &syn.options);
@@ -90,7 +143,7 @@ impl CookieKey {
             hasher.write(&end.port().to_be_bytes());
         }
         (words.iter()).for_each(|word| hasher.write(&word.to_be_bytes()));
-        hasher.finish() as u32
+        hasher.finish() as u32 & !TagKey::MASK | self.tags().tag(remote, local.port())
     }
 }
 

@@ -35,7 +35,7 @@ mod wake;
 
 pub use budget::Budget;
 pub use connection::Connection;
-pub use cookie::CookieKey;
+pub use cookie::{CookieKey, TagKey};
 pub use rough::RoughPosition;
 pub use segment::{Flags, Options, Segment, Transmit};
 pub use state::{Event, Opened, Position, Settings, Stats, header_bytes};

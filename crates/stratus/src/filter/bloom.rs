@@ -5,7 +5,8 @@ use libc::{BPF_AND, BPF_LSH, BPF_MOD, BPF_MUL, BPF_OR, BPF_RSH, BPF_XOR};
 
 use super::code::*;
 
-const MULTIPLIER: u32 = 0x9e37_79b1;
+/// The same code computes tags.
+const MULTIPLIER: u32 = node::TagKey::MULTIPLIER;
 /// Where the numbers of a key's bits lie in its hash, once that has been mixed again.
 const BIT_FIELDS: [u32; 4] = [27, 22, 17, 12];
 
@@ -22,6 +23,11 @@ pub(super) fn hash(seed: u32, words: impl IntoIterator<Item = u32>) -> u32 {
 
 /// Leaves [`hash`] in A, of the words that the pieces load.
 pub(super) fn hash_code(seed: u32, words: impl IntoIterator<Item = Code>) -> Code {
+    [constant(seed), mix_code(words)].concat()
+}
+
+/// Goes on with the hash in A.
+pub(super) fn mix_code(words: impl IntoIterator<Item = Code>) -> Code {
     let mix = |word| {
         let product = [
             store(HASH),
@@ -37,7 +43,7 @@ pub(super) fn hash_code(seed: u32, words: impl IntoIterator<Item = Code>) -> Cod
         ]
         .concat()
     };
-    [constant(seed), words.into_iter().flat_map(mix).collect()].concat()
+    words.into_iter().flat_map(mix).collect()
 }
 
 /// Runs `otherwise` unless the hash in A is one of `members`. They get so many words.

@@ -17,9 +17,9 @@ use cluster::{SLOT_MODULUS, SLOT_MULTIPLIER, SLOTS, SlotId};
 use ipnet::IpNet;
 use libc::{
     BPF_A, BPF_ADD, BPF_AND, BPF_IMM, BPF_IND, BPF_LD, BPF_LDX, BPF_LSH, BPF_MOD, BPF_MSH, BPF_MUL,
-    BPF_RET, BPF_RSH,
+    BPF_RET, BPF_RSH, BPF_XOR,
 };
-use node::{FilterSpec, Flow, Trust};
+use node::{FilterSpec, Flow, TagKey, Trust};
 use wire::Mac;
 
 use code::*;
@@ -45,6 +45,8 @@ const SLOT: u32 = 5;
 const IS_NOISY: u32 = 6;
 const FIRST_SEQ_BYTE: u32 = 7;
 const SLOT_BIT: u32 = 8;
+const ACK_NUMBER: u32 = 9;
+const TAG_HASH: u32 = 10;
 
 const NEXT_HEADER_AT: u32 = 6;
 
@@ -62,6 +64,7 @@ pub(crate) struct Rules {
     pub(crate) gateways: Vec<(IpAddr, Option<Mac>)>,
     pub(crate) nodes: Vec<Mac>,
     pub(crate) probe_mark: u32,
+    pub(crate) tag_key: TagKey,
     pub(crate) peers: Vec<IpNet>,
     pub(crate) flows: Vec<(Flow, Trust)>,
     pub(crate) noisy: Vec<IpAddr>,
@@ -88,6 +91,7 @@ impl Rules {
             gateways: gateways.iter().map(|it| (*it, pinned(it))).collect(),
             noisy: spec.noisy.clone(),
             probe_mark: spec.probe_mark,
+            tag_key: spec.tag_key,
             nodes: forwarding_table.nodes().to_vec(),
             peers: config
                 .peers()
@@ -275,6 +279,10 @@ impl Rules {
                 .step_by(4)
                 .map(|at| load(BPF_W, at))
         };
+        let hash_flow = |seed, cell| {
+            let hash = bloom::hash_code(seed, source().chain([recall(PORTS)]));
+            [hash, store(cell)].concat()
+        };
         let mark = |cell, ranges: &[IpNet]| {
             let set = |&it| if_all(is_in(it, source_at), [constant(1), store(cell)].concat());
             [
@@ -310,6 +318,7 @@ impl Rules {
             [for_us.unwrap_or_default(), Queue::Dropped.pick()].concat(),
             [op(BPF_LD | BPF_W | BPF_IND, 0), store(PORTS)].concat(),
             [op(BPF_LD | BPF_B | BPF_IND, 4), store(FIRST_SEQ_BYTE)].concat(),
+            [op(BPF_LD | BPF_W | BPF_IND, 8), store(ACK_NUMBER)].concat(),
             [
                 op(BPF_LD | BPF_B | BPF_IND, 13),
                 alu(BPF_AND, SYN | ACK | RST),
@@ -319,11 +328,8 @@ impl Rules {
             mark(IN_WIDE_RANGE, &ranges.wide),
             mark(IS_NOISY, &noisy),
             [bloom::hash_code(seed, masked), store(ADDRESS_HASH)].concat(),
-            [
-                bloom::hash_code(seed, source().chain([recall(PORTS)])),
-                store(FLOW_HASH),
-            ]
-            .concat(),
+            hash_flow(seed, FLOW_HASH),
+            hash_flow(self.tag_key.words().0, TAG_HASH),
             [constant(0), source().flat_map(add).collect()].concat(),
             [
                 alu(BPF_MUL, SLOT_MULTIPLIER),
@@ -372,11 +378,24 @@ impl Rules {
             Queue::Newcomers.pick(),
         ]
         .concat();
+        let answer = [
+            // Whoever has an address is told its tags.
+            recall(IS_NOISY),
+            unless_is(0, Queue::NoisyAnswers.pick()),
+            Queue::Answers.pick(),
+        ];
+        let unlisted = [
+            recall(TAG_HASH),
+            bloom::mix_code(self.tag_key.words().1.map(constant)),
+            [alu_cell(BPF_XOR, ACK_NUMBER), alu(BPF_AND, TagKey::MASK)].concat(),
+            if_is(0, answer.concat()),
+            unknown.clone(),
+        ];
         let untrusted = [
             recall(FLAGS),
             if_any_bit(RST, Queue::Resets.pick()),
             bloom::hash_code(seed, [recall(FLOW_HASH), recall(FIRST_SEQ_BYTE)]),
-            bloom::unless_member(&flooded, share(&flooded), unknown.clone()),
+            bloom::unless_member(&flooded, share(&flooded), unlisted.concat()),
             Queue::Flooded.pick(),
         ];
         // As `Threads::group_of` has it.

@@ -17,7 +17,9 @@ pub(crate) enum Queue {
     GatewayQuestions,
     /// Other nodes' probes, known by this node's secret mark.
     Probes,
-    /// Segments from the address of a peer, but of no trusted connection.
+    /// Segments of no trusted connection that acknowledge a number with our tag, as a handshake's do.
+    Answers,
+    /// Other segments from the address of a peer, but of no trusted connection.
     Newcomers,
     /// All other segments of trusted connections, and what other nodes forward.
     Sessions,
@@ -31,6 +33,8 @@ pub(crate) enum Queue {
     Noisy,
     /// Like `Syns`, from those.
     NoisySyns,
+    /// Like `Answers`, from those.
+    NoisyAnswers,
     /// ICMP "too big".
     TooBig,
     /// All other ARP and neighbour discovery.
@@ -43,12 +47,13 @@ pub(crate) enum Queue {
 
 impl Queue {
     /// In the order of their numbers, which is also the order in which they are read.
-    pub(crate) const ALL: [Queue; 16] = [
+    pub(crate) const ALL: [Queue; 18] = [
         Queue::Dropped,
         Queue::Forwarder,
         Queue::GatewayAnswers,
         Queue::GatewayQuestions,
         Queue::Probes,
+        Queue::Answers,
         Queue::Newcomers,
         Queue::Sessions,
         Queue::Flooded,
@@ -56,6 +61,7 @@ impl Queue {
         Queue::Syns,
         Queue::Noisy,
         Queue::NoisySyns,
+        Queue::NoisyAnswers,
         Queue::TooBig,
         Queue::Discovery,
         Queue::Pings,

@@ -136,6 +136,7 @@ fn rules(peers: u32) -> Rules {
     let ranges = ["10.8.0.0/13", "2001:db8:1::/49"].map(|range| range.parse().unwrap());
     Rules {
         probe_mark: PROBE_MARK,
+        tag_key: TagKey::derive(1),
         services: services(),
         gateways: vec![
             (address("192.0.2.254"), Some(SENDER)),
@@ -292,6 +293,46 @@ fn each_kind_of_frame_has_its_queue_also_after_the_link_has_flapped() {
 }
 
 #[test]
+fn the_last_ack_of_a_handshake_shares_its_queue_with_little_of_a_flood_from_its_range() {
+    if run_in_namespace("last_ack_of_a_handshake") {
+        return;
+    }
+    let rules = rules(40);
+    let (mut bench, key) = (
+        Bench::new(&rules),
+        tcp::CookieKey::new([9; 16], rules.tag_key),
+    );
+    let acknowledging = |from: SocketAddr, number: u32| {
+        let mut frame = segment(from.ip(), from.port(), ACK);
+        let at = frame.len() - 6;
+        frame[at..at + 4].copy_from_slice(&number.to_be_bytes());
+        frame
+    };
+    let mut flood = Vec::new();
+    for number in 0..1000 {
+        let from = std::net::Ipv4Addr::from_bits(0x0a09_0000 + number);
+        let guess = number.wrapping_mul(0x6b43_a9b5);
+        flood.push(bench.sort(&acknowledging((from, 5000).into(), guess)));
+    }
+    let peers = ["10.15.0.1:4000", "[2001:db8:1:7fff::1]:4001"];
+    for (peer, service) in peers.into_iter().zip(services()) {
+        let (peer, local) = (peer.parse().unwrap(), SocketAddr::new(service, 179));
+        let (mtu, signed, now) = (1500, false, Instant::now());
+        let settings = tcp::Settings { mtu, signed };
+        let syn = tcp::Connection::connect(peer, local, 7, settings, now).poll_transmit(now);
+        let cookie = key.answer(&syn.unwrap().as_segment(&[]), settings).seq;
+        for isn in [cookie, key.mark(local, peer, 5)] {
+            let queue = bench.sort(&acknowledging(peer, isn + 1));
+            let beside = flood.iter().filter(|&&it| it == queue).count();
+            assert!(
+                beside < 40 && queue == Queue::Answers,
+                "{queue:?}, {beside}"
+            );
+        }
+    }
+}
+
+#[test]
 fn any_number_of_peers_gets_through_and_few_others_do() {
     if run_in_namespace("any_number_of_peers") {
         return;
@@ -317,7 +358,7 @@ fn any_number_of_peers_gets_through_and_few_others_do() {
             .count();
         let forged = (1..=1000).map(|port| segment(address("10.8.0.1"), port, ACK));
         let trusted = forged
-            .filter(|it| bench.sort(it) != Queue::Newcomers)
+            .filter(|it| ![Queue::Newcomers, Queue::Answers].contains(&bench.sort(it)))
             .count();
         assert!(
             let_in.max(trusted) <= most_let_in,

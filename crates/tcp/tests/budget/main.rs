@@ -303,7 +303,7 @@ fn a_blind_client_that_never_guesses_too_far_takes_no_more_of_the_link() {
 }
 
 #[test]
-fn a_blind_client_alone_neither_fills_a_narrow_card_nor_overflows_a_short_queue() {
+fn a_blind_client_alone_leaves_room_in_a_narrow_card_and_in_a_short_queue() {
     for (queue_limit, mbit_s) in [(DEEP, 30.0), (DEEP, 200.0), (ms(4), 200.0), (ms(10), 30.0)] {
         for first_overshoot in [0, 10] {
             let mut world = World::new(queue_limit, |_| NEAR).in_card();
@@ -312,7 +312,9 @@ fn a_blind_client_alone_neither_fills_a_narrow_card_nor_overflows_a_short_queue(
             let lost = world.dropped_bytes as f64 / world.sent_bytes as f64;
             let queue = world.longest_queue;
             println!("{mbit_s} Mbit/s, {queue_limit:?}: lost {lost:.3}, longest queue {queue:?}");
-            assert!(queue < ms(100) && lost < 0.9);
+            // That queue holds less than the least window.
+            let is_tiny = queue_limit == ms(10);
+            assert!(queue < ms(100) && lost < if is_tiny { 0.35 } else { 0.01 });
         }
     }
 }

@@ -14,7 +14,7 @@ use config::{Config, Peer};
 use rand::Rng;
 use rand::rngs::StdRng;
 use rib::SessionId;
-use tcp::{Connection, CookieKey, Event, Segment, Transmit};
+use tcp::{Connection, CookieKey, Event, Segment, TagKey, Transmit};
 use wire::Packet;
 
 use crate::segments::{BGP_PORT, Outbound, mtu_for, password, tcp_settings};
@@ -126,12 +126,12 @@ impl Handshakes {
     }
 
     /// The key for new cookies, which the steering of every node must be told.
-    pub(crate) fn cookie_key(&mut self, rng: &mut StdRng, now: Instant) -> CookieKey {
+    pub(crate) fn cookie_key(&mut self, tags: TagKey, rng: &mut StdRng, now: Instant) -> CookieKey {
         if self.needs_new_key(now) {
             self.key_expires = Some(now + KEY_LIFETIME);
             self.cookie_keys = [None, self.cookie_keys[0]];
         }
-        *self.cookie_keys[0].get_or_insert_with(|| CookieKey(rng.random()))
+        *self.cookie_keys[0].get_or_insert_with(|| CookieKey::new(rng.random(), tags))
     }
 
     /// The connections whose sessions are on their way through the journal.

@@ -222,6 +222,7 @@ impl Door {
             config: view.config.clone(),
             gateways: self.gateways.clone(),
             probe_mark,
+            tag_key: view.tag_key(),
             noisy: self.noise.addresses(),
             forwarding_table: self.forwarder.forwarding_table.clone(),
             own_slots: view::all_slots()
