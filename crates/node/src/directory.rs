@@ -160,6 +160,15 @@ impl Directory {
         }
     }
 
+    /// Whether the kernel takes a segment for a real one of a flooded connection.
+    pub(crate) fn is_near_flooded(&self, segment: &Segment<'_>) -> bool {
+        let flows = &self.listing(segment.src.ip()).flows;
+        let Some(Trust::Near(position)) = flows.get(&Flow::new(segment.dst, segment.src)) else {
+            return false;
+        };
+        (position.first_seq_bytes()).contains(&segment.seq.to_be_bytes()[0])
+    }
+
     /// There is none for a connection that exists: a SYN-ACK on that could make its peer reset it.
     pub(crate) fn cookie_key(&self, flow: Flow) -> Option<CookieKey> {
         let listing = self.listing(flow.remote.ip());

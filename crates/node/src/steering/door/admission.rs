@@ -12,7 +12,9 @@ use tcp::Flags;
 use wire::Inbound;
 
 use super::Directory;
+use super::flooded::Flooded;
 use super::policer::Policer;
+use crate::directory::Flow;
 
 const SYNS_PER_S: u32 = 5_000;
 const RESETS_PER_S: u32 = 5_000;
@@ -26,16 +28,18 @@ pub(super) struct Admission {
     expected: Policer,
     segments: Policer,
     errors: Policer,
+    pub(super) flooded: Flooded,
 }
 
 impl Admission {
-    pub(super) fn new(now: Instant) -> Admission {
+    pub(super) fn new(secret: u64, now: Instant) -> Admission {
         Admission {
-            syns: Policer::new(now),
-            resets: Policer::new(now),
-            expected: Policer::new(now),
-            segments: Policer::new(now),
-            errors: Policer::new(now),
+            syns: Policer::new(secret, now),
+            resets: Policer::new(secret, now),
+            expected: Policer::new(secret, now),
+            segments: Policer::new(secret, now),
+            errors: Policer::new(secret, now),
+            flooded: Flooded::new(now),
         }
     }
 
@@ -62,7 +66,13 @@ impl Admission {
             Inbound::Tcp(it) if it.segment.flags.contains(Flags::RST) => {
                 (&mut self.resets, by_size.max(second / RESETS_PER_S))
             }
-            Inbound::Tcp(it) if directory.expects(&it.segment) => (&mut self.expected, by_size),
+            Inbound::Tcp(it) if directory.expects(&it.segment) => {
+                let flow = Flow::new(it.segment.dst, it.segment.src);
+                match self.flooded.admits(flow, by_size, now) {
+                    Some(is_admitted) => return is_admitted,
+                    None => (&mut self.expected, by_size),
+                }
+            }
             Inbound::Tcp(_) => (&mut self.segments, by_size),
         };
         policer.admits(inbound.peer(), cost, now)

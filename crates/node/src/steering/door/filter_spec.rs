@@ -26,13 +26,17 @@ pub struct FilterSpec {
     pub forwarding_table: super::ForwardingTable,
     /// The slots whose sessions are here.
     pub own_slots: Vec<SlotId>,
+    pub(super) loud: Vec<Flow>,
     pub(super) listings: Vec<Arc<Listing>>,
 }
 
 impl FilterSpec {
-    /// Every connection of the cluster.
+    /// Every connection of the cluster. One whose flood has the right numbers is not trusted at all.
     pub fn flows(&self) -> impl Iterator<Item = (Flow, Trust)> {
         let flows = self.listings.iter().flat_map(|listing| &listing.flows);
-        flows.map(|(&flow, &trust)| (flow, trust))
+        flows.map(|(&flow, &trust)| match trust {
+            Trust::Near(_) if self.loud.binary_search(&flow).is_ok() => (flow, Trust::Ended),
+            _ => (flow, trust),
+        })
     }
 }

@@ -11,6 +11,7 @@
 mod admission;
 mod carrier;
 mod filter_spec;
+mod flooded;
 mod forwarder;
 mod noise;
 mod policer;
@@ -64,7 +65,7 @@ impl Door {
         Door {
             mtu,
             directory: Directory::new(view.config.clone()),
-            admission: Admission::new(now),
+            admission: Admission::new(view.tag_key().words().0.into(), now),
             noise: Noise::new(now),
             redials: Redials::new(),
             mac,
@@ -145,6 +146,9 @@ impl Door {
         let mut mode = view.config.steering.mode;
         if matches!(via, Via::Link) && !is_trusted {
             self.noise.count(peer);
+            if let Some(segment) = segment.filter(|it| self.directory.is_near_flooded(it)) {
+                (self.admission.flooded).count(Flow::new(segment.dst, segment.src), now);
+            }
             let Some(configured) = view.config.peer(peer) else {
                 return Some(inbound);
             };
@@ -224,6 +228,7 @@ impl Door {
             probe_mark,
             tag_key: view.tag_key(),
             noisy: self.noise.addresses(),
+            loud: self.admission.flooded.loud(),
             forwarding_table: self.forwarder.forwarding_table.clone(),
             own_slots: view::all_slots()
                 .filter(|&it| view.slot(it).owner == view.me)
@@ -233,7 +238,7 @@ impl Door {
     }
 
     pub(crate) fn tick(&mut self, now: Instant) {
-        self.directory.has_changed |= self.noise.tick(now);
+        self.directory.has_changed |= self.noise.tick(now) | self.admission.flooded.tick(now);
         self.log_gateway_events(now);
     }
 

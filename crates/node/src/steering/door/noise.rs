@@ -9,10 +9,10 @@ use crate::clock::TICK;
 
 /// Any address with more than a fifth of the packets is found (Misra and Gries, 1982).
 pub const MOST_NOISY: usize = 4;
-/// An address is noisy if it sends so many frames in a period of so many ticks.
+/// An address is noisy if it sends so many frames in a period.
 const NOISY_FRAMES: u32 = 1000;
-const TICKS_PER_PERIOD: u32 = 2;
-const HOLD_DOWN: Duration = Duration::from_secs(2);
+pub(super) const PERIOD: Duration = TICK.saturating_mul(2);
+pub(super) const HOLD_DOWN: Duration = Duration::from_secs(2);
 
 pub(super) struct Noise {
     /// The leading addresses of this period, each with a lower bound of its frames.
@@ -48,7 +48,7 @@ impl Noise {
         if now < self.period_ends {
             return false;
         }
-        self.period_ends = now + TICK * TICKS_PER_PERIOD;
+        self.period_ends = now + PERIOD;
         let before = self.addresses();
         self.noisy.retain(|(_, until)| now < *until);
         for (address, _) in self.counts.drain(..).filter(|it| it.1 >= NOISY_FRAMES) {

@@ -10,31 +10,46 @@ use std::time::{Duration, Instant};
 
 use foldhash::fast::FixedState;
 
-/// Addresses share these by a hash, so that a flood from many makes no table grow.
+/// Addresses share these by a secret hash, so that a flood from many makes no table grow.
 const BUCKETS: u32 = 1024;
 
 /// Token buckets, each kept as the time at which it will be full again.
 pub(super) struct Policer {
     all: Instant,
+    hasher: FixedState,
     buckets: Vec<Instant>,
 }
 
 impl Policer {
-    pub(super) fn new(now: Instant) -> Policer {
+    pub(super) fn new(secret: u64, now: Instant) -> Policer {
         Policer {
             all: now,
+            hasher: FixedState::with_seed(secret),
             buckets: vec![now; BUCKETS as usize],
         }
     }
 
     /// Whether a packet may pass that takes up the whole rate for the time `cost`.
     pub(super) fn admits(&mut self, from: IpAddr, cost: Duration, now: Instant) -> bool {
-        let hash = FixedState::default().hash_one(from);
-        let bucket = &mut self.buckets[(hash % u64::from(BUCKETS)) as usize];
+        let at = (self.hasher.hash_one(from) % u64::from(BUCKETS)) as usize;
+        let mut bucket = self.buckets[at];
+        let is_admitted = self.admits_one_of(BUCKETS, &mut bucket, cost, now);
+        self.buckets[at] = bucket;
+        is_admitted
+    }
+
+    /// The same, for one of so many senders whose buckets the caller keeps.
+    pub(super) fn admits_one_of(
+        &mut self,
+        senders: u32,
+        bucket: &mut Instant,
+        cost: Duration,
+        now: Instant,
+    ) -> bool {
         if *bucket > now + tcp::MIN_RTO {
             return false;
         }
-        let mut weight = BUCKETS;
+        let mut weight = senders.max(BUCKETS);
         if self.all <= now + tcp::MIN_RTO {
             (self.all, weight) = (self.all.max(now) + cost, 2);
         }

@@ -301,6 +301,59 @@ fn a_peers_own_segments_pass_a_door_in_a_blind_flood_in_its_name() {
     }
 }
 
+/// A door that knows so many flooded connections, all with the numbers that [`Bench::forge`] gives.
+fn door_with_flooded(count: u32) -> Bench {
+    let mut bench = Bench::new(false);
+    let mut listings = BTreeMap::<_, Listing>::new();
+    for peer in (0..count).map(host) {
+        let (flow, position) = (
+            Flow::new(SERVICE.parse().unwrap(), peer),
+            tcp::RoughPosition::new(0, 0),
+        );
+        let listing = listings.entry(cluster::slot_of(peer.ip())).or_default();
+        listing.flows.insert(flow, Trust::Near(position));
+    }
+    for (slot, listing) in listings {
+        bench.door().directory.replace(slot, Arc::new(listing));
+    }
+    bench
+}
+
+#[test]
+fn floods_with_the_right_numbers_stop_no_other_flooded_connection_at_a_door() {
+    let mut bench = door_with_flooded(500);
+    for _ in 0..100 {
+        (100..500).for_each(|own| bench.forge(host(own), Flags::ACK));
+    }
+    while bench.pass(Duration::ZERO).1 > 0 {}
+    for bystander in 0..100 {
+        bench.forge(host(bystander), Flags::ACK);
+        assert!(bench.pass(Duration::ZERO).1 > 0, "{bystander}");
+    }
+}
+
+#[test]
+fn a_flood_with_the_right_numbers_is_put_out_of_the_queue_of_flooded_connections() {
+    for own in [1, 100] {
+        let mut bench = door_with_flooded(10 + own);
+        for (frames, ms) in [(20_000, 100), (0, 2000)] {
+            (0..frames).for_each(|it| bench.forge(host(10 + it % own), Flags::ACK));
+            (0..100).for_each(|it| bench.forge(host(it % 10), Flags::ACK));
+            bench.pass(Duration::from_millis(ms));
+            let spec = bench.worker.poll_filter_spec().unwrap();
+            let queued = spec.flows().filter(|(_, it)| matches!(it, Trust::Near(_)));
+            let queued = Vec::from_iter(queued.map(|(flow, _)| flow.remote));
+            assert!((0..10).all(|it| queued.contains(&host(it))));
+            let flooders = queued.len() as u32 - 10;
+            assert!(if frames > 0 {
+                flooders <= own / 5
+            } else {
+                flooders == own
+            });
+        }
+    }
+}
+
 #[test]
 fn a_flooded_connection_is_not_trusted_until_the_flood_has_stopped() {
     let (mut bench, peer) = (Bench::new(true), "10.0.0.1:5000");
