@@ -8,6 +8,7 @@ use super::RttSample;
 #[derive(Debug, Default)]
 pub(crate) struct Report {
     pub(crate) arrived: u32,
+    pub(crate) arrived_bytes: u64,
     /// Frames that lost a run of segments.
     pub(crate) lost: u32,
     /// What they lost, and what was lost in single segments.
@@ -24,7 +25,8 @@ impl Report {
         self.arrived == 0 && self.lost == 0 && self.sample.is_none()
     }
 
-    pub(super) fn on_arrived(&mut self, frames: u32, sample: Option<RttSample>) {
+    pub(super) fn on_arrived(&mut self, frames: u32, bytes: u64, sample: Option<RttSample>) {
+        self.arrived_bytes += bytes;
         self.arrived = self.arrived.saturating_add(frames);
         self.sample = sample.or(self.sample);
     }

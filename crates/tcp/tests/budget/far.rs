@@ -89,9 +89,7 @@ fn a_crowd_of_far_and_lossy_clients_costs_a_near_one_little() {
     assert!(beside < 1.2 * alone);
 }
 
-/// A known issue: see journal/bug-74-one-narrow-client.md.
 #[test]
-#[should_panic(expected = "is_good")]
 fn a_client_behind_a_narrow_link_of_its_own_costs_a_near_one_little() {
     let near_s = |narrow: Option<(Duration, f64, Duration)>, bytes| {
         let mut world = world(narrow.map_or(ms(1), |it| it.0), 0.0);
@@ -121,6 +119,84 @@ fn a_client_behind_a_narrow_link_of_its_own_costs_a_near_one_little() {
             let beside = near_s(Some(narrow), bytes);
             println!("{bytes} bytes: {alone:.4} s alone, {beside:.4} s beside {narrow:?}");
             is_good &= beside < 1.2 * alone + 0.005;
+        }
+    }
+    assert!(is_good);
+}
+
+#[test]
+fn nor_do_several_such_clients_whenever_the_near_one_begins() {
+    let near_s = |narrow: usize, mbit_s: f64, queue_limit, after| {
+        let mut world = world(ms(1), 0.0);
+        for client in 1..=narrow {
+            world.clients[client].bottleneck = Some(Bottleneck {
+                bytes_per_s: mbit_s * 125e3,
+                queue_limit,
+                free_at: world.now,
+                longest_queue: Duration::ZERO,
+            });
+            world.write(client, TABLE_BYTES * 5);
+        }
+        world.run_for(after);
+        world.clients[0].window_bytes = 256 << 10;
+        send_table(&mut world, 0, TABLE_BYTES).0
+    };
+    let (alone, mut is_good) = (near_s(0, 0.0, DEEP, ms(1)), true);
+    for (narrow, mbit_s) in [(1, 50.0), (1, 100.0), (1, 300.0), (3, 30.0), (3, 100.0)] {
+        for queue_limit in [ms(4), ms(10), DEEP] {
+            let times = [0, 30, 1000].map(|after| near_s(narrow, mbit_s, queue_limit, ms(after)));
+            println!(
+                "{alone:.3} s alone, {times:.3?} beside {narrow} of {mbit_s}, {queue_limit:?}"
+            );
+            is_good &= times.iter().all(|&it| it < 1.2 * alone + 0.005);
+        }
+    }
+    assert!(is_good);
+}
+
+#[test]
+fn nor_does_one_slow_a_crowd_down() {
+    let crowd_s = |narrow_bytes| {
+        let mut world = world(ms(1), 0.0);
+        world.clients[0].bottleneck = Some(Bottleneck {
+            bytes_per_s: 100.0 * 125e3,
+            queue_limit: ms(4),
+            free_at: world.now,
+            longest_queue: Duration::ZERO,
+        });
+        world.write(0, narrow_bytes);
+        world.run_for(ms(1000));
+        (2..=20).for_each(|client| world.write(client, TABLE_BYTES));
+        send_table(&mut world, 1, TABLE_BYTES).0
+    };
+    let (alone, beside) = (crowd_s(1), crowd_s(TABLE_BYTES * 5));
+    println!("{alone:.3} s alone, {beside:.3} s beside it");
+    assert!(beside < 1.2 * alone);
+}
+
+/// The other side of those: what one client alone loses may be lost in our own queue.
+#[test]
+fn a_lone_client_seldom_overflows_a_short_queue_of_ours() {
+    for (round_trip, queue_limit, most) in [(1, 4, 0.02), (20, 4, 0.045), (20, 10, 0.01)] {
+        let mut world = World::new(ms(queue_limit), |_| ms(round_trip));
+        send_table(&mut world, 0, TABLE_BYTES * 5);
+        let lost = world.dropped_bytes as f64 / world.sent_bytes as f64;
+        println!("{round_trip} ms away, room for {queue_limit} ms: lost {lost:.4}");
+        assert!(lost < most);
+    }
+}
+
+#[test]
+fn nor_do_a_few_that_may_each_be_spared_by_chance() {
+    let mut is_good = true;
+    for clients in [2, 4, 7] {
+        for (round_trip, queue_limit) in [(1, 4), (20, 10)] {
+            let mut world = World::new(ms(queue_limit), |_| ms(round_trip));
+            (0..clients).for_each(|client| world.write(client, TABLE_BYTES * 5 / clients));
+            world.finish();
+            let lost = world.dropped_bytes as f64 / world.sent_bytes as f64;
+            println!("{clients} at {round_trip} ms, room for {queue_limit} ms: lost {lost:.4}");
+            is_good &= lost < 0.03;
         }
     }
     assert!(is_good);
