@@ -14,15 +14,16 @@ struct Peer {
     now: Instant,
     /// The offset after the furthest byte that it has been sent.
     highest: u32,
+    /// The sequence number of offset 0.
+    first: u32,
 }
 
 impl Peer {
-    /// Sequence numbers read as stream offsets.
-    fn new(sack: bool, remote_mss: u16, bytes: usize) -> Peer {
+    fn new(sack: bool, remote_mss: u16, bytes: usize, first: u32) -> Peer {
         let opened = Opened {
             local: "192.0.2.1:179".parse().unwrap(),
             remote: "192.0.2.2:4000".parse().unwrap(),
-            local_isn: u32::MAX,
+            local_isn: first.wrapping_sub(1),
             remote_isn: u32::MAX,
             remote_mss,
             local_scale: 7,
@@ -39,13 +40,14 @@ impl Peer {
             stream,
             now,
             highest: 0,
+            first,
         }
     }
 
     fn say(&mut self, ack: u32, window: u16, sack: &[(u32, u32)]) {
-        let mut it = self.ours.abort();
-        (it.flags, it.seq, it.ack, it.window) = (Flags::ACK, 0, ack, window);
-        it.options.sack = sack.into();
+        let (mut it, seq) = (self.ours.abort(), |at| self.first.wrapping_add(at));
+        (it.flags, it.seq, it.ack, it.window) = (Flags::ACK, 0, seq(ack), window);
+        it.options.sack = sack.iter().map(|it| (seq(it.0), seq(it.1))).collect();
         self.ours.handle_segment(&it.as_segment(&[]), self.now);
     }
 
@@ -60,9 +62,9 @@ impl Peer {
             "it spins"
         );
         let range = |it: &Transmit| {
-            let payload = it.payload.concat();
-            assert!(self.stream[it.seq as usize..].starts_with(&payload));
-            (it.seq, it.seq + payload.len() as u32)
+            let (payload, at) = (it.payload.concat(), it.seq.wrapping_sub(self.first));
+            assert!(self.stream[at as usize..].starts_with(&payload));
+            (at, at + payload.len() as u32)
         };
         let ranges = Vec::from_iter(sent.iter().filter(|it| it.payload_len() > 0).map(range));
         self.highest = ranges.iter().fold(self.highest, |most, it| most.max(it.1));
@@ -72,8 +74,14 @@ impl Peer {
 
 #[test]
 fn a_peer_that_never_admits_to_the_first_byte_is_not_sent_everything() {
-    for sack in [true, false] {
-        let mut peer = Peer::new(sack, 1460, 40 << 20);
+    let wraps = u32::MAX - (1 << 20);
+    for (sack, mss, first) in [
+        (true, 1460, 0),
+        (false, 1460, 0),
+        (true, 89, wraps),
+        (false, 1001, wraps),
+    ] {
+        let mut peer = Peer::new(sack, mss, 40 << 20, first);
         for _ in 0..40_000 {
             let all_but_one = [(1, peer.highest)];
             peer.say(0, u16::MAX, if sack { &all_but_one } else { &[] });
@@ -89,14 +97,20 @@ fn a_peer_that_never_admits_to_the_first_byte_is_not_sent_everything() {
 
 #[test]
 fn whatever_a_peer_has_said_the_stream_ends_once_it_tells_the_truth() {
+    lie_and_recant([1, 536, 1460], 0);
+}
+
+#[test]
+fn so_it_does_with_odd_segments_whose_numbers_wrap() {
+    lie_and_recant([89, 537, u16::MAX], u32::MAX - 100_000);
+}
+
+fn lie_and_recant(sizes: [u16; 3], first: u32) {
     const BYTES: u32 = 1 << 20;
     for seed in 0..400 {
         let mut rng = StdRng::seed_from_u64(seed);
-        let (sack, mss) = (
-            rng.random_bool(0.7),
-            *[1, 536, 1460].choose(&mut rng).unwrap(),
-        );
-        let mut peer = Peer::new(sack, mss, BYTES as usize);
+        let (sack, mss) = (rng.random_bool(0.7), *sizes.choose(&mut rng).unwrap());
+        let mut peer = Peer::new(sack, mss, BYTES as usize, first);
         let [stride, block, pause] = [14, 14, 21].map(|most| 1 << rng.random_range(1..most));
         // It is 2 ms away, and begins by telling the truth.
         peer.say(0, 99, &[]);

@@ -454,6 +454,49 @@ fn the_first_burst_on_a_link_that_has_become_narrow_queues_little_more_than_the_
 }
 
 #[test]
+fn so_it_does_in_a_card_with_far_clients_or_a_window_that_has_grown() {
+    check_link_that_becomes_narrow(true);
+}
+
+/// A known issue: see journal/bug-121-narrow-beyond-the-card.md.
+#[test]
+#[should_panic(expected = "longest_queue")]
+fn so_it_does_in_a_switch_with_far_clients_or_a_window_that_has_grown() {
+    check_link_that_becomes_narrow(false);
+}
+
+fn check_link_that_becomes_narrow(is_in_card: bool) {
+    for (round_trip, earlier_bytes) in [(FAR, 0), (NEAR, 10_000_000), (FAR, 10_000_000)] {
+        let mut world = World::new(DEEP, |client| [NEAR, round_trip][client % 2]);
+        world.budgets = (0..4).map(|it| world.budgets[0].part(it)).collect();
+        (world.link_bytes_per_s, world.is_in_card) = (1250e6, is_in_card);
+        (0..20).for_each(|client| world.write(client, earlier_bytes));
+        let took = world.finish();
+        world.run_for(ms(100));
+        (world.link_bytes_per_s, world.longest_queue) = (30e6 / 8.0, Duration::ZERO);
+        (0..CLIENTS).for_each(|client| world.write(client, 200_000));
+        world.finish();
+        println!("{took:?} while it was wide, then {:?}", world.longest_queue);
+        assert!(world.longest_queue < ms(160));
+    }
+}
+
+#[test]
+fn a_wide_card_soon_takes_a_burst_at_full_speed() {
+    let [unseen, seen] = [false, true].map(|is_in_card| {
+        let mut world = World::new(DEEP, |_| NEAR);
+        (world.link_bytes_per_s, world.is_in_card) = (1250e6, is_in_card);
+        (0..20).for_each(|client| world.write(client, 10_000_000));
+        world.finish();
+        world.run_for(ms(500));
+        (0..20).for_each(|client| world.write(client, 500_000));
+        world.finish()
+    });
+    println!("{seen:?} in place of {unseen:?}");
+    assert!(seen < unseen + ms(2));
+}
+
+#[test]
 fn clients_behind_long_queues_of_their_own_do_not_shut_a_near_one_out() {
     let mut world = World::new(DEEP, |_| NEAR);
     for client in 1..20 {

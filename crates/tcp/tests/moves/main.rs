@@ -93,3 +93,28 @@ fn losses_are_mostly_repaired_without_a_timeout() {
         assert!(stats.resent_bytes < stats.sent_bytes / 50, "{stats:?}");
     }
 }
+
+/// The other end is not reading either, and reads again while the successor's window is still shut.
+#[test]
+fn a_successor_whose_window_shrinks_and_shuts_still_sends_its_stream() {
+    for seed in 0..100 {
+        let mut world = World::open(Setup {
+            seed,
+            isns: [u32::MAX - 3000 * seed as u32; 2],
+            stream_bytes: [100_000, 2_000_000],
+            window_bytes: 1 << 20,
+            sack: seed % 2 == 0,
+            signed: seed % 3 == 0,
+            ..Setup::default()
+        });
+        world.set_window(1, 0);
+        world.run_for(Duration::from_micros(50 * seed));
+        world.take_over(0, ms(100));
+        world.set_window(0, 0);
+        world.run_for(ms(3000));
+        world.set_window(1, 1 << 20);
+        assert!(world.delivers_within(0, ms(2000)), "seed {seed}");
+        world.set_window(0, 20_000);
+        assert!(world.finish_within(ms(3000)), "seed {seed}");
+    }
+}

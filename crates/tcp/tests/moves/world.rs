@@ -103,6 +103,10 @@ impl World {
         self.ends[end].resume(&mut self.rng, self.now);
     }
 
+    pub(crate) fn set_window(&mut self, end: usize, bytes: u64) {
+        self.ends[end].window_bytes = bytes;
+    }
+
     pub(crate) fn delivers_within(&mut self, from: usize, time: Duration) -> bool {
         self.run_until(time, |ends| ends[1 - from].has_whole_stream())
     }

@@ -30,6 +30,7 @@ struct Flood {
     /// The ACK and the end of the window in each of our segments, with when it arrives.
     on_the_way: VecDeque<(Instant, u64, u64)>,
     is_alive: bool,
+    mss: u64,
     sent: u64,
     window_end: u64,
     unacked: VecDeque<(Instant, u64)>,
@@ -39,8 +40,13 @@ struct Flood {
 
 impl Flood {
     fn new(delay: Duration, trip: Duration) -> Flood {
+        Flood::with_mss(MSS, delay, trip)
+    }
+
+    fn with_mss(mss: u64, delay: Duration, trip: Duration) -> Flood {
         let now = Instant::now();
         let mut replica = taken_over(Vec::new(), now).replica;
+        replica.origin.tcp.remote_mss = mss as u16;
         if let Phase::Established(agreed) = &mut replica.phase {
             agreed.hold_time = HOLD_TIME.as_secs() as u16;
         }
@@ -58,6 +64,7 @@ impl Flood {
             marker: Marker::default(),
             on_the_way: VecDeque::new(),
             is_alive: true,
+            mss,
             sent: 0,
             window_end: 2 * MSS,
             unacked: VecDeque::new(),
@@ -89,9 +96,9 @@ impl Flood {
         }
         let wait = self.unacked.front().map_or(Duration::ZERO, |it| now - it.0);
         self.longest_wait = self.longest_wait.max(wait);
-        while self.is_alive && self.sent + MSS <= self.window_end {
-            self.send(self.sent, MSS);
-            self.sent += MSS;
+        while self.is_alive && self.sent + self.mss <= self.window_end {
+            self.send(self.sent, self.mss);
+            self.sent += self.mss;
             self.unacked.push_back((now, self.sent));
         }
     }
@@ -216,6 +223,20 @@ fn a_paced_peer_that_dies_goes_within_three_hold_times() {
         flood.is_alive = false;
         flood.run(3 * HOLD_TIME);
         assert!(flood.session.fsm.has_ended(), "{alive_ms}");
+    }
+}
+
+#[test]
+fn with_any_segment_size_a_paced_peer_stays_while_it_lives_and_no_longer() {
+    for (mss, delay_ms) in [(89, 0), (537, 100), (8961, 0), (8961, 100)] {
+        let mut flood = Flood::with_mss(mss, Duration::from_millis(delay_ms), STEP * 60);
+        assert!(flood.run(Duration::from_secs(10)) > 100_000, "{mss}");
+        let wait = flood.longest_wait;
+        assert!(wait <= HOLD_TIME / 3, "{wait:?} with {mss}");
+        assert!(!flood.session.fsm.has_ended(), "{mss}");
+        flood.is_alive = false;
+        flood.run(3 * HOLD_TIME);
+        assert!(flood.session.fsm.has_ended(), "{mss}");
     }
 }
 
