@@ -16,3 +16,5 @@ with the unacknowledged bytes that any move loses.
 **A wrong guess.** That 512 KiB could be honoured in place of 8 MB. For the 10,000 sessions that a range may have, that is still 5 GB.
 
 **A second reader** found the replaced test as strict about what a successor must hear. The case passed again, and so did a restart under 160 floods from 100 ms away, with a hold time of 3 s.
+
+**A later reader** moved sessions whose windows then shrank and shut at both ends, while their numbers wrapped (`a_successor_whose_window_shrinks_and_shuts_…`). That held, but a peer that numbers its ACKs as Linux does showed [bug 119](bug-119-window-reopened-after-a-move.md).

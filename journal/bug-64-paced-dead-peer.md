@@ -13,3 +13,5 @@ In the case `paced_dead_peer`, with a hold time of 3 s, the session now ends aft
 **Cost.** None beyond that of bug 21.
 
 **A second reader** ran the case again, also with the narrower window of bug 21, and checked by reading that the window always comes to have room for a segment, also for an extended message.
+
+**A later reader** had peers with segments of 89, 537 and 8,961 bytes die (`with_any_segment_size_a_paced_peer_stays_…`). Each went within three hold times, and none while it lived.

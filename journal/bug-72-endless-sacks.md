@@ -11,3 +11,5 @@
 **Cost.** None for a peer that tells the truth.
 
 **A second reader** only read this fix. A connection at the limit says that it has nothing to send, so it does not spin.
+
+**A later reader** added segments of 89 and 1,001 bytes to the test, with sequence numbers that wrap. The limit held.

@@ -11,3 +11,5 @@
 **Cost.** None that the tests of far and narrow paths show.
 
 **A second reader** only read this fix. What then goes at once is still bounded by a frame and the congestion window.
+
+**A later reader** ran 400 more stories of lies, shut windows and SACKs that are taken back, with odd segments and numbers that wrap (`so_it_does_with_odd_segments_whose_numbers_wrap`). Every stream ended.

@@ -13,3 +13,5 @@
 **What is left.** One whole window still goes out before anything is known, and that may be large if the card was fast a moment ago.
 
 **A second reader** read the fix, and found no hole.
+
+**A later reader** tried far clients, and a window that had grown. Both still queued for over a second, which is [bug 121](bug-121-narrow-beyond-the-card.md).

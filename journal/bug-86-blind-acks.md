@@ -1,18 +1,34 @@
-# Open: bug 86, a peer that acknowledges blindly takes a node's link
+# Open: bug 86, a peer that acknowledges blindly takes a link beyond the node's card
 
-**How it shows.** On virtual time, behind a link of 200 Mbit/s, one client acknowledges each byte as soon as we have sent it, and never one more. In 3 s it is sent 200 MB, an honest client 0.65 MB,
-and the link's queue is 2 s long. The test's client is told what we have sent. A real one must guess, and is found out if it guesses too far once.
+It is mended where the queue is in the node's own machine, and open where it is further on.
+
+**How it showed.** On virtual time, behind a link of 200 Mbit/s, one client acknowledges each byte as soon as we have sent it, and never one more. In 3 s it was sent 200 MB, an honest client 0.65 MB,
+and the link's queue was 2 s long. The test's client is told what we have sent. A real one must guess, and is found out if it guesses too far once.
 
 **Cause.** The node's window takes the least delay of any connection for the queue of its own link, and an ACK makes room in it. Such a peer shows no delay, and makes room at once.
 
-**What was weighed, on paper only.**
+**Fix.** The kernel charges a frame to its socket until it has left the card, and no peer can change that. Each thread reads that count before a step (`tcp/budget/card.rs`).
 
-| | why not |
+- The window is used by at least as much as the card holds. So it binds again, and whoever has sent least goes first.
+- The time that the card needs for what it holds counts as delay, whatever the ACKs show.
+- A frame that the kernel refuses for want of room cuts the window, and nothing is sent for 4 ms.
+
+The liar and the honest client now get 18.8 MB each, and the longest queue is 12 ms.
+
+**Tests.** `a_blind_client_that_never_guesses_too_far_takes_no_more_of_the_card` and `a_blind_client_alone_leaves_room_…`, in `tcp/tests/budget/main.rs`, and `the_kernel_tells_what_waits_in_the_card_…` in `stratus/src/packets.rs`.
+In the case `blind_acks`, on real processes, other clients' changes took up to 0.8 s before, and take 0.02 s.
+
+**Cost.** One system call in each step for each group of sessions. A burst after a pause starts with 256 KiB ([bug 121](bug-121-narrow-beyond-the-card.md)). No format changes.
+
+**What is left.** A queue in a switch, a router or a hypervisor does not show in that count. The lab's `cap` does while it is deep, only because its frames never leave the kernel.
+`a_blind_client_that_never_guesses_too_far_takes_no_more_of_the_link` is the old test, and is still expected to fail. And a queue that holds less than the least window, 64 KiB, still overflows: it lost 29% of a lone liar's bytes.
+
+| for a queue further on | why not |
 | --- | --- |
-| Believe the second least delay. | Two such peers defeat it, and so does one when nobody else is being sent anything. |
-| Withhold a byte now and then, and catch whoever acknowledges it. | It is the only real proof. But every honest peer then gets a hole in its stream, which stalls a far one for a round trip, and the liar still has what lies between two holes, for each new connection. It needs a source of chance in TCP, and trials against routers' stacks. |
+| Believe the second least delay. On paper. | Two such peers defeat it, and so does one when nobody else is being sent anything. |
+| While a lesser connection sees a queue, distrust one that sends over half of all bytes. Built. | The liar got 42 MB beside 10 MB, and the queue was 246 ms. An honest fast client got 6 MB in place of 74, merely because another was behind a narrow link of its own. |
+| The round trips of heartbeats. On paper. | The liar fills 160 ms of the queue in 8 ms, before any heartbeat can tell. Nor do they share the peers' link everywhere. |
+| Withhold a byte now and then, and catch whoever acknowledges it. On paper. | Every honest peer gets a hole in its stream, which stalls a far one for a round trip, and the liar still has what lies between two holes. |
+| End each frame at a secret length, and believe only ACKs that fall on the end of a segment. On paper. | This is the one to try next. It needs trials against routers' stacks, and a liar could still hide the queue by acknowledging short messages whose length it knows. |
 
-**A second reader** tried one more in code: while a lesser connection sees a queue, the ACKs of one that sends over half of all bytes neither show delay nor make room. The liar then got 42 MB beside 10 MB,
-and the queue was 246 ms, so the test still failed. And an honest fast client got 6 MB in place of 74, merely because another was behind a narrow link of its own. From here, those two look like a liar and its victim. It was not kept.
-
-**Test.** `a_blind_client_that_never_guesses_too_far_takes_no_more_of_the_link`, in `tcp/tests/budget/main.rs`, is expected to fail.
+**A wrong guess.** That the liar would get a node taken out at once where nodes and peers share a link. With one liar it did not, probably because output must first commit through the same queue.

@@ -20,7 +20,7 @@ Dropping strangers is not enough. A peer's address is easily forged, a range has
 
 ## How it works
 
-1. **Fifteen queues in one fanout group.** One classic program picks the socket. The worker reads a bounded share of each in a step.
+1. **A queue for each kind of frame, in one fanout group.** One classic program picks the socket. The worker reads a bounded share of each in a step.
    A rate limit in the kernel is a small queue that is read slowly. The kernel takes a grace period to swap programs, so a thread of its own does that.
 2. **Bloom filters hold peers and connections,** as constants in a binary search, 1,100 words in all. Of a thousand outsiders, at most 3 pass with 60 scattered
    peers, 40 with 1,260, and 400 with 5,000. Ranges and runs of addresses are exact. A flood that passes by chance overflows its queue, which draws a new seed.
@@ -32,7 +32,7 @@ Dropping strangers is not enough. A peer's address is easily forged, a range has
 5. **An owner stops vouching for a flooded connection.** Only it can see that the segments move nothing forward. It then
    tells the doors the first byte of each stream's position. The kernel gives the segments that fit one of them a queue, and a door
    polices those that fit both apart from the rest. One blind forgery in 7,000 does, so the real peer does not compete with the flood.
-   Likewise half of our first sequence number is a keyed hash, by which a door knows the last ACK of a handshake.
+   Likewise half of our first sequence number is a keyed hash, by which a door knows the last ACK of a handshake, and [the kernel too](bug-70-flood-from-own-range.md).
 6. **The four loudest addresses get queues of their own.** Otherwise a flood in one name, beyond what a core can read, keeps other peers from connecting too.
 
 ## Measured

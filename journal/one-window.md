@@ -117,6 +117,10 @@ When sessions were divided among threads, each thread at first had a window of i
 lock that is held for a few additions. Its last quarter is kept for the thread whose waiting connection has sent least. A share for each waiting
 connection was tried first, and left the clients of eight threads 1.9 times apart. Now they are within 4%, and the longest queue is 15 ms.
 
+## What no ACK can hide
+
+The kernel's count of the frames that have yet to leave the card is [a floor under the window's use and its delay](bug-86-blind-acks.md).
+
 ## What it does not do
 
 It sees only BGP's frames. What nodes send each other is kernel TCP, which can still fill a queue by
