@@ -255,6 +255,7 @@ def operate(world, kind, node):
     flips = {"paths": draw.choice([n for n in (1, 2, 3) if n != old["paths"]]), "mark": old["mark"] + 1}
     changes = {it: flips.get(it, not old[it]) for it in draw.sample(list(FIRST), draw.randint(1, 4))}
     changes["mark"] = old["mark"] + draw.randrange(2)
+    say("  to", changes)
     done = world.apply(node, changes, *["--confirm-within", "1s"] * (kind == "unconfirmed"))
     due, new = [old], {**old, **changes}
     if done.returncode == 0 and kind == "rollback":

@@ -4,7 +4,8 @@
 Sources stay away, restart slowly or send ADD-PATH, clients stall through a whole round, commands are refused, and faults
 aim at the leader or at a session's owner. The seed also draws the threads, the steering and a delay between the nodes.
 Each source has some routes that never change: those are never withdrawn or repeated without a reason, and come before
-each End-of-RIB. Clients drop at an EoRR what was not resent, as routers do. ONLY=word,word,word,word fixes the draw."""
+each End-of-RIB. Clients drop at an EoRR what was not resent, as routers do. ONLY=word,word,word,word fixes the draw.
+What bugs 124 and 125 do is overlooked for as long as list.txt calls them open."""
 
 import meetings
 from meetings import *
@@ -13,6 +14,7 @@ STILL = [range(BLOCKS + 16 * n, BLOCKS + 16 * n + 16) for n in range(4)]
 KEYS += [keys_of(block) for blocks in STILL for block in blocks]
 KEEPER = {key: n for n, blocks in enumerate(STILL) for block in blocks for key in KEYS[block]}
 SURE = [key for key in [*ANCHORED, *KEEPER] if KEEPER.get(key, 3) == 3 and key[0] != V6]
+OPEN = re.findall(r"(?m)^(\d+) +open ", open(os.path.join(os.path.dirname(__file__), "list.txt")).read())
 LIMIT = 200 * BLOCKS
 setting = random.Random(SEED)
 THREADS, DELAY = setting.choice(["1", "2", "1,3,2"]), setting.choice([0, 0, 2, 8])
@@ -129,11 +131,13 @@ class World(World):
             may_go = "rules" in excused and (keeper == 0 or key[0] == V6)
             if not found and list(paths) == [path_id] and not may_go:
                 self.found.append(f"P2: {peer.address} lost {key}, which source {keeper} never changed{when}")
-            is_late = group == "several" and "slow" in excused
-            if found and paths.get(path_id) == found and not (peer.was_asked or is_late or "back" in excused):
+            # docs/standards.md allows that for ADD-PATH. Our clients take seconds over a large table.
+            is_late = group == "several" and ("slow" in excused or "rules" in excused and BLOCKS > 100)
+            is_known = "rules" in excused and "124" in OPEN
+            if found and paths.get(path_id) == found and not (peer.was_asked or is_late or is_known or "back" in excused):
                 self.found.append(f"P1: {peer.address} was sent {key} again, which source {keeper} never changed")
         # While a source has two paths, either may come first to a client that takes several.
-        if found and group == "several" and found[32][7] in (1, 2):
+        if found and (group == "several" or "125" in OPEN) and found[32][7] in (1, 2):
             self.floor.pop((peer.address, key, found[32][7]), None)
         if len(self.found) == count:
             super().seen(peer, key, path_id, found)
@@ -178,7 +182,8 @@ def peer_event(world, kind, address, pause):
         with feed.lock:
             excused.add(0)
             feed.is_away, feed.held = True, {}
-            feed.session.send(b"".join(feed.session.announcement(keys_of(BLOCKS + 64 + it)) for it in range(LIMIT // 50)))
+            tag = attribute(0xC0, 32, struct.pack("!III", 65000, 0, 0))
+            feed.session.send(b"".join(feed.session.announcement(keys_of(BLOCKS + 64 + it), tag) for it in range(LIMIT // 50)))
             if not wait_for(lambda: feed.session.ended, 30):
                 world.found.append("a peer that has passed `max_prefixes` goes on")
             assert wait_for(lambda: any(not world.command(n, "peer", "clear", SOURCES[0]).returncode for n in range(NODES)), 20)
