@@ -15,7 +15,7 @@ use tracing::{info, warn};
 use crate::handle::Handle;
 
 /// Time for a takeover, and for the NOTIFICATIONs to be committed and sent, before the standbys stop too.
-const CEASE_TIME: Duration = Duration::from_secs(1);
+pub(crate) const CEASE_TIME: Duration = Duration::from_secs(1);
 /// By then a majority that is out of reach has taken over all that it can.
 const TAKEN_OVER_AFTER: Duration = Duration::from_secs(3);
 /// A stop waits no longer than this for the KEEPALIVEs of such a majority.
@@ -173,10 +173,15 @@ pub(crate) async fn end_sessions(handle: &Handle) {
     }
 }
 
-/// A Cease must commit, which it cannot without a majority. Returns whether any connection was left.
-pub(crate) async fn reset_the_rest(handle: &Handle) -> bool {
+/// Whether some peer has yet to take its Cease.
+pub(crate) async fn awaits_resets(handle: &Handle) -> bool {
     let open = handle.on_workers(|worker, _| worker.awaits_resets());
-    if open.await.is_ok_and(|it| it.contains(&true))
+    open.await.is_ok_and(|it| it.contains(&true))
+}
+
+/// A Cease must commit, which it cannot without a majority, and the peer must read. Returns whether any connection was left.
+pub(crate) async fn reset_the_rest(handle: &Handle) -> bool {
+    if awaits_resets(handle).await
         && let Ok(status) = handle.status().await
         && let Some(time) = time_until_resets_are_harmless(&status)
     {

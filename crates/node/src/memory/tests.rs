@@ -260,6 +260,12 @@ fn every_copy_can_reset_a_connection_that_no_cease_has_ended() {
     pair.workers[0].step(pair.now);
     assert!((pair.workers.iter_mut()).all(|it| resets(it).contains(&(written + 1))));
     pair.run(Duration::from_secs(1));
+    // The Cease has committed, but the peer has yet to take it.
+    let session = pair.workers[0].slots().sessions_mut().next().unwrap();
+    let (acked, written) = (session.transport.tcp.acked(), session.replica.written);
+    assert!(resets(&mut pair.workers[0]).contains(&(acked as u32 + 1)));
+    let session = pair.workers[0].slots().sessions_mut().next().unwrap();
+    session.acknowledge(written, pair.now);
     assert!(pair.workers.iter_mut().all(|it| resets(it).is_empty()));
 }
 

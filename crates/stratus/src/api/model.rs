@@ -90,7 +90,7 @@ pub(crate) struct Stopped {
     pub(crate) stopped: Vec<String>,
     /// Nodes that did not answer, and may be running.
     pub(crate) silent_nodes: Vec<String>,
-    /// Some or all peers could be sent no Cease, as that takes a majority.
+    /// Some or all peers could be sent no Cease, as that takes a majority, and a peer that reads.
     pub(crate) without_cease: bool,
 }
 

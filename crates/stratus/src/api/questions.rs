@@ -43,7 +43,7 @@ pub(super) enum Question {
     Clear(IpAddr, String),
     /// Answered with the reason, if the node cannot use this configuration.
     Prepare(String),
-    /// Ends the node's sessions and its process.
+    /// Ends the node's sessions and its process. Answered with whether all peers have had their Cease.
     Stop,
     /// Answered with the reason, if the node will not make way for a cluster without these.
     Abandon(BTreeSet<NodeId>),
@@ -115,7 +115,7 @@ pub(super) async fn answer(api: &Api, question: &[u8]) -> Bytes {
         }
         Question::Stop => {
             handle.stop.notify_one();
-            encode(&true)
+            encode(&!crate::lifecycle::awaits_resets(handle).await)
         }
         Question::CheckAbandon(gone) => {
             let refusal = handle.on_member(move |member, _| member.check_abandon(&gone).err());

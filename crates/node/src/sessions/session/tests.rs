@@ -87,6 +87,21 @@ impl Session {
         self.take_in();
     }
 
+    /// The peer has had so many of our bytes.
+    pub(crate) fn acknowledge(&mut self, bytes: u64, now: Instant) {
+        let segment = Segment {
+            src: self.transport.tcp.remote(),
+            dst: self.transport.tcp.local(),
+            seq: 1 + self.received_bytes() as u32,
+            ack: 1 + bytes as u32,
+            flags: Flags::ACK,
+            window: 1000,
+            options: Default::default(),
+            payload: &[],
+        };
+        self.transport.tcp.handle_segment(&segment, now);
+    }
+
     /// Proposes what TCP has been given directly.
     pub(crate) fn take_in(&mut self) {
         self.timers.wake();

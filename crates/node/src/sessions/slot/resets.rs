@@ -15,7 +15,8 @@ use crate::sessions::session::Replica;
 const MOST_GUESSES: usize = 8;
 
 impl Slots {
-    /// Resets for every connection of which it has a copy, and whose end has not committed.
+    /// Resets for every connection of which it has a copy, and whose end has not committed. Also
+    /// for those of its own whose Cease waits behind what the peer has not taken.
     pub(crate) fn resets(&self) -> impl Iterator<Item = (Transmit, &Replica)> {
         let owned = self.owned.values().flat_map(|owner| {
             let sessions = (&owner.sessions).into_iter();
@@ -26,10 +27,15 @@ impl Slots {
             replicas.map(|replica| (replica, &copy.journal))
         });
         let open = owned.chain(copied).filter(|(it, _)| !it.phase.is_closing());
-        open.flat_map(|(replica, journal)| {
+        let uncommitted = open.flat_map(|(replica, journal)| {
             let offsets = likely_positions(replica, journal).into_iter();
             offsets.map(move |offset| (replica.origin.tcp.reset_at(offset), replica))
-        })
+        });
+        let sessions = self.sessions().map(|it| (&it.transport.tcp, &it.replica));
+        let behind = sessions.filter(|(tcp, it)| it.phase.is_closing() && tcp.acked() < it.written);
+        uncommitted.chain(behind.flat_map(|(tcp, replica)| {
+            [replica.origin.tcp.reset_at(tcp.acked()), tcp.abort()].map(|reset| (reset, replica))
+        }))
     }
 }
 
