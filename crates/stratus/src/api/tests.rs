@@ -138,3 +138,49 @@ async fn a_stop_goes_on_if_the_operator_hangs_up() {
         assert!(futures_util::FutureExt::now_or_never(stop.notified()).is_some());
     }
 }
+
+/// The operator acts at each moment around the one at which the timer does.
+#[tokio::test(start_paused = true)]
+async fn a_late_confirmation_or_rollback_never_leaves_the_opposite_of_what_it_says() {
+    let (mut bench, mut outcomes) = (Bench::running(3).await, std::collections::BTreeSet::new());
+    for (step, confirms) in (0..12).flat_map(|step| [(step, false), (step, true)]) {
+        let text = file(3) + &format!("[policy.tried{step}{confirms}]\n");
+        _ = (bench.serve(apply(bench.api(0), &text, Some(2))).await).unwrap();
+        let api = bench.api(step % 3);
+        let late = async {
+            tokio::time::sleep(Duration::from_millis(1800 + 110 * step as u64)).await;
+            let rollback = Json(from_value(json!({"source": {"version": null}})).unwrap());
+            match confirms {
+                true => settings::confirm(api).await,
+                false => settings::propose(api, rollback).await,
+            }
+        };
+        let is_done = bench.serve(late).await.is_ok();
+        bench.run(2).await;
+        assert_eq!(bench.status(0).settings.text == text, confirms && is_done);
+        outcomes.insert((confirms, is_done));
+    }
+    assert_eq!(outcomes.len(), 4);
+}
+
+#[tokio::test(start_paused = true)]
+async fn restarts_and_drains_do_not_put_off_the_end_of_a_trial() {
+    for nodes in [2, 4] {
+        let (mut bench, text) = (
+            Bench::running(nodes).await,
+            file(nodes) + "[policy.tried]\n",
+        );
+        _ = (bench.serve(apply(bench.api(0), &text, Some(40))).await).unwrap();
+        let began = Instant::now();
+        for n in 0..nodes {
+            let undrain = cluster::undrain(bench.api(n), Path("n0".into()));
+            _ = bench.serve(undrain).await.unwrap();
+            bench.start(n);
+            bench.settle().await;
+        }
+        bench.run(39 - began.elapsed().as_secs() - 1).await;
+        assert_eq!(bench.status(0).settings.text, text);
+        bench.run(4).await;
+        assert_eq!(bench.status(0).settings.text, file(nodes));
+    }
+}

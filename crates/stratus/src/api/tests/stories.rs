@@ -184,7 +184,7 @@ async fn tell(seed: u64) {
             Fault::FillDisks(rng.random()),
             Fault::LosePower,
         ];
-        let (fault, mut ticks) = (*faults.choose(rng).unwrap(), rng.random_range(0..60));
+        let (fault, mut ticks) = (*faults.choose(rng).unwrap(), rng.random_range(0..30));
         let story = format!("seed {seed}, step {step}: {commands:?}, {fault:?} at {ticks}");
         let run = |&(n, it): &(usize, Command)| it.run(bench.api(n), it.fact().holds(&map));
         let answers = futures_util::future::join_all(Vec::from_iter(commands.iter().map(run)));
