@@ -7,7 +7,7 @@ the session over, it has neither the tombstone nor a reason to refuse the cursor
 **Cause.** A node reported only when it had sessions that were behind, and a report counted for 3 s.
 
 **Fix.** Every node reports once a second, and says up to which index its report is complete. A sweep goes no further than all nodes in service have said, and their last reports stand until the next.
-So a late or lost report now only keeps tombstones longer. If a slot's owner is out of service, nobody can speak for its sessions: the node sweeps on, and notes that it may have left some out.
+So a late or lost report now only keeps tombstones longer. For nodes that are out of service, see [bug 110](bug-110-sweep-while-away.md).
 
 **Test.** `a_node_keeps_the_tombstones_of_clients_whose_holders_it_does_not_hear`, in `node/src/memory/tests.rs`.
 

@@ -451,6 +451,26 @@ fn a_node_keeps_the_tombstones_of_clients_whose_holders_it_does_not_hear() {
 }
 
 #[test]
+fn a_node_that_is_out_of_service_keeps_what_clients_may_need_for_as_long_as_it_has_room() {
+    let (mut node, holder) = (Judged::new("memory.budget_mib = 256"), NodeId::of("b"));
+    let map = Arc::make_mut(&mut node.view.map);
+    map.nodes.insert(holder, map.nodes[&node.view.me].clone());
+    map.nodes.get_mut(&node.view.me).unwrap().tenure = None;
+    node.change(Some(PEER), 0..1000);
+    let (held, others_from) = (node.table.changed(), node.table.changed());
+    let all = vec![Laggard::new(held..=held, true)];
+    (node.tombstones).note(holder, Laggards { all, others_from }, node.now);
+    node.change(Some(PEER), 1000..500_000);
+    node.change(None, 0..500_000);
+    node.run(45);
+    assert_eq!(node.table.tombstones(), 500_000);
+    node.change(Some(PEER), 500_000..2_000_000);
+    node.change(None, 500_000..2_000_000);
+    node.run(45);
+    assert_eq!(node.table.tombstones(), 1000);
+}
+
+#[test]
 fn a_client_that_stalls_in_a_closing_pass_takes_no_other_with_it() {
     let mut node = Judged::new("memory.budget_mib = 256");
     node.change(Some(PEER), 0..1000);

@@ -22,7 +22,7 @@ const BEHIND_S: usize = 4;
 const OLD_S: usize = 36;
 /// What stands in for that when a shard is about to overflow.
 const OLD_IN_HASTE_S: usize = 2 * BEHIND_S;
-/// What a node has said of its laggards counts for so long, if it or this one is out of service.
+/// What a node has said of its laggards counts for so long, once it has no part in any slot.
 const TOLD_FOR: Duration = Duration::from_secs(3);
 /// Beyond so many in one message, neighbours are told of as one.
 const MOST_LAGGARDS: usize = 400;
@@ -94,8 +94,7 @@ impl Tombstones {
     /// Returns the peers that crowd a shard.
     pub(crate) fn review(&mut self, table: &mut LocRib, view: &View, now: Instant) -> Vec<IpAddr> {
         if self.past.note(table.changed(), now) {
-            let is_linked = |node| view.tenure().and(view.map.tenure(node)).is_some();
-            (self.laggards).retain(|&node, (_, at)| is_linked(node) || now < *at + TOLD_FOR);
+            (self.laggards).retain(|&node, (_, at)| may_hold(view, node) || now < *at + TOLD_FOR);
             self.sweep(table, view);
         }
         let payers = |crowd: &[(usize, IpAddr)]| {
@@ -129,30 +128,33 @@ impl Tombstones {
             true => OLD_IN_HASTE_S,
             false => OLD_S,
         });
-        let old = old.min(self.told_up_to(view));
+        // Reports do not reach a node that is out of service, or come from one. It waits while it can.
+        let is_unheard =
+            |slot: &cluster::Slot| view.tenure().and(view.map.tenure(slot.owner)).is_none();
+        let is_pressed = table.tombstones() > allowed && view.map.slots.iter().any(is_unheard);
+        let told = self.told_up_to(view);
+        let old = if is_pressed { old } else { old.min(told) };
         let is_short = table.tombstones() > allowed / 4 || in_a_shard > CROWDED_SHARD;
         if is_short && table.horizon() < old {
             self.swept = spans(&all);
             table.begin_sweep(&self.swept, old);
-            let is_unheard =
-                |slot: &cluster::Slot| view.tenure().and(view.map.tenure(slot.owner)).is_none();
-            if !self.given_up.is_empty() || view.map.slots.iter().any(is_unheard) {
+            if !self.given_up.is_empty() || told < old {
                 table.abandon_up_to(old);
             }
         }
     }
 
-    /// How far all nodes in service have said who needs tombstones. Silence does not mean that nobody does.
+    /// How far all nodes have said who needs tombstones. Silence does not mean that nobody does.
     fn told_up_to(&self, view: &View) -> LogIndex {
-        let linked = view.map.in_service().filter(|_| view.tenure().is_some());
-        let told = |node| (self.laggards.get(&node)).map_or(LogIndex(0), |it| it.0.others_from);
-        linked.map(told).min().unwrap_or(LogIndex(u64::MAX))
+        let holders = view.map.nodes.keys().filter(|&&node| may_hold(view, node));
+        let told = |node| (self.laggards.get(node)).map_or(LogIndex(0), |it| it.0.others_from);
+        holders.map(told).min().unwrap_or_default()
     }
 
     fn all_laggards(&self, horizon: LogIndex) -> BTreeSet<Laggard> {
         let told = self.laggards.values().flat_map(|(it, _)| &it.all).copied();
         let mut all = BTreeSet::from_iter(told);
-        // A node that is out of service hears of none, but the horizon stands just before the last.
+        // A node that has never been in service has heard of none, but the horizon stands just before the last.
         if all.is_empty() {
             all.insert(Laggard {
                 first: horizon,
@@ -188,6 +190,10 @@ impl Tombstones {
             needed -= kept;
         }
     }
+}
+
+fn may_hold(view: &View, node: NodeId) -> bool {
+    view.map.tenure(node).is_some() || view.map.holds_anything(node)
 }
 
 fn spans(all: &BTreeSet<Laggard>) -> Vec<Held> {
