@@ -23,3 +23,6 @@ The promised 30 ms were measured at 98 to 151 ms on a busy machine. On virtual t
 **Fix.** It overtakes the sweep as soon as its barrier has finished. That costs nothing more.
 
 **Test.** `a_hidden_route_waits_no_more_than_30_ms_for_its_report_also_in_a_sweep`.
+
+**On real processes,** with four cores of a busy machine, the longest of 30 hidden routes in a sweep took 169 to 189 ms, against 210 to 212 before. Plain withdrawals took 95 to 133 ms in the same runs, as they queue behind the sweep.
+A hidden route goes through those queues twice, once for its decision and once for the report. On the quiet cluster it took 12 to 19 ms.

@@ -1,16 +1,17 @@
-# Open: bug 92, a takeover repeats withdrawals while one is deferred
+# Bug 92: a takeover repeated withdrawals while one was deferred
 
-**How it shows.** ADD-PATH peers got needless withdrawals around a fault in 5 of 409 random runs. A test shows what is probably the same, without ADD-PATH: one withdrawal waits for the barrier, others are
-sent meanwhile, and the session moves. It is then sent 8 withdrawals where it would have had one. Its table is right, and no route that it should hold is withdrawn.
+**How it showed.** ADD-PATH peers got needless withdrawals around a fault in 5 of 409 random runs. In `takeover_withdrawals` a feed withdraws some routes and hides others, while three nodes are killed in turn. Nine clients were sent 2,056
+withdrawals of what they did not hold. Their tables were right.
 
-**Cause.** The lists of deferred withdrawals do not move with a session. Its cursor says only since when one may be outstanding. The pass that finds them again does not know what the peer holds of anything that has
-changed since, so it withdraws every route and path id that the peer is not to hold.
+**Cause.** The lists of deferred withdrawals did not move with a session. Its cursor said only since when one might be outstanding. The pass that found them again did not know what the peer held of anything that had
+changed since, so it withdrew every route and path id that the peer was not to hold.
 
-**What was weighed, on paper only.**
+**Fix.** The lists are journalled, in the batch that has the output (`rib/export/deferred_lists.rs`). Each is encoded once as a chunk, which crosses a link once however many sessions name it. A session numbers its lists, and its
+cursor has the range of those that are outstanding. A new owner takes them up only if it has exactly those. Otherwise it makes the old pass, so a missing list can cost repeats but no withdrawal.
 
-| | why not |
-| --- | --- |
-| Journal the lists, as for [bug 87](bug-87-repeats-after-a-takeover.md). | It is exact. But a list is shared by a whole update group and is rewritten at each barrier, and every session would journal it each time, in ordinary churn. |
-| Ask the history what the peer held. | The cursor does not say which decision the peer last had of each route. A wrong guess leaves a withdrawn route with the peer for good, which is far worse than a repeat. |
+**Tests.** In `rib/src/export/tests/deferred.rs`, `a_takeover_adds_no_withdrawal_to_those_that_were_deferred` and `sessions_that_move_at_every_turn_are_sent_the_same_withdrawals_as_those_that_stay` fail without the lists.
+The first now gives the moved session what its copies have. `lists_that_are_not_all_there_are_not_trusted` and the model, which moves sessions with and without lists, look for stale routes. Only the case tests the way through the journal.
 
-**Test.** `a_takeover_adds_no_withdrawal_to_those_that_were_deferred`, in `rib/src/export/tests/deferred.rs`, is expected to fail.
+**Cost.** The protocol changes: a table's cursor has two more numbers, and the journal a new record, `Deferred`. A session that has over 1 MiB of lists, some 30,000 withdrawals, still drops them and makes the old pass, with or without a takeover.
+
+**Wrong guess.** That every session would have to journal a whole shared list at each barrier. It only names it. To ask the history what the peer held was no way, as the cursor does not say which decision the peer last had.

@@ -55,6 +55,7 @@ impl End {
             slices: vec![Slice { chunk, start, end }],
             cursor: None,
             early: Default::default(),
+            deferred: Default::default(),
         })));
         weak
     }

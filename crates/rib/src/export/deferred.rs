@@ -6,19 +6,29 @@
 //! it on a list that comes with the chunk. Passes go on as if it had been sent.
 //!
 //! Each session keeps the lists that concern it, and `overdue` later sends or drops what is on them.
-//! The lists do not move with a session. Its cursor says since when a withdrawal may be outstanding, so
-//! after a takeover one pass withdraws all that has become hidden since then.
+//! The lists are numbered, and move with the session as `deferred_lists` (I16). If one is missing, as when
+//! they have outgrown their budget, one pass withdraws all that has become hidden since the first.
 
-use std::{collections::VecDeque, net::IpAddr, sync::Arc};
+use std::{
+    collections::VecDeque,
+    net::IpAddr,
+    ops::Range,
+    sync::{Arc, OnceLock},
+};
 
 use bgp::Route;
 use ids::LogIndex;
 use serde::{Deserialize, Serialize};
 
+use super::{
+    chunk::{Chunk, Slice},
+    deferred_lists::{Decoded, Label},
+    table_cursor::TableCursor,
+};
 use crate::{family::TableFormat, limits::DEFERRED_BYTES};
 
 /// Whom a withdrawal is for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) enum Addressee {
     AllBut(Option<IpAddr>),
     Only(IpAddr),
@@ -36,7 +46,12 @@ pub(super) struct List<F: TableFormat> {
     pub(super) after: LogIndex,
     /// They are looked at once the barrier and the peer have both come this far.
     pub(super) due: LogIndex,
+    /// All its sessions name the same chunk, so that it crosses a link once.
+    encoded: OnceLock<Slice>,
 }
+
+/// A list's indexes, and the keys and path ids for each addressee.
+type Written<K> = (LogIndex, LogIndex, Vec<(Addressee, Vec<(K, u32)>)>);
 
 impl<F: TableFormat> List<F> {
     pub(super) fn new(
@@ -60,8 +75,31 @@ impl<F: TableFormat> List<F> {
                 bytes,
                 after,
                 due,
+                encoded: OnceLock::new(),
             })
         })
+    }
+
+    fn encode(&self) -> &Slice {
+        self.encoded.get_or_init(|| {
+            let runs = self.lines.chunk_by(|a, b| a.0 == b.0).map(|run| {
+                let routes = run.iter().map(|(_, route)| (&route.key, route.path_id));
+                (run[0].0, routes.collect())
+            });
+            let written: Written<&F::Key> = (self.after, self.due, runs.collect());
+            let bytes = postcard::to_stdvec(&written).expect("plain values always serialise");
+            Chunk::new(bytes.into_boxed_slice().into()).into()
+        })
+    }
+
+    pub(super) fn decode(encoded: &Slice) -> Option<Arc<List<F>>> {
+        let (after, due, runs): Written<F::Key> = postcard::from_bytes(&encoded.bytes()).ok()?;
+        let lines = runs.into_iter().flat_map(|(addressee, routes)| {
+            (routes.into_iter()).map(move |(key, id)| (addressee, Route::named(key, id)))
+        });
+        let list = List::new(lines.collect(), after, due)?;
+        list.encoded.get_or_init(|| encoded.clone());
+        Some(list)
     }
 
     pub(super) fn bytes(&self) -> usize {
@@ -127,9 +165,13 @@ impl Outstanding {
 /// one is right for any cursor.
 #[derive(Default)]
 pub(super) struct Deferred<F: TableFormat> {
-    /// Each with the index that it [`needs`](Outstanding::needs).
-    lists: VecDeque<(Arc<List<F>>, LogIndex)>,
+    /// All that the cursor has numbered, or none.
+    lists: VecDeque<(Arc<List<F>>, Label)>,
     bytes: usize,
+    /// The lists from this number on have yet to be handed to the session.
+    untold_from: u64,
+    /// What the session has brought along, until it is first needed.
+    pub(super) inherited: Vec<(Label, Slice)>,
 }
 
 impl<F: TableFormat> Deferred<F> {
@@ -137,25 +179,49 @@ impl<F: TableFormat> Deferred<F> {
         self.lists.is_empty()
     }
 
+    /// Takes up the inherited lists, if they are all of these `numbers`.
+    pub(super) fn restore(&mut self, numbers: Range<u64>, decoded: &mut Decoded<F>) {
+        let mut inherited = std::mem::take(&mut self.inherited);
+        inherited.retain(|(label, _)| numbers.contains(&label.number));
+        if inherited.is_empty() || !(inherited.iter().map(|it| it.0.number)).eq(numbers.clone()) {
+            return;
+        }
+        let each = (inherited.iter()).map(|(label, list)| Some((decoded.get(list)?, *label)));
+        self.lists = each.collect::<Option<_>>().unwrap_or_default();
+        self.bytes = self.lists.iter().map(|(list, _)| list.bytes()).sum();
+        self.untold_from = numbers.end;
+    }
+
+    /// The lists that have been added since the last call, and are still there.
+    pub(super) fn take_news(&mut self) -> impl Iterator<Item = (Label, Slice)> {
+        let told = (self.lists).partition_point(|(_, label)| label.number < self.untold_from);
+        self.untold_from = self.lists.back().map_or(0, |(_, label)| label.number + 1);
+        (self.lists.range(told..)).map(|(list, label)| (*label, list.encode().clone()))
+    }
+
     /// Takes a list that came with a chunk.
-    pub(super) fn add(
-        &mut self,
-        list: &Arc<List<F>>,
-        peer: IpAddr,
-        needs: LogIndex,
-        outstanding: &mut Option<Outstanding>,
-    ) {
+    pub(super) fn add(&mut self, list: &Arc<List<F>>, peer: IpAddr, cursor: &mut TableCursor<F>) {
         if !list.concerns(peer) {
             return;
         }
-        let has_all = outstanding.is_none() || !self.is_empty();
-        *outstanding = Some(Outstanding::of(list, needs).with(*outstanding));
-        if has_all && self.bytes + list.bytes() <= DEFERRED_BYTES {
-            self.bytes += list.bytes();
-            self.lists.push_back((Arc::clone(list), needs));
-        } else {
+        let needs = cursor.needed_by_pass();
+        let has_all = cursor.outstanding.is_none() || !self.is_empty();
+        cursor.outstanding = Some(Outstanding::of(list, needs).with(cursor.outstanding));
+        self.push(Arc::clone(list), needs, cursor);
+        if !has_all || self.bytes > DEFERRED_BYTES {
             *self = Deferred::default();
         }
+    }
+
+    fn push(&mut self, list: Arc<List<F>>, needs: LogIndex, cursor: &mut TableCursor<F>) {
+        let label = Label {
+            family: F::FAMILY,
+            number: cursor.lists.end,
+            needs,
+        };
+        cursor.lists.end += 1;
+        self.bytes += list.bytes();
+        self.lists.push_back((list, label));
     }
 
     pub(super) fn first_due(&self, reached: LogIndex) -> Option<&Arc<List<F>>> {
@@ -163,24 +229,15 @@ impl<F: TableFormat> Deferred<F> {
         first.filter(|list| list.due <= reached)
     }
 
-    /// Replaces the first list by its `unread` lines, and puts those that are `waiting` at the end.
-    pub(super) fn rotate(
-        &mut self,
-        unread: Option<Arc<List<F>>>,
-        waiting: Option<Arc<List<F>>>,
-    ) -> Option<Outstanding> {
-        let (first, needs) = self.lists.pop_front()?;
+    /// Drops the first list, and puts what is `left` of it at the end.
+    pub(super) fn rotate(&mut self, left: [&Option<Arc<List<F>>>; 2], cursor: &mut TableCursor<F>) {
+        let (first, Label { needs, .. }) = self.lists.pop_front().expect("one was due");
         self.bytes -= first.bytes();
-        self.bytes += unread
-            .iter()
-            .chain(&waiting)
-            .map(|list| list.bytes())
-            .sum::<usize>();
-        if let Some(unread) = unread {
-            self.lists.push_front((unread, needs));
+        cursor.lists.start += 1;
+        for list in left.into_iter().flatten() {
+            self.push(Arc::clone(list), needs, cursor);
         }
-        self.lists.extend(waiting.map(|list| (list, needs)));
-        let each = (self.lists.iter()).map(|(list, needs)| Outstanding::of(list, *needs));
-        each.reduce(|all, one| all.with(Some(one)))
+        let each = (self.lists.iter()).map(|(list, label)| Outstanding::of(list, label.needs));
+        cursor.outstanding = each.reduce(|all, one| all.with(Some(one)));
     }
 }

@@ -39,6 +39,8 @@ pub(super) struct Parcel<F: TableFormat> {
     /// The newest index of an entry that was left to the next pass, or zero.
     pub(super) left_out: LogIndex,
     pub(super) withheld: Option<Withheld>,
+    /// It has announced every entry of its stretch that had changed by then, and so needs no marks.
+    pub(super) is_current: bool,
 }
 
 /// A chunk, and how to cut it for each peer.

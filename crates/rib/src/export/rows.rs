@@ -111,6 +111,8 @@ pub(super) struct Share<F: TableFormat> {
     pub(super) is_sorted: bool,
     /// The items' old decisions came from the history, which still holds them.
     pub(super) recalled: bool,
+    /// It has every entry of its stretch that has changed, up to this moment.
+    pub(super) is_current: bool,
     /// The newest index of an entry that the plan left out, or zero.
     pub(super) left_out: LogIndex,
     pub(super) start: Position<F>,

@@ -1,11 +1,13 @@
 //! The announcements that a closing pass sent ahead of its end, so that the next does not repeat them.
 //!
-//! The cursor cannot say which they were. So the session keeps a hash of each, and the next pass is
-//! encoded for it alone. Those hashes move with the session (I16). Beyond a budget none are kept, and
-//! their routes are repeated.
+//! The cursor cannot say which they were. So the session keeps a note of each chunk, and the next pass is
+//! encoded for it alone. Those notes move with the session (I16). Most chunks have all that had changed
+//! in their stretch of keys, and one index says so. Those of a small pass or a crowded shard do not,
+//! and list a hash of each route. Beyond a budget no hashes are kept, and their routes are repeated.
 
 use std::{
     hash::{BuildHasher, Hash, Hasher},
+    ops::Range,
     sync::Arc,
 };
 
@@ -49,9 +51,25 @@ pub(super) fn list(mut marks: Vec<Mark>) -> Bytes {
 struct Marks<F: TableFormat> {
     /// Where their chunk ends.
     end: Position<F>,
-    /// That of the node which made them.
-    salt: u64,
-    list: Bytes,
+    sent: Sent<F>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(bound = "")]
+enum Sent<F: TableFormat> {
+    /// Each whole route from `start` on that has changed since the end of the pass, and not after `up_to`.
+    All { start: Position<F>, up_to: LogIndex },
+    /// The salt is that of the node which made the list.
+    Listed { salt: u64, list: Bytes },
+}
+
+impl<F: TableFormat> Marks<F> {
+    fn bytes(&self) -> usize {
+        match &self.sent {
+            Sent::All { .. } => size_of::<Self>(),
+            Sent::Listed { list, .. } => list.len(),
+        }
+    }
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -82,7 +100,15 @@ impl<F: TableFormat> SentEarly<F> {
 
     pub(super) fn add(&mut self, end: Position<F>, list: Bytes) {
         let salt = own_salt();
-        self.lists.push(Marks { end, salt, list });
+        self.push(end, Sent::Listed { salt, list });
+    }
+
+    pub(super) fn add_all(&mut self, Range { start, end }: Range<Position<F>>, up_to: LogIndex) {
+        self.push(end, Sent::All { start, up_to });
+    }
+
+    fn push(&mut self, end: Position<F>, sent: Sent<F>) {
+        self.lists.push(Marks { end, sent });
         self.untold += 1;
     }
 
@@ -116,9 +142,15 @@ impl<F: TableFormat> SentEarly<F> {
         let position = Position::new(shard.index(), shard, key);
         let later = &self.lists[self.lists.partition_point(|it| it.end <= position)..];
         let mut of_parcel = later.iter().take_while(|it| it.end == later[0].end);
-        of_parcel.any(|it| {
-            let mark = salted_mark::<F>(it.salt, key, changed);
-            it.list.as_chunks().0.binary_search(&mark).is_ok()
+        of_parcel.any(|it| match &it.sent {
+            Sent::All { start, up_to } => {
+                (*start <= position && position < it.end.start_of_route())
+                    && (self.closing.0 < changed && changed <= *up_to)
+            }
+            Sent::Listed { salt, list } => {
+                let mark = salted_mark::<F>(*salt, key, changed);
+                list.as_chunks().0.binary_search(&mark).is_ok()
+            }
         })
     }
 }
@@ -160,11 +192,11 @@ impl EarlyRoutes {
         });
     }
 
-    /// The size of its hashes.
+    /// The size of its notes.
     pub fn bytes(&self) -> usize {
         let each = each_family!(F => {
             let lists = self.tables.of::<F>().iter().flat_map(|it| &it.lists);
-            lists.map(|it| it.list.len()).sum::<usize>()
+            lists.map(Marks::bytes).sum::<usize>()
         });
         each.iter().sum()
     }

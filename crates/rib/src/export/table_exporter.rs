@@ -43,7 +43,7 @@ pub enum Pulled {
 /// What a session remembers of one table beside its cursor.
 #[derive(Default)]
 pub(super) struct TableNotes<F: TableFormat> {
-    deferred: Deferred<F>,
+    pub(super) deferred: Deferred<F>,
     pub(super) sent_early: SentEarly<F>,
     /// This table has served the cursor, and would have refused it in a gap.
     pub(super) has_served: bool,
@@ -61,10 +61,13 @@ impl<F: TableFormat> TableNotes<F> {
         if let Some(withheld) = parcel.withheld {
             cursor.withheld = Some(withheld.with(cursor.withheld));
         }
+        if parcel.is_current && parcel.left_out > pass.to {
+            let start = cursor.underway().map_or(Position::START, |it| it.1.clone());
+            (self.sent_early).add_all(start..parcel.end.clone(), parcel.left_out);
+        }
         for part in &parcel.parts {
             if let Some(list) = &part.deferred {
-                let needs = cursor.needed_by_pass();
-                (self.deferred).add(list, peer, needs, &mut cursor.outstanding);
+                self.deferred.add(list, peer, cursor);
             }
             if pass.is_closing
                 && let Some(marks) = resources.lend_marks(&part.sent_early)
@@ -195,6 +198,7 @@ impl<F: TableFormat> Turn<'_, F> {
             notes.sent_early.clear();
             return self.admit(group, request.peer).unwrap_or(Pulled::UpToDate);
         }
+        (notes.deferred).restore(before.lists.clone(), &mut self.overdue.decoded);
         let mut moved = before.clone();
         if let Some(releases) = released {
             moved.follow_release(releases);

@@ -117,9 +117,7 @@ fn a_takeover_does_not_withdraw_again_what_went_before_anything_was_deferred() {
     assert_eq!(serve(&mut peers, &mut node, &log), [(1, 0)]);
 }
 
-/// A known issue: see journal/bug-92-withdrawals-after-a-takeover.md.
 #[test]
-#[should_panic(expected = "needless")]
 fn a_takeover_adds_no_withdrawal_to_those_that_were_deferred() {
     let [stayed, moved] = [false, true].map(|moves| {
         let (mut log, mut node) = loaded(5);
@@ -131,10 +129,75 @@ fn a_takeover_adds_no_withdrawal_to_those_that_were_deferred() {
         log.append((2..12).map(|n| (n, None)));
         serve(&mut peers, &mut node, &log);
         if moves {
-            (node, peers[0].notes) = (copy_of(&node), Default::default());
+            node = copy_of(&node);
+            peers[0].move_on();
         }
         log.mark(log.last());
         serve(&mut peers, &mut node, &log)
     });
     assert_eq!(stayed, moved, "needless withdrawals");
+}
+
+/// The barrier is always some changes behind, so lists come, wait again and go between any two moves.
+#[test]
+fn sessions_that_move_at_every_turn_are_sent_the_same_withdrawals_as_those_that_stay() {
+    use rand::{Rng, SeedableRng, rngs::StdRng};
+    for seed in 0..10 {
+        let [stayed, moved] = [false, true].map(|moves| {
+            let ((mut log, mut node), mut rng) = (loaded(5), StdRng::seed_from_u64(seed));
+            log.marks = Some(Vec::new());
+            let peer = |number| Peer::new(number, Rule::All).with_vpn();
+            let (mut peers, mut sent) = ([2, 3, 5, 11, 12].map(peer), Vec::new());
+            for version in 100..200 {
+                let mut change = |_| {
+                    let n =
+                        rng.random_range(0..10) + rng.random_range(0..2) * world::FIRST_VPN_ROUTE;
+                    let visible = Some(Route::plain(BEST, version));
+                    (
+                        n,
+                        [
+                            None,
+                            visible,
+                            visible,
+                            hidden(3, version),
+                            hidden(12, version),
+                        ][rng.random_range(0..5)],
+                    )
+                };
+                log.append([0, 1].map(&mut change));
+                if version % 3 == 0 {
+                    log.mark(LogIndex(log.last().0 - 4));
+                }
+                sent.push(serve(&mut peers, &mut node, &log));
+                node.exporter = Default::default();
+                peers.iter_mut().for_each(|peer| peer.notes.first = 0);
+                if moves {
+                    peers.iter_mut().for_each(Peer::move_on);
+                }
+            }
+            sent
+        });
+        for (turn, (stayed, moved)) in std::iter::zip(stayed, moved).enumerate() {
+            assert_eq!(stayed, moved, "seed {seed}, turn {turn}");
+        }
+    }
+}
+
+#[test]
+fn lists_that_are_not_all_there_are_not_trusted() {
+    let (mut log, mut node, mut peers) = after_a_switch();
+    let is_hidden_later = |n| [Some(Route::plain(BEST, 1)), hidden(3, 2)].map(|it| [(n, it)]);
+    let mut copy = crate::DeferredLists::default();
+    for change in is_hidden_later(2) {
+        copy = peers[2].deferred.clone();
+        log.append(change);
+        serve(&mut peers, &mut node, &log);
+    }
+    assert_eq!(
+        [&copy, &peers[2].deferred].map(|it| it.pieces().count()),
+        [1, 2]
+    );
+    peers[2].notes = Notes::after(&peers[2].early, &copy);
+    log.mark(log.last());
+    assert_eq!(serve(&mut peers, &mut node, &log)[2], (2, 0));
 }

@@ -9,7 +9,7 @@ use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use super::world::{
     FIRST_VPN_ROUTE, Flavour, LOCATIONS, Log, Node, Outlook, Peer, Route, Rule, State,
 };
-use crate::{LocRib, LogIndex, Notes, Pulled, ShardId, limits::CHUNK_BUDGET_BYTES};
+use crate::{LocRib, LogIndex, Pulled, ShardId, limits::CHUNK_BUDGET_BYTES};
 
 const PEERS: u8 = 9;
 /// With these, some peers take several paths.
@@ -94,7 +94,10 @@ impl Model {
             170..320 => _ = node.exporter.work(&node.table),
             320..340 => _ = node.table.tidy(),
             340..350 if *owner != n => (*owner, session.notes) = (n, Default::default()),
-            350..360 if *owner != n => (*owner, session.notes) = (n, Notes::after(&session.early)),
+            350..360 if *owner != n => {
+                *owner = n;
+                session.move_on();
+            }
             340..360 => {}
             448..480 if self.log.marks.is_some() => {
                 let lag = self.rng.random_range(0..8);

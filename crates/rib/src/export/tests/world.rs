@@ -351,6 +351,7 @@ pub(super) struct Peer {
     pub(super) cursor: Cursor,
     pub(super) notes: Notes,
     pub(super) early: EarlyRoutes,
+    pub(super) deferred: crate::DeferredLists,
     /// The attributes of each path, followed by its label if it has one.
     pub(super) held: BTreeMap<Nlri, Vec<u8>>,
     /// The earliest state of each prefix that explains all that the peer was sent of it.
@@ -395,6 +396,7 @@ impl Peer {
             cursor: Cursor::default(),
             notes: Notes::default(),
             early: EarlyRoutes::default(),
+            deferred: Default::default(),
             held: BTreeMap::new(),
             explained: BTreeMap::new(),
             stale: BTreeSet::new(),
@@ -555,11 +557,8 @@ impl Peer {
             }
         }
         self.slices.extend(slices);
-        let wire = postcard::to_stdvec(&self.cursor).unwrap();
-        self.cursor = postcard::from_bytes(&wire).unwrap();
-        let wire = postcard::to_stdvec(&self.notes.take_early_routes()).unwrap();
-        self.early.follow(&self.cursor);
-        self.early.extend(&postcard::from_bytes(&wire).unwrap());
+        self.cursor = postcard::from_bytes(&postcard::to_stdvec(&self.cursor).unwrap()).unwrap();
+        self.journal_notes();
         for family in self
             .dialect
             .families
