@@ -112,6 +112,8 @@ pub(crate) struct Ack {
     pub(crate) oldest_cursor: Option<LogIndex>,
     /// What is wrong with its links to other nodes just now.
     pub(crate) faulty_links: Vec<(NodeId, LinkFault)>,
+    /// For how long those with a silent end have been faulty, which a new leader cannot know.
+    pub(crate) silent_for: Vec<(NodeId, Duration)>,
     /// The loss and the round trip of those links.
     pub(crate) links: Vec<(NodeId, LinkQuality)>,
     /// It has heard every node in service in this term, and misses none now.

@@ -26,6 +26,13 @@ pub struct Settings {
 }
 
 impl Settings {
+    /// The same number for all nodes that are configured with the same zone.
+    pub(crate) fn zone(&self, node: NodeId) -> Option<usize> {
+        let own = self.nodes.iter().find(|it| NodeId::of(&it.name) == node)?;
+        let zone = own.zone.as_ref()?;
+        (self.nodes.iter()).position(|it| it.zone.as_ref() == Some(zone))
+    }
+
     /// The ids of the nodes.
     pub fn node_ids(&self) -> impl Iterator<Item = NodeId> + '_ {
         self.nodes.iter().map(|it| NodeId::of(&it.name))

@@ -14,7 +14,14 @@ enum Loss {
 }
 
 fn in_zones(nodes: usize, seed: u64) -> World {
+    in_zones_apart(nodes, seed, 0)
+}
+
+fn in_zones_apart(nodes: usize, seed: u64, round_trip_ms: u64) -> World {
     let mut world = World::new(nodes, seed);
+    let pairs = (0..nodes).flat_map(|from| (0..nodes).map(move |to| (from, to)));
+    let far = pairs.filter(|(from, to)| from % 3 != to % 3);
+    world.delays = far.map(|pair| (pair, ms(round_trip_ms / 2))).collect();
     for (node, it) in world.file.nodes.iter_mut().enumerate() {
         it.zone = Some(format!("z{}", node % 3));
     }
@@ -175,4 +182,53 @@ fn a_faulty_way_between_two_zones_costs_one_of_them() {
             expect_one_side_out(&mut world, &sides, within - ms(100));
         }
     }
+}
+
+/// Cuts each of `ways`, between zones that are counted on from the leader's. One end must be out
+/// within half a second, and nobody else.
+fn cut_at_the_leaders_zone(round_trip_ms: u64, ways: &[(usize, usize)]) {
+    for (nodes, is_second) in [3, 7, 9, 16]
+        .into_iter()
+        .flat_map(|n| [(n, false), (n, true)])
+    {
+        let mut world = in_zones_apart(nodes, nodes as u64, round_trip_ms);
+        // The first leader's zone is the largest.
+        if is_second {
+            world.start(world.leader());
+            world.run(ms(1000));
+            world.settle();
+        }
+        world.run(ms(2000));
+        let zones = [0, 1, 2].map(|it| zone(&world, world.leader() + it));
+        for &(from, to) in ways {
+            lose(&mut world, Loss::All, &zones[from], &zones[to]);
+        }
+        world.run(ms(500));
+        let map = world.map(*zones[2].first().unwrap());
+        let out = BTreeSet::from_iter((0..nodes).filter(|&it| map.tenure(id(it)).is_none()));
+        let is_end = |zone| ways.iter().all(|&(from, to)| zone == from || zone == to);
+        assert!(
+            (0..2).any(|it| is_end(it) && zones[it] == out),
+            "after half a second, {out:?} of {nodes} nodes are out for {ways:?}"
+        );
+    }
+}
+
+#[test]
+fn a_new_leader_does_not_time_a_cut_between_zones_afresh() {
+    cut_at_the_leaders_zone(0, &[(0, 1)]);
+    cut_at_the_leaders_zone(0, &[(0, 1), (1, 0)]);
+}
+
+#[test]
+fn zones_30_ms_apart_lose_the_leaders_within_half_a_second() {
+    cut_at_the_leaders_zone(30, &[(1, 0), (2, 0)]);
+    cut_at_the_leaders_zone(30, &[(0, 1), (0, 2)]);
+    cut_at_the_leaders_zone(30, &[(0, 1)]);
+}
+
+#[test]
+#[should_panic = "after half a second"]
+fn zones_100_ms_apart_lose_the_leaders_within_half_a_second() {
+    cut_at_the_leaders_zone(100, &[(0, 1)]);
 }

@@ -111,6 +111,7 @@ impl Membership {
             peer_paths: progress.peer_paths,
             oldest_cursor: progress.oldest_cursor,
             faulty_links: self.faulty_links(&progress.waiting_for, local),
+            silent_for: self.time_silent_links(local),
             links: self.measure_links(local),
             has_heard_all: self.has_heard_all(local),
         }
@@ -133,6 +134,17 @@ impl Membership {
         let stalled = local.pipes.faults(local.real_time());
         let unanswered = waiting_for.iter().map(|&it| (it, LinkFault::Unanswered));
         unheard.chain(stalled).chain(unanswered).collect()
+    }
+
+    fn time_silent_links(&self, local: &Local) -> Vec<(NodeId, Duration)> {
+        let (timing, now) = (local.clock.timing(), local.now());
+        let lasted = |node| {
+            let silence = now.since(local.neighbours.get(node)?.heard);
+            (silence.checked_sub(timing.missed_after()))
+                .or(local.deaf_for(node).map(|it| it + silence))
+        };
+        let nodes = self.state.iter().flat_map(|state| state.map.nodes.keys());
+        nodes.filter_map(|&it| Some((it, lasted(it)?))).collect()
     }
 
     /// A node that was taken out for its links has little to send, and small packets may well get

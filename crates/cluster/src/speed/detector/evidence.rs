@@ -14,6 +14,10 @@ pub(crate) struct Evidence {
     pub(crate) leader: NodeId,
     /// The leader has changed twice lately, so a third change is unlikely to help.
     pub(crate) is_lead_unsteady: bool,
+    /// The leader is new, and without the others' first reports its own links would look the worst.
+    pub(crate) awaits_reports: bool,
+    /// The leader's round trip to most nodes.
+    pub(crate) distance: Duration,
     /// The shortest time within which a quorum has answered the leader over working links.
     pub(crate) quorum_silence: Duration,
     /// For how long a quorum's answers have come too late for leases to be granted.
@@ -149,6 +153,12 @@ impl Evidence {
     /// Whether some slot has no copy outside the nodes that `are_lost`.
     pub(super) fn holds_last_copies(&self, are_lost: impl Fn(NodeId) -> bool) -> bool {
         (self.copy_sets.iter()).any(|copies| copies.iter().all(|&copy| are_lost(copy)))
+    }
+
+    /// How much sooner a remedy for `id` begins, for the round trips that it will take. One for the
+    /// leader takes an election too.
+    pub(super) fn head_start(&self, id: NodeId, timing: Timing) -> Duration {
+        timing.hello().min(self.distance * 2) * (1 + u32::from(id == self.leader))
     }
 
     /// How long `id` may be silent.

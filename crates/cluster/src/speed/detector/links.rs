@@ -131,16 +131,18 @@ pub(super) fn is_proven(evidence: &Evidence, link: &LinkEvidence, timing: Timing
 pub(super) fn overdue(
     evidence: &Evidence,
     link: &LinkEvidence,
+    blamed: NodeId,
     timing: Timing,
 ) -> Option<Duration> {
     let lasted = lasted(evidence, link)?;
     let wait = match link.fault {
+        _ if evidence.awaits_reports => return None,
         LinkFault::Late => return None,
         LinkFault::Unanswered if evidence.is_overloaded => GIVE_UP_AFTER,
         LinkFault::Unanswered => STUCK_AFTER,
         // Long enough for a few lost datagrams, and for the complaints of all nodes to come in.
         LinkFault::Silent | LinkFault::Unheard | LinkFault::Closed | LinkFault::Stalled => {
-            tolerance(evidence, link, timing) * 2
+            tolerance(evidence, link, timing) * 2 - evidence.head_start(blamed, timing)
         }
     };
     lasted.checked_sub(wait)

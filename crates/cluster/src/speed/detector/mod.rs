@@ -107,7 +107,7 @@ fn has_no_symptom(evidence: &Evidence, timing: Timing) -> bool {
 /// Without a quorum that answers in time, and that takes its log, a leader can do nothing.
 fn why_unable_to_lead(evidence: &Evidence, timing: Timing) -> Option<Fault> {
     let tolerance = own_tolerance(evidence, timing) * 2;
-    if evidence.quorum_silence >= tolerance {
+    if evidence.quorum_silence >= tolerance - evidence.head_start(evidence.leader, timing) {
         Some(Fault::Silent)
     } else if evidence.quorum_lateness >= tolerance && !quality::are_others_late(evidence) {
         Some(Fault::Slow)
@@ -160,7 +160,7 @@ fn find_the_sick(
     let are_most_links_flaky = evidence.is_most(blamed.len() - proven.saturating_sub(1));
     let wait = RECENT * u32::from(are_most_links_flaky || are_most_starved);
     for (id, own) in blamed {
-        let overdue = own.iter().map(|it| links::overdue(evidence, it, timing));
+        let overdue = (own.iter()).map(|it| links::overdue(evidence, it, id, timing));
         let sickness = Sickness {
             fault: Fault::BadLinks,
             overdue: overdue.max().flatten().and_then(|it| it.checked_sub(wait)),

@@ -42,6 +42,8 @@ fn of(count: u64) -> Evidence {
     Evidence {
         leader: A,
         is_lead_unsteady: false,
+        awaits_reports: false,
+        distance: ms(0),
         quorum_silence: ms(0),
         quorum_lateness: ms(0),
         quorum_stall: ms(0),
@@ -252,6 +254,9 @@ fn links_between_nodes() {
     check(vec![
         ("a few datagrams are lost", of(5).bad(&[C], &[B], Cut, 319), &[]),
         ("cut one way", of(5).bad(&[C], &[B], Cut, 320), &[TakeOut(B, BadLinks)]),
+        ("a new leader lacks reports", of(5).bad(&[C], &[B], Cut, 320).with(|it| it.awaits_reports = true), &[]),
+        ("far apart, the remedy takes longer", of(5).bad(&[C], &[B], Cut, 260).with(|it| it.distance = ms(30)), &[TakeOut(B, BadLinks)]),
+        ("but the wait has a least", of(5).bad(&[C], &[B], Cut, 239).with(|it| it.distance = ms(400)), &[]),
         ("cut from the leader", of(5).unheard(&[B], 355), &[TakeOut(B, BadLinks)]),
         ("the end of two links", of(5).bad(&[B], &[C, D], Closed, 320), &[TakeOut(B, BadLinks)]),
         ("a last copy is spared", of(5).last_copy(B).bad(&[C], &[B], Cut, 320), &[TakeOut(C, BadLinks)]),
