@@ -36,10 +36,11 @@ or two recent changes of leader. Two faults took twice the promised 0.5 s:
   the 80 ms more that two nodes get. The cost is that such a zone is taken out for an outage of 0.25 to 1 s, which it used to sit out.
 
 `zones::a_zone_that_cannot_receive_leaves_together_within_half_a_second` and `a_zone_that_nobody_hears_leaves_within_half_a_second` show them.
+The second fails if a zone gets no less time than any three nodes.
 
 The same reader starved five of seven nodes at once, as `starved --nodes 7` does. Three to five were taken out for their links, two at a time, in each of five runs.
 The old code took none out in four. So no fault of a link counts as proven while most nodes have lately waited `dead_after_ms` for a processor, and
 nodes then go one at a time, and 2 s later. Without those 2 s, one or two still went in each of three runs. Rows of `links_between_zones` show both rules.
 
-**What is left.** Between zones a round trip of 30 ms apart, an election adds up to 0.1 s to the 0.5 s. A silent zone beside one more silent node still takes 1 s.
+**What is left.** Far zones became [bug 103](bug-103-cut-timed-afresh.md). A silent zone beside one more silent node still takes 1 s.
 Once, when both nodes of a zone of five lost 60% of their packets, a healthy node was taken out with them.
