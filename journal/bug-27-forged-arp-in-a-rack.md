@@ -23,3 +23,11 @@ A node that restarted also removed its pins before it had joined, and it may nee
 (`a_node_that_starts_keeps_the_pins_of_its_last_process_until_it_knows_better`), so a router that was replaced meanwhile delays it by that long. After a reboot nothing is pinned until the node has joined.
 
 The case passed again on the merged code, before these two changes.
+
+## Without the capability
+
+A node that could not pin only logged an error, and looked like any other. `show cluster` and the web page now call it `Unprotected` for as long as that lasts
+(`a_node_whose_kernel_refuses_its_pins_says_so_until_it_needs_none`). That adds a field to the figures that nodes send each other.
+
+We looked again for a way with CAP_NET_RAW alone. A packet socket cannot hand the kernel a frame, but it can have the router answer. We tried that in a namespace, with the router's
+reply right behind each forged announcement. The entry was right at 4 of 300 looks: Linux takes an announcement at once, and no reply within a second of it.

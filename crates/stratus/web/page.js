@@ -159,6 +159,8 @@ async function refreshSummary() {
         `IPv${way.ip_version} from ${way.from} ${way.through_router ? "through the router " : ""}to ${way.to} has been broken for ${duration(way.for_s)}.`),
       ...cluster.nodes.map((node) => node.stats?.detoured_sessions &&
         `${node.stats.detoured_sessions} of the sessions of ${node.name} stalled, and go by a standby.`),
+      ...cluster.nodes.map((node) => node.stats?.has_unpinned_gateways &&
+        `${node.name} cannot pin its gateways in the kernel, so forged ARP can end its uplinks. It needs CAP_NET_ADMIN.`),
       ...cluster.nodes.map((node) => node.leaving && node.needed && `${node.name} has been told to stop, but ${node.needed}.`),
       silent.length && `No answer from ${silent.join(", ")}.`,
       rollback != null && `The configuration is rolled back in ${rollback} s unless it is confirmed.`,

@@ -46,6 +46,8 @@ pub struct Stats {
     pub detoured_sessions: u64,
     /// The ways on which other nodes' probes do not reach it.
     pub broken_ways: Vec<BrokenWay>,
+    /// Under `routed`, its kernel has refused the `gateway_macs`, so forged ARP can end its uplinks.
+    pub has_unpinned_gateways: bool,
 }
 
 /// A way that peers' packets take, and on which full-size probes are lost.
@@ -79,9 +81,10 @@ impl Stats {
             add_up!(sum, part, Stats {
                 sessions, copied_sessions, received_routes, paths, prefixes, tombstones, update_groups,
                 held_down_peers, detoured_sessions, unshared_route_bytes;
-                release, longest_lag_s, counters, memory, broken_ways
+                release, longest_lag_s, counters, memory, broken_ways, has_unpinned_gateways
             });
             sum.broken_ways.extend(broken_ways);
+            sum.has_unpinned_gateways |= has_unpinned_gateways;
             (sum.release, sum.longest_lag_s) = (release, sum.longest_lag_s.max(longest_lag_s));
             add_up!(sum.counters, counters, Counters {
                 sessions_established, sessions_ended, sessions_taken_over, received_bytes, sent_bytes,

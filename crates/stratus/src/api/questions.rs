@@ -21,6 +21,7 @@ use super::events::now_ms;
 use super::{Api, Failure, lock, name_of};
 use crate::handle::{Handle, NoAnswer};
 use crate::heap::with_resident;
+use crate::threads::pins;
 
 /// How long an answer about all nodes waits for one that has just died.
 pub(super) const DEAD_NODE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -62,7 +63,13 @@ pub(super) async fn answer(api: &Api, question: &[u8]) -> Bytes {
     };
     let (handle, deciding) = (&api.handle, api.handle.threads.of_deciding());
     match question {
-        Question::Stats => encode_answer(handle.stats().await.map(with_resident)),
+        Question::Stats => encode_answer(
+            handle
+                .stats()
+                .await
+                .map(with_resident)
+                .map(pins::with_failure),
+        ),
         Question::Peers => encode_answer(handle.peers().await.map(|(peers, _)| peers)),
         Question::PeersOfSlots => encode_answer(handle.peers().await),
         Question::Peer(peer) => {

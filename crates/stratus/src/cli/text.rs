@@ -113,7 +113,7 @@ pub(super) fn summary(summary: &Summary) -> String {
     text
 }
 
-/// A line for each broken way to a node, and one for its sessions that a standby sends for.
+/// A line for each broken way to a node, one for its sessions that a standby sends for, and one if it lacks its pins.
 fn broken_ways(node: &Node) -> String {
     let Some(stats) = &node.stats else {
         return String::new();
@@ -131,6 +131,12 @@ fn broken_ways(node: &Node) -> String {
         let (count, name) = (stats.detoured_sessions, &node.name);
         text +=
             &format!("Detoured: {count} of the sessions of {name} stalled, and go by a standby\n");
+    }
+    if stats.has_unpinned_gateways {
+        text += &format!(
+            "Unprotected: {} cannot pin its gateways in the kernel, so forged ARP can end its uplinks; it needs CAP_NET_ADMIN\n",
+            node.name
+        );
     }
     text
 }

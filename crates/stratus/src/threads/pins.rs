@@ -8,9 +8,11 @@
 use std::{
     io::{self, Read},
     net::IpAddr,
+    sync::atomic::{AtomicBool, Ordering},
     time::{Duration, Instant},
 };
 
+use node::observe::Stats;
 use socket2::{Domain, Socket, Type};
 use tracing::error;
 use wire::Mac;
@@ -33,12 +35,21 @@ const NEIGHBOUR: usize = 12;
 
 pub(crate) type Pins = Vec<(IpAddr, Mac)>;
 
+/// Whether the kernel lacks some of the present pins.
+static HAS_FAILED: AtomicBool = AtomicBool::new(false);
+
+/// Adds what the workers cannot know.
+pub(crate) fn with_failure(mut stats: Stats) -> Stats {
+    stats.has_unpinned_gateways = HAS_FAILED.load(Ordering::Relaxed);
+    stats
+}
+
 /// Returns where to send all the pins of the interface with this index, whenever they change.
 pub(crate) fn start(interface: i32) -> io::Result<Mailbox<Pins>> {
     let mut reactor = Reactor::<Pins>::new("pins")?;
     let mailbox = reactor.mailbox();
     spawn("pins", move || {
-        let (mut inbox, mut pins, mut has_complained) = (Vec::new(), Pins::new(), false);
+        let (mut inbox, mut pins) = (Vec::new(), Pins::new());
         let mut next = Some(Instant::now() + INHERITED_FOR);
         loop {
             while inbox.is_empty() && next.is_none_or(|at| Instant::now() < at) {
@@ -46,13 +57,13 @@ pub(crate) fn start(interface: i32) -> io::Result<Mailbox<Pins>> {
             }
             pins = inbox.drain(..).next_back().unwrap_or(pins);
             let failure = set(interface, &pins).err().filter(|_| !pins.is_empty());
-            if let Some(error) = failure.as_ref().filter(|_| !has_complained) {
+            let had_failed = HAS_FAILED.swap(failure.is_some(), Ordering::Relaxed);
+            if let Some(error) = failure.filter(|_| !had_failed) {
                 error!(
                     "cannot pin the gateways in the kernel, so forged ARP can end the uplinks: {error}; \
                      give the node CAP_NET_ADMIN as docs/routed.md shows, or add them with `ip neighbour replace ... nud permanent`"
                 );
             }
-            has_complained = failure.is_some();
             next = (!pins.is_empty()).then(|| Instant::now() + CHECK_INTERVAL);
         }
     })?;
@@ -215,6 +226,22 @@ mod tests {
         assert_eq!(table(), ["02", "08"]);
         set(node.index(), &[]).unwrap();
         assert_eq!(table(), ["08"]);
+    }
+
+    #[test]
+    fn a_node_whose_kernel_refuses_its_pins_says_so_until_it_needs_none() {
+        if run_in_namespace("whose_kernel_refuses_its_pins") {
+            return;
+        }
+        let mailbox = start(i32::MAX).unwrap();
+        for pins in [vec![([192, 0, 2, 1].into(), Mac([4; 6]))], Vec::new()] {
+            let (is_refused, give_up_at) = (!pins.is_empty(), Instant::now() + INHERITED_FOR);
+            mailbox.send(pins);
+            while with_failure(Stats::default()).has_unpinned_gateways != is_refused {
+                assert!(Instant::now() < give_up_at);
+                std::thread::sleep(Duration::from_millis(1));
+            }
+        }
     }
 
     #[test]
