@@ -10,3 +10,13 @@ A test of a door did show that they could be stopped, which is [bug 120](bug-120
 An outside checker counted 9,208 and 29,527 at Kestrel's size, and all of the first came in phases with no fault of a node. Three nodes with 12 clients and no fault gave 1,381 while full feeds came in, and none, twice, when the same feeds had no MED.
 With MED, a new path can make an earlier winner the best again. If a big pass has left that route out, the next does not know which decision the client has, and sends the newest. So two changes were merged into one UPDATE where one
 reflector would have sent two, and the lab's checker allows just that. Some 3,700 came in phases with both churn and a partition, where a backup that comes and goes does the same; we did not trace those one by one.
+
+## Only one door of a node is probed
+
+We lost one peer's flow at a node's second door, which no probe visits, with six doors on three nodes. Its session had that door [tried elsewhere](bug-33-door-deaf-to-peers.md) and went on, even with a hold time of 3 s
+(`a_trial_of_a_door_is_quick_enough_for_a_hold_time_of_3_s`). A port cannot tell its doors apart, as all their packets are for the service address, and every door is announced four times a second.
+
+## A hold time of 3 s
+
+The slow remedies are those for large packets that are lost between nodes, and the trial of a door. `testing/cases/short_hold.py` tries them under `link` with a hold time of 3 s, on three and on seven nodes.
+No session ended, and the longest silence was 2.5 s. Under `routed`, peers need 9 s.

@@ -360,17 +360,52 @@ fn a_door_that_does_not_get_one_peers_packets_moves() {
     tell(3, |_| {}, |script| script.lose_flow_before_its_door(0));
 }
 
+/// Two for each of three nodes, and a peer for each door.
+fn many_doors(plan: &mut Plan) {
+    plan.doors = Vec::from_iter((2..8).map(|it| [198, 18, 0, 100 + it].into()));
+    while plan.peers.len() < plan.doors.len() {
+        let mut more = plan.peers[3];
+        more.address = [198, 19, 100, plan.peers.len() as u8].into();
+        plan.peers.push(more);
+    }
+}
+
+/// Door 5 is its holder's second, which no probe visits. The fault outlasts the first trial.
+#[test]
+fn a_trial_of_a_door_is_quick_enough_for_a_hold_time_of_3_s() {
+    for (has_many, is_one_flow) in [(false, false), (true, false), (true, true)] {
+        let hasty = |plan: &mut Plan| {
+            if has_many {
+                many_doors(plan);
+            }
+            plan.peers.iter_mut().for_each(|peer| peer.hold_time = 3);
+        };
+        tell(3, hasty, |script| {
+            script.world.run_for(seconds(2))?;
+            let peer = script.world.peers.len() - 1;
+            let holder = script.world.router.door_holder(peer);
+            let mut machines = script.world.machines.iter();
+            script.world.defect = Some(Defect {
+                nodes: Vec::from_iter(machines.position(|it| Some(it.mac) == holder)),
+                outward: false,
+                inward: true,
+                scope: match is_one_flow {
+                    true => Scope::FlowToDoor(script.world.peers[peer].profile.end()),
+                    false => Scope::Peers,
+                },
+                over: 0,
+                percent: 100,
+            });
+            script.world.run_for(seconds(28))?;
+            script.world.defect = None;
+            Ok(())
+        });
+    }
+}
+
 /// Doors are shared out evenly again after each trial, so one returns to the node that loses the flow.
 #[test]
 fn a_peer_is_heard_again_each_time_that_one_of_many_doors_goes_back() {
-    let many_doors = |plan: &mut Plan| {
-        plan.doors = Vec::from_iter((2..8).map(|it| [198, 18, 0, 100 + it].into()));
-        while plan.peers.len() < plan.doors.len() {
-            let mut more = plan.peers[3];
-            more.address = [198, 19, 100, plan.peers.len() as u8].into();
-            plan.peers.push(more);
-        }
-    };
     tell(3, many_doors, |script| {
         let holder = script.world.router.door_holder(5);
         let mut machines = script.world.machines.iter();
