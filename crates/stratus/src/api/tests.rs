@@ -184,3 +184,38 @@ async fn restarts_and_drains_do_not_put_off_the_end_of_a_trial() {
         assert_eq!(bench.status(0).settings.text, file(nodes));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_release_that_is_confirmed_outlasts_a_cut_at_any_moment() {
+    let (peer, mut outcomes) = ([10, 1, 0, 1].into(), std::collections::BTreeSet::new());
+    for (cut_at, cut) in (1..9).flat_map(|tick| (0..3).map(move |n| (tick, n))) {
+        let (mut bench, mut ticks) = (Bench::running(3).await, 0);
+        let mut held = guard::Quarantine::default();
+        held.add(&guard::Incident {
+            peer,
+            prefix: None,
+            stage: guard::Stage::Encode,
+            bug: guard::run(|| panic!("planted")).unwrap_err(),
+            cost: guard::Cost::quarantine_of(b"attributes"),
+        });
+        let (api, change) = (bench.api(0), ::cluster::Change::Quarantine(held));
+        bench
+            .serve(api.handle.submit(change))
+            .await
+            .unwrap()
+            .unwrap();
+        let cut_off = |bench: &mut Bench| {
+            ticks += 1;
+            if ticks == cut_at {
+                bench.isolate(cut);
+            }
+        };
+        let release = quarantine::release(api, Path(peer));
+        let is_done = bench.serve_with(release, cut_off).await.is_ok();
+        bench.run(2).await;
+        let map = bench.status((cut + 1) % 3).map.unwrap();
+        assert!(!is_done || map.quarantine.case(peer).is_none());
+        outcomes.insert(is_done);
+    }
+    assert_eq!(outcomes.len(), 2);
+}

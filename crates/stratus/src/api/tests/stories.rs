@@ -204,6 +204,11 @@ async fn tell(seed: u64) {
                 bench.machines[n].disk = bad.choose(rng).unwrap().clone();
             }
             Fault::LosePower.strike(&mut bench);
+            // The others may be enough without the last to start.
+            if nodes > 3 {
+                bench.kill(rng.random_range(0..nodes));
+                bench.run(7).await;
+            }
         }
         Fault::FillDisks(0).strike(&mut bench);
         bench.heal();
