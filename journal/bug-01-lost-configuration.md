@@ -22,3 +22,7 @@ undone come back months later.
 
 **A second reader** ran 400 random stories on six machines, with disks that fill, losses of power after which some machines stay off, and some 1,100 confirmed
 changes of the list of nodes, which the model check lacks. No confirmed change was lost, and a cluster always formed in the end.
+
+**A second reader** gave random commands to whole nodes, two at a time, in clusters of one to five (`stratus/src/api/tests/stories.rs`). The leader or the asked node died or was cut off half-way, or disks
+filled, and the power failed as the commands returned, with one disk empty, old or corrupt. In over 5,000 such steps nothing confirmed was lost, and nothing refused took effect.
+Real clusters of one to five nodes were also stopped and upgraded from disks in format 2, and kept their configuration, disabled peers and history.

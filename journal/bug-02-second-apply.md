@@ -13,3 +13,5 @@ majority has, if the version is still the same. `diff` asks no disk.
 **Cost.** A change that changes nothing writes the configuration once on each node, and fails if most disks are full.
 
 **A second reader** added that test and saw it fail without the fix, and found no other command that succeeds without asking the disks.
+
+**A second reader** moved that test to whole nodes, and ran [the stories](bug-01-lost-configuration.md), in which `apply` and `peer disable` meet changes on trial and full disks. No success was undone.

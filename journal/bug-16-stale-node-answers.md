@@ -21,3 +21,5 @@ second behind (`a_node_that_is_out_for_its_worker_knows_that_its_table_is_stale`
 whether the others can spare it.
 
 **A second reader** looked for false refusals: three peers kept replacing 384,000 routes each on four cores, and none of 702 `show cluster` was refused.
+
+**A second reader** tried it on three and four nodes, with large packets lost in one direction only, and at the leader. `show route`, `explain`, `config show` and `peer enable` were refused or right.

@@ -14,3 +14,5 @@ bug.
 **Cost.** A mistake in the first file is mended with `config apply`, or by emptying the data folders, and no longer by a restart.
 
 **A second reader** compared the two tests. The old one asserted what the documents deny, and the new one is as strict about the opposite.
+
+**A second reader** edited the file during an upgrade from format 2, on one to five nodes, also with one disk empty or corrupt, and with no `apply` ever made. The draft never took effect.

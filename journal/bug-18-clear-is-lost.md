@@ -18,3 +18,5 @@ is in bugs 2, 3, 67, 68 and 82.
 
 **A second reader** cleared a peer that had sent no OPEN, one that was restarting gracefully, and after a flood of routes its source, a reader, and a client that
 read nothing. Each was confirmed within 50 ms.
+
+**A second reader** killed, paused or cut off the owner or a standby within 30 ms of the command, 24 times on three and five nodes. Each success was followed by a Cease, and no error denied one that came.

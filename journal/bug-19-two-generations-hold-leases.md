@@ -17,3 +17,5 @@ when they are freed.
 **Wrong guesses.** Always waiting is simpler, but costs every start 2 s for nothing.
 
 **A second reader** read the fix for removals that no disk has saved, and found nothing: the founders then go by the old list, and wait for the node that it names.
+
+**A second reader** restarted the other nodes at six moments of a removal, also with most of their disks full (`no_lease_overlaps_a_restart_of_the_others_at_any_moment_of_a_removal`). No leases overlapped.

@@ -18,3 +18,5 @@ A peer without a hold timer counts as having one of 240 s.
 **Wrong guesses.** Asking only that the voters present are no quorum is not enough: at a heal the restarted nodes may be heard before the others.
 
 **A second reader** read the rule for two nodes and for voters that have all restarted, and ran the case again. It held.
+
+**A second reader** healed the outage node by node, seconds apart and the restarted ones first, on three to seven nodes (`a_heal_that_comes_node_by_node_ends_no_session`). The generation went on.

@@ -16,8 +16,10 @@
 | disk, logs, pins | not watched. They wait for a disk, a pipe or the kernel so that no other thread must, and a save that does not end fails its command. |
 | heap, watchdogs | not watched. No packet waits for them. |
 
-**Tests.** Only real processes show it, so the case is the test. The pulse has a unit test.
+**Tests.** The case is the test of the whole. The pulse has a unit test.
 
 **Cost.** An idle forwarder wakes 20 times a second.
 
 **A second reader** ran the case again, which passed, and read each thread's loop for a sleep that its pulse does not end. None was found.
+
+**A second reader** added `no_progress_is_reported_while_the_forwarder_stands_still` in `stratus/src/threads/worker.rs`, which fails if the pulse is ignored. That the forwarder itself beats, only the case shows.

@@ -16,3 +16,5 @@ With five of 16, which reach each other and so lead in turn, it takes 19 s.
 **A wrong guess.** Stepping down is not enough. Nodes that have no state cannot be elected, and when all start afresh the lowest id founds again.
 
 **A second reader** read the fix and reran the case, which passed.
+
+**A second reader** gave the sick node the newest disk, and no cluster formed. That is [bug 126](bug-126-newer-record-out-of-reach.md).

@@ -17,3 +17,5 @@ starts all nodes again with those settings on their disks.
 **A wrong guess.** Backing off from term to term would not do alone. Each winner ends the backoff, and then steps down.
 
 **A second reader** read the fix and reran the case, which passed.
+
+**A second reader** tried the shortest timers on two to five nodes of which some or all were far, with round trips up to 380 ms, and killed the leader three times in each. Another was always elected.

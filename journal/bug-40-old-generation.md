@@ -15,3 +15,5 @@ waiting to form a cluster.
 **Wrong guesses.** That another node has a leader in another generation is no proof. It may be the old leader, just woken.
 
 **A second reader** looked for a stamp that would make a member leave a living generation, found none within one bad disk, and ran the case again. It held.
+
+**A second reader** cut off one or two of four to seven nodes while the others formed anew once or twice, removed one, and restarted with full disks. All joined after the heal.

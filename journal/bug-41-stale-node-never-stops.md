@@ -7,3 +7,5 @@
 **Fix.** The request goes with the heartbeats, and a heartbeat tells the node that it may exit.
 
 **Test.** `a_node_that_gets_no_log_is_let_go`. [Bug 16](bug-16-stale-node-answers.md) was mended with it, and its file has the cost and the wrong guess.
+
+**A second reader** tried it on three and four nodes, at the leader, and with the loss in one direction only. The node exited within 0.3 s each time.

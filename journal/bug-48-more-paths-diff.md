@@ -14,3 +14,5 @@ the forecast allows for that, and for a decision for each prefix. If that could 
 **Wrong guess.** To scale by the number of paths that are sent. The chosen paths may be the long ones.
 
 **A second reader** read the forecast and found no hole. The case was not run again.
+
+**A second reader** ran the case again, also with four and with eight paths. `diff` said "May end" each time.

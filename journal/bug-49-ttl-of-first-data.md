@@ -12,3 +12,5 @@ next KEEPALIVE. `config diff` did not name them, and they timed out.
 **Cost.** None.
 
 **A second reader** read the paths of a handshake and of a cookie, and ran the case again. It held.
+
+**A second reader** tried peers of both IP versions, some with a TTL that fits, and restarted two nodes before any sent a second KEEPALIVE. `diff` named just the eight of twelve that then ended.

@@ -13,3 +13,5 @@
 **Wrong guess.** To refuse a second change while one is being parsed. Each could refuse the other, and one that had failed would keep a rollback out.
 
 **A second reader** read it and found no hole. The case was not run again.
+
+**A second reader** ran the case with four changes at once on three nodes. One won, the others were refused, and no worker stalled.

@@ -12,3 +12,6 @@ by the time of day at which the change was made. A wrong clock can then make the
 **Cost.** A hello is some ten bytes longer.
 
 **A second reader** read it for a node that joins late and for a restart of all, and ran the case again. It held.
+
+**A second reader** restarted two and four nodes in turn, with the record saved again between (`restarts_and_drains_do_not_put_off_the_end_of_a_trial`), and upgraded real clusters by a full stop
+during a trial of 20 s. Those were rolled back after 20.7 to 21.7 s.

@@ -13,3 +13,6 @@
 field.
 
 **A second reader** found that a saved drain made `cluster recover` fail half-way, which is [bug 90](bug-88-recover-half-way.md).
+
+**A second reader** had drains and their ends meet faults and losses of power in [the stories](bug-01-lost-configuration.md), and each lasted as its answer said. A disk in format 2 has no drains,
+so they are forgotten at that upgrade, which the guide now says.

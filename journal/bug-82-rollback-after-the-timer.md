@@ -11,3 +11,5 @@
 **Cost.** The history, which is JSON, has one more key.
 
 **A second reader** read it for a rollback that races the timer, which fails as a conflict. The rollback that a recovery makes is marked in the same way.
+
+**A second reader** gave `rollback` and `confirm` at twelve moments around the timer's, on each node (`a_late_confirmation_or_rollback_never_leaves_the_opposite_of_what_it_says`). The change stayed just when `confirm` had succeeded.

@@ -16,3 +16,5 @@ the command killed after 2 s, and once with the change's time running out meanwh
 **Cost.** A change on trial loses the rest of its time. The history says why.
 
 **A second reader** only read this fix. A change on trial cannot alter the nodes, so its rollback cannot undo the removal or fail on a name.
+
+**A second reader** added `a_recovery_ends_a_trial_and_removes_the_dead_although_a_survivor_is_drained` in `stratus/src/api/tests.rs`, which needs no real processes. With one survivor it found [bug 109](bug-109-lone-survivor-on-trial.md).

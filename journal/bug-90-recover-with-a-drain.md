@@ -7,3 +7,5 @@
 **Fix.** The removal is forced, as the command is. [Bug 88](bug-88-recover-half-way.md) was mended with it, and its file has the runs and the cost.
 
 **Test.** That case, which `make test` runs.
+
+**A second reader** added a test without real processes, which [bug 88](bug-88-recover-half-way.md) names, and saw it fail with a removal that is not forced.

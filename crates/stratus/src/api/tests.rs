@@ -195,7 +195,7 @@ async fn a_release_that_is_confirmed_outlasts_a_cut_at_any_moment() {
             peer,
             prefix: None,
             stage: guard::Stage::Encode,
-            bug: guard::run(|| panic!("planted")).unwrap_err(),
+            bug: guard::Bug::Panic(String::new()),
             cost: guard::Cost::quarantine_of(b"attributes"),
         });
         let (api, change) = (bench.api(0), ::cluster::Change::Quarantine(held));
