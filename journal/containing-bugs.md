@@ -31,7 +31,7 @@ The jump skips destructors, for which Rust promises nothing. We keep to what the
   overflow inside the allocator, which goes deepest, so the wrapper also stops a stage that has under 64 KiB of stack left.
 - **No jump leaves a panic.** We had not thought of that. In the first test the panic hook took so long over a backtrace that it was interrupted, and each later panic aborted.
 
-What the stage had allocated is lost. A loop that does nothing but allocate can lose some hundreds of MB each time. A bug that calls `exit`,
+What the stage had allocated is lost, [up to 4 MiB](bug-117-loop-that-allocates.md) each time. A bug that calls `exit`,
 or that makes the kernel kill the process within 100 ms, is not contained.
 
 ## Telling a hang from a slow machine

@@ -9,14 +9,15 @@ use serde::{Deserialize, Serialize};
 pub enum Bug {
     /// The stage panicked and was unwound. The text has the message and its place in the source.
     Panic(String),
-    /// The stage was left in the middle of an instruction sequence, and what it had allocated is lost.
+    /// The stage was left in the middle of an instruction sequence, and the first few megabytes that it
+    /// had allocated are lost.
     Interrupted(Cause),
 }
 
 /// Why a stage was interrupted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Cause {
-    /// It made no progress, though it had a processor or did not ask for one.
+    /// It made no progress, though it had a processor or did not ask for one, or it went on allocating.
     Hang,
     /// It called `abort`, as a failed allocation does.
     Abort,

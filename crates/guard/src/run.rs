@@ -86,7 +86,10 @@ pub fn run<T>(stage: impl FnOnce() -> T) -> Result<T, Bug> {
         ControlFlow::Continue(Some(value)) => Ok(value),
         ControlFlow::Continue(None) => Err(Bug::Panic(PANIC.take())),
         ControlFlow::Break(cause) => {
+            let unit = vitals.unit.load(Relaxed);
             leave();
+            // SAFETY: the jump has just ended that unit.
+            unsafe { crate::watchdog::appetite::free_blocks_of(unit) }
             HAS_HUNG.set(HAS_HUNG.get() || CAUSES[cause] == Cause::Hang);
             SEEMS_TO_PANIC.set(std::thread::panicking());
             Err(Bug::Interrupted(CAUSES[cause]))

@@ -12,6 +12,7 @@ use std::{
     },
 };
 
+use super::appetite;
 use crate::{Cause, run};
 
 /// More stack than the allocator needs. A stage that has left less has as good as overflowed it.
@@ -56,6 +57,20 @@ fn uninterrupted<T>(work: impl FnOnce() -> T) -> T {
     }
 }
 
+/// Runs `allocate`, which makes a block of this `layout`, and so takes `more_bytes`.
+#[inline(always)]
+fn counted(layout: Layout, more_bytes: usize, allocate: impl FnOnce() -> *mut u8) -> *mut u8 {
+    if appetite::is_sated_by(more_bytes) && !run::is_unwinding() {
+        // SAFETY: the allocator has not been entered yet.
+        unsafe { run::interrupt(Cause::Hang) }
+    }
+    uninterrupted(move || {
+        let block = allocate();
+        appetite::note(block, layout);
+        block
+    })
+}
+
 /// Kept apart, so that the usual way saves no registers.
 #[cold]
 #[inline(never)]
@@ -80,24 +95,36 @@ unsafe impl<A: GlobalAlloc> GlobalAlloc for Allocator<A> {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         // SAFETY: the caller's promises are the ones that are needed.
-        uninterrupted(move || unsafe { self.0.alloc(layout) })
+        counted(layout, layout.size(), move || unsafe {
+            self.0.alloc(layout)
+        })
     }
 
     #[inline]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
         // SAFETY: as above.
-        uninterrupted(move || unsafe { self.0.alloc_zeroed(layout) })
+        counted(layout, layout.size(), move || unsafe {
+            self.0.alloc_zeroed(layout)
+        })
     }
 
     #[inline]
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
-        // SAFETY: as above.
-        uninterrupted(move || unsafe { self.0.dealloc(block, layout) })
+        uninterrupted(move || {
+            appetite::forget(block, layout.size());
+            // SAFETY: as above.
+            unsafe { self.0.dealloc(block, layout) }
+        })
     }
 
     #[inline]
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
-        // SAFETY: as above.
-        uninterrupted(move || unsafe { self.0.realloc(block, layout, size) })
+        // SAFETY: as above. They include that the new size makes a layout.
+        let new = unsafe { Layout::from_size_align_unchecked(size, layout.align()) };
+        counted(new, size.saturating_sub(layout.size()), move || {
+            appetite::forget(block, layout.size().saturating_sub(size));
+            // SAFETY: as above.
+            unsafe { self.0.realloc(block, layout, size) }
+        })
     }
 }
