@@ -45,6 +45,6 @@ The unchanged case then passed four times of four. It had mostly passed before t
 **Cost.** One more branch in each lookup. Packing a shard with such an index hashes its keys twice.
 
 **Not covered.** Packing, a piece of a copy and the last resort above still take a whole shard in one step. At the case's sizes the first two stay well under the second after which
-a worker is stuck. With eight million entries left in a shard, packing might not.
+a worker is stuck. With eight million entries left in a shard, packing did not: that is [bug 114](bug-114-packing-a-crowded-shard.md).
 
 **A second reader** read the slices and the parts, for a walk that meets a sweep, packing or a new horizon, and found no hole.

@@ -18,4 +18,4 @@ feed's attributes. So the growth of decisions that have several peers' paths cou
 Now growth that new routes cannot explain goes to those who were announcing while it came about, by their numbers of paths. The new case then passed three times of three.
 The test is `nor_does_it_or_a_newcomer_if_the_other_only_varies_the_routes_that_it_has`. It costs a count for each path that is imported.
 
-**Not shown either way.** A feed that replaces paths faster than the other peer varies them gets most of that blame.
+A feed that replaced paths faster than the other peer varied them got most of that blame: that is [bug 111](bug-111-churning-feed-blamed.md).

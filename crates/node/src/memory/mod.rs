@@ -66,7 +66,7 @@ struct Eviction {
 /// What holds routes, besides the sessions.
 pub(crate) struct Holders<'a> {
     pub(crate) shards: &'a mut Shards,
-    /// Some shard has been read from the slots since the last review.
+    /// Some new shard has been read from the slots since the last review.
     pub(crate) has_read: bool,
     pub(crate) sources: &'a BTreeMap<SlotId, Vec<SessionId>>,
     pub(crate) table: &'a LocRib,
@@ -244,7 +244,7 @@ fn charges(holders: &Holders<'_>, usages: &[Usage], config: &Config) -> BTreeMap
     for (peer, account) in holders.table.accounts() {
         let charge = charges.entry(peer).or_default();
         (charge.everywhere, charge.tombstone_bytes) = (account.weight(), account.tombstone_bytes());
-        charge.joint_bytes = account.joint_bytes;
+        (charge.joint_bytes, charge.effects) = (account.joint_bytes, account.effects);
     }
     let received = usages.iter().flat_map(|usage| &usage.routes).copied();
     for (peer, weight) in received.chain(holders.shards.charges()) {

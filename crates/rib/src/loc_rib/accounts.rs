@@ -34,12 +34,25 @@ pub struct Account {
     pub(super) decisions: Weight,
     /// The ordinary bytes of that which lie in decisions that have other peers' paths too.
     pub joint_bytes: usize,
+    /// What its changes have done to the table.
+    pub effects: Effects,
     /// What such decisions take that only the history still holds.
     pub(super) replaced_bytes: usize,
     /// What the keys of those routes and tombstones take beyond [`ENTRY_BYTES`].
     pub(super) key_bytes: usize,
     /// How often stored decisions name this account.
     mentions: usize,
+}
+
+/// Running sums of ordinary bytes, of which only the difference between two moments means something.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Effects {
+    /// The joint decisions that changes of the peer's paths have made, less those that they have ended.
+    pub made_bytes: i64,
+    /// The same where one peer's path took the place of another's, which either may have caused.
+    pub swapped_bytes: i64,
+    /// What has passed to it with other peers' best paths, less what has passed from it.
+    pub inherited_bytes: i64,
 }
 
 impl Account {
@@ -55,6 +68,9 @@ impl Account {
         self.tombstones += other.tombstones;
         self.decisions += other.decisions;
         self.joint_bytes += other.joint_bytes;
+        self.effects.made_bytes += other.effects.made_bytes;
+        self.effects.swapped_bytes += other.effects.swapped_bytes;
+        self.effects.inherited_bytes += other.effects.inherited_bytes;
         self.replaced_bytes += other.replaced_bytes;
         self.key_bytes += other.key_bytes;
     }
@@ -134,6 +150,7 @@ impl Accounts {
         if account.mentions + account.tombstones == 0
             && let Some(peer) = peer.take()
         {
+            account.effects = Effects::default();
             self.by_peer.remove(&peer);
             self.vacant.push(id);
         }

@@ -25,7 +25,7 @@ fn part_of(hash: u64) -> usize {
 }
 
 impl Offsets {
-    pub(super) fn of(all: impl Iterator<Item = u32> + Clone, hash: impl Fn(&u32) -> u64) -> Self {
+    fn of(all: impl Iterator<Item = u32> + Clone, hash: impl Fn(&u32) -> u64) -> Self {
         let (mut new, len) = (Offsets::default(), all.clone().count());
         if len <= WHOLE_INDEX {
             new.whole = HashTable::with_capacity(len);
@@ -78,6 +78,28 @@ impl Offsets {
             found.remove();
             self.len -= 1;
         }
+    }
+
+    pub(super) fn replace(&mut self, hash: u64, old: u32, new: u32) {
+        if let Some(found) = self.table_mut(hash).find_mut(hash, |&it| it == old) {
+            *found = new;
+        }
+    }
+
+    /// Gives back spare room until it has read `most` keys. Returns whether there may be more.
+    pub(super) fn shrink_some(&mut self, most: usize, rehash: impl Fn(&u32) -> u64) -> bool {
+        if self.len <= WHOLE_INDEX {
+            let all = self.parts.iter().flatten().chain(&self.whole);
+            *self = Offsets::of(all.copied(), rehash);
+            return false;
+        }
+        let mut read = 0;
+        self.parts.iter_mut().any(|part| {
+            let before = part.allocation_size();
+            part.shrink_to_fit(&rehash);
+            read += usize::from(part.allocation_size() < before) * part.len();
+            read >= most
+        })
     }
 
     pub(super) fn bytes(&self) -> usize {

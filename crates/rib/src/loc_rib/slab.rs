@@ -99,7 +99,10 @@ pub(crate) struct Slab<F: TableFormat> {
     /// By offset, for the entries whose last change left some location's best path as it was.
     pub(super) since: HashMap<u32, Since, FixedState>,
     offsets: Offsets,
+    /// Packing may have cut some of these off. They are all used up before `entries` grows again.
     vacant: Vec<u32>,
+    /// Packing has begun, and goes on until nothing is vacant.
+    pub(super) is_packing: bool,
     pub(super) tombstones: usize,
     /// Who is charged for the tombstone at each offset. The list ends at the last offset that has had one.
     payers: Vec<AccountId>,
@@ -140,6 +143,7 @@ impl<F: TableFormat> Slab<F> {
     /// Makes an entry for a key that has none, if there is room. The caller must go on to set it.
     pub(super) fn add(&mut self, key: &F::Key, born: LogIndex) -> Option<usize> {
         let (key, hash) = (key.clone(), SecretHash.hash_one(key));
+        let offset = self.take_vacancy().unwrap_or(self.entries.len());
         let (entry, entries) = (
             Entry {
                 key,
@@ -147,7 +151,6 @@ impl<F: TableFormat> Slab<F> {
             },
             &mut self.entries,
         );
-        let offset = self.vacant.pop().map_or(entries.len(), |p| p as usize);
         if offset < entries.len() {
             (entries[offset], self.born[offset]) = (entry, born);
         } else if offset < MOST_ENTRIES {
@@ -221,39 +224,57 @@ impl<F: TableFormat> Slab<F> {
     }
 
     pub(super) fn vacancies(&self) -> usize {
-        self.vacant.len()
+        self.entries.len() - self.len()
     }
 
-    /// Moves the last entries into the vacant offsets, and gives back the rest of the memory.
-    /// Returns where each offset went, from the new end on. A vacant offset has no new one.
-    pub(super) fn pack(&mut self) -> Vec<Option<u32>> {
-        let len = self.len();
-        let vacant = std::mem::take(&mut self.vacant).into_iter();
-        let mut gaps = vacant.filter(|&offset| (offset as usize) < len);
-        self.payers.resize(self.entries.len(), AccountId::default());
-        let mut moves = Vec::with_capacity(self.entries.len() - len);
-        for from in len..self.entries.len() {
-            let to = (!self.entries[from].is_vacant()).then(|| gaps.next());
-            moves.push(to.flatten());
-            if let Some(to) = to.flatten() {
-                self.entries[to as usize] = self.entries[from].clone();
-                self.payers[to as usize] = self.payers[from];
-                self.born[to as usize] = self.born[from];
-                let since = self.since.remove(&(from as u32));
-                self.since.extend(since.map(|since| (to, since)));
+    fn take_vacancy(&mut self) -> Option<usize> {
+        let vacant = std::iter::from_fn(|| self.vacant.pop());
+        (vacant.map(|offset| offset as usize)).find(|&offset| offset < self.entries.len())
+    }
+
+    /// Moves the last entries, `most` at most, into vacant offsets. Once none is left, it gives back the
+    /// rest of the memory. Returns where each offset went, from the new end on. A vacant offset has no new one.
+    pub(super) fn pack_some(&mut self, most: usize) -> Vec<Option<u32>> {
+        let (mut moves, mut moved) = (Vec::new(), 0);
+        while moved < most && moves.len() < 8 * most && self.vacancies() > 0 {
+            let from = self.entries.len() - 1;
+            let to = (!self.entries[from].is_vacant()).then(|| self.take_vacancy());
+            let to = to.flatten().inspect(|&to| self.move_entry(from, to));
+            moves.push(to.map(|to| to as u32));
+            moved += usize::from(to.is_some());
+            self.entries.pop();
+        }
+        moves.reverse();
+        // An entry may have moved to an offset that has since been cut off too.
+        for at in 0..moves.len() {
+            if let Some(next) = moves[at].and_then(|to| to.checked_sub(self.entries.len() as u32)) {
+                moves[at] = moves[next as usize];
             }
         }
-        self.entries.truncate(len);
-        self.entries.shrink_to_fit();
-        self.born.truncate(len);
-        self.born.shrink_to_fit();
-        self.payers.truncate(len);
-        self.payers.shrink_to_fit();
-        self.since.shrink_to_fit();
+        self.born.truncate(self.entries.len());
+        self.payers.truncate(self.entries.len());
         self.walked = 0;
         let hash = |&offset: &u32| self.entries[offset as usize].hash();
-        self.offsets = Offsets::of(0..len as u32, hash);
+        self.is_packing = self.vacancies() > 0 || self.offsets.shrink_some(most, hash);
+        if !self.is_packing {
+            self.vacant = Vec::new();
+            self.entries.shrink_to_fit();
+            self.born.shrink_to_fit();
+            self.payers.shrink_to_fit();
+            self.since.shrink_to_fit();
+        }
         moves
+    }
+
+    fn move_entry(&mut self, from: usize, to: usize) {
+        self.entries.swap(from, to);
+        self.born[to] = self.born[from];
+        if let Some(&payer) = self.payers.get(from) {
+            self.payers[to] = payer;
+        }
+        let since = self.since.remove(&(from as u32));
+        self.since.extend(since.map(|since| (to as u32, since)));
+        (self.offsets).replace(self.entries[to].hash(), from as u32, to as u32);
     }
 
     pub(super) fn bytes(&self) -> usize {
@@ -269,13 +290,8 @@ impl<F: TableFormat> Slab<F> {
         self.tombstones > 0 && self.oldest_tombstone <= horizon
     }
 
-    /// Forgets the tombstones up to `horizon`, and returns the index of the newest of them.
-    pub(super) fn forget(&mut self, horizon: LogIndex, accounts: &mut Accounts) -> LogIndex {
-        self.walked = 0;
-        self.forget_some(horizon, self.entries.len(), accounts)
-    }
-
-    /// Does the same among the next `most` entries only.
+    /// Forgets the tombstones up to `horizon` among the next `most` entries, and returns the index of the
+    /// newest of them.
     pub(super) fn forget_some(
         &mut self,
         horizon: LogIndex,

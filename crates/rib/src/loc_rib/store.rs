@@ -11,7 +11,7 @@ use std::{net::IpAddr, num::NonZeroU32};
 
 use hashbrown::HashTable;
 
-use super::accounts::{Account, AccountId, Accounts};
+use super::accounts::{Account, AccountId, Accounts, ENTRY_BYTES};
 use crate::{
     Decision, Weight, decision::Choice, family::spread, limits::SPARE_VACANCIES,
     weight::is_oversized,
@@ -87,6 +87,27 @@ impl Stored {
         Weight::of_block(self.bytes.len(), self.is_oversized()) + Weight::ordinary(OVERHEAD_BYTES)
     }
 
+    #[inline]
+    fn is_joint(&self) -> bool {
+        self.tag & JOINT != 0
+    }
+
+    /// The ordinary bytes that come or go with an entry.
+    #[inline]
+    fn unshared_bytes(&self) -> i64 {
+        i64::from(self.entries == 1) * self.weight().ordinary_bytes() as i64
+    }
+
+    /// Its paths, sorted.
+    fn paths(&self) -> Vec<(IpAddr, &[u8])> {
+        let paths = Decision::from_bytes(&self.bytes).into_iter();
+        let paths = paths.flat_map(|it| it.best().into_iter().chain(it.ranked_paths()));
+        let mut paths = Vec::from_iter(paths.map(|it| (it.source, it.attrs)));
+        paths.sort_unstable();
+        paths.dedup();
+        paths
+    }
+
     /// Who is charged for its bytes, but for the paths of others. A peer's oversized path is not the
     /// fault of a better one.
     #[inline]
@@ -100,7 +121,9 @@ impl Stored {
 
     /// The paths that are not the best one's peer's, with what each takes.
     fn others(&self) -> impl Iterator<Item = (IpAddr, Weight)> {
-        let decision = (self.tag & JOINT != 0).then(|| Decision::from_bytes(&self.bytes).ok());
+        let decision = self
+            .is_joint()
+            .then(|| Decision::from_bytes(&self.bytes).ok());
         decision.flatten().into_iter().flat_map(|decision| {
             let best = decision.best().map(|path| path.source);
             let others = (decision.ranked_paths()).filter(move |it| Some(it.source) != best);
@@ -119,7 +142,7 @@ impl Stored {
     /// Shows `bill` each peer's part of it, and how much of that is [`Account::joint_bytes`].
     #[inline]
     fn divide(&self, accounts: &mut Accounts, bill: impl Fn(&mut Account, Weight, usize)) {
-        let (mut rest, is_joint) = (self.weight(), self.tag & JOINT != 0);
+        let (mut rest, is_joint) = (self.weight(), self.is_joint());
         for (peer, part) in self.others() {
             let account = accounts.get_mut(accounts.find(Some(peer)));
             bill(account, part, part.ordinary_bytes());
@@ -128,6 +151,35 @@ impl Stored {
         }
         let joint_bytes = usize::from(is_joint) * rest.ordinary_bytes();
         bill(accounts.get_mut(self.payer(accounts)), rest, joint_bytes);
+    }
+}
+
+/// A joint decision counts against the paths that are new in it, and in the end for those that leave
+/// it. So a peer that only churns makes as many as it ends, however fast.
+fn note_joint_effects(both: [Option<&Stored>; 2], accounts: &mut Accounts) {
+    let joint_bytes = |it: &Stored| i64::from(it.is_joint()) * it.unshared_bytes();
+    let [ended, made] = both.map(|it| it.map_or(0, joint_bytes));
+    if (ended, made) == (0, 0) {
+        return;
+    }
+    let [old, new] = both.map(|it| it.map(Stored::paths).unwrap_or_default());
+    let [(gone, has_left), (come, has_entered)] =
+        [(&old, &new), (&new, &old)].map(|(these, those)| {
+            let own = Vec::from_iter(these.iter().filter(|it| those.binary_search(it).is_err()));
+            let is_absent = |peer| those.binary_search_by_key(&peer, |it| it.0).is_err();
+            let has_own_peer = own.iter().any(|it| is_absent(it.0));
+            (own, has_own_peer)
+        });
+    for (bytes, paths, others) in [(-ended, &gone, &come), (made, &come, &gone)] {
+        let paths = if paths.is_empty() { others } else { paths };
+        let all: usize = paths.iter().map(|(_, attrs)| attrs.len()).sum();
+        for &&(peer, attrs) in paths {
+            let effects = &mut accounts.get_mut(accounts.find(Some(peer))).effects;
+            *match has_left && has_entered {
+                true => &mut effects.swapped_bytes,
+                false => &mut effects.made_bytes,
+            } += bytes * attrs.len() as i64 / all.max(1) as i64;
+        }
     }
 }
 
@@ -278,6 +330,22 @@ impl Store {
             self.in_force += weight;
             self.replaced_bytes -= weight.bytes;
             payer.replaced_bytes -= weight.bytes;
+        }
+    }
+
+    /// Notes whose doing an entry's change is, while it still counts for both decisions.
+    #[inline]
+    pub(super) fn note_effects(&mut self, old: Option<DecisionId>, new: Option<DecisionId>) {
+        let [old, new] = [old, new].map(|id| id.map(|id| &self.stored[id.index()]));
+        let is_joint = old.is_some_and(Stored::is_joint) || new.is_some_and(Stored::is_joint);
+        if let Some((old, new)) = old.zip(new).filter(|(old, new)| old.source != new.source) {
+            for (stored, sign) in [(old, -1), (new, 1)] {
+                let bytes = ENTRY_BYTES as i64 + i64::from(!is_joint) * stored.unshared_bytes();
+                self.accounts.get_mut(stored.source).effects.inherited_bytes += sign * bytes;
+            }
+        }
+        if is_joint {
+            note_joint_effects([old, new], &mut self.accounts);
         }
     }
 

@@ -140,7 +140,8 @@ fn a_shard_that_overflows_costs_its_tombstones_and_never_the_table() {
     withdraw(&mut table, 10..MOST_ENTRIES);
     announce(&mut table, 2, MOST_ENTRIES..MOST_ENTRIES + 1, 40);
     assert!(table.is_ready() && !table.has_overflowed());
-    assert_eq!(counts(&table), [(peer(1), 10, 0), (peer(2), 1, 0)]);
+    let left = MOST_ENTRIES - SLICE;
+    assert_eq!(counts(&table), [(peer(1), 10, left), (peer(2), 1, 0)]);
     announce(&mut table, 1, 0..MOST_ENTRIES, 40);
     assert!(table.is_ready() && table.len() == MOST_ENTRIES);
 }
@@ -161,6 +162,42 @@ fn a_crowded_shard_forgets_a_slice_at_a_time_and_misses_nothing_that_changes_mea
     assert_eq!(table.tombstones(), 1);
     rest(&mut table);
     assert_eq!(table.tombstones(), 0);
+}
+
+#[test]
+fn a_crowded_shard_is_packed_a_slice_at_a_time_while_it_changes() {
+    let (mut table, many) = (small_table(), 60 * SLICE);
+    announce(&mut table, 1, 0..many, 40);
+    withdraw(&mut table, 0..many / 3 * 2);
+    table.set_horizon(table.applied());
+    let offsets = |table: &LocRib| {
+        let slab = table.tables.of::<Ipv6>().slab(shard_of(aimed(0)));
+        let entries = slab.entries.iter().enumerate();
+        let present = entries.filter(|(_, it)| it.decision.is_some());
+        let found = present.inspect(|&(at, it)| assert_eq!(slab.find(&it.key), Some(at)));
+        Vec::from_iter(found.map(|(at, _)| at))
+    };
+    let (mut before, mut added) = (offsets(&table), many);
+    while table.tidy() {
+        let moved = offsets(&table)
+            .into_iter()
+            .filter(|it| !before.contains(it));
+        assert!(moved.count() <= 2 * SLICE);
+        announce(&mut table, 2, added..added + 1, 40);
+        (before, added) = (offsets(&table), added + 1);
+    }
+    assert_eq!(before, Vec::from_iter(0..added - many / 3 * 2));
+    assert!((many / 3 * 2..added).all(|number| table.get(aimed(number)).is_some()));
+}
+
+#[test]
+fn a_full_shard_makes_room_a_slice_at_a_time() {
+    let mut table = small_table();
+    announce(&mut table, 1, 0..MOST_ENTRIES, 40);
+    withdraw(&mut table, 3 * SLICE..MOST_ENTRIES);
+    announce(&mut table, 1, MOST_ENTRIES..MOST_ENTRIES + 1, 40);
+    assert!(table.get(aimed(MOST_ENTRIES)).is_some());
+    assert_eq!(table.tombstones(), MOST_ENTRIES - 4 * SLICE);
 }
 
 #[test]
@@ -191,6 +228,62 @@ fn each_path_of_a_decision_is_charged_to_its_own_peer() {
             account.joint_bytes == 0 && (it == peer(1) || account.weight().bytes == 0)
         }));
     }
+}
+
+#[test]
+fn copies_count_against_the_peer_that_varies_its_path_and_not_one_that_churns() {
+    let mut table = small_table();
+    // Peer 1 has the best path to ten prefixes, and another peer a second one to each.
+    let mut decide = |set: u8, second: fn(u8) -> (u8, u8)| {
+        for number in 0..10 {
+            let (other, own) = second(number);
+            let paths = [(1, &[set; 700][..]), (other, &[own; 40][..])];
+            let picks = vec![Pick { id: 1, path: 0 }, Pick { id: 2, path: 1 }];
+            let location = LocationId::OWN;
+            let (mut batch, mut writer) = (BatchWriter::default(), DecisionWriter::default());
+            let choice = writer.ranked(&[Ranking { location, picks }], |at| {
+                let (source, role, attrs) = (peer(paths[at].0), Role::Client, paths[at].1);
+                (
+                    Path {
+                        source,
+                        role,
+                        attrs,
+                    },
+                    (),
+                )
+            });
+            batch.announce(aimed(number.into()), choice.decision);
+            commit(&mut table, &mut batch);
+        }
+        let effects = table.accounts().map(|(_, it)| it.effects);
+        Vec::from_iter(effects.map(|it| (it.made_bytes / 900, it.swapped_bytes / 900)))
+    };
+    decide(0, |_| (2, 0));
+    assert_eq!(decide(0, |number| (2, number)), [(0, 0), (9, 0)]);
+    for set in 1..20 {
+        assert_eq!(decide(set, |number| (2, number)), [(0, 0), (9, 0)]);
+    }
+    let swapped = decide(19, |number| (3, number));
+    assert_eq!(swapped, [(0, 0), (9, -10), (0, 10)]);
+}
+
+#[test]
+fn what_passes_with_a_best_path_is_told_from_what_is_new() {
+    let mut table = small_table();
+    announce(&mut table, 1, 0..10, 40);
+    announce(&mut table, 2, 0..10, 900);
+    let inherited = |table: &LocRib| table.accounts().last().unwrap().1.effects.inherited_bytes;
+    let whole = table.accounts().last().unwrap().1.weight().bytes;
+    assert_eq!(inherited(&table), whole as i64);
+    announce(&mut table, 2, 10..20, 900);
+    assert_eq!(inherited(&table), whole as i64);
+
+    // Its account is closed, and another peer's takes its place.
+    withdraw(&mut table, 0..20);
+    announce(&mut table, 1, 20..100, 40);
+    rest(&mut table);
+    announce(&mut table, 3, 0..1, 40);
+    assert_eq!(inherited(&table), 0);
 }
 
 #[test]

@@ -294,3 +294,14 @@ fn a_hidden_route_waits_no_more_than_30_ms_for_its_report_also_in_a_sweep() {
         assert!(longest <= Duration::from_millis(30), "{longest:?}");
     }
 }
+
+#[test]
+fn new_shards_excuse_the_peers_growth_and_new_import_rules_do_not() {
+    let mut lone = Lone::new();
+    assert!(lone.decider.take_has_read());
+    lone.decider.shards.take_announced();
+    lone.renew(200);
+    lone.settle();
+    assert!(!lone.decider.take_has_read());
+    assert_eq!(lone.decider.shards.take_announced(), []);
+}

@@ -7,13 +7,15 @@
 use std::collections::BTreeMap;
 use std::net::IpAddr;
 
+use rib::Effects;
+
 use super::{Census, Charge};
 
 /// A table that churns grows and shrinks by one part in so many.
 const CHURN_PARTS: usize = 8;
 
-/// A path can make a decision that is so many times its own charge.
-const MOST_JOINT_FACTOR: usize = 64;
+/// A best path can take so many times as much in the Loc-RIB as in its Adj-RIB-In.
+const MOST_BEST_FACTOR: usize = 8;
 /// So many changes may have been decided, and not yet be in the Loc-RIB.
 const UNAPPLIED_CHANGES: usize = 4096;
 
@@ -43,7 +45,9 @@ impl Speakers {
 pub(super) struct Baseline {
     peers: BTreeMap<IpAddr, Bytes>,
     loc_rib_bytes: usize,
-    /// What joint decisions have since grown by, by who was announcing at the time.
+    /// What each peer's changes have since made joint decisions grow by.
+    made: BTreeMap<IpAddr, usize>,
+    /// The same growth, by who was announcing at the time.
     blame: BTreeMap<IpAddr, usize>,
 }
 
@@ -54,6 +58,7 @@ struct Bytes {
     placed: usize,
     tombstones: usize,
     joint: usize,
+    effects: Effects,
 }
 
 impl Bytes {
@@ -67,6 +72,7 @@ impl Bytes {
             placed: charge.ordinary_bytes() - everywhere,
             tombstones: charge.tombstone_bytes,
             joint: charge.joint_bytes,
+            effects: charge.effects,
         }
     }
 
@@ -80,12 +86,22 @@ impl Bytes {
                 .tombstones
                 .saturating_sub(start.tombstones + start.everywhere),
             joint: self.joint.saturating_sub(start.joint),
+            effects: Effects {
+                inherited_bytes: self.effects.inherited_bytes - start.effects.inherited_bytes,
+                ..Effects::default()
+            },
         }
     }
 
     /// Whether it shows that the peer has sent something new, and has not just become the best.
     fn shows_input(self) -> bool {
         self.placed + self.tombstones > 0
+    }
+
+    /// The part of so much in the Loc-RIB that has passed to it from others, with no input to account for it.
+    fn inherited(self, everywhere: usize) -> usize {
+        let own = MOST_BEST_FACTOR * self.placed + self.tombstones;
+        (self.effects.inherited_bytes.max(0) as usize).min(everywhere.saturating_sub(own))
     }
 }
 
@@ -96,7 +112,7 @@ impl Baseline {
         Baseline {
             peers,
             loc_rib_bytes,
-            blame: BTreeMap::new(),
+            ..Baseline::default()
         }
     }
 
@@ -107,6 +123,16 @@ impl Baseline {
             let before = last.peers.get(&peer).map_or(0, |it| it.placed);
             self.peers.entry(peer).or_default().placed += now.placed.saturating_sub(before);
         }
+        self.made = BTreeMap::from_iter(census.charges.iter().filter_map(|(&peer, charge)| {
+            let before = last.peers.get(&peer).map(|it| it.effects);
+            let (before, now) = (before.unwrap_or_default(), charge.effects);
+            let swapped = now.swapped_bytes - before.swapped_bytes;
+            // A silent peer's path comes into a decision only because another has left it.
+            let is_own = swapped < 0 || speakers.paths.contains_key(&peer);
+            let added = now.made_bytes - before.made_bytes + i64::from(is_own) * swapped;
+            let made = self.made.get(&peer).map_or(0, |&it| it as i64) + added;
+            (made > 0 && charge.joint_bytes > 0).then_some((peer, made as usize))
+        }));
         let joint: usize = census.charges.values().map(|it| it.joint_bytes).sum();
         let joint_of = |it: &Baseline| it.peers.values().map(|it| it.joint).sum();
         let (added, grown) = [last, self]
@@ -121,45 +147,53 @@ impl Baseline {
         shrink_to(&mut self.blame, grown);
     }
 
-    /// What each peer has added. The Loc-RIB's growth counts against those that show input, and
-    /// against the others only as far as that leaves it unexplained.
-    pub(super) fn growths(&self, census: &Census) -> Vec<(usize, IpAddr)> {
+    /// What each peer has added, and what the Loc-RIB has grown by as best paths changed hands. Its other
+    /// growth counts against those that show input, and against the rest only as far as that leaves it unexplained.
+    pub(super) fn growths(&self, census: &Census) -> (Vec<(usize, IpAddr)>, usize) {
         let start = |peer| self.peers.get(&peer).copied().unwrap_or_default();
         let mut added =
             Vec::from_iter(charged(census).map(|(peer, now)| (peer, now.beyond(start(peer)))));
-        pass_on_joint_growth(&mut added, &self.blame);
+        let shares = self.share_joint_growth(&mut added);
         let loc_rib_bytes: usize = charged(census).map(|(_, it)| it.everywhere).sum();
         let all = loc_rib_bytes.saturating_sub(self.loc_rib_bytes);
-        let shown = added.iter().filter(|(_, it)| it.shows_input());
-        let unexplained = all.saturating_sub(shown.map(|(_, it)| it.everywhere).sum());
-        let growth = |(peer, added): (IpAddr, Bytes)| {
+        let shown = (added.iter().zip(&shares)).filter(|((_, it), _)| it.shows_input());
+        let shown = shown.map(|((_, it), share)| it.everywhere + share);
+        let (unexplained, mut inherited) = (all.saturating_sub(shown.sum()), 0);
+        let growth = |((peer, added), share): ((IpAddr, Bytes), usize)| {
             let most = if added.shows_input() {
                 all
             } else {
                 unexplained
             };
-            (added.placed + added.everywhere.min(most), peer)
+            let whole = added.everywhere + share;
+            let own = (whole - added.inherited(added.everywhere)).min(most);
+            inherited += whole.min(most) - own;
+            (added.placed + own, peer)
         };
-        added.into_iter().map(growth).collect()
+        let growths = added.into_iter().zip(shares).map(growth).collect();
+        (growths, inherited)
     }
-}
 
-/// One peer's paths can make many decisions of few, each with its own copy of another's. So what
-/// joint decisions have grown by counts against those in them whose own routes have, in proportion.
-/// What that cannot explain goes by the `blame`, as a peer need only vary the routes that it has.
-fn pass_on_joint_growth(added: &mut [(IpAddr, Bytes)], blame: &BTreeMap<IpAddr, usize>) {
-    let joint = |it: &Bytes| it.joint.min(it.everywhere);
-    let input = |it: &Bytes| if it.joint > 0 { it.placed } else { 0 };
-    let all_joint: usize = added.iter().map(|(_, it)| joint(it)).sum();
-    let all_input: usize = added.iter().map(|(_, it)| input(it)).sum();
-    let all_blame: usize = blame.values().sum();
-    let explained = all_joint.min(all_input * MOST_JOINT_FACTOR);
-    let blamed = all_blame.min(all_joint - explained);
-    for (peer, it) in added {
-        let share = part(explained, input(it), all_input)
-            + part(blamed, blame.get(peer).copied().unwrap_or(0), all_blame)
-            + part(all_joint - explained - blamed, joint(it), all_joint);
-        it.everywhere = it.everywhere - joint(it) + share;
+    /// One peer's paths can make many decisions of few, each with its own copy of another's. So this
+    /// takes the growth of joint decisions from all, and shares it among those whose changes have
+    /// `made` it. What they cannot explain goes by the `blame`.
+    fn share_joint_growth(&self, added: &mut [(IpAddr, Bytes)]) -> Vec<usize> {
+        let mut left = 0;
+        for (_, it) in added.iter_mut() {
+            let joint = it.joint.min(it.everywhere);
+            it.everywhere -= joint;
+            left += joint;
+        }
+        let mut shares = vec![0; added.len()];
+        for amounts in [&self.made, &self.blame] {
+            let all: usize = amounts.values().sum();
+            let explained = all.min(left);
+            left -= explained;
+            for ((peer, _), share) in added.iter().zip(&mut shares) {
+                *share += part(explained, amounts.get(peer).copied().unwrap_or(0), all);
+            }
+        }
+        shares
     }
 }
 

@@ -24,7 +24,7 @@ use std::net::IpAddr;
 use config::Config;
 use foldhash::fast::FixedState;
 use ipnet::IpNet;
-use rib::Weight;
+use rib::{Effects, Weight};
 
 use crate::feed::Excess;
 
@@ -46,6 +46,7 @@ pub(super) struct Charge {
     pub(super) tombstone_bytes: usize,
     /// The part of it which lies in decisions that have other peers' paths too.
     pub(super) joint_bytes: usize,
+    pub(super) effects: Effects,
     /// In the slots and shards that happen to be placed here.
     pub(super) placed: Weight,
     /// Its `[[peer]]` entry, if it still has one.
@@ -151,7 +152,8 @@ impl Payers {
 
     fn name_growing(&mut self, census: &Census, ordinary_bytes: usize) -> BTreeSet<IpAddr> {
         let growths = |it: &Option<Baseline>| it.as_ref().map(|it| it.growths(census));
-        let [all, late] = (self.baselines.each_ref()).map(|it| growths(it).unwrap_or_default());
+        let [(all, inherited_bytes), (late, _)] =
+            (self.baselines.each_ref()).map(|it| growths(it).unwrap_or_default());
         let left_bytes = (census.room_bytes / 8 * 7).saturating_sub(ordinary_bytes);
         self.grown_ranges = census.ranges_beyond(&all, left_bytes.max(census.room_bytes / 16));
         let late_bytes: usize = late.iter().map(|&(bytes, _)| bytes).sum();
@@ -160,6 +162,8 @@ impl Payers {
         let is_their_doing = missing_bytes <= 2 * late_bytes;
         let wanted_bytes = usize::from(is_their_doing) * missing_bytes.min(late_bytes / 4 * 3);
         let mut named = BTreeSet::from_iter(census.largest(late, wanted_bytes));
+        // One who hides a feed behind small paths of its own must not keep the room that it has so won.
+        named.extend(census.largest(all.clone(), missing_bytes.min(inherited_bytes)));
 
         let free_bytes = census.room_bytes.saturating_sub(ordinary_bytes);
         let tolerated_bytes = match free_bytes == 0 && is_their_doing {

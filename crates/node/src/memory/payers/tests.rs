@@ -51,6 +51,10 @@ impl Node {
         self.review();
     }
 
+    fn charge(&mut self, number: u8) -> &mut Charge {
+        self.charges.entry([10, 0, 0, number].into()).or_default()
+    }
+
     fn review(&mut self) {
         let output_bytes = self.unread.iter().map(|&(bytes, _)| bytes).sum();
         let census = Census {
@@ -210,6 +214,7 @@ fn a_silent_feed_does_not_pay_for_the_copies_that_anothers_paths_make_of_its_own
             charge.everywhere += Weight::ordinary(bytes);
             charge.joint_bytes += bytes;
         }
+        node.charge(2).effects.made_bytes += (MIB + MIB / 8) as i64;
         node.add(&[2], MIB / 8, MIB / 8, false);
     }
     assert_eq!(node.closed, [(2, Excess::Growth)]);
@@ -233,6 +238,42 @@ fn nor_does_it_or_a_newcomer_if_the_other_only_varies_the_routes_that_it_has() {
         }
         assert_eq!(node.closed, [(2, Excess::Growth)]);
     }
+}
+
+#[test]
+fn nor_if_it_churns_faster_than_the_other_varies_or_grows_a_little_meanwhile() {
+    for (is_swap, feed_bytes) in [(false, 0), (true, 0), (false, MIB / 8)] {
+        let mut node = Node::default();
+        node.add(&[1, 2], MIB, MIB, false);
+        node.add(&[4], 48 * MIB, MIB, false);
+        node.announced = vec![([10, 0, 0, 1].into(), 1000), ([10, 0, 0, 2].into(), 10)];
+        while node.closed.is_empty() {
+            for (number, bytes) in [(1, MIB), (2, MIB / 8)] {
+                node.charge(number).everywhere += Weight::ordinary(bytes);
+                node.charge(number).joint_bytes += bytes;
+                let effects = &mut node.charge(2).effects;
+                effects.swapped_bytes += (usize::from(is_swap) * bytes) as i64;
+                effects.made_bytes += (usize::from(!is_swap) * bytes) as i64;
+            }
+            node.charge(1).placed += Weight::ordinary(feed_bytes);
+            node.review();
+        }
+        assert_eq!(node.closed, [(2, Excess::Growth)]);
+    }
+}
+
+#[test]
+fn a_feed_does_not_pay_when_a_peer_that_has_taken_the_room_stops_hiding_its_paths() {
+    let mut node = Node::default();
+    node.add(&[1], 20 * MIB, MIB, false);
+    node.add(&[2], 52 * MIB, MIB, false);
+    assert_eq!(node.closed, []);
+    for _ in 0..25 {
+        node.charge(1).everywhere += Weight::ordinary(MIB);
+        node.charge(1).effects.inherited_bytes += MIB as i64;
+        node.review();
+    }
+    assert_eq!(node.closed, [(2, Excess::Growth)]);
 }
 
 #[test]
