@@ -12,7 +12,7 @@ the MRT dump.
 **Cost.** Each page looks at every key of its shard. Two questions between nodes have changed.
 
 **One key.** Its paths are never cut apart, here or in `explain`. Beyond a 128th of the budget they are not made into text, and the command says why
-(`paths_that_would_not_fit_as_text_are_refused`). Their bytes have been copied three times by then, which nothing bounds but the limits on paths.
+(`paths_that_would_not_fit_as_text_are_refused`). Their bytes had been copied three times by then, which is [bug 115](bug-115-one-prefix-with-long-paths.md).
 
 **Wrong guesses.** To list a shard's keys once and then page through those. A reader that stalls would keep that list. And our first listing never ended, as
 `ShardId::index` wraps round. The case showed that only by its time.

@@ -16,3 +16,5 @@ if that would be over three quarters of some node's share, or more than its rout
 **Wrong guess.** To compare with the resident size. A node that had since filled with routes could then not even be given a larger budget.
 
 **A second reader** read who asks. Only a file does, so `peer disable`, `node remove` and a rollback work under one that is too long, and so does that file with a larger budget. The limit was at first half of the share, which refused the 47 MB of `full-links` at a budget of 3,712 MiB, although they fit.
+
+That still refused files that fit, and [bug 116](bug-116-configuration-and-budget.md) has replaced the rule.

@@ -5,5 +5,5 @@ mod page;
 mod reports;
 
 pub(crate) use events::{EventLog, push};
-pub use page::{Page, Selection};
+pub use page::{KeyRoom, Page, Selection};
 pub use reports::*;

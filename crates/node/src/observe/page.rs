@@ -63,6 +63,24 @@ impl Selection {
     }
 }
 
+/// What is left of the room for the paths of one key, of which thousands can share one long attribute set.
+#[derive(Clone, Copy)]
+pub struct KeyRoom(Option<usize>);
+
+impl KeyRoom {
+    /// They are copied several times, and as text they take up to sixteen times as much.
+    pub fn within(budget_bytes: usize) -> KeyRoom {
+        KeyRoom(Some(budget_bytes / 128))
+    }
+
+    /// The attributes to show for the next path. The first that does not fit has none, which tells
+    /// the reader that the list was cut there.
+    pub fn take<'a>(&mut self, attrs: &'a [u8]) -> Option<&'a [u8]> {
+        self.0 = self.0?.checked_sub(ROUTE_BYTES + attrs.len());
+        Some(self.0.map_or(&[], |_| attrs))
+    }
+}
+
 /// What there is of some keys, in their order.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Page<T> {

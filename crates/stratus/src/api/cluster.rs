@@ -37,7 +37,7 @@ pub(super) async fn cluster(State(api): State<Api>) -> Reply<Cluster> {
 pub(super) async fn summary(State(api): State<Api>) -> Reply<Summary> {
     let view = api.view().await?;
     let running = api.running(&view.map)?;
-    let poll = api.ask_all::<Stats>(&view.map, |_| Question::Stats).await;
+    let poll = api.ask_all::<Stats>(&view.map, Question::Stats).await;
     let all = || poll.answers.iter().map(|(_, stats)| stats);
     let mut cluster = describe(&view);
     for node in &mut cluster.nodes {

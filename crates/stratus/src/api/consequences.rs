@@ -43,18 +43,28 @@ impl Api {
         old: &Config,
         text: &str,
     ) -> Result<Config, Failure> {
-        let refuse = |why: Option<String>| why.map_or(Ok(()), |why| Err(Failure::conflict(why)));
-        if text.len() > forecast::SHORT_CONFIGURATION_BYTES.max(old.text().len()) {
-            let (_, nodes): (Vec<_>, Vec<_>) = self.all_stats().await?.into_iter().unzip();
-            refuse(forecast::why_too_long(old.text().len(), text.len(), &nodes))?;
+        // One that is hardly longer must be read first, to see whether it raises the budget.
+        if text.len() > old.text().len() + forecast::SHORT_CONFIGURATION_BYTES / 64 {
+            self.require_room_for_change(text.len(), None).await?;
         }
         let new = Config::parse_new(text)?;
-        if let Some(budget_bytes) = new.memory_budget_bytes
-            && (old.memory_budget_bytes).is_none_or(|before| budget_bytes < before)
-        {
-            refuse(forecast::why_too_long_for(text.len(), budget_bytes, 0))?;
+        if text != old.text() {
+            (self.require_room_for_change(text.len(), new.memory_budget_bytes)).await?;
         }
         Ok(new)
+    }
+
+    pub(super) async fn require_room_for_change(
+        &self,
+        bytes: usize,
+        new_budget: Option<usize>,
+    ) -> Result<(), Failure> {
+        if bytes <= forecast::SHORT_CONFIGURATION_BYTES {
+            return Ok(());
+        }
+        let (_, nodes): (Vec<_>, Vec<_>) = self.all_stats().await?.into_iter().unzip();
+        let why = forecast::why_too_long(bytes, new_budget, &nodes);
+        why.map_or(Ok(()), |why| Err(Failure::conflict(why)))
     }
 
     /// Refuses to move the work of the nodes that `go` to others that have no room for it.
@@ -76,7 +86,7 @@ impl Api {
     /// Of the nodes that answer, which is near enough for a forecast.
     async fn all_stats(&self) -> Result<Vec<(NodeId, Stats)>, Failure> {
         let map = self.view().await?.map;
-        Ok(self.ask_all(&map, |_| Question::Stats).await.answers)
+        Ok(self.ask_all(&map, Question::Stats).await.answers)
     }
 
     /// Fails rather than leave a session out.
@@ -85,7 +95,7 @@ impl Api {
         let (deadline, mut tally) = (Instant::now() + DEAD_NODE_TIMEOUT, Tally::default());
         loop {
             let map = self.view().await?.map;
-            let poll = self.ask_all(&map, |_| Question::PeersOfSlots).await;
+            let poll = self.ask_all(&map, Question::PeersOfSlots).await;
             (poll.answers.into_iter()).for_each(|(_, (peers, slots))| tally.add(peers, slots));
             if tally.slots.len() == SLOTS {
                 return Ok(tally.peers);

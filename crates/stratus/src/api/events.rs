@@ -167,7 +167,7 @@ pub(super) async fn spread(api: Api) {
         // A dead node would hold the next report up for a second.
         let api = api.clone();
         tokio::spawn(async move {
-            let tell = |_| Question::Tell(report.clone());
+            let tell = Question::Tell(report);
             api.ask_all::<bool>(&view.map, tell).await
         });
     }

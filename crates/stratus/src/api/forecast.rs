@@ -58,31 +58,29 @@ pub(super) fn why_too_few(staying: &[Stats], going: &[Stats]) -> Option<String> 
     })
 }
 
-/// Why some of the `nodes` has no room for a configuration of `bytes`, in place of one of `old_bytes`.
-pub(super) fn why_too_long(old_bytes: usize, bytes: usize, nodes: &[Stats]) -> Option<String> {
-    // Otherwise a node that is short could not be given a larger budget.
-    let is_longer = bytes > old_bytes + SHORT_CONFIGURATION_BYTES / 64;
-    nodes
+/// Why some of the `nodes` has no room to change to a configuration of `bytes`, which may have a
+/// `new_budget`. One that is raised passes, as it is the way out for a node that is short.
+pub(super) fn why_too_long(
+    bytes: usize,
+    new_budget: Option<usize>,
+    nodes: &[Stats],
+) -> Option<String> {
+    // A node that has no configuration yet does not know its budget.
+    let known = nodes
         .iter()
-        .filter(|_| is_longer)
-        .find_map(|Stats { memory, .. }| {
-            why_too_long_for(
-                bytes,
-                memory.budget_bytes as usize,
-                memory.routes_bytes() as usize,
-            )
+        .map(|it| &it.memory)
+        .filter(|it| it.budget_bytes > 0);
+    known
+        .filter(|it| new_budget <= Some(it.budget_bytes as usize))
+        .find_map(|it| {
+            let budget_bytes = new_budget.unwrap_or(it.budget_bytes as usize);
+            why_too_long_for(bytes, budget_bytes, it.routes_bytes() as usize)
         })
 }
 
-/// The same for one node. What is left for its routes must have a quarter to spare.
-pub(super) fn why_too_long_for(
-    bytes: usize,
-    budget_bytes: usize,
-    routes_bytes: usize,
-) -> Option<String> {
-    // A node that has no configuration yet does not know its budget.
-    let share = (budget_bytes > 0).then(|| node::routes_share_bytes(budget_bytes))?;
-    let room = (share / 4 * 3).min(share.saturating_sub(routes_bytes / 3 * 4));
+/// The same for one node.
+fn why_too_long_for(bytes: usize, budget_bytes: usize, routes_bytes: usize) -> Option<String> {
+    let room = node::room_for_a_change(budget_bytes, routes_bytes);
     let needed = node::CONFIGURATION_FACTOR * bytes;
     (needed > room).then(|| {
         format!(
@@ -151,12 +149,21 @@ mod tests {
     fn a_configuration_that_some_node_has_no_room_to_parse_is_refused() {
         let mut nodes = vec![Stats::default(); 3];
         (nodes.iter_mut()).for_each(|it| it.memory.budget_bytes = 1 << 30);
-        assert_eq!(why_too_long(0, 8 << 20, &nodes), None);
+        assert_eq!(why_too_long(8 << 20, None, &nodes), None);
         assert_eq!(why_too_long_for(47 << 20, 3712 << 20, 100 << 20), None);
-        assert!(why_too_long(0, 17 << 20, &nodes).is_some());
+        assert!(why_too_long(32 << 20, None, &nodes).is_some());
+        assert!(why_too_long(8 << 20, Some(256 << 20), &nodes).is_some());
         nodes[2].memory.loc_rib_bytes = 400 << 20;
-        assert!(why_too_long(0, 8 << 20, &nodes).is_some());
-        assert_eq!(why_too_long(8 << 20, (8 << 20) + 100, &nodes), None);
+        assert!(why_too_long(8 << 20, None, &nodes).is_some());
+        assert!(why_too_long(8 << 20, Some(1 << 30), &nodes).is_some());
+        assert_eq!(why_too_long(8 << 20, Some(1025 << 20), &nodes), None);
+    }
+
+    #[test]
+    fn a_configuration_that_fits_the_least_budget_is_not_refused() {
+        assert_eq!(why_too_long_for(6 << 20, 256 << 20, 1 << 20), None);
+        assert_eq!(why_too_long_for(3 << 20, 256 << 20, 50 << 20), None);
+        assert!(why_too_long_for(8 << 20, 256 << 20, 0).is_some());
     }
 
     #[test]

@@ -33,9 +33,7 @@ struct Writer {
 
 pub(super) async fn dump(State(api): State<Api>) -> Result<Response, Failure> {
     let map = api.view().await?.map;
-    let poll = api
-        .ask_all::<Vec<PeerInfo>>(&map, |_| Question::Peers)
-        .await;
+    let poll = api.ask_all::<Vec<PeerInfo>>(&map, Question::Peers).await;
     let peers: Vec<PeerInfo> = poll.answers.into_iter().flat_map(|(_, all)| all).collect();
     let mut writer = Writer {
         time_s: unix_time().as_secs() as u32,
@@ -44,7 +42,11 @@ pub(super) async fn dump(State(api): State<Api>) -> Result<Response, Failure> {
     };
     let index = writer.peer_index(api.running(&map)?.config.router.router_id, &peers);
     let pages = api.pages(|api, selection| async move { api.paths(selection).await });
-    let records = pages.map(move |routes| Ok(writer.routes(&routes?)));
+    let records = pages.map(move |paths| {
+        let paths = paths?;
+        super::routes::require_room_for(paths.iter().map(|it| &it.route), usize::MAX)?;
+        Ok(writer.routes(&paths))
+    });
     let all = stream::iter([Ok(index)]).chain(records);
     Ok(streamed("application/octet-stream", all))
 }

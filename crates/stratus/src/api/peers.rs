@@ -19,9 +19,7 @@ use crate::handle::{ANSWER_TIMEOUT, STATUS_POLL};
 pub(super) async fn list(State(api): State<Api>, Query(query): Query<PeerQuery>) -> Reply<Peers> {
     let map = api.view().await?.map;
     let config = &api.running(&map)?.config;
-    let poll = api
-        .ask_all::<Vec<PeerInfo>>(&map, |_| Question::Peers)
-        .await;
+    let poll = api.ask_all::<Vec<PeerInfo>>(&map, Question::Peers).await;
     let answered: Vec<NodeId> = poll.answers.iter().map(|(node, _)| *node).collect();
 
     let mut known = BTreeMap::new();

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use cluster::{Map, NodeId};
 use config::LocationId;
 use futures_util::future::join_all;
-use node::observe::Selection;
+use node::observe::{KeyRoom, RawRoute, Selection};
 use node::{Threads, Worker};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
@@ -56,12 +56,27 @@ pub(super) enum Question {
     WithdrawAbandon,
 }
 
+impl Question {
+    /// With the time that its answer may take.
+    fn into_encoded(self) -> (Bytes, Duration) {
+        let timeout = match self {
+            Question::Prepare(ref text) => {
+                crate::handle::ANSWER_TIMEOUT
+                    + Duration::from_secs((text.len() / PARSED_BYTES_PER_S) as u64)
+            }
+            _ => DEAD_NODE_TIMEOUT,
+        };
+        (encode(&self), timeout)
+    }
+}
+
 /// The answer is empty if the question could not be answered.
 pub(super) async fn answer(api: &Api, question: &[u8]) -> Bytes {
     let Ok(question) = postcard::from_bytes(question) else {
         return Bytes::new();
     };
     let (handle, deciding) = (&api.handle, api.handle.threads.of_deciding());
+    let mut room = KeyRoom::within(crate::heap::budget_bytes());
     match question {
         Question::Stats => encode_answer(
             handle
@@ -80,20 +95,31 @@ pub(super) async fn answer(api: &Api, question: &[u8]) -> Bytes {
         }
         Question::Received(peer, selection) => {
             call(handle, handle.thread_of(peer), move |w, _| {
-                w.received(peer, &selection)
+                w.received(peer, &selection, room)
             })
             .await
         }
         Question::Offers(key) => {
             let parts = handle
-                .on_workers(move |worker, _| worker.offers(&key))
+                .on_workers(move |worker, _| worker.offers(&key, room))
                 .await;
-            encode_answer(parts.map(|parts| Vec::from_iter(parts.into_iter().flatten())))
+            let fitting = |(id, mut route): (u32, RawRoute)| {
+                route.attrs.truncate(room.take(&route.attrs)?.len());
+                Some((id, route))
+            };
+            encode_answer(
+                parts.map(|it| Vec::from_iter(it.into_iter().flatten().map_while(fitting))),
+            )
         }
         Question::Explain(key, location) => {
-            call(handle, deciding, move |w, _| w.explain(&key, location)).await
+            call(handle, deciding, move |w, _| {
+                w.explain(&key, location, room)
+            })
+            .await
         }
-        Question::Paths(selection) => call(handle, deciding, move |w, _| w.paths(&selection)).await,
+        Question::Paths(selection) => {
+            call(handle, deciding, move |w, _| w.paths(&selection, room)).await
+        }
         Question::Events => encode(&lock(&api.events).report(now_ms())),
         Question::Tell(report) => {
             lock(&api.events).merge(report, now_ms());
@@ -179,14 +205,14 @@ impl Api {
         node: NodeId,
         question: Question,
     ) -> Option<T> {
-        let timeout = match question {
-            Question::Prepare(ref text) => {
-                crate::handle::ANSWER_TIMEOUT
-                    + Duration::from_secs((text.len() / PARSED_BYTES_PER_S) as u64)
-            }
-            _ => DEAD_NODE_TIMEOUT,
-        };
-        let question = encode(&question);
+        self.exchange(node, question.into_encoded()).await
+    }
+
+    async fn exchange<T: DeserializeOwned>(
+        &self,
+        node: NodeId,
+        (question, timeout): (Bytes, Duration),
+    ) -> Option<T> {
         let exchange = async {
             let answer = match node == NodeId::of(&self.handle.name) {
                 true => answer(self, &question).await,
@@ -200,18 +226,20 @@ impl Api {
     pub(super) async fn ask_all<T: DeserializeOwned>(
         &self,
         map: &Map,
-        question: impl Fn(NodeId) -> Question,
+        question: Question,
     ) -> Poll<T> {
         let nodes: Vec<NodeId> = map.in_service().collect();
+        // All share one copy, as it may hold a whole configuration.
+        let question = question.into_encoded();
         let asked: Vec<_> = nodes
             .iter()
-            .map(|&n| self.ask(map, n, question(n)))
+            .map(|&n| self.exchange(n, question.clone()))
             .collect();
         let (mut answers, mut silent) = (Vec::new(), Vec::new());
         for (node, answer) in nodes.into_iter().zip(join_all(asked).await) {
             match answer {
-                Ok(answer) => answers.push((node, answer)),
-                Err(_) => silent.push(name_of(map, node)),
+                Some(answer) => answers.push((node, answer)),
+                None => silent.push(name_of(map, node)),
             }
         }
         Poll { answers, silent }

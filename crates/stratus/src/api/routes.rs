@@ -264,7 +264,7 @@ pub(super) async fn explain(
     let (owner, ranked_paths): (_, Vec<RankedPath>) = api
         .ask_decider(&map, shard_of(key.clone()), question)
         .await?;
-    let offers = api.ask_all::<Vec<(u32, RawRoute)>>(&map, |_| Question::Offers(key.clone()));
+    let offers = api.ask_all::<Vec<(u32, RawRoute)>>(&map, Question::Offers(key.clone()));
     let offers = Vec::from_iter(offers.await.answers.into_iter().flat_map(|(_, all)| all));
     let all = ranked_paths.iter().map(|it| &it.route);
     require_room_for(
@@ -306,15 +306,15 @@ pub(super) async fn explain(
     }))
 }
 
-/// A page is never cut among the paths of one key, and as text they take up to sixteen times as much.
-fn require_room_for<'a>(
+/// The paths of one key are shown whole or not at all, and as text they take up to sixteen times as much.
+pub(super) fn require_room_for<'a>(
     routes: impl IntoIterator<Item = &'a RawRoute>,
     budget_bytes: usize,
 ) -> Result<(), Failure> {
     let (mut bytes, mut routes) = (0, routes.into_iter());
     let is_too_much = |route: &&RawRoute| {
         bytes += route.attrs.len();
-        bytes > budget_bytes / 128
+        route.attrs.is_empty() || bytes > budget_bytes / 128
     };
     routes.find(is_too_much).map_or(Ok(()), |route| {
         Err(Failure::unavailable(format!(
@@ -425,4 +425,13 @@ fn paths_that_would_not_fit_as_text_are_refused() {
     };
     let fits = |paths, budget_bytes| require_room_for(vec![&route; paths], budget_bytes).is_ok();
     assert!(fits(64, 256 << 20) && !fits(1024, 256 << 20) && fits(1024, 2 << 30));
+
+    // A node with a smaller budget has cut the list.
+    let mut room = node::observe::KeyRoom::within(256 << 20);
+    let copied = std::iter::from_fn(|| room.take(&route.attrs)).map(|attrs| RawRoute {
+        attrs: attrs.to_vec(),
+        ..route.clone()
+    });
+    let copied = Vec::from_iter(copied);
+    assert!(copied.len() <= 128 && require_room_for(&copied, 2 << 30).is_err());
 }
