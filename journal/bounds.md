@@ -10,16 +10,16 @@ is slowed or closed when the bound is reached.
 | Connections to the API | `stratus/src/api/server.rs` | For each listener, 128 on probation and 128 that have made an allowed request | Whoever has not authenticated: the oldest on probation is closed. The Unix socket has room of its own. |
 | A request to the API | the same | 128 MiB or an eighth of the memory budget, and only from an administrator | The request is refused, and told why. |
 | Answers of the API that are not read | `stratus/src/api/unread.rs` | For each listener a 32nd of the memory budget, or twice the longest; under 128 KiB more for each connection; 16 being gathered | The client that has read nothing for longest: its connection breaks |
-| A listing of routes, or an MRT dump | `node/src/observe/page.rs` | A page of 256 KiB and the paths of one more key, for one look at each entry of the shard | Nobody: there are more pages |
-| The configuration, while it changes | `node/src/budget.rs`, `stratus/src/api/forecast.rs` | 32 times its length, out of the share for routes, and three quarters of that share at most | The operator, whose file is refused |
+| A listing of routes, or an MRT dump | `node/src/observe/page.rs` | A page of 256 KiB and the paths of one more key, for one look at each entry of the shard. One key's paths take a 128th of the memory budget | Nobody: there are more pages. A key with more is refused |
+| The configuration | `node/src/budget.rs`, `stratus/src/api/forecast.rs` | Eight times its length, out of the slack and the share for routes. While it changes 36 times, out of what routes leave of the budget | The operator, whose change is refused |
 | Configurations that are parsed for the log | `node/src/loc_rib/mod.rs` | One for each node and one more, until the next change | The oldest is dropped, and parsed on a worker if it wins |
 | The log behind a stuck or starved worker | `stratus/src/threads/worker.rs` | A quarter of the memory budget, in the mailbox or in the worker's queue | That node, which is out of service: its process ends |
 | Unfinished handshakes on the port between nodes | `stratus/src/links/dialer.rs` | 256 from nodes' addresses and 64 from others, for 3 s each | The oldest of the same kind is closed. |
 | Checking a tunnel, Prefix-SID or ATTR_SET attribute | `bgp/src/update/nested.rs` | Linear in its length, with no recursion | The sender, as part of its parsing. |
 | The quarantine | `guard/src/quarantine.rs` | 128 digests of 8 bytes and 300 characters for a peer, and 4,096 peers: 7 MB | A peer with more is quarantined as a whole. With more peers the oldest is released. |
 | The time for one route in one stage | `guard/src/watchdog` | 100 ms of processor time, or 400 ms for a change to a large Adj-RIB-In or among over 1,024 paths; for 5 s after a hang the first is 20 ms | The route is quarantined, and with its fourth the peer. After a hang the stages leave the rest to the next step. |
-| Memory that an interrupted stage had allocated | `guard/src/bug.rs` | What it can allocate in that time, for four routes of a peer between two releases | The peer, as above. The memory returns with a restart. |
-| Bugs that wait to be logged or made events | `guard/src/suspects.rs`, `node/src/observe/recorder.rs` | 16 for each stage in a step; one event a second for a peer and stage | The others are only counted. |
+| Memory that an interrupted stage had allocated | `guard/src/watchdog/appetite.rs` | 4 MiB and the stage's buffers each time, for four routes of a peer between two releases | The peer, as above. The memory returns with a restart. |
+| Bugs that wait to be logged or made events | `guard/src/suspects.rs`, `node/src/sessions/recorder.rs` | 16 for each stage in a step; one event a second for a peer and stage | The others are only counted. |
 | Changes held back behind a path that has not been weighed | `rib/src/select/held_back.rs` | One announcement for each path that the shard holds, and 64 for one source and prefix | The source: its later changes merge |
 | The wait of a session that has been reset | `node/src/sessions/session/fsm.rs` | The input that it had acknowledged and not parsed. The rest is dropped | The peer: its next OPEN waits |
 | a chunk, and so one pull | `rib/export/rows.rs` | 256 KiB written or 1 MiB of attributes read, counted more for a policy with many terms, and then the route in hand, or a decision of under 16 KiB | nobody: the pass has more chunks |
@@ -41,9 +41,13 @@ is slowed or closed when the bound is reached.
 | What a node says of its clients that are behind | the same | 400 spans of the log, once a second | Neighbours count as one, so more is kept for them |
 | Tombstones of a range, its growth, and its sessions | `node/src/memory/ranges.rs` | As much as they leave free; 200 KiB for each copy of a session, in the share for routes | The range takes no new address. |
 | The paths to one route, and so the time of one change or decision | `rib/src/select/crowds.rs` | 4,096 and an eighth, or eight for each peer | The peers with most of them are closed. |
-| The entries of one shard | `node/src/memory/tombstones.rs`, `rib/src/loc_rib/table.rs` | A million, without the older tombstones; 16 million in all | The largest peers of the largest entry and group are closed. At 16 million the shard's tombstones go, and with them the clients that need those. |
-| Places that prefixes have left | the same, and `PrefixMap::trim` | Half of a shard of the Loc-RIB, or 6 MiB in all; seven eighths of a shard's map | Nobody: they are packed. An Adj-RIB-In's are charged to its peer. |
+| The entries of one shard | `node/src/memory/tombstones.rs`, `rib/src/loc_rib/table.rs` | A million, without the older tombstones; 16 million in all | The largest peers of the largest entry and group are closed. At 16 million the shard's tombstones go a slice at a time, and with them the clients that need those. |
+| Places that prefixes have left | `rib/src/loc_rib/upkeep.rs`, `key_map.rs` | Half of a shard of the Loc-RIB, or 6 MiB in all; seven eighths of a shard's map | Nobody: they are packed, a shard of the Loc-RIB in slices. An Adj-RIB-In's are charged to its peer. |
 | Adj-RIBs-In, shards, the Loc-RIB, and sessions' buffers | `node/src/memory` | What the memory budget leaves for routes | The peers with most oversized attributes, or else those that go on growing, are closed. |
+| What growth is blamed by | `node/src/memory/payers/growth.rs` | A few numbers for each peer that is charged for anything | Nobody |
+| Peers whose parser had one false alarm | `node/src/sessions/session/parser.rs` | 4,096 for each thread | Nobody: all are forgotten |
+| What AS-path expressions have matched ahead | `rib/src/import.rs` | A byte for each term, for 128 sets | The peer: its set is matched again |
+| Silent peers that have accused a door | `node/src/steering/trial.rs` | Two nodes for each peer with a session here, for a minute | That peer, whose further accusations do not count |
 | Hold-downs | `node/src/sessions/slot/hold_down.rs` | 256 in each slot | The one that would end first is dropped. |
 | frames in the kernel | `stratus/src/queues.rs` | 32 MiB for each of the two queues of trusted connections, 15 MiB for all others together; 64 to 1,024 frames of each in a step | frames of the same kind are dropped |
 | the kernel's program | `stratus/src/filter` | 4,096 instructions for any number of peers | more outsiders are left for the worker to drop |
@@ -51,12 +55,12 @@ is slowed or closed when the bound is reached.
 | packets of no trusted connection, from a door to another node | `node/src/steering/door/admission.rs` | for each door and second: 5,000 SYNs, 5,000 resets, and 8 MiB (`routed`: 1 MiB) each of other segments and of ICMP; twice that from many addresses | their source address, which gets half at most |
 | useless segments on a connection | `node/src/sessions/session/flood.rs` | one for 256 bytes of its traffic, and 10 a second | that connection is policed until 10 s after the flood |
 | half-open connections | `node/src/sessions/session/handshake.rs` | 4 for a peer and 16 for a slot, for 5 s | nobody: further SYNs get cookies |
-| connections, and every node's list of them | `node/src/steering/door/directory.rs` | 4 for a peer, and `max_sessions` addresses for a range | further calls from that peer or range get no answer |
+| connections, and every node's list of them | `node/src/directory.rs` | 4 for a peer, and `max_sessions` addresses for a range | further calls from that peer or range get no answer |
 | resets for unknown connections | `node/src/sessions/slot/owner.rs` | 16 at once and 40 a second for a slot | the sender gets no answer |
 | neighbours on the link | `wire/src/neighbours.rs` | 16,384 | those that never answered go first |
 | configurations kept for export | `rib/export/rules.rs` | one for each change of the import rules since the slowest shard was last read; shards are read oldest first | the operator who applies them |
 | What import policy makes of one frame of the feed | `node/src/deciding/mod.rs` | 2 MiB of attributes in a step, and one more run of routes | The rest of the frame waits, unacknowledged, so the feed from that node fills and its busiest sessions stop parsing. |
-| Receive windows | `node/src/memory/buffers.rs`, `session/window.rs` | A 64th of the memory budget on the owner, plus one message and 12 KiB for each session, also after a move | Peers that send in bulk share it, and take turns. |
+| Receive windows | `node/src/sessions/usage.rs`, `session/window.rs` | A 64th of the memory budget on the owner, plus one message and 12 KiB for each session, also after a move | Peers that send in bulk share it, and take turns. |
 | Output that peers have not read | `node/src/memory/payers` | An eighth of the share for routes, and half of what routes leave | The slow readers with most of it are closed. |
 | Lists of withdrawals that are put off | `rib/src/export/deferred.rs` | 1 MiB for a session, and its group shares most of them | The session: it drops its lists, and later takes one pass with some needless withdrawals |
 | Weighing such a list | `rib/src/export/overdue.rs` | 1 MiB of attributes in one pull, and the history since the barrier | The session: the rest waits for its next pull |

@@ -20,3 +20,15 @@ We lost one peer's flow at a node's second door, which no probe visits, with six
 
 The slow remedies are those for large packets that are lost between nodes, and the trial of a door. `testing/cases/short_hold.py` tries them under `link` with a hold time of 3 s, on three and on seven nodes.
 No session ended, and the longest silence was 2.5 s. Under `routed`, peers need 9 s.
+
+## What bugs 50 and 51 left
+
+A false alarm inside the Adj-RIB-In was planted on real processes, first on the owner and then only on its standbys, which so sent `Order::Unparsed`. Each time the session was reset, nothing was quarantined, and
+the third session stayed. That is what P6 promises for a panic there.
+
+A faulty edit in a term with a condition still has the routes blamed. We left that: to export it looks exactly like a peer that has found a faulty term, and P6 says that the routes pay then. It was not run.
+
+## Bounds that the fixes added
+
+We listed the fields of every collection that was added since e0e26f4, and held [the bounds](bounds.md) against the constants, where a figure is one. Each such collection is limited by the nodes, the shards, the
+sessions, the configuration or a constant, and the page now has those that a peer can fill. What did pass the budget became bugs 114 to 116. This was reading: no run filled each of them.
