@@ -7,7 +7,7 @@
 //! - The peer's owner is the [`Accuser`]. It waits for the fabric to converge, and lets one peer have only
 //!   two racks tried, so that a third keeps a steady route.
 //! - Each node of the rack keeps its own [`Record`]. Trials that follow each other grow longer, and after
-//!   one that did not help it takes two peers to begin the next.
+//!   one that did not help it takes two peers to begin the next, or one that is known to be alive.
 //! - The failure detector limits a node only while another is better, so the last routes stay.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -31,6 +31,10 @@ const SHORT_TRIALS: u32 = 3;
 const MOST_DOUBLINGS: u32 = 6;
 /// A session reports its peer's silence more often than this.
 const REPORT_LASTS: Duration = Duration::from_secs(3);
+
+/// While most nodes are accused, the failure detector takes 2 s to limit them. A rack that has had
+/// to come back for that must stay unaccused meanwhile.
+const TURN: Duration = Duration::from_secs(3);
 
 /// It goes by its first node.
 type Rack = NodeId;
@@ -188,9 +192,12 @@ struct Trial {
 #[derive(Default)]
 pub(super) struct Record {
     trial: Option<Trial>,
-    /// How many have followed each other, and of the last one when it ended and whether it helped.
+    /// How many have followed each other, how many of the last did not help, and when the last ended.
     count: u32,
-    last: Option<(Instant, bool)>,
+    futile: u32,
+    ended_at: Option<Instant>,
+    /// Until when no accusation counts, so that other racks can be tried.
+    rests_until: Option<Instant>,
     /// By IP version, since one dead router may have a session in each: the last peer that was silent.
     witnesses: [Option<(IpAddr, Instant)>; 2],
     /// Until when it is not tried while its rack is the last that announces.
@@ -206,12 +213,19 @@ impl Record {
     }
 
     /// The trial of the last rack has the others announce again, which ends theirs.
-    pub(super) fn handle_silent(&mut self, peer: IpAddr, is_last_rack: bool, now: Instant) {
+    pub(super) fn handle_silent(
+        &mut self,
+        peer: IpAddr,
+        is_alive: bool,
+        is_last_rack: bool,
+        now: Instant,
+    ) {
         let before = self.witnesses[version(peer)].replace((peer, now));
         let are_several = before.is_some_and(|(it, at)| it != peer && now < at + REPORT_LASTS);
         let is_due = match is_last_rack {
+            _ if self.rests_until > Some(now) => false,
             true => are_several && self.spared_until <= Some(now),
-            false => are_several || self.last.is_none_or(|(_, has_helped)| has_helped),
+            false => are_several || self.futile == 0 || is_alive && self.futile < SHORT_TRIALS,
         };
         if is_due && self.trial.is_none() {
             if is_last_rack {
@@ -234,8 +248,8 @@ impl Record {
     /// Takes in whether the map lets this node announce, and whether probes or its uplinks explain
     /// the silence. Returns whether it is to do without its routes.
     pub(super) fn tick(&mut self, may_announce: bool, is_explained: bool, now: Instant) -> bool {
-        if self.last.take_if(|(at, _)| now >= *at + MEMORY).is_some() {
-            self.count = 0;
+        if self.trial.is_none() && self.ended_at.is_some_and(|at| now >= at + MEMORY) {
+            (self.count, self.futile) = (0, 0);
         }
         let Some(mut trial) = self.trial.take() else {
             return false;
@@ -251,9 +265,10 @@ impl Record {
         let is_needed = trial.has_withdrawn && may_announce;
         if now < trial.since + length && !is_needed && !is_explained {
             self.trial = Some(trial);
-            (self.last.iter_mut()).for_each(|(at, _)| *at = now.max(*at));
         } else if trial.has_withdrawn {
-            (self.count, self.last) = (self.count + 1, Some((now, trial.has_helped)));
+            (self.count, self.ended_at) = (self.count + 1, Some(now));
+            self.futile = if trial.has_helped { 0 } else { self.futile + 1 };
+            self.rests_until = is_needed.then_some(now + TURN);
         }
         self.trial.is_some()
     }
@@ -272,7 +287,7 @@ mod tests {
         for tick in 0..2 * hour {
             let now = start + TICK * tick;
             for peer in (0..peers).filter(|_| may_announce) {
-                record.handle_silent([10, 0, 0, peer].into(), is_last_rack, now);
+                record.handle_silent([10, 0, 0, peer].into(), false, is_last_rack, now);
             }
             if do_answer {
                 record.handle_answered(may_announce);
@@ -282,6 +297,31 @@ mod tests {
             may_announce = !is_on_trial;
         }
         flaps
+    }
+
+    /// One peer accuses the node and does not answer. The trial ends at once if the node `is_needed`.
+    fn is_tried(record: &mut Record, is_alive: bool, is_needed: bool, now: &mut Instant) -> bool {
+        record.handle_silent([10, 0, 0, 1].into(), is_alive, false, *now);
+        let is_tried = record.tick(false, false, *now);
+        *now += if is_needed { TICK } else { LONG_TRIAL };
+        assert!(!record.tick(is_needed, false, *now));
+        is_tried
+    }
+
+    #[test]
+    fn a_peer_whose_acks_arrive_gets_further_trials() {
+        let (mut record, mut now) = (Record::default(), Instant::now());
+        let alive = [false, false, true, true, true];
+        let tried = alive.map(|it| is_tried(&mut record, it, false, &mut now));
+        assert_eq!(tried, [true, false, true, true, false]);
+    }
+
+    #[test]
+    fn a_rack_that_has_had_to_come_back_lets_the_others_be_tried() {
+        let (mut record, mut now) = (Record::default(), Instant::now());
+        assert!(is_tried(&mut record, true, true, &mut now));
+        assert!(!is_tried(&mut record, true, false, &mut now));
+        assert!(is_tried(&mut record, true, false, &mut now));
     }
 
     #[test]

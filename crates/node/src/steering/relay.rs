@@ -26,6 +26,8 @@ pub(crate) enum Relayed<B> {
     Silent(IpAddr),
     /// They do, after all.
     Answered(IpAddr),
+    /// Like `Silent`, but its ACKs come, so it is alive.
+    Missing(IpAddr),
 }
 
 /// A frame is not copied byte by byte: it follows its message, which holds `()` in its place.
@@ -41,6 +43,7 @@ impl<'a> Relayed<&'a [u8]> {
             Relayed::Echo(mark) => (Relayed::Echo(mark), &[]),
             Relayed::Silent(peer) => (Relayed::Silent(peer), &[]),
             Relayed::Answered(peer) => (Relayed::Answered(peer), &[]),
+            Relayed::Missing(peer) => (Relayed::Missing(peer), &[]),
         };
         let bytes = postcard::to_extend(&head, Vec::with_capacity(1 + frame.len()));
         let mut bytes = bytes.expect("a vector takes any message");
@@ -59,6 +62,7 @@ impl<'a> Relayed<&'a [u8]> {
             (Relayed::Echo(mark), _) => Relayed::Echo(mark),
             (Relayed::Silent(peer), _) => Relayed::Silent(peer),
             (Relayed::Answered(peer), _) => Relayed::Answered(peer),
+            (Relayed::Missing(peer), _) => Relayed::Missing(peer),
         })
     }
 }
