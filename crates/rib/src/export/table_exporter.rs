@@ -108,6 +108,19 @@ pub(super) enum Health {
 }
 
 impl GroupState {
+    #[inline]
+    pub(super) fn of<'a>(
+        all: &'a mut BTreeMap<u64, GroupState>,
+        group: &Arc<UpdateGroup>,
+    ) -> &'a GroupState {
+        all.entry(group.fingerprint())
+            .or_insert_with(|| GroupState {
+                group: Arc::clone(group),
+                head: LogIndex(0),
+                health: Health::Sound,
+            })
+    }
+
     /// Whether a pass could be the next link of its chain.
     pub(super) fn is_extended_by(&self, pass: &Pass) -> bool {
         !pass.is_first() && *pass == Pass::plain(self.head, pass.to, self.group.fingerprint())
@@ -254,14 +267,7 @@ impl<F: TableFormat> Turn<'_, F> {
     /// Makes a group known. Returns what its sessions are told if nothing can be encoded for it.
     #[inline]
     fn admit(&mut self, group: &Arc<UpdateGroup>, peer: IpAddr) -> Option<Pulled> {
-        let state = self
-            .groups
-            .entry(group.fingerprint())
-            .or_insert_with(|| GroupState {
-                group: Arc::clone(group),
-                head: LogIndex(0),
-                health: Health::Sound,
-            });
+        let state = GroupState::of(self.groups, group);
         let Health::Failing(bug) = &state.health else {
             return None;
         };

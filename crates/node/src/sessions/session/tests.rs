@@ -311,3 +311,43 @@ fn a_peer_is_quarantined_only_if_parsing_is_interrupted_twice() {
         assert_eq!(after(Kind::Sleep), (true, true), "{site:?}");
     }
 }
+
+/// The old path has id 2, and the new one, which is withdrawn right behind the marker, has id 1.
+#[test]
+fn input_behind_a_marker_takes_the_dead_paths_to_its_prefixes_along() {
+    let prefix = Prefix::from(IpAddr::from([192, 0, 2, 1]));
+    let (mut input, attrs) = (Vec::new(), Attributes::new(PEER.into()).to_bytes());
+    for (path_id, marker) in [(2, bgp::RefreshKind::Begin), (1, bgp::RefreshKind::End)] {
+        let nlri = [Nlri { prefix, path_id }];
+        bgp::write_announcements(&mut input, &attrs, &nlri, &dialect()).unwrap();
+        input.extend(marker.encode(bgp::Family::Ipv4));
+    }
+    bgp::write_withdrawals(&mut input, &[Nlri { prefix, path_id: 1 }], &dialect());
+    for is_replayed in [false, true] {
+        let (now, mut changes) = (Instant::now(), Changes::new());
+        changes.set_map(&crate::view::View::lone(Config::parse(CONFIG).unwrap()).map);
+        let mut session = taken_over(input.clone(), now);
+        if let Phase::Established(agreed) = &mut session.replica.phase {
+            agreed.dialect.enhanced_refresh = true;
+        }
+        if is_replayed {
+            session.replay(now);
+            session.refeed(&mut changes, usize::MAX);
+        } else {
+            session.parse(&mut Parser::default(), Some(&mut changes), usize::MAX, now);
+        }
+        let mut held = std::collections::BTreeSet::new();
+        for (_, frame) in changes.take().0 {
+            let read = rib::read_routes(&frame, |attrs, route| {
+                let path_id = route.parse::<bgp::Ipv4>().unwrap().path_id;
+                _ = if attrs.is_some() {
+                    held.insert(path_id)
+                } else {
+                    held.remove(&path_id)
+                };
+            });
+            assert_eq!(read, Ok(()));
+        }
+        assert!(held.is_empty(), "the shard is left with path {held:?}");
+    }
+}

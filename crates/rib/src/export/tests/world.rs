@@ -347,7 +347,7 @@ pub(super) struct Peer {
     rule: Rule,
     outlook: Outlook,
     dialect: Dialect,
-    groups: Arc<UpdateGroups>,
+    pub(super) groups: Arc<UpdateGroups>,
     pub(super) cursor: Cursor,
     pub(super) notes: Notes,
     pub(super) early: EarlyRoutes,
