@@ -129,9 +129,10 @@ impl Tombstones {
             false => OLD_S,
         });
         // Reports do not reach a node that is out of service, or come from one. It waits while it can.
-        let is_unheard =
-            |slot: &cluster::Slot| view.tenure().and(view.map.tenure(slot.owner)).is_none();
-        let is_pressed = table.tombstones() > allowed && view.map.slots.iter().any(is_unheard);
+        let is_unheard = |&node: &NodeId| {
+            view.map.tenure(node).is_none() && (node == view.me || may_hold(view, node))
+        };
+        let is_pressed = table.tombstones() > allowed && view.map.nodes.keys().any(is_unheard);
         let told = self.told_up_to(view);
         let old = if is_pressed { old } else { old.min(told) };
         let is_short = table.tombstones() > allowed / 4 || in_a_shard > CROWDED_SHARD;
