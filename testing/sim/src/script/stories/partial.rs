@@ -403,6 +403,17 @@ fn a_trial_of_a_door_is_quick_enough_for_a_hold_time_of_3_s() {
     }
 }
 
+/// The doors have only just been shared out, so the peer cannot tell which node fails it.
+#[test]
+#[ignore = "bug 127"]
+fn a_fault_that_begins_as_doors_move_ends_no_session_with_a_hold_time_of_3_s() {
+    let hasty = |plan: &mut Plan| {
+        many_doors(plan);
+        plan.peers.iter_mut().for_each(|peer| peer.hold_time = 3);
+    };
+    tell(3, hasty, |script| script.lose_flow_before_its_door(5));
+}
+
 /// Doors are shared out evenly again after each trial, so one returns to the node that loses the flow.
 #[test]
 fn a_peer_is_heard_again_each_time_that_one_of_many_doors_goes_back() {
