@@ -42,5 +42,6 @@ The same reader starved five of seven nodes at once, as `starved --nodes 7` does
 The old code took none out in four. So no fault of a link counts as proven while most nodes have lately waited `dead_after_ms` for a processor, and
 nodes then go one at a time, and 2 s later. Without those 2 s, one or two still went in each of three runs. Rows of `links_between_zones` show both rules.
 
-**What is left.** Far zones became [bug 103](bug-103-cut-timed-afresh.md). A silent zone beside one more silent node still takes 1 s.
+**What is left.** Under `routed`, packets that still go to a deaf zone are lost until its leases end, after 1.2 s, as [routed steering](../docs/routed.md#what-to-expect) says of any node that is cut off.
+Far zones became [bug 103](bug-103-cut-timed-afresh.md). A silent zone beside one more silent node still takes 1 s.
 Once, when both nodes of a zone of five lost 60% of their packets, a healthy node was taken out with them.

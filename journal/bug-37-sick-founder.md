@@ -9,7 +9,7 @@ leader, and none was in service.
 starts afresh, and does not found again until every other node has had its turn since it last heard of a leader.
 
 **The test.** `leaders::founders_that_lose_their_large_packets_leave_it_to_the_others`, in the cluster's tests. With one such node the cluster forms after 7 s.
-With five of 16, which reach each other and so lead in turn, it takes 19 s.
+With five of 16, which reach each other and so lead in turn, it takes 19 s. The guarantees give no time for forming.
 
 **Cost.** After such a failure, a cluster that only this node can found forms 3 s later, and 1 s more for each node.
 

@@ -120,6 +120,8 @@ pub struct LinkQuality {
     pub(crate) round_trip_us: u32,
     /// By how much the mean round trip exceeded that, the shortest.
     pub(crate) jitter_us: u32,
+    /// How long a full-sized probe took to arrive whole, if the link has lately been probed.
+    pub(crate) probe_us: Option<u32>,
 }
 
 impl LinkQuality {

@@ -134,6 +134,7 @@ impl Meters {
             lost: meter.losses.count_ones() as u8,
             round_trip_us: micros(shortest),
             jitter_us: micros(mean.saturating_sub(shortest)),
+            probe_us: None,
         })
     }
 }

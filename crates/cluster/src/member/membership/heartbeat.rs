@@ -120,7 +120,15 @@ impl Membership {
     pub(super) fn measure_links(&self, local: &Local) -> Vec<(NodeId, LinkQuality)> {
         let nodes = self.state.iter().flat_map(|state| state.map.nodes.keys());
         let heard = nodes.filter(|&&it| local.neighbours.present(it, local.now()).is_some());
-        (heard.filter_map(|&it| Some((it, local.meters.quality(it)?)))).collect()
+        let measure = |node| {
+            let took = local.pipes.probe_time(node, local.real_time());
+            let probe_us = took.map(|it| u32::try_from(it.as_micros()).unwrap_or(u32::MAX));
+            Some(LinkQuality {
+                probe_us,
+                ..local.meters.quality(node)?
+            })
+        };
+        (heard.filter_map(|&it| Some((it, measure(it)?)))).collect()
     }
 
     fn faulty_links(&self, waiting_for: &[NodeId], local: &Local) -> Vec<(NodeId, LinkFault)> {
@@ -155,8 +163,8 @@ impl Membership {
             return;
         };
         let now = local.real_time();
-        let am_suspect =
-            (map.nodes.get(&local.node)).is_some_and(|it| it.fault == Some(Fault::BadLinks));
+        let am_suspect = (map.nodes.get(&local.node))
+            .is_some_and(|it| matches!(it.fault, Some(Fault::BadLinks | Fault::Slow)));
         for (&node, it) in map.nodes.iter().filter(|(node, _)| **node != local.node) {
             let is_mute =
                 (self.progress.as_ref()).is_some_and(|(it, _)| it.waiting_for.contains(&node));

@@ -69,7 +69,7 @@ pub(crate) fn verdict(evidence: &Evidence, timing: Timing) -> Verdict {
         unfit: (sick.iter().filter_map(has_bad_links))
             .chain(evidence.all().filter_map(is_out_for_links))
             .collect(),
-        wants_probes: links::want_probes(evidence),
+        wants_probes: links::want_probes(evidence) || quality::want_probes(evidence, timing),
         ..Verdict::default()
     };
     if let Some(fault) = why_unable_to_lead(evidence, timing) {

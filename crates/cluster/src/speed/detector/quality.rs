@@ -2,6 +2,9 @@
 //!
 //! One link has too few datagrams to tell 5% of loss from 0.5% soon, and cannot show which end is at
 //! fault. So a node is judged by all its links together, beside the links between the other nodes.
+//!
+//! A node whose card is both full and far narrower than the others' counts as slow. Peers can fill
+//! any card, but they cannot make it narrow (P6).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -22,12 +25,19 @@ const LOSSY_FACTOR: f64 = 4.0;
 const DEVIATIONS: f64 = 6.0;
 /// It has recovered once it loses no more than so many times what is healthy.
 const RECOVERED_FACTOR: f64 = 3.0;
+/// A card is narrow if a probe takes this long to leave it, as one alone does at 110 Mbit/s,
+const NARROW_PROBE: Duration = Duration::from_micros(750);
+/// and full if its round trips vary by this much,
+const FULL_JITTER: Duration = Duration::from_millis(2);
+/// each so many times as much as between the other nodes.
+const NARROW_FACTOR: u32 = 4;
 
 /// The nodes at work that are lossy or slow, unless most are.
 pub(super) fn impaired(evidence: &Evidence, timing: Timing) -> BTreeMap<NodeId, Fault> {
     let is_clean = |it: &Measurement| {
         it.quality.loss() <= HEALTHY_LOSS * LOSSY_FACTOR
             && it.quality.round_trip() <= timing.slow_after()
+            && probe_time(it.quality) < Some(NARROW_PROBE)
     };
     // This runs at every heartbeat, and seldom has anything to compare.
     if evidence.measurements.iter().all(is_clean) {
@@ -69,10 +79,23 @@ pub(super) fn lingering(evidence: &Evidence, id: NodeId, timing: Timing) -> Opti
         is_far_more(lost, healthy) || had_losses && lost > healthy * RECOVERED_FACTOR
     });
     let is_slow = before == Some(Fault::Slow)
-        && links.extra_delay(LinkQuality::round_trip) > timing.slow_after() * 9 / 16;
+        && (links.extra_delay(LinkQuality::round_trip) > timing.slow_after() * 9 / 16
+            || links.is_narrow(NARROW_PROBE / 2));
     (is_lossy.then_some(Fault::Lossy))
         .or(is_slow.then_some(Fault::Slow))
         .or(links.fault(timing))
+}
+
+/// Whether some node alone has a queue in its card. Only probes tell a narrow card from a busy one.
+pub(super) fn want_probes(evidence: &Evidence, timing: Timing) -> bool {
+    let among = colleagues(evidence, timing);
+    let total_jitter = |id: &&NodeId| {
+        let own = evidence.measurements.iter().filter(|it| it.of == **id);
+        own.map(|it| jitter(it.quality)).sum::<Duration>()
+    };
+    let worst = among.iter().max_by_key(total_jitter);
+    let full = worst.filter(|it| total_jitter(it) >= FULL_JITTER);
+    (full.and_then(|&id| Comparison::new(evidence, id, &among))).is_some_and(|it| it.is_full())
 }
 
 /// Whether all links between followers are known to be too slow for leases as well.
@@ -98,6 +121,8 @@ struct Comparison {
     own: [Vec<LinkQuality>; 2],
     healthy_loss: f64,
     usual_round_trip: Duration,
+    usual_jitter: Duration,
+    usual_probe: Option<Duration>,
     /// A node that waits for a processor answers late, but its links are not to blame.
     scheduling_delay: Duration,
 }
@@ -124,6 +149,8 @@ impl Comparison {
             ],
             healthy_loss: HEALTHY_LOSS.max(usual_loss),
             usual_round_trip: others[others.len() / 2].round_trip(),
+            usual_jitter: median(others.iter().copied().map(jitter))?,
+            usual_probe: median(others.iter().copied().filter_map(probe_time)),
             scheduling_delay: evidence.nodes.get(&id)?.delay,
         })
     }
@@ -139,8 +166,19 @@ impl Comparison {
             is_far_more(lost - f64::from(unconfirmed), healthy)
         });
         let extra_delay = self.extra_delay(LinkQuality::steady_round_trip);
-        let is_slow = extra_delay > timing.slow_after() + self.scheduling_delay;
+        let is_slow = extra_delay > timing.slow_after() + self.scheduling_delay
+            || self.is_full() && self.usual_probe.is_some() && self.is_narrow(NARROW_PROBE);
         (is_lossy.then_some(Fault::Lossy)).or(is_slow.then_some(Fault::Slow))
+    }
+
+    fn is_full(&self) -> bool {
+        let own = median(self.own.iter().flatten().copied().map(jitter));
+        own >= Some(FULL_JITTER.max(self.usual_jitter * NARROW_FACTOR) + self.scheduling_delay)
+    }
+
+    fn is_narrow(&self, least: Duration) -> bool {
+        let own = median(self.own[1].iter().copied().map(probe_time)).flatten();
+        own >= Some(least.max(self.usual_probe.unwrap_or_default() * NARROW_FACTOR))
     }
 
     /// How many datagrams these links have lost, and how many healthy ones would have.
@@ -162,4 +200,22 @@ impl Comparison {
 
 fn is_far_more(lost: f64, healthy: f64) -> bool {
     lost > (healthy * LOSSY_FACTOR).max(healthy + DEVIATIONS * healthy.max(0.5).sqrt())
+}
+
+fn jitter(link: LinkQuality) -> Duration {
+    Duration::from_micros(link.jitter_us.into())
+}
+
+/// That of a far link says nothing, as TCP may hold a part of the probe back for a round trip.
+fn probe_time(link: LinkQuality) -> Option<Duration> {
+    let took = Duration::from_micros(link.probe_us?.into());
+    (link.steady_round_trip() < NARROW_PROBE).then_some(took)
+}
+
+/// The lower one, of an even number.
+fn median<T: Ord>(values: impl Iterator<Item = T>) -> Option<T> {
+    let mut values = Vec::from_iter(values);
+    values.sort_unstable();
+    let middle = values.len().saturating_sub(1) / 2;
+    values.into_iter().nth(middle)
 }

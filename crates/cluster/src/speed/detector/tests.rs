@@ -100,6 +100,7 @@ impl Evidence {
                 lost,
                 round_trip_us: millis * 1000,
                 jitter_us: 0,
+                probe_us: None,
             };
             (self.measurements).extend((of != by).then_some(Measurement { by, of, quality }));
         }
@@ -337,6 +338,34 @@ fn lossy_and_slow_nodes() {
         ("out for silence, and lossy", out_for(Silent).measured(loses(&[B], 6)), &[]),
         ("no worse than the rest", out_for(Lossy).measured(|_, _| (6, 0)), &[Admit(B)]),
         ("sessions wait for it", out_for(Slow).last_copy(B).measured(late(B, 60)), &[Admit(B)]),
+    ]);
+}
+
+#[test]
+#[rustfmt::skip]
+fn narrow_cards() {
+    use Fault::Slow;
+    let cards = |evidence: Evidence, ids: &[NodeId], jitter_us, probes_us: [Option<u32>; 2]| evidence.with(|it| {
+        for link in &mut it.measurements {
+            link.quality.jitter_us = if ids.contains(&link.of) || ids.contains(&link.by) { jitter_us } else { 200 };
+            link.quality.probe_us = probes_us[usize::from(!ids.contains(&link.of))];
+        }
+    });
+    let (near, narrow) = (|count| of(count).measured(|_, _| (0, 0)), [Some(2700), Some(80)]);
+    let out = || near(5).out(B, 1, LONG).each(&[B], |it| it.fault = Some(Slow));
+    check(vec![
+        ("narrow and full", cards(near(5), &[B], 10_000, narrow), &[TakeOut(B, Slow)]),
+        ("one of three", cards(near(3), &[B], 10_000, narrow), &[TakeOut(B, Slow)]),
+        ("the leader's", cards(near(5), &[A], 10_000, narrow), &[StepDown(Slow)]),
+        ("it carries its load", cards(near(5), &[B], 1000, narrow), &[]),
+        ("peers fill a wide one", cards(near(5), &[B], 10_000, [Some(80); 2]), &[]),
+        ("all are as narrow", cards(near(5), &[B], 10_000, [Some(2700); 2]), &[]),
+        ("or may be", cards(near(5), &[B], 10_000, [Some(2700), None]), &[]),
+        ("most are narrow and full", cards(near(5), &[B, C, D], 10_000, narrow), &[]),
+        ("it lacks a processor", cards(near(5).delayed(&[B], 10), &[B], 10_000, narrow), &[]),
+        ("TCP holds a far probe back", cards(of(5).measured(|_, _| (0, 40)), &[B], 10_000, narrow), &[]),
+        ("idle, it is still narrow", cards(out(), &[B], 200, [Some(500), None]), &[]),
+        ("it is wide again", cards(out(), &[B], 200, [Some(80), None]), &[Admit(B)]),
     ]);
 }
 
