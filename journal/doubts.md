@@ -32,3 +32,7 @@ A faulty edit in a term with a condition still has the routes blamed. We left th
 
 We listed the fields of every collection that was added since e0e26f4, and held [the bounds](bounds.md) against the constants, where a figure is one. Each such collection is limited by the nodes, the shards, the
 sessions, the configuration or a constant, and the page now has those that a peer can fill. What did pass the budget became bugs 114 to 116. This was reading: no run filled each of them.
+
+## Seeds that had never been run
+
+The simulator ran seeds 100000 to 109999 on ee09c2a, which is 63 hours of its time. None failed.
