@@ -36,3 +36,25 @@ sessions, the configuration or a constant, and the page now has those that a pee
 ## Seeds that had never been run
 
 The simulator ran seeds 100000 to 109999 on ee09c2a, which is 63 hours of its time. None failed.
+
+## Long runs, and what had not run since the fixes
+
+All of this ran at ee09c2a, on a busy machine. `chaos` and `soak` had four cores each, and were cut short by lowering `repeat`.
+
+| | |
+| --- | --- |
+| `chaos`, seed 2, for 15 of its 60 minutes | Passed, with 286 million advertisements checked and no session lost. Memory peaked at 104 MiB half-way, 107 after the faults and 119 after the last `peel`. |
+| `soak`, 18 of its 40 rounds | Passed, and the latest route took 0.30 s. Memory peaked at 112 MiB half-way, 118 after the churn and 132 after the last `peel`. It was still rising by about 1 MiB a round, as in [earlier runs](chaos.md) of that age. That is close to the limit of 1.2 times, and the whole half hour has not been run. |
+| `starved`, `switch-reboot`, `partition-sixteen`, `apart` on one machine, `try-package.sh`, `try-systemd.sh` | Passed. |
+| `far-clients` | Passed. On four cores the far peer's table took 3.2 s to come in, as [before](far-peers.md), where the target is 2.5 s. |
+| `try-upgrade.sh` | Passed, but only between two builds of the same commit, as no earlier release links with this one. |
+| `reimport` | Failed: [bug 99](bug-99-marks-beyond-their-budget.md). |
+
+**The delays of 4.5 s in `chaos`** did not come again, so they are still unexplained. The latest route took 1.47 s. All four delays of over 0.9 s followed the cut of a node's link to the peers,
+and none of over 0.25 s came more than 3 s after a fault or a repair.
+
+**[The four failed rolling restarts](replay-buffer.md).** At 4ed5ed3, five nodes with 60 feeds shared four cores with twelve busy loops. A roll then outlasted 20 s of churn, which the lab counts as a failure, and broke no promise.
+With 45 s of churn, five rolls passed, and the longest pause was 0.56 s. That is a likely cause of the four, whose output is lost.
+
+**Pairs of events.** `meetings` held for 75 more rounds with other seeds and sizes, and the audit's `three`, `five`, `rules`, `storm` and `hasty` with seed 2. `overlaps` adds pairs and a stricter record, and found bugs 124 and 125.
+`sleepers` sets stalled clients against sweeps of tombstones, and found bugs 110 and 123.
