@@ -14,6 +14,8 @@ The losses of that round then do not count, and the window is given back. The ne
 **Cost.** When the short queue is ours, a few clients may take each other for witnesses until each has lost something. Seven that were 20 ms away lost 1.0% in place of 0.06%. One alone, and sixty, lose what they did.
 A narrow client at 100 ms still uses only 60% of its own 50 Mbit/s, which delays no other.
 
+**What is left.** Long queues of clients' own cut the window by delay, not by loss, and a near client must wait for it to grow again. Beside 19 clients of 1 Mbit/s its table took up to 1.5 s.
+
 **Wrong guesses.**
 
 - We let only losses on several connections cut the window. While one client alone took a table nothing then answered, and our own short queue lost up to 5% in place of 1.5%.

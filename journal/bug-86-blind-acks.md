@@ -8,20 +8,24 @@ and the link's queue was 2 s long. The test's client is told what we have sent. 
 **Cause.** The node's window takes the least delay of any connection for the queue of its own link, and an ACK makes room in it. Such a peer shows no delay, and makes room at once.
 
 **Fix.** The kernel charges a frame to its socket until it has left the card, and no peer can change that. Each thread reads that count before a step (`tcp/budget/card.rs`).
+When it is over twice what the ACKs leave in flight, it overrules them for 10 s:
 
 - The window is used by at least as much as the card holds. So it binds again, and whoever has sent least goes first.
 - The time that the card needs for what it holds counts as delay, whatever the ACKs show.
 - A frame that the kernel refuses for want of room cuts the window, and nothing is sent for 4 ms.
 
-The liar and the honest client now get 18.8 MB each, and the longest queue is 12 ms.
+The liar and the honest client now get 18.8 MB each, and the longest queue is 19 ms. Each time those 10 s end, it briefly reaches up to 86 ms.
 
-**Tests.** `a_blind_client_that_never_guesses_too_far_takes_no_more_of_the_card` and `a_blind_client_alone_leaves_room_…`, in `tcp/tests/budget/main.rs`, and `the_kernel_tells_what_waits_in_the_card_…` in `stratus/src/packets.rs`.
+Peers that have been found out were still sent a whole window every 32 ms, which filled a link of 30 Mbit/s for 2 s. Together they now have the least window, or 16 Mbit/s, wherever the queue is.
+
+**Tests.** `a_blind_client_that_never_guesses_too_far_takes_no_more_of_the_card`, `a_blind_client_alone_leaves_room_…` and `a_blind_client_that_has_been_found_out_…`, in `tcp/tests/budget/main.rs`, and `the_kernel_tells_what_waits_in_the_card_…` in `stratus/src/packets.rs`.
 In the case `blind_acks`, on real processes, other clients' changes took up to 0.8 s before, and take 0.02 s.
 
 **Cost.** One system call in each step for each group of sessions. A burst after a pause starts with 256 KiB ([bug 121](bug-121-narrow-beyond-the-card.md)). No format changes.
 
 **What is left.** A queue in a switch, a router or a hypervisor does not show in that count. The lab's `cap` does while it is deep, only because its frames never leave the kernel.
 `a_blind_client_that_never_guesses_too_far_takes_no_more_of_the_link` is the old test, and is still expected to fail. And a queue that holds less than the least window, 64 KiB, still overflows: it lost 29% of a lone liar's bytes.
+A liar that takes little itself is not noticed, and can still hide a queue of others.
 
 | for a queue further on | why not |
 | --- | --- |
@@ -31,4 +35,5 @@ In the case `blind_acks`, on real processes, other clients' changes took up to 0
 | Withhold a byte now and then, and catch whoever acknowledges it. On paper. | Every honest peer gets a hole in its stream, which stalls a far one for a round trip, and the liar still has what lies between two holes. |
 | End each frame at a secret length, and believe only ACKs that fall on the end of a segment. On paper. | This is the one to try next. It needs trials against routers' stacks, and a liar could still hide the queue by acknowledging short messages whose length it knows. |
 
-**A wrong guess.** That the liar would get a node taken out at once where nodes and peers share a link. With one liar it did not, probably because output must first commit through the same queue.
+**Wrong guesses.** At first the count always overruled the ACKs. But it also takes in a queue that the machine keeps for one slow peer, and beside 19 of those a near client's table took 237 s.
+`nor_do_clients_whose_own_queues_are_in_our_machine`, in `far.rs`, guards that. We also thought that the liar would get a node taken out at once where nodes and peers share a link. With one liar it did not, probably because output must first commit through the same queue.

@@ -155,6 +155,44 @@ fn nor_do_several_such_clients_whenever_the_near_one_begins() {
 }
 
 #[test]
+fn nor_do_clients_whose_own_queues_are_in_our_machine() {
+    let near_s = |narrow: usize, mbit_s: f64, queue_limit, is_in_card| {
+        let mut world = world(ms(1), 0.0);
+        world.is_in_card = is_in_card;
+        for client in 1..=narrow {
+            world.clients[client].bottleneck = Some(Bottleneck {
+                bytes_per_s: mbit_s * 125e3,
+                queue_limit,
+                free_at: world.now,
+                longest_queue: Duration::ZERO,
+            });
+            world.write(client, TABLE_BYTES * 2);
+        }
+        world.run_for(ms(1000));
+        world.clients[0].window_bytes = 256 << 10;
+        [2000, TABLE_BYTES].map(|bytes| send_table(&mut world, 0, bytes).0)
+    };
+    let mut is_good = true;
+    for (narrow, mbit_s, queue_limit) in [
+        (1, 1.0, DEEP),
+        (1, 100.0, ms(10)),
+        (3, 10.0, DEEP),
+        (19, 1.0, DEEP),
+        (2, 0.008, DEEP * 100),
+    ] {
+        let [_, unseen] = near_s(narrow, mbit_s, queue_limit, false);
+        let [small, table] = near_s(narrow, mbit_s, queue_limit, true);
+        println!(
+            "beside {narrow} of {mbit_s}: {small:.3} s, and {table:.3} s in place of {unseen:.3}"
+        );
+        // Until something overtakes it, a queue that hardly moves looks like a card that is very narrow.
+        let most_s = if mbit_s < 1.0 { 1.0 } else { 1.2 * unseen };
+        is_good &= small < 0.05 && table < most_s;
+    }
+    assert!(is_good);
+}
+
+#[test]
 fn nor_does_one_slow_a_crowd_down() {
     let crowd_s = |narrow_bytes| {
         let mut world = world(ms(1), 0.0);

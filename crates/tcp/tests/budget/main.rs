@@ -206,6 +206,10 @@ impl World {
         let (now, threads) = (self.now, self.budgets.len());
         if self.is_in_card {
             let held = self.queue.values().map(|it| it.1.payload_len() as u64);
+            // A client's own link may be in our machine too, and the kernel counts more than the payload.
+            let links = self.clients.iter().filter_map(|it| it.bottleneck.as_ref());
+            let waits = |it: &Bottleneck| it.free_at.saturating_duration_since(now).as_secs_f64();
+            let held = held.chain(links.map(|it| (waits(it) * it.bytes_per_s * 1.5) as u64));
             let has_refused = std::mem::take(&mut self.has_refused);
             self.budgets[thread].handle_card(held.sum(), has_refused, now);
         }
@@ -317,6 +321,14 @@ fn a_blind_client_alone_leaves_room_in_a_narrow_card_and_in_a_short_queue() {
             assert!(queue < ms(100) && lost < if is_tiny { 0.35 } else { 0.01 });
         }
     }
+}
+
+#[test]
+fn a_blind_client_that_has_been_found_out_fills_no_link_whatever_the_window() {
+    let mut world = World::new(DEEP, |_| NEAR);
+    world.link_bytes_per_s = 30e6 / 8.0;
+    acknowledge_blindly(&mut world, 10);
+    assert!(world.longest_queue < ms(50), "{:?}", world.longest_queue);
 }
 
 #[test]
