@@ -1,11 +1,15 @@
-# Open: bug 98, under heavy churn a far node can take over a minute to return
+# Bug 98: with one far node, a restarted node could take over a minute to return
 
-**How it shows.** One node of three is 50 ms away each way, a peer changes 120,000 routes a second, and the nodes restart in turn (`far_node_rejoins`, which is a probe of the audit's `move`).
-In two runs of six, at 29cc8f7 and 5a9fe9b, the cluster had not settled a minute after one restart. It ends no session by itself. But the probe then crashes the next node, which takes the majority, and with it the session.
+**How it showed.** One node of three is 50 ms away, a peer changes 120,000 routes a second, and the nodes restart in turn (`far_node_rejoins`, which is a probe of the audit's `move`).
+In two runs of six the cluster had not settled a minute after one restart. The probe then crashed the next node, which took the majority, and with it the session.
 
-It may have come with a fix. In two runs at e0e26f4 the slow returns took 23 to 42 s, and in the four that passed since, 14 to 42 s.
+**Cause.** It was the near nodes that were slow: the far one returned in 5 s. A newcomer copies the Loc-RIB from all the others under one credit, as their answers share its card. That credit took the near donor's round trip for
+the distance, and the far donor's for a queue. So it stayed close to its least, and each donor sent about 1 MB/s.
 
-**Cause.** Not traced. In the one log that was read, the restarted node joined at once and then said nothing more. Our guess is that its copy of the Loc-RIB competes with the churn,
-which [pacing now lets through](bug-80-credit.md) between far nodes.
+**Fix.** What a donor's quickest answer took beyond the nearest donor's is left out of its round trips (`loc_rib/copy.rs`). The near nodes then returned in 4 and 7 s, against 17 to 23 s just before.
 
-**Fix.** None was tried.
+**Test.** `a_far_donor_beside_a_near_one_is_not_taken_for_a_queue` took 23 s for 20 MiB before. `donors_at_any_distance_keep_the_queue_at_a_narrow_card_short` guards the other side.
+
+**Cost.** A queue that a donor's first answer meets counts as distance, until one of its answers is quicker. No format changes.
+
+**Wrong guesses.** That the copy competed with the churn which [pacing now lets through](bug-80-credit.md). The links were nearly idle. We weighed a credit for each donor, but fifteen would each have to grow by themselves.
