@@ -32,6 +32,6 @@ Another second reader only read that change. The window always reaches two segme
 Two numbers changed. Input may now wait 0.2 s for the journal and not 0.4 s, or more between nodes that are over 50 ms apart. And a new or moved session's window starts 8 KiB beyond what has committed, not 64 KiB.
 In `window_tests.rs`, `input_gets_through_in_half_a_hold_time_when_its_link_falls_to_a_fifth` saw 2.2 s without the first, and `a_flood_that_has_just_moved_is_promised_little_until_its_input_commits` 4.1 s without the second.
 `a_far_standby_is_not_taken_for_a_narrow_link` guards the other side. The cost is that a flood needs a few more commits to get up to speed, and is slowed down once commits take 0.2 s for any reason but distance.
-What remains is [bug 97](bug-97-keepalive-behind-copies.md).
+The rest was [bug 97](bug-97-keepalive-behind-copies.md). A second reader of those two numbers found no fault in them.
 
 **A later reader** paced peers with segments of 89, 537 and 8,961 bytes, near and far (`with_any_segment_size_a_paced_peer_stays_…`). No byte waited over a second.

@@ -1,26 +1,33 @@
-# Open: bug 97, on a narrow card, a restart keeps KEEPALIVEs waiting for seconds
+# Bug 97: on a narrow card, a restart kept KEEPALIVEs waiting for seconds
 
-**How it showed.** In `narrow_paced_takeover`, 160 peers flood three nodes that have 30 Mbit/s each, and one node is restarted. On a busy machine, one peer's hold timer of 3 s expired, 8 s after the restart.
+**How it showed.** In `narrow_paced_takeover`, 160 peers flood three nodes that have 30 Mbit/s each, and one node is restarted. On a busy machine, one peer's hold timer of 3 s expired.
+In `narrowing_paced_takeover` the cards fall to 8 Mbit/s shortly before, and 24 and 155 sessions ended in two runs.
 
-**Cause.** A KEEPALIVE is sent once it has committed, and it goes through its slot's journal behind the slot's input. A slot with input under way waits for its turn at the link (`replication/outbox.rs`), so the wait is
-all the slots' input divided by the link's rate. Windows keep that short at the present rate, but cannot be taken back when the rate falls. For some seconds after the restart, commits between the two survivors took up to 3.7 s instead of 0.55 s,
-though less than twice as much was waiting. We take it that the copies for the restarted node and the feeds of the moved slots had most of the card, as nothing reserves the journal a share. We did not measure each connection.
+**Cause.** We sampled each connection. While the restarted node got its copies, those took 2 to 3 of a survivor's 3.75 MB/s, and the journal between the survivors had 0.15 to 0.45. Right after the crash the feed took as much.
+Links that share a card do not even out: the survivors' round trips passed two full cards and the joiner's one, so their credit fell and its did not.
+And a KEEPALIVE waits for its slot's turn, behind a quarter of the link's credit for each of some 80 slots.
 
-**What was tried.** Each figure is one run's longest silence at any peer after the restart, sampled twice a second.
+**Fix.**
+- The slots' shares of a link add up to about twice its credit (`journal/links.rs`), so a round of turns is short whoever else takes the card. The rest of the input waits outside the journal, where a KEEPALIVE overtakes it.
+  A part of a flood needs credit however small it is.
+- While slots wait for a standby's link whose credit a queue has cut, a copy has only half of that credit on its way.
+- A joiner first holds back the slot's bulk as a standby does. Commits wait for it once its backlog has left.
 
-| input may wait | first window | longest silence |
+The longest silence at any peer, in single runs:
+
+| | before | now |
 |---|---|---|
-| 0.4 s | 64 KiB | 1.9 s; over 3 s, and 10 sessions ended |
-| 0.4 s | 8 KiB | 2.6 s |
-| 0.2 s | 64 KiB | 1.8 s; 2.1 s; and the case itself failed one of two runs |
-| 0.15 s | 64 KiB | 1.2 s |
-| 0.2 s | 8 KiB | 1.5 s; 1.5 s; 1.6 s; 2.0 s |
+| 30 Mbit/s | 1.6 s; 2.1 s | 1.4 s, and mostly under 1 s |
+| 12 Mbit/s | 2.2 s | 1.0 s |
+| 30, and then 8 Mbit/s | over 3 s, twice | 1.8 s; 1.2 s; 1.5 s; 1.4 s |
 
-The last row is in place, as part of [bug 21](bug-21-paced-takeover.md), and the case passed three runs of three with it. But it had done so before, and 2.0 s is too near the 2.2 s of that time to call it mended.
-Windows have little more to give: about four segments of each peer wait now, and two is the least. We did not keep 0.15 s, as a busy processor would then pass for a narrow link.
+**Tests.** In `slot/link_tests.rs`: `a_small_record_commits_soon_however_many_slots_flood_a_narrow_link`, which saw 7.9 s before, `a_copy_keeps_little_in_the_card_while_a_standbys_link_is_short_of_it`
+and `commits_wait_for_a_joiner_only_once_its_backlog_has_left`.
 
-**Left to try.** Hold copies back while an awaited standby's commits are late, or give the journal a share of the card. Letting a KEEPALIVE overtake its slot's input would change the journal's order.
+**Cost.** A copy is slower while a card is short. On a crowded link input goes in smaller orders, and ACKs come no sooner: 160 least windows are two seconds of 2 Mbit/s.
+The peers' median retransmission timeout is about what it was, but the longest rose from 4 to 5 s at 30 Mbit/s, and from 4 to 8 s at 12. No session ended for that, also not in a drain at 8 Mbit/s. No format changes.
 
-**Test.** `narrow_paced_takeover`, listed as open. It passes in most runs.
-
-**Wrong guesses.** The time of the failure pointed to the sessions' move back, or to a joiner's backlog once commits wait for it. But that backlog was at most 24 KB, and the slowest commits had one follower, the other survivor.
+**Wrong guesses.**
+- Narrower windows, which were tried first as part of [bug 21](bug-21-paced-takeover.md), only made it rarer.
+- With even shares, the longest timeout was 7 s at 30 Mbit/s. So three quarters go by how much each slot has to send.
+- Counting only the input that a slot had left behind made the demand look like nothing whenever all of it had fitted, and it then fitted again.

@@ -98,6 +98,7 @@ fn a_standby_whose_sessions_are_stuck_takes_in_only_so_much_output() {
             seen,
             order,
             ticket,
+            left_bytes: 0,
         }));
     }
     for _ in 0..4 * UNREAD_BYTES / mesh::FRAME_BYTES {
@@ -127,6 +128,7 @@ fn a_standby_keeps_only_its_share_of_the_chunks_in_an_owners_cache() {
             seen,
             order,
             ticket,
+            left_bytes: 0,
         }));
         for _ in 0..CHUNK_BYTES / mesh::FRAME_BYTES {
             a.send_to(&mut b);

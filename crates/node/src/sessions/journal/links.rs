@@ -7,7 +7,7 @@ use cluster::{Credit, MapVersion, NodeId, SlotId};
 use super::order::Order;
 use super::record::Batch;
 use crate::bus::Bus;
-use crate::bus::messages::{EncodedOrder, Receipt, Shipment, Ticket, ToReplication};
+use crate::bus::messages::{Demand, EncodedOrder, Receipt, Shipment, Ticket, ToReplication};
 
 #[derive(Default)]
 pub(crate) struct Links {
@@ -23,6 +23,8 @@ struct Gauge {
     credit_bytes: usize,
     /// What was not in use at the last receipt, less what this group has sent since.
     free_bytes: usize,
+    /// Likewise with this group's orders since, as a takeover starts many floods in one step.
+    demand: Demand,
 }
 
 impl Default for Gauge {
@@ -31,33 +33,45 @@ impl Default for Gauge {
         Gauge {
             credit_bytes,
             free_bytes: credit_bytes,
+            demand: Demand::default(),
         }
     }
 }
 
 impl Links {
     /// Sends an order whose receipt is awaited. Without a channel, none ever comes.
-    pub(super) fn send(&mut self, to: NodeId, order: EncodedOrder) -> Ticket {
+    pub(super) fn send(&mut self, to: NodeId, order: EncodedOrder, left_bytes: usize) -> Ticket {
         let gauge = self.gauges.entry(to).or_default();
         gauge.free_bytes = gauge.free_bytes.saturating_sub(order.body.len());
+        if gauge.free_bytes == 0 {
+            gauge.demand.slots += 1;
+            gauge.demand.bytes += order.body.len() + left_bytes;
+        }
         self.last_ticket.0 += 1;
-        self.ship(to, order, Some(self.last_ticket));
+        self.shipments.push(Shipment {
+            to,
+            seen: self.seen,
+            order,
+            ticket: Some(self.last_ticket),
+            left_bytes,
+        });
         self.last_ticket
     }
 
-    pub(super) fn ship(&mut self, to: NodeId, order: EncodedOrder, ticket: Option<Ticket>) {
-        let seen = self.seen;
+    /// Sends an order that nobody waits for.
+    pub(super) fn ship(&mut self, to: NodeId, order: EncodedOrder) {
         self.shipments.push(Shipment {
             to,
-            seen,
+            seen: self.seen,
             order,
-            ticket,
+            ticket: None,
+            left_bytes: 0,
         });
     }
 
     /// Sends a standby's report to the owner of its slot.
     pub(crate) fn tell_owner(&mut self, id: SlotId, slot: &cluster::Slot, order: Order<&Batch>) {
-        self.ship(slot.owner, order.encode(id, slot.epoch), None);
+        self.ship(slot.owner, order.encode(id, slot.epoch));
     }
 
     pub(crate) fn handle_receipt(&mut self, receipt: &Receipt) {
@@ -65,6 +79,7 @@ impl Links {
             node,
             credit_bytes,
             free_bytes,
+            demand,
             ..
         } = *receipt;
         self.gauges.insert(
@@ -72,6 +87,7 @@ impl Links {
             Gauge {
                 credit_bytes,
                 free_bytes,
+                demand,
             },
         );
     }
@@ -86,9 +102,23 @@ impl Links {
 
     /// How much of one slot's input, and again of its output, may wait for a link. Each has a share
     /// of its own, so that neither the other nor a flood in another slot shuts it out.
-    pub(super) fn share_bytes(&self, node: NodeId) -> usize {
+    ///
+    /// A KEEPALIVE waits for its slot's turn, and so for the shares of all the others. They therefore
+    /// add up to about twice the credit, however many slots there are (I12). Most of that goes by the
+    /// `wanted_bytes` of input, or the peers with the widest windows would wait seconds for an ACK.
+    pub(super) fn share_bytes(&self, node: NodeId, wanted_bytes: usize) -> usize {
         let gauge = self.gauge(node);
-        gauge.free_bytes + gauge.credit_bytes / 4
+        let (credit, demand) = (gauge.credit_bytes, gauge.demand);
+        let even = credit / 2 / demand.slots.max(1);
+        let weighted = credit * 3 / 2 * wanted_bytes / demand.bytes.max(1);
+        gauge.free_bytes + (even + weighted).min(credit / 4)
+    }
+
+    /// The link's credit, if slots wait for it and a queue in the network has cut it.
+    pub(super) fn scarce_credit_bytes(&self, node: NodeId) -> Option<usize> {
+        let gauge = self.gauge(node);
+        let is_cut = gauge.credit_bytes < Credit::default().bytes();
+        (is_cut && gauge.demand.slots > 0).then_some(gauge.credit_bytes)
     }
 
     pub(crate) fn give_out(&mut self, bus: &mut Bus) {

@@ -1,16 +1,19 @@
 //! Two nodes with a link between them that a test can hold up. Node `a` owns every slot.
 
+use std::collections::VecDeque;
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bgp::{Attributes, Nlri, Prefix};
+use bytes::Bytes;
 use cluster::{Epoch, Event, Holder, Lane, Map, NodeId, SlotId};
 use config::Config;
 use rib::ShardId;
 
 use super::tests::sessions;
-use crate::sessions::journal::{Phase, Record};
+use crate::bus::messages::{Demand, Receipt};
+use crate::sessions::journal::{Life, Phase, Record};
 use crate::sessions::session::Session;
 use crate::sessions::session::tests::{CONFIG, dialect, taken_over};
 use crate::view::View;
@@ -26,6 +29,10 @@ struct Pair {
     now: Instant,
     /// What `a` sends on this lane does not arrive.
     stuck: Option<Lane>,
+    /// What `a` has sent that its card still holds, when each has crossed, and how long a byte takes.
+    card: VecDeque<(Instant, Lane, Bytes)>,
+    byte_time: Duration,
+    step: Duration,
 }
 
 impl Pair {
@@ -48,6 +55,9 @@ impl Pair {
             map,
             now,
             stuck: None,
+            card: VecDeque::new(),
+            byte_time: Duration::ZERO,
+            step: Duration::from_micros(100),
         };
         pair.change(change);
         pair
@@ -65,13 +75,18 @@ impl Pair {
 
     fn run(&mut self, steps: usize) {
         for _ in 0..steps {
-            self.now += Duration::from_micros(100);
+            self.now += self.step;
             self.a.step(self.now);
             while let Some((_, lane, bytes)) = self.a.poll_message() {
                 assert!(bytes.len() <= LONGEST_MESSAGE_BYTES, "{}", bytes.len());
                 if self.stuck != Some(lane) {
-                    self.b.handle_message(self.a.me(), lane, bytes, self.now);
+                    let free_at = self.card.back().map_or(self.now, |it| it.0);
+                    let crossed_at = free_at + self.byte_time * bytes.len() as u32;
+                    self.card.push_back((crossed_at, lane, bytes));
                 }
+            }
+            while let Some((_, lane, bytes)) = self.card.pop_front_if(|it| it.0 <= self.now) {
+                self.b.handle_message(self.a.me(), lane, bytes, self.now);
             }
             self.b.step(self.now);
             while let Some((_, lane, bytes)) = self.b.poll_message() {
@@ -153,7 +168,7 @@ fn a_joiner_holds_up_no_commit_until_it_has_its_copy() {
     pair.stuck = Some(Lane::Journal);
     pair.change(|map, b| map.slots[0].joiners.push(b));
     let commits = |pair: &mut Pair, moves| {
-        let life = crate::sessions::journal::Life {
+        let life = Life {
             since_s: None,
             moves,
         };
@@ -186,7 +201,7 @@ fn a_standby_that_is_behind_with_one_peer_slows_that_peer_alone() {
             && !pair.session(1).transport.window.is_slowed()
     );
 
-    let life = crate::sessions::journal::Life {
+    let life = Life {
         since_s: Some(1),
         moves: 0,
     };
@@ -239,4 +254,91 @@ fn a_restarted_peer_waits_for_a_standby_that_is_behind_with_its_old_session() {
     assert!(waits(&mut pair));
     pair.run(100);
     assert!(!waits(&mut pair));
+}
+
+#[test]
+fn a_small_record_commits_soon_however_many_slots_flood_a_narrow_link() {
+    const SLOTS: u16 = 200;
+    let mut pair = Pair::new(|_, _| {});
+    (0..SLOTS).for_each(|slot| pair.add(slot, Vec::new()));
+    pair.change(|map, b| map.slots.iter_mut().for_each(|it| it.joiners.push(b)));
+    pair.run(100);
+    (pair.byte_time, pair.step) = (Duration::from_micros(3), Duration::from_millis(10));
+    let (stream, mut proposed_at) = (bgp::KEEPALIVE.repeat(10_000), pair.now);
+    let (mut moves, mut longest) = (pair.session(0).replica.life.moves, [Duration::ZERO; 2]);
+    for step in 0..800 {
+        let now = pair.now;
+        (0..SLOTS).for_each(|slot| pair.session(slot).receive(&stream, now));
+        if pair.session(0).replica.life.moves == moves {
+            (moves, proposed_at) = (moves + 1, now);
+            let since_s = None;
+            let life = Record::Life(Life { since_s, moves });
+            pair.session(0).fsm.propose(life);
+        }
+        pair.run(1);
+        let longest = &mut longest[usize::from(step >= 400)];
+        *longest = (pair.now - proposed_at).max(*longest);
+    }
+    // At first the link has the credit of a wide one.
+    assert!(longest[0].as_millis() <= 3000, "{longest:?}");
+    assert!(longest[1].as_millis() <= 400, "{longest:?}");
+    let committed = (0..SLOTS).map(|slot| pair.session(slot).replica.parsed);
+    let committed = Vec::from_iter(committed);
+    assert!(committed.iter().sum::<u64>() > 2_000_000, "{committed:?}");
+    assert!(committed.iter().all(|&it| it > 5000), "{committed:?}");
+}
+
+#[test]
+fn a_copy_keeps_little_in_the_card_while_a_standbys_link_is_short_of_it() {
+    let mut pair = Pair::new(|_, _| {});
+    pair.add(0, large_routes(800));
+    pair.run(1000);
+    let node = NodeId::of("c");
+    pair.change(|map, b| map.slots[0].joiners.push(Holder { node, ..b }));
+    let (slots, standby) = (pair.a.slots(), pair.map.slots[0].joiners[0]);
+    let owner = slots.owned.get_mut(SlotId(0)).unwrap();
+    owner.followers.wait_for(standby);
+    slots.handle_receipt(&Receipt {
+        node,
+        credit_bytes: 16 << 10,
+        free_bytes: 0,
+        demand: Demand {
+            slots: 20,
+            bytes: 0,
+        },
+        slots: Vec::new(),
+    });
+    pair.byte_time = Duration::from_nanos(100);
+    pair.change(|map, b| map.slots[0].joiners.push(b));
+    for _ in 0..5000 {
+        pair.run(1);
+        let queued: usize = pair.card.iter().map(|it| it.2.len()).sum();
+        assert!(queued < 48 << 10, "{queued}");
+    }
+    assert_eq!(pair.copy(0).routes.len(), 800);
+}
+
+#[test]
+fn commits_wait_for_a_joiner_only_once_its_backlog_has_left() {
+    let mut pair = Pair::new(|_, _| {});
+    pair.add(0, large_routes(50));
+    pair.run(1000);
+    (pair.byte_time, pair.step) = (Duration::from_micros(3), Duration::from_millis(10));
+    pair.change(|map, b| map.slots[0].joiners.push(b));
+    let mut uncommitted = VecDeque::new();
+    for _ in 0..1000 {
+        let slots = pair.a.slots();
+        let owner = slots.owned.get_mut(SlotId(0)).unwrap();
+        let has_room = owner.followers.room_for_output(&slots.links) > 0;
+        let record = (owner.sessions[0].replica.id, Record::Life(Life::default()));
+        let batch = vec![record; if has_room { 2000 } else { 1 }];
+        (owner.followers).append(&mut owner.journal, batch, 0, &mut slots.links);
+        uncommitted.push_back((owner.journal.last(), pair.now));
+        uncommitted.retain(|it| it.0 > owner.journal.applied());
+        let waited = pair.now - uncommitted.front().map_or(pair.now, |it| it.1);
+        assert!(waited.as_millis() <= 300, "{waited:?}");
+        pair.run(1);
+    }
+    let owner = pair.a.slots().owned.get(SlotId(0)).unwrap();
+    assert!(owner.catch_ups.is_empty());
 }
