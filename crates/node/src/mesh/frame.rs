@@ -9,6 +9,9 @@ pub(crate) const FRAME_TAG: u8 = 0;
 
 pub(super) const HEADER_BYTES: usize = 1 + 6 * 8;
 
+/// The number of a frame that only acknowledges, and says that the next one is being worked on.
+pub(super) const BUSY: u64 = u64::MAX;
+
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Header {
     pub(super) generation: u64,
@@ -16,7 +19,7 @@ pub(super) struct Header {
     pub(super) to_tenure: Tenure,
     /// The version of the sender's map.
     pub(super) seen: MapVersion,
-    /// Counts from 1. A frame that only acknowledges has 0.
+    /// Counts from 1. A frame that only acknowledges has 0 or [`BUSY`].
     pub(super) number: u64,
     /// The last frame that the sender has taken in from the receiver.
     pub(super) ack: u64,

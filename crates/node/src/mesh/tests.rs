@@ -91,3 +91,29 @@ fn what_another_stage_wrote_leaves_under_its_own_map_and_for_the_same_tenure() {
     a.forward(B, &4u32, MapVersion(5));
     assert_eq!(carry(&mut a, &mut b), [4]);
 }
+
+/// `b` takes seconds over one frame of `a`'s, and has frames of its own in flight meanwhile.
+#[test]
+fn a_node_that_is_busy_with_a_frame_is_no_faulty_link_from_either_end() {
+    let ((mut a, mut b), mut now) = (pair(), Instant::now());
+    let mut step = |is_cut: bool| {
+        now += Duration::from_millis(20);
+        a.send(B, &1u32);
+        a.flush(now);
+        while let Some((_, frame)) = a.poll_frame() {
+            b.handle_frame(A, frame);
+        }
+        let delivery = b.receive(now).expect("the first frame");
+        b.put_back(&delivery, messages::<u32>(&delivery.body));
+        b.send(A, &2u32);
+        b.flush(now);
+        while let Some((_, frame)) = b.poll_frame().filter(|_| !is_cut) {
+            a.handle_frame(B, frame);
+        }
+        while a.receive(now).is_some() {}
+        assert_eq!(a.acked(B), 0);
+        (a.overdue(now).count(), b.overdue(now).count())
+    };
+    (0..200).for_each(|_| assert_eq!(step(false), (0, 0)));
+    assert_eq!((0..60).map(|_| step(true).0).max(), Some(1));
+}
