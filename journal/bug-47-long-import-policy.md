@@ -15,10 +15,17 @@ the run then uses what those found. Each expression is a unit of work, and the t
 
 **A second reader** reran the case at its own size, and it passed. The larger ones were not tried.
 
-## Open
+## With 8,000 terms
 
-The case passes at its own size, with other peers' changes 0.3 s late at most. With 8,000 terms it does not. With paths of 4 ASes, nodes were taken out four times, for faulty links, and a change took 27 s. With
-950 ASes no node was taken out, but a change took over 30 s. Each was run once, and both are in `testing/cases/list.txt` as open.
+**How it showed.** With paths of 4 ASes, nodes were taken out four times for faulty links, and a change took 27 s. With 950 ASes a change took over 30 s.
 
-We think that steps are short now, but that the feed between two nodes is one queue, and a session's least credit is counted in bytes, whatever they cost to import. A frame is also acknowledged only when all of it has been
-imported, so its channel looks overdue. The next thing to try is a credit that falls with the cost of the peer's policy.
+**Cause.** A frame of the feed is acknowledged once all of it has been imported, and the sender's own acknowledgements wait unread behind it. So each end could find the other overdue. Pacing does not wait for a node that is
+silent, either. And a session's credit was in bytes, whatever they cost: the 64 KiB that it starts with were 640 such UPDATEs.
+
+**Fix.** A node that has put a frame back says so in its acknowledgements, and does not blame that frame's sender (`mesh/channel.rs`). A session's credit is bounded by what its import policy can make of a byte at worst
+(`session/progress.rs`), and so is its window's lead. With 8,000 terms it lies between 200 bytes and 13 KB, so the rest waits at the customer. The slowest change then took 0.7 s and 0.5 s.
+
+**Tests.** `a_node_that_is_busy_with_a_frame_is_no_faulty_link_from_either_end` and `a_long_policy_keeps_acknowledged_input_short_whatever_was_earned_before`.
+
+**Cost.** A peer whose policy has over about 200 AS-path terms, or 1,000 others, has less than 512 KiB of credit even for cheap input, which slows it between far sites. For a far peer's 8 MiB that begins at a sixteenth of those.
+A window is still two segments at the least, so each such customer can keep 3 KB of its routes before other peers' changes. A frame that only acknowledges has one more value for its number, which older nodes ignore.

@@ -25,5 +25,16 @@ costly queue once for 913 ms, and not for 50. `credit_earned_with_cheap_input_ca
 **Cause.** Credit is in bytes, and what bytes cost is known only once they have been acknowledged, parsed and decided. The queue is then bounded by the
 session's window, of 512 KiB for a near peer, and not by time.
 
-**What was weighed.** Nothing was built. To let only input that changes a route earn credit does not help, as cheap changes earn it as well. A cap low
-enough for the costliest routes is the least credit, which is bug 11. We have not shown that this queue can pass P3's 30 s.
+**What was mended.** Under a long import policy that queue did pass P3's 30 s, and nodes were taken out (`cheap_then_costly`). Credit now has a cap that follows from the policy, as [bug 47](bug-47-long-import-policy.md) describes,
+and the slowest change in that case took 1.4 s.
+
+**What was tried for the rest.** The same cap for every peer, in pacing's model:
+
+| cap | 32 KiB | 64 KiB | 128 KiB | 256 KiB | none |
+| --- | --- | --- | --- | --- | --- |
+| the queue, when routes become twenty times as costly | 81 ms | 161 ms | 325 ms | 607 ms | 913 ms |
+| how busy the slowest stage is, with trips of 55 ms | 10% | 21% | 40% | 72% | 93% |
+
+Only the first passes the test, and it is bug 11 again. We see no way round that. To keep a stage busy, a trip's worth of input must be on its way, and the peer chooses what that is after its window has been promised.
+Weighing input as it arrives comes too late: what a window has let in must be acknowledged within a second ([bug 21](bug-21-paced-takeover.md)), and withdrawals then wait for it (I8).
+To let only input that changes a route earn credit does not help, as cheap changes earn it as well.

@@ -327,6 +327,11 @@ impl Policy {
         self.cost_of_class() + bytes * (1 + self.readings)
     }
 
+    /// The same for each byte of a peer's UPDATEs, in which a destination takes about four.
+    pub fn cost_of_byte(&self) -> usize {
+        self.cost_of_run(4) / 4
+    }
+
     /// About the most bytes that it can add to a route's attributes.
     pub fn most_growth(&self) -> usize {
         let growth = |edit: &Edit| match *edit {

@@ -257,3 +257,25 @@ fn a_session_that_has_moved_keeps_nothing_beyond_its_window() {
     let kept = flood.session.received_bytes();
     assert!(kept < 20_000, "{kept}");
 }
+
+/// The cluster comes to a halt at the first costly route, after so much cheap input.
+#[test]
+fn a_long_policy_keeps_acknowledged_input_short_whatever_was_earned_before() {
+    let term = "[[policy.long.term]]\nmatch = { as_path = '^1$' }\nthen = { action = 'accept' }\n";
+    let text = CONFIG.replace("role = 'client',", "role = 'client', import = 'long',");
+    let config = Config::parse(&format!("{text}\n{}", term.repeat(8000))).unwrap();
+    for (delay_ms, cheap_ms) in [(0, 0), (0, 2000), (100, 2000)] {
+        let mut flood = Flood::new(Duration::from_millis(delay_ms), STEP);
+        flood.session.handle_config(&config);
+        flood.run(Duration::from_millis(cheap_ms));
+        flood.trip = Duration::from_secs(100);
+        let bytes = flood.run(Duration::from_secs(5));
+        assert!(
+            bytes < 32 << 10,
+            "{bytes} after {cheap_ms} ms at {delay_ms} ms"
+        );
+        assert!(!flood.session.fsm.has_ended());
+        flood.trip = STEP;
+        assert!(flood.run(Duration::from_secs(3)) > 200_000);
+    }
+}
