@@ -22,7 +22,7 @@ the run then uses what those found. Each expression is a unit of work, and the t
 **Cause.** A frame of the feed is acknowledged once all of it has been imported, and the sender's own acknowledgements wait unread behind it. So each end could find the other overdue. Pacing does not wait for a node that is
 silent, either. And a session's credit was in bytes, whatever they cost: the 64 KiB that it starts with were 640 such UPDATEs.
 
-**Fix.** A node that has put a frame back says so in its acknowledgements, and does not blame that frame's sender (`mesh/channel.rs`). A session's credit is bounded by what its import policy can make of a byte at worst
+**Fix.** A node whose import has used up a step tells those whose frames wait, and does not blame them (`mesh/channel.rs`). A session's credit is bounded by what its import policy can make of a byte at worst
 (`session/progress.rs`), and so is its window's lead. With 8,000 terms it lies between 200 bytes and 13 KB, so the rest waits at the customer. The slowest change then took 0.7 s and 0.5 s.
 
 **Tests.** `a_node_that_is_busy_with_a_frame_is_no_faulty_link_from_either_end` and `a_long_policy_keeps_acknowledged_input_short_whatever_was_earned_before`.

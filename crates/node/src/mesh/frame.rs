@@ -9,7 +9,7 @@ pub(crate) const FRAME_TAG: u8 = 0;
 
 pub(super) const HEADER_BYTES: usize = 1 + 6 * 8;
 
-/// The number of a frame that only acknowledges, and says that the next one is being worked on.
+/// The number of a frame that only acknowledges, and says that later ones have come and wait to be read.
 pub(super) const BUSY: u64 = u64::MAX;
 
 #[derive(Clone, Copy, Debug, Default)]

@@ -105,6 +105,7 @@ fn a_node_that_is_busy_with_a_frame_is_no_faulty_link_from_either_end() {
         }
         let delivery = b.receive(now).expect("the first frame");
         b.put_back(&delivery, messages::<u32>(&delivery.body));
+        b.note_busy(now);
         b.send(A, &2u32);
         b.flush(now);
         while let Some((_, frame)) = b.poll_frame().filter(|_| !is_cut) {
