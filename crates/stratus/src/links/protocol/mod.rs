@@ -14,8 +14,8 @@ pub(super) struct Protocol {
 }
 
 pub(super) const PROTOCOL: Protocol = Protocol {
-    version: 5,
-    oldest: 5,
+    version: 6,
+    oldest: 6,
 };
 
 impl Protocol {
