@@ -68,6 +68,10 @@ pub(crate) fn taken_over(input: Vec<u8>, now: Instant) -> Session {
 }
 
 impl Session {
+    pub(crate) fn last_want(&self) -> u64 {
+        self.subscription.number
+    }
+
     /// The peer has written `stream` so far, and sends as much of the rest as the window allows.
     pub(crate) fn receive(&mut self, stream: &[u8], now: Instant) {
         let offset = self.received_bytes() as usize;

@@ -9,10 +9,10 @@ use bgp::{Attributes, Nlri, Prefix};
 use bytes::Bytes;
 use cluster::{Epoch, Event, Holder, Lane, Map, NodeId, SlotId};
 use config::Config;
-use rib::ShardId;
+use rib::{Chunk, Cursor, ShardId};
 
 use super::tests::sessions;
-use crate::bus::messages::{Demand, Receipt};
+use crate::bus::messages::{Demand, Offer, Receipt};
 use crate::sessions::journal::{Life, Phase, Record};
 use crate::sessions::session::Session;
 use crate::sessions::session::tests::{CONFIG, dialect, taken_over};
@@ -334,6 +334,79 @@ fn commits_wait_for_a_joiner_only_once_its_backlog_has_left() {
         let batch = vec![record; if has_room { 2000 } else { 1 }];
         (owner.followers).append(&mut owner.journal, batch, 0, &mut slots.links);
         uncommitted.push_back((owner.journal.last(), pair.now));
+        uncommitted.retain(|it| it.0 > owner.journal.applied());
+        let waited = pair.now - uncommitted.front().map_or(pair.now, |it| it.1);
+        assert!(waited.as_millis() <= 300, "{waited:?}");
+        pair.run(1);
+    }
+    let owner = pair.a.slots().owned.get(SlotId(0)).unwrap();
+    assert!(owner.catch_ups.is_empty());
+}
+
+/// Gives every session of the first slot a small offer, if it wants one.
+fn offer(pair: &mut Pair) {
+    let epoch = pair.map.slots[0].epoch;
+    for session in sessions(&mut pair.a, 0) {
+        session.handle_offer(Box::new(Offer {
+            slot: SlotId(0),
+            epoch,
+            session: session.replica.id,
+            number: session.last_want(),
+            slices: vec![Chunk::new(vec![0; 64].into()).into()],
+            cursor: Some(Cursor::default()),
+            early: Default::default(),
+            deferred: Default::default(),
+        }));
+    }
+}
+
+#[test]
+fn the_sessions_of_a_slot_take_turns_at_its_room_for_output() {
+    const SLOTS: u16 = 100;
+    let mut pair = Pair::new(|_, _| {});
+    (0..SLOTS).for_each(|slot| pair.add(slot, Vec::new()));
+    for number in 1..40 {
+        let mut session = taken_over(Vec::new(), pair.now);
+        session.replica.id.0 += 1000 * number;
+        sessions(&mut pair.a, 0).push(session);
+    }
+    pair.change(|map, b| map.slots.iter_mut().for_each(|it| it.joiners.push(b)));
+    pair.run(100);
+    (pair.byte_time, pair.step) = (Duration::from_micros(3), Duration::from_millis(10));
+    let stream = bgp::KEEPALIVE.repeat(10_000);
+    for step in 0..500 {
+        let now = pair.now;
+        (1..SLOTS).for_each(|slot| pair.session(slot).receive(&stream, now));
+        if step >= 200 {
+            offer(&mut pair);
+        }
+        pair.run(1);
+    }
+    let written = Vec::from_iter(sessions(&mut pair.a, 0).iter().map(|it| it.replica.written));
+    assert!(written.iter().all(|&it| it > 100), "{written:?}");
+}
+
+#[test]
+fn no_new_backlog_of_chunks_piles_up_while_a_joiners_old_one_leaves() {
+    let mut pair = Pair::new(|_, _| {});
+    pair.add(0, large_routes(50));
+    pair.run(1000);
+    (pair.byte_time, pair.step) = (Duration::from_micros(3), Duration::from_millis(10));
+    pair.change(|map, b| map.slots[0].joiners.push(b));
+    let mut uncommitted = VecDeque::new();
+    for _ in 0..1000 {
+        let slots = pair.a.slots();
+        let owner = slots.owned.get_mut(SlotId(0)).unwrap();
+        if uncommitted.is_empty() && owner.followers.room_for_output(&slots.links) > 0 {
+            let pieces = vec![Chunk::new(vec![0; 16 << 10].into()).into()];
+            let cursor = Cursor::default();
+            let batch = vec![(
+                owner.sessions[0].replica.id,
+                Record::Output { pieces, cursor },
+            )];
+            (owner.followers).append(&mut owner.journal, batch, 0, &mut slots.links);
+            uncommitted.push_back((owner.journal.last(), pair.now));
+        }
         uncommitted.retain(|it| it.0 > owner.journal.applied());
         let waited = pair.now - uncommitted.front().map_or(pair.now, |it| it.1);
         assert!(waited.as_millis() <= 300, "{waited:?}");
