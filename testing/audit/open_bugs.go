@@ -9,10 +9,7 @@ import (
 )
 
 // A probe is excused only if its first complaint is this one.
-var expectedFailures = []struct{ bug, probe, complaint string }{
-	{"98", "move: so does a node that is far away", "the cluster does not settle"},
-	{"98", "move: so does one that is further, if the timing allows for it", "the cluster does not settle"},
-}
+var expectedFailures = []struct{ bug, probe, complaint string }{}
 
 // openBug gives the number of the open bug that explains a probe's failures, or "".
 func openBug(probe string, failures []string) string {
