@@ -35,3 +35,4 @@ In `window_tests.rs`, `input_gets_through_in_half_a_hold_time_when_its_link_fall
 The rest was [bug 97](bug-97-keepalive-behind-copies.md). A second reader of those two numbers found no fault in them.
 
 **A later reader** paced peers with segments of 89, 537 and 8,961 bytes, near and far (`with_any_segment_size_a_paced_peer_stays_…`). No byte waited over a second.
+Another reran the case on the code as it is after bug 97, and it passed. The tests of those two numbers fail with the old ones.

@@ -29,3 +29,28 @@ silent, either. And a session's credit was in bytes, whatever they cost: the 64 
 
 **Cost.** A peer whose policy has over about 200 AS-path terms, or 1,000 others, has less than 512 KiB of credit even for cheap input, which slows it between far sites. For a far peer's 8 MiB that begins at a sixteenth of those.
 A window is still two segments at the least, so each such customer can keep 3 KB of its routes before other peers' changes. A frame that only acknowledges has one more value for its number, which older nodes ignore.
+
+**A second reader** reran the three cases, which passed, and saw both tests fail without the fix. With eight such customers, other peers' changes took up to 4 s and their withdrawals 7 s, and no node was taken out.
+The rest of saying "busy" was only read. A node says so only after a step of import that got on, and acknowledges nothing by it, so I8 is untouched. A dead feed is still reported, but only once the frames that had come over it are imported.
+
+These single runs on four cores show what the cap costs. One peer sends a million routes, which the policy's first term accepts:
+
+| AS-path terms | delay between nodes | without the cap | with it |
+| --- | --- | --- | --- |
+| 400 | none | 2.0 s | 2.2 s |
+| 4,000 | none | 1.7 s | 2.3 s |
+| 400 | 25 ms | 33.6 s | 32.6 s |
+| 4,000, and 240,000 routes | 25 ms | 12.9 s | 38.5 s |
+
+The client had them all within about 3 s of the peer's last write.
+
+## Open: shards that move import everything again
+
+**How it shows.** A customer with 8,000 terms sends 60,000 routes, all rejected, and falls quiet. A node is restarted, and another peer's changes take 82 s (`long_path_filter_restart`, which is expected to fail). No session ends.
+Before the fixes for 8,000 terms they had not come after 100 s, and nodes were taken out 14 times. With 40 terms they come at once.
+
+**Cause.** A shard's new owner may not decide until it has read all the shard's routes (I7), and a session keeps those as they came. So the policy runs again, once for each attribute set in each shard. No credit can help, as the work is owed.
+Only `max_prefixes` bounds it.
+
+**What was weighed, and not built.** Remembering each set's verdict helps only where a set has many prefixes, and its peer chooses that. To decide without that peer's routes would withdraw those that are accepted.
+A fix needs copies that know what import made of a route, or expressions that are matched all at once.

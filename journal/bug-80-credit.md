@@ -38,3 +38,8 @@ and the slowest change in that case took 1.4 s.
 Only the first passes the test, and it is bug 11 again. We see no way round that. To keep a stage busy, a trip's worth of input must be on its way, and the peer chooses what that is after its window has been promised.
 Weighing input as it arrives comes too late: what a window has let in must be acknowledged within a second ([bug 21](bug-21-paced-takeover.md)), and withdrawals then wait for it (I8).
 To let only input that changes a route earn credit does not help, as cheap changes earn it as well.
+
+**A second reader** reran `cheap_then_costly`, which passed, and checked that argument. What was promised is a sentence in the architecture: a session has only as much acknowledged input on its way as is exported in about 50 ms.
+The guarantees give no such time, and no route is lost or wrong. The argument shows that no credit in bytes can keep that sentence and also keep the cluster busy, as the queue is at least a trip times the rise in cost.
+It does not show that 913 ms is the least: a cap that followed the unloaded trip could do better on a near, small cluster. That was not built, as the 64 KiB that a session starts with already fail the test.
+The cap is for each session, so peers that turn costly together add up. With real processes, others' withdrawals waited 9 s behind eight customers with 200 terms and long paths, and 16 s behind sixteen with 8,000 terms.

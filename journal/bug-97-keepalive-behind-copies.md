@@ -31,3 +31,13 @@ The peers' median retransmission timeout is about what it was, but the longest r
 - Narrower windows, which were tried first as part of [bug 21](bug-21-paced-takeover.md), only made it rarer.
 - With even shares, the longest timeout was 7 s at 30 Mbit/s. So three quarters go by how much each slot has to send.
 - Counting only the input that a slot had left behind made the demand look like nothing whenever all of it had fitted, and it then fitted again.
+
+**A second reader** reran both cases and that of bug 21, which passed, and saw the three tests fail without the fix. There were two holes.
+
+- A crowded link now leaves a slot room for one or two offers at a time, and its oldest sessions always took that. Of 40 sessions in one slot, 32 were sent no UPDATE for as long as the flood lasted. They now take turns
+  (`the_sessions_of_a_slot_take_turns_at_its_room_for_output`).
+- While a joiner's backlog left, only the records of new output counted, and not the chunks that they name. So a new backlog grew, and commits then waited 2.4 s for it. The chunks now count, and the wait is 0.2 s
+  (`no_new_backlog_of_chunks_piles_up_while_a_joiners_old_one_leaves`). The cost is that the slot's clients get no UPDATEs until the old backlog has left.
+
+Both cases passed again after that, and so did 360 seeds. Lost wake-ups, a follower that goes away and sixteen nodes were only thought through: a slot with nothing waiting has room, and one with something waiting gets a receipt.
+While a standby's link is short, a far joiner gets about 32 KiB in a round trip. So by our reckoning a slot with a full table may miss the 120 s that a copy has, and be copied only after the flood. That was not run.

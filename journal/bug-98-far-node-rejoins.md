@@ -13,3 +13,6 @@ the distance, and the far donor's for a queue. So it stayed close to its least, 
 **Cost.** A queue that a donor's first answer meets counts as distance, until one of its answers is quicker. No format changes.
 
 **Wrong guesses.** That the copy competed with the churn which [pacing now lets through](bug-80-credit.md). The links were nearly idle. We weighed a credit for each donor, but fifteen would each have to grow by themselves.
+
+**A second reader** reran the case and all of the audit's `move` with CUBIC, once each, and they passed. The cluster settled within 11 s of each restart of the two probes with a far node, which the audit excuses no longer.
+Both tests fail without the fix. Donors that die or have a narrow card were only thought through. Nothing was found.
