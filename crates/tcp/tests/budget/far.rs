@@ -193,6 +193,29 @@ fn nor_do_clients_whose_own_queues_are_in_our_machine() {
 }
 
 #[test]
+fn nor_does_a_slow_one_of_those_stop_the_others_by_lying() {
+    for (lies_for, mbit_s) in [(20, 0.008), (60_000, 0.008), (60_000, 1.0), (60_000, 2.0)] {
+        let mut world = world(ms(1), 0.0).in_card();
+        world.clients[1].bottleneck = Some(Bottleneck {
+            bytes_per_s: mbit_s * 125e3,
+            queue_limit: Duration::from_secs_f64(8.0 / mbit_s),
+            free_at: world.now,
+            longest_queue: Duration::ZERO,
+        });
+        world.write(1, TABLE_BYTES * 10);
+        world.clients[1].lies_until = Some(world.now + ms(lies_for));
+        world.clients[0].window_bytes = 256 << 10;
+        for _ in 0..25 {
+            world.run_for(ms(100));
+            let (keepalive_s, _) = send_table(&mut world, 0, 19);
+            assert!(keepalive_s < 0.15, "{keepalive_s} s beside {mbit_s} Mbit/s");
+        }
+        let (table_s, _) = send_table(&mut world, 0, TABLE_BYTES);
+        assert!(table_s < 1.0, "{table_s} s beside {mbit_s} Mbit/s");
+    }
+}
+
+#[test]
 fn nor_does_one_slow_a_crowd_down() {
     let crowd_s = |narrow_bytes| {
         let mut world = world(ms(1), 0.0);

@@ -72,6 +72,8 @@ struct Client {
     round_trip: Duration,
     /// It hears nothing.
     is_dead: bool,
+    /// Until then it also acknowledges each byte as soon as it has been sent.
+    lies_until: Option<Instant>,
     /// The share of its segments that its own path loses.
     loss: f64,
     /// The slowest link on its own path.
@@ -147,6 +149,7 @@ impl World {
             theirs: connection(4000, 179, now),
             round_trip: round_trip(index),
             is_dead: false,
+            lies_until: None,
             loss: 0.0,
             bottleneck: None,
             window_bytes: 1 << 20,
@@ -195,6 +198,12 @@ impl World {
             }
         }
         for client in &mut self.clients {
+            if Some(now) < client.lies_until {
+                let mut ack = client.theirs.abort();
+                (ack.flags, ack.window) = (Flags::ACK, u16::MAX);
+                ack.ack = (client.wanted + 1 - client.ours.unsent()) as u32;
+                client.ours.handle_segment(&ack.as_segment(&[]), now);
+            }
             while let Some((_, ack)) = client.acks.pop_front_if(|(at, _)| *at <= now) {
                 client.ours.handle_segment(&ack.as_segment(&[]), now);
             }
@@ -320,6 +329,19 @@ fn a_blind_client_alone_leaves_room_in_a_narrow_card_and_in_a_short_queue() {
             let is_tiny = queue_limit == ms(10);
             assert!(queue < ms(100) && lost < if is_tiny { 0.35 } else { 0.01 });
         }
+    }
+}
+
+#[test]
+fn a_narrow_card_is_not_taken_for_a_blind_clients_own_queue() {
+    for (mbit_s, honest) in [(10.0, 0), (10.0, 3), (30.0, 59)] {
+        let mut world = World::new(DEEP, |_| NEAR).in_card();
+        world.budgets = (0..4).map(|it| world.budgets[0].part(it)).collect();
+        world.link_bytes_per_s = mbit_s * 125e3;
+        (1..=honest).for_each(|client| world.write(client, 3_000_000));
+        acknowledge_blindly(&mut world, 0);
+        println!("{mbit_s} Mbit/s: longest queue {:?}", world.longest_queue);
+        assert!(world.longest_queue < ms(400));
     }
 }
 
