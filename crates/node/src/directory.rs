@@ -12,7 +12,7 @@ use cluster::{SLOTS, SlotId, slot_of};
 use config::Config;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
-use tcp::{CookieKey, Segment};
+use tcp::{CookieKey, Segment, TagKey};
 
 use crate::segments::{Refusal, Trust};
 
@@ -54,6 +54,9 @@ impl Listing {
         self.flows.range(end(0)..=end(u16::MAX)).count()
     }
 }
+
+/// The slot whose owner renews the secret behind tags. All others take it from that one's listing.
+pub(crate) const TAGGING_SLOT: SlotId = SlotId(0);
 
 /// Room for an established session, both halves of a collision, and one that is closing.
 const CONNECTIONS_PER_PEER: usize = 4;
@@ -167,6 +170,11 @@ impl Directory {
             return false;
         };
         (position.first_seq_bytes()).contains(&segment.seq.to_be_bytes()[0])
+    }
+
+    pub(crate) fn tag_key(&self) -> Option<TagKey> {
+        let key = self.listings[usize::from(TAGGING_SLOT.0)].cookie_key;
+        key.map(|key| key.tags())
     }
 
     /// There is none for a connection that exists: a SYN-ACK on that could make its peer reset it.

@@ -26,8 +26,9 @@ const OFFER_MASK: u32 = 0x7f;
 /// The part of a marked sequence number that is random. The rest is a hash of it.
 const UNMARKED_MASK: u32 = 0xffff;
 
-/// The secret behind tags. All slots have the same, as a filter has no room for more.
-#[derive(Clone, Copy, Debug, Default)]
+/// The secret behind tags. All slots have the same, as a filter has no room for more. Whoever has
+/// seen a tag guesses a cookie 64 times as fast, so it must last no longer than a key for cookies.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct TagKey([u32; 2]);
 
 impl TagKey {
@@ -35,12 +36,6 @@ impl TagKey {
     pub const MASK: u32 = 0xfc00_0000;
     /// That of each round of [`Self::tag`].
     pub const MULTIPLIER: u32 = 0x9e37_79b1;
-
-    /// The key that follows from a secret, and tells nothing of it.
-    pub fn derive(secret: u64) -> TagKey {
-        let bits = SipHasher13::new_with_keys(secret, 0).hash(b"tag");
-        TagKey([bits as u32, (bits >> 32) as u32])
-    }
 
     /// What a tag's hash begins with, and the words that it takes in after the address and the ports.
     pub fn words(self) -> (u32, [u32; 4]) {
@@ -70,13 +65,14 @@ impl TagKey {
 pub struct CookieKey(pub [u8; 16]);
 
 impl CookieKey {
-    /// A key of the first half of `random`, and of `tags`.
-    pub fn new(mut random: [u8; 16], tags: TagKey) -> CookieKey {
-        random[8..].copy_from_slice(tags.0.map(u32::to_be_bytes).as_flattened());
-        CookieKey(random)
+    /// The first half of this key, and `tags`.
+    pub fn with_tags(mut self, tags: TagKey) -> CookieKey {
+        self.0[8..].copy_from_slice(tags.0.map(u32::to_be_bytes).as_flattened());
+        self
     }
 
-    fn tags(&self) -> TagKey {
+    /// Its second half.
+    pub fn tags(&self) -> TagKey {
         let bits = u128::from_be_bytes(self.0);
         TagKey([(bits >> 32) as u32, bits as u32])
     }

@@ -30,7 +30,7 @@ const MOST_NODES: usize = 24;
 /// So many of each family's widest ranges are compared one by one.
 const WIDE_RANGES: usize = 16;
 /// What the Bloom filters may take together, at two and a half instructions a word.
-const BLOOM_WORDS: usize = 1100;
+const BLOOM_WORDS: usize = 1060;
 const WORDS_PER_MEMBER: usize = 4;
 /// A few members get so many words beside a crowd in another filter.
 const LEAST_SHARE_WORDS: usize = 16;
@@ -67,6 +67,8 @@ pub(crate) struct Rules {
     pub(crate) tag_key: TagKey,
     pub(crate) peers: Vec<IpNet>,
     pub(crate) flows: Vec<(Flow, Trust)>,
+    /// In rising order.
+    pub(crate) loud: Vec<Flow>,
     pub(crate) noisy: Vec<IpAddr>,
     pub(crate) handed_on: Vec<SlotId>,
     /// The slots whose segments go straight to their groups, and how many groups have a queue of their own.
@@ -99,6 +101,7 @@ impl Rules {
                 .chain(connected)
                 .collect(),
             flows: spec.flows().collect(),
+            loud: spec.loud.clone(),
             own: spec.own_slots.clone(),
             groups,
             handed_on: slots
@@ -349,18 +352,19 @@ impl Rules {
             let ports = u32::from(remote.port()) << 16 | u32::from(local_port);
             bloom::hash(seed, words(remote.ip()).into_iter().chain([ports]))
         };
-        let (mut flows, mut flooded) = (Vec::new(), Vec::new());
+        let [mut flows, mut flooded, mut loud]: [Vec<u32>; 3] = Default::default();
         for (flow, trust) in &self.flows {
             match trust {
                 Trust::Full => flows.push(hash(flow)),
                 Trust::Near(position) => {
                     let key = |byte: u8| bloom::hash(seed, [hash(flow), byte.into()]);
                     flooded.extend(position.first_seq_bytes().map(key));
+                    loud.extend(self.loud.binary_search(flow).ok().map(|_| hash(flow)));
                 }
                 Trust::Ended => {}
             }
         }
-        let all = addresses.len() + flows.len() + flooded.len();
+        let all = addresses.len() + flows.len() + flooded.len() + loud.len();
         let share = |members: &[u32]| {
             let fair = BLOOM_WORDS * members.len() / all.max(1);
             let words = fair.max(LEAST_SHARE_WORDS);
@@ -396,7 +400,9 @@ impl Rules {
             if_any_bit(RST, Queue::Resets.pick()),
             bloom::hash_code(seed, [recall(FLOW_HASH), recall(FIRST_SEQ_BYTE)]),
             bloom::unless_member(&flooded, share(&flooded), unlisted.concat()),
-            Queue::Flooded.pick(),
+            recall(FLOW_HASH),
+            bloom::unless_member(&loud, share(&loud), Queue::Flooded.pick()),
+            Queue::Loud.pick(),
         ];
         // As `Threads::group_of` has it.
         let group = [

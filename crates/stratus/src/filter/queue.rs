@@ -25,6 +25,8 @@ pub(crate) enum Queue {
     Sessions,
     /// Segments of flooded connections whose sequence numbers are about right.
     Flooded,
+    /// Like `Flooded`, of the connections that would fill it.
+    Loud,
     /// Resets from the address of a peer, but of no trusted connection.
     Resets,
     /// SYNs from the address of a peer.
@@ -47,7 +49,7 @@ pub(crate) enum Queue {
 
 impl Queue {
     /// In the order of their numbers, which is also the order in which they are read.
-    pub(crate) const ALL: [Queue; 18] = [
+    pub(crate) const ALL: [Queue; 19] = [
         Queue::Dropped,
         Queue::Forwarder,
         Queue::GatewayAnswers,
@@ -57,6 +59,7 @@ impl Queue {
         Queue::Newcomers,
         Queue::Sessions,
         Queue::Flooded,
+        Queue::Loud,
         Queue::Resets,
         Queue::Syns,
         Queue::Noisy,

@@ -136,7 +136,7 @@ fn rules(peers: u32) -> Rules {
     let ranges = ["10.8.0.0/13", "2001:db8:1::/49"].map(|range| range.parse().unwrap());
     Rules {
         probe_mark: PROBE_MARK,
-        tag_key: TagKey::derive(1),
+        tag_key: tcp::CookieKey(*b"a secret of tags").tags(),
         services: services(),
         gateways: vec![
             (address("192.0.2.254"), Some(SENDER)),
@@ -150,7 +150,9 @@ fn rules(peers: u32) -> Rules {
             .collect(),
         flows: trusted
             .chain([2, 3].map(|it| flow(it, 6000, near)))
+            .chain([2, 3].map(|it| flow(it, 7000, near)))
             .collect(),
+        loud: vec![flow(2, 7000, near).0, flow(3, 7000, near).0],
         own: Vec::new(),
         groups: 0,
         handed_on: (0..SLOTS as u16)
@@ -263,11 +265,13 @@ fn each_kind_of_frame_has_its_queue_also_after_the_link_has_flapped() {
     for noisy in [scattered(2), scattered(3)] {
         cases.push((segment(noisy, 5001, SYN), Queue::NoisySyns));
         cases.push((segment(noisy, 5001, ACK), Queue::Noisy));
-        let mut flooded = segment(noisy, 6000, ACK);
-        cases.push((flooded.clone(), Queue::Flooded));
-        let seq_at = flooded.len() - 10;
-        flooded[seq_at] = 1;
-        cases.push((flooded, Queue::Noisy));
+        for (port, queue) in [(6000, Queue::Flooded), (7000, Queue::Loud)] {
+            let mut flooded = segment(noisy, port, ACK);
+            cases.push((flooded.clone(), queue));
+            let seq_at = flooded.len() - 10;
+            flooded[seq_at] = 1;
+            cases.push((flooded, Queue::Noisy));
+        }
     }
     for stranger in [address("10.16.0.1"), address("2001:db8:1:8000::1")] {
         cases.push((segment(stranger, 5000, SYN), Queue::Strangers));
@@ -300,7 +304,7 @@ fn the_last_ack_of_a_handshake_shares_its_queue_with_little_of_a_flood_from_its_
     let rules = rules(40);
     let (mut bench, key) = (
         Bench::new(&rules),
-        tcp::CookieKey::new([9; 16], rules.tag_key),
+        tcp::CookieKey([9; 16]).with_tags(rules.tag_key),
     );
     let acknowledging = |from: SocketAddr, number: u32| {
         let mut frame = segment(from.ip(), from.port(), ACK);

@@ -10,6 +10,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use cluster::SlotId;
 use config::{Config, Peer};
 use rand::Rng;
 use rand::rngs::StdRng;
@@ -17,6 +18,7 @@ use rib::SessionId;
 use tcp::{Connection, CookieKey, Event, Segment, TagKey, Transmit};
 use wire::Packet;
 
+use crate::directory::TAGGING_SLOT;
 use crate::segments::{BGP_PORT, Outbound, mtu_for, password, tcp_settings};
 use crate::sessions::journal::{Batch, Origin, Record};
 
@@ -121,17 +123,31 @@ impl Handshakes {
         true
     }
 
-    pub(crate) fn needs_new_key(&self, now: Instant) -> bool {
-        self.key_expires <= Some(now)
+    pub(crate) fn needs_new_key(&self, tags: Option<TagKey>, now: Instant) -> bool {
+        let own = self.cookie_keys[0].map(|key| key.tags());
+        self.key_expires <= Some(now) || tags.is_some_and(|_| tags != own)
     }
 
     /// The key for new cookies, which the steering of every node must be told.
-    pub(crate) fn cookie_key(&mut self, tags: TagKey, rng: &mut StdRng, now: Instant) -> CookieKey {
-        if self.needs_new_key(now) {
-            self.key_expires = Some(now + KEY_LIFETIME);
+    pub(crate) fn cookie_key(
+        &mut self,
+        slot: SlotId,
+        mut tags: Option<TagKey>,
+        rng: &mut StdRng,
+        now: Instant,
+    ) -> CookieKey {
+        if self.needs_new_key(tags, now) {
+            // The other slots wait for the new tags, as two new keys in a row would spoil fresh cookies.
+            let lifetime = KEY_LIFETIME + KEY_LIFETIME / 4 * u32::from(slot != TAGGING_SLOT);
+            self.key_expires = Some(now + lifetime);
             self.cookie_keys = [None, self.cookie_keys[0]];
+            // A move changes no tags.
+            tags.take_if(|_| slot == TAGGING_SLOT && self.cookie_keys[1].is_some());
         }
-        *self.cookie_keys[0].get_or_insert_with(|| CookieKey::new(rng.random(), tags))
+        *self.cookie_keys[0].get_or_insert_with(|| {
+            let key = CookieKey(rng.random());
+            tags.map_or(key, |tags| key.with_tags(tags))
+        })
     }
 
     /// The connections whose sessions are on their way through the journal.

@@ -42,10 +42,10 @@ impl Slots {
                 .map(|it| (&it.transport.tcp, it.transport.trust()));
             let all = sessions.chain(owner.handshakes.proposed().map(|tcp| (tcp, Trust::Full)));
             let flows = all.map(|(tcp, trust)| (Flow::new(tcp.local(), tcp.remote()), trust));
-            let tags = self.view.tag_key();
+            let tags = self.directory.tag_key();
             let listing = Listing {
                 flows: flows.collect(),
-                cookie_key: Some(owner.handshakes.cookie_key(tags, &mut self.rng, now)),
+                cookie_key: Some(owner.handshakes.cookie_key(slot, tags, &mut self.rng, now)),
             };
             let others = listing.flows.len().saturating_sub(FEW_FLOWS);
             owner.next_listing = now + PAUSE_PER_FLOW * others as u32;

@@ -26,17 +26,15 @@ pub struct FilterSpec {
     pub forwarding_table: super::ForwardingTable,
     /// The slots whose sessions are here.
     pub own_slots: Vec<SlotId>,
-    pub(super) loud: Vec<Flow>,
+    /// The flooded connections that get the most frames with the right numbers, in rising order.
+    pub loud: Vec<Flow>,
     pub(super) listings: Vec<Arc<Listing>>,
 }
 
 impl FilterSpec {
-    /// Every connection of the cluster. One whose flood has the right numbers is not trusted at all.
+    /// Every connection of the cluster.
     pub fn flows(&self) -> impl Iterator<Item = (Flow, Trust)> {
         let flows = self.listings.iter().flat_map(|listing| &listing.flows);
-        flows.map(|(&flow, &trust)| match trust {
-            Trust::Near(_) if self.loud.binary_search(&flow).is_ok() => (flow, Trust::Ended),
-            _ => (flow, trust),
-        })
+        flows.map(|(&flow, &trust)| (flow, trust))
     }
 }

@@ -2,7 +2,8 @@
 //!
 //! Their real segments are told from a flood by their numbers, but a peer knows those of its own
 //! connections, and a few blind forgeries make any other count as flooded too. So each has a token
-//! bucket of its own, and the loudest are put out of the kernel's queue that they share.
+//! bucket of its own, and the loudest get another queue in the kernel. That too takes only segments with
+//! the right numbers, because a bystander under a blind flood may be among the loudest.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};

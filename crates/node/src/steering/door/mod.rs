@@ -65,7 +65,7 @@ impl Door {
         Door {
             mtu,
             directory: Directory::new(view.config.clone()),
-            admission: Admission::new(view.tag_key().words().0.into(), now),
+            admission: Admission::new(view.map.generation, now),
             noise: Noise::new(now),
             redials: Redials::new(),
             mac,
@@ -226,7 +226,7 @@ impl Door {
             config: view.config.clone(),
             gateways: self.gateways.clone(),
             probe_mark,
-            tag_key: view.tag_key(),
+            tag_key: self.directory.tag_key().unwrap_or_default(),
             noisy: self.noise.addresses(),
             loud: self.admission.flooded.loud(),
             forwarding_table: self.forwarder.forwarding_table.clone(),

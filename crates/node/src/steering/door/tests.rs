@@ -341,7 +341,7 @@ fn a_flood_with_the_right_numbers_is_put_out_of_the_queue_of_flooded_connections
             (0..100).for_each(|it| bench.forge(host(it % 10), Flags::ACK));
             bench.pass(Duration::from_millis(ms));
             let spec = bench.worker.poll_filter_spec().unwrap();
-            let queued = spec.flows().filter(|(_, it)| matches!(it, Trust::Near(_)));
+            let queued = spec.flows().filter(|(it, _)| !spec.loud.contains(it));
             let queued = Vec::from_iter(queued.map(|(flow, _)| flow.remote));
             assert!((0..10).all(|it| queued.contains(&host(it))));
             let flooders = queued.len() as u32 - 10;
@@ -351,6 +351,31 @@ fn a_flood_with_the_right_numbers_is_put_out_of_the_queue_of_flooded_connections
                 flooders == own
             });
         }
+    }
+}
+
+/// It gets 940 frames with about the right number of a blind flood of 800,000 a second.
+#[test]
+fn a_bystander_that_is_taken_for_loud_is_still_told_from_a_blind_flood() {
+    let mut bench = door_with_flooded(301);
+    (0..3000).for_each(|it| bench.forge(host(1 + it % 300), Flags::ACK));
+    (0..940).for_each(|_| bench.forge(host(0), Flags::ACK));
+    bench.pass(Duration::from_millis(100));
+    let spec = bench.worker.poll_filter_spec().unwrap();
+    assert!(spec.flows().all(|(_, it)| matches!(it, Trust::Near(_))));
+}
+
+#[test]
+fn tags_are_the_same_in_all_slots_and_last_no_longer_than_cookies() {
+    let (mut bench, mut seen) = (Bench::new(true), Vec::new());
+    for _ in 0..4 {
+        (0..2).for_each(|_| _ = bench.pass(Duration::from_millis(100)));
+        let tags = bench.worker.poll_filter_spec().unwrap().tag_key;
+        let mut listings = bench.door().directory.listings.iter();
+        assert!(listings.all(|it| it.cookie_key.unwrap().tags() == tags));
+        assert!(!seen.contains(&tags));
+        seen.push(tags);
+        bench.pass(Duration::from_secs(60));
     }
 }
 
