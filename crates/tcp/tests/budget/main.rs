@@ -499,6 +499,37 @@ fn so_it_does_in_a_switch_with_far_clients_or_a_window_that_has_grown() {
     check_link_that_becomes_narrow(false);
 }
 
+#[test]
+fn a_window_that_has_grown_must_be_proven_again_after_a_pause() {
+    // After a trickle the cut comes a round later, as it does with a window that has never grown.
+    for (mbit_s, pause, trickle_bytes, most_ms) in [
+        (30.0, 80, 0, 160),
+        (30.0, 1000, 19, 210),
+        (200.0, 200, 1000, 160),
+    ] {
+        let mut world = World::new(DEEP, |_| NEAR);
+        world.budgets = (0..4).map(|it| world.budgets[0].part(it)).collect();
+        world.link_bytes_per_s = 1250e6;
+        let mut burst = |bytes, pause: u64| {
+            (0..20).for_each(|client| world.write(client, bytes));
+            let took = world.finish();
+            for client in 0..pause as usize {
+                world.write(client % CLIENTS, trickle_bytes);
+                world.run_for(ms(1));
+            }
+            took
+        };
+        burst(10_000_000, 500);
+        // The link alone needs 8 ms.
+        assert!(burst(500_000, pause) < ms(12));
+        (world.link_bytes_per_s, world.longest_queue) = (mbit_s * 125e3, Duration::ZERO);
+        (0..CLIENTS).for_each(|client| world.write(client, 200_000));
+        world.finish();
+        let queue = world.longest_queue;
+        assert!(queue < ms(most_ms), "{queue:?}");
+    }
+}
+
 fn check_link_that_becomes_narrow(is_in_card: bool) {
     for (round_trip, earlier_bytes) in [(FAR, 0), (NEAR, 10_000_000), (FAR, 10_000_000)] {
         let mut world = World::new(DEEP, |client| [NEAR, round_trip][client % 2]);
