@@ -10,3 +10,5 @@ new window. We took those for older segments, and ignored their windows (RFC 929
 **Test.** `a_peer_opens_its_window_although_our_narrower_one_has_set_its_numbers_back`, in `tcp/tests/rules.rs`, failed before the fix.
 
 **Cost.** If a peer shrinks its window and its segments are reordered, we may send some bytes that it drops. No format changes.
+
+**A second reader** saw the test fail without the fix, read it, and found no hole. A window only says how many committed bytes may leave, and has no part in our ACKs, so I1 and I2 hold whatever is believed.

@@ -6,11 +6,16 @@
 A door knows those by their numbers, but only once it has read them. The kernel put them into one queue with the flood, and that queue dropped 2.3 million frames in 30 s.
 
 **Fix.** The first six bits of our initial sequence numbers, cookies too, are a *tag*: a keyed hash of the peer's address and the ports, which is simple enough for the kernel's filter.
-Segments that acknowledge a number with the right tag have a queue of their own, which one blind forgery in 64 reaches. The key follows from the generation's secret, so all nodes have it.
+Segments that acknowledge a number with the right tag have a queue of their own, which one blind forgery in 64 reaches. The owner of the first slot renews the key every minute, and all others take it from that slot's listing.
 
 **Test.** `the_last_ack_of_a_handshake_shares_its_queue_with_little_of_a_flood_from_its_range`, in `stratus/src/filter/tests.rs`, runs the program in the kernel, and failed without the fix.
 In three runs of `flood_from_own_range`, one peer of over 150 needed 1.2 s, and no other over 0.2 s.
 
-**Cost.** Two more queues, and some 130 instructions in the filter, which is now near its limit. No format changes. Six of a cookie's 25 secret bits now rest on a weaker hash, whose key lasts as long as the generation.
+**Cost.** Two more queues, and some 130 instructions in the filter, which is now near its limit. No format changes. Six of a cookie's 25 secret bits now rest on a weaker hash.
 
 **What it does not do.** Whoever really has an address is told its tags. Up to four such addresses are kept apart as noisy ones, but more can fill the new queue. A flood of more SYNs than a core answers still drops real ones.
+
+**A second reader** ran the case again, and saw the test fail without the fix. At some 500,000 packets a second, up to one peer in ten needed 1.1 s and one 2.1 s, with the change below or, but for that one, without it. Strangers are dropped before the tag is looked at, and a signed handshake has the same numbers; both were only read.
+**The fix had weakened cookies.** The key lasted as long as the generation. So whoever had once seen a SYN-ACK for some address and port could from then on guess its cookie in 2^18 tries, where 2^24 are promised, and a peer had months to work on the weak hash.
+Now the key changes with the cookies' own, unless the first slot moves more often than that. `tags_are_the_same_in_all_slots_and_last_no_longer_than_cookies`, in `door/tests.rs`, fails without that.
+The price is that handshakes which begin within about a tick of a change share the flood's queue, as all did before.

@@ -20,3 +20,5 @@ A narrow client at 100 ms still uses only 60% of its own 50 Mbit/s, which delays
 
 - We let only losses on several connections cut the window. While one client alone took a table nothing then answered, and our own short queue lost up to 5% in place of 1.5%.
 - We added up all connections that had lost nothing. In a crowd most are spared by chance, so sixty clients lost 3.5 to 3.9% in place of 1.9%. Asking for half of the round instead did little beside three narrow clients.
+
+**A second reader** read the fix, and saw both tests fail without it. A peer that acknowledges blindly can be a false witness, which is a part of [bug 86](bug-86-blind-acks.md). After a pause a witness gives back at most a new window ([bug 121](bug-121-narrow-beyond-the-card.md)).

@@ -5,6 +5,8 @@ It is mended where the queue is in the node's own machine, and open where it is 
 **How it showed.** On virtual time, behind a link of 200 Mbit/s, one client acknowledges each byte as soon as we have sent it, and never one more. In 3 s it was sent 200 MB, an honest client 0.65 MB,
 and the link's queue was 2 s long. The test's client is told what we have sent. A real one must guess, and is found out if it guesses too far once.
 
+That breaks P6: no peer may take a node out, and heartbeats may share that queue.
+
 **Cause.** The node's window takes the least delay of any connection for the queue of its own link, and an ACK makes room in it. Such a peer shows no delay, and makes room at once.
 
 **Fix.** The kernel charges a frame to its socket until it has left the card, and no peer can change that. Each thread reads that count before a step (`tcp/budget/card.rs`).
@@ -33,7 +35,35 @@ A liar that takes little itself is not noticed, and can still hide a queue of ot
 | While a lesser connection sees a queue, distrust one that sends over half of all bytes. Built. | The liar got 42 MB beside 10 MB, and the queue was 246 ms. An honest fast client got 6 MB in place of 74, merely because another was behind a narrow link of its own. |
 | The round trips of heartbeats. On paper. | The liar fills 160 ms of the queue in 8 ms, before any heartbeat can tell. Nor do they share the peers' link everywhere. |
 | Withhold a byte now and then, and catch whoever acknowledges it. On paper. | Every honest peer gets a hole in its stream, which stalls a far one for a round trip, and the liar still has what lies between two holes. |
-| End each frame at a secret length, and believe only ACKs that fall on the end of a segment. On paper. | This is the one to try next. It needs trials against routers' stacks, and a liar could still hide the queue by acknowledging short messages whose length it knows. |
+| End each frame at a secret length, and believe only ACKs that fall on the end of a segment. Built. | It stops liars that must guess, but honest bursts fall behind by up to 190 ms. See below. |
 
 **Wrong guesses.** At first the count always overruled the ACKs. But it also takes in a queue that the machine keeps for one slow peer, and beside 19 of those a near client's table took 237 s.
 `nor_do_clients_whose_own_queues_are_in_our_machine`, in `far.rs`, guards that. We also thought that the liar would get a node taken out at once where nodes and peers share a link. With one liar it did not, probably because output must first commit through the same queue.
+
+## Secret lengths
+
+Each frame was shortened by a secret amount, unless it ended where the stream did. An ACK that fell inside a segment put its peer among those found out, for a second.
+On virtual time, behind 200 Mbit/s in a switch, the longest queues were:
+
+| the liar | today | with secret lengths | and the stream's end gives no delay | nor makes room |
+| --- | --- | --- | --- | --- |
+| guesses to within a segment, beside three honest clients | 2 s | 11 ms | 11 ms | 11 ms |
+| acknowledges short messages early, beside 59 honest clients | 337 ms | 384 ms | 14 ms | 14 ms |
+| draws one pass of 20 KB after another, knows where each ends, and is alone | 2 s | 2 s | 2 s | 8 ms |
+| is told what we have sent, as in the test | 2 s | 2 s | 2 s | 2 s |
+
+Only the last form stops all that guess. But an honest peer's ACK for a small pass falls on the stream's end too, and a burst is nothing but small passes. Sixty honest clients behind 10 Gbit/s then
+fell behind by 63 to 190 ms, in place of none, and a burst's whole p99 may be 250 ms. And in every form an honest client whose path cuts segments anew needed 9.2 s for a table, in place of 0.16. We have no routers to learn how common that is. It was not kept.
+
+No rule about ACKs can stop the last liar. While it is alone, the node receives exactly what an honest peer on a wide link would send. That needs a measure of the queue that no peer gives, such as frequent probes through the router.
+
+## A second reader
+
+The card's count holds back no ACK, and lets every connection send 4 KiB each half second. That was read. `blind_acks` passed again, and the card's tests fail without the count.
+
+**The fix let one peer stop a node's output,** where the machine keeps a slow queue for that peer, as a shaper or a container's bridge does. The peer lied for 20 ms, and what it left in its own queue of 8 kbit/s then counted as the whole window in use.
+On virtual time another client's KEEPALIVE took 0.5 s, and its table did not arrive in 30 s. Now a queue that drains at under 4 Mbit/s, while it is given nothing, overrules no ACK for 2 s. The KEEPALIVE takes under 0.15 s, and the table under 1 s.
+`nor_does_a_slow_one_of_those_stop_the_others_by_lying`, in `far.rs`, failed before. Our first try judged after 64 ms, and took a card of 10 Mbit/s with one long frame in it for such a queue. `a_narrow_card_is_not_taken_…` guards that.
+
+**Its cost, and what is left.** A card of under 8 Mbit/s may be filled by a liar, as before the fix. A liar whose own queue in our machine is faster still holds each other client to about that speed:
+beside 10 Mbit/s a table of 20 MB took 16 s, and beside 100 Mbit/s 1.4 s.
