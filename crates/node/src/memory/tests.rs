@@ -470,6 +470,28 @@ fn a_node_that_is_out_of_service_keeps_what_clients_may_need_for_as_long_as_it_h
     assert_eq!(node.table.tombstones(), 1000);
 }
 
+/// It is a reserve, so that no slot's owner is out of service.
+#[test]
+fn a_holder_that_is_out_of_service_has_tombstones_kept_only_while_there_is_room() {
+    let (mut node, holder) = (Judged::new("memory.budget_mib = 256"), NodeId::of("b"));
+    let map = Arc::make_mut(&mut node.view.map);
+    map.nodes.insert(holder, map.nodes[&node.view.me].clone());
+    map.nodes.get_mut(&holder).unwrap().tenure = None;
+    map.slots[0].reserves.push(holder);
+    node.change(Some(PEER), 0..1000);
+    let (held, others_from) = (node.table.changed(), node.table.changed());
+    let all = vec![Laggard::new(held..=held, true)];
+    (node.tombstones).note(holder, Laggards { all, others_from }, node.now);
+    node.change(Some(PEER), 1000..500_000);
+    node.change(None, 0..500_000);
+    node.run(45);
+    assert_eq!(node.table.tombstones(), 500_000);
+    node.change(Some(PEER), 500_000..2_000_000);
+    node.change(None, 500_000..2_000_000);
+    node.run(45);
+    assert_eq!(node.table.tombstones(), 1000);
+}
+
 #[test]
 fn a_client_that_stalls_in_a_closing_pass_takes_no_other_with_it() {
     let mut node = Judged::new("memory.budget_mib = 256");

@@ -324,9 +324,9 @@ fn a_plan_among_sweeps_holds_up_no_other() {
     for share in [1, 2, 3] {
         for sweep_steps in [1, 5] {
             let both = steps_among_sweeps(sweep_steps, crate::EXPORT_BYTES / share);
-            // With twice the entries and the least excerpts, there are not steps enough for both.
-            let is_even =
-                matches!(both, [Err(behind), Err(newcomer)] if (1500..=newcomer).contains(&behind));
+            // With the least excerpts and a sweep at every step, both need more steps than there are.
+            let is_even = (share > 1 && sweep_steps == 1)
+                && matches!(both, [Err(behind), Err(newcomer)] if (1500..=newcomer).contains(&behind));
             assert!(
                 both[1].is_ok() || is_even,
                 "every {sweep_steps} with 1/{share}: {both:?}"

@@ -9,7 +9,7 @@ use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use super::world::{
     FIRST_VPN_ROUTE, Flavour, LOCATIONS, Log, Node, Outlook, Peer, Route, Rule, State,
 };
-use crate::{LocRib, LogIndex, Pulled, ShardId, limits::CHUNK_BUDGET_BYTES};
+use crate::{FormerGroups, LocRib, LogIndex, Pulled, ShardId, limits::CHUNK_BUDGET_BYTES};
 
 const PEERS: u8 = 9;
 /// With these, some peers take several paths.
@@ -36,6 +36,8 @@ struct Model {
     copy: Option<(usize, Vec<ShardId>)>,
     /// Each peer, and its node.
     peers: Vec<(Peer, usize)>,
+    /// By peer, as their copies keep them.
+    former: BTreeMap<u8, FormerGroups>,
     /// How often a peer has been behind the horizon.
     refusals: usize,
 }
@@ -57,6 +59,7 @@ impl Model {
             log,
             nodes: Default::default(),
             copy: None,
+            former: BTreeMap::new(),
             refusals: 0,
         }
     }
@@ -87,6 +90,7 @@ impl Model {
         let peer = self.rng.random_range(0..self.peers.len() as u8);
         let (session, owner) = &mut self.peers[usize::from(peer)];
         let node = &mut self.nodes[n];
+        let (former, groups) = (self.former.entry(peer).or_default(), session.groups.clone());
         match self.rng.random_range(0..1000) {
             0..50 if self.ranked => self.rank(),
             0..50 => self.decide(),
@@ -97,6 +101,7 @@ impl Model {
             350..360 if *owner != n => {
                 *owner = n;
                 session.move_on();
+                node.exporter.recall(former);
             }
             340..360 => {}
             448..480 if self.log.marks.is_some() => {
@@ -119,6 +124,10 @@ impl Model {
             }),
             900..930 => session.cursor.hasten_end_marker(),
             _ => self.pull(peer),
+        }
+        let (session, former) = (&self.peers[usize::from(peer)].0, self.former.entry(peer));
+        if session.groups.fingerprint() != groups.fingerprint() {
+            former.or_default().add(groups, &session.cursor);
         }
         let local = self.peers.iter().filter(|(_, owner)| *owner == n);
         let Node { table, exporter } = &mut self.nodes[n];
