@@ -29,11 +29,17 @@ impl AdjIn {
         list
     }
 
-    /// Takes routes off `list` and writes the live ones, until `out` has about `most_bytes`.
-    pub fn write_routes(&self, list: &mut RouteList, most_bytes: usize, out: &mut RouteWriter) {
+    /// Takes routes off `list` and writes the live ones whose epoch is not `below` these, until `out` has about `most_bytes`.
+    pub fn write_routes(
+        &self,
+        list: &mut RouteList,
+        below: StaleBelow,
+        most_bytes: usize,
+        out: &mut RouteWriter,
+    ) {
         let mut buffer = Vec::new();
         while let Some(name) = list.pop() {
-            if let Some((_, route, Some(attrs))) = self.look_up(name, &mut buffer) {
+            if let Some((_, route, Some(attrs))) = self.look_up(name, below, &mut buffer) {
                 out.announce(attrs, route);
                 if out.len() >= most_bytes.saturating_add(attrs.len()) {
                     return;

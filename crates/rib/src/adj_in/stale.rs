@@ -46,7 +46,7 @@ impl AdjIn {
     }
 
     /// Whether it has the route that has the key and path id of `name`, in an epoch `below` these.
-    pub fn is_below(&self, name: WireRoute<'_>, below: StaleBelow) -> bool {
+    fn is_below(&self, name: WireRoute<'_>, below: StaleBelow) -> bool {
         with_format!(name.family, F => {
             let held = self.routes.as_deref().zip(name.parse::<F>());
             held.is_some_and(|(Routes { parts, totals, .. }, name)| {
@@ -57,7 +57,7 @@ impl AdjIn {
     }
 
     /// Calls `found` with each other path to the key of `name` whose epoch is `below` these, unless that
-    /// key is `done`. It is then, if there was one. Returns how many paths it saw.
+    /// key is `done`. It is then, if it has another path at all. Returns how many paths it saw.
     pub fn find_beside(
         &self,
         name: WireRoute<'_>,
@@ -75,12 +75,13 @@ impl AdjIn {
             let ids = part.into_iter().flat_map(|part| part.path_ids(&name.key));
             for path_id in ids.filter(|&id| id != name.path_id) {
                 let other = Route::<F>::named(Clone::clone(&name.key), path_id).to_wire(&mut buffer);
+                guard::progress();
                 seen += 1;
                 if self.is_below(other, below) {
                     found(shard, other);
-                    done.insert(key.clone());
                 }
             }
+            done.extend((seen > 0).then_some(key));
         });
         seen
     }

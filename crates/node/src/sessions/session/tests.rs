@@ -1,6 +1,7 @@
 //! A session that has just been taken over, with no cluster around it.
 
 use std::net::Ipv4Addr;
+use std::ops::Range;
 
 use bgp::{Agreement, Attributes, Cease, Families, Nlri, Prefix};
 use guard::planted::{self, Kind, Site};
@@ -316,24 +317,44 @@ fn a_peer_is_quarantined_only_if_parsing_is_interrupted_twice() {
     }
 }
 
-/// The old path has id 2, and the new one, which is withdrawn right behind the marker, has id 1.
+/// A peer refreshes one prefix. It had the `old` path ids, sends the `new` ones, and right behind the
+/// marker withdraws some.
+pub(crate) fn refreshed(
+    prefix: Prefix,
+    [old, new, gone]: [Range<u32>; 3],
+    now: Instant,
+) -> Session {
+    let named = |ids: Range<u32>| Vec::from_iter(ids.map(|path_id| Nlri { prefix, path_id }));
+    let (mut input, attrs) = (Vec::new(), Attributes::new(PEER.into()).to_bytes());
+    for (ids, marker) in [(old, bgp::RefreshKind::Begin), (new, bgp::RefreshKind::End)] {
+        bgp::write_announcements(&mut input, &attrs, &named(ids), &dialect()).unwrap();
+        input.extend(marker.encode(bgp::Family::Ipv4));
+    }
+    bgp::write_withdrawals(&mut input, &named(gone), &dialect());
+    let mut session = taken_over(input, now);
+    if let Phase::Established(agreed) = &mut session.replica.phase {
+        agreed.dialect.enhanced_refresh = true;
+    }
+    session
+}
+
+/// To look at them all for each name would be taken for an endless loop.
+#[test]
+fn input_behind_a_marker_has_the_paths_to_a_prefix_looked_at_once() {
+    let (prefix, now) = (Prefix::from(IpAddr::from([192, 0, 2, 1])), Instant::now());
+    let mut session = refreshed(prefix, [0..1, 0..1000, 1000..1400], now);
+    let (parser, changes) = (&mut Parser::default(), &mut Changes::new());
+    let work = session.parse(parser, Some(changes), usize::MAX, now).work;
+    assert!(!session.has_input() && work < 3000, "{work}");
+}
+
 #[test]
 fn input_behind_a_marker_takes_the_dead_paths_to_its_prefixes_along() {
     let prefix = Prefix::from(IpAddr::from([192, 0, 2, 1]));
-    let (mut input, attrs) = (Vec::new(), Attributes::new(PEER.into()).to_bytes());
-    for (path_id, marker) in [(2, bgp::RefreshKind::Begin), (1, bgp::RefreshKind::End)] {
-        let nlri = [Nlri { prefix, path_id }];
-        bgp::write_announcements(&mut input, &attrs, &nlri, &dialect()).unwrap();
-        input.extend(marker.encode(bgp::Family::Ipv4));
-    }
-    bgp::write_withdrawals(&mut input, &[Nlri { prefix, path_id: 1 }], &dialect());
     for is_replayed in [false, true] {
         let (now, mut changes) = (Instant::now(), Changes::new());
         changes.set_map(&crate::view::View::lone(Config::parse(CONFIG).unwrap()).map);
-        let mut session = taken_over(input.clone(), now);
-        if let Phase::Established(agreed) = &mut session.replica.phase {
-            agreed.dialect.enhanced_refresh = true;
-        }
+        let mut session = refreshed(prefix, [2..3, 1..2, 1..2], now);
         if is_replayed {
             session.replay(now);
             session.refeed(&mut changes, usize::MAX);

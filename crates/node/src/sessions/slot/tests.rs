@@ -13,7 +13,7 @@ use crate::feed::Feed;
 use crate::segments::Outbound;
 use crate::sessions::journal::Record;
 use crate::sessions::session::Session;
-use crate::sessions::session::tests::{CONFIG, dialect, taken_over};
+use crate::sessions::session::tests::{CONFIG, dialect, refreshed, taken_over};
 use crate::view::View;
 use crate::{Setup, Worker};
 
@@ -115,6 +115,31 @@ fn a_read_is_answered_only_in_the_epoch_that_it_was_meant_for() {
         let is_answer = |it: &Feed| matches!(it, Feed::ReadDone { .. });
         assert_eq!(slots.feeder.has_said(is_answer), is_answered);
     }
+}
+
+/// The shard moves with the slot, and reads it before the marker has committed there.
+#[test]
+fn a_read_brings_no_path_that_a_replayed_marker_has_ended() {
+    let (prefix, now) = (Prefix::from(IpAddr::from([192, 0, 2, 1])), Instant::now());
+    let mut worker = lone_node(now);
+    let slots = worker.slots();
+    let owner = slots.owned.get_mut(SlotId(0)).unwrap();
+    (owner.sessions).push(refreshed(prefix, [3..4, 1..3, 1..2], now));
+    (owner.stage, owner.has_news) = (Stage::Replaying, true);
+    slots.handle_read((SlotId(0), Epoch(1)), (rib::shard_of(prefix), Epoch(1)));
+    slots.feed(now);
+    let announced = std::cell::RefCell::new(Vec::new());
+    assert!(slots.feeder.has_said(|it| {
+        if let Feed::Routes { routes, .. } = it {
+            let read = rib::read_routes(routes, |attrs, route| {
+                let path_id = route.parse::<bgp::Ipv4>().unwrap().path_id;
+                announced.borrow_mut().extend(attrs.map(|_| path_id));
+            });
+            assert_eq!(read, Ok(()));
+        }
+        matches!(it, Feed::ReadDone { .. })
+    }));
+    assert_eq!(announced.take(), [2, 2]);
 }
 
 #[test]
@@ -257,7 +282,7 @@ fn a_route_keeps_the_types_of_its_dropped_attributes_for_import() {
         Default::default(),
     );
     let mut list = routes.list_shard(rib::shard_of(Prefix::from(address)));
-    routes.write_routes(&mut list, usize::MAX, &mut writer);
+    routes.write_routes(&mut list, Default::default(), usize::MAX, &mut writer);
     let mut dropped = Vec::new();
     let read = rib::read_routes(&writer.take(), |attrs, _| {
         dropped.extend(Attributes::parse(attrs.unwrap()).unwrap().dropped());

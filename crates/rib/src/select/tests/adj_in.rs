@@ -40,7 +40,9 @@ fn send(
 
 fn get(adj_in: &AdjIn, nlri: Nlri) -> Option<(Vec<u8>, Option<u32>)> {
     let mut buffer = Vec::new();
-    let (_, route, attrs) = names::with_wire(nlri, 99, |name| adj_in.look_up(name, &mut buffer))?;
+    let (_, route, attrs) = names::with_wire(nlri, 99, |name| {
+        adj_in.look_up(name, Default::default(), &mut buffer)
+    })?;
     Some((attrs?.to_vec(), names::read(route).1))
 }
 
