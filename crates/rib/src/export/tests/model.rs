@@ -7,7 +7,7 @@ use bgp::Family;
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
 use super::world::{
-    FIRST_VPN_ROUTE, Flavour, LOCATIONS, Log, Node, Outlook, Peer, Route, Rule, State,
+    FIRST_VPN_ROUTE, Flavour, LOCATIONS, Log, Node, Outlook, Peer, Route, Rule, State, prefix,
 };
 use crate::{FormerGroups, LocRib, LogIndex, Pulled, ShardId, limits::CHUNK_BUDGET_BYTES};
 
@@ -26,6 +26,8 @@ const RULES: [Rule; 5] = [
 struct Model {
     rng: StdRng,
     prefixes: usize,
+    /// The numbers that the first of them have instead of their own.
+    aimed: Vec<usize>,
     /// Decisions have several paths, and differ from location to location.
     ranked: bool,
     /// Every second route is a VPN route, and the peers take those.
@@ -55,6 +57,7 @@ impl Model {
             ranked,
             has_vpn: false,
             prefixes: *[10, 60, 200].choose(&mut rng).unwrap(),
+            aimed: Vec::new(),
             rng,
             log,
             nodes: Default::default(),
@@ -144,6 +147,7 @@ impl Model {
             .unwrap();
         let change = |_| {
             let n = number_of(rng.random_range(0..self.prefixes), self.has_vpn);
+            let n = self.aimed.get(n).copied().unwrap_or(n);
             let (now, set) = (self.log.earlier(n, 0), rng.random_range(0..sets));
             let source = rng.random_range(0..PEERS);
             let fresh = Route::plain(((version + set) % 11) as u8, version + set);
@@ -194,6 +198,7 @@ impl Model {
         let count = *[1, 2, 3, 8, self.prefixes].choose(&mut self.rng).unwrap();
         let change = |_| {
             let n = number_of(self.rng.random_range(0..self.prefixes), self.has_vpn);
+            let n = self.aimed.get(n).copied().unwrap_or(n);
             (n, self.next_state(n))
         };
         // Like a shard, it decides a prefix once in a batch, and only if it differs.
@@ -483,6 +488,39 @@ fn vpn_routes_keep_their_labels_and_their_table_whatever_happens() {
         }
         model.settle();
     }
+}
+
+/// Chunks then end inside a shard, and shards become crowded in the middle of a pass.
+#[test]
+fn closing_passes_over_few_shards_lose_no_route_whatever_happens() {
+    let of_shard = |shard| {
+        let is_in = move |&n: &usize| crate::shard_of(prefix(n)) == ShardId(shard);
+        (1000..64_000).filter(|n| n % 3 > 0).filter(is_in)
+    };
+    let aimed = Vec::from_iter((of_shard(7).take(45)).chain(of_shard(9).take(75)));
+    let mut closing = 0;
+    for seed in 0..seeds() {
+        println!("seed {seed}");
+        let mut model = Model::new(seed, seed % 2 > 0);
+        (model.aimed, model.prefixes) = (aimed.clone(), aimed.len() + 20);
+        model.log.marks = (seed % 4 > 1).then(Vec::new);
+        if seed % 3 == 0 {
+            (model.nodes.iter_mut()).for_each(|it| it.exporter.limit(crate::EXPORT_BYTES / 4));
+        }
+        for round in 0..100 {
+            (0..20).for_each(|_| model.step());
+            for (n, (peer, _)) in model.peers.iter_mut().enumerate() {
+                if (round + n) % 30 == 0 {
+                    peer.cursor.request_refresh(Family::Ipv4);
+                }
+                peer.cursor.hasten_end_marker();
+                closing += usize::from(peer.is_in_closing_pass());
+            }
+            (0..model.peers.len()).for_each(|peer| model.pull(peer as u8));
+        }
+        model.settle();
+    }
+    assert!(closing > 0);
 }
 
 /// `STRATUS_SEEDS` asks for more runs than the usual few.
