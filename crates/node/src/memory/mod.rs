@@ -139,7 +139,8 @@ impl Memory {
             return;
         }
         let held = self.usages.iter().flat_map(|it| &it.held);
-        let told = tombstones::laggards(held.chain(&self.unreported), &self.past);
+        let seen = (self.usages.iter().map(|it| it.seen)).fold(LogIndex(0), Ord::max);
+        let told = tombstones::laggards(held.chain(&self.unreported), seen, &self.past);
         let message = Feed::Laggards(told);
         (view.map.in_service()).for_each(|node| _ = mesh.send(node, &message));
     }

@@ -371,11 +371,20 @@ impl Judged {
             } = self;
             tombstones.routes_bytes = table.weight().bytes;
             let (all, others_from) = (self.laggards.clone(), table.changed());
-            tombstones.note(view.me, Laggards { all, others_from }, self.now);
+            tombstones.note(view.me, report(all, others_from), self.now);
             named.extend(tombstones.review(table, view, self.now));
             while table.tidy() {}
         }
         named
+    }
+}
+
+fn report(all: Vec<Laggard>, others_from: LogIndex) -> Laggards {
+    let seen = others_from;
+    Laggards {
+        all,
+        others_from,
+        seen,
     }
 }
 
@@ -434,7 +443,7 @@ fn a_node_keeps_the_tombstones_of_clients_whose_holders_it_does_not_hear() {
         let held = node.table.changed();
         let hear = |node: &mut Judged| {
             let (all, others_from) = (vec![Laggard::new(held..=held, true)], node.table.changed());
-            (node.tombstones).note(holder, Laggards { all, others_from }, node.now);
+            (node.tombstones).note(holder, report(all, others_from), node.now);
         };
         if has_heard_once {
             hear(&mut node);
@@ -450,6 +459,36 @@ fn a_node_keeps_the_tombstones_of_clients_whose_holders_it_does_not_hear() {
     }
 }
 
+/// The client's last pass has left ten withdrawals out, as their routes had come back by then.
+#[test]
+fn a_node_that_is_behind_the_log_keeps_the_tombstones_that_a_pass_may_have_left_out() {
+    let (mut node, holder) = (Judged::new("memory.budget_mib = 256"), NodeId::of("b"));
+    let map = Arc::make_mut(&mut node.view.map);
+    map.nodes.insert(holder, map.nodes[&node.view.me].clone());
+    node.change(Some(PEER), 0..10);
+    let held = node.table.changed();
+    node.change(Some(PEER), 10..500_000);
+    node.change(None, 0..500_000);
+    let to = node.table.changed();
+    let hear = |node: &mut Judged, held, seen| {
+        let told = report(vec![Laggard::new(held..=held, true)], node.table.changed());
+        (node.tombstones).note(holder, Laggards { seen, ..told }, node.now);
+        node.run(1);
+    };
+    hear(&mut node, held, held);
+    hear(&mut node, to, LogIndex(to.0 + 2));
+    node.run(45);
+    node.change(Some(PEER), 0..500_000);
+    node.change(None, 0..500_000);
+    // It stays one change behind its holder.
+    for _ in 0..45 {
+        let seen = LogIndex(node.table.applied().0 + 2);
+        hear(&mut node, to, seen);
+        node.change(Some(PEER), 500_000..500_001);
+    }
+    assert_eq!(node.table.tombstones(), 10);
+}
+
 #[test]
 fn a_node_that_is_out_of_service_keeps_what_clients_may_need_for_as_long_as_it_has_room() {
     let (mut node, holder) = (Judged::new("memory.budget_mib = 256"), NodeId::of("b"));
@@ -459,7 +498,7 @@ fn a_node_that_is_out_of_service_keeps_what_clients_may_need_for_as_long_as_it_h
     node.change(Some(PEER), 0..1000);
     let (held, others_from) = (node.table.changed(), node.table.changed());
     let all = vec![Laggard::new(held..=held, true)];
-    (node.tombstones).note(holder, Laggards { all, others_from }, node.now);
+    (node.tombstones).note(holder, report(all, others_from), node.now);
     node.change(Some(PEER), 1000..500_000);
     node.change(None, 0..500_000);
     node.run(45);
@@ -481,7 +520,7 @@ fn a_holder_that_is_out_of_service_has_tombstones_kept_only_while_there_is_room(
     node.change(Some(PEER), 0..1000);
     let (held, others_from) = (node.table.changed(), node.table.changed());
     let all = vec![Laggard::new(held..=held, true)];
-    (node.tombstones).note(holder, Laggards { all, others_from }, node.now);
+    (node.tombstones).note(holder, report(all, others_from), node.now);
     node.change(Some(PEER), 1000..500_000);
     node.change(None, 0..500_000);
     node.run(45);

@@ -60,7 +60,11 @@ pub(super) fn least_for_laggards(room_bytes: usize) -> usize {
 }
 
 /// Those of a node's sessions that the others must know of.
-pub(super) fn laggards<'a>(all: impl Iterator<Item = &'a Laggard>, past: &Past) -> Laggards {
+pub(super) fn laggards<'a>(
+    all: impl Iterator<Item = &'a Laggard>,
+    seen: LogIndex,
+    past: &Past,
+) -> Laggards {
     let others_from = past.ago(BEHIND_S);
     let behind = all.filter(|it| it.first < others_from);
     let behind = Vec::from_iter(BTreeSet::from_iter(behind.copied()));
@@ -71,7 +75,11 @@ pub(super) fn laggards<'a>(all: impl Iterator<Item = &'a Laggard>, past: &Past) 
         is_slow: run.iter().any(|it| it.is_slow),
     };
     let all = runs.map(as_one).collect();
-    Laggards { all, others_from }
+    Laggards {
+        all,
+        others_from,
+        seen,
+    }
 }
 
 #[derive(Default)]
@@ -80,6 +88,9 @@ pub(crate) struct Tombstones {
     pub(crate) routes_bytes: usize,
     past: Past,
     laggards: BTreeMap<NodeId, (Laggards, Instant)>,
+    /// A pass leaves a withdrawal out if its route has flapped since. A table that has yet to see that
+    /// flap still needs the tombstone, so a report waits here until the table has come as far.
+    early: BTreeMap<NodeId, (Laggards, Instant)>,
     /// Nothing is kept for these. Their sessions end when they next ask for what has been forgotten.
     given_up: BTreeSet<Laggard>,
     /// The spans of the last sweep, until its outcome has been judged.
@@ -88,11 +99,14 @@ pub(crate) struct Tombstones {
 
 impl Tombstones {
     pub(crate) fn note(&mut self, node: NodeId, laggards: Laggards, now: Instant) {
-        self.laggards.insert(node, (laggards, now));
+        // Later ones do not displace it, or a table that is always behind would take up none.
+        self.early.entry(node).or_insert((laggards, now));
     }
 
     /// Returns the peers that crowd a shard.
     pub(crate) fn review(&mut self, table: &mut LocRib, view: &View, now: Instant) -> Vec<IpAddr> {
+        let reached = (self.early).extract_if(.., |_, (it, _)| it.seen <= table.applied());
+        self.laggards.extend(reached);
         if self.past.note(table.changed(), now) {
             (self.laggards).retain(|&node, (_, at)| may_hold(view, node) || now < *at + TOLD_FOR);
             self.sweep(table, view);
