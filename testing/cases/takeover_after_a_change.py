@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """A client holds 20,000 routes, and stops reading while others come. The export policy gets a term that matches none of them.
-Then the client's owner crashes, and the client reads on. It must not be sent what it already holds (P1). Control: FAULT=none."""
+Then the client's owner crashes, and the client reads on. It must not be sent what it already holds (P1). Control: FAULT=none.
+With FAULT=each, all nodes are killed and restarted in turn, so that no copy is left that saw the change."""
 
 from speakers import *
 
@@ -26,7 +27,14 @@ def check(lab):
         file.write(open(f"{lab.files}/stratus.toml").read().replace("65000:1", "65000:2"))
     assert not lab.on(0, STRATUS, "--socket", f"{lab.files}/n0.sock", "config", "apply", "--force", file.name).returncode
     time.sleep(1)
-    if FAULT != "none":
+    if FAULT == "each":
+        for node in range(3):
+            lab.fault("kill", node)
+            time.sleep(1)
+            lab.fault("restart", node)
+            time.sleep(1)
+            assert settle(lab)
+    elif FAULT != "none":
         lab.fault(FAULT, f"owner-of:{client.address}")
     time.sleep(1)
     client.reads = True
