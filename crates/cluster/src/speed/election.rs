@@ -56,6 +56,8 @@ pub(crate) struct Election {
     last_led: Moment,
     /// When a leader was last heard, or this term began.
     quiet_since: Moment,
+    /// When this node, without a leader, last had working links to no quorum.
+    cut_off_at: Moment,
     pre_vote: Option<PreVote>,
 }
 
@@ -82,6 +84,10 @@ impl Election {
 
     pub(crate) fn last_leader(&self) -> Option<(NodeId, Duration)> {
         self.last_leader.map(|node| (node, self.leader_delay))
+    }
+
+    pub(crate) fn cut_off_at(&self) -> Moment {
+        self.cut_off_at
     }
 
     pub(crate) fn replaced_at(&self) -> Option<Moment> {
@@ -164,6 +170,12 @@ impl Election {
             self.pre_vote = None;
             let suspect_at = self.quiet_since + timing.suspect_after();
             return suspect_at.max(now + timing.pre_vote_retry());
+        }
+        let is_linked = |node| {
+            local.neighbours.fault(node, timing, now).is_none() && local.deaf_for(node).is_none()
+        };
+        if !(state.roster).has_quorum(|node, _| node == local.node || is_linked(node)) {
+            self.cut_off_at = now;
         }
         if !state.roster.votes(local.incarnation) {
             return now + timing.hello();

@@ -261,9 +261,18 @@ impl World {
 
     /// What was held up arrives after all, unless the connection has timed out meanwhile.
     pub(crate) fn heal(&mut self) {
+        self.heal_with(0.2);
+    }
+
+    /// The same after an outage that no connection has timed out in.
+    pub(crate) fn mend(&mut self) {
+        self.heal_with(0.0);
+    }
+
+    fn heal_with(&mut self, timeouts: f64) {
         let choked = std::mem::take(&mut self.small_mtu);
         for (from, to) in &std::mem::take(&mut self.cuts) | &choked {
-            if self.severed.remove(&(from, to)) || self.rng.random_bool(0.2) {
+            if self.severed.remove(&(from, to)) || self.rng.random_bool(timeouts) {
                 self.reconnect(from, to);
             }
             for lane in LANES {

@@ -184,6 +184,24 @@ fn a_faulty_way_between_two_zones_costs_one_of_them() {
     }
 }
 
+/// The next leader is elected before all links have shown that they work again.
+#[test]
+fn an_outage_of_all_ways_between_zones_takes_no_node_out() {
+    for seed in 0..12 {
+        let nodes = SIZES[seed as usize % 3];
+        let mut world = in_zones_apart(nodes, seed, seed / 6 * 16);
+        for number in 0..3 {
+            let (own, next) = (zone(&world, number), zone(&world, number + 1));
+            lose(&mut world, Loss::All, &own, &next);
+            lose(&mut world, Loss::All, &next, &own);
+        }
+        world.run(ms(400 + 90 * seed));
+        world.mend();
+        world.settle();
+        assert_eq!(world.checker.tenures_ended, 0, "seed {seed}");
+    }
+}
+
 /// Cuts each of `ways`, between zones that are counted on from the leader's. One end must be out
 /// within half a second, and nobody else.
 fn cut_at_the_leaders_zone(round_trip_ms: u64, ways: &[(usize, usize)]) {
