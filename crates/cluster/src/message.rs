@@ -128,6 +128,8 @@ pub(crate) struct PreVoteReply {
     pub(crate) eligible: bool,
     /// Its links are in doubt, so it leaves the lead to others for now.
     pub(crate) is_reluctant: bool,
+    /// With so many nodes in service it cannot exchange hellos.
+    pub(crate) faulty_links: usize,
 }
 
 impl Message {

@@ -10,6 +10,7 @@
 //!
 //! The longest logs may be those of a leader with faulty links, and of its neighbours. So a node whose
 //! links are in doubt is *reluctant*: it votes, but stands only once the others have had their time.
+//! Of the others, those with the fewest faulty links come first, as votes for them are not lost on the way.
 //!
 //! While decisions flow, the election begins well before the leader would be declared dead.
 //!
@@ -171,10 +172,7 @@ impl Election {
             let suspect_at = self.quiet_since + timing.suspect_after();
             return suspect_at.max(now + timing.pre_vote_retry());
         }
-        let is_linked = |node| {
-            local.neighbours.fault(node, timing, now).is_none() && local.deaf_for(node).is_none()
-        };
-        if !(state.roster).has_quorum(|node, _| node == local.node || is_linked(node)) {
+        if !state.roster.has_quorum(|node, _| is_linked(node, local)) {
             self.cut_off_at = now;
         }
         if !state.roster.votes(local.incarnation) {
@@ -197,6 +195,7 @@ impl Election {
             last: log.last(),
             eligible: true,
             is_reluctant,
+            faulty_links: count_faulty_links(state, local),
         };
         pre_vote.answers.insert(local.incarnation, (own, now));
         let term = pre_vote
@@ -305,12 +304,12 @@ impl PreVote {
         {
             return None;
         }
-        let successors = succession(state, last_leader)
-            .into_iter()
-            .filter_map(|successor| {
-                let (answer, _) = self.answers.get(&successor)?;
-                (answer.eligible && !answer.is_reluctant).then_some((successor, answer.last))
-            });
+        let mut successors = succession(state, last_leader);
+        successors.sort_by_key(|it| self.answers.get(it).map(|(it, _)| it.faulty_links));
+        let successors = successors.into_iter().filter_map(|successor| {
+            let (answer, _) = self.answers.get(&successor)?;
+            (answer.eligible && !answer.is_reluctant).then_some((successor, answer.last))
+        });
         let winner = successors
             .clone()
             .find(|&(_, last)| self.would_win(last, state));
@@ -323,6 +322,17 @@ impl PreVote {
             })
             .map(|(successor, _)| successor)
     }
+}
+
+/// Whether hellos pass both ways between this node and `node`.
+fn is_linked(node: NodeId, local: &Local) -> bool {
+    let fault = (local.neighbours).fault(node, local.clock.timing(), local.now());
+    node == local.node || fault.is_none() && local.deaf_for(node).is_none()
+}
+
+pub(crate) fn count_faulty_links(state: &State, local: &Local) -> usize {
+    let serving = state.map.in_service();
+    serving.filter(|&it| !is_linked(it, local)).count()
 }
 
 /// How long each successor has to itself.
