@@ -85,6 +85,8 @@ pub(crate) struct Heartbeat {
     pub(crate) is_unfit: bool,
     /// Some link may be losing large packets, so every link is to be probed.
     pub(crate) wants_probes: bool,
+    /// Some card may be narrow, so every node is to send packet trains.
+    pub(crate) wants_trains: bool,
     /// Decisions flow, so the leader should be replaced early if it falls silent.
     pub(crate) is_busy: bool,
     /// The version of the leader's map, unless some node in it may be about to lose its role.
@@ -128,8 +130,8 @@ pub(crate) struct PreVoteReply {
     pub(crate) eligible: bool,
     /// Its links are in doubt, so it leaves the lead to others for now.
     pub(crate) is_reluctant: bool,
-    /// With so many nodes in service it cannot exchange hellos.
-    pub(crate) faulty_links: usize,
+    /// The last leader has stepped down, and no cut ends at the sender.
+    pub(crate) is_clear: bool,
 }
 
 impl Message {

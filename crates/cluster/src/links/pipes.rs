@@ -7,7 +7,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::iter::{Chain, Peekable};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use bytes::Bytes;
 use ids::NodeId;
@@ -15,15 +15,13 @@ use serde::{Deserialize, Serialize};
 
 use crate::health::LinkFault;
 use crate::links::credit::{Credit, Sent};
-use crate::timing::{CALM_AFTER, CAUGHT_UP, RETRY_AFTER, STUCK_AFTER};
+use crate::timing::{CAUGHT_UP, RETRY_AFTER, STUCK_AFTER};
 
 const PART_BYTES: usize = 8 << 10;
 /// More than a jumbo frame holds.
 const PROBE_BYTES: usize = 10 << 10;
 /// A narrow card sends so many within a heartbeat.
 const PROBES_AT_ONCE: usize = 4;
-/// A link is as wide as the quickest of so many probes shows. A busy processor holds some up.
-const PROBES_TIMED: usize = 3;
 /// So many parts of a message are made at once, and shared by all its recipients.
 const SHARED_PARTS: usize = 256;
 /// While more than this waits, further messages are dropped. Their senders try again.
@@ -41,13 +39,7 @@ enum Header {
     Mark(u64),
     Echo(u64),
     /// Padding follows, which shows whether the connection carries full-sized packets.
-    Probe {
-        /// Since it was announced.
-        after: Duration,
-    },
-    /// A probe follows at the next flush, so that the two cannot arrive as one packet. By how much
-    /// they drift apart on the way shows how narrow the link is.
-    ProbeFollows,
+    Probe,
 }
 
 impl Header {
@@ -125,11 +117,6 @@ struct Pipe {
     unmarked_bytes: usize,
     probed_at: Option<Instant>,
     wants_probe: bool,
-    is_probe_announced: bool,
-    /// When the other end's announcement came.
-    probe_expected_at: Option<Instant>,
-    /// When each of the last probes came, and how long it had taken to arrive whole.
-    probe_times: VecDeque<(Instant, Duration)>,
     /// When an earlier connection sent a mark that never came back, until one does on this one.
     inherited_stall: Option<Instant>,
     /// The message being received, and how much of it is still to come.
@@ -172,11 +159,8 @@ impl Pipes {
     /// Tests a link that is too quiet to show whether it works. If it does not, it soon has a fault.
     pub(crate) fn probe(&mut self, to: NodeId, now: Instant) {
         let pipe = self.pipes.entry(to).or_default();
-        let is_late = pipe
-            .marks
-            .front()
-            .is_some_and(|(.., sent)| now >= sent.at + CAUGHT_UP);
-        pipe.wants_probe = !is_late && pipe.probed_at.is_none_or(|at| now >= at + RETRY_AFTER);
+        pipe.wants_probe =
+            pipe.marks.is_empty() && pipe.probed_at.is_none_or(|at| now >= at + RETRY_AFTER);
     }
 
     /// Probes the next few of these links, so that all of them are soon tested without a burst.
@@ -196,18 +180,6 @@ impl Pipes {
                 wait => (wait >= CAUGHT_UP).then_some((node, LinkFault::Late)),
             }
         })
-    }
-
-    /// How long a probe from this node takes to arrive whole, if it has lately sent enough of them.
-    pub(crate) fn probe_time(&self, from: NodeId, now: Instant) -> Option<Duration> {
-        let times = &self.pipes.get(&from)?.probe_times;
-        (times.len() == PROBES_TIMED && now < times[0].0 + CALM_AFTER).then_some(())?;
-        times.iter().map(|&(_, took)| took).min()
-    }
-
-    /// Whether the next flush should come at once.
-    pub(crate) fn owes_a_probe(&self) -> bool {
-        self.pipes.values().any(|it| it.is_probe_announced)
     }
 
     pub(crate) fn credit_bytes(&self, to: NodeId) -> Option<usize> {
@@ -238,15 +210,7 @@ impl Pipes {
             Header::Part { is_first, left } => {
                 return pipe.add_part(bytes.slice_ref(part), is_first, left);
             }
-            Header::ProbeFollows => pipe.probe_expected_at = Some(now),
-            Header::Probe { after } => {
-                if pipe.probe_times.len() == PROBES_TIMED {
-                    pipe.probe_times.pop_front();
-                }
-                let took =
-                    (pipe.probe_expected_at.take()).map(|at| (now - at).saturating_sub(after));
-                pipe.probe_times.extend(took.map(|it| (now, it)));
-            }
+            Header::Probe => {}
             Header::Mark(mark) => pipe.echo = Some(mark),
             Header::Echo(echo) => {
                 let (before, mut last) = (pipe.marked_bytes, None);
@@ -272,10 +236,10 @@ impl Pipes {
             }
             pipe.credit.fan_out(links, pipe.marked_bytes, now);
             pipe.credit.pass_time(pipe.marked_bytes, now);
-            if std::mem::take(&mut pipe.is_probe_announced) {
-                let after = pipe.probed_at.map_or(Duration::ZERO, |at| now - at);
-                let mut probe = Header::Probe { after }.encode(PROBE_BYTES);
+            if std::mem::take(&mut pipe.wants_probe) {
+                let mut probe = Header::Probe.encode(PROBE_BYTES);
                 probe.resize(PROBE_BYTES, 0);
+                pipe.probed_at = Some(now);
                 send(to, probe.into());
                 send(to, pipe.mark(&mut self.last_mark, now));
             }
@@ -289,10 +253,6 @@ impl Pipes {
                 if pipe.unmarked_bytes >= PART_BYTES {
                     send(to, pipe.mark(&mut self.last_mark, now));
                 }
-            }
-            if std::mem::take(&mut pipe.wants_probe) {
-                (pipe.probed_at, pipe.is_probe_announced) = (Some(now), true);
-                send(to, Header::ProbeFollows.encode(0).into());
             }
             let new = pipe.waiting.iter_mut().rev();
             for (_, since) in new.take_while(|(_, since)| since.is_none()) {
@@ -402,10 +362,8 @@ mod tests {
         flushed(&mut a, now);
         a.handle_link(B, now + CAUGHT_UP);
         assert!(a.faults(now + STUCK_AFTER).eq([(B, LinkFault::Stalled)]));
-        let sent = [(); 2]
-            .map(|()| flushed(&mut a, now + STUCK_AFTER))
-            .concat();
-        assert_eq!(sent[1].len(), PROBE_BYTES);
+        let sent = flushed(&mut a, now + STUCK_AFTER);
+        assert_eq!(sent[0].len(), PROBE_BYTES);
         sent.iter().for_each(|it| _ = b.receive(A, it, now));
         a.receive(B, &flushed(&mut b, now)[0], now + STUCK_AFTER);
         assert_eq!(a.faults(now + STUCK_AFTER).count(), 0);

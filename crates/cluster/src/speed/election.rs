@@ -10,7 +10,7 @@
 //!
 //! The longest logs may be those of a leader with faulty links, and of its neighbours. So a node whose
 //! links are in doubt is *reluctant*: it votes, but stands only once the others have had their time.
-//! Of the others, those with the fewest faulty links come first, as votes for them are not lost on the way.
+//! And where a leader has stepped down for a cut, those that are at neither end of it come first.
 //!
 //! While decisions flow, the election begins well before the leader would be declared dead.
 //!
@@ -150,6 +150,13 @@ impl Election {
             && self.leaderless_for(now) < wait
     }
 
+    /// Whether this node has heard the leader step down, and all that it hears hear it too. Votes for
+    /// any other may be lost on the way, and the term with them.
+    pub(crate) fn is_clear(&self, local: &Local) -> bool {
+        let mut heard = local.neighbours.present_seats(local.now());
+        self.has_resigned && heard.all(|it| local.deaf_for(it).is_none())
+    }
+
     /// Whether this node would help to replace the leader. Its last heartbeat may have come a
     /// little later than that of the node that asks.
     pub(crate) fn is_willing(&self, local: &Local) -> bool {
@@ -172,7 +179,10 @@ impl Election {
             let suspect_at = self.quiet_since + timing.suspect_after();
             return suspect_at.max(now + timing.pre_vote_retry());
         }
-        if !state.roster.has_quorum(|node, _| is_linked(node, local)) {
+        let is_linked = |node| {
+            local.neighbours.fault(node, timing, now).is_none() && local.deaf_for(node).is_none()
+        };
+        if !(state.roster).has_quorum(|node, _| node == local.node || is_linked(node)) {
             self.cut_off_at = now;
         }
         if !state.roster.votes(local.incarnation) {
@@ -184,7 +194,7 @@ impl Election {
     /// Asks for pre-votes, nominates or campaigns, as the answers so far allow.
     fn seek_leader(&mut self, local: &mut Local, log: &mut Log, state: &State) -> Moment {
         let (now, timing, tolerance) = (local.now(), local.clock.timing(), self.term_lasts(local));
-        let is_reluctant = self.is_reluctant(local);
+        let (is_reluctant, is_clear) = (self.is_reluctant(local), self.is_clear(local));
         let pre_vote =
             (self.pre_vote).get_or_insert_with(|| PreVote::new(state, self.last_leader, local));
         pre_vote
@@ -195,7 +205,7 @@ impl Election {
             last: log.last(),
             eligible: true,
             is_reluctant,
-            faulty_links: count_faulty_links(state, local),
+            is_clear,
         };
         pre_vote.answers.insert(local.incarnation, (own, now));
         let term = pre_vote
@@ -305,7 +315,7 @@ impl PreVote {
             return None;
         }
         let mut successors = succession(state, last_leader);
-        successors.sort_by_key(|it| self.answers.get(it).map(|(it, _)| it.faulty_links));
+        successors.sort_by_key(|it| !self.answers.get(it).is_some_and(|(it, _)| it.is_clear));
         let successors = successors.into_iter().filter_map(|successor| {
             let (answer, _) = self.answers.get(&successor)?;
             (answer.eligible && !answer.is_reluctant).then_some((successor, answer.last))
@@ -322,17 +332,6 @@ impl PreVote {
             })
             .map(|(successor, _)| successor)
     }
-}
-
-/// Whether hellos pass both ways between this node and `node`.
-fn is_linked(node: NodeId, local: &Local) -> bool {
-    let fault = (local.neighbours).fault(node, local.clock.timing(), local.now());
-    node == local.node || fault.is_none() && local.deaf_for(node).is_none()
-}
-
-pub(crate) fn count_faulty_links(state: &State, local: &Local) -> usize {
-    let serving = state.map.in_service();
-    serving.filter(|&it| !is_linked(it, local)).count()
 }
 
 /// How long each successor has to itself.

@@ -270,6 +270,20 @@ fn a_node_that_is_60_ms_late_is_taken_out_once_and_zones_20_ms_apart_are_not() {
 }
 
 #[test]
+fn a_node_that_was_late_returns_although_all_cards_are_narrow() {
+    for (nodes, mbit_s) in [(5, 30), (7, 100)] {
+        let mut world = World::running(nodes, 1);
+        world.mbit_s = Some(mbit_s);
+        let slow = world.followers()[0];
+        world.delays = (0..nodes).map(|to| ((slow, to), ms(60))).collect();
+        world.run(ms(8000));
+        assert_eq!(world.checker.tenures_ended, 1);
+        world.delays.clear();
+        assert!(world.settle() < ms(8000));
+    }
+}
+
+#[test]
 fn a_leader_of_three_that_loses_some_packets_takes_no_healthy_node_out() {
     for (share, seed) in [0.02, 0.05, 0.1]
         .into_iter()

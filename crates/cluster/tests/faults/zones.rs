@@ -217,18 +217,36 @@ fn cut_at_the_leaders_zone(round_trip_ms: u64, ways: &[(usize, usize)]) {
             world.settle();
         }
         world.run(ms(2000));
-        let zones = [0, 1, 2].map(|it| zone(&world, world.leader() + it));
-        for &(from, to) in ways {
-            lose(&mut world, Loss::All, &zones[from], &zones[to]);
-        }
-        world.run(ms(500));
-        let map = world.map(*zones[2].first().unwrap());
-        let out = BTreeSet::from_iter((0..nodes).filter(|&it| map.tenure(id(it)).is_none()));
-        let is_end = |zone| ways.iter().all(|&(from, to)| zone == from || zone == to);
-        assert!(
-            (0..2).any(|it| is_end(it) && zones[it] == out),
-            "after half a second, {out:?} of {nodes} nodes are out for {ways:?}"
-        );
+        cut_and_expect_one_end_out(&mut world, ways);
+    }
+}
+
+fn cut_and_expect_one_end_out(world: &mut World, ways: &[(usize, usize)]) {
+    let nodes = world.machines.len();
+    let zones = [0, 1, 2].map(|it| zone(world, world.leader() + it));
+    for &(from, to) in ways {
+        lose(world, Loss::All, &zones[from], &zones[to]);
+    }
+    world.run(ms(500));
+    let map = world.map(*zones[2].first().unwrap());
+    let out = BTreeSet::from_iter((0..nodes).filter(|&it| map.tenure(id(it)).is_none()));
+    let is_end = |zone| ways.iter().all(|&(from, to)| zone == from || zone == to);
+    assert!(
+        (0..2).any(|it| is_end(it) && zones[it] == out),
+        "after half a second, {out:?} of {nodes} nodes are out for {ways:?}"
+    );
+}
+
+/// Those that no longer hear the leader have long been asking for votes when it steps down.
+#[test]
+fn a_zone_that_is_deaf_to_the_leaders_does_not_split_the_vote() {
+    for seed in 0..40 {
+        let (nodes, round_trip_ms) = [(5, 16), (7, 16), (5, 30), (7, 30)][seed as usize % 4];
+        println!("seed {seed}");
+        let mut world = in_zones_apart(nodes, seed % 7, round_trip_ms);
+        world.load = None;
+        world.run(ms(2000 + 2 * seed));
+        cut_and_expect_one_end_out(&mut world, &[(0, 1)]);
     }
 }
 

@@ -8,8 +8,9 @@ use std::time::{Duration, Instant};
 use ids::{Incarnation, LogIndex, MapVersion, NodeId};
 
 use super::{GATHERS_NOBODY, Membership};
-use crate::api::{Event, Progress};
+use crate::api::{Event, Output, Progress};
 use crate::health::{Fault, LinkFault, LinkQuality};
+use crate::links::lane::Lane;
 use crate::local::Local;
 use crate::message::{Ack, Heartbeat, Message};
 use crate::safety::lease::{Grant, LEASE_STEP};
@@ -66,6 +67,9 @@ impl Membership {
         }
         // A deposed leader learns the new term from this.
         local.send(from, Message::Ack(self.ack(heartbeat.sent, local)), &[]);
+        if heartbeat.wants_trains {
+            self.send_train(local);
+        }
     }
 
     /// Heartbeats may arrive although the log does not.
@@ -120,15 +124,7 @@ impl Membership {
     pub(super) fn measure_links(&self, local: &Local) -> Vec<(NodeId, LinkQuality)> {
         let nodes = self.state.iter().flat_map(|state| state.map.nodes.keys());
         let heard = nodes.filter(|&&it| local.neighbours.present(it, local.now()).is_some());
-        let measure = |node| {
-            let took = local.pipes.probe_time(node, local.real_time());
-            let probe_us = took.map(|it| u32::try_from(it.as_micros()).unwrap_or(u32::MAX));
-            Some(LinkQuality {
-                probe_us,
-                ..local.meters.quality(node)?
-            })
-        };
-        (heard.filter_map(|&it| Some((it, measure(it)?)))).collect()
+        (heard.filter_map(|&it| Some((it, local.meters.quality(it)?)))).collect()
     }
 
     fn faulty_links(&self, waiting_for: &[NodeId], local: &Local) -> Vec<(NodeId, LinkFault)> {
@@ -163,8 +159,8 @@ impl Membership {
             return;
         };
         let now = local.real_time();
-        let am_suspect = (map.nodes.get(&local.node))
-            .is_some_and(|it| matches!(it.fault, Some(Fault::BadLinks | Fault::Slow)));
+        let am_suspect =
+            (map.nodes.get(&local.node)).is_some_and(|it| it.fault == Some(Fault::BadLinks));
         for (&node, it) in map.nodes.iter().filter(|(node, _)| **node != local.node) {
             let is_mute =
                 (self.progress.as_ref()).is_some_and(|(it, _)| it.waiting_for.contains(&node));
@@ -180,6 +176,17 @@ impl Membership {
         let serving = self.state.iter().flat_map(|state| state.map.in_service());
         let (me, now) = (local.node, local.real_time());
         local.pipes.probe_some(serving.filter(|&it| it != me), now);
+    }
+
+    /// One at a time, so that a narrow card is not kept from sending heartbeats.
+    fn send_train(&self, local: &mut Local) {
+        let serving = self.state.iter().flat_map(|state| state.map.in_service());
+        let (me, lane, uptime) = (local.node, Lane::Heartbeat, local.clock.uptime());
+        let mut others = serving.filter(|&it| it != me);
+        if let Some((to, train)) = others.find_map(|to| Some((to, local.meters.train(to, uptime)?)))
+        {
+            (local.output).extend(train.map(|bytes| Output::Send { to, lane, bytes }));
+        }
     }
 
     /// Each node must have been heard in this term too. A follower may have been missing the last
@@ -237,8 +244,12 @@ impl Membership {
         let trusted_map = leader.trusted_map(&self.log, state);
         let me = (local.node, local.incarnation);
         self.election.hear_leader(me, leader.term, local.now());
+        let wants_trains = leader.wants_trains();
         if leader.wants_probes() {
             self.probe_all_links(local);
+        }
+        if wants_trains {
+            self.send_train(local);
         }
         self.note_progress(self.applied(), local);
         self.take_lease(grant, local);

@@ -3,7 +3,7 @@
 //! One link has too few datagrams to tell 5% of loss from 0.5% soon, and cannot show which end is at
 //! fault. So a node is judged by all its links together, beside the links between the other nodes.
 //!
-//! A node whose card is both full and far narrower than the others' counts as slow. Peers can fill
+//! A node whose card is both full and far narrower than the others' goes too. Peers can fill
 //! any card, but they cannot make it narrow (P6).
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -11,11 +11,11 @@ use std::time::Duration;
 
 use ids::NodeId;
 
-use super::evidence::{Evidence, Measurement};
+use super::evidence::{Evidence, Measurement, NodeEvidence};
 use super::links::is_needed;
 use crate::health::{Fault, LinkQuality};
 use crate::safety::lease::QUORUM_LASTS;
-use crate::timing::Timing;
+use crate::timing::{RECENT, Timing};
 
 /// This much loss is healthy, however clean the other links are.
 const HEALTHY_LOSS: f64 = 0.005;
@@ -25,19 +25,19 @@ const LOSSY_FACTOR: f64 = 4.0;
 const DEVIATIONS: f64 = 6.0;
 /// It has recovered once it loses no more than so many times what is healthy.
 const RECOVERED_FACTOR: f64 = 3.0;
-/// A card is narrow if a probe takes this long to leave it, as one alone does at 110 Mbit/s,
-const NARROW_PROBE: Duration = Duration::from_micros(750);
+/// A card is narrow if a packet train takes this long to leave it, as at 150 Mbit/s,
+const NARROW_TRAIN: Duration = Duration::from_micros(750);
 /// and full if its round trips vary by this much,
 const FULL_JITTER: Duration = Duration::from_millis(2);
 /// each so many times as much as between the other nodes.
 const NARROW_FACTOR: u32 = 4;
 
-/// The nodes at work that are lossy or slow, unless most are.
+/// The nodes at work that are lossy, slow or narrow, unless most are.
 pub(super) fn impaired(evidence: &Evidence, timing: Timing) -> BTreeMap<NodeId, Fault> {
     let is_clean = |it: &Measurement| {
         it.quality.loss() <= HEALTHY_LOSS * LOSSY_FACTOR
             && it.quality.round_trip() <= timing.slow_after()
-            && probe_time(it.quality) < Some(NARROW_PROBE)
+            && quickest_train(it.quality) < Some(NARROW_TRAIN)
     };
     // This runs at every heartbeat, and seldom has anything to compare.
     if evidence.measurements.iter().all(is_clean) {
@@ -79,15 +79,21 @@ pub(super) fn lingering(evidence: &Evidence, id: NodeId, timing: Timing) -> Opti
         is_far_more(lost, healthy) || had_losses && lost > healthy * RECOVERED_FACTOR
     });
     let is_slow = before == Some(Fault::Slow)
-        && (links.extra_delay(LinkQuality::round_trip) > timing.slow_after() * 9 / 16
-            || links.is_narrow(NARROW_PROBE / 2));
+        && links.extra_delay(LinkQuality::round_trip) > timing.slow_after() * 9 / 16;
+    let is_narrow = before == Some(Fault::Narrow) && links.is_narrow(2);
     (is_lossy.then_some(Fault::Lossy))
         .or(is_slow.then_some(Fault::Slow))
+        .or(is_narrow.then_some(Fault::Narrow))
         .or(links.fault(timing))
 }
 
-/// Whether some node alone has a queue in its card. Only probes tell a narrow card from a busy one.
-pub(super) fn want_probes(evidence: &Evidence, timing: Timing) -> bool {
+/// Whether some node alone has a queue in its card, or is out for its card. Only trains tell a narrow
+/// card from a busy one, or from one that has been mended.
+pub(super) fn want_trains(evidence: &Evidence, timing: Timing) -> bool {
+    let waits = |it: &NodeEvidence| it.fault == Some(Fault::Narrow) && it.silence < RECENT;
+    if evidence.nodes.values().any(waits) {
+        return true;
+    }
     let among = colleagues(evidence, timing);
     let total_jitter = |id: &&NodeId| {
         let own = evidence.measurements.iter().filter(|it| it.of == **id);
@@ -122,7 +128,7 @@ struct Comparison {
     healthy_loss: f64,
     usual_round_trip: Duration,
     usual_jitter: Duration,
-    usual_probe: Option<Duration>,
+    usual_train: Option<Duration>,
     /// A node that waits for a processor answers late, but its links are not to blame.
     scheduling_delay: Duration,
 }
@@ -150,7 +156,7 @@ impl Comparison {
             healthy_loss: HEALTHY_LOSS.max(usual_loss),
             usual_round_trip: others[others.len() / 2].round_trip(),
             usual_jitter: median(others.iter().copied().map(jitter))?,
-            usual_probe: median(others.iter().copied().filter_map(probe_time)),
+            usual_train: median(others.iter().copied().filter_map(middle_train)),
             scheduling_delay: evidence.nodes.get(&id)?.delay,
         })
     }
@@ -166,9 +172,10 @@ impl Comparison {
             is_far_more(lost - f64::from(unconfirmed), healthy)
         });
         let extra_delay = self.extra_delay(LinkQuality::steady_round_trip);
-        let is_slow = extra_delay > timing.slow_after() + self.scheduling_delay
-            || self.is_full() && self.usual_probe.is_some() && self.is_narrow(NARROW_PROBE);
-        (is_lossy.then_some(Fault::Lossy)).or(is_slow.then_some(Fault::Slow))
+        let is_slow = extra_delay > timing.slow_after() + self.scheduling_delay;
+        (is_lossy.then_some(Fault::Lossy))
+            .or(is_slow.then_some(Fault::Slow))
+            .or((self.is_full() && self.is_narrow(1)).then_some(Fault::Narrow))
     }
 
     fn is_full(&self) -> bool {
@@ -176,9 +183,11 @@ impl Comparison {
         own >= Some(FULL_JITTER.max(self.usual_jitter * NARROW_FACTOR) + self.scheduling_delay)
     }
 
-    fn is_narrow(&self, least: Duration) -> bool {
-        let own = median(self.own[1].iter().copied().map(probe_time)).flatten();
-        own >= Some(least.max(self.usual_probe.unwrap_or_default() * NARROW_FACTOR))
+    /// Whether it would be narrow if its trains took `margin` times as long.
+    fn is_narrow(&self, margin: u32) -> bool {
+        let own = median(self.own[1].iter().copied().map(quickest_train)).flatten();
+        (own.zip(self.usual_train))
+            .is_some_and(|(own, usual)| own * margin >= NARROW_TRAIN.max(usual * NARROW_FACTOR))
     }
 
     /// How many datagrams these links have lost, and how many healthy ones would have.
@@ -206,10 +215,13 @@ fn jitter(link: LinkQuality) -> Duration {
     Duration::from_micros(link.jitter_us.into())
 }
 
-/// That of a far link says nothing, as TCP may hold a part of the probe back for a round trip.
-fn probe_time(link: LinkQuality) -> Option<Duration> {
-    let took = Duration::from_micros(link.probe_us?.into());
-    (link.steady_round_trip() < NARROW_PROBE).then_some(took)
+fn quickest_train(link: LinkQuality) -> Option<Duration> {
+    Some(Duration::from_micros(link.trains_us?[0].into()))
+}
+
+/// What the others are measured by. When all cards change at once, some links are a train ahead.
+fn middle_train(link: LinkQuality) -> Option<Duration> {
+    Some(Duration::from_micros(link.trains_us?[1].into()))
 }
 
 /// The lower one, of an even number.
