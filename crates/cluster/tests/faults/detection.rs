@@ -284,7 +284,7 @@ fn a_starved_cluster_keeps_its_nodes() {
 }
 
 /// As in the lab's `starved`: without warning, each of the first `nodes` runs for a tenth of the time.
-fn throttle(world: &mut World, nodes: usize, millis: u64) {
+pub(crate) fn throttle(world: &mut World, nodes: usize, millis: u64) {
     let mut turns = vec![(0, 0); nodes];
     for now in 0..millis {
         for (node, (wakes, stops)) in turns.iter_mut().enumerate() {
@@ -292,7 +292,9 @@ fn throttle(world: &mut World, nodes: usize, millis: u64) {
                 let turn = world.rng.random_range(2..30);
                 (*wakes, *stops) = (now + 9 * turn, now + 10 * turn);
             }
-            world.process(node).paused = now < *wakes;
+            if let Some(process) = &mut world.machines[node].process {
+                process.paused = now < *wakes;
+            }
         }
         world.run(ms(1));
     }
@@ -321,6 +323,19 @@ fn a_cluster_in_which_most_nodes_are_throttled_keeps_its_nodes() {
         world.checker.tenures_ended > 0
     };
     assert_eq!((0..62).filter(deposes).collect::<Vec<_>>(), [0; 0]);
+}
+
+/// Its lease has long ended, and no other node has its sessions.
+#[test]
+fn a_deaf_node_among_throttled_ones_is_out_as_soon_as_a_dead_one() {
+    for seed in 0..6 {
+        let mut world = World::running(5, seed);
+        throttle(&mut world, 4, 3000);
+        (0..4).for_each(|from| world.cut(from, 4));
+        throttle(&mut world, 4, 7000);
+        assert_eq!(world.map(0).tenure(id(4)), None, "seed {seed}");
+        assert_eq!(world.checker.tenures_ended, 1);
+    }
 }
 
 #[test]

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use crate::detection::throttle;
 use crate::world::{World, id, ms};
 
 const SIZES: [usize; 5] = [6, 7, 9, 12, 16];
@@ -199,6 +200,20 @@ fn an_outage_of_all_ways_between_zones_takes_no_node_out() {
         world.mend();
         world.settle();
         assert_eq!(world.checker.tenures_ended, 0, "seed {seed}");
+    }
+}
+
+/// The next leader has yet to learn that it waits for a processor.
+#[test]
+fn a_throttled_node_is_not_taken_out_with_a_dead_leader_of_its_zone() {
+    for seed in 0..60 {
+        let mut world = in_zones(7, seed % 4);
+        let leader = world.leader();
+        world.load = None;
+        throttle(&mut world, 4, 1000 + 10 * seed);
+        world.kill(leader);
+        throttle(&mut world, 4, 6500);
+        assert!(world.checker.tenures_ended <= 1, "seed {seed}");
     }
 }
 

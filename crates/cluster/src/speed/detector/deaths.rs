@@ -9,11 +9,12 @@ use std::time::Duration;
 
 use ids::NodeId;
 
-use super::evidence::{Contact, Evidence, Worker};
+use super::evidence::{Contact, Evidence, NodeEvidence, Worker};
 use crate::health::{Fault, LinkFault};
 use crate::timing::{DELAY_FACTOR, MAX_TOLERANCE, Timing, stretch};
 
-/// The nodes that neither the leader nor most of its witnesses hear just now.
+/// The nodes that neither the leader nor most of its witnesses hear just now, or that have long
+/// heard none of them.
 pub(super) fn missing(evidence: &Evidence, timing: Timing) -> BTreeSet<NodeId> {
     let witnesses: BTreeSet<NodeId> = (evidence.all())
         .filter(|&(id, it)| {
@@ -21,17 +22,27 @@ pub(super) fn missing(evidence: &Evidence, timing: Timing) -> BTreeSet<NodeId> {
         })
         .map(|(id, _)| id)
         .collect();
-    let is_confirmed = |id| {
-        let complaints = evidence.links.iter().filter(|link| {
+    let do_most_say = |is_cut: &dyn Fn(NodeId) -> bool| {
+        witnesses.is_empty()
+            || witnesses.iter().filter(|&&it| is_cut(it)).count() * 2 > witnesses.len()
+    };
+    let misses = |by, of| {
+        evidence.links.iter().any(|link| {
             let hears_nothing = matches!(link.fault, LinkFault::Silent | LinkFault::Closed);
-            hears_nothing && link.lasted.is_some() && link.of == id && witnesses.contains(&link.by)
-        });
-        let confirming: BTreeSet<NodeId> = complaints.map(|link| link.by).collect();
-        witnesses.is_empty() || confirming.len() * 2 > witnesses.len()
+            hears_nothing && link.lasted.is_some() && (link.by, link.of) == (by, of)
+        })
+    };
+    // Among starved nodes `links` takes many times as long, and a deaf node's sessions stand still too.
+    let is_long_deaf = |id, node: &NodeEvidence| {
+        node.silence >= MAX_TOLERANCE
+            && !evidence.holds_last_copies(|copy| copy == id)
+            && do_most_say(&|witness| misses(id, witness))
     };
     (evidence.all())
         .filter(|&(id, it)| {
-            it.contact == Contact::Replaced || !it.is_responsive(timing) && is_confirmed(id)
+            it.contact == Contact::Replaced
+                || !it.is_responsive(timing) && do_most_say(&|witness| misses(witness, id))
+                || it.is_in_service() && is_long_deaf(id, it)
         })
         .map(|(id, _)| id)
         .collect()

@@ -211,6 +211,8 @@ fn deaths() {
         ("starved like most, and yet to say so", of(5).delayed(&[C, D], 100).silent(&[B], 399), &[]),
         ("or else dead", of(5).delayed(&[C, D], 100).silent(&[B], 400), &[TakeOut(B, Silent)]),
         ("two of seven are not most", of(7).delayed(&[C, D], 100).silent(&[B], 160), &[TakeOut(B, Silent)]),
+        ("deaf among the starved", of(5).delayed(&[A, C, D], 200).bad(&[B], &[C, D, E], LinkFault::Silent, 700).each(&[B], |it| it.silence = ms(800)), &[TakeOut(B, Silent)]),
+        ("but a last copy", of(5).last_copy(B).delayed(&[A, C, D], 200).bad(&[B], &[C, D, E], LinkFault::Silent, 1500).each(&[B], |it| it.silence = ms(1600)), &[]),
         ("the leader is starved", of(5).delayed(&[A], 100).silent(&[B], 399), &[]),
         ("starved, and then dead", of(5).delayed(&[A, B, C], 400).silent(&[B], 800), &[TakeOut(B, Silent)]),
         ("no quorum to commit it", of(5).silent(&[B], 160).with(|it| it.quorum_silence = ms(80)), &[]),
