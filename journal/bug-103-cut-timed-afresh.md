@@ -22,3 +22,12 @@ It is never less than `dead_after_ms`, and a round trip that a queue explains do
 And the shorter wait was first given only to complaints of the leader, but its own complaints come first.
 
 **What is left** is [bug 104](bug-104-far-zones.md).
+
+**A second reader** tried the fix on virtual time, and found three holes. Each test fails without its fix.
+
+- After an outage of all links, the new leader held it against up to five healthy nodes. [Bug 128](bug-128-outage-cost-the-leader.md) has the fix.
+- Among starved nodes, one in a dead leader's zone went with it, in 4 of 2,880 runs. Now only a silence that began with the leader's counts from before the election
+  (`a_throttled_node_is_not_taken_out_with_a_dead_leader_of_its_zone`).
+- With zones 16 ms apart, one idle cluster in twenty still took 0.6 s. A node of the deaf zone stood for election, and the votes that the leader's zone gave it were lost.
+  Now those come first that have heard the leader step down, and that nobody is deaf to (`a_zone_that_is_deaf_to_the_leaders_does_not_split_the_vote`).
+  The answer to a pre-vote has one more flag. To prefer the fewest faulty links was a wrong guess: after deaths the nodes count differently, and that split votes too.

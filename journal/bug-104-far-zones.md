@@ -1,9 +1,19 @@
-# Open: bug 104, between distant zones a cut takes longer than half a second
+# Open: bug 104, beyond the distance that the default timers are for, a cut takes longer than half a second
 
-**How it shows.** On virtual time, with zones a round trip of 50 ms apart, a cut at the leader's zone takes up to 0.64 s to remedy. At 100 ms it takes 0.82 s, and any cut 0.56 s.
+**How it shows.** On virtual time, 3 to 16 nodes in three zones had the ways between zones cut in eight patterns. These are the longest times until one side was out.
 No session ends. `zones_100_ms_apart_lose_the_leaders_within_half_a_second` shows it.
 
-**The cause.** An election, the new leader's first entry and the removal take about six round trips.
+| round trip between zones | 0 to 40 ms | 50 ms | 60 ms | 100 ms |
+| --- | --- | --- | --- | --- |
+| ms | 478 | 516 | 634 | 816 |
 
-**What was tried.** The fix of [bug 103](bug-103-cut-timed-afresh.md) takes them out of the wait, until that is down to `dead_after_ms`. With less, the leader would judge before the others' complaints had come.
-At 100 ms the round trips alone take more than half a second.
+**What is promised.** P8's half second is for the default settings. [Those are for](../docs/configuration.md#cluster) round trips of up to a tenth of `dead_after_ms`, which is 16 ms,
+and [for one site](../docs/deployment.md). Both were so at e0e26f4. `kestrel-sites` has 20 ms.
+
+**What was mended.** At 16 to 50 ms, a split vote could make it 0.6 to 0.7 s. That was [a hole in the fix of bug 103](bug-103-cut-timed-afresh.md). Half a second now holds for two and a half times the distance that is promised.
+
+**Why it cannot hold at 100 ms.** Let the leader's zone become deaf. Answers that were on their way arrive for another 50 ms. No node may be judged on less than the 160 ms
+of `dead_after_ms`. The others hear of it 50 ms later. A vote takes 100 ms, the removal's commit 100, and the word of that 50. That is 510 ms, without the pre-vote and the wait for the first reports,
+which keep a cut-off node from deposing a leader and a new leader from blaming the wrong end.
+
+**What is left** is 50 to 90 ms, where dropping those two might do. It was not tried. At 60 ms, one run of 384 never had just one side out within 3 s, and was not looked into.

@@ -36,7 +36,7 @@ or two recent changes of leader. Two faults took twice the promised 0.5 s:
   the 80 ms more that two nodes get. The cost is that such a zone is taken out for an outage of 0.25 to 1 s, which it used to sit out.
 
 `zones::a_zone_that_cannot_receive_leaves_together_within_half_a_second` and `a_zone_that_nobody_hears_leaves_within_half_a_second` show them.
-The second fails if a zone gets no less time than any three nodes.
+The second fails if a zone gets no less time than any three nodes, as another reader has seen.
 
 The same reader starved five of seven nodes at once, as `starved --nodes 7` does. Three to five were taken out for their links, two at a time, in each of five runs.
 The old code took none out in four. So no fault of a link counts as proven while most nodes have lately waited `dead_after_ms` for a processor, and

@@ -18,3 +18,4 @@ if that would be over three quarters of some node's share, or more than its rout
 **A second reader** read who asks. Only a file does, so `peer disable`, `node remove` and a rollback work under one that is too long, and so does that file with a larger budget. The limit was at first half of the share, which refused the 47 MB of `full-links` at a budget of 3,712 MiB, although they fit.
 
 That still refused files that fit, and [bug 116](bug-116-configuration-and-budget.md) has replaced the rule.
+The test's assertion about those 47 MB was seen to fail with half of the share put back.

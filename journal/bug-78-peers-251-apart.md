@@ -14,3 +14,4 @@
 **What is left.** Every linear hash has bad spacings, and peers 65,327 apart share a slot.
 
 **A second reader** ran the two cases as they were before the change, and both pass. Their new addresses do share a slot, so they are as strict as they were.
+With a modulus of 251 put back, the unit test was seen to fail, with all 96 on one node.

@@ -6,19 +6,25 @@ At 5 Mbit/s, among three nodes, they waited longer than P3's 30 s. So would a la
 **The cause.** Links and sessions send only what the card can carry, so its queue stays short and the heartbeats prompt. The detector saw loss and delay,
 and this node had neither. Nothing told a narrow card from one that peers had filled, and no peer may have a node taken out (P6).
 
-**The fix.** Each full-sized probe is now announced a moment before, and the receiver measures how far the two drift apart. That is the time which 10 KiB take
-in the narrowest place, whatever waits in front of them. While one node alone has a queue, all links are probed. It counts as slow if the quickest of three probes takes 0.75 ms
-to most nodes, and four times as long as between the others. It goes on probing while it is out, and so is not taken back for being idle.
+**The fix.** While one node alone has a queue, every node sends every other a *packet train* each second: twelve datagrams of 1,200 bytes, back to back. The time from the first to the last
+shows how narrow the way is, whatever waits in front of them. The node is out if the quickest of three trains takes 0.75 ms to most nodes, and four times as long as the middle one
+between the others. The trains go on while it is out, so it is not taken back for being idle.
 
 In the lab, 20 clients had their routes after 8.7 s each time. Now the node is out after 3 s, and they have the next ones after 0.6 s.
 
 **The tests.** The story `one_narrow_card_does_not_keep_its_clients_behind`, the detector's table `narrow_cards`, and the case `narrow_card`. The story and the case fail on the old code.
 The simulator now counts one narrow card among wide ones as a fault, and the story requires that no other node goes.
 
-**Cost.** A probe has a header more, and a link's measurement a field more, so the protocol has changed. Busy links are now probed too. A cluster that was built with one narrow node
-loses it once its card is full, and is degraded until that is mended.
+**Cost.** The protocol has changed: a datagram, a heartbeat and a link's measurement each have a field more, and there is a fault `Narrow`. Trains take 14 KB a second on each link while they are wanted.
+A cluster that was built with one narrow node loses it once its card is full, and is degraded until that is mended.
 
-**A wrong guess.** At first the announcement and the probe were written together. That worked in the simulator, and measured nothing between real processes, where they arrived as one packet.
+**A wrong guess.** To time the probes on the log's connection, each after an announcement. A second reader found that this took healthy nodes out, in three ways:
+
+- Behind a queue of the node's own, TCP holds the probe back. So a full card of 1 Gbit/s passed for narrow (`full_wide_card`). The lab's `throttle` had hidden that, as its queue is not the node's.
+- A node that had been out for its delay never returned, if all cards were narrow. It was not compared with the others (`a_node_that_was_late_returns_although_all_cards_are_narrow`).
+- When all cards became wide at once, one node's old probes were held against the others' new ones (the story `cards_that_all_change_their_speed_together_cost_no_node_its_service`).
+
+All three fail with the probes, and pass with trains.
 
 **What is left.** A wider card, one that is narrow only inwards, and one whose queue lets heartbeats go first are not found, and hold their clients to their speed, as P3 assumes.
-A far node's probes count only while its card is full, so it is tried again after 5, 10 and then every 20 s. No real card has been tried.
+Nor is one behind a shaper that lets a whole train pass at once. No real card has been tried.

@@ -23,3 +23,7 @@ though the leader and the dead node were not late themselves.
 
 **What no fix can do.** If a node's very first pause outlasts `dead_after_ms` before any two others have been late, all that can be seen is a death, and it is treated as one.
 When two of three nodes were starved at the same instant, that took one out in about one run of ten, always in the first 0.3 s.
+
+**A second reader** throttled most of 3 to 7 nodes on virtual time, with zones 0 and 16 ms apart. In 160 runs none was taken out. Then one more node died, or was cut off one way.
+A dead or unheard one was out after 4 s, and 6.1 s at most, much as at e0e26f4: the leader's 0.8 s pass only while it runs. A deaf one was [bug 130](bug-130-deaf-among-starved.md).
+The fix was not taken out to see its tests fail, and the case was not run.

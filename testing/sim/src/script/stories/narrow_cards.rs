@@ -51,3 +51,23 @@ fn forwarded_floods_do_not_fill_a_narrow_card() {
 fn carried_floods_do_not_fill_a_narrow_card() {
     flood_through_narrow_doors(true, 4..40);
 }
+
+/// What was measured before a change must not be held against what was measured after it.
+#[test]
+fn cards_that_all_change_their_speed_together_cost_no_node_its_service() {
+    let table = |plan: &mut Plan| plan.prefixes = (0..240).map(prefix).collect();
+    tell(5, table, |script| {
+        let (before, source) = (script.tenures(), script.world.sources()[0]);
+        for turn in 0..3 {
+            script.world.cap_cards(Some(30), true);
+            for _ in 0..8 + turn {
+                script.world.flood(source, 60)?;
+                script.world.run_for(millis(440))?;
+            }
+            script.world.cap_cards(None, false);
+            script.world.run_for(millis(1500))?;
+        }
+        require!(script.tenures() == before, "I15", "a node was taken out");
+        Ok(())
+    });
+}

@@ -23,7 +23,7 @@ impl Script {
     }
 
     /// Each node's tenure, in its own map.
-    fn tenures(&self) -> Vec<Option<Tenure>> {
+    pub(super) fn tenures(&self) -> Vec<Option<Tenure>> {
         let machines = self.world.machines.iter();
         machines
             .map(|it| it.map(self.world.now)?.tenure(it.id))

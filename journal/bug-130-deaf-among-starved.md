@@ -1,0 +1,14 @@
+# Bug 130: among starved nodes, a deaf one was kept for up to 19 s
+
+**How it showed.** On virtual time, most nodes ran for a tenth of the time, and another then received nothing. It kept its sessions, without a lease, for 10 to 19 s.
+A dead one was out after 4 to 6 s. e0e26f4 was no quicker.
+
+**The cause.** The others still heard it, so it was left to the rule for links. Among starved nodes that waits 3.6 s, on a clock that stands still while the leader does.
+
+**The fix.** A node that has not answered for 0.8 s, and says that it hears most others no better, counts as dead. The holder of a last copy does not.
+Where nodes keep up, the rule for links still comes first.
+
+**The tests.** `detection::a_deaf_node_among_throttled_ones_is_out_as_soon_as_a_dead_one`, which fails without the fix, and two rows of the detector's `deaths`.
+In 960 runs it was out after 4 s, and 6.6 s at most, and no other node was.
+
+**Cost.** `show cluster` then calls that node silent.
