@@ -5,11 +5,16 @@ The other four formed no cluster for as long as we waited, although they do at o
 
 **Cause.** Nobody founds while it hears of a newer record. The hellos arrived, and the record did not.
 
-**Fix.** After 30 s such a node counts as absent, and so not among the founders. If the others are enough without it, its record was never confirmed. A node with an empty
-disk waits on, and so does a recovery.
+**Fix.** The record now goes wherever a hello does. A node that has been fresh for a second, and still hears of a newer record, fetches it over the heartbeat lane
+in parts of 384 bytes, one for each round trip. The rule for founding is as it was.
 
-**Test.** `a_node_that_cannot_hand_over_its_newer_record_keeps_no_cluster_from_forming` in `cluster/tests/faults/durability.rs` failed before the fix.
+**Test.** `a_node_that_cannot_hand_over_its_newer_record_keeps_no_cluster_from_forming` and `a_confirmed_change_is_not_lost_because_its_last_holder_loses_large_packets`,
+in `cluster/tests/faults/durability.rs`. Both fail without the fix.
 
-**Cost.** With two bad disks, a cluster may now come back with an older configuration where it would have waited for the sick node.
+**Cost.** Two more messages in version 6 of the protocol, `WantsPart` and `Part`. A record of a megabyte takes 2,700 round trips that way.
 
-The time is not counted from a fresh start, as each founding that the sick node attempts would set it back.
+**Wrong guess.** The first fix counted such a node as absent after 30 s, since a record that enough others lack was never confirmed. That holds only with one bad disk.
+
+**A second reader** restored the other disks from old images, and the first fix lost a confirmed change that had been kept before. No narrower rule is safe: old disks look
+just like ones that never took the change. So that fix was undone, and the record is fetched instead. The second test has three to seven nodes, with one disk empty and all but
+one of the rest old, and records of 1 and 350 kB. The new fix has not run on real processes.

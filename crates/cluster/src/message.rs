@@ -61,6 +61,20 @@ pub(crate) enum Message {
     Declare(Vec<Declaration>),
     Piece(Piece),
     Submission(Submission),
+    /// From a fresh node that hears of a newer configuration, and has not been sent it.
+    WantsPart {
+        offset: usize,
+    },
+    Part(Part),
+}
+
+/// Goes before some bytes of an encoded [`Message::Record`].
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Part {
+    /// The stamp and version of that record.
+    pub(crate) of: (Stamp, u64),
+    pub(crate) offset: usize,
+    pub(crate) is_last: bool,
 }
 
 /// From the leader to each follower.
@@ -142,6 +156,8 @@ impl Message {
             Message::Submission(it) if it.change == Change::Leave => Lane::Heartbeat,
             Message::Hello(_)
             | Message::Members(..)
+            | Message::WantsPart { .. }
+            | Message::Part(_)
             | Message::Heartbeat(_)
             | Message::Ack(_)
             | Message::PreVote
