@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use cluster::{Change, NodeId, Refusal, Status};
 use tokio::signal::unix::{Signal, SignalKind, signal};
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tracing::{info, warn};
 
 use crate::handle::Handle;
@@ -18,8 +18,6 @@ use crate::handle::Handle;
 pub(crate) const CEASE_TIME: Duration = Duration::from_secs(1);
 /// By then a majority that is out of reach has taken over all that it can.
 const TAKEN_OVER_AFTER: Duration = Duration::from_secs(3);
-/// A stop waits no longer than this for the KEEPALIVEs of such a majority.
-const LONGEST_KEEPALIVE: Duration = Duration::from_secs(30);
 
 /// Tells systemd that the node is ready once it has joined and is a standby for its share of the sessions.
 ///
@@ -82,8 +80,7 @@ pub(crate) async fn run_until_stopped(handle: &Handle, mut signals: Signals) {
         () = handle.stop.notified() => {
             warn!("an operator is stopping the whole cluster");
             tell_systemd("STOPPING=1");
-            end_sessions(handle).await;
-            reset_the_rest(handle).await;
+            end_or_reset_sessions(handle).await;
         }
     }
 }
@@ -157,7 +154,7 @@ async fn stays_drained(handle: &Handle) -> bool {
 }
 
 /// Tells this node's peers that the router is going, so that they need not wait for their hold timers.
-pub(crate) async fn end_sessions(handle: &Handle) {
+async fn end_sessions(handle: &Handle) {
     let named = handle.peers().await.map(|(peers, _)| peers);
     let connected = named.iter().flatten().filter(|it| it.session.is_some());
     let peers: Vec<_> = connected.map(|peer| peer.address).collect();
@@ -180,10 +177,20 @@ pub(crate) async fn awaits_resets(handle: &Handle) -> bool {
 }
 
 /// A Cease must commit, which it cannot without a majority, and the peer must read. Returns whether any connection was left.
-pub(crate) async fn reset_the_rest(handle: &Handle) -> bool {
-    if awaits_resets(handle).await
-        && let Ok(status) = handle.status().await
-        && let Some(time) = time_until_resets_are_harmless(&status)
+pub(crate) async fn end_or_reset_sessions(handle: &Handle) -> bool {
+    // A leader that is cut off may take longer to notice. An entry that commits is proof, and this one changes nothing.
+    let entry = handle.submit(Change::Quarantine(Default::default()));
+    let (entry, ()) = tokio::join!(timeout(CEASE_TIME, entry), end_sessions(handle));
+    let status = handle.status().await;
+    // A majority that lasted until the Ceases had had their time is stopping too.
+    let has_lasted = |it: &Status| it.leaderless_for <= CEASE_TIME / 2;
+    let is_apart = !(matches!(entry, Ok(Ok(Ok(())))) && status.as_ref().is_ok_and(has_lasted));
+    if is_apart
+        && awaits_resets(handle).await
+        && let Some(time) = status
+            .ok()
+            .as_ref()
+            .and_then(time_until_resets_are_harmless)
     {
         warn!(
             "waiting {time:.0?}, so as to reset no session that a majority out of reach still serves"
@@ -193,8 +200,8 @@ pub(crate) async fn reset_the_rest(handle: &Handle) -> bool {
             end_sessions(handle).await;
         }
     }
-    let reset = handle.on_workers(|worker, now| worker.reset_all(now)).await;
-    let any = reset.is_ok_and(|it| it.contains(&true));
+    let reset = handle.on_workers(move |worker, now| worker.reset_all(is_apart, now));
+    let any = reset.await.is_ok_and(|it| it.contains(&true));
     if any {
         warn!("some peers could be sent no Cease, so their connections are reset");
         sleep(crate::handle::STATUS_POLL * 5).await;
@@ -205,11 +212,8 @@ pub(crate) async fn reset_the_rest(handle: &Handle) -> bool {
 /// The other nodes may be alive, and have heard no order. A RST counts only at the peer's exact position,
 /// so once they have sent each peer a KEEPALIVE, ours hit only connections that nobody serves.
 fn time_until_resets_are_harmless(status: &Status) -> Option<Duration> {
-    let keepalive = status.longest_hold_time / node::KEEPALIVES_PER_HOLD_TIME;
-    let time = TAKEN_OVER_AFTER + keepalive.min(LONGEST_KEEPALIVE);
-    // A majority that lasted until the Ceases had had their time is stopping too.
-    let is_apart = status.leaderless_for > CEASE_TIME / 2;
-    time.checked_sub(status.leaderless_for).filter(|_| is_apart)
+    let time = TAKEN_OVER_AFTER + node::time_between_keepalives(status.longest_hold_time);
+    time.checked_sub(status.leaderless_for)
 }
 
 /// Does nothing unless systemd started the process. See sd_notify(3).

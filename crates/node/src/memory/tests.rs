@@ -11,6 +11,7 @@ use config::Config;
 use super::*;
 use crate::feed::{Laggard, Laggards};
 use crate::observe::HoldDownInfo;
+use crate::sessions::journal::Phase;
 use crate::sessions::session::Session;
 use crate::sessions::session::tests::{CONFIG, dialect, taken_over};
 use crate::sessions::usage::Windows;
@@ -255,7 +256,8 @@ fn every_copy_can_reset_a_connection_that_no_cease_has_ended() {
     let mut pair = Pair::new("max_prefixes = 10", "");
     pair.copy_the_slot_to_b();
     let written = pair.session().unwrap().replica.written as u32;
-    let resets = |worker: &mut Worker| Vec::from_iter(worker.slots().resets().map(|it| it.0.seq));
+    let resets =
+        |worker: &mut Worker| Vec::from_iter(worker.slots().resets(false).map(|it| it.0.seq));
     pair.workers[0].shut_down("");
     pair.workers[0].step(pair.now);
     assert!((pair.workers.iter_mut()).all(|it| resets(it).contains(&(written + 1))));
@@ -267,6 +269,37 @@ fn every_copy_can_reset_a_connection_that_no_cease_has_ended() {
     let session = pair.workers[0].slots().sessions_mut().next().unwrap();
     session.acknowledge(written, pair.now);
     assert!(pair.workers.iter_mut().all(|it| resets(it).is_empty()));
+}
+
+/// The peer has taken only the first of three messages, and a fourth and the Cease have not committed.
+#[test]
+fn a_node_that_is_apart_resets_only_where_a_keepalive_of_the_others_moves_the_peer_on() {
+    for hold_time in [0, 90] {
+        let mut pair = Pair::new("max_prefixes = 10", "");
+        let (now, session) = (pair.now, pair.session().unwrap());
+        if let Phase::Established(agreed) = &mut session.replica.phase {
+            agreed.hold_time = hold_time;
+        }
+        session.acknowledge(19, now);
+        (0..2).for_each(|_| session.write_keepalive());
+        pair.copy_the_slot_to_b();
+        let session = pair.session().unwrap();
+        let written = session.replica.written as u32;
+        session.write_keepalive();
+        for has_ceased in [false, true] {
+            has_ceased.then(|| pair.workers[0].shut_down(""));
+            pair.step(0);
+            pair.workers[1].step(pair.now);
+            let resets = (pair.workers.each_mut())
+                .map(|it| Vec::from_iter(it.slots().resets(true).map(|it| it.0.seq - 1)));
+            match hold_time {
+                0 => assert!(resets.iter().all(Vec::is_empty)),
+                _ => assert_eq!(resets, [vec![written], vec![written, written + 19]]),
+            }
+        }
+    }
+    let longest = Duration::from_secs(u16::MAX.into());
+    assert_eq!(crate::time_between_keepalives(longest).as_secs(), 30);
 }
 
 #[test]

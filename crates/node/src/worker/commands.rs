@@ -40,9 +40,10 @@ impl Worker {
     }
 
     /// Resets the connections that [`Self::shut_down`] could not end, and returns whether there were any.
-    /// This needs no lease, so the process must exit next.
-    pub fn reset_all(&mut self, now: Instant) -> bool {
-        (self.sessions.as_mut()).is_some_and(|it| it.touch().reset_all(now))
+    /// This needs no lease, so the process must exit next. If it `is_apart` from the majority, it spares
+    /// those that a KEEPALIVE from other nodes would not put out of its reach.
+    pub fn reset_all(&mut self, is_apart: bool, now: Instant) -> bool {
+        (self.sessions.as_mut()).is_some_and(|it| it.touch().reset_all(is_apart, now))
     }
 
     fn slots_mut(&mut self) -> Option<&mut Slots> {

@@ -92,6 +92,10 @@ impl Session {
         self.take_in();
     }
 
+    pub(crate) fn write_keepalive(&mut self) {
+        self.fsm.send(bgp::KEEPALIVE);
+    }
+
     /// The peer has had so many of our bytes.
     pub(crate) fn acknowledge(&mut self, bytes: u64, now: Instant) {
         let segment = Segment {

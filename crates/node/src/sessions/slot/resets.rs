@@ -3,6 +3,9 @@
 //! A Cease is bytes of the stream, and so must wait for all copies (I2). A RST is not, and any copy
 //! can send one. It counts only at the peer's exact position, which is nearly always the end of
 //! something that we wrote.
+//!
+//! A node that is *apart* from the majority cannot know whether others still serve a session. It tries
+//! only positions that their next KEEPALIVE is sure to leave behind.
 
 use rib::Slice;
 use tcp::Transmit;
@@ -17,18 +20,20 @@ const MOST_GUESSES: usize = 8;
 impl Slots {
     /// Resets for every connection of which it has a copy, and whose end has not committed. Also
     /// for those of its own whose Cease waits behind what the peer has not taken.
-    pub(crate) fn resets(&self) -> impl Iterator<Item = (Transmit, &Replica)> {
-        let owned = self.owned.values().flat_map(|owner| {
+    pub(crate) fn resets(&self, is_apart: bool) -> impl Iterator<Item = (Transmit, &Replica)> {
+        let owned = self.owned.values().flat_map(move |owner| {
+            // What it has not applied it has not sent, but a successor may come to write as much.
+            let journal = (!is_apart).then_some(&owner.journal);
             let sessions = (&owner.sessions).into_iter();
-            sessions.map(|session| (&session.replica, &owner.journal))
+            sessions.map(move |session| (&session.replica, journal))
         });
         let copied = self.copies.values().flat_map(|copy| {
             let replicas = (&copy.replicas).into_iter();
-            replicas.map(|replica| (replica, &copy.journal))
+            replicas.map(|replica| (replica, Some(&copy.journal)))
         });
         let open = owned.chain(copied).filter(|(it, _)| !it.phase.is_closing());
-        let uncommitted = open.flat_map(|(replica, journal)| {
-            let offsets = likely_positions(replica, journal).into_iter();
+        let uncommitted = open.flat_map(move |(replica, journal)| {
+            let offsets = likely_positions(replica, journal, is_apart).into_iter();
             offsets.map(move |offset| (replica.origin.tcp.reset_at(offset), replica))
         });
         let sessions = self.sessions().map(|it| (&it.transport.tcp, &it.replica));
@@ -39,24 +44,36 @@ impl Slots {
     }
 }
 
-fn likely_positions(replica: &Replica, journal: &Journal) -> Vec<u64> {
+fn likely_positions(replica: &Replica, journal: Option<&Journal>, is_apart: bool) -> Vec<u64> {
+    if is_apart && (replica.phase.agreement()).is_some_and(|it| it.hold_time == 0) {
+        return Vec::new();
+    }
     let len = |slice: &Slice| u64::from(slice.end - slice.start);
-    let mut ends = Vec::new();
-    let mut end = replica.unacked_range().start;
-    for slice in replica.unacked() {
-        end += len(slice);
-        ends.push(end);
+    let mut ends = vec![replica.written];
+    let records = journal.into_iter().flat_map(Journal::unapplied);
+    for (_, record) in records.filter(|(id, _)| *id == replica.id) {
+        match record {
+            Record::Output { pieces, .. } if !pieces.is_empty() => {
+                ends.push(ends[ends.len() - 1] + pieces.iter().map(len).sum::<u64>());
+            }
+            // The others have not seen that Cease, and may be anywhere before its end.
+            Record::Phase(phase) if is_apart && phase.is_closing() && ends.len() > 1 => {
+                ends.pop();
+            }
+            _ => {}
+        }
     }
-    ends.drain(..ends.len().saturating_sub(MOST_GUESSES));
-    let later = journal.unapplied().filter_map(|(id, record)| match record {
-        Record::Output { pieces, .. } if *id == replica.id => Some(pieces),
-        _ => None,
-    });
-    for pieces in later.filter(|it| !it.is_empty()).take(MOST_GUESSES) {
-        end += pieces.iter().map(len).sum::<u64>();
-        ends.push(end);
+    ends.truncate(1 + MOST_GUESSES);
+    // A peer that reads nothing stays where it is, whoever serves it.
+    if !is_apart {
+        let mut end = replica.unacked_range().start;
+        let earlier = Vec::from_iter(replica.unacked().map(|slice| {
+            end += len(slice);
+            end
+        }));
+        ends.extend(earlier.into_iter().rev().take(MOST_GUESSES).skip(1));
+        // The journal keeps the last byte that was acknowledged.
+        ends.push(replica.unacked_range().start + 1);
     }
-    // The journal keeps the last byte that was acknowledged. A peer that reads nothing has stopped there.
-    ends.push(replica.unacked_range().start + 1);
     ends
 }
