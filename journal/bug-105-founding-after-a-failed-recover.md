@@ -16,3 +16,7 @@ before the fix.
 A survivor that misses the withdrawal still drops its copies of the sessions, and the error names it. No message has changed its form.
 
 **Wrong guess.** That no message can rule this out. That is so only while more than one node may act on the order.
+
+**A second reader** saw the test fail with every survivor allowed to found, and ran 400 random recoveries on whole nodes, in clusters of two to six. They had a change half-way, a second operator, and a cut,
+restart, full disk or loss of power during the command. No rival formed. The fix had one hole: a node that had been removed, but still ran, took the order and told the others to make way, though it can found nothing.
+It now refuses at once (`a_removed_node_refuses_a_recovery_that_it_could_not_found`). [Bug 129](bug-129-recover-with-a-survivor-behind.md) was found by reading.

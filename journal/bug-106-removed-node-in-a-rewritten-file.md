@@ -17,3 +17,6 @@ two names have been given out again and must be believed, and an empty disk beli
 removal. That was not built.
 
 **Wrong guess.** To ask that the guests' hellos agree. A liar can repeat the stamp of the others, and send another text.
+
+**A second reader** read the fix, and saw the test fail when one guest is believed. No way was found to close the rest while names can be given out again: in `old_disk_never_joins` the disk, the file
+and the certificates are just those of two removed nodes that lie. A further cost is that the members must be running. Until enough are, such a node joins only if its disk is emptied.

@@ -9,3 +9,5 @@
 **Test.** `a_stop_goes_on_if_the_operator_hangs_up` in `stratus/src/api/tests.rs` fails without the fix.
 
 **Cost.** None.
+
+**A second reader** read the fix, and saw the test fail without it.

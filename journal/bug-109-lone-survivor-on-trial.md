@@ -10,3 +10,5 @@ says that it is rolled back first.
 **Test.** `a_recovery_ends_a_trial_and_removes_the_dead_although_a_survivor_is_drained` in `stratus/src/api/tests.rs` failed before the fix.
 
 **Cost.** None.
+
+**A second reader** read the fix, and saw the test fail without it. The random recoveries of [bug 105](bug-105-founding-after-a-failed-recover.md) had trials and lone survivors.

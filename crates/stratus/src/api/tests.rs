@@ -126,6 +126,60 @@ async fn a_recovery_ends_a_trial_and_removes_the_dead_although_a_survivor_is_dra
     }
 }
 
+/// n0 was cut off while n4 was removed or added. Then all but n0 and n1 are lost.
+#[tokio::test(start_paused = true)]
+async fn a_recovery_works_although_a_survivor_has_missed_a_change_of_the_nodes() {
+    for (is_added, asked) in [(false, 0), (false, 1), (true, 1)] {
+        let mut bench = Bench::running(5).await;
+        let remove =
+            |api| settings::remove_node(api, Path("n4".into()), Query(Force { force: false }));
+        if is_added {
+            _ = bench.serve(remove(bench.api(1))).await.unwrap();
+            bench.settle().await;
+        }
+        bench.isolate(0);
+        bench.run(3).await;
+        let node = Json(from_value(json!({"name": "n4", "address": "10.0.0.4:7179"})).unwrap());
+        _ = match is_added {
+            true => bench.serve(settings::add_node(bench.api(1), node)).await,
+            false => bench.serve(remove(bench.api(1))).await,
+        }
+        .unwrap();
+        bench.run(5).await;
+        (2..5).for_each(|n| bench.kill(n));
+        bench.run(2).await;
+        bench.heal();
+        bench.run(5).await;
+        let gone = &["n2", "n3", "n4"][..2 + usize::from(is_added)];
+        let too_few = error(bench.serve(recover(bench.api(asked), &gone[1..])).await);
+        assert!(too_few.contains("nothing is heard from n2"), "{too_few}");
+        assert!(
+            bench
+                .serve(recover(bench.api(asked), gone))
+                .await
+                .unwrap()
+                .removed
+        );
+        assert_eq!(bench.status(0).settings.nodes.len(), 2);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_removed_node_refuses_a_recovery_that_it_could_not_found() {
+    let mut bench = Bench::running(5).await;
+    let force = Query(Force { force: false });
+    let removal = settings::remove_node(bench.api(0), Path("n4".into()), force);
+    _ = bench.serve(removal).await.unwrap();
+    (1..4).for_each(|n| bench.kill(n));
+    bench.run(3).await;
+    bench.questions.clear();
+    let recovery = recover(bench.api(4), &["n1", "n2", "n3"]);
+    assert!(error(bench.serve(recovery).await).contains("has been removed"));
+    assert!(bench.questions.is_empty());
+    let recovery = recover(bench.api(0), &["n1", "n2", "n3"]);
+    assert!(bench.serve(recovery).await.unwrap().founded);
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_stop_goes_on_if_the_operator_hangs_up() {
     let mut bench = Bench::running(3).await;
