@@ -12,10 +12,20 @@ of the longest hold time. What it then hits, nobody has served.
 others are dead or out of reach, and must do the same in both cases. So it sends something in both, and that has an effect only in the first. A Cease cannot be used so. If the majority has put a
 KEEPALIVE of 19 bytes at its position, the peer takes the rest of the Cease for the next message.
 
-**What is left.** The wait is 33 s at most, so a session with a hold time over 270 s, or with none, can still be hit. Those are the peers that would otherwise wait longest.
+**What is left.** Without a majority, a peer that has no hold timer or has stopped reading is not reset, as no KEEPALIVE would put it out of reach. The first keeps its routes
+until it next sends something. And the fix relies on peers that take a RST only at the exact position (RFC 5961), if a cut-off owner's UPDATEs had reached a cut-off standby.
 
-**Test.** Only real processes show it, so the case is the test. It also passes with two of five cut off, and with the command given at the moment of the cut.
+**Test.** `a_node_that_is_apart_resets_only_where_a_keepalive_of_the_others_moves_the_peer_on` in `node/src/memory/tests.rs` has the positions. Only real processes show the rest, so the case is the test. It also passes with two of five cut off, and with the command given at the moment of the cut.
 
 **Cost.** Just after the loss of a majority the command takes longer: up to 13 s with a hold time of 90 s. Peers with much shorter hold times than the longest time out first.
+A session with a hold time over 270 s gets a KEEPALIVE every 30 s, which is more often than before.
 
 **Wrong guess.** To have the majority send a KEEPALIVE whenever a copy is dropped. That would need no wait, but adds messages to every fault for the sake of one command. It was not built.
+
+**A second reader** found five ways in which the first fix still ended the majority's sessions. Each is now a variant of the case, which failed before and passes.
+
+- With a hold time of 600 s the wait was too short. No KEEPALIVE is now rarer than every 30 s.
+- With no hold timer there is no KEEPALIVE to wait for. Such a peer is left alone.
+- A client that has stopped reading stays at the position that the stopping node knows. A node that is apart now tries only the end of what has committed, and as a standby what may have.
+- With `dead_after_ms = 800`, a leader that had just been cut off did not know it yet, and did not wait. Each stopping node now puts an entry that changes nothing into the log, and waits unless that commits.
+- If the cut healed during the wait, all sessions were ended, and the other nodes ran on. The order is now repeated to silent nodes for as long as the wait lasts.

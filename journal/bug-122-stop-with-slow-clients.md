@@ -13,3 +13,5 @@ just before the others exit, and their answer now says whether all their peers h
 had acknowledged nothing. It now asks for a reset until then, and for none afterwards, and fails without the fix.
 
 **Cost.** A peer that is over a second behind loses what it had not read. With a dead node the command takes 0.8 s longer. No message has changed its form.
+
+**A second reader** reran the case, and saw the test fail without the fix. The changed test is as strict as before: it still asks that no copy resets a peer which has taken its Cease.

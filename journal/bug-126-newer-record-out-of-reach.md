@@ -17,4 +17,5 @@ in `cluster/tests/faults/durability.rs`. Both fail without the fix.
 
 **A second reader** restored the other disks from old images, and the first fix lost a confirmed change that had been kept before. No narrower rule is safe: old disks look
 just like ones that never took the change. So that fix was undone, and the record is fetched instead. The second test has three to seven nodes, with one disk empty and all but
-one of the rest old, and records of 1 and 350 kB. The new fix has not run on real processes.
+one of the rest old, and records of 1 and 350 kB. On real processes (`sick_holder_of_a_change`) the first fix lost the change, and with the second
+the cluster has it after 6 s.
