@@ -387,7 +387,101 @@ def dump(lab):
     return found
 
 
+def monitoring(lab):
+    """O9: `/live` fails while a thread that serves peers is stuck. A node that is cut off lives and has metrics, but is not ready."""
+    load, found = standard_load(4), []
+    status = lambda path: lab.on(2, "curl", "-s", "-m", "3", "-o", "/dev/null", "-w", "%{http_code}", f"127.0.0.1:7180/{path}").stdout
+    load.start()
+    threads = {name: tid for tid, name in threads_of(lab.pids()[2]).items()}
+    say(*threads)
+    for name in [it for it in threads if it.startswith(("worker", "forwarder"))]:
+        thaw = freeze(threads[name])
+        time.sleep(1.5)
+        found += [f"/live is 200 while {name} is stuck"] * (status("live") == "200")
+        thaw()
+        assert settle(lab)
+        found += [f"/live is not 200 after {name} went on"] * (status("live") != "200")
+    lab.fault("partition", 2)
+    time.sleep(3)
+    for path, due in dict(live="200", metrics="200", ready="503").items():
+        found += [f"cut off, /{path} is {got}" for got in [status(path)] if got != due]
+    lab.fault("heal")
+    assert settle(lab)
+    return found + ["it is not ready again"] * (not wait_for(lambda: status("ready") == "200", 5)) + load.verdict()
+
+
+def zones(lab):
+    """O21: whenever the cluster has settled, each session has a copy in each zone. So a whole zone may die."""
+    load, found = standard_load(4), []
+    load.start()
+    for fault in (["heal"], ["kill", 3], ["drain", 4], ["restart", 3], ["undrain", 4], ["restart", "zone:1"]):
+        lab.fault(*fault)
+        time.sleep(1)
+        assert wait_for(lambda: (cluster(lab) or {}).get("settled"), 30)
+        for it in load.sources + load.listeners:
+            holders = copies(lab, it.address)
+            found += [f"after {fault}, {it.address} is on {holders}"] * ({node % 3 for node in holders} != {0, 1, 2})
+    return found + load.verdict()
+
+
+def silent_peers(lab):
+    """G40, G46: peers fall silent in turn, so that doors or racks are tried, and a node restarts. No other peer is hurt."""
+    load, quiet = standard_load(6), [Speaker(f"198.19.{n}.7") for n in range(2, 8)]
+    load.start()
+    for it in quiet:
+        rule = f"add table inet t; add chain inet t c {{ type filter hook output priority 0; }}; add rule inet t c ip saddr {it.address} drop"
+        subprocess.run(["nft", rule], check=True)
+        time.sleep(2)
+        if it is quiet[3]:
+            lab.fault("restart", 1)
+    time.sleep(6)
+    found = load.verdict()
+    say(f"the longest pause was {load.longest_pause:.1f} s")
+    return found + ["the cluster does not settle"] * (not settle(lab))
+
+
+def silent_peers_routed(lab):
+    """The same under `routed`."""
+    return silent_peers(lab)
+
+
+def pair(lab):
+    """L2, G25: a cluster of two says that it can take no failure, refuses a drain, and outlasts a pause of either node."""
+    load = standard_load(4)
+    load.start()
+    found = ["it claims to tolerate a failure"] * bool(cluster(lab)["failures_tolerated"])
+    found += ["a drain was accepted"] * (not do(lab, 0, "node", "drain", "n1").returncode)
+    for node in (0, 1):
+        lab.fault("pause", node)
+        time.sleep(2.5)
+        lab.fault("resume", node)
+        assert settle(lab)
+    return found + load.verdict()
+
+
+def full_disks(lab):
+    """O44: with most disks full, `drain` is refused and leaves the node at work. With one full, it outlasts a loss of power."""
+    state = lambda: [(it["state"], bool(it["leaving"])) for it in cluster(lab)["nodes"]][2]
+    lab.fault("fill-disk", 0)
+    found = ["a drain was refused for one full disk"] * bool(do(lab, 0, "node", "drain", "n2").returncode)
+    drained = state()
+    lab.fault("kill", "all")
+    lab.fault("restart", "all")
+    assert wait_for(lambda: (cluster(lab) or {}).get("settled"), 30)
+    found += [f"after the loss of power n2 is {state()}, not {drained}"] * (not wait_for(lambda: state() == drained, 5))
+    assert not do(lab, 0, "node", "undrain", "n2").returncode and settle(lab)
+    lab.fault("fill-disk", 0, 1)
+    found += ["a drain was accepted with two disks of three full"] * (not do(lab, 0, "node", "drain", "n2").returncode)
+    time.sleep(1)
+    return found + [f"the refused drain left n2 {state()}"] * (state() != ("up", False))
+
+
 LABS = {
+    monitoring: dict(flags=["--threads", 2]),
+    zones: dict(nodes=6, flags=["--zones", 3]),
+    silent_peers: dict(flags=["--doors", 3]),
+    silent_peers_routed: dict(nodes=6, flags=["--racks", 3]),
+    pair: dict(nodes=2),
     alone: dict(nodes=1),
     last_way: dict(nodes=5),
     unfinished: dict(text=both_versions(outside="graceful_restart = true")),
