@@ -436,7 +436,9 @@ def silent_peers(lab):
             lab.fault("restart", 1)
     time.sleep(6)
     found = load.verdict()
-    say(f"the longest pause was {load.longest_pause:.1f} s")
+    trials = len(lab.log("peers were not heard"))
+    say(f"{trials} lines of the logs tell of trials, and the longest pause was {load.longest_pause:.1f} s")
+    found += ["nothing was tried"] * (not trials)
     return found + ["the cluster does not settle"] * (not settle(lab))
 
 
@@ -470,7 +472,7 @@ def full_disks(lab):
     assert wait_for(lambda: (cluster(lab) or {}).get("settled"), 30)
     found += [f"after the loss of power n2 is {state()}, not {drained}"] * (not wait_for(lambda: state() == drained, 5))
     assert not do(lab, 0, "node", "undrain", "n2").returncode and settle(lab)
-    lab.fault("fill-disk", 0, 1)
+    lab.fault("fill-disk", 1)
     found += ["a drain was accepted with two disks of three full"] * (not do(lab, 0, "node", "drain", "n2").returncode)
     time.sleep(1)
     return found + [f"the refused drain left n2 {state()}"] * (state() != ("up", False))
