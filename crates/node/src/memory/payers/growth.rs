@@ -14,6 +14,8 @@ use super::{Census, Charge};
 /// A table that churns grows and shrinks by one part in so many.
 const CHURN_PARTS: usize = 8;
 
+/// A path can make a decision that is so many times its own charge.
+const MOST_JOINT_FACTOR: usize = 64;
 /// A best path can take so many times as much in the Loc-RIB as in its Adj-RIB-In.
 const MOST_BEST_FACTOR: usize = 8;
 /// So many changes may have been decided, and not yet be in the Loc-RIB.
@@ -87,8 +89,9 @@ impl Bytes {
                 .saturating_sub(start.tombstones + start.everywhere),
             joint: self.joint.saturating_sub(start.joint),
             effects: Effects {
+                made_bytes: self.effects.made_bytes - start.effects.made_bytes,
+                swapped_bytes: self.effects.swapped_bytes - start.effects.swapped_bytes,
                 inherited_bytes: self.effects.inherited_bytes - start.effects.inherited_bytes,
-                ..Effects::default()
             },
         }
     }
@@ -96,6 +99,12 @@ impl Bytes {
     /// Whether it shows that the peer has sent something new, and has not just become the best.
     fn shows_input(self) -> bool {
         self.placed + self.tombstones > 0
+    }
+
+    /// What it has made of joint decisions, as far as its new routes account for that.
+    fn made_by_input(self) -> usize {
+        let made = self.effects.made_bytes + self.effects.swapped_bytes;
+        (made.max(0) as usize).min(MOST_JOINT_FACTOR * self.placed)
     }
 
     /// The part of so much in the Loc-RIB that has passed to it from others, with no input to account for it.
@@ -145,6 +154,8 @@ impl Baseline {
             *self.blame.entry(peer).or_default() += part(added, paths, all);
         }
         shrink_to(&mut self.blame, grown);
+        // Of two feeds with a route that flaps, one may always make its decision and the other end it.
+        shrink_to(&mut self.made, grown);
     }
 
     /// What each peer has added, and what the Loc-RIB has grown by as best paths changed hands. Its other
@@ -176,7 +187,7 @@ impl Baseline {
 
     /// One peer's paths can make many decisions of few, each with its own copy of another's. So this
     /// takes the growth of joint decisions from all, and shares it among those whose changes have
-    /// `made` it. What they cannot explain goes by the `blame`.
+    /// `made` it, and first those with new routes. What they cannot explain goes by the `blame`.
     fn share_joint_growth(&self, added: &mut [(IpAddr, Bytes)]) -> Vec<usize> {
         let mut left = 0;
         for (_, it) in added.iter_mut() {
@@ -185,7 +196,13 @@ impl Baseline {
             left += joint;
         }
         let mut shares = vec![0; added.len()];
-        for amounts in [&self.made, &self.blame] {
+        let inputs =
+            BTreeMap::from_iter(added.iter().map(|(peer, it)| (*peer, it.made_by_input())));
+        let rest = |(peer, made): (&IpAddr, &usize)| {
+            (*peer, made.saturating_sub(*inputs.get(peer).unwrap_or(&0)))
+        };
+        let made = BTreeMap::from_iter(self.made.iter().map(rest));
+        for amounts in [&inputs, &made, &self.blame] {
             let all: usize = amounts.values().sum();
             let explained = all.min(left);
             left -= explained;

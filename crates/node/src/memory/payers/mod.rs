@@ -152,7 +152,7 @@ impl Payers {
 
     fn name_growing(&mut self, census: &Census, ordinary_bytes: usize) -> BTreeSet<IpAddr> {
         let growths = |it: &Option<Baseline>| it.as_ref().map(|it| it.growths(census));
-        let [(all, inherited_bytes), (late, _)] =
+        let [(all, _), (late, inherited_bytes)] =
             (self.baselines.each_ref()).map(|it| growths(it).unwrap_or_default());
         let left_bytes = (census.room_bytes / 8 * 7).saturating_sub(ordinary_bytes);
         self.grown_ranges = census.ranges_beyond(&all, left_bytes.max(census.room_bytes / 16));
@@ -163,7 +163,10 @@ impl Payers {
         let wanted_bytes = usize::from(is_their_doing) * missing_bytes.min(late_bytes / 4 * 3);
         let mut named = BTreeSet::from_iter(census.largest(late, wanted_bytes));
         // One who hides a feed behind small paths of its own must not keep the room that it has so won.
-        named.extend(census.largest(all.clone(), missing_bytes.min(inherited_bytes)));
+        // But a few best paths always change hands, and must not cost a feed that has loaded long ago.
+        if inherited_bytes > late_bytes.max(missing_bytes / 2).max(CHURN_BYTES) {
+            named.extend(census.largest(all.clone(), missing_bytes.min(inherited_bytes)));
+        }
 
         let free_bytes = census.room_bytes.saturating_sub(ordinary_bytes);
         let tolerated_bytes = match free_bytes == 0 && is_their_doing {

@@ -277,6 +277,69 @@ fn a_feed_does_not_pay_when_a_peer_that_has_taken_the_room_stops_hiding_its_path
 }
 
 #[test]
+fn a_few_best_paths_that_change_hands_do_not_close_a_feed_that_has_loaded() {
+    for is_new_work in [false, true] {
+        let mut node = Node::default();
+        node.set_loc_rib([20, 0]);
+        node.add(&[3], 31 * MIB, MIB, false);
+        node.add(&[4], 20 * MIB, MIB, false);
+        node.is_taking_on_work = is_new_work;
+        for newcomer in 10..90 {
+            node.charge(2).everywhere += Weight::ordinary(1000);
+            node.charge(2).effects.inherited_bytes += 1000;
+            node.add(&[newcomer], MIB / 4, MIB / 4, false);
+        }
+        assert!(node.closed.iter().all(|&(peer, _)| peer >= 10));
+        assert_eq!(node.closed.is_empty(), is_new_work);
+    }
+}
+
+/// Peers 1 and 3 are feeds with routes that flap. Peer 3 is the first to withdraw and peer 1 the last
+/// to announce, so 1 makes all their joint decisions and 3 ends them.
+fn flap(node: &mut Node, times: usize) {
+    for (number, sign) in [(3, -1), (1, 1)].repeat(times) {
+        let charge = node.charge(1);
+        charge.joint_bytes = charge.joint_bytes.strict_add_signed(sign * MIB as isize);
+        charge.everywhere = Weight::ordinary(charge.joint_bytes);
+        node.charge(number).effects.made_bytes += sign as i64 * MIB as i64;
+        node.review();
+    }
+}
+
+/// Who is closed while peer 2 makes copies of peer 1's paths, with so many flaps after each megabyte.
+fn closed_among_flaps(flaps: usize, new_route_bytes: usize) -> Vec<(u8, Excess)> {
+    let mut node = Node::default();
+    (node.charge(1).everywhere, node.charge(1).joint_bytes) = (Weight::ordinary(MIB), MIB);
+    node.add(&[1, 2, 3], 17 * MIB, MIB, false);
+    node.add(&[4], 2 * MIB, MIB, false);
+    flap(&mut node, 100);
+    while node.closed.is_empty() {
+        for (number, bytes) in [(1, MIB), (2, MIB / 8)] {
+            node.charge(number).everywhere += Weight::ordinary(bytes);
+            node.charge(number).joint_bytes += bytes;
+            node.charge(2).effects.made_bytes += bytes as i64;
+        }
+        node.charge(2).placed += Weight::ordinary(new_route_bytes);
+        node.review();
+        flap(&mut node, flaps);
+    }
+    node.closed
+}
+
+#[test]
+fn a_feed_does_not_pay_for_having_been_the_last_to_announce_routes_that_flapped() {
+    assert_eq!(closed_among_flaps(0, 0), [(2, Excess::Growth)]);
+    assert_eq!(closed_among_flaps(10, MIB / 4), [(2, Excess::Growth)]);
+}
+
+/// A known issue: see journal/bug-111-churning-feed-blamed.md.
+#[test]
+#[should_panic = "bug 111"]
+fn nor_if_they_go_on_flapping_while_another_slowly_varies_its_paths() {
+    assert_eq!(closed_among_flaps(10, 0), [(2, Excess::Growth)], "bug 111");
+}
+
+#[test]
 fn a_range_takes_no_more_addresses_while_there_is_still_room_for_those_that_it_has() {
     let range = |_| Entry {
         range: "10.0.0.0/24".parse().unwrap(),
