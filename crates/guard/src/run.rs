@@ -7,7 +7,7 @@ use std::{
     panic::{AssertUnwindSafe, catch_unwind},
     ptr,
     sync::atomic::{
-        AtomicPtr, AtomicU8, AtomicU64,
+        AtomicBool, AtomicPtr, AtomicU8, AtomicU64,
         Ordering::{Relaxed, SeqCst},
         compiler_fence,
     },
@@ -40,6 +40,8 @@ thread_local! {
     pub(crate) static VITALS: Cell<Option<&'static Vitals>> = const { Cell::new(None) };
     /// Where the innermost guard goes on after an interruption. Null outside a guard.
     static LANDING: AtomicPtr<()> = const { AtomicPtr::new(ptr::null_mut()) };
+    /// The innermost stage is in [`lasting`].
+    static IS_LASTING: AtomicBool = const { AtomicBool::new(false) };
     /// A stage has hung in this turn of the main loop.
     static HAS_HUNG: Cell<bool> = const { Cell::new(false) };
     /// A panic was interrupted, so the standard library takes the thread for panicking ever after.
@@ -57,24 +59,27 @@ pub enum Pace {
     Slow = 2,
 }
 
-/// Runs a stage, which must change nothing but what the caller will [discard](Bug::discard).
+/// Runs a stage. An interruption may free what it has allocated, so outside of [`lasting`] it must
+/// change nothing but what the caller will [discard](Bug::discard): no cache, and no log.
 #[inline]
 pub fn run<T>(stage: impl FnOnce() -> T) -> Result<T, Bug> {
     let Some(vitals) = VITALS.get() else {
         return Ok(stage());
     };
     let (outer_landing, outer_pace) = (landing(), vitals.pace.load(Relaxed));
+    let was_lasting = is_lasting();
     let leave = || {
         compiler_fence(SeqCst);
         LANDING.with(|landing| landing.store(outer_landing, Relaxed));
         vitals.pace.store(outer_pace, Relaxed);
         count(&vitals.unit);
+        set_lasting(was_lasting);
         compiler_fence(SeqCst);
     };
     let mut stage = std::mem::ManuallyDrop::new(Some(stage));
     let outcome = catch_long_jump(|point| {
         expect(Pace::Quick);
-        compiler_fence(SeqCst);
+        set_lasting(false);
         LANDING.with(|landing| landing.store(point.as_raw(), Relaxed));
         compiler_fence(SeqCst);
         let stage = stage.take().expect("this closure is called once");
@@ -95,6 +100,28 @@ pub fn run<T>(stage: impl FnOnce() -> T) -> Result<T, Bug> {
             Err(Bug::Interrupted(CAUSES[cause]))
         }
     }
+}
+
+/// Runs a part of a stage whose allocations may outlive it. An interruption frees none of them.
+#[inline]
+pub fn lasting<T>(part: impl FnOnce() -> T) -> T {
+    let was_lasting = is_lasting();
+    set_lasting(true);
+    let value = part();
+    set_lasting(was_lasting);
+    value
+}
+
+#[inline]
+pub(crate) fn is_lasting() -> bool {
+    IS_LASTING.with(|it| it.load(Relaxed))
+}
+
+#[inline]
+fn set_lasting(is_lasting: bool) {
+    compiler_fence(SeqCst);
+    IS_LASTING.with(|it| it.store(is_lasting, Relaxed));
+    compiler_fence(SeqCst);
 }
 
 /// Says that a guarded stage has finished a unit of work. Call it only from a loop that is sure to end.

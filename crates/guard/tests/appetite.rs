@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use stratus_guard::{Bug, Cause, Pace, expect, progress, run, watchdog};
+use stratus_guard::{Bug, Cause, Pace, expect, lasting, progress, run, watchdog};
 
 static BYTES: AtomicUsize = AtomicUsize::new(0);
 static PEAK: AtomicUsize = AtomicUsize::new(0);
@@ -57,4 +57,27 @@ fn a_loop_that_allocates_loses_little_and_a_stage_that_grows_tables_is_left_alon
         Vec::from_iter((0..3).map(|_| tables()).inspect(|_| progress())).len()
     };
     assert_eq!(run(grow), Ok(3));
+    std::thread::spawn(what_is_lasting_is_not_freed)
+        .join()
+        .unwrap();
+}
+
+fn what_is_lasting_is_not_freed() {
+    watchdog::watch_this_thread("test", Duration::from_secs(3600)).unwrap();
+    // Each `_hoard` takes its unit past the point from which blocks are freed.
+    let (mut kept, before) = (Vec::new(), BYTES.load(Relaxed));
+    let stage = || {
+        let _hoard = black_box(vec![1u8; 5 << 20]);
+        lasting(|| {
+            black_box(&mut kept).push(vec![7u8; 2 << 20]);
+            assert!(run(|| hoard(1 << 20)).is_err());
+            let _hoard = black_box(vec![1u8; 5 << 20]);
+            black_box(&mut kept).push(vec![7u8; 2 << 20]);
+        });
+        hoard(1 << 20)
+    };
+    assert_eq!(run(stage), Err(Bug::Interrupted(Cause::Hang)));
+    let kept = std::mem::ManuallyDrop::new(kept);
+    assert_eq!((BYTES.load(Relaxed) - before) >> 20, 5 + 2 + 4 + 2);
+    assert!(kept.len() == 2 && kept.iter().flatten().all(|&byte| byte == 7));
 }

@@ -36,7 +36,8 @@ impl Expression {
         }
         // A policy may have thousands of these, which together must not pass for an endless loop.
         guard::progress();
-        self.0.is_match(text)
+        // The expression keeps a cache, which grows as it matches.
+        guard::lasting(|| self.0.is_match(text))
     }
 
     /// `Display` gives the same text, but allocates and formats slowly.

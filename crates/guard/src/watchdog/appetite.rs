@@ -3,14 +3,15 @@
 //! A loop that allocates takes hundreds of megabytes before the watchdog calls it a hang, and an
 //! interruption runs no destructor. So a unit that has taken more than any sound one does is
 //! interrupted at once. And once a unit has taken much, its further blocks are noted, and freed if it
-//! is interrupted: they belong to its frames or its buffers, and nobody looks at those again.
+//! is interrupted: they belong to its frames or its buffers, and nobody looks at those again. Whatever
+//! outlives a stage is allocated in [`lasting`](crate::lasting), where blocks are only counted.
 #![allow(unsafe_code)]
 
 use std::{alloc::Layout, cell::Cell, sync::atomic::Ordering::Relaxed};
 
-use crate::run::VITALS;
+use crate::run::{self, VITALS};
 
-/// Blocks are noted beyond this. It is more than a regular expression's cache, which outlives a stage.
+/// Blocks are noted beyond this. Few sound units come so far.
 const NOTED_FROM_BYTES: usize = 4 << 20;
 const MOST_NOTED: usize = 16 << 10;
 const MOST_BYTES: usize = 32 << 20;
@@ -72,6 +73,7 @@ pub(super) fn note(block: *mut u8, layout: Layout) {
     in_stage(|it| {
         if it.bytes.get() > NOTED_FROM_BYTES
             && !block.is_null()
+            && !run::is_lasting()
             && let Some(free) = it.blocks.get().get(it.noted.get())
         {
             free.set((block.expose_provenance(), layout));
@@ -104,8 +106,8 @@ pub(crate) unsafe fn free_blocks_of(unit: u64) {
         (it.blocks.get(), noted)
     });
     for (address, layout) in blocks[..noted].iter().map(Cell::get) {
-        // SAFETY: the unit allocated the block so, and did not free it. A stage changes only what
-        // its caller forgets after an interruption.
+        // SAFETY: the unit allocated the block so, and did not free it. Outside of `lasting`, a stage
+        // changes only what its caller forgets after an interruption.
         unsafe { std::alloc::dealloc(std::ptr::with_exposed_provenance_mut(address), layout) }
     }
 }

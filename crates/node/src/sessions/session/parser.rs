@@ -83,7 +83,8 @@ impl Replica {
     /// [`Replica::follow`], at the risk of this session alone. If a standby fails where the owner
     /// did not, their routes differ, and the owner must be told to end the session.
     pub(crate) fn follow_guarded(&mut self, parser: &mut Parser, budget: usize) -> usize {
-        guard::run(|| self.follow(&mut parser.decoder, budget)).unwrap_or_else(|bug| {
+        let follow = || self.follow(&mut parser.decoder, budget);
+        guard::run(|| guard::lasting(follow)).unwrap_or_else(|bug| {
             self.give_up(bug, Cost::QuarantinedPeer, parser);
             budget
         })
