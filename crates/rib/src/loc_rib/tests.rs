@@ -15,7 +15,7 @@ use crate::{
 
 const HISTORY_BYTES: usize = 48 << 10;
 
-fn small_table() -> LocRib {
+pub(super) fn small_table() -> LocRib {
     let mut table = LocRib::default();
     table.limit_history(HISTORY_BYTES);
     table
@@ -26,7 +26,7 @@ fn peer(number: u8) -> IpAddr {
 }
 
 /// All of them lie in one shard.
-fn aimed(number: usize) -> Prefix {
+pub(super) fn aimed(number: usize) -> Prefix {
     Prefix::from_bits(Family::Ipv6, 0x2001_0db8 << 96 | (number as u128) << 80, 48).unwrap()
 }
 
@@ -36,7 +36,7 @@ fn commit(table: &mut LocRib, batch: &mut BatchWriter) {
 }
 
 /// Gives the prefixes a new decision with attributes of `len` bytes.
-fn announce(table: &mut LocRib, from: u8, numbers: Range<usize>, len: usize) {
+pub(super) fn announce(table: &mut LocRib, from: u8, numbers: Range<usize>, len: usize) {
     let mut attrs = vec![0; len];
     attrs[..8].copy_from_slice(&table.applied().0.to_be_bytes());
     let path = Path {
@@ -49,7 +49,7 @@ fn announce(table: &mut LocRib, from: u8, numbers: Range<usize>, len: usize) {
     commit(table, &mut batch);
 }
 
-fn withdraw(table: &mut LocRib, numbers: Range<usize>) {
+pub(super) fn withdraw(table: &mut LocRib, numbers: Range<usize>) {
     let mut batch = BatchWriter::default();
     numbers.for_each(|number| batch.withdraw(aimed(number)));
     commit(table, &mut batch);
@@ -63,7 +63,7 @@ fn rest(table: &mut LocRib) {
     }
 }
 
-fn counts(table: &LocRib) -> Vec<(IpAddr, usize, usize)> {
+pub(super) fn counts(table: &LocRib) -> Vec<(IpAddr, usize, usize)> {
     let accounts = table.accounts();
     Vec::from_iter(accounts.map(|(peer, it)| (peer, it.prefixes, it.tombstones)))
 }
