@@ -20,3 +20,7 @@
 **Wrong guess.** That an entry moves once. Within a slice it can move twice, and the history then named the wrong one, which an older test showed.
 
 **Not covered.** Each piece still looks at every entry of its shard, so copying such a shard takes minutes.
+
+**A second reader** read the packing, the copy, the last resort and all that keeps offsets, and found nothing. `no_route_is_lost_or_comes_back_however_slices_and_changes_interleave` is new. It holds changes, slices, sweeps and pieces
+in random order against a model, and checks which entry each change of the history names. It passed with 400 seeds, keeps 20, and fails if the wrong guess above is put back. It has no exporter.
+The changed tooth `copy-without-tombstones` fails 6 of 300 seeds, which all pass without it. The times were not measured again.

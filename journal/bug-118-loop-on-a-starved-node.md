@@ -5,8 +5,18 @@ No session ended. With a half or a quarter of a core it stayed in service.
 
 **Cause.** A loop is interrupted after 100 ms of processor time, and met again while its route is sought. That came to about 200 ms in one step, and a worker is stuck after a second on the clock.
 
-**What we tried.** The watchdog was given its lower limit of 20 ms as soon as a step had lasted 250 ms. With an eighth of a core the node was then taken out in one run of two, and with a sixteenth in both.
-It would also let a starved machine blame a sound route sooner, which is worse, so it was not kept.
+**Fix, for rivals on the same machine.** When a unit of guarded work has taken 10 ms, the watchdog gives its worker and itself a niceness of -10 until the step ends. That goes for every stage.
+No limit has changed, so no route is blamed sooner. The case failed in three runs of three before, and passed in six of six after. A loop in import passed in two of two.
 
-**What is left.** Whatever time a loop is allowed, some node is starved enough to need a second for it. To keep such a node in service would hold up its KEEPALIVEs, and the ACKs of all sessions that it has a copy of.
-Spreading the search over several steps would help with an eighth of a core, and was not built.
+**Test.** `a_thread_that_hangs_has_a_higher_priority_until_its_step_ends`. Without the right to raise a priority it shows nothing.
+
+**Cost.** For such a step a worker takes nine times the share of an ordinary thread, also when it only grows a big table. Heartbeats still have three times as much.
+
+**What else we tried.**
+
+- The watchdog was given its lower limit of 20 ms as soon as a step had lasted 250 ms. The node was then taken out in one run of two. It would also let a starved machine blame a sound route sooner, which is worse.
+- Export ended its step at the first interruption, and left the search to the next. The node was taken out in two runs of four: the first interruption alone took 1.0 to 1.3 s. So spreading the search cannot be enough.
+
+**What is left.** A priority wins nothing under a quota, against another control group, or from a virtual machine's host. Nor does it without the right to raise it, which the packaged unit has.
+`NICE=-10 loop_on_a_starved_node` stands in for those, and failed in both runs. With fifteen busy loops one run of three failed too.
+Whatever time a loop is allowed, some node is starved enough to need a second for it. To keep such a node in service would hold up its KEEPALIVEs, and the ACKs of all sessions that it has a copy of.

@@ -27,6 +27,7 @@ The jump skips destructors, for which Rust promises nothing. We keep to what the
 
 - **A stage writes only to buffers of its own.** Import, best path and export read shared state, and their caller stores the result.
   After an interruption the buffers are forgotten, not dropped. Parsing also changes its session's Adj-RIB-In, which is forgotten with the session.
+  What does outlive a stage, as an expression's cache does, is allocated in `guard::lasting`, or an interruption might free it.
 - **No jump leaves the allocator.** A wrapper sets a flag, and the handler then returns and is called again. A recursion that allocates would mostly
   overflow inside the allocator, which goes deepest, so the wrapper also stops a stage that has under 64 KiB of stack left.
 - **No jump leaves a panic.** We had not thought of that. In the first test the panic hook took so long over a backtrace that it was interrupted, and each later panic aborted.

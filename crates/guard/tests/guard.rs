@@ -166,3 +166,29 @@ fn abort_outside_a_stage() {
     watched();
     std::process::abort();
 }
+
+#[test]
+#[allow(unsafe_code)]
+fn a_thread_that_hangs_has_a_higher_priority_until_its_step_ends() {
+    // SAFETY: neither call takes a pointer.
+    let niceness = || unsafe { libc::getpriority(libc::PRIO_PROCESS, 0) };
+    // SAFETY: as above.
+    let may_hurry = || unsafe { libc::setpriority(libc::PRIO_PROCESS, 0, -10) } == 0;
+    let own = niceness();
+    let hurried = match std::thread::spawn(may_hurry).join().unwrap() {
+        true => own.min(-10),
+        false => own,
+    };
+    watched();
+    for _ in 0..2 {
+        stratus_guard::step();
+        assert!(run(|| spin(Duration::MAX)).is_err());
+        assert_eq!(niceness(), hurried);
+        stratus_guard::step();
+        let start = Instant::now();
+        while niceness() != own {
+            assert!(start.elapsed() < Duration::from_secs(60));
+            std::thread::sleep(Duration::from_millis(1));
+        }
+    }
+}
