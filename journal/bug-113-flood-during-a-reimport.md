@@ -12,3 +12,5 @@ With a second between the changes it was closed in time.
 **Cost.** What a new policy lets into the shards is its peer's growth, as it already was in the Loc-RIB. `diff` warns of that.
 
 **Not covered.** While a node takes on another's slots or shards, a flooder's growth there is still excused. No peer can bring that about.
+
+**A second reader** read it, saw its test fail when a shard that is read again counts as new, and ran the case. Nothing was found.

@@ -9,3 +9,5 @@
 **Test.** `paths_that_would_not_fit_as_text_are_refused`, for the cut. Only the case shows that the workers make it.
 
 **Cost.** An MRT dump stops with an error at such a prefix, as `show route --from` already did. Neither error names the prefix.
+
+**A second reader** followed the cut through `explain`, both kinds of listing and the MRT dump, saw the test fail without it, and ran the case. Nothing was found.

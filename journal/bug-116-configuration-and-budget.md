@@ -20,3 +20,6 @@ A node with an empty disk refuses a file that its budget cannot start from. One 
 **Wrong guess.** That 32 times the length was too much. A first change takes 19, but a later one took 31 on three nodes and 34 on sixteen. So we now count 36, and an idle node with 256 MiB takes 6.2.
 
 **Not covered.** A file is parsed once, by one node, before its budget is known. A rollback may pass the budget if routes have grown since the change.
+
+**A second reader** read every way to change the configuration, saw the test of the share fail with the old factor, and ran the case on three nodes and on sixteen.
+By reading, a file that drops `memory.budget_mib` is held against the old budget, and not against the machine's. That was left.
