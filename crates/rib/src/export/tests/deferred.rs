@@ -201,3 +201,35 @@ fn lists_that_are_not_all_there_are_not_trusted() {
     log.mark(log.last());
     assert_eq!(serve(&mut peers, &mut node, &log)[2], (2, 0));
 }
+
+/// A change of policy puts a pass before the deferred withdrawals, and so does another family's output.
+#[test]
+fn withdrawals_may_stay_deferred_while_a_pass_crosses_a_gap() {
+    for (rule, keeps_lists) in [(Rule::All, true), (Rule::Sieve, true), (Rule::Sieve, false)] {
+        let (mut log, mut node) = loaded(5);
+        log.marks = Some(Vec::new());
+        let mut peer = joined(5, Rule::All, &mut node, &log);
+        log.append((0..6).map(|n| (n, hidden(3, 100))));
+        node.follow(&log, 1);
+        peer.drain(&mut node, &log);
+        log.mark(log.last());
+        // The peer has stopped reading, and the routes that it holds too long come and go.
+        log.append([PREFIXES, PREFIXES + 1, PREFIXES + 2].map(|n| (n, Some(Route::plain(2, 1)))));
+        log.append([1, 3, PREFIXES, PREFIXES + 1, PREFIXES + 2].map(|n| (n, None)));
+        node.follow(&log, usize::MAX);
+        let spans =
+            std::collections::BTreeSet::from_iter(peer.cursor.held().map(|it| it.into_inner()));
+        (node.table).begin_sweep(
+            &Vec::from_iter(spans.iter().map(|it| it.0..=it.1)),
+            log.last(),
+        );
+        while node.table.tidy() {}
+        assert_eq!(node.table.tombstones(), 2);
+        peer.set_rule(rule);
+        if !keeps_lists {
+            peer.notes = Default::default();
+        }
+        peer.drain(&mut node, &log);
+        assert_eq!(peer.held.len(), PREFIXES - 6);
+    }
+}
