@@ -14,3 +14,11 @@ So a late or lost report now only keeps tombstones longer. For nodes that are ou
 **Cost.** The protocol changes: `Feed::Laggards` has one more index, and is also sent when idle. A process that has just started holds all sweeps up for its first 5 s.
 
 **Wrong guess.** To note at every sweep that somebody may have been left out is safe too, and is one line. But then each takeover by a node that is short would end the sessions of slow clients.
+
+**A second reader** found the same stale route with no report lost. The owner's pass leaves a withdrawal out because its route has flapped, and reports the cursor beyond it. A node whose Loc-RIB
+has yet to get that flap believes the report, and forgets the tombstone. The flap then makes a new entry, which the client seems not to hold. Only unit tests have shown it.
+
+So a report now says how far its sessions' passes have looked, and waits until the table has come as far (`a_node_that_is_behind_the_log_keeps_the_tombstones_that_a_pass_may_have_left_out`).
+That costs one more index in `Feed::Laggards`, and a node that is behind sweeps later.
+
+The model of sweeps leaves peers out without noting that, as no node does. So its seed 1498, beyond the usual 30, ends with a stale route. With that note, and with this wait, 1,800 seeds showed no wrong table.

@@ -15,3 +15,5 @@ The second lasted for its hold time, and did not even begin a policy version.
 **Wrong guesses.** A new owner cannot simply end whatever is past the limit: its count includes the outage, in which the peer may have read on. And reads cannot wait for the timer, which stands still for as long as a dead peer is not heard.
 
 A session that `diff` lists under `May end`, and that then fails because of a wrong gateway or a smaller budget, is not covered. Nobody knows beforehand that its routes will go.
+
+**A second reader** read it, and saw the first test fail without the copies' notes. Nothing came of it. The case was not run again.

@@ -9,3 +9,5 @@
 **Test.** `max_bytes_counts_the_attributes_that_are_never_passed_on`.
 
 **Cost.** None.
+
+**A second reader** read that the attributes which carry routes are never on that list, and saw the test fail without the fix. Nothing came of it.

@@ -12,3 +12,6 @@ or another that has a part in some slot. Only when the tombstones take more than
 **Test.** `a_node_that_is_out_of_service_keeps_what_clients_may_need_for_as_long_as_it_has_room`.
 
 **Cost.** A node that is away keeps more tombstones. If it is away for so long that they do not fit, a client that fell behind meanwhile can still lose its session when it moves there.
+
+**A second reader** reran the case, and `sleepers` with four more seeds. The tests of this bug and of bug 100 each fail without their fix. No test had another node out of service, and
+`a_holder_that_is_out_of_service_has_tombstones_kept_only_while_there_is_room` now does.

@@ -10,3 +10,5 @@ When it reads on, it gets a Cease for "out of resources" (`two_changes_across_a_
 **Test.** `passes_on_both_sides_of_a_gap_may_be_given_up`.
 
 **Cost.** The form of a cursor changes. Beyond 32 passes that are given up in a row, the two closest are joined as before.
+
+**A second reader** reran the case, and saw the test fail with one span. Deferred withdrawals joined spans in the same way: [bug 133](bug-133-deferred-across-a-gap.md).

@@ -13,3 +13,12 @@ No node need fail, and the table ends right. With a second between the marker an
 **Cost.** One more look-up for each route that is parsed meanwhile. The walk withdraws those paths again, which changes nothing.
 
 **Wrong guess.** That the parser could wait until the walk is over. A withdraw barrier waits for the parser, so a peer with a thousand pairs of markers in its window could have held up everybody's withdrawals for as many walks.
+
+**A second reader** reran both cases, and found two holes with unit tests.
+
+1. A shard that moves in the same takeover reads the slot at once, before the replayed marker has committed. It was given the dead path, and not the one that was withdrawn behind the marker.
+   Reads now leave out what a proposed marker has ended, as the refeed does (`a_read_brings_no_path_that_a_replayed_marker_has_ended`).
+2. A prefix with no dead path had all its paths looked at again for each name. With 1,000 paths, one UPDATE of 400 names cost 400,000 look-ups, and the watchdog was told of no progress.
+   Now they are looked at once (`input_behind_a_marker_has_the_paths_to_a_prefix_looked_at_once`). Three tries on real processes had ended no session by it.
+
+A dead path that is announced again unchanged is not lost: its new epoch makes it a change.

@@ -23,7 +23,7 @@ a test that asserted the bug, `a_node_that_is_short_keeps_only_the_tombstones_th
 
 **Cost.** Eight bytes for each entry of the Loc-RIB. Between nodes: three more indexes in a table's cursor, births and gaps in a piece of the Loc-RIB, and
 `Feed::Laggards`. A peer may now churn until the rule for growth closes it. A client in a closing pass pins all that is born meanwhile, and so is
-given up sooner. One whose withdrawals stay deferred over passes on both sides of a gap, or whose policy changes twice across one, is refused although it need not be.
+given up sooner. One whose withdrawals stay deferred over passes on both sides of a gap, or whose policy changes twice across one, was refused although it need not be (bugs [133](bug-133-deferred-across-a-gap.md) and [123](bug-123-two-changes-across-a-gap.md)).
 The model shows such refusals when it sweeps at every turn, and no wrong table in 300 seeds.
 
 **Wrong guesses.** We had thought that the horizon must become a set of intervals in the log. We also meant at first just to close the slowest client, but then any range

@@ -26,3 +26,5 @@ The promised 30 ms were measured at 98 to 151 ms on a busy machine. On virtual t
 
 **On real processes,** with four cores of a busy machine, the longest of 30 hidden routes in a sweep took 169 to 189 ms, against 210 to 212 before. Plain withdrawals took 95 to 133 ms in the same runs, as they queue behind the sweep.
 A hidden route goes through those queues twice, once for its decision and once for the report. On the quiet cluster it took 12 to 19 ms.
+
+**A second reader** read this change too, and saw its test fail without it. Nothing came of it. The times were not measured again.

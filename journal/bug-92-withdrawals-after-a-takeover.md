@@ -15,3 +15,6 @@ The first now gives the moved session what its copies have. `lists_that_are_not_
 **Cost.** The protocol changes: a table's cursor has two more numbers, and the journal a new record, `Deferred`. A session that has over 1 MiB of lists, some 30,000 withdrawals, still drops them and makes the old pass, with or without a takeover.
 
 **Wrong guess.** That every session would have to journal a whole shared list at each barrier. It only names it. To ask the history what the peer held was no way, as the cursor does not say which decision the peer last had.
+
+**A second reader** read how the lists meet an offer that is turned down, a cursor that is not yet journalled, a joiner and a release from quarantine. Both tests fail without the lists.
+The case passed, and so did 1,500 seeds of the model with barriers. Nothing came of it, but for [bug 133](bug-133-deferred-across-a-gap.md), which is older.

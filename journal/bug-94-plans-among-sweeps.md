@@ -30,3 +30,6 @@ leaves a stale route if the items are not dropped.
 **Cost.** A bucket is gone through once more after each sweep, in one step however large it is. And the client that is behind now takes its equal share of the planning, so the first test
 had to change. With a sweep at every step and a half or a third of the budget, the newcomer had finished in 3,000 steps only because the other got nothing. There the test now asks that the newcomer is no worse off than the other,
 and that both are half through. Its other four cases are as they were.
+
+**A second reader** read how a sweep meets a plan that is half made, crowded or an excerpt, and saw both new tests fail without their lines. The changed test took the weaker outcome in all six cases,
+and now does so only in those two. There the newcomer has two thirds of its table after 3,000 steps, where it used to have all.

@@ -16,3 +16,6 @@ where each needed a hash. This is the wrong guess of [bug 87](bug-87-repeats-aft
 and for chunks with a quarantined path.
 
 **Wrong guesses.** To count a shared list once would have helped only clients that share their closing pass. And the repeats at Kestrel's size have [another cause](doubts.md#advertisements-of-what-a-client-already-held).
+
+**A second reader** saw the test fail without the fix, and reran the case. The model had hardly two routes in a shard, so no chunk of a closing pass ended inside one.
+`closing_passes_over_few_shards_lose_no_route_whatever_happens` now has them end there, and has shards become crowded in mid-pass. It passed 4,000 seeds.
