@@ -24,7 +24,8 @@ def names_in(text):
 
 def cells_of(line):
     """The cells of a promise's row, or None for any other line."""
-    return line[2:-2].split(" | ") if re.match(r"\| [A-Z]\d+ \| ", line) else None
+    cells = line[2:-2].split(" | ")
+    return cells if re.fullmatch(r"[A-Z]\d+", cells[0]) and len(cells) > 2 else None
 
 
 def checks_of(cells):
