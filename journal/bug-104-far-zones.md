@@ -16,4 +16,5 @@ and [for one site](../docs/deployment.md). Both were so at e0e26f4. `kestrel-sit
 of `dead_after_ms`. The others hear of it 50 ms later. A vote takes 100 ms, the removal's commit 100, and the word of that 50. That is 510 ms, without the pre-vote and the wait for the first reports,
 which keep a cut-off node from deposing a leader and a new leader from blaming the wrong end.
 
-**What is left** is 50 to 90 ms, where dropping those two might do. It was not tried. At 60 ms, one run of 384 never had just one side out within 3 s, and was not looked into.
+**What is left** is 50 to 90 ms, where dropping those two might do. It was not tried. At 60 ms, two runs of 480 lost further nodes, which the table leaves out.
+In the one that was traced, the smaller zone that remained counted as slow, by P8's rule for 53 ms.

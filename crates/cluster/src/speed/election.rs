@@ -107,6 +107,7 @@ impl Election {
             term,
             term_began: self.term_began,
             stepped_down_at: self.stepped_down_at,
+            cut_off_at: self.cut_off_at,
             leader: Some(leader),
             last_leader: Some(leader.0),
             ..Election::new(now)

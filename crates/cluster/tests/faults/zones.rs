@@ -203,6 +203,25 @@ fn an_outage_of_all_ways_between_zones_takes_no_node_out() {
     }
 }
 
+/// It ends before the leader has stepped down, or just as it does, and near nodes are heard first.
+#[test]
+fn a_short_outage_of_most_nodes_takes_none_out() {
+    for seed in 0..120 {
+        let mut world = in_zones_apart(7, seed % 5, 16);
+        world.run(ms(1000 + seed));
+        let all = BTreeSet::from_iter(0..7);
+        let most = BTreeSet::from_iter((0..5).map(|it| (it + seed as usize / 2) % 7));
+        match seed % 2 {
+            0 => lose(&mut world, Loss::All, &most, &all),
+            _ => lose(&mut world, Loss::All, &all, &most),
+        }
+        world.run(ms(180 + seed));
+        world.mend();
+        world.run(ms(500));
+        assert_eq!(world.checker.tenures_ended, 0, "seed {seed}");
+    }
+}
+
 /// The next leader has yet to learn that it waits for a processor.
 #[test]
 fn a_throttled_node_is_not_taken_out_with_a_dead_leader_of_its_zone() {

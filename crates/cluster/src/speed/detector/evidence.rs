@@ -20,6 +20,8 @@ pub(crate) struct Evidence {
     pub(crate) distance: Duration,
     /// The shortest time within which a quorum has answered the leader over working links.
     pub(crate) quorum_silence: Duration,
+    /// A quorum was silent so lately that not every link can have shown that it works again.
+    pub(crate) was_cut_off: bool,
     /// For how long a quorum's answers have come too late for leases to be granted.
     pub(crate) quorum_lateness: Duration,
     /// For how long stalled links have kept the leader's log from a quorum, in service or not.

@@ -86,7 +86,7 @@ pub(crate) fn verdict(evidence: &Evidence, timing: Timing) -> Verdict {
         verdict.remedies = judge_the_sick(evidence, sick);
     }
     // A removal that cannot commit now would commit later, when it may no longer be right.
-    if evidence.quorum_silence >= timing.hello() {
+    if evidence.quorum_silence >= timing.hello() || evidence.was_cut_off {
         (verdict.remedies).retain(|remedy| matches!(remedy, Remedy::StepDown(_)));
     }
     for (id, node) in evidence.all() {
