@@ -1,10 +1,24 @@
-# Open: bug 127, with a hold time of 3 s, a fault that begins as a door moves ends a session
+# Bug 127: a fault that began as a door or a session moved ended that session
 
-**How it shows.** The story `a_fault_that_begins_as_doors_move_ends_no_session_with_a_hold_time_of_3_s`, and 1 of 100 partial seeds that we ran with that hold time. There are several doors, and one has just left a node.
-At about that moment the node's port begins to drop a peer's packets, while probes pass.
+**How it showed.** In 1 of 100 partial seeds with a hold time of 3 s. There are several doors, one has just left a node, and at about that moment a port begins to drop a peer's packets, while probes pass.
+A second reader then began that fault within 2.5 s of a node's restart, with six doors on three or five nodes. A third of the runs lost the session with a hold time of 3 s, 12 of 200 with 9 s, and one even with 30 s.
 
-**Cause.** The peer may have come through the door that left, or through one that stayed. It [accuses](bug-33-door-deaf-to-peers.md) the moved door's new holder first, which is right when a door goes back to a deaf node.
-Here it is wrong, and the second trial comes some 6 s after the fault. A hold time of 9 s outlasts that.
+**Causes.**
 
-**What was weighed.** No fix was built. A frame does not say which door it was sent to, so the other order fails whenever a door goes back, which is far more common.
-Accusing both nodes at once makes them most of three, and the failure detector then waits 2 s.
+- A session that moved forgot by which node its peer came in. Its new owner never heard the peer, and spent both [accusations](bug-33-door-deaf-to-peers.md) at random.
+- After a door's move the first accusation may be wrong, since a frame does not say which door it was sent to. A hold time of 3 s does not outlast the second, at either end.
+- Two accused nodes are most of three, so the failure detector waited 2 s.
+
+**Fix.** The journal records the MACs with which the peer's data comes. Accused nodes no longer wait for being many.
+And if a peer with a hold time under 9 s falls silent at a move, our hold timer stands still. Its own is kept from running out too: at each stall we send all that is unacknowledged and 4 KiB more, beyond both windows.
+If only its packets are lost, it has room for that, and reads new messages. Before, it got the same segment again and again.
+
+**Tests.** The stories `a_fault_that_begins_as_doors_move_…` and `a_fault_that_begins_as_sessions_move_ends_none`, the detector's row `two are suspected at once`, and `a_peer_whose_acks_are_lost_…` in `tcp/tests/rules.rs`.
+None of 500 such runs now loses a session with a hold time of 3 s. Bytes beyond the window were tried only on the simulator's peers.
+
+**Cost.** The journal has a new record, `Macs`, once for each session and each change of its way in, so the protocol has changed. A peer with a hold time under 9 s that dies at a move, its own trial apart,
+keeps its routes for two and a half hold times. It is sent its flight again each second meanwhile. Messages of over 4 KiB may take several stalls to be complete.
+
+**Wrong guesses.** That only a short hold time was at risk. And that new bytes alone would do: when one burst was lost, all later ones lay behind a hole.
+
+**Not taken.** Accusing both nodes at once. Of three nodes both would be needed back at once, and the peer would never learn which fails it.

@@ -19,7 +19,7 @@ We lost one peer's flow at a node's second door, which no probe visits, with six
 ## A hold time of 3 s
 
 The slow remedies are those for large packets that are lost between nodes, and the trial of a door. `testing/cases/short_hold.py` tries them under `link` with a hold time of 3 s, on three and on seven nodes.
-No session ended, and the longest silence was 2.5 s. Of 100 partial seeds with that hold time, one under `link` lost a session: [bug 127](bug-127-fault-as-a-door-moves.md). Under `routed`, peers need 9 s.
+No session ended, and the longest silence was 2.5 s. Of 100 partial seeds with that hold time, one under `link` lost a session, which was [bug 127](bug-127-fault-as-a-door-moves.md). Under `routed`, peers need 9 s.
 
 ## What bugs 50 and 51 left
 

@@ -19,6 +19,8 @@ pub(crate) const LOG_PERIOD: Duration = Duration::from_secs(60);
 
 /// How long a stalled session keeps the way that has worked. Going back costs two timeouts if it fails.
 pub(crate) const DETOUR_TIME: Duration = Duration::from_secs(10);
+/// For so long after a door has moved, frames may still come through its last holder.
+pub(crate) const IN_FLIGHT: Duration = Duration::from_millis(250);
 
 /// The time between two ticks.
 #[derive(Clone, Copy)]

@@ -16,6 +16,7 @@ use std::time::{Duration, Instant};
 use cluster::NodeId;
 use wire::Mac;
 
+use crate::clock::IN_FLIGHT;
 use crate::view::View;
 
 /// Longer than our TCP ever waits between two tries.
@@ -24,8 +25,6 @@ pub(super) const REST: Duration = Duration::from_millis(1500);
 pub(super) const TRIAL: Duration = Duration::from_secs(5);
 /// If a peer has answered at the next holder, or none can have.
 pub(super) const LONG_TRIAL: Duration = Duration::from_secs(20);
-/// For so long after a door has moved, frames may still come through its last holder.
-const IN_FLIGHT: Duration = Duration::from_millis(250);
 pub(super) const MOST_ACCUSED: usize = 2;
 /// How long an accusation counts against its peer. Also the first gap between trials of an unproven door.
 const MEMORY: Duration = Duration::from_secs(60);

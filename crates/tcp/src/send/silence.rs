@@ -7,9 +7,11 @@
 //! When the end of a flight is lost, nothing follows that would show it. So after a short silence the
 //! flight's last byte is sent again, and the peer's SACK of it starts a fast repair (RFC 8985).
 
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use super::{Outgoing, Sender};
+use crate::Transmit;
 use crate::timing::{FIRST_PROBE_GAP, MAX_RTO};
 
 /// Probing until the peer is heard from.
@@ -33,7 +35,11 @@ impl Sender {
     pub(crate) fn deadline(&self) -> Option<Instant> {
         let search = self.search.map(|search| search.next_at);
         let loss = self.flight.loss_deadline(self.smoothed());
-        let paced = (self.pacer.held_until()).filter(|_| self.allowed_range().is_some());
+        let paced = (self.pacer.held_until()).filter(|_| {
+            self.allowed_range()
+                .or_else(|| self.range_ahead())
+                .is_some()
+        });
         let timers = [self.timer, self.tail_probe_at, search, loss, paced];
         timers.into_iter().flatten().min()
     }
@@ -70,6 +76,22 @@ impl Sender {
             }
             self.flight.lose_everything();
         }
+    }
+
+    /// A successor that has not heard the peer does not know which bytes are new to it.
+    pub(crate) fn send_ahead(&mut self, bytes: u64) {
+        self.ahead_until = match self.window_set_by {
+            Some(_) => self.flight.sent() + bytes,
+            None => self.buffer.end(),
+        };
+    }
+
+    /// What has timed out goes first, since one hole would make all behind it useless.
+    pub(super) fn range_ahead(&self) -> Option<Range<u64>> {
+        let wanted = (self.flight.next_lost()).unwrap_or(self.flight.sent()..self.buffer.end());
+        let frame = Transmit::MAX_BYTES as u64 / self.size.get() * self.size.get();
+        let end = wanted.end.min(self.ahead_until).min(wanted.start + frame);
+        (wanted.start < end).then_some(wanted.start..end)
     }
 
     pub(crate) fn owe_probe(&mut self) {

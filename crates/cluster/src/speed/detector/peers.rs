@@ -29,13 +29,18 @@ fn compare_in(
 ) -> Option<Finding> {
     let (path, lasted) = node.paths[ip];
     let fault = fault(path)?;
+    // Any peer can raise a suspicion, which must not keep packets where they are known to be lost.
+    let role = |node: &NodeEvidence, ip: usize| match fault {
+        Fault::Unheard => role_for(node.paths[ip].0),
+        _ => proven_role(node, ip),
+    };
     let better = evidence.in_service().filter(|(_, other)| {
-        let is_no_worse = |ip: usize| role(other, ip) <= role(node, ip);
-        // A mere suspicion must not keep a door where it is known to fail.
-        let is_only_suspected = other.paths[ip].0 == PeerPath::Unheard && path != PeerPath::Unheard;
+        let is_no_worse = |ip: usize| {
+            role(other, ip) <= role(node, ip) && proven_role(other, ip) <= proven_role(node, ip)
+        };
         other.is_responsive(timing)
             && other.is_working()
-            && (role(other, ip) < fault.role() || is_only_suspected)
+            && role(other, ip) < fault.role()
             && (0..node.paths.len()).all(is_no_worse)
     });
     let lasted = lasted.min(better.map(|(_, other)| other.paths[ip].1).max()?);
@@ -44,7 +49,8 @@ fn compare_in(
     let is_useful = |&(path, _): &(PeerPath, _)| {
         matches!(path, PeerPath::Up | PeerPath::NoIngress | PeerPath::Unheard)
     };
-    let wait = match evidence.is_most(sharing.count()) {
+    // A peer that is not heard has no time to lose, whatever other peers have accused.
+    let wait = match evidence.is_most(sharing.count()) && fault != Fault::Unheard {
         // The sessions that still work would all crowd onto a few nodes.
         true if fault.role() == Role::NoSessions && node.paths.iter().any(is_useful) => {
             return None;
@@ -69,7 +75,15 @@ fn fault(path: PeerPath) -> Option<Fault> {
     }
 }
 
-/// What the node is fit for, in one IP version.
-fn role(node: &NodeEvidence, ip: usize) -> Role {
-    fault(node.paths[ip].0).map_or(Role::Full, Fault::role)
+/// What a node is fit for in the IP version of this path.
+fn role_for(path: PeerPath) -> Role {
+    fault(path).map_or(Role::Full, Fault::role)
+}
+
+/// The same, on the nodes' own evidence alone.
+fn proven_role(node: &NodeEvidence, ip: usize) -> Role {
+    match node.paths[ip].0 {
+        PeerPath::Unheard => Role::Full,
+        path => role_for(path),
+    }
 }

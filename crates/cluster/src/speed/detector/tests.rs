@@ -383,6 +383,7 @@ fn narrow_cards() {
 fn paths_to_the_peers() {
     let (all, most) = ([A, B, C, D, E], [A, B, C, D]);
     let limited = |failures, millis| of(5).demoted(B, Role::NoSessions, failures, millis);
+    let suspected = |ids| of(3).path(ids, IPV4, PeerPath::Unheard, LONG).path(ids, IPV6, PeerPath::Unheard, LONG);
     check(vec![
         ("no carrier", of(5).path(&[B], IPV4, NoCarrier, 80), &[Limit(B, Fault::NoCarrier)]),
         ("the leader has none", of(5).path(&[A], IPV4, NoCarrier, 80), &[Limit(A, Fault::NoCarrier)]),
@@ -402,6 +403,14 @@ fn paths_to_the_peers() {
         ("and only one router is", of(5).path(&most, IPV6, Down, LONG).path(&[E], IPV6, Up, LONG), &[]),
         ("no node is better in both families",
             of(5).path(&all, IPV6, Down, LONG).path(&[B], IPV6, Up, LONG).path(&[B], IPV4, Down, LONG), &[]),
+        ("two are suspected at once",
+            of(3).path(&[A, B], IPV4, PeerPath::Unheard, 240), &[Limit(A, Fault::Unheard), Limit(B, Fault::Unheard)]),
+        ("suspicions do not excuse a node that is deaf in one family",
+            suspected(&[A, B]).path(&[C], IPV6, NoIngress, 240), &[Limit(C, Fault::NoIngress)]),
+        ("nor send the packets to it",
+            suspected(&[A, B]).demoted(C, Role::NoDoors, 1, LONG).path(&[C], IPV6, NoIngress, LONG), &[]),
+        ("nor give a mute one its sessions back",
+            suspected(&[A, B]).demoted(C, Role::NoSessions, 1, LONG).path(&[C], IPV4, Down, LONG).path(&[C], IPV6, Up, LONG), &[]),
         ("the only better node is stuck", of(3).path(&[A, B], IPV4, Down, LONG).stuck(&[C], 0), &[]),
         ("it has been dealt with", limited(1, 0).path(&[B], IPV4, Down, LONG), &[]),
         ("a milder remedy will do now", limited(1, 0).path(&[B], IPV4, NoIngress, 560), &[Limit(B, Fault::NoIngress)]),

@@ -18,7 +18,7 @@ use crate::clock::{TICK, Tick};
 pub(crate) enum Hearing {
     Well,
     /// TCP is still finding the peer after an outage, or waiting for it to resend. Or the connection
-    /// is flooded, and its packets are policed.
+    /// is flooded, and its packets are policed. Or its way in may have moved, and is still to be found.
     Poorly,
     Deaf,
 }
@@ -28,7 +28,7 @@ pub(crate) enum Hearing {
 pub(crate) struct Elapsed {
     pub(crate) counted: Duration,
     /// With the time in which it stood still.
-    total: Duration,
+    pub(crate) total: Duration,
 }
 
 impl Elapsed {

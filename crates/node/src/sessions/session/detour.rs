@@ -11,22 +11,29 @@ use std::time::{Duration, Instant};
 
 use wire::Mac;
 
-use crate::clock::DETOUR_TIME;
+use crate::clock::{DETOUR_TIME, IN_FLIGHT};
 use crate::segments::Outbound;
 
 /// After so many stalls without a packet, a standby and the nodes' own links have both been tried.
 const SILENT_AFTER: u32 = 2;
 /// By then the peer has resent its data twice, and has been told of both smaller MTUs.
 const MISSING_AFTER: Duration = tcp::MIN_RTO.saturating_mul(5);
+/// After a move the first node that is accused may be the wrong one. This hold time outlasts the second trial.
+const TWO_TRIALS: Duration = Duration::from_secs(9);
 
 #[derive(Default)]
 pub(super) struct Detour {
+    pub(super) hold_time: Duration,
     stalls: u32,
     /// How often the way has been changed, and until when that holds.
     turn: Option<(usize, Instant)>,
     /// Those of the peer's last frame with its time, and the stalls since.
     macs: Option<([Mac; 2], Instant)>,
     silent_stalls: u32,
+    /// The last that the journal has been told.
+    recorded_macs: Option<[Mac; 2]>,
+    /// When the session began or moved, or a door did, until a frame has shown the peer's way in since.
+    moved_at: Option<Instant>,
     /// The offset at which the peer's stream stands still, and from when a packet has that reported.
     gap: Option<(u64, Instant)>,
     is_gap_reported: bool,
@@ -34,6 +41,21 @@ pub(super) struct Detour {
 }
 
 impl Detour {
+    /// A new owner may never hear the peer, and must still know whom to accuse (I16).
+    pub(super) fn resume(macs: Option<([Mac; 2], Instant)>, now: Instant) -> Detour {
+        Detour {
+            macs,
+            recorded_macs: macs.map(|it| it.0),
+            moved_at: Some(now),
+            ..Detour::default()
+        }
+    }
+
+    /// Whether the journal is to be told that the peer's data comes with these MACs.
+    pub(super) fn is_new_way(&mut self, macs: [Mac; 2]) -> bool {
+        self.recorded_macs.replace(macs) != Some(macs)
+    }
+
     /// Takes TCP's count of stalls. Returns whether to try the next way.
     pub(super) fn review(&mut self, stalls: u32, now: Instant) -> bool {
         let has_stalled = stalls > std::mem::replace(&mut self.stalls, stalls);
@@ -51,6 +73,10 @@ impl Detour {
         let unheard = self.macs.filter(|_| self.silent_stalls > 0);
         let patience = MISSING_AFTER + unheard.map_or(Duration::ZERO, |(_, at)| now - at);
         (self.macs, self.silent_stalls) = (Some((macs, now)), 0);
+        if self.recorded_macs.is_none() {
+            self.moved_at.get_or_insert(now);
+        }
+        self.moved_at.take_if(|at| now >= *at + IN_FLIGHT);
         if self.gap.map(|(offset, _)| offset) != missing {
             self.gap = missing.map(|offset| (offset, now + patience));
             self.is_gap_reported = false;
@@ -71,6 +97,20 @@ impl Detour {
         }
         (self.silent_stalls == 0 && !self.is_gap_reported && std::mem::take(&mut self.is_reported))
             .then_some(Outbound::Answered(peer))
+    }
+
+    /// One that follows this peer's own accusation does not count, or a dead peer would always be sought.
+    pub(super) fn note_door_move(&mut self, now: Instant) {
+        if !self.is_reported {
+            self.moved_at = Some(now);
+        }
+    }
+
+    /// Whether the peer has fallen silent at a move, and its hold time is too short for the trials that
+    /// it may then take to hear it. Neither end's hold timer must run out meanwhile.
+    pub(super) fn is_sought(&self) -> bool {
+        let is_hasty = !self.hold_time.is_zero() && self.hold_time < TWO_TRIALS;
+        is_hasty && self.moved_at.is_some() && self.stalls > 0 && self.silent_stalls > 0
     }
 
     /// Which way to take. None is our own port.

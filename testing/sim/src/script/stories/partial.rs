@@ -16,7 +16,7 @@ use crate::{
 };
 
 impl Script {
-    fn leader(&self) -> usize {
+    pub(super) fn leader(&self) -> usize {
         let status = self.world.machines[0].status(self.world.now);
         let leader = status.and_then(|status| self.world.node_of(status.leader?));
         leader.expect("a settled cluster")
@@ -410,13 +410,31 @@ fn a_trial_of_a_door_is_quick_enough_for_a_hold_time_of_3_s() {
 
 /// The doors have only just been shared out, so the peer cannot tell which node fails it.
 #[test]
-#[ignore = "bug 127"]
 fn a_fault_that_begins_as_doors_move_ends_no_session_with_a_hold_time_of_3_s() {
     let hasty = |plan: &mut Plan| {
         many_doors(plan);
         plan.peers.iter_mut().for_each(|peer| peer.hold_time = 3);
     };
     tell(3, hasty, |script| script.lose_flow_before_its_door(5));
+}
+
+/// A node returns, and takes doors and sessions over. The new owner never hears the peer.
+#[test]
+fn a_fault_that_begins_as_sessions_move_ends_none() {
+    for hold_time in [3, 9] {
+        let adjust = |plan: &mut Plan| {
+            many_doors(plan);
+            plan.prefixes = (0..600).map(crate::plan::prefix).collect();
+            (plan.peers.iter_mut()).for_each(|peer| peer.hold_time = hold_time);
+        };
+        tell(3, adjust, |script| {
+            let owner = script.owner_of(2);
+            script.kill(owner);
+            script.world.run_for(seconds(3))?;
+            script.start_all()?;
+            script.lose_flow_before_its_door(2)
+        });
+    }
 }
 
 /// Doors are shared out evenly again after each trial, so one returns to the node that loses the flow.
