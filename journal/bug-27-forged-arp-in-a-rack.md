@@ -31,3 +31,5 @@ A node that could not pin only logged an error, and looked like any other. `show
 
 We looked again for a way with CAP_NET_RAW alone. A packet socket cannot hand the kernel a frame, but it can have the router answer. We tried that in a namespace, with the router's
 reply right behind each forged announcement. The entry was right at 4 of 300 looks: Linux takes an announcement at once, and no reply within a second of it.
+
+**A second reader** read that change and ran its test, but no real node without the capability. The metrics do not have the flag, and the line names the capability whatever the kernel's error was.

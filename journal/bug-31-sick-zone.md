@@ -42,6 +42,10 @@ The same reader starved five of seven nodes at once, as `starved --nodes 7` does
 The old code took none out in four. So no fault of a link counts as proven while most nodes have lately waited `dead_after_ms` for a processor, and
 nodes then go one at a time, and 2 s later. Without those 2 s, one or two still went in each of three runs. Rows of `links_between_zones` show both rules.
 
-**What is left.** Under `routed`, packets that still go to a deaf zone are lost until its leases end, after 1.2 s, as [routed steering](../docs/routed.md#what-to-expect) says of any node that is cut off.
+**Under `routed`** a deaf zone was taken out in time, but could not hear of it. It drew peers' packets until its leases ended, and in the lab a change waited 1.1 to 1.6 s.
+Now each node in another rack sends it one last signed probe, across the spine, which says that its tenure has ended. It then withdraws: after 0.35 to 0.44 s in `a_deaf_zone_withdraws_within_half_a_second`,
+and in the lab a change waited 0.4 to 0.5 s. That is a new kind of probe. A node that withdrew merely for hearing nobody would have all routes flap in a short outage of the nodes' network.
+
+**What is left.** A zone that gets no probes either, though BFD passes, still waits for its leases to end.
 Far zones became [bug 103](bug-103-cut-timed-afresh.md). A silent zone beside one more silent node still takes 1 s.
 Once, when both nodes of a zone of five lost 60% of their packets, a healthy node was taken out with them.

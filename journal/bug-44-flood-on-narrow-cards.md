@@ -12,4 +12,5 @@ the frames that a door forwards, the packets that it carries ([bug 69](bug-69-do
 
 **What is left.** The bounds are still separate, and add up. On a card much narrower than 30 Mbit/s, or with many links that all start at once, their sum can pass `dead_after_ms`.
 
-**A second reader** replayed seed 2347 and ran 150 seeds with partial faults, which passed. The story under `routed` is deterministic, but has only 17 ms to spare, so a change of timing may fail it.
+**A second reader** replayed seed 2347 and ran 150 seeds with partial faults, which passed. The story under `routed` is deterministic, but had only 17 ms to spare. That was the system's own slack, as the story's limit is `dead_after_ms`.
+After the later bounds on the links, its longest queue is 69 ms of those 160, and 72 ms under `link`.

@@ -7,7 +7,7 @@
 //! - The peer's owner is the [`Accuser`]. It waits for the fabric to converge, and lets one peer have only
 //!   two racks tried, so that a third keeps a steady route.
 //! - Each node of the rack keeps its own [`Record`]. Trials that follow each other grow longer, and after
-//!   one that did not help it takes two peers to begin the next, or one that is known to be alive.
+//!   one that did not help it takes two peers to begin the next, or one that seems to be alive.
 //! - The failure detector limits a node only while another is better, so the last routes stay.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -32,9 +32,11 @@ const MOST_DOUBLINGS: u32 = 6;
 /// A session reports its peer's silence more often than this.
 const REPORT_LASTS: Duration = Duration::from_secs(3);
 
-/// While most nodes are accused, the failure detector takes 2 s to limit them. A rack that has had
-/// to come back for that must stay unaccused meanwhile.
+/// A rack that has had to come back stays unaccused until the others have had time to withdraw.
 const TURN: Duration = Duration::from_secs(3);
+
+/// While all racks are accused none is better, and none withdraws. After so long the first gives way.
+const STALEMATE: Duration = Duration::from_secs(1);
 
 /// It goes by its first node.
 type Rack = NodeId;
@@ -104,6 +106,18 @@ impl Accuser {
         (self.open_racks().iter()).all(|it| Some(it) == self.racks.get(&node))
     }
 
+    pub(super) fn is_first_rack(&self, node: NodeId) -> bool {
+        self.open_racks().first() == self.racks.get(&node)
+    }
+
+    /// Whether no node of this one's rack has withdrawn on trial. They do so one by one, and a peer may
+    /// be heard as soon as the first has.
+    pub(super) fn is_whole(&self, node: NodeId, view: &View) -> bool {
+        let fault = |id| view.map.nodes.get(id).and_then(|it| it.fault);
+        let nodes = self.nodes_of(self.racks.get(&node).copied());
+        view.map.attracts_traffic(node) && nodes.iter().all(|it| fault(it) != Some(Fault::Unheard))
+    }
+
     /// Where a peer's packets may be going, the likeliest rack last. It was last heard through an
     /// `entry` at some time, unless that was at another owner.
     fn suspects(&self, entry: Option<(NodeId, Instant)>, me: NodeId) -> Vec<Rack> {
@@ -156,6 +170,13 @@ impl Accuser {
         self.nodes_of(rack)
     }
 
+    /// Whether a peer that was last heard `at` that time has hardly been since one of these `nodes` began
+    /// to announce. All peers are probed then, and one is unlikely to have died at just that moment.
+    pub(super) fn has_cut_off(&self, nodes: &[NodeId], at: Instant) -> bool {
+        let mut began = nodes.iter().filter_map(|it| self.announcing.get(it));
+        began.any(|&it| at < it + CONVERGENCE / 2)
+    }
+
     /// The nodes to be told that `peer` has been heard again.
     pub(super) fn hear(&mut self, peer: IpAddr) -> Vec<NodeId> {
         let accused = self.peers.get_mut(&peer).and_then(|it| {
@@ -200,8 +221,8 @@ pub(super) struct Record {
     rests_until: Option<Instant>,
     /// By IP version, since one dead router may have a session in each: the last peer that was silent.
     witnesses: [Option<(IpAddr, Instant)>; 2],
-    /// Until when it is not tried while its rack is the last that announces.
-    spared_until: Option<Instant>,
+    /// The peers that have had it tried while its rack was the last, and have not been heard since.
+    unanswered: BTreeMap<IpAddr, Instant>,
 }
 
 impl Record {
@@ -212,7 +233,8 @@ impl Record {
                 .min(MOST_DOUBLINGS))
     }
 
-    /// The trial of the last rack has the others announce again, which ends theirs.
+    /// The trial of the last rack has the others announce again, which ends theirs. It is not refused
+    /// for what other peers have done, since those may have sent everybody's packets to a faulty rack.
     pub(super) fn handle_silent(
         &mut self,
         peer: IpAddr,
@@ -220,34 +242,48 @@ impl Record {
         is_last_rack: bool,
         now: Instant,
     ) {
+        if is_last_rack && self.unanswered.contains_key(&peer) {
+            return;
+        }
         let before = self.witnesses[version(peer)].replace((peer, now));
         let are_several = before.is_some_and(|(it, at)| it != peer && now < at + REPORT_LASTS);
         let is_due = match is_last_rack {
             _ if self.rests_until > Some(now) => false,
-            true => are_several && self.spared_until <= Some(now),
+            true => are_several,
             false => are_several || self.futile == 0 || is_alive && self.futile < SHORT_TRIALS,
         };
         if is_due && self.trial.is_none() {
-            if is_last_rack {
-                self.spared_until = Some(now + self.stretch(LONG_TRIAL));
-            }
             self.trial = Some(Trial {
                 since: now,
                 has_withdrawn: false,
                 has_helped: false,
             });
         }
+        if is_last_rack && self.trial.is_some() {
+            self.unanswered.insert(peer, now);
+        }
     }
 
-    pub(super) fn handle_answered(&mut self, may_announce: bool) {
+    pub(super) fn handle_answered(&mut self, peer: IpAddr, is_rack_whole: bool) {
+        self.unanswered.remove(&peer);
         if let Some(trial) = &mut self.trial {
-            trial.has_helped |= !may_announce;
+            trial.has_helped |= !is_rack_whole;
+        }
+    }
+
+    /// Lets the other racks be tried first, if this one's trial has not begun.
+    pub(super) fn give_way(&mut self, now: Instant) {
+        let is_stuck = |it: &mut Trial| !it.has_withdrawn && now >= it.since + STALEMATE;
+        if self.trial.take_if(is_stuck).is_some() {
+            self.rests_until = Some(now + TURN);
+            self.unanswered.clear();
         }
     }
 
     /// Takes in whether the map lets this node announce, and whether probes or its uplinks explain
     /// the silence. Returns whether it is to do without its routes.
     pub(super) fn tick(&mut self, may_announce: bool, is_explained: bool, now: Instant) -> bool {
+        self.unanswered.retain(|_, at| now < *at + MEMORY);
         if self.trial.is_none() && self.ended_at.is_some_and(|at| now >= at + MEMORY) {
             (self.count, self.futile) = (0, 0);
         }
@@ -290,7 +326,7 @@ mod tests {
                 record.handle_silent([10, 0, 0, peer].into(), false, is_last_rack, now);
             }
             if do_answer {
-                record.handle_answered(may_announce);
+                record.handle_answered([10, 0, 0, 0].into(), may_announce);
             }
             let is_on_trial = record.tick(may_announce, false, now);
             flaps += usize::from(may_announce && is_on_trial && tick >= hour);
@@ -322,6 +358,24 @@ mod tests {
         assert!(is_tried(&mut record, true, true, &mut now));
         assert!(!is_tried(&mut record, true, false, &mut now));
         assert!(is_tried(&mut record, true, false, &mut now));
+    }
+
+    #[test]
+    fn no_peers_use_up_the_last_racks_trial_for_others() {
+        let (mut record, mut now) = (Record::default(), Instant::now());
+        let mut is_tried = |peers: [u8; 2], do_answer: bool| {
+            let peers = peers.map(|it| IpAddr::from([10, 0, 0, it]));
+            (peers.iter()).for_each(|&it| record.handle_silent(it, false, true, now));
+            let is_tried = record.tick(false, false, now);
+            (peers.iter().filter(|_| do_answer)).for_each(|&it| record.handle_answered(it, false));
+            record.tick(true, false, now);
+            now += TURN;
+            is_tried
+        };
+        assert!(is_tried([1, 2], false));
+        assert!(!is_tried([1, 2], false));
+        assert!(is_tried([3, 4], true));
+        assert!(is_tried([3, 4], true));
     }
 
     #[test]

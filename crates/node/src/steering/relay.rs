@@ -26,7 +26,7 @@ pub(crate) enum Relayed<B> {
     Silent(IpAddr),
     /// They do, after all.
     Answered(IpAddr),
-    /// Like `Silent`, but its ACKs come, so it is alive.
+    /// Like `Silent`, but it seems alive: its ACKs come, or it was heard until the rack came back.
     Missing(IpAddr),
 }
 

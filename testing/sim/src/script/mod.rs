@@ -254,6 +254,8 @@ fn is_settled(world: &World) -> Verdict {
             "n{node} does not see the cluster settled"
         );
         let map = status.map.as_deref();
+        let has_all = map.is_some_and(|map| map.role(machine.id) == cluster::Role::Full);
+        require!(has_all, "recovery", "n{node} is on trial");
         for (other, machine) in world.machines.iter().enumerate() {
             let serves = map.is_some_and(|map| map.tenure(machine.id).is_some());
             require!(

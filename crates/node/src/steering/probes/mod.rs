@@ -6,6 +6,7 @@
 //! the nodes' own link. So the receiver knows for certain what was lost, and only then does it answer,
 //! with a [`Report`]. While a way is unsettled, both its ends probe with all nodes at every tick,
 //! which shows whose fault it is. Across a routed `fabric` the ways are others, and the rest is the same.
+//! There a last probe tells a node that its tenure has ended, as its own links may bring it nothing.
 
 mod fabric;
 #[cfg(test)]
@@ -38,6 +39,8 @@ const TICKS_PER_VISIT: usize = 4;
 const MOST_UNJUDGED: usize = 8;
 
 const WAYS: usize = 4;
+/// In place of a way: the probe's number is a tenure of its receiver that has ended.
+const DISMISSAL: usize = WAYS;
 
 /// The ways' numbers, for IPv4 (0) and IPv6 (1).
 const fn direct(ip: usize) -> usize {
@@ -162,6 +165,31 @@ impl Prober {
         self.others.clear();
     }
 
+    /// For the nodes in other racks that are no longer in service in this new `view`. One that does not
+    /// know it would draw peers' packets until its lease ended.
+    pub(crate) fn dismissals(&self, view: &View) -> Vec<Probe> {
+        let gone = (self.others.iter()).filter(|(id, _)| view.map.tenure(**id).is_none());
+        let dismissal = |(&id, other): (&NodeId, &Other)| {
+            let fabric = self.fabric.as_ref()?;
+            let mut ways = (0..WAYS).filter(|&way| !other.findings.states[way].is_broken());
+            let (to, dst) =
+                ways.find_map(|way| fabric.first_hop(id, way).zip(other.doors[way % 2]))?;
+            let stamp = Stamp {
+                from: view.me,
+                way: DISMISSAL,
+                number: other.tenure.0,
+            };
+            let body = other.known?.0.sign(stamp, self.tenure?);
+            Some(Probe {
+                to: Some(to),
+                dst,
+                mtu: 0,
+                body,
+            })
+        };
+        gone.filter_map(dismissal).collect()
+    }
+
     pub(crate) fn follow(&mut self, view: &View) {
         if std::mem::replace(&mut self.tenure, view.tenure()) != view.tenure() {
             self.others.clear();
@@ -206,15 +234,20 @@ impl Prober {
         self.fabric.iter().flat_map(Fabric::worse_routers).collect()
     }
 
-    pub(crate) fn handle_probe(&mut self, body: &[u8]) {
+    /// Returns whether it says that this node's tenure has ended.
+    pub(crate) fn handle_probe(&mut self, body: &[u8]) -> bool {
         let tenure_of = |id| Some(self.others.get(&id)?.tenure);
-        if let Some(Stamp { from, way, number }) = self.keeper.key.verify(body, tenure_of)
-            && let Some(way) = (self.others.get_mut(&from)).and_then(|it| it.ways.get_mut(way))
-            && way.handle_probe(number)
-        {
-            return;
+        if let Some(Stamp { from, way, number }) = self.keeper.key.verify(body, tenure_of) {
+            if way == DISMISSAL && self.tenure.is_some_and(|it| it.0 == number) {
+                return true;
+            }
+            let way = (self.others.get_mut(&from)).and_then(|it| it.ways.get_mut(way));
+            if way.is_some_and(|it| it.handle_probe(number)) {
+                return false;
+            }
         }
         self.keeper.note_useless(body);
+        false
     }
 
     pub(crate) fn handle_notice(&mut self, from: NodeId, notice: Notice, now: Instant) {

@@ -169,7 +169,7 @@ fn a_flood_of_one_recorded_probe_moves_nothing_and_hides_no_fault() {
         marks.truncate(5);
         let mut loses = NOTHING;
         if marks.contains(&key.mark()) {
-            (0..64).for_each(|_| bench.nodes[0].0.handle_probe(&key.sign(stamp, tenure)));
+            (0..64).for_each(|_| _ = bench.nodes[0].0.handle_probe(&key.sign(stamp, tenure)));
             loses = |_, to, _| to == 0;
         }
         assert_eq!(bench.run(1, loses), [Up; 3]);

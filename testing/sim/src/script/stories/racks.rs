@@ -8,6 +8,7 @@ use cluster::Fault;
 use super::tell;
 use crate::{
     check::{Verdict, require},
+    machine::Machine,
     network::{
         defect::{Defect, Scope},
         fabric::RACKS,
@@ -46,19 +47,27 @@ impl Script {
         self.world.fabric.next_hop(peer, family, self.world.now)
     }
 
+    fn open_racks(&self) -> Vec<usize> {
+        self.world.fabric.open_racks(Family::Ipv4, self.world.now)
+    }
+
+    /// The peer falls silent until only so many racks are `left`, and then answers as if that had helped.
+    fn pretend(&mut self, peer: usize, left: usize) -> Verdict {
+        self.world.muted.push(peer);
+        self.run_until("a trial", |it| {
+            it.fabric.open_racks(Family::Ipv4, it.now).len() == left
+        })?;
+        self.world.muted.clear();
+        self.world.run_for(seconds(2))
+    }
+
     /// Lets time pass, and adds up how often each rack withdraws. One must always announce.
     fn count_flaps(&mut self, time: Duration, flaps: &mut [usize; RACKS]) -> Verdict {
-        let open = |script: &Script| {
-            script
-                .world
-                .fabric
-                .open_racks(Family::Ipv4, script.world.now)
-        };
         let until = self.world.now + time;
         while self.world.now < until {
-            let before = open(self);
+            let before = self.open_racks();
             self.world.run_for(millis(20))?;
-            let after = open(self);
+            let after = self.open_racks();
             require!(!after.is_empty(), "P8", "no rack announces");
             (0..RACKS).for_each(|it| {
                 flaps[it] += usize::from(before.contains(&it) && !after.contains(&it))
@@ -203,6 +212,124 @@ fn one_rack_goes_on_announcing_while_all_peers_are_silent() {
             "I15",
             "{flaps:?} withdrawals"
         );
+        Ok(())
+    });
+}
+
+/// Its nodes hear neither heartbeats nor the log, and what they forward is lost.
+#[test]
+fn a_deaf_zone_withdraws_within_half_a_second() {
+    for further in [0, 1] {
+        tell(6, routed, |script| {
+            script.world.run_for(seconds(2))?;
+            let leader = script.leader();
+            let [zone, second, third] = [0, 1, 2].map(|it| script.zone(leader, further + it));
+            script.break_ways(&[second, third].concat(), &zone, false);
+            script.world.run_for(millis(500))?;
+            let draws = script.open_racks().contains(&(zone[0] % RACKS));
+            require!(!draws, "P8", "{zone:?} still draw the peers' packets");
+            script.heal();
+            Ok(())
+        });
+    }
+}
+
+/// The suspicion against the others counts in both IP versions, and the fault only in one.
+#[test]
+fn a_peer_that_pretends_does_not_keep_all_packets_at_a_rack_that_loses_ipv6() {
+    tell(3, routed, |script| {
+        script.world.run_for(seconds(2))?;
+        script.pretend(3, 2)?;
+        script.pretend(3, 1)?;
+        let is_ready = |it: &Machine| it.status(script.world.now).is_some_and(|it| it.ready);
+        require!(
+            script.world.machines.iter().all(is_ready),
+            "P6",
+            "a node on trial is not ready"
+        );
+        script.endure(deaf(script.open_racks(), Scope::Ipv6, 0))
+    });
+}
+
+/// They fall silent at the same moment, two in each rack.
+#[test]
+fn peers_that_accuse_all_racks_at_once_do_not_keep_a_faulty_one_announcing() {
+    let with_more = |plan: &mut Plan| {
+        routed(plan);
+        for number in 9..15 {
+            let mut more = plan.peers[3];
+            (more.address, more.hold_time) = ([198, 19, 100, number].into(), 90);
+            plan.peers.push(more);
+        }
+    };
+    for rack in [0, 2] {
+        tell(3, with_more, |script| {
+            script.world.run_for(seconds(2))?;
+            script.world.muted = Vec::from_iter(9..15);
+            script.world.flap(script.world.sources()[0])?;
+            script.world.run_for(seconds(3))?;
+            script.world.defect = Some(deaf(vec![rack], Scope::Peers, 0));
+            script.world.run_for(seconds(14))?;
+            (script.world.defect, script.world.muted) = (None, Vec::new());
+            Ok(())
+        });
+    }
+}
+
+/// The peer is heard before the rack's other nodes have withdrawn.
+#[test]
+fn a_trial_has_helped_as_soon_as_one_node_of_the_rack_has_withdrawn() {
+    tell(7, routed, |script| {
+        script.world.run_for(seconds(2))?;
+        let (node, mut flaps) = (script.entry(0).expect("a route"), [0; RACKS]);
+        let flow = Scope::FlowToDoor(script.world.peers[0].profile.end());
+        script.world.defect = Some(deaf(vec![node], flow, 0));
+        script.count_flaps(seconds(14), &mut flaps)?;
+        let is_away = !script.open_racks().contains(&(node % RACKS));
+        require!(
+            flaps == [1, 0, 0] && is_away,
+            "I15",
+            "the rack came back: {flaps:?}"
+        );
+        script.world.defect = None;
+        Ok(())
+    });
+}
+
+/// Routes have just changed, so sound racks are tried first, and the faulty one does not learn that its trial helped.
+#[test]
+fn a_lone_peer_that_falls_silent_as_a_rack_comes_back_has_it_tried_again() {
+    tell(
+        3,
+        |plan| (plan.routed, plan.zones) = (true, Some(RACKS)),
+        |script| {
+            script.kill(0);
+            script.world.run_for(seconds(3))?;
+            script.start_all()?;
+            script.world.defect = Some(deaf(vec![2], Scope::Peers, 0));
+            script.world.run_for(seconds(24))?;
+            script.world.defect = None;
+            Ok(())
+        },
+    );
+}
+
+/// A dead peer looks the same, and a trial for each would keep the route flapping.
+#[test]
+#[should_panic(expected = "lost its session")]
+fn a_lone_peer_is_helped_although_a_dead_one_has_had_its_rack_tried() {
+    let patient = |plan: &mut Plan| {
+        routed(plan);
+        plan.peers[3].hold_time = 90;
+    };
+    tell(3, patient, |script| {
+        script.world.run_for(seconds(2))?;
+        script.world.muted.push(3);
+        script.world.run_for(seconds(25))?;
+        let flow = Scope::FlowToDoor(script.world.peers[6].profile.end());
+        script.world.defect = Some(deaf(vec![0], flow, 0));
+        script.world.run_for(seconds(15))?;
+        (script.world.defect, script.world.muted) = (None, Vec::new());
         Ok(())
     });
 }
