@@ -18,6 +18,8 @@ use crate::segments::Outbound;
 const SILENT_AFTER: u32 = 2;
 /// By then the peer has resent its data twice, and has been told of both smaller MTUs.
 const MISSING_AFTER: Duration = tcp::MIN_RTO.saturating_mul(5);
+/// Reports that an outage has ended are of the same one if they are closer than this.
+const SAME_OUTAGE: Duration = Duration::from_secs(1);
 /// After a move the first node that is accused may be the wrong one. This hold time outlasts the second trial.
 const TWO_TRIALS: Duration = Duration::from_secs(9);
 
@@ -27,6 +29,7 @@ pub(super) struct Detour {
     stalls: u32,
     /// How often the way has been changed, and until when that holds.
     turn: Option<(usize, Instant)>,
+    ended_at: Option<Instant>,
     /// Those of the peer's last frame with its time, and the stalls since.
     macs: Option<([Mac; 2], Instant)>,
     silent_stalls: u32,
@@ -118,8 +121,11 @@ impl Detour {
         (self.turn.filter(|&(_, until)| now < until)).map(|(turn, _)| turn)
     }
 
-    /// An outage explains the silence.
-    pub(super) fn end(&mut self) {
-        self.turn = None;
+    /// An outage explains the silence, but only once. Under `routed` its end is reported again and
+    /// again for seconds, and each standby must still get its turn.
+    pub(super) fn end(&mut self, now: Instant) {
+        if (self.ended_at.replace(now)).is_none_or(|at| now >= at + SAME_OUTAGE) {
+            self.turn = None;
+        }
     }
 }

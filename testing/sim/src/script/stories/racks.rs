@@ -314,6 +314,29 @@ fn a_lone_peer_that_falls_silent_as_a_rack_comes_back_has_it_tried_again() {
     );
 }
 
+/// The owner and one standby lose its flow. Each trial has all sessions probed for seconds.
+#[test]
+fn a_session_finds_its_sound_standby_while_routes_keep_changing() {
+    for sound in [1, 2] {
+        tell(3, routed, |script| {
+            script.world.run_for(seconds(2))?;
+            script.pretend(1, 2)?;
+            let (owner, peer) = (script.owner_of(0), script.world.peers[0].profile.end());
+            let nodes = vec![owner, (owner + 3 - sound) % 3];
+            script.world.defect = Some(Defect {
+                outward: true,
+                inward: false,
+                ..deaf(nodes, Scope::Flow(peer), 0)
+            });
+            script.world.run_for(millis(500))?;
+            script.pretend(1, 1)?;
+            script.world.run_for(seconds(8))?;
+            script.world.defect = None;
+            Ok(())
+        });
+    }
+}
+
 /// A dead peer looks the same, and a trial for each would keep the route flapping.
 #[test]
 #[should_panic(expected = "lost its session")]
