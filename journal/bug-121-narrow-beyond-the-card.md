@@ -1,6 +1,6 @@
 # Open: bug 121, a link that becomes narrow beyond the card queues for over a second
 
-It is mended where the queue is in the node's own machine. Further on it is much shorter if the clients are near and the link became narrow in a pause, and otherwise open.
+It is mended where the queue is in the node's own machine and carries 20 Mbit/s or more. Further on it is much shorter if the clients are near and the link became narrow in a pause, and otherwise open.
 
 **How it showed.** On virtual time a link fell from 10 Gbit/s to 30 Mbit/s, as in [bug 75](bug-75-card-becomes-narrow.md). The next burst queued for 1.9 s if the window had grown meanwhile, and for 1.3 s if half of the clients were 150 ms away.
 Heartbeats may share that queue, and a node is dead after 160 ms. No session ends by that, but it is more than the least remedy, which P8 promises.
@@ -42,3 +42,9 @@ A link that becomes narrow in the middle of a burst still gets a whole window, a
 but by luck: with 64 KiB and slower growth one queued for 988 ms.
 
 **A second reader** read the fix for the card, saw its test fail without the count, and wrote this section's change.
+
+**Another second reader** measured what forgetting costs. On virtual time, with round trips of 20 to 300 ms and up to 1% loss, a first table took at most 7% longer, and one after a pause up to 0.9 s longer.
+A burst of 60 MB/s to clients that are all 150 ms away falls 330 ms behind, where it did not before. `far-clients` passed, with 1.9 s for the lossy table, and `sites` had the same delays as before. No promise is broken by that.
+
+Two remainders had no expected failure, and no fix was tried for them. After a trickle the queue passes 160 ms, which the limit of 210 ms above hid: `no_heartbeat_waits_too_long_behind_a_burst_after_a_trickle`.
+And 59 honest clients fill even the node's own card for 0.5 s at 15 Mbit/s, and for 1.3 s at 10 Mbit/s: `nor_do_honest_clients_in_a_card_that_is_narrower_still`.

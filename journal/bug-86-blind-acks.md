@@ -1,6 +1,6 @@
 # Open: bug 86, a peer that acknowledges blindly takes a link beyond the node's card
 
-It is mended where the queue is in the node's own machine, and open where it is further on.
+It is mended where the queue is in the node's own machine and carries 30 Mbit/s or more. It is open in a narrower card, and further on.
 
 **How it showed.** On virtual time, behind a link of 200 Mbit/s, one client acknowledges each byte as soon as we have sent it, and never one more. In 3 s it was sent 200 MB, an honest client 0.65 MB,
 and the link's queue was 2 s long. The test's client is told what we have sent. A real one must guess, and is found out if it guesses too far once.
@@ -65,5 +65,16 @@ The card's count holds back no ACK, and lets every connection send 4 KiB each ha
 On virtual time another client's KEEPALIVE took 0.5 s, and its table did not arrive in 30 s. Now a queue that drains at under 4 Mbit/s, while it is given nothing, overrules no ACK for 2 s. The KEEPALIVE takes under 0.15 s, and the table under 1 s.
 `nor_does_a_slow_one_of_those_stop_the_others_by_lying`, in `far.rs`, failed before. Our first try judged after 64 ms, and took a card of 10 Mbit/s with one long frame in it for such a queue. `a_narrow_card_is_not_taken_…` guards that.
 
-**Its cost, and what is left.** A card of under 8 Mbit/s may be filled by a liar, as before the fix. A liar whose own queue in our machine is faster still holds each other client to about that speed:
-beside 10 Mbit/s a table of 20 MB took 16 s, and beside 100 Mbit/s 1.4 s.
+**Its cost.** A card of under 8 Mbit/s may be filled by a liar, as before the fix.
+
+## Another second reader
+
+**A liar with a faster queue of its own still held each other client to its speed.** Its queue kept the window full, and turns went to whoever had sent least. On virtual time a table of 20 MB took 53 s beside 3 Mbit/s,
+which breaks P3, and 16 s beside 10 Mbit/s. One lie of 20 ms cost 10 s. On real processes, with a queue of 10 Mbit/s for the liar alone, twelve refreshes of 4 MB took up to 3.1 s in place of 0.2.
+
+Now, while the count overrules the ACKs, a turn that makes it rise counts as 512 such turns. In a queue that all share, all pay alike. Otherwise only the queue's owner does. The tables take at most 1.9 s, and the refreshes 0.2 s.
+`nor_do_faster_ones_hold_the_others_to_their_speed`, in `far.rs`, fails without that, and `blind_acks` passed again. The cost is that a liar in a shared card got up to 1.29 times an honest client's share, in place of 1.21,
+in 72 trials of speeds, threads and windows. Nothing changes while the count overrules no ACK.
+
+**The limit of 400 ms in `a_narrow_card_is_not_taken_…` is no promise,** as a node is dead after 160 ms. Beside 59 honest clients a liar makes the queue 205 ms long at 20 Mbit/s, and 2 s at 10 Mbit/s,
+with the rule for slow queues or without it. `a_blind_client_keeps_no_heartbeat_waiting_in_a_very_narrow_card` is expected to fail. No fix was tried.

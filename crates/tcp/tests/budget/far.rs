@@ -216,6 +216,30 @@ fn nor_does_a_slow_one_of_those_stop_the_others_by_lying() {
 }
 
 #[test]
+fn nor_do_faster_ones_hold_the_others_to_their_speed() {
+    for (liars, lies_for, mbit_s) in [(1, 20, 5.0), (1, 60_000, 3.0), (3, 60_000, 10.0)] {
+        let mut world = world(ms(1), 0.0).in_card();
+        world.budgets = (0..2).map(|it| world.budgets[0].part(it)).collect();
+        for client in 1..=liars {
+            world.clients[client].bottleneck = Some(Bottleneck {
+                bytes_per_s: mbit_s * 125e3,
+                queue_limit: DEEP,
+                free_at: world.now,
+                longest_queue: Duration::ZERO,
+            });
+            world.write(client, TABLE_BYTES * 5);
+            world.clients[client].lies_until = Some(world.now + ms(lies_for));
+        }
+        world.run_for(ms(500));
+        world.clients[0].window_bytes = 256 << 10;
+        let (table_s, _) = send_table(&mut world, 0, TABLE_BYTES);
+        println!("{table_s:.2} s beside {liars} of {mbit_s} Mbit/s");
+        // A tenth of what P3 allows.
+        assert!(table_s < 3.0);
+    }
+}
+
+#[test]
 fn nor_does_one_slow_a_crowd_down() {
     let crowd_s = |narrow_bytes| {
         let mut world = world(ms(1), 0.0);

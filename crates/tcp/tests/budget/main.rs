@@ -335,14 +335,37 @@ fn a_blind_client_alone_leaves_room_in_a_narrow_card_and_in_a_short_queue() {
 #[test]
 fn a_narrow_card_is_not_taken_for_a_blind_clients_own_queue() {
     for (mbit_s, honest) in [(10.0, 0), (10.0, 3), (30.0, 59)] {
-        let mut world = World::new(DEEP, |_| NEAR).in_card();
-        world.budgets = (0..4).map(|it| world.budgets[0].part(it)).collect();
-        world.link_bytes_per_s = mbit_s * 125e3;
-        (1..=honest).for_each(|client| world.write(client, 3_000_000));
+        let mut world = tables_in_card(mbit_s, honest);
         acknowledge_blindly(&mut world, 0);
         println!("{mbit_s} Mbit/s: longest queue {:?}", world.longest_queue);
         assert!(world.longest_queue < ms(400));
     }
+}
+
+/// A known issue: see journal/bug-86-blind-acks.md. Without the liar the queue is 147 ms.
+#[test]
+#[should_panic(expected = "longest_queue")]
+fn a_blind_client_keeps_no_heartbeat_waiting_in_a_very_narrow_card() {
+    let mut world = tables_in_card(20.0, 59);
+    acknowledge_blindly(&mut world, 0);
+    assert!(world.longest_queue < ms(160));
+}
+
+/// A known issue: see journal/bug-121-narrow-beyond-the-card.md.
+#[test]
+#[should_panic(expected = "longest_queue")]
+fn nor_do_honest_clients_in_a_card_that_is_narrower_still() {
+    let mut world = tables_in_card(10.0, 59);
+    world.run_for(ms(3000));
+    assert!(world.longest_queue < ms(160));
+}
+
+fn tables_in_card(mbit_s: f64, clients: usize) -> World {
+    let mut world = World::new(DEEP, |_| NEAR).in_card();
+    world.budgets = (0..4).map(|it| world.budgets[0].part(it)).collect();
+    world.link_bytes_per_s = mbit_s * 125e3;
+    (1..=clients).for_each(|client| world.write(client, 3_000_000));
+    world
 }
 
 #[test]
@@ -507,27 +530,38 @@ fn a_window_that_has_grown_must_be_proven_again_after_a_pause() {
         (30.0, 1000, 19, 210),
         (200.0, 200, 1000, 160),
     ] {
-        let mut world = World::new(DEEP, |_| NEAR);
-        world.budgets = (0..4).map(|it| world.budgets[0].part(it)).collect();
-        world.link_bytes_per_s = 1250e6;
-        let mut burst = |bytes, pause: u64| {
-            (0..20).for_each(|client| world.write(client, bytes));
-            let took = world.finish();
-            for client in 0..pause as usize {
-                world.write(client % CLIENTS, trickle_bytes);
-                world.run_for(ms(1));
-            }
-            took
-        };
-        burst(10_000_000, 500);
-        // The link alone needs 8 ms.
-        assert!(burst(500_000, pause) < ms(12));
-        (world.link_bytes_per_s, world.longest_queue) = (mbit_s * 125e3, Duration::ZERO);
-        (0..CLIENTS).for_each(|client| world.write(client, 200_000));
-        world.finish();
-        let queue = world.longest_queue;
+        let queue = longest_queue_after_a_pause(mbit_s, pause, trickle_bytes);
         assert!(queue < ms(most_ms), "{queue:?}");
     }
+}
+
+/// A known issue: see journal/bug-121-narrow-beyond-the-card.md.
+#[test]
+#[should_panic(expected = "longest_queue")]
+fn no_heartbeat_waits_too_long_behind_a_burst_after_a_trickle() {
+    assert!(longest_queue_after_a_pause(30.0, 1000, 19) < ms(160));
+}
+
+fn longest_queue_after_a_pause(mbit_s: f64, pause: u64, trickle_bytes: usize) -> Duration {
+    let mut world = World::new(DEEP, |_| NEAR);
+    world.budgets = (0..4).map(|it| world.budgets[0].part(it)).collect();
+    world.link_bytes_per_s = 1250e6;
+    let mut burst = |bytes, pause: u64| {
+        (0..20).for_each(|client| world.write(client, bytes));
+        let took = world.finish();
+        for client in 0..pause as usize {
+            world.write(client % CLIENTS, trickle_bytes);
+            world.run_for(ms(1));
+        }
+        took
+    };
+    burst(10_000_000, 500);
+    // The link alone needs 8 ms.
+    assert!(burst(500_000, pause) < ms(12));
+    (world.link_bytes_per_s, world.longest_queue) = (mbit_s * 125e3, Duration::ZERO);
+    (0..CLIENTS).for_each(|client| world.write(client, 200_000));
+    world.finish();
+    world.longest_queue
 }
 
 fn check_link_that_becomes_narrow(is_in_card: bool) {
