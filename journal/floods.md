@@ -22,7 +22,7 @@ Dropping strangers is not enough. A peer's address is easily forged, a range has
 
 1. **A queue for each kind of frame, in one fanout group.** One classic program picks the socket. The worker reads a bounded share of each in a step.
    A rate limit in the kernel is a small queue that is read slowly. The kernel takes a grace period to swap programs, so a thread of its own does that.
-2. **Bloom filters hold peers and connections,** as constants in a binary search, 1,060 words in all. Of a thousand outsiders, at most 3 pass with 60 scattered
+2. **Bloom filters hold peers and connections,** as constants in a binary search, 1,010 words in all. Of a thousand outsiders, at most 3 pass with 60 scattered
    peers, 40 with 1,260, and 400 with 5,000. Ranges and runs of addresses are exact. A flood that passes by chance overflows its queue, which draws a new seed.
 3. **A door polices the rest** before another node sees it, by source and in total. Resets have their own limit, because a real peer answers each forged SYN's SYN-ACK with one.
 4. **SYNs beyond the limit get a cookie at the door.** Dropping them would drop the real one too, and carrying them would fill the links. Our first version also

@@ -14,6 +14,7 @@ use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use tcp::{CookieKey, Segment, TagKey};
 
+use crate::clock::TICK;
 use crate::segments::{Refusal, Trust};
 
 /// One TCP connection. Our address follows from the family.
@@ -58,6 +59,9 @@ impl Listing {
 /// The slot whose owner renews the secret behind tags. All others take it from that one's listing.
 pub(crate) const TAGGING_SLOT: SlotId = SlotId(0);
 
+/// The handshakes that a key began outlast it. Ten seconds are enough for five retransmissions.
+const EARLIER_KEY_TICKS: u32 = (10_000 / TICK.as_millis()) as u32;
+
 /// Room for an established session, both halves of a collision, and one that is closing.
 const CONNECTIONS_PER_PEER: usize = 4;
 
@@ -75,6 +79,8 @@ pub(crate) struct Allowance {
 pub(crate) struct Directory {
     /// By slot. One stays until the slot's next owner replaces it.
     pub(crate) listings: Vec<Arc<Listing>>,
+    /// The key before a slot's listed one, and for how many more ticks a door knows it.
+    earlier_keys: BTreeMap<SlotId, (CookieKey, u32)>,
     /// How many addresses of each `[[peer]]` entry have a connection.
     connected: BTreeMap<IpNet, u32>,
     /// The most that each has had.
@@ -89,6 +95,7 @@ impl Directory {
     pub(crate) fn new(config: Arc<Config>) -> Directory {
         Directory {
             listings: vec![Arc::default(); SLOTS],
+            earlier_keys: BTreeMap::new(),
             connected: BTreeMap::new(),
             most_connected: BTreeMap::new(),
             all_connected: 0,
@@ -125,9 +132,20 @@ impl Directory {
 
     pub(crate) fn replace(&mut self, slot: SlotId, listing: Arc<Listing>) {
         let old = std::mem::replace(&mut self.listings[usize::from(slot.0)], listing.clone());
+        if let Some(key) = old.cookie_key.filter(|&it| Some(it) != listing.cookie_key) {
+            self.earlier_keys.insert(slot, (key, EARLIER_KEY_TICKS));
+        }
         old.peers().for_each(|peer| self.count(peer, -1));
         listing.peers().for_each(|peer| self.count(peer, 1));
         self.has_changed = true;
+    }
+
+    pub(crate) fn tick(&mut self) {
+        self.earlier_keys.retain(|&slot, (_, ticks)| {
+            *ticks -= 1;
+            self.has_changed |= *ticks == 0 && slot == TAGGING_SLOT;
+            *ticks > 0
+        });
     }
 
     /// Counts a connection of ours at once, so that others that come in the same step see it.
@@ -159,7 +177,8 @@ impl Directory {
         let listing = self.listing(segment.src.ip());
         match listing.flows.get(&Flow::new(segment.dst, segment.src)) {
             Some(Trust::Near(position)) => position.fits(segment),
-            _ => listing.cookie_key.is_some_and(|key| key.expects(segment)),
+            _ => (self.keys(slot_of(segment.src.ip())).iter().flatten())
+                .any(|key| key.expects(segment)),
         }
     }
 
@@ -172,9 +191,14 @@ impl Directory {
         (position.first_seq_bytes()).contains(&segment.seq.to_be_bytes()[0])
     }
 
-    pub(crate) fn tag_key(&self) -> Option<TagKey> {
-        let key = self.listings[usize::from(TAGGING_SLOT.0)].cookie_key;
-        key.map(|key| key.tags())
+    fn keys(&self, slot: SlotId) -> [Option<CookieKey>; 2] {
+        let earlier = self.earlier_keys.get(&slot).map(|&(key, _)| key);
+        [self.listings[usize::from(slot.0)].cookie_key, earlier]
+    }
+
+    /// The present one and the one before it.
+    pub(crate) fn tag_keys(&self) -> [Option<TagKey>; 2] {
+        self.keys(TAGGING_SLOT).map(|it| it.map(|key| key.tags()))
     }
 
     /// There is none for a connection that exists: a SYN-ACK on that could make its peer reset it.

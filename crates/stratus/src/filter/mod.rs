@@ -30,7 +30,7 @@ const MOST_NODES: usize = 24;
 /// So many of each family's widest ranges are compared one by one.
 const WIDE_RANGES: usize = 16;
 /// What the Bloom filters may take together, at two and a half instructions a word.
-const BLOOM_WORDS: usize = 1060;
+const BLOOM_WORDS: usize = 1010;
 const WORDS_PER_MEMBER: usize = 4;
 /// A few members get so many words beside a crowd in another filter.
 const LEAST_SHARE_WORDS: usize = 16;
@@ -46,7 +46,7 @@ const IS_NOISY: u32 = 6;
 const FIRST_SEQ_BYTE: u32 = 7;
 const SLOT_BIT: u32 = 8;
 const ACK_NUMBER: u32 = 9;
-const TAG_HASH: u32 = 10;
+const TAG_HASHES: [u32; 2] = [10, 11];
 
 const NEXT_HEADER_AT: u32 = 6;
 
@@ -64,7 +64,7 @@ pub(crate) struct Rules {
     pub(crate) gateways: Vec<(IpAddr, Option<Mac>)>,
     pub(crate) nodes: Vec<Mac>,
     pub(crate) probe_mark: u32,
-    pub(crate) tag_key: TagKey,
+    pub(crate) tag_keys: [TagKey; 2],
     pub(crate) peers: Vec<IpNet>,
     pub(crate) flows: Vec<(Flow, Trust)>,
     /// In rising order.
@@ -93,7 +93,7 @@ impl Rules {
             gateways: gateways.iter().map(|it| (*it, pinned(it))).collect(),
             noisy: spec.noisy.clone(),
             probe_mark: spec.probe_mark,
-            tag_key: spec.tag_key,
+            tag_keys: spec.tag_keys,
             nodes: forwarding_table.nodes().to_vec(),
             peers: config
                 .peers()
@@ -332,7 +332,8 @@ impl Rules {
             mark(IS_NOISY, &noisy),
             [bloom::hash_code(seed, masked), store(ADDRESS_HASH)].concat(),
             hash_flow(seed, FLOW_HASH),
-            hash_flow(self.tag_key.words().0, TAG_HASH),
+            hash_flow(self.tag_keys[0].words().0, TAG_HASHES[0]),
+            hash_flow(self.tag_keys[1].words().0, TAG_HASHES[1]),
             [constant(0), source().flat_map(add).collect()].concat(),
             [
                 alu(BPF_MUL, SLOT_MULTIPLIER),
@@ -388,13 +389,16 @@ impl Rules {
             unless_is(0, Queue::NoisyAnswers.pick()),
             Queue::Answers.pick(),
         ];
-        let unlisted = [
-            recall(TAG_HASH),
-            bloom::mix_code(self.tag_key.words().1.map(constant)),
-            [alu_cell(BPF_XOR, ACK_NUMBER), alu(BPF_AND, TagKey::MASK)].concat(),
-            if_is(0, answer.concat()),
-            unknown.clone(),
-        ];
+        let if_tagged = |key: usize| {
+            [
+                recall(TAG_HASHES[key]),
+                bloom::mix_code(self.tag_keys[key].words().1.map(constant)),
+                [alu_cell(BPF_XOR, ACK_NUMBER), alu(BPF_AND, TagKey::MASK)].concat(),
+                if_is(0, answer.concat()),
+            ]
+            .concat()
+        };
+        let unlisted = [if_tagged(0), if_tagged(1), unknown.clone()];
         let untrusted = [
             recall(FLAGS),
             if_any_bit(RST, Queue::Resets.pick()),

@@ -136,7 +136,7 @@ fn rules(peers: u32) -> Rules {
     let ranges = ["10.8.0.0/13", "2001:db8:1::/49"].map(|range| range.parse().unwrap());
     Rules {
         probe_mark: PROBE_MARK,
-        tag_key: tcp::CookieKey(*b"a secret of tags").tags(),
+        tag_keys: [tcp::CookieKey(*b"a secret of tags").tags(); 2],
         services: services(),
         gateways: vec![
             (address("192.0.2.254"), Some(SENDER)),
@@ -301,11 +301,22 @@ fn the_last_ack_of_a_handshake_shares_its_queue_with_little_of_a_flood_from_its_
     if run_in_namespace("last_ack_of_a_handshake") {
         return;
     }
-    let rules = rules(40);
-    let (mut bench, key) = (
-        Bench::new(&rules),
-        tcp::CookieKey([9; 16]).with_tags(rules.tag_key),
-    );
+    check_last_acks(&rules(40), 40);
+}
+
+#[test]
+fn so_it_does_just_after_the_tags_have_changed_with_twice_as_much() {
+    if run_in_namespace("after_the_tags_have_changed") {
+        return;
+    }
+    let mut rules = rules(40);
+    rules.tag_keys[1] = tcp::CookieKey(*b"and the previous").tags();
+    check_last_acks(&rules, 80);
+}
+
+fn check_last_acks(rules: &Rules, most_of_1000: usize) {
+    let mut bench = Bench::new(rules);
+    let keys = (rules.tag_keys).map(|tags| tcp::CookieKey([9; 16]).with_tags(tags));
     let acknowledging = |from: SocketAddr, number: u32| {
         let mut frame = segment(from.ip(), from.port(), ACK);
         let at = frame.len() - 6;
@@ -324,12 +335,13 @@ fn the_last_ack_of_a_handshake_shares_its_queue_with_little_of_a_flood_from_its_
         let (mtu, signed, now) = (1500, false, Instant::now());
         let settings = tcp::Settings { mtu, signed };
         let syn = tcp::Connection::connect(peer, local, 7, settings, now).poll_transmit(now);
-        let cookie = key.answer(&syn.unwrap().as_segment(&[]), settings).seq;
-        for isn in [cookie, key.mark(local, peer, 5)] {
+        let syn = syn.unwrap();
+        let cookies = keys.map(|key| key.answer(&syn.as_segment(&[]), settings).seq);
+        for isn in [cookies, keys.map(|key| key.mark(local, peer, 5))].concat() {
             let queue = bench.sort(&acknowledging(peer, isn + 1));
             let beside = flood.iter().filter(|&&it| it == queue).count();
             assert!(
-                beside < 40 && queue == Queue::Answers,
+                beside < most_of_1000 && queue == Queue::Answers,
                 "{queue:?}, {beside}"
             );
         }
@@ -382,4 +394,11 @@ fn the_largest_program_is_within_the_kernels_limit() {
     rules.noisy = vec![scattered(1); node::MOST_NOISY];
     rules.gateways[1].1 = Some(SENDER);
     assert!(rules.program(0).len() < 4096 - 100);
+    // It is longest when one Bloom filter has nearly all members, and the others their least share.
+    let near = Trust::Near(tcp::RoughPosition::new(u32::MAX, 0));
+    rules.flows[10..].iter_mut().for_each(|it| it.1 = near);
+    rules.peers.drain(40..100_000);
+    (rules.own, rules.groups) = (rules.handed_on.clone(), 8);
+    rules.gateways.extend(rules.gateways.clone());
+    assert!(rules.program(0).len() < 4096 - 50);
 }

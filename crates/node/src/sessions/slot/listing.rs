@@ -42,7 +42,7 @@ impl Slots {
                 .map(|it| (&it.transport.tcp, it.transport.trust()));
             let all = sessions.chain(owner.handshakes.proposed().map(|tcp| (tcp, Trust::Full)));
             let flows = all.map(|(tcp, trust)| (Flow::new(tcp.local(), tcp.remote()), trust));
-            let tags = self.directory.tag_key();
+            let [tags, _] = self.directory.tag_keys();
             let listing = Listing {
                 flows: flows.collect(),
                 cookie_key: Some(owner.handshakes.cookie_key(slot, tags, &mut self.rng, now)),

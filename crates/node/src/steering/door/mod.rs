@@ -222,11 +222,12 @@ impl Door {
 
     pub(crate) fn take_filter_spec(&mut self, view: &View, probe_mark: u32) -> FilterSpec {
         self.directory.has_changed = false;
+        let [tags, earlier_tags] = self.directory.tag_keys();
         FilterSpec {
             config: view.config.clone(),
             gateways: self.gateways.clone(),
             probe_mark,
-            tag_key: self.directory.tag_key().unwrap_or_default(),
+            tag_keys: [tags, earlier_tags.or(tags)].map(Option::unwrap_or_default),
             noisy: self.noise.addresses(),
             loud: self.admission.flooded.loud(),
             forwarding_table: self.forwarder.forwarding_table.clone(),
@@ -239,6 +240,7 @@ impl Door {
 
     pub(crate) fn tick(&mut self, now: Instant) {
         self.directory.has_changed |= self.noise.tick(now) | self.admission.flooded.tick(now);
+        self.directory.tick();
         self.log_gateway_events(now);
     }
 

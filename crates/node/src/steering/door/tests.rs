@@ -301,6 +301,27 @@ fn a_peers_own_segments_pass_a_door_in_a_blind_flood_in_its_name() {
     }
 }
 
+#[test]
+fn so_does_the_last_ack_of_a_handshake_that_began_under_the_key_before() {
+    let (mut bench, peer) = (Bench::new(false), host(0));
+    for number in [1, 2, 3, 3] {
+        let listing = Listing {
+            cookie_key: Some(CookieKey([number; 16])),
+            ..Listing::default()
+        };
+        (bench.door().directory).replace(cluster::slot_of(peer.ip()), Arc::new(listing));
+    }
+    (0..10_000).for_each(|_| bench.forge(peer, Flags::ACK));
+    bench.pass(Duration::ZERO);
+    for (number, passes) in [(1, false), (2, true), (3, true)] {
+        let isn = CookieKey([number; 16]).mark(SERVICE.parse().unwrap(), peer, 5);
+        let mut transmit = call(peer, bench.now).poll_transmit(bench.now).unwrap();
+        (transmit.flags, transmit.ack) = (Flags::ACK, isn + 1);
+        bench.send(transmit);
+        assert_eq!(bench.pass(Duration::ZERO).1 > 0, passes, "{number}");
+    }
+}
+
 /// A door that knows so many flooded connections, all with the numbers that [`Bench::forge`] gives.
 fn door_with_flooded(count: u32) -> Bench {
     let mut bench = Bench::new(false);
@@ -370,13 +391,18 @@ fn tags_are_the_same_in_all_slots_and_last_no_longer_than_cookies() {
     let (mut bench, mut seen) = (Bench::new(true), Vec::new());
     for _ in 0..4 {
         (0..2).for_each(|_| _ = bench.pass(Duration::from_millis(100)));
-        let tags = bench.worker.poll_filter_spec().unwrap().tag_key;
+        let [tags, earlier] = bench.worker.poll_filter_spec().unwrap().tag_keys;
+        assert!(seen.last().is_none_or(|&it| it == earlier));
         let mut listings = bench.door().directory.listings.iter();
         assert!(listings.all(|it| it.cookie_key.unwrap().tags() == tags));
         assert!(!seen.contains(&tags));
         seen.push(tags);
         bench.pass(Duration::from_secs(60));
     }
+    (0..2).for_each(|_| _ = bench.pass(Duration::from_millis(100)));
+    let [tags, _] = bench.worker.poll_filter_spec().unwrap().tag_keys;
+    (0..250).for_each(|_| _ = bench.pass(crate::clock::TICK));
+    assert_eq!(bench.worker.poll_filter_spec().unwrap().tag_keys, [tags; 2]);
 }
 
 #[test]
