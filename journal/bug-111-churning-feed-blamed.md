@@ -19,9 +19,17 @@ A feed with sets of over a kilobyte pays for their copies, as oversized. And who
 
 **A second reader** found that a feed which churns does not always end as many as it makes. When two feeds have a route that flaps, the slower makes the joint decision, and the faster ends it.
 So the slower feed's sum only rose, and it was closed for a later peer's copies, also in the plain form of [bug 25](bug-25-second-path-bill.md). This was shown with the blame's own tests, and not on real processes.
-Now the sums shrink to what joint decisions have really grown by. And that growth goes first to those who made it and whose own routes have grown, up to 64 times as much.
+Now the sums shrink to what joint decisions have really grown by.
 `a_feed_does_not_pay_for_having_been_the_last_to_announce_routes_that_flapped` fails without this.
 
-**Still open.** If such flaps go on while a peer varies its paths, more slowly and with no new routes, the slower feed still pays. `nor_if_they_go_on_flapping_while_another_slowly_varies_its_paths` is expected to fail.
-We worked three rules through on paper, and built none. To refund whoever made a decision charges a feed again for its churn. To count single decisions too moves the drift to shared sets.
-To take the excess from the busiest peer lets the other shed its blame by churning.
+**A third reader** showed on real processes that the slower feed still paid if such flaps went on while a peer varied its paths (`blamed_feed flaps`).
+Now each joint decision also remembers who made it, and one that only takes another's place, at about its size, keeps that maker. Those sums cannot drift, as they add up to what is in force.
+What peers have made beyond the real growth is taken first from those who have no decisions to show for it. Without drift nothing changes.
+The tests are `what_a_peer_has_made_stands_however_others_flap_or_churn` and `nor_if_they_go_on_flapping_while_another_slowly_varies_its_paths`. It costs four bytes for each decision of a table that has joint ones, which are not counted.
+
+For a while, growth went first to those whose own routes had grown. That rule is gone, as a slower feed with some new routes had its drift counted first (`nor_if_it_has_some_new_routes_besides`).
+
+**Still open.** A feed that withdraws a route and announces it again becomes the maker of its decision. So if two feeds keep flapping the very routes that have the copies, the slower can still pay.
+`nor_if_two_feeds_flap_the_very_routes_with_the_copies` is expected to fail. By reading, so it is if the peer, among such flaps, only lengthens its paths a little at a time.
+We worked other rules through on paper. To settle among the peers of each decision fails where all three share it. To remember decisions that have ended fails when a flap outlasts that memory.
+To count only replaced paths misses a peer that withdraws first. And to take the excess from the busiest peer lets the other shed its blame by churning.

@@ -18,3 +18,5 @@ for its growth, and the peer stayed (`blamed_feed hidden`).
 **A second reader** found that the new rule fired for any amount. With the share beyond seven eighths, a backup feed that inherited a few best paths had the peer closed that had added most since half.
 That could be an honest feed which had loaded long before, also when only a dead node's work had filled the share. Now what has changed hands since three quarters must be over 256 KiB, over all other growth since then,
 and over half of what is missing. `a_few_best_paths_that_change_hands_do_not_close_a_feed_that_has_loaded` shows it.
+
+A third reader only read that rule, and changed nothing.

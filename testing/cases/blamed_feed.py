@@ -3,6 +3,7 @@
 Only that peer may be closed.
 
 blamed_feed.py churn: clients are sent two paths. The peer gives its worse paths ten sets, more slowly than the feed replaces its own.
+blamed_feed.py flaps: the same, but the feed does not churn. It has other routes in common with a second feed, and those keep flapping.
 blamed_feed.py hidden: the peer hides the feed behind better paths, takes the room that is left, and withdraws those paths.
 blamed_feed.py reimport: the peer floods with losing paths while import policy changes. It must be closed in time.
 """
@@ -57,7 +58,28 @@ def junk(peer, first, count):
         peer.send(update(peer.attributes(communities(0, 160), path=[peer.asn, 100_000 + number]), route))
 
 
-def churn(lab, feed, other):
+def flaps(lab, feed, other):
+    second = Peer("198.18.1.2", keep=False)
+    numbers = range(PREFIXES, PREFIXES + 5000)
+
+    def routes(peer):
+        sets = (peer.attributes(communities(0, 160), path=[peer.asn, 100_000 + it]) for it in numbers)
+        return b"".join(map(update, sets, map(prefix, numbers)))
+
+    gone = b"".join(update(withdrawn=prefix(it)) for it in numbers)
+    turns = [(second, routes(second)), (feed, routes(feed)), (second, gone), (feed, gone)]
+
+    def flap():
+        while not feed.ended and not other.ended:
+            for peer, messages in turns:
+                peer.send(messages)
+                time.sleep(0.06)
+
+    background(flap)
+    churn(lab, feed, other, 0)
+
+
+def churn(lab, feed, other, replaced=60):
     announce(other, other.attributes(path=[other.asn, 7, 8, 9]), range(PREFIXES))
     time.sleep(8)
     sets = ((first, turn) for turn in range(1, 99) for first in range(0, PREFIXES, PER_SET))
@@ -65,7 +87,7 @@ def churn(lab, feed, other):
         for at in range(kind, PREFIXES, 2000):
             numbers = range(at, min(at + 2000, PREFIXES), PER_SET)
             announce(other, other.attributes(communities(kind, 1), path=[other.asn, 7, 8, 9]), numbers)
-            for _ in range(60):
+            for _ in range(replaced):
                 send_set(feed, *next(sets))
             time.sleep(0.02)
             if feed.ended or other.ended:
@@ -118,4 +140,4 @@ def check(lab):
     return complaints + [f"the client's session ended: {client.ended}"] * bool(client.ended)
 
 
-run(check, config(clients="add_path.send = 2" * (KIND == "churn"), rest=REST))
+run(check, config(clients="add_path.send = 2" * (KIND in ("churn", "flaps")), rest=REST))

@@ -51,6 +51,9 @@ pub struct Effects {
     pub made_bytes: i64,
     /// The same where one peer's path took the place of another's, which either may have caused.
     pub swapped_bytes: i64,
+    /// The joint decisions in force that it has made. This does not drift as routes flap, but a peer
+    /// that withdraws its path and announces it again is left with what others had made.
+    pub standing_bytes: i64,
     /// What has passed to it with other peers' best paths, less what has passed from it.
     pub inherited_bytes: i64,
 }
@@ -70,6 +73,7 @@ impl Account {
         self.joint_bytes += other.joint_bytes;
         self.effects.made_bytes += other.effects.made_bytes;
         self.effects.swapped_bytes += other.effects.swapped_bytes;
+        self.effects.standing_bytes += other.effects.standing_bytes;
         self.effects.inherited_bytes += other.effects.inherited_bytes;
         self.replaced_bytes += other.replaced_bytes;
         self.key_bytes += other.key_bytes;

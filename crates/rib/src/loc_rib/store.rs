@@ -156,7 +156,11 @@ impl Stored {
 
 /// A joint decision counts against the paths that are new in it, and in the end for those that leave
 /// it. So a peer that only churns makes as many as it ends, however fast.
-fn note_joint_effects(both: [Option<&Stored>; 2], accounts: &mut Accounts) {
+fn note_joint_effects(
+    both: [Option<&Stored>; 2],
+    makers: &mut [AccountId; 2],
+    accounts: &mut Accounts,
+) {
     let joint_bytes = |it: &Stored| i64::from(it.is_joint()) * it.unshared_bytes();
     let [ended, made] = both.map(|it| it.map_or(0, joint_bytes));
     if (ended, made) == (0, 0) {
@@ -181,6 +185,25 @@ fn note_joint_effects(both: [Option<&Stored>; 2], accounts: &mut Accounts) {
             } += bytes * attrs.len() as i64 / all.max(1) as i64;
         }
     }
+    accounts.get_mut(makers[0]).effects.standing_bytes -= ended;
+    let bytes = both[1].filter(|it| it.is_joint());
+    let bytes = bytes.map_or(0, |it| it.weight().ordinary_bytes() as i64);
+    let changer = accounts.find(come.first().map(|it| it.0));
+    if made > 0 {
+        makers[1] = changer;
+        accounts.get_mut(changer).effects.standing_bytes += made;
+    }
+    // A decision that only takes another's place keeps its maker. It must name that peer, whose
+    // account might otherwise be closed.
+    let is_named = |peer| new.iter().any(|it| Some(it.0) == peer);
+    if makers[1] == changer
+        && (1..=ended / 8 * 9).contains(&bytes)
+        && is_named(accounts.peer(makers[0]))
+    {
+        accounts.get_mut(changer).effects.standing_bytes -= bytes;
+        accounts.get_mut(makers[0]).effects.standing_bytes += bytes;
+        makers[1] = makers[0];
+    }
 }
 
 #[inline]
@@ -200,6 +223,8 @@ pub(crate) struct Store {
     /// How many have been let go, and still have holders.
     unknown: usize,
     stored: Vec<Stored>,
+    /// Who has made each joint decision in force. A table that has never had one keeps this empty.
+    makers: Vec<AccountId>,
     vacant: Vec<DecisionId>,
     index: Vec<HashTable<DecisionId>>,
 }
@@ -212,6 +237,7 @@ impl Default for Store {
             replaced_bytes: 0,
             unknown: 0,
             stored: Vec::new(),
+            makers: Vec::new(),
             vacant: Vec::new(),
             index: vec![HashTable::new(); PARTS],
         }
@@ -336,7 +362,8 @@ impl Store {
     /// Notes whose doing an entry's change is, while it still counts for both decisions.
     #[inline]
     pub(super) fn note_effects(&mut self, old: Option<DecisionId>, new: Option<DecisionId>) {
-        let [old, new] = [old, new].map(|id| id.map(|id| &self.stored[id.index()]));
+        let offsets = [old, new].map(|id| id.map(DecisionId::index));
+        let [old, new] = offsets.map(|at| at.map(|at| &self.stored[at]));
         let is_joint = old.is_some_and(Stored::is_joint) || new.is_some_and(Stored::is_joint);
         if let Some((old, new)) = old.zip(new).filter(|(old, new)| old.source != new.source) {
             for (stored, sign) in [(old, -1), (new, 1)] {
@@ -345,7 +372,10 @@ impl Store {
             }
         }
         if is_joint {
-            note_joint_effects([old, new], &mut self.accounts);
+            self.makers.resize(self.stored.len(), AccountId::default());
+            let mut makers = offsets.map(|at| at.map(|at| self.makers[at]).unwrap_or_default());
+            note_joint_effects([old, new], &mut makers, &mut self.accounts);
+            offsets[1].inspect(|&at| self.makers[at] = makers[1]);
         }
     }
 
@@ -449,10 +479,15 @@ impl Store {
             moves.push(to.flatten());
             if let Some(to) = to.flatten() {
                 self.stored.swap(from, to.index());
+                if from < self.makers.len() {
+                    self.makers.swap(from, to.index());
+                }
             }
         }
         self.stored.truncate(len);
         self.stored.shrink_to_fit();
+        self.makers.truncate(len);
+        self.makers.shrink_to_fit();
         let moved = move |id: DecisionId| {
             let past_end = id.index().checked_sub(len);
             past_end.and_then(|at| moves[at]).unwrap_or(id)

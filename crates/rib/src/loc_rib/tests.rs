@@ -267,6 +267,64 @@ fn copies_count_against_the_peer_that_varies_its_path_and_not_one_that_churns() 
     assert_eq!(swapped, [(0, 0), (9, -10), (0, 10)]);
 }
 
+/// Gives a prefix these paths, each a peer and the byte that fills its attributes.
+fn rank(table: &mut LocRib, number: u8, paths: &[(u8, u8)]) {
+    let sets = Vec::from_iter(paths.iter().map(|it| [it.1; 300]));
+    let picks = Vec::from_iter((0..paths.len()).map(|path| Pick {
+        id: path as _,
+        path,
+    }));
+    let location = LocationId::OWN;
+    let (mut batch, mut writer) = (BatchWriter::default(), DecisionWriter::default());
+    let choice = writer.ranked(&[Ranking { location, picks }], |at| {
+        let (source, role, attrs) = (peer(paths[at].0), Role::Client, &sets[at][..]);
+        (
+            Path {
+                source,
+                role,
+                attrs,
+            },
+            (),
+        )
+    });
+    batch.announce(aimed(number.into()), choice.decision);
+    commit(table, &mut batch);
+}
+
+#[test]
+fn what_a_peer_has_made_stands_however_others_flap_or_churn() {
+    let mut table = small_table();
+    let standing = |table: &LocRib| {
+        let sum = |part: fn(Account) -> i64| table.accounts().map(|it| part(it.1)).sum::<i64>();
+        assert_eq!(
+            sum(|it| it.effects.standing_bytes),
+            sum(|it| it.joint_bytes as i64)
+        );
+        Vec::from_iter(table.accounts().map(|it| it.1.effects.standing_bytes))
+    };
+    // Peer 2 makes ten copies of peer 1's set, each for two prefixes.
+    for (set, own) in [(0, 1), (0, 10)] {
+        (0..20).for_each(|it| rank(&mut table, it, &[(1, set), (2, it % own)]));
+    }
+    // Peers 1 and 3 flap a route that it has too, and that peer 1 first changes.
+    let flap = |table: &mut LocRib| {
+        rank(table, 99, &[(1, 8), (2, 0), (3, 7)]);
+        rank(table, 99, &[(1, 8), (2, 0)]);
+        rank(table, 99, &[(2, 0)]);
+        rank(table, 99, &[(2, 0), (3, 7)]);
+        rank(table, 99, &[(1, 7), (2, 0), (3, 7)]);
+    };
+    flap(&mut table);
+    let before = standing(&table);
+    assert!(before[1] > 3 * before[0] && before[2] == 0);
+    for set in 20..60 {
+        flap(&mut table);
+        (0..20).for_each(|it| rank(&mut table, it, &[(1, set), (2, it % 10)]));
+        rest(&mut table);
+        assert_eq!(standing(&table), before);
+    }
+}
+
 #[test]
 fn what_passes_with_a_best_path_is_told_from_what_is_new() {
     let mut table = small_table();

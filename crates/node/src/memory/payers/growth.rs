@@ -14,8 +14,6 @@ use super::{Census, Charge};
 /// A table that churns grows and shrinks by one part in so many.
 const CHURN_PARTS: usize = 8;
 
-/// A path can make a decision that is so many times its own charge.
-const MOST_JOINT_FACTOR: usize = 64;
 /// A best path can take so many times as much in the Loc-RIB as in its Adj-RIB-In.
 const MOST_BEST_FACTOR: usize = 8;
 /// So many changes may have been decided, and not yet be in the Loc-RIB.
@@ -49,6 +47,8 @@ pub(super) struct Baseline {
     loc_rib_bytes: usize,
     /// What each peer's changes have since made joint decisions grow by.
     made: BTreeMap<IpAddr, usize>,
+    /// The same growth, by who has made the decisions that are still in force.
+    standing: BTreeMap<IpAddr, usize>,
     /// The same growth, by who was announcing at the time.
     blame: BTreeMap<IpAddr, usize>,
 }
@@ -89,9 +89,8 @@ impl Bytes {
                 .saturating_sub(start.tombstones + start.everywhere),
             joint: self.joint.saturating_sub(start.joint),
             effects: Effects {
-                made_bytes: self.effects.made_bytes - start.effects.made_bytes,
-                swapped_bytes: self.effects.swapped_bytes - start.effects.swapped_bytes,
                 inherited_bytes: self.effects.inherited_bytes - start.effects.inherited_bytes,
+                ..Effects::default()
             },
         }
     }
@@ -99,12 +98,6 @@ impl Bytes {
     /// Whether it shows that the peer has sent something new, and has not just become the best.
     fn shows_input(self) -> bool {
         self.placed + self.tombstones > 0
-    }
-
-    /// What it has made of joint decisions, as far as its new routes account for that.
-    fn made_by_input(self) -> usize {
-        let made = self.effects.made_bytes + self.effects.swapped_bytes;
-        (made.max(0) as usize).min(MOST_JOINT_FACTOR * self.placed)
     }
 
     /// The part of so much in the Loc-RIB that has passed to it from others, with no input to account for it.
@@ -132,30 +125,53 @@ impl Baseline {
             let before = last.peers.get(&peer).map_or(0, |it| it.placed);
             self.peers.entry(peer).or_default().placed += now.placed.saturating_sub(before);
         }
-        self.made = BTreeMap::from_iter(census.charges.iter().filter_map(|(&peer, charge)| {
+        for (&peer, charge) in &census.charges {
             let before = last.peers.get(&peer).map(|it| it.effects);
             let (before, now) = (before.unwrap_or_default(), charge.effects);
             let swapped = now.swapped_bytes - before.swapped_bytes;
             // A silent peer's path comes into a decision only because another has left it.
             let is_own = swapped < 0 || speakers.paths.contains_key(&peer);
-            let added = now.made_bytes - before.made_bytes + i64::from(is_own) * swapped;
-            let made = self.made.get(&peer).map_or(0, |&it| it as i64) + added;
-            (made > 0 && charge.joint_bytes > 0).then_some((peer, made as usize))
-        }));
+            let made = now.made_bytes - before.made_bytes + i64::from(is_own) * swapped;
+            let standing = now.standing_bytes - before.standing_bytes;
+            for (sums, added) in [(&mut self.made, made), (&mut self.standing, standing)] {
+                if added != 0 {
+                    let sum = sums.entry(peer).or_default();
+                    *sum = sum.saturating_add_signed(added as isize);
+                }
+            }
+        }
         let joint: usize = census.charges.values().map(|it| it.joint_bytes).sum();
         let joint_of = |it: &Baseline| it.peers.values().map(|it| it.joint).sum();
         let (added, grown) = [last, self]
             .map(|it| joint.saturating_sub(joint_of(it)))
             .into();
-        let has_joint = |peer| (census.charges.get(peer)).is_some_and(|it| it.joint_bytes > 0);
-        let speaking = || speakers.paths.iter().filter(|(peer, _)| has_joint(*peer));
+        let has_joint =
+            |peer: &IpAddr| (census.charges.get(peer)).is_some_and(|it| it.joint_bytes > 0);
+        let speaking = || speakers.paths.iter().filter(|(peer, _)| has_joint(peer));
         let all = speaking().map(|(_, paths)| paths).sum();
         for (&peer, &paths) in speaking() {
             *self.blame.entry(peer).or_default() += part(added, paths, all);
         }
         shrink_to(&mut self.blame, grown);
-        // Of two feeds with a route that flaps, one may always make its decision and the other end it.
-        shrink_to(&mut self.made, grown);
+        for sums in [&mut self.made, &mut self.standing] {
+            sums.retain(|peer, _| has_joint(peer));
+        }
+        shrink_to(&mut self.standing, grown);
+        self.take_out_drift(grown);
+    }
+
+    /// Of two feeds with a route that flaps, one may always make its decision and the other end it. So
+    /// what is `made` beyond the real growth is taken first from those with no decisions to show for it.
+    fn take_out_drift(&mut self, grown: usize) {
+        let mut unshown = self.made.clone();
+        for (peer, made) in &mut self.made {
+            *made = (*made).min(self.standing.get(peer).copied().unwrap_or(0));
+            unshown.entry(*peer).and_modify(|it| *it -= *made);
+        }
+        shrink_to(&mut unshown, grown.saturating_sub(self.made.values().sum()));
+        for (peer, made) in &mut self.made {
+            *made += unshown.get(peer).unwrap_or(&0);
+        }
     }
 
     /// What each peer has added, and what the Loc-RIB has grown by as best paths changed hands. Its other
@@ -187,7 +203,7 @@ impl Baseline {
 
     /// One peer's paths can make many decisions of few, each with its own copy of another's. So this
     /// takes the growth of joint decisions from all, and shares it among those whose changes have
-    /// `made` it, and first those with new routes. What they cannot explain goes by the `blame`.
+    /// `made` it. What they cannot explain goes by the `blame`.
     fn share_joint_growth(&self, added: &mut [(IpAddr, Bytes)]) -> Vec<usize> {
         let mut left = 0;
         for (_, it) in added.iter_mut() {
@@ -196,13 +212,7 @@ impl Baseline {
             left += joint;
         }
         let mut shares = vec![0; added.len()];
-        let inputs =
-            BTreeMap::from_iter(added.iter().map(|(peer, it)| (*peer, it.made_by_input())));
-        let rest = |(peer, made): (&IpAddr, &usize)| {
-            (*peer, made.saturating_sub(*inputs.get(peer).unwrap_or(&0)))
-        };
-        let made = BTreeMap::from_iter(self.made.iter().map(rest));
-        for amounts in [&inputs, &made, &self.blame] {
+        for amounts in [&self.made, &self.blame] {
             let all: usize = amounts.values().sum();
             let explained = all.min(left);
             left -= explained;

@@ -301,13 +301,22 @@ fn flap(node: &mut Node, times: usize) {
         let charge = node.charge(1);
         charge.joint_bytes = charge.joint_bytes.strict_add_signed(sign * MIB as isize);
         charge.everywhere = Weight::ordinary(charge.joint_bytes);
+        charge.effects.standing_bytes += sign as i64 * MIB as i64;
         node.charge(number).effects.made_bytes += sign as i64 * MIB as i64;
         node.review();
     }
 }
 
 /// Who is closed while peer 2 makes copies of peer 1's paths, with so many flaps after each megabyte.
-fn closed_among_flaps(flaps: usize, new_route_bytes: usize) -> Vec<(u8, Excess)> {
+fn closed_among_flaps(flaps: usize, new_route_bytes: [usize; 2]) -> Vec<(u8, Excess)> {
+    closed_if_copies_stand_for(2, flaps, new_route_bytes)
+}
+
+fn closed_if_copies_stand_for(
+    maker: u8,
+    flaps: usize,
+    new_route_bytes: [usize; 2],
+) -> Vec<(u8, Excess)> {
     let mut node = Node::default();
     (node.charge(1).everywhere, node.charge(1).joint_bytes) = (Weight::ordinary(MIB), MIB);
     node.add(&[1, 2, 3], 17 * MIB, MIB, false);
@@ -318,8 +327,10 @@ fn closed_among_flaps(flaps: usize, new_route_bytes: usize) -> Vec<(u8, Excess)>
             node.charge(number).everywhere += Weight::ordinary(bytes);
             node.charge(number).joint_bytes += bytes;
             node.charge(2).effects.made_bytes += bytes as i64;
+            node.charge(maker).effects.standing_bytes += bytes as i64;
         }
-        node.charge(2).placed += Weight::ordinary(new_route_bytes);
+        node.charge(1).placed += Weight::ordinary(new_route_bytes[0]);
+        node.charge(2).placed += Weight::ordinary(new_route_bytes[1]);
         node.review();
         flap(&mut node, flaps);
     }
@@ -328,15 +339,44 @@ fn closed_among_flaps(flaps: usize, new_route_bytes: usize) -> Vec<(u8, Excess)>
 
 #[test]
 fn a_feed_does_not_pay_for_having_been_the_last_to_announce_routes_that_flapped() {
-    assert_eq!(closed_among_flaps(0, 0), [(2, Excess::Growth)]);
-    assert_eq!(closed_among_flaps(10, MIB / 4), [(2, Excess::Growth)]);
+    assert_eq!(closed_among_flaps(0, [0, 0]), [(2, Excess::Growth)]);
+    assert_eq!(closed_among_flaps(10, [0, MIB / 4]), [(2, Excess::Growth)]);
+}
+
+#[test]
+fn nor_if_they_go_on_flapping_while_another_slowly_varies_its_paths() {
+    for flaps in [1, 10, 100] {
+        assert_eq!(closed_among_flaps(flaps, [0, 0]), [(2, Excess::Growth)]);
+    }
+}
+
+#[test]
+fn nor_if_it_has_some_new_routes_besides() {
+    for flaps in [0, 10] {
+        assert_eq!(
+            closed_among_flaps(flaps, [MIB / 4, 0]),
+            [(2, Excess::Growth)]
+        );
+    }
+}
+
+#[test]
+fn nor_if_it_alone_withdraws_the_routes_with_the_copies_and_announces_them_again() {
+    assert_eq!(
+        closed_if_copies_stand_for(1, 0, [0, 0]),
+        [(2, Excess::Growth)]
+    );
 }
 
 /// A known issue: see journal/bug-111-churning-feed-blamed.md.
 #[test]
 #[should_panic = "bug 111"]
-fn nor_if_they_go_on_flapping_while_another_slowly_varies_its_paths() {
-    assert_eq!(closed_among_flaps(10, 0), [(2, Excess::Growth)], "bug 111");
+fn nor_if_two_feeds_flap_the_very_routes_with_the_copies() {
+    assert_eq!(
+        closed_if_copies_stand_for(1, 10, [0, 0]),
+        [(2, Excess::Growth)],
+        "bug 111"
+    );
 }
 
 #[test]
