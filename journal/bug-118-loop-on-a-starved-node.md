@@ -20,3 +20,8 @@ No limit has changed, so no route is blamed sooner. The case failed in three run
 **What is left.** A priority wins nothing under a quota, against another control group, or from a virtual machine's host. Nor does it without the right to raise it, which the packaged unit has.
 `NICE=-10 loop_on_a_starved_node` stands in for those, and failed in both runs. With fifteen busy loops one run of three failed too.
 Whatever time a loop is allowed, some node is starved enough to need a second for it. To keep such a node in service would hold up its KEEPALIVEs, and the ACKs of all sessions that it has a copy of.
+
+**A second reader** ran the test as root and without privileges. The packaged unit was only read: its `LimitNICE` is enough, and `systemd-analyze` lists `setpriority` among the calls that it allows.
+By reading, a limit that allows -10 but not -15 left heartbeats at the ordinary priority, so a hurried worker ran ahead of them. Now a worker is hurried only if -15 is allowed.
+The test shows that only under such a limit, which could not be set here. Also by reading, the old niceness comes back within 50 ms of the step's end, and a peer can cause the hurry only with a unit that lasts over 50 ms.
+Such a worker does take time from the node's other workers on its core.

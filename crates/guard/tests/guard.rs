@@ -173,7 +173,7 @@ fn a_thread_that_hangs_has_a_higher_priority_until_its_step_ends() {
     // SAFETY: neither call takes a pointer.
     let niceness = || unsafe { libc::getpriority(libc::PRIO_PROCESS, 0) };
     // SAFETY: as above.
-    let may_hurry = || unsafe { libc::setpriority(libc::PRIO_PROCESS, 0, -10) } == 0;
+    let may_hurry = || unsafe { libc::setpriority(libc::PRIO_PROCESS, 0, -15) } == 0;
     let own = niceness();
     let hurried = match std::thread::spawn(may_hurry).join().unwrap() {
         true => own.min(-10),
