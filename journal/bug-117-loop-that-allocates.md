@@ -4,20 +4,19 @@
 
 **Cause.** The watchdog counts only time, and an interruption runs no destructor.
 
-**Fix.** The allocator counts what each unit of guarded work takes. Beyond 4 MiB it notes the unit's further blocks, and frees them if the unit is interrupted. At 32 MiB, or 16,384 such blocks, it interrupts the unit itself.
-No call counts for more than 8 MiB, so a sound unit may grow a few tables of any size.
+**Fix.** The allocator counts what each unit of guarded work takes, and at 32 MiB it interrupts the unit itself. Once an interruption has lost over 2 MiB, that is the limit of quick units until the process ends.
+No call counts for more than a quarter of a limit, so a sound unit may grow a few tables of any size. Sessions' parsing and regular expressions keep the higher limit (`guard::roomy`).
+What is lost comes out of the share for routes, up to half of it.
 
-**Test.** `a_loop_that_allocates_loses_little_and_a_stage_that_grows_tables_is_left_alone`.
+**Tests.** `a_loop_that_allocates_loses_little_and_a_stage_that_grows_tables_is_left_alone`, `an_interruption_frees_nothing_of_an_expressions_cache` and `what_interruptions_have_lost_comes_out_of_the_share_for_routes`.
 
-**Cost.** A few loads for each allocation, and 384 KiB for each watched thread. Freeing relies on the rule that a stage, outside of `guard::lasting`, changes only what its caller forgets.
+**Cost.** A few loads for each allocation. The first such loop loses 32 MiB, or 64 with a vector that doubles, and each later one 2 or 4. A loop in parsing, or in a choice among over 1,024 paths, loses the larger amount each time.
+After such a loop, peers that grow are closed sooner. And a sound route that needs over 2 MiB in one quick unit would then be blamed.
 
-**Wrong guess.** To free all that the unit had allocated. The cache of a regular expression is made inside a stage and outlives it. And a limit alone would have to be so low that a sound unit could reach it.
+**Wrong guess.** To free what the unit had allocated beyond 4 MiB. A second reader found that the cache of one long AS-path expression took 12 MB. An interruption freed most of it, and the process ended with a double free.
+That reader marked what outlives a stage, so that it was spared.
 
-**Not covered.** Up to 4 MiB are still lost each time, and so is the Adj-RIB-In of a session whose parser was interrupted. A vector that doubles can reach 64 MiB before it is stopped.
+**A third reader** read each call of `guard::run`, though not all that a stage can reach, and found no further case. But the compiler checks no such mark, and one new cache in a stage would be a use after free, which can give a wrong table.
+So the freeing is gone. To forget `guard::roomy` can only have a route blamed, in the log, and only after a real loop.
 
-**A second reader** found that the freeing was not sound, as several things outlive a stage. The cache of one long AS-path expression took 12 MB. An interruption freed most of it, and the process ended with a double free when the configuration was dropped.
-By reading, the same could befall a route's path ids, the text of a panic, and all that parsing keeps: the session's state, finished frames and lines of the log.
-These now run in `guard::lasting`, where blocks are counted and never freed. To find them we read what each stage borrows mutably, and searched `bgp`, `config` and `rib` for shared state that can change. Those three crates have no log.
-`an_interruption_frees_nothing_of_an_expressions_cache` fails without it, and the first test now covers `lasting`. No test shows that the other places use it.
-
-The cost is that a loop in parsing, but for the first try of the decoder, loses up to 32 MiB and not 4. That quarantines its peer at once. And the compiler does not check the rule: a new cache in a stage must use `lasting`.
+**Not covered.** The Adj-RIB-In of a session whose parser was interrupted is lost and not counted, and so are a stage's buffers from earlier units. Enough offending peers can lose more than half of the share, and only a restart gives it back.

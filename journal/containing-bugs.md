@@ -27,12 +27,11 @@ The jump skips destructors, for which Rust promises nothing. We keep to what the
 
 - **A stage writes only to buffers of its own.** Import, best path and export read shared state, and their caller stores the result.
   After an interruption the buffers are forgotten, not dropped. Parsing also changes its session's Adj-RIB-In, which is forgotten with the session.
-  What does outlive a stage, as an expression's cache does, is allocated in `guard::lasting`, or an interruption might free it.
 - **No jump leaves the allocator.** A wrapper sets a flag, and the handler then returns and is called again. A recursion that allocates would mostly
   overflow inside the allocator, which goes deepest, so the wrapper also stops a stage that has under 64 KiB of stack left.
 - **No jump leaves a panic.** We had not thought of that. In the first test the panic hook took so long over a backtrace that it was interrupted, and each later panic aborted.
 
-What the stage had allocated is lost, [up to 4 MiB](bug-117-loop-that-allocates.md) each time. A bug that calls `exit`,
+What the stage had allocated is lost, [within a limit](bug-117-loop-that-allocates.md). A bug that calls `exit`,
 or that makes the kernel kill the process within 100 ms, is not contained.
 
 ## Telling a hang from a slow machine

@@ -44,9 +44,14 @@ fn an_interruption_frees_nothing_of_an_expressions_cache() {
     )
     .unwrap();
     let policy = &config.peer([10, 0, 0, 1].into()).unwrap().group.import;
-    let (path, before) = (AsPath::sequence(1..200), BYTES.load(Relaxed));
+    let path = AsPath::sequence(1..200);
     watchdog::watch_this_thread("test", Duration::from_secs(3600)).unwrap();
-    let mut cached = 0;
+    // From now on quick units have the lower limit.
+    let hoard = || loop {
+        std::mem::forget(std::hint::black_box(vec![1u8; 4096]));
+    };
+    assert!(guard::run(hoard).is_err());
+    let (mut cached, before) = (0, BYTES.load(Relaxed));
     let stage = guard::run(|| {
         policy.match_ahead(&path, &mut Vec::new(), 1);
         *std::hint::black_box(&mut cached) = BYTES.load(Relaxed) - before;

@@ -9,8 +9,7 @@ use serde::{Deserialize, Serialize};
 pub enum Bug {
     /// The stage panicked and was unwound. The text has the message and its place in the source.
     Panic(String),
-    /// The stage was left in the middle of an instruction sequence, and the first few megabytes that it
-    /// had allocated are lost.
+    /// The stage was left in the middle of an instruction sequence, and what it had allocated is lost.
     Interrupted(Cause),
 }
 

@@ -23,5 +23,5 @@ pub mod watchdog;
 
 pub use bug::{Bug, Cause, confirm, first_to_fail};
 pub use quarantine::{Case, Quarantine};
-pub use run::{Pace, enter, expect, has_hung, lasting, progress, run, step};
+pub use run::{Pace, enter, expect, has_hung, progress, roomy, run, step};
 pub use suspects::{Cost, Incident, Stage, Suspects};

@@ -40,8 +40,8 @@ thread_local! {
     pub(crate) static VITALS: Cell<Option<&'static Vitals>> = const { Cell::new(None) };
     /// Where the innermost guard goes on after an interruption. Null outside a guard.
     static LANDING: AtomicPtr<()> = const { AtomicPtr::new(ptr::null_mut()) };
-    /// The innermost stage is in [`lasting`].
-    static IS_LASTING: AtomicBool = const { AtomicBool::new(false) };
+    /// The innermost stage is in [`roomy`].
+    static IS_ROOMY: AtomicBool = const { AtomicBool::new(false) };
     /// A stage has hung in this turn of the main loop.
     static HAS_HUNG: Cell<bool> = const { Cell::new(false) };
     /// A panic was interrupted, so the standard library takes the thread for panicking ever after.
@@ -59,27 +59,26 @@ pub enum Pace {
     Slow = 2,
 }
 
-/// Runs a stage. An interruption may free what it has allocated, so outside of [`lasting`] it must
-/// change nothing but what the caller will [discard](Bug::discard): no cache, and no log.
+/// Runs a stage, which must change nothing but what the caller will [discard](Bug::discard).
 #[inline]
 pub fn run<T>(stage: impl FnOnce() -> T) -> Result<T, Bug> {
     let Some(vitals) = VITALS.get() else {
         return Ok(stage());
     };
     let (outer_landing, outer_pace) = (landing(), vitals.pace.load(Relaxed));
-    let was_lasting = is_lasting();
+    let was_roomy = is_roomy();
     let leave = || {
         compiler_fence(SeqCst);
         LANDING.with(|landing| landing.store(outer_landing, Relaxed));
         vitals.pace.store(outer_pace, Relaxed);
         count(&vitals.unit);
-        set_lasting(was_lasting);
+        set_roomy(was_roomy);
         compiler_fence(SeqCst);
     };
     let mut stage = std::mem::ManuallyDrop::new(Some(stage));
     let outcome = catch_long_jump(|point| {
         expect(Pace::Quick);
-        set_lasting(false);
+        set_roomy(false);
         LANDING.with(|landing| landing.store(point.as_raw(), Relaxed));
         compiler_fence(SeqCst);
         let stage = stage.take().expect("this closure is called once");
@@ -93,8 +92,7 @@ pub fn run<T>(stage: impl FnOnce() -> T) -> Result<T, Bug> {
         ControlFlow::Break(cause) => {
             let unit = vitals.unit.load(Relaxed);
             leave();
-            // SAFETY: the jump has just ended that unit.
-            unsafe { crate::watchdog::appetite::free_blocks_of(unit) }
+            crate::watchdog::appetite::write_off(unit);
             HAS_HUNG.set(HAS_HUNG.get() || CAUSES[cause] == Cause::Hang);
             SEEMS_TO_PANIC.set(std::thread::panicking());
             Err(Bug::Interrupted(CAUSES[cause]))
@@ -102,25 +100,25 @@ pub fn run<T>(stage: impl FnOnce() -> T) -> Result<T, Bug> {
     }
 }
 
-/// Runs a part of a stage whose allocations may outlive it. An interruption frees none of them.
+/// Runs a part of a stage that is spared the lower limit on memory, which holds once a loop has lost much.
 #[inline]
-pub fn lasting<T>(part: impl FnOnce() -> T) -> T {
-    let was_lasting = is_lasting();
-    set_lasting(true);
+pub fn roomy<T>(part: impl FnOnce() -> T) -> T {
+    let was_roomy = is_roomy();
+    set_roomy(true);
     let value = part();
-    set_lasting(was_lasting);
+    set_roomy(was_roomy);
     value
 }
 
 #[inline]
-pub(crate) fn is_lasting() -> bool {
-    IS_LASTING.with(|it| it.load(Relaxed))
+pub(crate) fn is_roomy() -> bool {
+    IS_ROOMY.with(|it| it.load(Relaxed))
 }
 
 #[inline]
-fn set_lasting(is_lasting: bool) {
+fn set_roomy(is_roomy: bool) {
     compiler_fence(SeqCst);
-    IS_LASTING.with(|it| it.store(is_lasting, Relaxed));
+    IS_ROOMY.with(|it| it.store(is_roomy, Relaxed));
     compiler_fence(SeqCst);
 }
 

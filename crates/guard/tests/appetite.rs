@@ -1,4 +1,4 @@
-//! A loop that allocates is stopped early, and gives its memory back. The count is the process's, so
+//! A loop that allocates is stopped early, and its loss is counted. The count is the process's, so
 //! this test has one of its own.
 #![allow(unsafe_code)]
 
@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use stratus_guard::{Bug, Cause, Pace, expect, lasting, progress, run, watchdog};
+use stratus_guard::{Bug, Cause, Pace, expect, progress, roomy, run, watchdog};
 
 static BYTES: AtomicUsize = AtomicUsize::new(0);
 static PEAK: AtomicUsize = AtomicUsize::new(0);
@@ -42,42 +42,47 @@ fn hoard(bytes: usize) {
     }
 }
 
-#[test]
-fn a_loop_that_allocates_loses_little_and_a_stage_that_grows_tables_is_left_alone() {
-    watchdog::watch_this_thread("test", Duration::from_millis(25)).unwrap();
-    for bytes in [0, 16, 4096, 1 << 20] {
-        let before = BYTES.load(Relaxed);
-        assert_eq!(run(|| hoard(bytes)), Err(Bug::Interrupted(Cause::Hang)));
-        let [lost, peak] = [&BYTES, &PEAK].map(|it| it.load(Relaxed).saturating_sub(before) >> 20);
-        assert!(lost <= 4 && peak < 72, "{bytes}: {lost} and {peak} MiB");
-    }
-    let grow = || {
-        expect(Pace::Slow);
-        let tables = || [(); 3].map(|()| black_box(Vec::<u8>::with_capacity(100 << 20)));
-        Vec::from_iter((0..3).map(|_| tables()).inspect(|_| progress())).len()
-    };
-    assert_eq!(run(grow), Ok(3));
-    std::thread::spawn(what_is_lasting_is_not_freed)
-        .join()
-        .unwrap();
+/// Interrupts a loop that keeps blocks of this size, and returns how many MiB that has lost.
+fn lost_mib(bytes: usize) -> usize {
+    let (before, known) = (BYTES.load(Relaxed), watchdog::lost_bytes());
+    assert_eq!(run(|| hoard(bytes)), Err(Bug::Interrupted(Cause::Hang)));
+    let lost = BYTES.load(Relaxed) - before;
+    assert!(lost.abs_diff(watchdog::lost_bytes() - known) < 64 << 10);
+    assert!(PEAK.load(Relaxed) - before < 72 << 20);
+    lost >> 20
 }
 
-fn what_is_lasting_is_not_freed() {
+#[test]
+fn a_loop_that_allocates_loses_little_and_a_stage_that_grows_tables_is_left_alone() {
     watchdog::watch_this_thread("test", Duration::from_secs(3600)).unwrap();
-    // Each `_hoard` takes its unit past the point from which blocks are freed.
+    let many = || drop(black_box(vec![vec![1u8; 1000]; 20_000]));
+    assert_eq!(run(many), Ok(()));
+    assert!(lost_mib(4096) <= 32);
+    for bytes in [0, 16, 4096, 1 << 20] {
+        assert!(lost_mib(bytes) <= 4, "{bytes}");
+    }
+    for pace in [Pace::Quick, Pace::Slow] {
+        let grow = || {
+            expect(pace);
+            let tables = || [(); 3].map(|()| black_box(Vec::<u8>::with_capacity(100 << 20)));
+            Vec::from_iter((0..3).map(|_| tables()).inspect(|_| progress())).len()
+        };
+        assert_eq!(run(grow), Ok(3));
+    }
+    assert_eq!(run(|| roomy(many)), Ok(()));
+    assert_eq!(run(|| (expect(Pace::Slow), many())), Ok(((), ())));
+    an_interruption_frees_nothing_that_outlives_its_stage();
+}
+
+fn an_interruption_frees_nothing_that_outlives_its_stage() {
     let (mut kept, before) = (Vec::new(), BYTES.load(Relaxed));
     let stage = || {
-        let _hoard = black_box(vec![1u8; 5 << 20]);
-        lasting(|| {
-            black_box(&mut kept).push(vec![7u8; 2 << 20]);
-            assert!(run(|| hoard(1 << 20)).is_err());
-            let _hoard = black_box(vec![1u8; 5 << 20]);
-            black_box(&mut kept).push(vec![7u8; 2 << 20]);
-        });
-        hoard(1 << 20)
+        expect(Pace::Slow);
+        (0..10).for_each(|_| black_box(&mut kept).push(vec![7u8; 1 << 20]));
+        std::process::abort()
     };
-    assert_eq!(run(stage), Err(Bug::Interrupted(Cause::Hang)));
+    assert_eq!(run(stage), Err::<(), _>(Bug::Interrupted(Cause::Abort)));
     let kept = std::mem::ManuallyDrop::new(kept);
-    assert_eq!((BYTES.load(Relaxed) - before) >> 20, 5 + 2 + 4 + 2);
-    assert!(kept.len() == 2 && kept.iter().flatten().all(|&byte| byte == 7));
+    assert_eq!((BYTES.load(Relaxed) - before) >> 20, 10);
+    assert!(kept.iter().flatten().all(|&byte| byte == 7));
 }

@@ -36,8 +36,8 @@ impl Expression {
         }
         // A policy may have thousands of these, which together must not pass for an endless loop.
         guard::progress();
-        // The expression keeps a cache, which grows as it matches.
-        guard::lasting(|| self.0.is_match(text))
+        // The expression keeps a cache, which can take many megabytes.
+        guard::roomy(|| self.0.is_match(text))
     }
 
     /// `Display` gives the same text, but allocates and formats slowly.

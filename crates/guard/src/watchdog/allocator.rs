@@ -57,18 +57,18 @@ fn uninterrupted<T>(work: impl FnOnce() -> T) -> T {
     }
 }
 
-/// Runs `allocate`, which makes a block of this `layout`, and so takes `more_bytes`.
+/// Runs `allocate`, which takes `more_bytes` if it succeeds.
 #[inline(always)]
-fn counted(layout: Layout, more_bytes: usize, allocate: impl FnOnce() -> *mut u8) -> *mut u8 {
-    if appetite::is_sated_by(more_bytes) && !run::is_unwinding() {
+fn counted(more_bytes: usize, allocate: impl FnOnce() -> *mut u8) -> *mut u8 {
+    if !appetite::take(more_bytes) && !run::is_unwinding() {
         // SAFETY: the allocator has not been entered yet.
         unsafe { run::interrupt(Cause::Hang) }
     }
-    uninterrupted(move || {
-        let block = allocate();
-        appetite::note(block, layout);
-        block
-    })
+    let block = uninterrupted(allocate);
+    if block.is_null() {
+        appetite::give_back(more_bytes);
+    }
+    block
 }
 
 /// Kept apart, so that the usual way saves no registers.
@@ -95,36 +95,30 @@ unsafe impl<A: GlobalAlloc> GlobalAlloc for Allocator<A> {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         // SAFETY: the caller's promises are the ones that are needed.
-        counted(layout, layout.size(), move || unsafe {
-            self.0.alloc(layout)
-        })
+        counted(layout.size(), move || unsafe { self.0.alloc(layout) })
     }
 
     #[inline]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
         // SAFETY: as above.
-        counted(layout, layout.size(), move || unsafe {
+        counted(layout.size(), move || unsafe {
             self.0.alloc_zeroed(layout)
         })
     }
 
     #[inline]
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
-        uninterrupted(move || {
-            appetite::forget(block, layout.size());
-            // SAFETY: as above.
-            unsafe { self.0.dealloc(block, layout) }
-        })
+        appetite::give_back(layout.size());
+        // SAFETY: as above.
+        uninterrupted(move || unsafe { self.0.dealloc(block, layout) })
     }
 
     #[inline]
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
-        // SAFETY: as above. They include that the new size makes a layout.
-        let new = unsafe { Layout::from_size_align_unchecked(size, layout.align()) };
-        counted(new, size.saturating_sub(layout.size()), move || {
-            appetite::forget(block, layout.size().saturating_sub(size));
-            // SAFETY: as above.
-            unsafe { self.0.realloc(block, layout, size) }
+        appetite::give_back(layout.size().saturating_sub(size));
+        // SAFETY: as above.
+        counted(size.saturating_sub(layout.size()), move || unsafe {
+            self.0.realloc(block, layout, size)
         })
     }
 }

@@ -33,6 +33,8 @@ pub(crate) struct Applying {
     pub(crate) me: NodeId,
     /// The memory of the machine or control group.
     machine_bytes: usize,
+    /// What interrupted stages have left allocated.
+    lost_bytes: usize,
     /// Configurations of which the log is about to bring one, the newest last.
     prepared: Vec<Arc<Config>>,
     /// Each message with its bytes. None of them depends on a view.
@@ -63,6 +65,7 @@ impl Applying {
         Applying {
             me,
             machine_bytes,
+            lost_bytes: 0,
             prepared: Vec::new(),
             inbox: Vec::new(),
             view: None,
@@ -139,8 +142,17 @@ impl Applying {
 
     pub(crate) fn set_machine_memory(&mut self, bytes: usize, bus: &mut Bus) {
         self.machine_bytes = bytes;
+        self.divide_memory(bus);
+    }
+
+    pub(crate) fn set_lost_memory(&mut self, bytes: usize, bus: &mut Bus) {
+        self.lost_bytes = bytes;
+        self.divide_memory(bus);
+    }
+
+    fn divide_memory(&mut self, bus: &mut Bus) {
         if let Some(view) = &mut self.view {
-            view.budget = Budget::new(&view.config, bytes);
+            view.budget = Budget::new(&view.config, self.machine_bytes).less(self.lost_bytes);
             bus.publish(Some(view));
         }
     }
@@ -187,7 +199,7 @@ impl Applying {
             return self.leave(bus);
         };
         self.decisions.push(Entry::Other(map.version.index()));
-        let budget = Budget::new(&config, self.machine_bytes);
+        let budget = Budget::new(&config, self.machine_bytes).less(self.lost_bytes);
         let view = View {
             me: self.me,
             map,

@@ -592,6 +592,19 @@ fn a_range_that_crowds_a_shard_pays_and_not_a_larger_feed() {
 }
 
 #[test]
+fn what_interruptions_have_lost_comes_out_of_the_share_for_routes() {
+    let mut pair = Pair::new("max_prefixes = 10", "memory.budget_mib = 256");
+    pair.workers[0].set_machine_memory(1 << 30);
+    for (lost_mib, share_mib) in [(0, 96), (32, 64), (200, 48)] {
+        pair.workers[0].set_lost_memory(lost_mib << 20);
+        pair.change(|map, _| map.settings_version += 1);
+        let memory = pair.workers[0].stats(pair.now).memory;
+        assert_eq!(memory.routes_budget_bytes, share_mib << 20);
+        assert_eq!(memory.default_budget_bytes, 768 << 20);
+    }
+}
+
+#[test]
 fn a_range_whose_addresses_leave_tombstones_in_turn_takes_no_more_on_any_node() {
     let mut pair = Pair::new("max_prefixes = 10", "memory.budget_mib = 256");
     let text =

@@ -96,7 +96,7 @@ impl Stats {
             add_up!(sum.memory, memory, MemoryStats {
                 budget_bytes, resident_bytes, used_bytes, routes_budget_bytes, adj_ribs_in_bytes,
                 shards_bytes, loc_rib_bytes, session_buffers_bytes, history_bytes, export_bytes,
-                links_bytes;
+                links_bytes, default_budget_bytes;
             });
         }
         sum
@@ -108,6 +108,8 @@ impl Stats {
 pub struct MemoryStats {
     /// The most that the process may take.
     pub budget_bytes: u64,
+    /// What that would be without `memory.budget_mib`.
+    pub default_budget_bytes: u64,
     /// What it takes, as the kernel counts.
     pub resident_bytes: u64,
     /// The sum of the parts below.

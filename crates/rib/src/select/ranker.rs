@@ -124,8 +124,7 @@ impl Ranker {
             self.writer.ranked(&self.rankings, path)
         };
         if let Some(ids) = ids {
-            let choice = Choice { decision, payload };
-            *ids = guard::lasting(|| PathIds::of(choice, &self.config.locations));
+            *ids = PathIds::of(Choice { decision, payload }, &self.config.locations);
         }
         // While a location may keep its best path, the entry must keep its sorting bits. Otherwise the
         // table could not tell that location's peers that nothing has changed for them.

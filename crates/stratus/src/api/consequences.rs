@@ -49,7 +49,7 @@ impl Api {
         }
         let new = Config::parse_new(text)?;
         if text != old.text() {
-            (self.require_room_for_change(text.len(), new.memory_budget_bytes)).await?;
+            (self.require_room_for_change(text.len(), Some(&new))).await?;
         }
         Ok(new)
     }
@@ -57,13 +57,13 @@ impl Api {
     pub(super) async fn require_room_for_change(
         &self,
         bytes: usize,
-        new_budget: Option<usize>,
+        new: Option<&Config>,
     ) -> Result<(), Failure> {
         if bytes <= forecast::SHORT_CONFIGURATION_BYTES {
             return Ok(());
         }
         let (_, nodes): (Vec<_>, Vec<_>) = self.all_stats().await?.into_iter().unzip();
-        let why = forecast::why_too_long(bytes, new_budget, &nodes);
+        let why = forecast::why_too_long(bytes, new, &nodes);
         why.map_or(Ok(()), |why| Err(Failure::conflict(why)))
     }
 

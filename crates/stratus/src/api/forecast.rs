@@ -58,24 +58,20 @@ pub(super) fn why_too_few(staying: &[Stats], going: &[Stats]) -> Option<String> 
     })
 }
 
-/// Why some of the `nodes` has no room to change to a configuration of `bytes`, which may have a
-/// `new_budget`. One that is raised passes, as it is the way out for a node that is short.
-pub(super) fn why_too_long(
-    bytes: usize,
-    new_budget: Option<usize>,
-    nodes: &[Stats],
-) -> Option<String> {
+/// Why some of the `nodes` has no room to change to a configuration of `bytes`, with the budget of
+/// `new` if that is known. One that is raised passes, as it is the way out for a node that is short.
+pub(super) fn why_too_long(bytes: usize, new: Option<&Config>, nodes: &[Stats]) -> Option<String> {
     // A node that has no configuration yet does not know its budget.
-    let known = nodes
-        .iter()
-        .map(|it| &it.memory)
-        .filter(|it| it.budget_bytes > 0);
-    known
-        .filter(|it| new_budget <= Some(it.budget_bytes as usize))
-        .find_map(|it| {
-            let budget_bytes = new_budget.unwrap_or(it.budget_bytes as usize);
-            why_too_long_for(bytes, budget_bytes, it.routes_bytes() as usize)
-        })
+    let memories = nodes.iter().map(|it| &it.memory);
+    memories.filter(|it| it.budget_bytes > 0).find_map(|it| {
+        let [old_bytes, default_bytes] =
+            [it.budget_bytes, it.default_budget_bytes].map(|it| it as usize);
+        let budget_bytes = new.map_or(old_bytes, |new| {
+            new.memory_budget_bytes.unwrap_or(default_bytes)
+        });
+        why_too_long_for(bytes, budget_bytes, it.routes_bytes() as usize)
+            .filter(|_| budget_bytes <= old_bytes)
+    })
 }
 
 /// The same for one node.
@@ -122,6 +118,11 @@ mod tests {
         .unwrap()
     }
 
+    fn budget(mib: Option<usize>) -> Config {
+        let line = mib.map_or(String::new(), |mib| format!("memory.budget_mib = {mib}"));
+        Config::parse(&format!("{}\n{line}", config("", 0).text())).unwrap()
+    }
+
     #[test]
     fn a_change_that_could_fill_half_of_the_memory_for_routes_is_foreseen() {
         for (new, accepted, is_risky) in [
@@ -152,11 +153,30 @@ mod tests {
         assert_eq!(why_too_long(8 << 20, None, &nodes), None);
         assert_eq!(why_too_long_for(47 << 20, 3712 << 20, 100 << 20), None);
         assert!(why_too_long(32 << 20, None, &nodes).is_some());
-        assert!(why_too_long(8 << 20, Some(256 << 20), &nodes).is_some());
+        assert!(why_too_long(8 << 20, Some(&budget(Some(256))), &nodes).is_some());
         nodes[2].memory.loc_rib_bytes = 400 << 20;
         assert!(why_too_long(8 << 20, None, &nodes).is_some());
-        assert!(why_too_long(8 << 20, Some(1 << 30), &nodes).is_some());
-        assert_eq!(why_too_long(8 << 20, Some(1025 << 20), &nodes), None);
+        assert!(why_too_long(8 << 20, Some(&budget(Some(1024))), &nodes).is_some());
+        assert_eq!(
+            why_too_long(8 << 20, Some(&budget(Some(1025))), &nodes),
+            None
+        );
+    }
+
+    #[test]
+    fn a_file_that_drops_the_budget_is_held_against_each_machines() {
+        for (old_mib, default_mibs, is_refused) in
+            [(1024, [4096, 256], true), (256, [4096, 1024], false)]
+        {
+            let nodes = default_mibs.map(|mib: u64| {
+                let mut stats = Stats::default();
+                stats.memory.budget_bytes = old_mib << 20;
+                stats.memory.default_budget_bytes = mib << 20;
+                stats
+            });
+            let why = why_too_long(8 << 20, Some(&budget(None)), &nodes);
+            assert_eq!(why.is_some(), is_refused);
+        }
     }
 
     #[test]

@@ -84,7 +84,7 @@ impl Replica {
     /// did not, their routes differ, and the owner must be told to end the session.
     pub(crate) fn follow_guarded(&mut self, parser: &mut Parser, budget: usize) -> usize {
         let follow = || self.follow(&mut parser.decoder, budget);
-        guard::run(|| guard::lasting(follow)).unwrap_or_else(|bug| {
+        guard::run(|| guard::roomy(follow)).unwrap_or_else(|bug| {
             self.give_up(bug, Cost::QuarantinedPeer, parser);
             budget
         })
