@@ -251,12 +251,12 @@ fn a_peer_that_pretends_does_not_keep_all_packets_at_a_rack_that_loses_ipv6() {
     });
 }
 
-/// They fall silent at the same moment, two in each rack.
+/// They fall silent at the same moment, and several come in by each rack.
 #[test]
 fn peers_that_accuse_all_racks_at_once_do_not_keep_a_faulty_one_announcing() {
     let with_more = |plan: &mut Plan| {
         routed(plan);
-        for number in 9..15 {
+        for number in 9..17 {
             let mut more = plan.peers[3];
             (more.address, more.hold_time) = ([198, 19, 100, number].into(), 90);
             plan.peers.push(more);
@@ -264,10 +264,8 @@ fn peers_that_accuse_all_racks_at_once_do_not_keep_a_faulty_one_announcing() {
     };
     for rack in [0, 2] {
         tell(3, with_more, |script| {
-            script.world.run_for(seconds(2))?;
-            script.world.muted = Vec::from_iter(9..15);
-            script.world.flap(script.world.sources()[0])?;
-            script.world.run_for(seconds(3))?;
+            script.world.muted = Vec::from_iter(9..17);
+            script.world.run_for(seconds(14))?;
             script.world.defect = Some(deaf(vec![rack], Scope::Peers, 0));
             script.world.run_for(seconds(14))?;
             (script.world.defect, script.world.muted) = (None, Vec::new());
@@ -319,18 +317,17 @@ fn a_lone_peer_that_falls_silent_as_a_rack_comes_back_has_it_tried_again() {
 fn a_session_finds_its_sound_standby_while_routes_keep_changing() {
     for sound in [1, 2] {
         tell(3, routed, |script| {
-            script.world.run_for(seconds(2))?;
-            script.pretend(1, 2)?;
             let (owner, peer) = (script.owner_of(0), script.world.peers[0].profile.end());
-            let nodes = vec![owner, (owner + 3 - sound) % 3];
+            script.kill((owner + 1) % 3);
+            script.world.run_for(millis(300))?;
+            script.start_all()?;
+            script.converge()?;
             script.world.defect = Some(Defect {
                 outward: true,
                 inward: false,
-                ..deaf(nodes, Scope::Flow(peer), 0)
+                ..deaf(vec![owner, (owner + 3 - sound) % 3], Scope::Flow(peer), 0)
             });
-            script.world.run_for(millis(500))?;
-            script.pretend(1, 1)?;
-            script.world.run_for(seconds(8))?;
+            script.world.run_for(seconds(12))?;
             script.world.defect = None;
             Ok(())
         });
