@@ -1,4 +1,4 @@
-# Bug 106: a removed node was believed if a rewritten file named it
+# Open: bug 106, a removed node was believed if a rewritten file named it
 
 **How it showed.** n3 had been removed. The file was later rewritten without n4, but still had n3. While two nodes waited for a third after a loss of power,
 n3 gave them a configuration of its own, and they took it.
@@ -20,3 +20,7 @@ removal. That was not built.
 
 **A second reader** read the fix, and saw the test fail when one guest is believed. No way was found to close the rest while names can be given out again: in `old_disk_never_joins` the disk, the file
 and the certificates are just those of two removed nodes that lie. A further cost is that the members must be running. Until enough are, such a node joins only if its disk is emptied.
+
+**Still open.** So the promise that a removed node's certificate stops working (S17) is not kept in full. `nor_are_removed_nodes_that_are_most_of_that_file` shows two removed nodes
+giving a third their own configuration, and is expected to fail. A secret on the disks would not close it: an empty or old disk lacks the secret too, and must be able to join.
+Keep removed nodes out of the files, and replace the authority if their keys may be in other hands.

@@ -19,3 +19,11 @@ in `cluster/tests/faults/durability.rs`. Both fail without the fix.
 just like ones that never took the change. So that fix was undone, and the record is fetched instead. The second test has three to seven nodes, with one disk empty and all but
 one of the rest old, and records of 1 and 350 kB. On real processes (`sick_holder_of_a_change`) the first fix lost the change, and with the second
 the cluster has it after 6 s.
+
+**Another second reader** found that a fetch began again whenever the holder became a new incarnation, which it does after each founding that it fails at. So a record that took
+more than a few seconds never arrived: 350 kB with a round trip of 16 ms. A fetch now goes by the node and the record's stamp
+(`a_record_arrives_although_it_takes_longer_than_the_turns_of_its_holder`, which failed before). In the same test, 6.6 MB arrived in 43 s with 5% of the holder's datagrams lost, and 35 MB in 120 s with 1%.
+
+The rest was only read. Parts are joined only from one node and one stamp, in order, and only by a fresh node. They pass the same admission as a whole record, a datagram cannot be
+replayed, and each request gets one answer. A node keeps one unfinished record, until it has a state, and trusts a member for its length. If the only holder is heard but
+gets no datagrams at all, the others still wait until it is mended or switched off, as they do for any newer record.

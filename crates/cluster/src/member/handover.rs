@@ -16,8 +16,9 @@ const PART_BYTES: usize = 384;
 
 #[derive(Default)]
 pub(super) struct Handover {
-    /// The process and the record that `bytes` are from.
-    source: Option<(Incarnation, (Stamp, u64))>,
+    /// The node and the record that `bytes` are from. Its incarnation does not count: it tries to
+    /// found every few seconds, and starts afresh each time.
+    source: Option<(NodeId, (Stamp, u64))>,
     bytes: Vec<u8>,
 }
 
@@ -25,16 +26,15 @@ impl Handover {
     /// Asks for the next part, if `node` has the newest record of all that are heard, and no leader.
     pub(super) fn ask(&self, node: NodeId, local: &mut Local) {
         let (neighbours, now) = (&local.neighbours, local.now());
-        let heard = neighbours.all_present(now);
-        let best = heard.max_by_key(|(other, hello)| (hello.known, other.incarnation));
-        if let Some((other, hello)) = best
-            && neighbours.node_of(other.incarnation) == Some(node)
+        let stamp_of = |&it: &NodeId| neighbours.present(it, now).map(|(_, hello)| hello.known);
+        if neighbours.present_seats(now).max_by_key(stamp_of) == Some(node)
+            && let Some((other, hello)) = neighbours.present(node, now)
             && hello.known > local.disk.known().stamp
             && !hello.led
         {
-            let is_begun = self.source.is_some_and(|(from, (stamp, _))| {
-                (from, stamp) == (other.incarnation, hello.known)
-            });
+            let is_begun = self
+                .source
+                .is_some_and(|(from, of)| (from, of.0) == (node, hello.known));
             let offset = if is_begun { self.bytes.len() } else { 0 };
             local.send(other.incarnation, Message::WantsPart { offset }, &[]);
         }
@@ -45,7 +45,7 @@ impl Handover {
         let of = (record.stamp, record.version);
         let whole = Envelope {
             generation: None,
-            from: local.incarnation,
+            from: Incarnation(0),
             to: None,
             message: Message::Record(record),
         };
@@ -66,7 +66,7 @@ impl Handover {
     /// Returns whether the part was of use.
     pub(super) fn take(
         &mut self,
-        from: Incarnation,
+        from: NodeId,
         part: &Part,
         bytes: &[u8],
         local: &mut Local,
