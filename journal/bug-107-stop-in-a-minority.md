@@ -29,3 +29,12 @@ A session with a hold time over 270 s gets a KEEPALIVE every 30 s, which is more
 - A client that has stopped reading stays at the position that the stopping node knows. A node that is apart now tries only the end of what has committed, and as a standby what may have.
 - With `dead_after_ms = 800`, a leader that had just been cut off did not know it yet, and did not wait. Each stopping node now puts an entry that changes nothing into the log, and waits unless that commits.
 - If the cut healed during the wait, all sessions were ended, and the other nodes ran on. The order is now repeated to silent nodes for as long as the wait lasts.
+
+**Another second reader** ran all variants again, and the cases of bugs 67 and 122. They passed. But a node that was still waiting could join nodes that had had no order, and then ended
+their sessions. `stop_comes_late` has three ways, each of which failed on real processes.
+
+- It was paused, and found the order when the others had been started again. 14 of 24 new sessions ended. A stop now ends as soon as the node's generation changes.
+- The node that was asked had no copy, so it did not wait, and nobody repeated the order when the cut healed. The command now repeats its order for as long as any node answers that it has a connection to reset.
+- It slept through the command, and the cut healed afterwards. A node that has a majority now resets only if the order is repeated within 3 s, or that majority ends.
+
+So the command can take as long as the slowest node's wait, and a node with a stalled client may exit a second later. That a hold time of 0 still gets no KEEPALIVEs was only read.

@@ -13,3 +13,7 @@ The founder gets that record once it has started afresh, and founds by it, as be
 **Cost.** None. A node that has missed an addition still does not take that name from an operator, and the runbook says to ask another.
 
 **Wrong guesses.** None.
+
+**A second reader** read the fix, with that of bug 105, and ran the cases of bugs 3, 88 and 90. No way to a rival or to a lost change was found. The check that is skipped only spares a futile order:
+founding counts the founders again, by the newest record that is heard. If the only node with that record is one that the asked node's list lacks, nobody judges beforehand. The command may then
+fail after the survivors have dropped their copies, and must be given again.

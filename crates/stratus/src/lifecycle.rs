@@ -8,6 +8,7 @@ use std::os::unix::net::{SocketAddr, UnixDatagram};
 use std::time::Duration;
 
 use cluster::{Change, NodeId, Refusal, Status};
+use futures_util::FutureExt;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tracing::{info, warn};
@@ -18,6 +19,8 @@ use crate::handle::Handle;
 pub(crate) const CEASE_TIME: Duration = Duration::from_secs(1);
 /// By then a majority that is out of reach has taken over all that it can.
 const TAKEN_OVER_AFTER: Duration = Duration::from_secs(3);
+/// Each round of a stop waits a second for silent nodes.
+const ORDER_REPEATED_WITHIN: Duration = Duration::from_secs(3);
 
 /// Tells systemd that the node is ready once it has joined and is a standby for its share of the sessions.
 ///
@@ -80,7 +83,7 @@ pub(crate) async fn run_until_stopped(handle: &Handle, mut signals: Signals) {
         () = handle.stop.notified() => {
             warn!("an operator is stopping the whole cluster");
             tell_systemd("STOPPING=1");
-            end_or_reset_sessions(handle).await;
+            end_or_reset_sessions(handle, false).await;
         }
     }
 }
@@ -176,8 +179,31 @@ pub(crate) async fn awaits_resets(handle: &Handle) -> bool {
     open.await.is_ok_and(|it| it.contains(&true))
 }
 
+/// Ends the sessions of this node's present generation. Returns whether any had to go without a Cease.
+///
+/// An order can come late, as to a node that was paused. A cluster that has been formed since then was not meant.
+pub(crate) async fn end_or_reset_sessions(handle: &Handle, runs_command: bool) -> bool {
+    let generation = async || loop {
+        if let Ok(status) = handle.status().await {
+            break status.map.map(|it| it.generation);
+        }
+        sleep(crate::handle::STATUS_POLL).await;
+    };
+    let has_moved_on = async {
+        let meant = generation().await;
+        while generation().await == meant {
+            sleep(crate::handle::STATUS_POLL).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        () = has_moved_on => false,
+        any = cease_or_reset(handle, runs_command) => any,
+    }
+}
+
 /// A Cease must commit, which it cannot without a majority, and the peer must read. Returns whether any connection was left.
-pub(crate) async fn end_or_reset_sessions(handle: &Handle) -> bool {
+async fn cease_or_reset(handle: &Handle, runs_command: bool) -> bool {
     // A leader that is cut off may take longer to notice. An entry that commits is proof, and this one changes nothing.
     let entry = handle.submit(Change::Quarantine(Default::default()));
     let (entry, ()) = tokio::join!(timeout(CEASE_TIME, entry), end_sessions(handle));
@@ -185,6 +211,7 @@ pub(crate) async fn end_or_reset_sessions(handle: &Handle) -> bool {
     // A majority that lasted until the Ceases had had their time is stopping too.
     let has_lasted = |it: &Status| it.leaderless_for <= CEASE_TIME / 2;
     let is_apart = !(matches!(entry, Ok(Ok(Ok(())))) && status.as_ref().is_ok_and(has_lasted));
+    let mut has_waited = false;
     if is_apart
         && awaits_resets(handle).await
         && let Some(time) = status
@@ -196,9 +223,14 @@ pub(crate) async fn end_or_reset_sessions(handle: &Handle) -> bool {
             "waiting {time:.0?}, so as to reset no session that a majority out of reach still serves"
         );
         sleep(time).await;
-        if handle.status().await.is_ok_and(|it| it.has_majority) {
-            end_sessions(handle).await;
-        }
+        has_waited = true;
+    }
+    if !runs_command && others_go_on(handle).await {
+        warn!("the order to stop has not reached the majority, so its sessions are left alone");
+        return false;
+    }
+    if has_waited && has_majority(handle).await {
+        end_sessions(handle).await;
     }
     let reset = handle.on_workers(move |worker, now| worker.reset_all(is_apart, now));
     let any = reset.await.is_ok_and(|it| it.contains(&true));
@@ -207,6 +239,19 @@ pub(crate) async fn end_or_reset_sessions(handle: &Handle) -> bool {
         sleep(crate::handle::STATUS_POLL * 5).await;
     }
     any
+}
+
+async fn has_majority(handle: &Handle) -> bool {
+    handle.status().await.is_ok_and(|it| it.has_majority)
+}
+
+/// The command repeats its order to a node that has yet to reset. If that has ended, nothing will stop the others.
+async fn others_go_on(handle: &Handle) -> bool {
+    _ = handle.stop.notified().now_or_never();
+    awaits_resets(handle).await
+        && has_majority(handle).await
+        && (timeout(ORDER_REPEATED_WITHIN, handle.stop.notified()).await).is_err()
+        && has_majority(handle).await
 }
 
 /// The other nodes may be alive, and have heard no order. A RST counts only at the peer's exact position,
