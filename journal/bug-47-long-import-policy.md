@@ -44,13 +44,38 @@ These single runs on four cores show what the cap costs. One peer sends a millio
 
 The client had them all within about 3 s of the peer's last write.
 
-## Open: shards that move import everything again
+## Shards that move import everything again
 
-**How it shows.** A customer with 8,000 terms sends 60,000 routes, all rejected, and falls quiet. A node is restarted, and another peer's changes take 82 s (`long_path_filter_restart`, which is expected to fail). No session ends.
-Before the fixes for 8,000 terms they had not come after 100 s, and nodes were taken out 14 times. With 40 terms they come at once.
+**How it showed.** A customer with 8,000 terms sends 60,000 routes, all rejected, and falls quiet. A node is restarted, and another peer's changes took 82 s (`long_path_filter_restart`). No session ended.
 
-**Cause.** A shard's new owner may not decide until it has read all the shard's routes (I7), and a session keeps those as they came. So the policy runs again, once for each attribute set in each shard. No credit can help, as the work is owed.
-Only `max_prefixes` bounds it.
+**Cause.** A shard's new owner may not decide until it has read all the shard's routes (I7), and a session keeps those as they came. So the policy runs again, once for each attribute set in each shard.
+Here that is nearly once for each route, and a third of them move. Each run tried all 8,000 expressions, which by that count took 4 ms.
+
+**Fix.** A policy with 16 expressions or more has an index (`policy/path_index.rs`). Each term is listed under some words, such as ` 64500 $`, of which any path that it matches must contain one.
+One pass over a path finds the words, and only those terms are tried. Their expressions still decide, so I6 holds as before, and nothing has changed in when a shard may decide (I7, I8). Export policies have the index too.
+
+Another peer's slowest change, in single runs on four cores. The clock starts when the command that makes the fault returns:
+
+| | before | now |
+| --- | --- | --- |
+| a restart | 82 s; over 100 s | under 0.1 s |
+| the customer's node is killed | 93 s | under 0.1 s |
+| the import policy changes | OLDPOLICY | under 0.1 s |
+| a restart, and each route has a path of its own | not run | under 0.1 s |
+| a kill, with 24,000 terms and 100,000 routes | not run | under 0.1 s |
+| a kill, with 8,000 terms on communities, or on prefixes | not run | 0.9 s; 2.8 s |
+
+**Tests.** `terms_that_name_other_ases_cost_a_path_no_steps` and `a_path_is_held_only_against_the_terms_that_name_its_ases`. That no verdict changes is checked by `no_expression_that_matches_is_ruled_out`, with random expressions,
+and by `a_long_policy_keeps_its_order_and_sees_what_is_prepended`. The index would have spared `one_long_path_is_held_…` its steps, so that test now has expressions that cannot be ruled out.
+`FORM=unnamed` does the same for the cases.
+
+**Cost.** Each expression of such a policy is parsed twice. `config` now names `aho-corasick` and `regex-syntax`, which `regex` already brought. Steps and credit are still reckoned by a policy's worst case. No format changes.
 
 **What was weighed, and not built.** Remembering each set's verdict helps only where a set has many prefixes, and its peer chooses that. To decide without that peer's routes would withdraw those that are accepted.
-A fix needs copies that know what import made of a route, or expressions that are matched all at once.
+In one automaton for all the expressions, every state would hold a part of each, as they all loop over the middle of the path.
+
+## Open: terms that the index cannot rule out
+
+An expression that can match without any AS that it names, such as `_64500$|^$`, is still tried on every path. With 8,000 of those the restart takes 79 s (`FORM=unnamed long_path_filter_restart`, which is expected to fail).
+A path that contains the words of thousands of terms, and matches none, costs as much. Terms on communities and prefixes have no index either, so by the times above they would pass 30 s with some 650,000 routes or more.
+Only `max_prefixes` bounds that work. A fix for any policy needs copies that know what import made of a route.

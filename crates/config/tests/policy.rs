@@ -293,3 +293,29 @@ fn a_long_list_of_communities_is_added_like_several_short_ones() {
     assert_eq!(added_in(all.len()), added_in(1));
     assert_ne!(added_in(1), route());
 }
+
+/// So many expressions are indexed by the path, which a term may change for those after it.
+#[test]
+fn a_long_policy_keeps_its_order_and_sees_what_is_prepended() {
+    let prefix: Prefix = "16.0.0.0/8".parse().unwrap();
+    let mut terms = Vec::new();
+    for (conditions, then) in [
+        ("as_path = '^65000_'", "action = 'reject'"),
+        ("as_path = '_174_'", "med = 1, prepend = 1"),
+        ("as_path = '^64500_'", "action = 'reject'"),
+        ("community = ['65000:80']", "local_pref = 2"),
+        ("as_path = '^65000_64500_'", "med = 3, action = 'accept'"),
+        ("as_path = '_8_'", "action = 'reject'"),
+    ] {
+        terms.extend((100..150).map(|n| (format!("as_path = '_{n}_'"), "action = 'reject'")));
+        terms.push((conditions.into(), then));
+    }
+    let (policy, mut found) = (policy(&terms), Vec::new());
+    while !policy.match_ahead(&route().as_path, &mut found, 1) {}
+    for found in [&[][..], &found] {
+        let mut attrs = route();
+        let verdict = policy.run_knowing(found, prefix.into(), ip("10.0.0.1"), &mut attrs, 65000);
+        let expected = (Accept, Some(3), Some(2));
+        assert_eq!((verdict.0, attrs.med, attrs.local_pref), expected);
+    }
+}

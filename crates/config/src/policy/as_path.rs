@@ -6,6 +6,7 @@
 
 use bgp::{AsPath, SegmentKind};
 use regex::bytes::{Regex, RegexBuilder};
+use regex_syntax::{ParserBuilder, hir::Hir};
 use serde::{Serialize, Serializer};
 use smallvec::SmallVec;
 
@@ -29,11 +30,22 @@ impl Expression {
         })
     }
 
+    /// Parsed just as [`Expression::new`] has it parsed.
+    pub(super) fn syntax(&self) -> Option<Hir> {
+        let mut parser = ParserBuilder::new().unicode(false).utf8(false).build();
+        parser.parse(self.0.as_str()).ok()
+    }
+
     /// `text` is that of `path`, or else empty. A policy's terms share it.
-    pub(crate) fn matches(&self, path: &AsPath, text: &mut Text) -> bool {
+    pub(super) fn spelt<'t>(path: &AsPath, text: &'t mut Text) -> &'t [u8] {
         if text.is_empty() {
             Expression::spell(path, text);
         }
+        text
+    }
+
+    pub(crate) fn matches(&self, path: &AsPath, text: &mut Text) -> bool {
+        let text = Expression::spelt(path, text);
         // A policy may have thousands of these, which together must not pass for an endless loop.
         guard::progress();
         // The expression keeps a cache, which can take many megabytes.

@@ -9,6 +9,7 @@ mod as_path;
 mod community;
 mod compile;
 mod filter;
+mod path_index;
 mod prefix_set;
 
 use std::net::IpAddr;
@@ -22,6 +23,7 @@ use as_path::{Expression, Text};
 use community::Pattern;
 pub(crate) use compile::compile;
 pub(crate) use filter::{Filter, check_matchable};
+use path_index::{Candidates, PathIndex};
 use prefix_set::PrefixSet;
 
 /// What becomes of a route.
@@ -82,6 +84,7 @@ pub struct Policy {
     /// Only a group's import policy has one.
     filter: Filter,
     terms: Arc<[Term]>,
+    index: Option<Arc<PathIndex>>,
     default: Verdict,
     constant: Option<Verdict>,
     is_selective: bool,
@@ -132,7 +135,9 @@ impl Policy {
             Some(verdict) if verdict != default => false,
             _ => default == Verdict::Reject || term.edits.is_empty(),
         });
+        let expressions = Vec::from_iter(terms.iter().map(Term::expression));
         Policy {
+            index: PathIndex::new(&expressions).map(Arc::new),
             constant: uniform.then_some(default),
             is_selective: terms.iter().any(Term::is_selective),
             readings: terms
@@ -157,6 +162,7 @@ impl Policy {
             fingerprint: crate::fingerprint(&(self.fingerprint, &filter)),
             filter,
             terms: self.terms.clone(),
+            index: self.index.clone(),
             ..*self
         })
     }
@@ -215,18 +221,32 @@ impl Policy {
     /// notes the result for each term. Returns whether `found` then has them all.
     pub fn match_ahead(&self, path: &AsPath, found: &mut Vec<bool>, most_bytes: usize) -> bool {
         let (mut text, mut read_bytes) = (Text::new(), 0);
-        while let Some(term) = self
-            .terms
-            .get(found.len())
-            .filter(|_| read_bytes < most_bytes)
-        {
-            found.push(term.conditions.iter().any(|condition| match condition {
-                Condition::AsPath(expression) => expression.matches(path, &mut text),
-                _ => false,
-            }));
+        let candidates = self.candidates(path, &mut text);
+        while let Some((number, term)) = self.next_term(found.len(), candidates.as_ref()) {
+            if read_bytes >= most_bytes {
+                return false;
+            }
+            let matches = (term.expression()).is_some_and(|it| it.matches(path, &mut text));
+            found.resize(number, false);
+            found.push(matches);
             read_bytes += text.len();
         }
-        found.len() == self.terms.len()
+        found.resize(self.terms.len(), false);
+        true
+    }
+
+    /// The terms that `path` does not rule out. Without an index, that is all of them.
+    #[inline]
+    fn candidates(&self, path: &AsPath, text: &mut Text) -> Option<Candidates> {
+        let index = self.index.as_ref()?;
+        guard::progress();
+        Some(index.candidates(Expression::spelt(path, text)))
+    }
+
+    #[inline]
+    fn next_term(&self, from: usize, among: Option<&Candidates>) -> Option<(usize, &Term)> {
+        let number = among.map_or(Some(from), |it| it.next(from))?;
+        Some((number, self.terms.get(number)?))
     }
 
     /// Like [`Policy::run_noting_edits`], with what [`Policy::match_ahead`] has found for this route's path.
@@ -241,16 +261,15 @@ impl Policy {
     ) -> (Verdict, HasSet) {
         let (family, mut has_set) = (to.family, HasSet::default());
         let mut path = Text::new();
-        for (number, term) in self.terms.iter().enumerate() {
+        let (mut next, mut candidates) = (0, self.candidates(&attrs.as_path, &mut path));
+        while let Some((number, term)) = self.next_term(next, candidates.as_ref()) {
+            next = number + 1;
             let holds = |it: &Condition| match (it, found.get(number)) {
                 (Condition::AsPath(_), Some(&matches)) => matches,
                 _ => it.holds(peer, attrs, &mut path),
             };
             if !term.covers(to) || !term.conditions.iter().all(holds) {
                 continue;
-            }
-            if term.edits.iter().any(|it| matches!(it, Edit::Prepend(_))) {
-                (path, found) = Default::default();
             }
             for edits in (term.edits).chunk_by(|a, b| a.added().and(b.added()).is_some()) {
                 if edits.len() > FEW_COMMUNITIES {
@@ -266,6 +285,10 @@ impl Policy {
             }
             if let Some(verdict) = term.verdict {
                 return (verdict, has_set);
+            }
+            if term.edits.iter().any(|it| matches!(it, Edit::Prepend(_))) {
+                (path, found) = Default::default();
+                candidates = self.candidates(&attrs.as_path, &mut path);
             }
         }
         (self.default, has_set)
@@ -397,6 +420,13 @@ impl Term {
     /// Whether it tells destinations apart.
     fn is_selective(&self) -> bool {
         !self.prefixes.is_empty() || self.families != Families::ALL
+    }
+
+    fn expression(&self) -> Option<&Expression> {
+        self.conditions.iter().find_map(|it| match it {
+            Condition::AsPath(expression) => Some(expression),
+            _ => None,
+        })
     }
 
     fn covers(&self, to: Destination) -> bool {

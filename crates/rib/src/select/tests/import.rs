@@ -149,10 +149,11 @@ fn a_step_of_import_counts_the_terms_of_the_policy() {
     }
 }
 
-#[test]
-fn one_long_path_is_held_against_a_long_policy_in_several_steps() {
-    let term =
-        |n| format!("{{ match.as_path = '_{n}$', then = {{ med = {n}, action = 'accept' }} }},");
+/// How many steps one long path takes through 200 terms, whose expressions end in `ending`.
+fn steps_of_a_long_path(ending: &str) -> Option<usize> {
+    let term = |n| {
+        format!("{{ match.as_path = '_{n}{ending}', then = {{ med = {n}, action = 'accept' }} }},")
+    };
     let (mut owner, from) = with_group("", &String::from_iter((1..=200).map(term)));
     let (to, mut routes) = (prefix("20.0.0.0/24"), RouteWriter::default());
     let path = [vec![64500; 250], vec![190]].concat();
@@ -164,6 +165,18 @@ fn one_long_path_is_held_against_a_long_policy_in_several_steps() {
         rest.unwrap().is_empty()
     });
     owner.settle();
-    assert!(steps > Some(4), "{steps:?}");
     assert_eq!(owner.best(to).unwrap().1.med, Some(190));
+    steps
+}
+
+/// These expressions need no AS in particular, so none can be ruled out.
+#[test]
+fn one_long_path_is_held_against_a_long_policy_in_several_steps() {
+    let steps = steps_of_a_long_path("$|^$");
+    assert!(steps > Some(4), "{steps:?}");
+}
+
+#[test]
+fn terms_that_name_other_ases_cost_a_path_no_steps() {
+    assert_eq!(steps_of_a_long_path("$"), Some(1));
 }

@@ -1,0 +1,257 @@
+//! Which terms of a long policy an AS path can match, found in one pass over the path.
+//!
+//! A generated filter has thousands of expressions, and each names a few ASes. So each is listed
+//! under some *words*, one of which any path that it matches must contain. The index only ever
+//! rules terms out: the expressions of the rest still decide, and so no verdict depends on it (I6).
+//!
+//! Words are looked for in a path's text with every edge of a number as one space, and with its
+//! ends marked: `^ 64500 64501 64502 $`.
+
+use aho_corasick::AhoCorasick;
+use regex_syntax::hir::{Class, Hir, HirKind, Look};
+
+use super::as_path::{Expression, Text};
+
+/// Fewer expressions than this are simply tried in turn.
+const LEAST_EXPRESSIONS: usize = 16;
+/// Words are made no longer once that would multiply them to more than this, or they have these bytes.
+const MOST_WORDS: usize = 16;
+const LONG_WORD_BYTES: usize = 64;
+
+type Words = Vec<Vec<u8>>;
+type Lists = hashbrown::HashMap<Vec<u8>, Vec<usize>, foldhash::fast::FixedState>;
+
+#[derive(Debug)]
+pub(super) struct PathIndex {
+    words: AhoCorasick,
+    /// The terms that are listed under each word, and those that are under none.
+    listed: Vec<Vec<usize>>,
+    unlisted: Candidates,
+}
+
+/// A bit for each term.
+#[derive(Clone, Debug)]
+pub(super) struct Candidates(Vec<u64>);
+
+impl PathIndex {
+    /// Takes each term's expression, if it has one.
+    pub(super) fn new(terms: &[Option<&Expression>]) -> Option<PathIndex> {
+        if terms.iter().flatten().count() < LEAST_EXPRESSIONS {
+            return None;
+        }
+        let mut lists = Lists::default();
+        let mut unlisted = Candidates(vec![0; terms.len().div_ceil(64)]);
+        for (number, expression) in terms.iter().enumerate() {
+            match expression.and_then(|it| needed(&it.syntax()?, &lists)) {
+                Some(words) => {
+                    (words.into_iter()).for_each(|it| lists.entry(it).or_default().push(number));
+                }
+                None => unlisted.insert(number),
+            }
+        }
+        let (words, listed): (Words, _) = lists.into_iter().unzip();
+        Some(PathIndex {
+            words: AhoCorasick::new(words).ok()?,
+            listed,
+            unlisted,
+        })
+    }
+
+    /// No other term has an expression that matches this text of a path.
+    pub(super) fn candidates(&self, text: &[u8]) -> Candidates {
+        let mut marked = Text::from_slice(b"^ ");
+        marked.extend(text.iter().chain(b" $").map(plain));
+        marked.dedup_by(|a, b| (*a, *b) == (b' ', b' '));
+        let found = self.words.find_overlapping_iter(&marked[..]);
+        let mut found = Vec::from_iter(found.map(|it| it.pattern().as_usize()));
+        found.sort_unstable();
+        found.dedup();
+        let mut candidates = self.unlisted.clone();
+        let numbers = found.into_iter().flat_map(|word| &self.listed[word]);
+        numbers.for_each(|&number| candidates.insert(number));
+        candidates
+    }
+}
+
+impl Candidates {
+    fn insert(&mut self, number: usize) {
+        self.0[number / 64] |= 1 << (number % 64);
+    }
+
+    /// The first from `number` on.
+    pub(super) fn next(&self, mut number: usize) -> Option<usize> {
+        loop {
+            match self.0.get(number / 64)? >> (number % 64) {
+                0 => number = (number / 64 + 1) * 64,
+                bits => return Some(number + bits.trailing_zeros() as usize),
+            }
+        }
+    }
+}
+
+fn plain(byte: &u8) -> u8 {
+    if b",{}".contains(byte) { b' ' } else { *byte }
+}
+
+/// Words of which every match contains one. Where there is a choice, it takes those with the fewest
+/// terms so far, since all the terms of a filter may name the customer's own AS.
+fn needed(syntax: &Hir, lists: &Lists) -> Option<Words> {
+    let choices = match syntax.kind() {
+        HirKind::Capture(group) => return needed(&group.sub, lists),
+        HirKind::Repetition(repeated) if repeated.min > 0 => return needed(&repeated.sub, lists),
+        HirKind::Alternation(branches) => return union(branches, |it| needed(it, lists)),
+        HirKind::Concat(parts) => stretches(parts, lists),
+        _ => vec![spellings(syntax)?],
+    };
+    let has_digit = |word: &Vec<u8>| word.iter().any(u8::is_ascii_digit);
+    let useful = choices.into_iter().filter(|it| it.iter().all(has_digit));
+    useful.min_by_key(|words| {
+        let terms = words.iter().filter_map(|it| lists.get(it)).map(Vec::len);
+        let shortest = words.iter().map(Vec::len).min();
+        (terms.max(), std::cmp::Reverse(shortest))
+    })
+}
+
+/// Cuts a sequence into stretches that have few spellings. A match contains one word of each.
+fn stretches(parts: &[Hir], lists: &Lists) -> Vec<Words> {
+    let word = |text: &str| vec![Vec::from(text)];
+    let (mut all, mut open) = (Vec::new(), word(""));
+    for part in parts {
+        let next = match (part.kind(), spellings(part)) {
+            (HirKind::Look(Look::Start), _) => word("^ "),
+            (HirKind::Look(Look::End), _) => {
+                open = product(&open, &word(" $")).unwrap_or(open);
+                word("")
+            }
+            (_, Some(words)) => {
+                if let Some(longer) = product(&open, &words) {
+                    open = longer;
+                    continue;
+                }
+                words
+            }
+            (_, None) => {
+                all.extend(needed(part, lists));
+                word("")
+            }
+        };
+        all.push(std::mem::replace(&mut open, next));
+    }
+    all.push(open);
+    all
+}
+
+/// All that it can match, if that is little.
+fn spellings(syntax: &Hir) -> Option<Words> {
+    let nothing = vec![Vec::new()];
+    match syntax.kind() {
+        HirKind::Look(Look::Start | Look::End) => Some(vec![vec![b' ']]),
+        HirKind::Look(_) | HirKind::Empty => Some(nothing),
+        HirKind::Literal(literal) => product(&nothing, &vec![literal.0.to_vec()]),
+        HirKind::Class(Class::Bytes(class)) => {
+            let bytes = class.iter().flat_map(|it| it.start()..=it.end());
+            let words = Vec::from_iter(bytes.map(|byte| vec![plain(&byte)]));
+            (words.len() <= MOST_WORDS).then(|| distinct(words))
+        }
+        HirKind::Class(Class::Unicode(_)) | HirKind::Repetition(_) => None,
+        HirKind::Capture(group) => spellings(&group.sub),
+        HirKind::Concat(parts) => {
+            (parts.iter()).try_fold(nothing, |words, part| product(&words, &spellings(part)?))
+        }
+        HirKind::Alternation(branches) => union(branches, spellings),
+    }
+}
+
+fn union(branches: &[Hir], words_of: impl Fn(&Hir) -> Option<Words>) -> Option<Words> {
+    let each: Option<Vec<Words>> = branches.iter().map(words_of).collect();
+    Some(distinct(each?.concat()))
+}
+
+/// Each of `heads` followed by each of `tails`.
+fn product(heads: &Words, tails: &Words) -> Option<Words> {
+    let is_few = heads.len() * tails.len() <= MOST_WORDS.max(heads.len()).max(tails.len());
+    let join = |head: &[u8], tail: &[u8]| {
+        let mut word = Vec::from_iter(head.iter().chain(tail).map(plain));
+        word.dedup_by(|a, b| (*a, *b) == (b' ', b' '));
+        word
+    };
+    let words = (heads.iter()).flat_map(|head| tails.iter().map(|tail| join(head, tail)));
+    (is_few && heads.iter().all(|it| it.len() < LONG_WORD_BYTES)).then(|| distinct(words.collect()))
+}
+
+fn distinct(mut words: Words) -> Words {
+    words.sort_unstable();
+    words.dedup();
+    words
+}
+
+#[cfg(test)]
+mod tests {
+    use bgp::{AsPath, Segment, SegmentKind};
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn candidates(expressions: &[Expression], path: &AsPath) -> Vec<usize> {
+        let index = PathIndex::new(&Vec::from_iter(expressions.iter().map(Some))).unwrap();
+        let found = index.candidates(Expression::spelt(path, &mut Text::new()));
+        std::iter::successors(found.next(0), |number| found.next(number + 1)).collect()
+    }
+
+    #[test]
+    fn a_path_is_held_only_against_the_terms_that_name_its_ases() {
+        // The long path has every AS that the filter names, but in the wrong place.
+        let short = AsPath::sequence([64066, 174, 7150]);
+        let long = AsPath::sequence([64066].into_iter().chain(7000..7200).chain([7150]));
+        for (form, path) in [
+            ("^64066(_[0-9]+)*_(N|1N|2N|3N)$", &long),
+            ("^64066(_64066)*_174_N$|_1N$", &long),
+            ("^64066(_[0-9]+)*_N(_N)*$", &short),
+            ("^64066_.*(_N)+$", &short),
+            ("_(N|1N[0-9][0-9])_", &short),
+            ("N", &short),
+        ] {
+            let expression = |n: u32| Expression::new(&form.replace('N', &n.to_string())).unwrap();
+            let found = candidates(&Vec::from_iter((7000..7200).map(expression)), path);
+            assert!(found.len() <= 3, "{form}: {found:?}");
+        }
+    }
+
+    fn expression() -> impl Strategy<Value = String> {
+        const ATOMS: &str = r"1;2;12;21;_;_;_;^;$; ;,;\{;\};[12];[ 1];[^1];.;\b;\B;(?m:^);(?u:\d);";
+        let atom = prop::sample::select(Vec::from_iter(ATOMS.split(';').map(String::from)));
+        atom.prop_recursive(3, 12, 4, |inner| {
+            let parts = prop::collection::vec(inner.clone(), 2..5);
+            let times = prop::sample::select(vec!["*", "+", "?", "{2}"]);
+            prop_oneof![
+                4 => parts.clone().prop_map(|it| it.concat()),
+                2 => parts.prop_map(|it| format!("({})", it.join("|"))),
+                1 => (inner, times).prop_map(|(it, times)| format!("({it}){times}")),
+            ]
+        })
+    }
+
+    fn path() -> impl Strategy<Value = AsPath> {
+        let asns = prop::collection::vec(prop::sample::select(vec![1, 2, 12, 21, 121]), 0..3);
+        let kind = prop::sample::select(vec![SegmentKind::Sequence, SegmentKind::Set]);
+        let segment = (kind, asns).prop_map(|(kind, asns)| Segment { kind, asns });
+        prop::collection::vec(segment, 0..3).prop_map(|segments| AsPath { segments })
+    }
+
+    proptest! {
+        #[test]
+        fn no_expression_that_matches_is_ruled_out(
+            texts in prop::collection::vec(expression(), LEAST_EXPRESSIONS),
+            paths in prop::collection::vec(path(), 8),
+        ) {
+            let all = Vec::from_iter(texts.iter().map(|it| Expression::new(it).unwrap()));
+            for path in paths {
+                let found = candidates(&all, &path);
+                for number in (0..all.len()).filter(|it| !found.contains(it)) {
+                    let matches = all[number].matches(&path, &mut Text::new());
+                    prop_assert!(!matches, "{} and {path}", texts[number]);
+                }
+            }
+        }
+    }
+}
