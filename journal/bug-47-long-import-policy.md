@@ -60,7 +60,7 @@ Another peer's slowest change, in single runs on four cores. The clock starts wh
 | --- | --- | --- |
 | a restart | 82 s; over 100 s | under 0.1 s |
 | the customer's node is killed | 93 s | under 0.1 s |
-| the import policy changes | OLDPOLICY | under 0.1 s |
+| the import policy changes | 11 s | under 0.1 s |
 | a restart, and each route has a path of its own | not run | under 0.1 s |
 | a kill, with 24,000 terms and 100,000 routes | not run | under 0.1 s |
 | a kill, with 8,000 terms on communities, or on prefixes | not run | 0.9 s; 2.8 s |

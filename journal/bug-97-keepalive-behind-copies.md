@@ -42,3 +42,7 @@ The peers' median retransmission timeout is about what it was, but the longest r
 Both cases passed again after that, and so did 360 seeds. Lost wake-ups, a follower that goes away and sixteen nodes were only thought through: a slot with nothing waiting has room, and one with something waiting gets a receipt.
 While a standby's link is short, a far joiner gets about 32 KiB in a round trip. So by our reckoning a slot with a full table may miss the 120 s that a copy has, and be copied only after the flood. That was not run.
 Two of the patches that put old bugs back no longer applied, and were rewritten. `input-without-credit` then passed its story, perhaps as the window now bounds that input too. It now names `a_small_record_commits_soon_…`, which catches it.
+
+**A third reader** measured how long a slot's UPDATEs now pause for a joiner, on two workers with virtual time. With 170 flooding slots and offers of 256 KB it was 1.6 s at 8 Mbit/s and 5 s at 2.7. Commits waited 0.13 s at most.
+A dead or stuck joiner was only thought through: the pause ends when the log drops it, as before. A copy did miss its 120 s in the simulator, also to a near joiner ([bug 134](bug-134-slow-copy-begun-again.md)).
+Those runs also found [bug 135](bug-135-new-link-in-a-queue.md).

@@ -134,3 +134,42 @@ fn a_far_node_gets_its_copies_during_a_flood() {
         script.wait_until(is_settled)
     });
 }
+
+/// The restarted node's links are new, and take the queue that they find for distance.
+#[test]
+#[ignore = "bug 135"]
+fn a_restart_during_a_lasting_flood_on_narrow_cards_takes_no_other_node_out() {
+    const CROWD: usize = 30;
+    let crowded = |plan: &mut Plan| {
+        plan.prefixes = (0..2500).map(prefix).collect();
+        plan.peers[FLOODER].flight_segments = 400;
+        for number in (20..).take(CROWD) {
+            plan.peers.push(Profile {
+                address: Ipv4Addr::new(198, 19, number, 1),
+                flight_segments: 400,
+                ..plan.peers[0]
+            });
+        }
+    };
+    tell(3, crowded, |script| {
+        script.world.flood(FLOODER, 2000)?;
+        script.converge()?;
+        script.world.cap_cards(Some(12), false);
+        let restarted = (script.owner_of(FLOODER) + 1) % 3;
+        script.kill(restarted);
+        script.world.run_for(millis(500))?;
+        script.start(restarted);
+        let (world, flood) = (&mut script.world, bgp::KEEPALIVE.repeat(10_000));
+        for _ in 0..1000 {
+            for flooder in world.peers.len() - CROWD..world.peers.len() {
+                let tcp = world.peers[flooder].tcp().expect("a session");
+                if tcp.has_delivered(tcp.length().saturating_sub(100 << 10)) {
+                    world.act(flooder, |peer, _| _ = peer.write(&flood))?;
+                }
+            }
+            world.run_for(millis(20))?;
+        }
+        world.cap_cards(None, false);
+        Ok(())
+    });
+}
