@@ -18,5 +18,6 @@ That reader marked what outlives a stage, so that it was spared.
 
 **A third reader** read each call of `guard::run`, though not all that a stage can reach, and found no further case. But the compiler checks no such mark, and one new cache in a stage would be a use after free, which can give a wrong table.
 So the freeing is gone. To forget `guard::roomy` can only have a route blamed, in the log, and only after a real loop.
+The scenario `planted` and the audit's part of that name passed, though no planted loop keeps what it allocates. With the lower limit in force from the start, `add-path`, `places`, `vpn`, `many_long_paths` and `blamed_feed hidden` passed.
 
 **Not covered.** The Adj-RIB-In of a session whose parser was interrupted is lost and not counted, and so are a stage's buffers from earlier units. Enough offending peers can lose more than half of the share, and only a restart gives it back.
