@@ -49,4 +49,4 @@ Seed 322 showed that trials could end a session by themselves. A rack dropped on
 so the second standby never got its turn. Now only the first of such a series does (`a_session_finds_its_sound_standby_while_routes_keep_changing`).
 
 A node on trial was also not `ready`, so peers could hold `stratus wait` up for 21 minutes. Now it is. `wait --redundant` still waits.
-The case passed on real processes. That `show cluster` names each node on trial was checked in the map, and by reading.
+The case passed on real processes, where `show cluster` said `degraded` and named the node. It speaks of doors, though `routed` has none.
