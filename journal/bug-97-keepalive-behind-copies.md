@@ -45,4 +45,5 @@ Two of the patches that put old bugs back no longer applied, and were rewritten.
 
 **A third reader** measured how long a slot's UPDATEs now pause for a joiner, on two workers with virtual time. With 170 flooding slots and offers of 256 KB it was 1.6 s at 8 Mbit/s and 5 s at 2.7. Commits waited 0.13 s at most.
 A dead or stuck joiner was only thought through: the pause ends when the log drops it, as before. A copy did miss its 120 s in the simulator, also to a near joiner ([bug 134](bug-134-slow-copy-begun-again.md)).
-Those runs also found [bug 135](bug-135-new-link-in-a-queue.md).
+Those runs also found [bug 135](bug-135-queue-taken-for-distance.md).
+Both rewritten patches are caught by the tests that they name. `a_flood_of_input_holds_…` still passes with `input-without-credit`.

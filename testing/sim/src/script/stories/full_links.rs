@@ -135,7 +135,7 @@ fn a_far_node_gets_its_copies_during_a_flood() {
     });
 }
 
-/// The restarted node's links are new, and take the queue that they find for distance.
+/// The links of one card take each other's queue for distance.
 #[test]
 #[ignore = "bug 135"]
 fn a_restart_during_a_lasting_flood_on_narrow_cards_takes_no_other_node_out() {
