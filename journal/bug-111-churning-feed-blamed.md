@@ -33,3 +33,5 @@ For a while, growth went first to those whose own routes had grown. That rule is
 `nor_if_two_feeds_flap_the_very_routes_with_the_copies` is expected to fail. By reading, so it is if the peer, among such flaps, only lengthens its paths a little at a time.
 We worked other rules through on paper. To settle among the peers of each decision fails where all three share it. To remember decisions that have ended fails when a flap outlasts that memory.
 To count only replaced paths misses a peer that withdraws first. And to take the excess from the busiest peer lets the other shed its blame by churning.
+
+A fourth reader only read the rule of makers and its tests. It changes no decision, and nothing that crosses between nodes. Nothing was found.

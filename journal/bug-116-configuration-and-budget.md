@@ -24,3 +24,4 @@ A node with an empty disk refuses a file that its budget cannot start from. One 
 **A second reader** read every way to change the configuration, saw the test of the share fail with the old factor, and ran the case on three nodes and on sixteen.
 A file that dropped `memory.budget_mib` was held against the old budget. So it could pass though some machine was too small, or be refused though it was the way to more room.
 Now each node reports `default_budget_bytes`, which is new in `MemoryStats` between nodes and in the API. The test is `a_file_that_drops_the_budget_is_held_against_each_machines`.
+A third reader only read that change, and found nothing.

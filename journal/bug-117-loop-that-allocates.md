@@ -1,10 +1,10 @@
-# Bug 117: a loop that allocated lost all that it had taken
+# Open: bug 117, a loop that allocated lost all that it had taken
 
 **How it showed.** In a test, a guarded loop that kept what it allocated lost all of that when it was interrupted: 23 MiB with the smallest blocks, where the test stops. One peer may cause eight interruptions or more on each node.
 
 **Cause.** The watchdog counts only time, and an interruption runs no destructor.
 
-**Fix.** The allocator counts what each unit of guarded work takes, and at 32 MiB it interrupts the unit itself. Once an interruption has lost over 2 MiB, that is the limit of quick units until the process ends.
+**Fix.** The allocator counts what each unit of guarded work takes, and at 32 MiB it interrupts the unit itself. Once an interruption has lost 2 MiB, counted as below, that is the limit of quick units until the process ends.
 No call counts for more than a quarter of a limit, so a sound unit may grow a few tables of any size. Sessions' parsing and regular expressions keep the higher limit (`guard::roomy`).
 What is lost comes out of the share for routes, up to half of it.
 
@@ -20,4 +20,11 @@ That reader marked what outlives a stage, so that it was spared.
 So the freeing is gone. To forget `guard::roomy` can only have a route blamed, in the log, and only after a real loop.
 The scenario `planted` and the audit's part of that name passed, though no planted loop keeps what it allocates. With the lower limit in force from the start, `add-path`, `places`, `vpn`, `many_long_paths` and `blamed_feed hidden` passed.
 
-**Not covered.** The Adj-RIB-In of a session whose parser was interrupted is lost and not counted, and so are a stage's buffers from earlier units. Enough offending peers can lose more than half of the share, and only a restart gives it back.
+**A fourth reader** found two holes in the lower limit. A false alarm while one table or cache grew brought it on. Now only a loss does that the limit would itself have stopped.
+And under it a sound decision of 64 paths with 65 KB each had a path quarantined. Now each path that is written is a unit of its own.
+The first test and `no_path_of_a_long_decision_is_blamed_under_the_lower_limit` fail without these changes. The first also holds each size of block against the higher limit again.
+Before those changes, three nodes ran with the lower limit from the start: two feeds of a million routes, 300,000 more in a row, 200 paths to a prefix, and UPDATEs of 65,000 prefixes.
+No quick unit counted over 700 KiB, until 100 paths of 64 KB came within 64 KiB of the limit. Long configurations were only read.
+
+**Still open.** The Adj-RIB-In of a session whose parser was interrupted is lost and not counted, and so are a stage's buffers from earlier units. Enough offending peers can lose more than half of the share, and only a restart gives it back.
+With 256 MiB and a full share, one peer can be enough. `so_has_the_least_if_a_loop_that_allocates_is_met_again_and_again` shows that by the budget's sums, and is expected to fail. No test has such a loop in a real node.

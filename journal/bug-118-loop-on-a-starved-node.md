@@ -25,3 +25,4 @@ Whatever time a loop is allowed, some node is starved enough to need a second fo
 By reading, a limit that allows -10 but not -15 left heartbeats at the ordinary priority, so a hurried worker ran ahead of them. Now a worker is hurried only if -15 is allowed.
 The test shows that only under such a limit, which could not be set here. Also by reading, the old niceness comes back within 50 ms of the step's end, and a peer can cause the hurry only with a unit that lasts over 50 ms.
 Such a worker does take time from the node's other workers on its core.
+A third reader only read that change, and found nothing.

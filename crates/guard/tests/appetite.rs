@@ -43,9 +43,10 @@ fn hoard(bytes: usize) {
 }
 
 /// Interrupts a loop that keeps blocks of this size, and returns how many MiB that has lost.
-fn lost_mib(bytes: usize) -> usize {
+fn lost_mib(bytes: usize, pace: Pace) -> usize {
     let (before, known) = (BYTES.load(Relaxed), watchdog::lost_bytes());
-    assert_eq!(run(|| hoard(bytes)), Err(Bug::Interrupted(Cause::Hang)));
+    let stage = || (expect(pace), hoard(bytes));
+    assert_eq!(run(stage), Err(Bug::Interrupted(Cause::Hang)));
     let lost = BYTES.load(Relaxed) - before;
     assert!(lost.abs_diff(watchdog::lost_bytes() - known) < 64 << 10);
     assert!(PEAK.load(Relaxed) - before < 72 << 20);
@@ -56,10 +57,18 @@ fn lost_mib(bytes: usize) -> usize {
 fn a_loop_that_allocates_loses_little_and_a_stage_that_grows_tables_is_left_alone() {
     watchdog::watch_this_thread("test", Duration::from_secs(3600)).unwrap();
     let many = || drop(black_box(vec![vec![1u8; 1000]; 20_000]));
+    // A stall while a table grows is no such loop, and must not bring the lower limit.
+    let stall = || {
+        std::mem::forget(black_box(Vec::<u8>::with_capacity(10 << 20)));
+        std::process::abort()
+    };
+    assert_eq!(run(stall), Err::<(), _>(Bug::Interrupted(Cause::Abort)));
     assert_eq!(run(many), Ok(()));
-    assert!(lost_mib(4096) <= 32);
+    assert!(lost_mib(4096, Pace::Quick) <= 32);
     for bytes in [0, 16, 4096, 1 << 20] {
-        assert!(lost_mib(bytes) <= 4, "{bytes}");
+        assert!(lost_mib(bytes, Pace::Quick) <= 4, "{bytes}");
+        // A slow unit has the limit of the first loop.
+        assert!(lost_mib(bytes, Pace::Slow) <= 64, "{bytes}");
     }
     for pace in [Pace::Quick, Pace::Slow] {
         let grow = || {
@@ -83,6 +92,7 @@ fn an_interruption_frees_nothing_that_outlives_its_stage() {
     };
     assert_eq!(run(stage), Err::<(), _>(Bug::Interrupted(Cause::Abort)));
     let kept = std::mem::ManuallyDrop::new(kept);
-    assert_eq!((BYTES.load(Relaxed) - before) >> 20, 10);
+    // Other threads allocate and free a little.
+    assert!((BYTES.load(Relaxed) - before).abs_diff(10 << 20) < 64 << 10);
     assert!(kept.iter().flatten().all(|&byte| byte == 7));
 }

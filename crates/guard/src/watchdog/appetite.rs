@@ -92,7 +92,9 @@ pub(super) fn give_back(bytes: usize) {
 /// Counts what a unit had taken that has just been interrupted.
 pub(crate) fn write_off(unit: u64) {
     let last = APPETITE.get();
-    let bytes = usize::from(last.unit == unit) * last.bytes;
-    LOST_BYTES.fetch_add(bytes, Relaxed);
-    IS_WARY.fetch_or(bytes > WARY_BYTES, Relaxed);
+    if last.unit == unit {
+        LOST_BYTES.fetch_add(last.bytes, Relaxed);
+        // A stall while one table or cache grows is no reason for the lower limit.
+        IS_WARY.fetch_or(last.counted[1] >= WARY_BYTES, Relaxed);
+    }
 }
