@@ -193,6 +193,26 @@ async fn a_stop_goes_on_if_the_operator_hangs_up() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_stop_that_has_met_one_returning_node_waits_a_little_for_the_others() {
+    let (mut bench, mut ticks) = (Bench::running(4).await, 0);
+    bench.kill(3);
+    bench.isolate(0);
+    let stop = last_resort::stop(bench.api(0), Query(Force { force: true }));
+    let heal_in_turn = |bench: &mut Bench| {
+        ticks += 1;
+        assert!(ticks < 1000, "it waits for the dead node");
+        if ticks == 90 || ticks == 200 {
+            bench.heal();
+        }
+        if ticks == 90 {
+            bench.cut(0, 2);
+        }
+    };
+    let answer = bench.serve_with(stop, heal_in_turn).await.unwrap();
+    assert_eq!(answer.silent_nodes, ["n3"]);
+}
+
 /// The operator acts at each moment around the one at which the timer does.
 #[tokio::test(start_paused = true)]
 async fn a_late_confirmation_or_rollback_never_leaves_the_opposite_of_what_it_says() {
