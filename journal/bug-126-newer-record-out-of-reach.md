@@ -27,3 +27,5 @@ more than a few seconds never arrived: 350 kB with a round trip of 16 ms. A fetc
 The rest was only read. Parts are joined only from one node and one stamp, in order, and only by a fresh node. They pass the same admission as a whole record, a datagram cannot be
 replayed, and each request gets one answer. A node keeps one unfinished record, until it has a state, and trusts a member for its length. If the only holder is heard but
 gets no datagrams at all, the others still wait until it is mended or switched off, as they do for any newer record.
+
+**A third reading,** with no run of its own, found no way to join two records. Each part names its stamp and version, and another name empties the fetch.

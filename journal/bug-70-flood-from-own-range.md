@@ -26,3 +26,5 @@ For those seconds one blind forgery in 32 reaches the queue. It takes 50 more of
 On real processes, under `routed` and `link`, 390 peers connected during a flood of about 400,000 packets a second in both IP versions, half of them over IPv6 and half signed. The first slot's owner was restarted just as the tags had changed.
 No session ended, and no attempt failed. By reading: no established session uses these keys, and an idle cluster lists each slot once a minute, as before.
 If that owner dies when only some nodes have its new key, their slots change keys twice in a row. A cookie from just before then draws a reset, and its peer dials again, as P1 allows before an OPEN is acknowledged.
+
+**A third reading** of the key before, with no run but the filter's tests, found nothing.

@@ -1,6 +1,6 @@
 # Open: bug 86, a peer that acknowledges blindly takes a link beyond the node's card
 
-It is mended where the queue is in the node's own machine and carries 30 Mbit/s or more. It is open in a narrower card, and further on.
+It is mended in part where the queue is in the node's own machine. It is open in a very narrow card, for a liar that hides among honest clients, and further on.
 
 **How it showed.** On virtual time, behind a link of 200 Mbit/s, one client acknowledges each byte as soon as we have sent it, and never one more. In 3 s it was sent 200 MB, an honest client 0.65 MB,
 and the link's queue was 2 s long. The test's client is told what we have sent. A real one must guess, and is found out if it guesses too far once.
@@ -78,3 +78,10 @@ in 72 trials of speeds, threads and windows. Nothing changes while the count ove
 
 **The limit of 400 ms in `a_narrow_card_is_not_taken_…` is no promise,** as a node is dead after 160 ms. Beside 59 honest clients a liar makes the queue 205 ms long at 20 Mbit/s, and 2 s at 10 Mbit/s,
 with the rule for slow queues or without it. `a_blind_client_keeps_no_heartbeat_waiting_in_a_very_narrow_card` is expected to fail. No fix was tried.
+
+## A third reading
+
+**The charge for a turn starves nobody.** On virtual time, in nine mixes of cards, liars and up to 50 tables, KEEPALIVEs and small passes waited as long with it as without, to within 1 ms, or less.
+
+**A liar can still hide among honest clients,** also in a wider card. The tests had 3 or 59 of them. Beside 20 the queue is 992 ms at 30 Mbit/s, 537 ms at 100 and 189 ms at 200, where it is 77 ms at most if nobody lies.
+The likely cause is that their bytes in flight keep the count under twice what the ACKs leave. `nor_does_a_blind_client_that_hides_among_twenty` is expected to fail. No fix was tried, and no real process.

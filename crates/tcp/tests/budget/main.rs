@@ -351,6 +351,15 @@ fn a_blind_client_keeps_no_heartbeat_waiting_in_a_very_narrow_card() {
     assert!(world.longest_queue < ms(160));
 }
 
+/// A known issue: see journal/bug-86-blind-acks.md. Without the lies the queue is 32 ms.
+#[test]
+#[should_panic(expected = "longest_queue")]
+fn nor_does_a_blind_client_that_hides_among_twenty() {
+    let mut world = tables_in_card(100.0, 20);
+    acknowledge_blindly(&mut world, 0);
+    assert!(world.longest_queue < ms(160));
+}
+
 /// A known issue: see journal/bug-121-narrow-beyond-the-card.md.
 #[test]
 #[should_panic(expected = "longest_queue")]
