@@ -21,4 +21,12 @@ has yet to get that flap believes the report, and forgets the tombstone. The fla
 So a report now says how far its sessions' passes have looked, and waits until the table has come as far (`a_node_that_is_behind_the_log_keeps_the_tombstones_that_a_pass_may_have_left_out`).
 That costs one more index in `Feed::Laggards`, and a node that is behind sweeps later.
 
-The model of sweeps leaves peers out without noting that, as no node does. So its seed 1498, beyond the usual 30, ends with a stale route. With that note, and with this wait, 1,800 seeds showed no wrong table.
+**A third reader** found that a report which the table never reaches blocked all later ones of that node, and so every sweep. That takes a report from a longer log, still in the inbox when a node leaves its cluster.
+One that has looked no further now displaces it (`a_report_that_the_table_never_reaches_holds_up_no_sweep`). Only that test has shown it.
+
+The model of sweeps left peers out without noting that, and one seed in 3,000 (1498, later 1410) ended with a stale route. A node notes it whenever it has given a reader up or sweeps beyond a report,
+under the same lock that begins the sweep, and a copy of its table inherits the note. A cursor that it had served before needs none, as the table had by then seen every flap that was left out.
+The model now notes it too, and accepts a refusal for that reason. As refusals could hide something, `sweeps_that_know_what_every_peer_holds_leave_no_stale_route` sweeps without any such note. Both ended right for 3,000 seeds.
+
+Seed 138 of the model of VPN routes passed the budget for chunks by 6%. Room was made once for a pull, in which each of three families then encoded for a crowd of groups. That took 12 kB, and the reserve
+in tests is 8 kB. The real reserve is 20 MiB, for about 1 MiB a family. Room is now made before each family.

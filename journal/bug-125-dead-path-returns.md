@@ -22,3 +22,6 @@ No node need fail, and the table ends right. With a second between the marker an
    Now they are looked at once (`input_behind_a_marker_has_the_paths_to_a_prefix_looked_at_once`). Three tries on real processes had ended no session by it.
 
 A dead path that is announced again unchanged is not lost: its new epoch makes it a change.
+
+**A third reader** saw the tests of both holes fail without their fixes, and otherwise only read. A read withholds no live route: a marker is committed input, which any successor parses again,
+and a route that is announced after it has a newer epoch. Only stale routes whose time has just run out can go a moment before that has committed.

@@ -522,6 +522,21 @@ fn a_node_that_is_behind_the_log_keeps_the_tombstones_that_a_pass_may_have_left_
     assert_eq!(node.table.tombstones(), 10);
 }
 
+/// It was still in the inbox when the node left a cluster whose log had come much further.
+#[test]
+fn a_report_that_the_table_never_reaches_holds_up_no_sweep() {
+    let mut node = Judged::new("memory.budget_mib = 256");
+    let old = report(Vec::new(), LogIndex(1 << 40));
+    (node.tombstones).note(node.view.me, old, node.now);
+    node.change(Some(PEER), 0..1000);
+    let held = node.table.changed();
+    node.laggards = vec![Laggard::new(held..=held, true)];
+    node.change(Some(PEER), 1000..500_000);
+    node.change(None, 0..500_000);
+    node.run(45);
+    assert_eq!(node.table.tombstones(), 1000);
+}
+
 #[test]
 fn a_node_that_is_out_of_service_keeps_what_clients_may_need_for_as_long_as_it_has_room() {
     let (mut node, holder) = (Judged::new("memory.budget_mib = 256"), NodeId::of("b"));

@@ -99,8 +99,11 @@ pub(crate) struct Tombstones {
 
 impl Tombstones {
     pub(crate) fn note(&mut self, node: NodeId, laggards: Laggards, now: Instant) {
-        // Later ones do not displace it, or a table that is always behind would take up none.
-        self.early.entry(node).or_insert((laggards, now));
+        // One that has looked further does not displace it, or a table that is always behind would take up none.
+        // Others do, as it may be of a log that has since been given up.
+        if (self.early.get(&node)).is_none_or(|(waiting, _)| laggards.seen <= waiting.seen) {
+            self.early.insert(node, (laggards, now));
+        }
     }
 
     /// Returns the peers that crowd a shard.

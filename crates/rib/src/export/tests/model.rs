@@ -254,7 +254,8 @@ impl Model {
         for _ in 0..self.rng.random_range(0..2 + 10 / (number + 1)) {
             if peer.pull(node, &self.log, self.rng.random_bool(0.8)) == Pulled::BehindHorizon {
                 let whole_from = whole_from(&node.table).max(horizon(&node.table));
-                assert!(peer.cursor.oldest_needed().unwrap() < whole_from);
+                let is_abandoned = is_abandoned(&peer.cursor, &node.table);
+                assert!(peer.cursor.oldest_needed().unwrap() < whole_from || is_abandoned);
                 self.refusals += 1;
                 *peer = new_session(number, self.has_vpn);
             }
@@ -284,7 +285,8 @@ impl Model {
         (self.nodes.iter_mut()).for_each(|node| node.table.set_horizon(horizon));
     }
 
-    /// Has a node forget all that the first `considered` peers do not hold.
+    /// Has a node forget all that the first `considered` peers do not hold. As a real one does, it notes it
+    /// if it has left some out, or has not come as far as their passes.
     fn sweep(&mut self, n: usize, considered: usize) {
         let peers = self.peers[..considered].iter();
         let mut all = Vec::from_iter(peers.flat_map(|(peer, _)| peer.cursor.held()));
@@ -296,8 +298,17 @@ impl Model {
             }
             overlaps
         });
+        let is_informed = considered == self.peers.len() && self.has_seen_all(n);
         let table = &mut self.nodes[n].table;
         table.begin_sweep(&all, table.applied());
+        if !is_informed {
+            table.abandon_up_to(table.applied());
+        }
+    }
+
+    fn has_seen_all(&self, n: usize) -> bool {
+        let applied = self.nodes[n].table.applied();
+        (self.peers.iter()).all(|(peer, _)| peer.cursor.seen() <= applied)
     }
 
     fn begin_copy(&mut self, n: usize) {
@@ -383,10 +394,28 @@ fn whole_from(table: &LocRib) -> LogIndex {
     each.into_iter().max().unwrap()
 }
 
+fn is_abandoned(cursor: &crate::Cursor, table: &LocRib) -> bool {
+    let each = crate::family::each_family!(F => {
+        let abandoned = table.tables.of::<F>().abandoned();
+        (cursor.tables.of::<F>().as_deref()).is_some_and(|it| it.is_blurred_since_before(abandoned))
+    });
+    each.contains(&true)
+}
+
 #[test]
 fn a_peer_is_refused_or_ends_right_whichever_tombstones_a_sweep_forgets() {
+    assert!(refusals_among_sweeps(false) > 0);
+}
+
+/// No table notes here that it has left a peer out, so no such refusal can hide a stale route.
+#[test]
+fn sweeps_that_know_what_every_peer_holds_leave_no_stale_route() {
+    refusals_among_sweeps(true);
+}
+
+fn refusals_among_sweeps(are_informed: bool) -> usize {
     let mut refusals = 0;
-    for seed in 0..seeds() {
+    for seed in (0..seeds()).chain([95, 1410]) {
         println!("seed {seed}");
         let mut model = Model::new(seed, seed % 2 > 0);
         model.log.marks = (seed % 4 > 1).then(Vec::new);
@@ -394,7 +423,11 @@ fn a_peer_is_refused_or_ends_right_whichever_tombstones_a_sweep_forgets() {
             (0..20).for_each(|_| model.step());
             let all = model.peers.len();
             let considered = *[0, 3, all, all, all].choose(&mut model.rng).unwrap();
-            model.sweep(round % 2, considered);
+            if !are_informed {
+                model.sweep(round % 2, considered);
+            } else if model.has_seen_all(round % 2) {
+                model.sweep(round % 2, all);
+            }
             while round % 3 > 0 && model.nodes[round % 2].table.tidy() {}
         }
         // A gap may refuse a cursor at any pull, and not only at the first.
@@ -412,7 +445,7 @@ fn a_peer_is_refused_or_ends_right_whichever_tombstones_a_sweep_forgets() {
         model.settle();
         refusals += model.refusals;
     }
-    assert!(refusals > 0);
+    refusals
 }
 
 #[test]
@@ -474,7 +507,7 @@ fn nobody_loses_a_last_path_before_the_barrier_has_passed_whatever_happens() {
 
 #[test]
 fn vpn_routes_keep_their_labels_and_their_table_whatever_happens() {
-    for seed in 0..seeds() {
+    for seed in (0..seeds()).chain([138]) {
         println!("seed {seed}");
         let mut model = Model::new(seed, seed % 2 > 0);
         model.log.marks = (seed % 5 < 2).then(Vec::new);
