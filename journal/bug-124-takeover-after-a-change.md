@@ -11,6 +11,6 @@
 
 **Cost.** A standby keeps up to four former export policies alive for a client that is behind, as its owner already did.
 
-**Not covered.** A copy that was made after the change never saw the old rules, and the groups that stand for several policy versions are not kept. A takeover there still sends the table again: [bug 132](bug-132-no-copy-saw-the-change.md).
+**Not covered.** A copy that was made after the change never saw the old rules, and the groups that stand for several policy versions are not kept. For those, see [bug 132](bug-132-no-copy-saw-the-change.md).
 
 **A second reader** reran the case, and saw the test fail without the fix. The model now hands former groups over when a session moves, and 1,500 seeds each of its plain and its ranked runs ended right.

@@ -1,11 +1,27 @@
 # Open: bug 132, a takeover after a change of policy can still repeat routes
 
-**How it shows.** A client is behind when the export policy changes. Then all three nodes restart in turn. When it reads on, it is sent all 20,000 routes that it holds again (`FAULT=each takeover_after_a_change`).
-`overlaps.py 25 3 4` shows repeats too, when import and export rules change together just as a node pauses. No session ends. P1 promises no duplicates.
+It is mended but for the cases under "What is left".
+
+**How it showed.** A client is behind when the export policy changes. Then all three nodes restart in turn. When it reads on, it is sent all 20,000 routes that it holds again (`FAULT=each takeover_after_a_change`).
+`overlaps.py 25 3 4` showed repeats too, when import and export rules change together just as a node pauses. No session ends. P1 promises no duplicates.
 
 **Cause.** A cursor only names the update group under which its peer holds routes. Since [bug 124](bug-124-takeover-after-a-change.md) a copy keeps that group if it saw the change, but a later copy did not.
-Nor is a group kept that stands for two policy versions: in one traced run of `overlaps`, a node began a pass from such a group without knowing it.
-And, by reading only, a pass that changes group scans the table, and so does not recall what the peer holds of entries that were decided again since its last.
+Nor was a group kept that stands for several policy versions.
 
-**What was weighed.** No fix was built. A new copy would need the old configuration's text from the owner, and would have to compile it beside the present one, within the budget.
-Each node could instead keep its last few sets of export rules, which would serve all but a restarted one. That holds whole configurations, which no budget counts.
+**Fix.** Every node has the history of configurations. When a cursor names a group that export lacks, the history is parsed on another thread, and the session waits for that (`node/exporting/earlier.rs`).
+The peer's group is made under each configuration, and under each transition between them. One is taken only if its fingerprint is the one in the cursor, so a wrong guess costs repeats and no route.
+
+**Tests.** The case, and `a_takeover_after_a_transition_sends_no_more_than_the_last_owner_would`. `no_prefix_follows_a_mixture_whatever_happens` now rebuilds groups too, and 1,000 seeds of it ended right.
+`overlaps.py 25 3 4` passed, but it shows the bug only by chance. The simulator has no history, so only the case tests the whole way.
+
+**Cost.** Such a session gets no UPDATE until the history is parsed, for 2 s at most. The parsed configurations are kept for 5 s, and only as many are read as the budget has room for. No format changes.
+
+**What is left.** The table is still sent again
+
+- by a node that has restarted since two changes of import rules overlapped. The group's name then depends on which shards had finished with which, and only a node that ran remembers that.
+  `nor_does_a_node_that_has_restarted_since_two_changes_overlapped` is expected to fail;
+- if no copy kept the group, and its configuration has left the history (20 versions, 4 MiB), does not fit the budget, or is not parsed in time.
+
+By reading only: a pass that changes group does not recall what the peer holds of entries that were decided again since its last. That is so without a takeover too.
+
+**Wrong guess.** That a new copy would need the old text from the owner, or that nodes would have to keep old configurations for good.

@@ -2,14 +2,31 @@
 //!
 //! A cursor only names the group under which its peer holds routes. A node that did not serve the session
 //! then has no group of that name, and would send the whole table again. So each copy keeps them (I16).
+//! What no copy has seen is made again from earlier configurations. A group is taken only if it has that very
+//! name, so a wrong guess can cost repeats, but no route.
 
-use std::sync::Arc;
+use std::{net::IpAddr, sync::Arc};
 
-use super::{Cursor, UpdateGroups};
-use crate::family::each_family;
+use bgp::{Dialect, Family};
+use config::Config;
+
+use super::{
+    Cursor, ExportRules, Exporter, UpdateGroups,
+    table_cursor::TableCursor,
+    table_exporter::{GroupState, TableExporter},
+    update_group::{Transition, UpdateGroup},
+};
+use crate::{
+    PolicyVersion, SHARDS,
+    family::{TableFormat, each_family, for_each_family},
+    loc_rib::ShardVersions,
+};
+
+/// Configurations with their policy versions, the newest first and with none missing in between.
+pub type Lineage = Vec<(PolicyVersion, Arc<Config>)>;
 
 /// Each holds its export policy, so no more than these are kept.
-const MOST_KEPT: usize = 4;
+pub(super) const MOST_KEPT: usize = 4;
 
 /// The oldest first.
 #[derive(Clone, Default)]
@@ -30,6 +47,85 @@ impl FormerGroups {
             self.0.clear();
         }
     }
+}
+
+impl Exporter {
+    /// Whether it can tell what the peer of `cursor` holds, which is to be served under `groups`.
+    pub fn knows(&self, cursor: &Cursor, groups: &UpdateGroups) -> bool {
+        let each = each_family!(F => {
+            self.tables.of::<F>().unknown(cursor.tables.of::<F>().as_deref(), groups)
+        });
+        each.iter().all(Vec::is_empty)
+    }
+
+    /// Makes the groups again that `cursor` names, if its peer had them under some of `lineage`.
+    pub fn rebuild(
+        &mut self,
+        (cursor, groups): (&Cursor, &UpdateGroups),
+        (peer, dialect): (IpAddr, &Dialect),
+        (lineage, rules): (&Lineage, &ExportRules),
+    ) {
+        for_each_family!(F => {
+            let (table, family) = (self.tables.of_mut::<F>(), <F as bgp::Format>::FAMILY);
+            for name in table.unknown(cursor.tables.of::<F>().as_deref(), groups) {
+                let past = (lineage, rules.were_in_force(family));
+                if let Some(group) = find(name, (peer, dialect, family), past) {
+                    GroupState::of(&mut table.groups, &group);
+                }
+            }
+        });
+    }
+}
+
+impl<F: TableFormat> TableExporter<F> {
+    fn unknown(&self, cursor: Option<&TableCursor<F>>, groups: &UpdateGroups) -> Vec<u64> {
+        let holder = cursor.filter(|it| it.oldest_needed().is_some());
+        let Some((cursor, present)) = holder.zip(groups.of::<F>()) else {
+            return Vec::new();
+        };
+        let named = [cursor.group(), cursor.underway().map(|it| it.0.group)];
+        let is_unknown = |it: &u64| *it != present.fingerprint() && !self.groups.contains_key(it);
+        named.into_iter().flatten().filter(is_unknown).collect()
+    }
+}
+
+/// Tries each configuration alone, and as the newest of a transition from each earlier version.
+fn find(
+    name: u64,
+    (peer, dialect, family): (IpAddr, &Dialect, Family),
+    (lineage, were_in_force): (&Lineage, &[ShardVersions]),
+) -> Option<Arc<UpdateGroup>> {
+    let own = |(version, config): &(_, Arc<Config>)| {
+        let group = &config.peer(peer)?.group;
+        Some((*version, UpdateGroup::new(config, group, dialect, family)))
+    };
+    let all: Vec<(PolicyVersion, _)> = lineage.iter().map_while(own).collect();
+    for (n, (_, newest)) in all.iter().enumerate() {
+        if newest.fingerprint() == name {
+            return Some(Arc::clone(newest));
+        }
+        let mut each = vec![Arc::clone(newest)];
+        // A version's export rules are the last that it had.
+        let pairs = all[n..].windows(2).filter(|it| it[0].0 != it[1].0);
+        for (oldest, group) in pairs.take(MOST_KEPT).map(|it| &it[1]) {
+            each.insert(0, Arc::clone(group));
+            // Unless changes have overlapped, all shards had the same version.
+            let seen = (were_in_force.iter()).filter(|it| it.iter().min() == Some(oldest));
+            let transition = |in_force| {
+                UpdateGroup::in_transition(Transition {
+                    oldest: *oldest,
+                    each: each.clone(),
+                    in_force,
+                    equals: Vec::new(),
+                })
+            };
+            let mut made = (seen.cloned().chain([[*oldest; SHARDS].into()])).map(transition);
+            if let Some(found) = made.find(|it| it.fingerprint() == name) {
+                return Some(found);
+            }
+        }
+    }
+    None
 }
 
 fn names(cursor: &Cursor, groups: &UpdateGroups) -> bool {

@@ -4,8 +4,12 @@
 //! change and its record are one atomic step, and a pending rollback belongs to no one node.
 
 use std::collections::VecDeque;
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
+use cluster::Map;
+use config::Config;
+use rib::{Lineage, PolicyVersion};
 use serde::{Deserialize, Serialize};
 
 use super::model::Revision;
@@ -102,6 +106,40 @@ impl History {
         self.texts()
             .find_map(|(version, text)| (pending || text != in_force).then_some(version))
     }
+
+    /// The configuration in force and those before it, as far as they can be read within `most_bytes` of text.
+    fn lineage(&self, mut last: (PolicyVersion, Arc<Config>), mut most_bytes: usize) -> Lineage {
+        let mut all = vec![last.clone()];
+        for (_, text) in self.texts() {
+            if text == last.1.text() {
+                continue;
+            }
+            let fitting = most_bytes.checked_sub(text.len());
+            let Some((left, Ok(config))) = fitting.map(|left| (left, Config::parse(text))) else {
+                break;
+            };
+            let is_older = Config::begins_policy_version(&config, &last.1);
+            let version = PolicyVersion((last.0.0).saturating_sub(is_older.into()));
+            (last, most_bytes) = ((version, Arc::new(config)), left);
+            all.push(last.clone());
+        }
+        all
+    }
+}
+
+/// It is a [`node::ReadEarlier`]. If no thread can be had, the answer is empty.
+pub(crate) fn read_earlier(
+    map: Arc<Map>,
+    config: Arc<Config>,
+    most_bytes: usize,
+) -> mpsc::Receiver<Lineage> {
+    let (sender, receiver) = mpsc::channel();
+    _ = crate::spawn("history", move || {
+        let in_force = (PolicyVersion(map.policy_version), config);
+        _ = sender.send(History::decode(&map.settings.history).lineage(in_force, most_bytes));
+        Ok(())
+    });
+    receiver
 }
 
 #[cfg(test)]
@@ -122,6 +160,30 @@ mod tests {
         let history = history.after(31, &huge, 0, String::new());
         assert_eq!(history.revisions(32).len(), 2);
         assert_eq!(history.before_last_change("c"), Some(31));
+    }
+
+    #[test]
+    fn earlier_configurations_are_read_with_their_policy_versions_as_far_as_they_fit() {
+        let text = |(import, export)| {
+            format!(
+                "router = {{ asn = 1, router_id = '1.1.1.1', addresses = ['1.1.1.1'] }}
+                peer = [{{ address = '192.0.2.1', group = 'a' }}]
+                group.a = {{ role = 'client', import = 'in', export = 'out' }}
+                policy.in.term = [{{ then.med = {import} }}]
+                policy.out.term = [{{ then.med = {export} }}]"
+            )
+        };
+        let mut history = History::decode("");
+        for (version, rules) in (1..).zip([(1, 1), (1, 2), (2, 3), (2, 3)]) {
+            history = history.after(version, &text(rules), 0, String::new());
+        }
+        let in_force = Arc::new(Config::parse(&text((3, 3))).unwrap());
+        let versions = |most_bytes| {
+            let all = history.lineage((PolicyVersion(7), in_force.clone()), most_bytes);
+            Vec::from_iter(all.iter().map(|it| it.0.0))
+        };
+        assert_eq!(versions(usize::MAX), [7, 6, 5, 5]);
+        assert_eq!(versions(2 * in_force.text().len() + 1), [7, 6, 5]);
     }
 
     #[test]

@@ -40,6 +40,7 @@ use tokio::sync::mpsc;
 use tokio::time::Instant;
 
 pub(crate) use access::{ADMIN_TOKEN, READER_TOKEN};
+pub(crate) use history::read_earlier;
 pub(crate) use server::{LARGEST_REQUEST_BYTES, Server, too_long};
 
 use crate::handle::{Handle, NoAnswer};
