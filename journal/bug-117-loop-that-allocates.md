@@ -24,7 +24,8 @@ The scenario `planted` and the audit's part of that name passed, though no plant
 And under it a sound decision of 64 paths with 65 KB each had a path quarantined. Now each path that is written is a unit of its own.
 The first test and `no_path_of_a_long_decision_is_blamed_under_the_lower_limit` fail without these changes. The first also holds each size of block against the higher limit again.
 Before those changes, three nodes ran with the lower limit from the start: two feeds of a million routes, 300,000 more in a row, 200 paths to a prefix, and UPDATEs of 65,000 prefixes.
-No quick unit counted over 700 KiB, until 100 paths of 64 KB came within 64 KiB of the limit. Long configurations were only read.
+No quick unit counted over 704 KiB, until 100 paths of 64 KB came within 64 KiB of the limit.
+After them the same ran with 4,000 AS-path terms, 16 locations and 3,200 paths to a prefix, and with a tenth of the routes also 64 paths of 65 KB. None counted over 704 KiB, and nothing was lost.
 
 **Still open.** The Adj-RIB-In of a session whose parser was interrupted is lost and not counted, and so are a stage's buffers from earlier units. Enough offending peers can lose more than half of the share, and only a restart gives it back.
 With 256 MiB and a full share, one peer can be enough. `so_has_the_least_if_a_loop_that_allocates_is_met_again_and_again` shows that by the budget's sums, and is expected to fail. No test has such a loop in a real node.
