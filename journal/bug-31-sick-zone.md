@@ -46,6 +46,10 @@ nodes then go one at a time, and 2 s later. Without those 2 s, one or two still 
 Now each node in another rack sends it one last signed probe, across the spine, which says that its tenure has ended. It then withdraws: after 0.35 to 0.44 s in `a_deaf_zone_withdraws_within_half_a_second`,
 and in the lab a change waited 0.4 to 0.5 s. That is a new kind of probe. A node that withdrew merely for hearing nobody would have all routes flap in a short outage of the nodes' network.
 
+A second reader cut one node, or a rack, of three to seven off in the simulator, in each direction and in both. In 287 of 288 runs it had withdrawn after 0.45 s.
+In the other the old leader was in the rack, and renewed both its nodes' leases just after the probe, so that it took 1.5 s, as before. That was left: since the next lease undoes the probe, a false one can do no lasting harm.
+The probe names the tenure that has ended, and cannot be used again (`a_recorded_dismissal_means_nothing_in_a_later_tenure`).
+
 **What is left.** A zone that gets no probes either, though BFD passes, still waits for its leases to end.
 Far zones became [bug 103](bug-103-cut-timed-afresh.md). A silent zone beside one more silent node still takes 1 s.
 Once, when both nodes of a zone of five lost 60% of their packets, a healthy node was taken out with them.

@@ -27,4 +27,4 @@ and its rack [withdraws on trial](bug-93-routed-port-deaf-to-peers.md). Under `l
 
 **A wrong guess.** That the ICMP messages could be counted. Each node that withdraws has all sessions nudged for 4 s, and a nudge starts that count again, so the gap has a clock of its own.
 
-**A second reader** read this, and ran its story and `two_routers_ipv4`, which passed. What they found in the trials is under [bug 93](bug-93-routed-port-deaf-to-peers.md#a-second-reader).
+**A second reader** read this, and ran its story, `two_routers` and `two_routers_ipv4`, which passed. What they found in the trials is under [bug 93](bug-93-routed-port-deaf-to-peers.md#a-second-reader).

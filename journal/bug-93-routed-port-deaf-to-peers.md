@@ -47,6 +47,7 @@ Its answer had come before all the rack's nodes had withdrawn, or had gone to an
 
 Seed 322 showed that trials could end a session by themselves. A rack dropped one peer's flow outwards, at its owner and its first standby. Each withdrawal has all sessions probed for 4 s, and each probe began the detours afresh,
 so the second standby never got its turn. Now only the first of such a series does (`a_session_finds_its_sound_standby_while_routes_keep_changing`).
+With that change alone on 21ecc60, the seed passes.
 
 A node on trial was also not `ready`, so peers could hold `stratus wait` up for 21 minutes. Now it is. `wait --redundant` still waits.
 The case passed on real processes, where `show cluster` said `degraded` and named the node. It speaks of doors, though `routed` has none.

@@ -180,6 +180,50 @@ fn closed_windows_reopen_across_a_takeover() {
     });
 }
 
+/// Hears nothing until it has sent some bytes ahead, several times over.
+fn send_ahead_unheard(speaker: &mut Speaker, takes_over: bool) {
+    speaker.plan.is_deaf = true;
+    if takes_over {
+        speaker.take_over(ms(0));
+    }
+    for _ in 0..4 {
+        speaker.run_for(ms(100));
+        let connection = &mut speaker.sessions[0].connection;
+        connection.send_ahead(4096);
+        let sent = connection.stats().sent_bytes;
+        speaker.run_until(|it| it[0].connection.stats().sent_bytes > sent);
+    }
+    speaker.plan.is_deaf = false;
+}
+
+#[test]
+fn bytes_beyond_the_window_harm_neither_a_stalled_peer_nor_one_that_reads() {
+    in_private_network(|| {
+        for (service, takes_over) in [(V4, false), (V6, true)] {
+            let mut speaker = Speaker::new(Plan {
+                send_bytes: 100 * MB,
+                ..Plan::default()
+            });
+            let (go, wait) = std::sync::mpsc::channel();
+            let peer = thread::spawn(move || {
+                let socket = dial(service, None).unwrap();
+                wait.recv().unwrap();
+                exchange(&socket, MB, 100 * MB);
+            });
+            let is_closed = |s: &Session| {
+                s.connection.acked() > 0 && s.connection.stats().peer_window_bytes == 0
+            };
+            speaker.run_until(|sessions| sessions.iter().any(is_closed));
+            send_ahead_unheard(&mut speaker, takes_over);
+            speaker.run_for(ms(100));
+            go.send(()).unwrap();
+            speaker.run_until(|it| it[0].reset || it[0].connection.acked() > 5 * MB);
+            send_ahead_unheard(&mut speaker, takes_over);
+            finish(&mut speaker, peer);
+        }
+    });
+}
+
 #[test]
 fn a_successor_can_reset_the_peer() {
     in_private_network(|| {

@@ -28,6 +28,8 @@ pub(crate) struct Plan {
     /// Every so many frames one is dropped, in each direction.
     pub(crate) lose_one_in: u64,
     pub(crate) wake: bool,
+    /// None of the peer's segments arrives.
+    pub(crate) is_deaf: bool,
 }
 
 impl Default for Plan {
@@ -40,6 +42,7 @@ impl Default for Plan {
             on_link: false,
             lose_one_in: u64::MAX,
             wake: true,
+            is_deaf: false,
         }
     }
 }
@@ -237,7 +240,8 @@ impl Speaker {
             return;
         };
         self.frames_in += 1;
-        if !packet.verify(self.plan.key) || self.frames_in.is_multiple_of(self.plan.lose_one_in) {
+        let is_lost = self.plan.is_deaf || self.frames_in.is_multiple_of(self.plan.lose_one_in);
+        if !packet.verify(self.plan.key) || is_lost {
             return;
         }
         let segment = &packet.segment;

@@ -176,3 +176,23 @@ fn a_flood_of_one_recorded_probe_moves_nothing_and_hides_no_fault() {
     }
     assert_eq!(bench.run(20, |_, to, _| to == 0), [NoIngress, Up, Up]);
 }
+
+#[test]
+fn a_recorded_dismissal_means_nothing_in_a_later_tenure() {
+    let mut bench = Bench::new(3);
+    let tenure = bench.nodes[1].1.tenure().unwrap();
+    let (prober, view) = &mut bench.nodes[0];
+    let stamp = Stamp {
+        from: NodeId(1),
+        way: DISMISSAL,
+        number: view.tenure().unwrap().0,
+    };
+    let body = prober.keeper.key.sign(stamp, tenure);
+    assert!(prober.handle_probe(&body));
+    for own in [None, Some(Tenure(stamp.number + 1))] {
+        let nodes = &mut Arc::make_mut(&mut view.map).nodes;
+        nodes.get_mut(&view.me).unwrap().tenure = own;
+        prober.follow(view);
+        assert!(!prober.handle_probe(&body));
+    }
+}
