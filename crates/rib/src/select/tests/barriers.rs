@@ -265,3 +265,23 @@ fn a_report_waits_for_no_paced_sweep_but_for_what_that_would_do_to_its_own_route
     );
     assert!((0..20).all(|number| owner.best(old(number)).unwrap().0 == feed.address));
 }
+
+/// What replaces the path that came and went may have been acknowledged too late for that barrier.
+#[test]
+fn a_new_owner_waits_again_if_a_session_brought_a_path_and_ended_during_the_barrier() {
+    let (mut owner, from, to) = with_one_path();
+    let [passing, lasting] = [2, 3].map(|host| source(Role::Client, host));
+    owner.shards.acquire(shard_of(to));
+    owner.send(&from, to, Some(&through(&[1])));
+    owner.shards.activate(shard_of(to), &owner.table);
+    owner.send(&from, to, None);
+    owner.shards.begin_barrier();
+    owner.send(&passing, to, Some(&through(&[2])));
+    owner.shards.remove_source(passing.session);
+    owner.shards.finish_barrier();
+    owner.settle();
+    assert!(owner.best(to).is_some() && owner.shards.wants_barrier());
+    owner.send(&lasting, to, Some(&through(&[3])));
+    owner.settle();
+    assert_eq!(owner.best(to).unwrap().0, lasting.address);
+}
