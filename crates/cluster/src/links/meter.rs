@@ -22,6 +22,9 @@ const DOUBTFUL_LOSSES: u32 = 2;
 const TRAIN_DATAGRAMS: u8 = 12;
 /// With all headers, this fits the least MTU of IPv6.
 const TRAIN_DATAGRAM_BYTES: usize = 1200;
+/// So many of a train's longest gaps do not count. A narrow card spaces all its datagrams, but jitter
+/// or a busy sender parts only a few.
+const ODD_GAPS: u8 = 3;
 /// One says little, as a busy processor holds some up.
 const TRAINS_TIMED: usize = 3;
 
@@ -52,8 +55,8 @@ struct Meter {
     /// The one that is being measured, and the one before.
     periods: [Option<Period>; 2],
     next_train: Duration,
-    /// When the train that is arriving was sent, and when it began to arrive.
-    arriving: Option<(Duration, Duration)>,
+    /// When the train that is arriving was sent, and when each of its datagrams came.
+    arriving: Option<(Duration, Vec<Duration>)>,
     /// When each of the last trains came, and how long it had taken.
     trains: VecDeque<(Duration, Duration)>,
 }
@@ -192,12 +195,18 @@ impl Meter {
 
     fn time_train(&mut self, sent: Duration, left: u8, uptime: Duration) {
         self.arriving.take_if(|it| it.0 != sent);
-        let (_, began) = *self.arriving.get_or_insert((sent, uptime));
+        let (_, came) = self.arriving.get_or_insert((sent, Vec::new()));
+        came.extend((came.len() < TRAIN_DATAGRAMS.into()).then_some(uptime));
         if left == 0 {
+            let mut gaps = Vec::from_iter(came.windows(2).map(|it| it[1] - it[0]));
+            gaps.sort_unstable();
+            let usual: Duration = gaps.iter().rev().skip(ODD_GAPS.into()).sum();
+            let all = u32::from(TRAIN_DATAGRAMS - 1);
+            let took = usual * all / (all - u32::from(ODD_GAPS));
             if self.trains.len() == TRAINS_TIMED {
                 self.trains.pop_front();
             }
-            self.trains.push_back((uptime, uptime - began));
+            self.trains.push_back((uptime, took));
         }
     }
 
@@ -241,7 +250,7 @@ mod tests {
                     .map_or(0, |it| it[0]),
             );
         }
-        assert_eq!(seen, [0, 0, 1100, 1111, 1111, 1111, 1111, 0, 0, 0]);
+        assert_eq!(seen, [0, 0, 962, 972, 972, 972, 972, 0, 0, 0]);
         assert_eq!(b.quality(node).unwrap().lost, 0);
     }
 

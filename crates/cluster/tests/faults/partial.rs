@@ -283,6 +283,17 @@ fn a_node_that_was_late_returns_although_all_cards_are_narrow() {
     }
 }
 
+/// Its round trips vary as behind a full card, and its packet trains are drawn out.
+#[test]
+fn a_node_whose_links_have_jitter_does_not_pass_for_narrow() {
+    for (nodes, most_ms) in [(3, 6), (5, 10), (7, 20)] {
+        let mut world = World::running(nodes, 1);
+        world.jitter = Some((world.followers()[0], ms(most_ms)));
+        world.run(ms(30_000));
+        assert_eq!(world.checker.tenures_ended, 0, "{nodes} nodes");
+    }
+}
+
 #[test]
 fn a_leader_of_three_that_loses_some_packets_takes_no_healthy_node_out() {
     for (share, seed) in [0.02, 0.05, 0.1]

@@ -113,6 +113,8 @@ pub(crate) struct World {
     pub(crate) loss: Vec<(usize, f64)>,
     /// Added to all that one node sends to another.
     pub(crate) delays: BTreeMap<(usize, usize), Duration>,
+    /// Each message that this node sends is held up by chance, for at most so long.
+    pub(crate) jitter: Option<(usize, Duration)>,
     ids: Vec<NodeId>,
     pipes: BTreeMap<(usize, usize, Lane), Pipe>,
     cuts: BTreeSet<(usize, usize)>,
@@ -140,6 +142,7 @@ impl World {
             deaf_to_log: None,
             loss: Vec::new(),
             delays: BTreeMap::new(),
+            jitter: None,
             ids: (0..nodes).map(id).collect(),
             pipes: BTreeMap::new(),
             cuts: BTreeSet::new(),
@@ -547,6 +550,9 @@ impl World {
             sent += wait;
         }
         sent += self.delays.get(&(from, to)).copied().unwrap_or_default();
+        if let Some((_, most)) = self.jitter.filter(|&(node, _)| node == from) {
+            sent += most.mul_f64(self.rng.random());
+        }
         let arrival = sent + Duration::from_micros(self.rng.random_range(50..most_us));
         let last = &mut self.pipes.entry((from, to, lane)).or_default().last_arrival;
         let arrival = *last.insert(last.map_or(arrival, |last| last.max(arrival)));
