@@ -338,6 +338,17 @@ fn a_deaf_node_among_throttled_ones_is_out_as_soon_as_a_dead_one() {
     }
 }
 
+/// Bug 136. Beside the 0.8 s of silence, this leaves 1.2 s to commit the removal.
+#[test]
+#[should_panic = "it is still in service"]
+fn a_dead_node_among_throttled_ones_is_taken_for_dead_after_800_ms() {
+    let mut world = World::running(5, 0);
+    throttle(&mut world, 4, 3000);
+    world.kill(4);
+    throttle(&mut world, 4, 2000);
+    assert!(world.checker.tenures_ended > 0, "it is still in service");
+}
+
 #[test]
 fn the_slowest_node_is_taken_out_only_if_the_others_keep_up() {
     for (others_delay, is_out) in [(0, true), (500, false)] {
