@@ -16,4 +16,6 @@ Of 2,592 short outages of most nodes, 12 cost a node with the first part alone, 
 **Cost.** A leader that died during such an outage is taken out 160 ms after its end, and not at once. Where the quorum needs a throttled node, a death typically takes 1 s to remedy
 where it took 0.5. The longest times are as they were.
 
+**A second reader** read both parts, with the last changes for bugs 103 and 130, and ran their tests. Nothing was found. The fixes were not taken out again.
+
 **A wrong guess.** That one hello is enough for old complaints to end. A node's word that it was deaf takes a second one.

@@ -25,5 +25,5 @@ though the leader and the dead node were not late themselves.
 When two of three nodes were starved at the same instant, that took one out in about one run of ten, always in the first 0.3 s.
 
 **A second reader** throttled most of 3 to 7 nodes on virtual time, with zones 0 and 16 ms apart. In 160 runs none was taken out. Then one more node died, or was cut off one way.
-A dead or unheard one was out after 4 s, and 6.6 s at most, much as at e0e26f4: the leader's 0.8 s pass only while it runs. A deaf one was [bug 130](bug-130-deaf-among-starved.md).
+A dead or unheard one was out after 4 s, and 6.6 s at most, much as at e0e26f4: the leader's 0.8 s pass only while it runs ([bug 136](bug-136-dead-among-starved.md)). A deaf one was [bug 130](bug-130-deaf-among-starved.md).
 Without the excuse and the common delay, the test and a row of `deaths` fail. The change to hellos was only read, and the case was not run.

@@ -4,7 +4,7 @@
 //! trip. Times are uptimes, and a node compares only its own, so the clocks need not agree.
 //!
 //! On request a node also sends *packet trains*. A train's datagrams leave back to back, so the time from
-//! its first to its last shows how narrow the way is, whatever waits in front of them. TCP cannot show
+//! one to the next shows how narrow the way is, whatever waits in front of them. TCP cannot show
 //! that: behind a queue it holds bytes back until earlier ones have left.
 
 use std::collections::{BTreeMap, VecDeque};
