@@ -27,7 +27,7 @@ A cluster that was built with one narrow node loses it once its card is full, an
 All three fail with the probes, and pass with trains.
 
 **Another second reader** found that trains took a healthy node out whose datagrams were each delayed by up to 4 to 20 ms, by chance. That looks like a full card, and draws a train out too.
-A narrow card spaces all datagrams, but jitter parts only a few. So a train's three longest gaps are now left out, and the rest stand for the whole
+A narrow card spaces all datagrams, but jitter parts only a few. So a train's three longest gaps now count only as much as the fourth
 (`a_node_whose_links_have_jitter_does_not_pass_for_narrow`). On virtual time, 52 of 72 runs of 30 s lost the node before, and none of 72 runs of 90 s now.
 The cost is that a train which is read in four batches or fewer counts as quick. Cards with a queue for each flow were not tried.
 

@@ -22,9 +22,9 @@ const DOUBTFUL_LOSSES: u32 = 2;
 const TRAIN_DATAGRAMS: u8 = 12;
 /// With all headers, this fits the least MTU of IPv6.
 const TRAIN_DATAGRAM_BYTES: usize = 1200;
-/// So many of a train's longest gaps do not count. A narrow card spaces all its datagrams, but jitter
-/// or a busy sender parts only a few.
-const ODD_GAPS: u8 = 3;
+/// So many of a train's longest gaps count only as much as the next. A narrow card spaces all its
+/// datagrams, but jitter or a busy sender parts only a few.
+const ODD_GAPS: usize = 3;
 /// One says little, as a busy processor holds some up.
 const TRAINS_TIMED: usize = 3;
 
@@ -200,9 +200,8 @@ impl Meter {
         if left == 0 {
             let mut gaps = Vec::from_iter(came.windows(2).map(|it| it[1] - it[0]));
             gaps.sort_unstable();
-            let usual: Duration = gaps.iter().rev().skip(ODD_GAPS.into()).sum();
-            let all = u32::from(TRAIN_DATAGRAMS - 1);
-            let took = usual * all / (all - u32::from(ODD_GAPS));
+            let most = gaps.iter().rev().nth(ODD_GAPS).copied().unwrap_or_default();
+            let took = gaps.iter().map(|&it| it.min(most)).sum();
             if self.trains.len() == TRAINS_TIMED {
                 self.trains.pop_front();
             }
@@ -250,7 +249,7 @@ mod tests {
                     .map_or(0, |it| it[0]),
             );
         }
-        assert_eq!(seen, [0, 0, 962, 972, 972, 972, 972, 0, 0, 0]);
+        assert_eq!(seen, [0, 0, 1000, 1010, 1010, 1010, 1010, 0, 0, 0]);
         assert_eq!(b.quality(node).unwrap().lost, 0);
     }
 
