@@ -29,7 +29,8 @@ All three fail with the probes, and pass with trains.
 **Another second reader** found that trains took a healthy node out whose datagrams were each delayed by up to 4 to 20 ms, by chance. That looks like a full card, and draws a train out too.
 A narrow card spaces all datagrams, but jitter parts only a few. So a train's three longest gaps now count only as much as the fourth
 (`a_node_whose_links_have_jitter_does_not_pass_for_narrow`). On virtual time, 52 of 72 runs of 30 s lost the node before, and none of 72 runs of 90 s now.
-The cost is that a train which is read in four batches or fewer counts as quick. Cards with a queue for each flow were not tried.
+The cost is that a train which is read in four batches or fewer counts as quick. In the lab, a card of 90 Mbit/s was out after 3 s in two runs, and after 5 s in a third.
+To drop those gaps altogether was a wrong guess: one such run then took 8 s. Cards with a queue for each flow were not tried.
 
 **What is left.** A wider card, one that is narrow only inwards, and one whose queue lets heartbeats go first are not found, and hold their clients to their speed, as P3 assumes.
 Nor is one behind a shaper that lets a whole train pass at once. No real card has been tried.
