@@ -13,7 +13,7 @@ use crate::budget::CONFIGURATION_FACTOR;
 use crate::view::View;
 
 /// After this, sessions go on without them, and are sent their tables again.
-const LONGEST_WAIT: Duration = Duration::from_secs(2);
+pub(super) const LONGEST_WAIT: Duration = Duration::from_secs(2);
 /// The sessions of one takeover all ask within this.
 const KEPT_FOR: Duration = Duration::from_secs(5);
 
