@@ -25,3 +25,6 @@ The peer's group is made under each configuration, and under each transition bet
 By reading only: a pass that changes group does not recall what the peer holds of entries that were decided again since its last. That is so without a takeover too.
 
 **Wrong guess.** That a new copy would need the old text from the owner, or that nodes would have to keep old configurations for good.
+
+**A second reader** found that the 2 s began anew with each change of the configuration, so changes that came faster than the history was parsed held a session for as long as they went on.
+Each session now has a deadline of its own (`changes_that_outrun_the_reading_of_the_history_hold_a_session_only_for_a_while`). The choice by fingerprint and the limit on memory were only read.

@@ -10,3 +10,6 @@ undecided, as the fix of [bug 5](bug-05-leak-of-an-ended-peer.md) requires, but 
 **Tests.** `a_new_owner_waits_again_if_a_session_brought_a_path_and_ended_during_the_barrier`. The model's case is kept with its other regressions.
 
 **Cost.** One more barrier for such a route. No format changes.
+
+**A second reader** read each place where a shard drops a path. One other leaves the old barrier standing: a held-back withdrawal that is released because its path has just been blamed for a bug. That path could not have been sent, so it was left.
+The four models of the decision then passed 33,000 to 57,000 new cases each.

@@ -147,6 +147,21 @@ fn a_vpn_route_is_matched_by_its_family_and_prefix_and_keeps_its_next_hop() {
     assert!(policy.class(listed) != policy.class(other) && !policy.may_accept(other));
 }
 
+/// Bug 138: in the hash, terms 25 and 33 made up for the difference between terms 64 and 66.
+#[test]
+fn destinations_that_meet_different_terms_of_a_long_policy_differ_in_class() {
+    let term = |number| match number {
+        25 => ("prefix = ['1.0.0.0/8']", "med = 1"),
+        33 => ("prefix = ['2.0.0.0/8']", "med = 2"),
+        64 => ("prefix = ['1.0.0.0/8']", ACCEPT),
+        66 => ("prefix = ['2.0.0.0/8']", "action = 'reject'"),
+        _ => ("prefix = ['3.0.0.0/8']", "med = 3"),
+    };
+    let policy = policy(&Vec::from_iter((1..=66).map(term)));
+    let class = |text: &str| policy.class(text.parse::<Prefix>().unwrap().into());
+    assert_ne!(class("1.0.0.0/8"), class("2.0.0.0/8"));
+}
+
 /// Few distinct bits, at both ends of the address, so that prefixes nest and touch.
 fn prefix() -> impl Strategy<Value = Prefix> {
     let length = prop_oneof![0..6u8, 30..=32u8, 127..=128u8];

@@ -392,7 +392,10 @@ impl Policy {
             // One bit for each term while there are bits left, and a hash after that.
             class = match position {
                 ..64 => class | 1 << position,
-                _ => xxhash_rust::xxh3::xxh3_64_with_seed(&class.to_le_bytes(), position),
+                // As a seed, the position would cancel out against some of those bits.
+                _ => xxhash_rust::xxh3::xxh3_64(
+                    [class, position].map(u64::to_le_bytes).as_flattened(),
+                ),
             };
             if term.conditions.is_empty() && term.verdict.is_some() {
                 break;
