@@ -34,7 +34,6 @@ is slowed or closed when the bound is reached.
 | A node's wait after SIGTERM | `stratus/src/lifecycle.rs` | None while the others need it, on purpose; without a majority, the longest hold time. It has one request under way at most | The operator, who is told why |
 | Complaints about links, at the leader | `cluster/src/leader/monitor.rs` | Four for each ordered pair of nodes, until 2 s after the last report | Whoever configures that many |
 | Probes of a node that was taken out for its links | `cluster/src/links/pipes.rs` | 10 KiB a second on each of its links, and none while one is unanswered | That node |
-| Packet trains, while a card is in doubt | `cluster/src/links/meter.rs` | 14 KB a second on each link, and one train for each heartbeat | Every node |
 | The history, with the decisions that it keeps alive | `rib/src/loc_rib/{history,store}.rs` | A sixteenth of the memory budget, at most 96 MiB; a 24th of that once it is 4 s old | One peer's replaced decisions take no more than they leave free. Beyond that its own are let go, and slow clients may be sent its routes again. |
 | Nodes that a roll call, or the count of failures that the cluster can take, goes through | `cluster/src/safety/state/departures.rs` | The configured nodes, squared, and 251 slots, once for each entry that is not a decision | Whoever configures that many |
 | Tombstones of the last half minute | `node/src/memory/payers` | As other routes, at 56 bytes each | The peer that last had the best path, by the rule for growth |

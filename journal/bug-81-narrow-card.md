@@ -1,36 +1,24 @@
-# Bug 81: a node with a narrow card kept its clients behind
+# Open: bug 81, a node with a narrow card keeps its clients behind
 
-**How it showed.** One node of five had a card of 30 Mbit/s, and its clients waited 3.7 s for each 5 MB of routes, where the others' waited 0.3 s.
-At 5 Mbit/s, among three nodes, they waited longer than P3's 30 s. So would a larger table, while the other nodes stood idle.
+**How it shows.** One node of five has a card of 30 Mbit/s, and its clients wait 3.7 s for each 5 MB of routes, where the others' wait 0.3 s.
+At 5 Mbit/s, among three nodes, they wait longer than 30 s, which P3 promises only for machines that can carry the load. No session ends.
+The story `one_narrow_card_does_not_keep_its_clients_behind` and the case `narrow_card` are expected to fail.
 
-**The cause.** Links and sessions send only what the card can carry, so its queue stays short and the heartbeats prompt. The detector saw loss and delay,
-and this node had neither. Nothing told a narrow card from one that peers had filled, and no peer may have a node taken out (P6).
+**The cause.** Links and sessions send only what the card can carry, so its queue stays short and the heartbeats prompt. The detector sees loss and delay,
+and this node has neither. Nothing tells a narrow card from one that peers have filled, and no peer may have a node taken out (P6).
 
-**The fix.** While one node alone has a queue, every node sends every other a *packet train* each second: twelve datagrams of 1,200 bytes, back to back. The time from the first to the last
-shows how narrow the way is, whatever waits in front of them. The node is out if the quickest of three trains takes 0.75 ms to most nodes, and four times as long as the middle one
-between the others. The trains go on while it is out, so it is not taken back for being idle.
+**Two fixes were built, and both undone.** Each took that node out after 3 s. Each also took healthy nodes out, which is worse than the bug.
 
-In the lab, 20 clients had their routes after 8.7 s each time. Now the node is out after 3 s, and they have the next ones after 0.6 s.
+The first timed the probes on the log's connection. A second reader broke it in three ways:
 
-**The tests.** The story `one_narrow_card_does_not_keep_its_clients_behind`, the detector's table `narrow_cards`, and the case `narrow_card`. The story and the case fail on the old code.
-The simulator now counts one narrow card among wide ones as a fault, and the story requires that no other node goes.
+- Behind a queue of the node's own, TCP holds the probe back. So a full card of 1 Gbit/s passed for narrow (`full_wide_card`).
+- A node that had been out for its delay never returned, if all cards were narrow (`a_node_that_was_late_returns_although_all_cards_are_narrow`).
+- When all cards became wide at once, one node's old probes were held against the others' new ones (`cards_that_all_change_their_speed_together_cost_no_node_its_service`).
 
-**Cost.** The protocol has changed: a datagram, a heartbeat and a link's measurement each have a field more, and there is a fault `Narrow`. Trains take 14 KB a second on each link while they are wanted.
-A cluster that was built with one narrow node loses it once its card is full, and is degraded until that is mended.
+The second sent packet trains of twelve datagrams, and compared how far each node's were drawn out. That passed those three, and failed in two more:
 
-**A wrong guess.** To time the probes on the log's connection, each after an announcement. A second reader found that this took healthy nodes out, in three ways:
+- Jitter draws a train out too (`a_node_whose_links_have_jitter_does_not_pass_for_narrow`). Capping the longest gaps mended that.
+- A shaper with a bucket lets an idle node's train pass at once, and spaces that of a busy one. So with equal cards, the one that a peer filled passed for narrow.
+  The scenario `full-links` failed so, with every card at 99 Mbit/s. A longer train would only move this to larger buckets.
 
-- Behind a queue of the node's own, TCP holds the probe back. So a full card of 1 Gbit/s passed for narrow (`full_wide_card`). The lab's `throttle` had hidden that, as its queue is not the node's.
-- A node that had been out for its delay never returned, if all cards were narrow. It was not compared with the others (`a_node_that_was_late_returns_although_all_cards_are_narrow`).
-- When all cards became wide at once, one node's old probes were held against the others' new ones (the story `cards_that_all_change_their_speed_together_cost_no_node_its_service`).
-
-All three fail with the probes, and pass with trains.
-
-**Another second reader** found that trains took a healthy node out whose datagrams were each delayed by up to 4 to 20 ms, by chance. That looks like a full card, and draws a train out too.
-A narrow card spaces all datagrams, but jitter parts only a few. So a train's three longest gaps now count only as much as the fourth
-(`a_node_whose_links_have_jitter_does_not_pass_for_narrow`). On virtual time, 52 of 72 runs of 30 s lost the node before, and none of 72 runs of 90 s now.
-The cost is that a train which is read in four batches or fewer counts as quick. In the lab, a card of 90 Mbit/s was out after 3 s in two runs, and after 5 s in a third.
-To drop those gaps altogether was a wrong guess: one such run then took 8 s. Cards with a queue for each flow were not tried.
-
-**What is left.** A wider card, one that is narrow only inwards, and one whose queue lets heartbeats go first are not found, and hold their clients to their speed, as P3 assumes.
-Nor is one behind a shaper that lets a whole train pass at once. No real card has been tried.
+Those tests stay, for whoever tries again. A sound fix must compare like with like: every card while it is full, or every card while it is idle.

@@ -48,5 +48,6 @@ with its share. None of the 60 fails.
 
 ## What is missing
 
-- Only [a very narrow card](bug-81-narrow-card.md) is measured. Any other looks healthy once its node has little to do, and is tried again after 5, 10 and then every 20 s.
+- Nothing measures how much a link can carry. A narrow node is taken out when its queue makes it slow or lossy, but looks healthy once it has little to do.
+  So it is tried again after 5, 10 and then every 20 s.
 - A node that is out of service comes last in the order of succession, but can win an election if no other has its log. It then hands the lead on.

@@ -37,8 +37,6 @@ pub enum Fault {
     WorkerHalted,
     /// Its round trips to the other nodes are far longer than theirs to each other.
     Slow,
-    /// Its card was full, and carries far less than the others'.
-    Narrow,
     /// Its links lose far more packets than the others'.
     Lossy,
     /// It is at the end of more faulty links between nodes than any other.
@@ -52,10 +50,7 @@ pub enum Fault {
 impl Fault {
     /// Whether it lies in the node's links to other nodes, which a leader needs most.
     pub(crate) fn is_of_links(self) -> bool {
-        matches!(
-            self,
-            Fault::Slow | Fault::Narrow | Fault::Lossy | Fault::BadLinks
-        )
+        matches!(self, Fault::Slow | Fault::Lossy | Fault::BadLinks)
     }
 
     /// The least remedy that helps (I15).
@@ -67,7 +62,6 @@ impl Fault {
             | Fault::WorkerStuck
             | Fault::WorkerHalted
             | Fault::Slow
-            | Fault::Narrow
             | Fault::Lossy
             | Fault::BadLinks
             | Fault::Silent
@@ -87,7 +81,6 @@ impl fmt::Display for Fault {
             Fault::WorkerStuck => "its worker is stuck",
             Fault::WorkerHalted => "its worker has halted, and its log says why",
             Fault::Slow => "its links to other nodes are slow",
-            Fault::Narrow => "its card carries far less than the other nodes'",
             Fault::Lossy => "its links to other nodes lose packets",
             Fault::BadLinks => "its links to other nodes are faulty",
             Fault::Silent => "it is silent",
@@ -127,8 +120,6 @@ pub struct LinkQuality {
     pub(crate) round_trip_us: u32,
     /// By how much the mean round trip exceeded that, the shortest.
     pub(crate) jitter_us: u32,
-    /// How long the last three packet trains took to arrive, the quickest first.
-    pub(crate) trains_us: Option<[u32; 3]>,
 }
 
 impl LinkQuality {

@@ -99,8 +99,6 @@ pub(crate) struct Heartbeat {
     pub(crate) is_unfit: bool,
     /// Some link may be losing large packets, so every link is to be probed.
     pub(crate) wants_probes: bool,
-    /// Some card may be narrow, so every node is to send packet trains.
-    pub(crate) wants_trains: bool,
     /// Decisions flow, so the leader should be replaced early if it falls silent.
     pub(crate) is_busy: bool,
     /// The version of the leader's map, unless some node in it may be about to lose its role.

@@ -2,12 +2,8 @@
 //!
 //! Each datagram begins with a [`Header`]. A gap in its numbers is a loss, and its echo gives a round
 //! trip. Times are uptimes, and a node compares only its own, so the clocks need not agree.
-//!
-//! On request a node also sends *packet trains*. A train's datagrams leave back to back, so the time from
-//! one to the next shows how narrow the way is, whatever waits in front of them. TCP cannot show
-//! that: behind a queue it holds bytes back until earlier ones have left.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -15,20 +11,12 @@ use ids::NodeId;
 use serde::{Deserialize, Serialize};
 
 use crate::health::LinkQuality;
-use crate::timing::{CALM_AFTER, MAX_TOLERANCE, RETRY_AFTER, STUCK_AFTER};
+use crate::timing::{MAX_TOLERANCE, STUCK_AFTER};
 
 /// So many losses among the last datagrams are seldom chance, and not yet proof of a lossy link.
 const DOUBTFUL_LOSSES: u32 = 2;
-const TRAIN_DATAGRAMS: u8 = 12;
-/// With all headers, this fits the least MTU of IPv6.
-const TRAIN_DATAGRAM_BYTES: usize = 1200;
-/// So many of a train's longest gaps count only as much as the next. A narrow card spaces all its
-/// datagrams, but jitter or a busy sender parts only a few.
-const ODD_GAPS: usize = 3;
-/// One says little, as a busy processor holds some up.
-const TRAINS_TIMED: usize = 3;
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 struct Header {
     number: u64,
     sent: Duration,
@@ -38,9 +26,6 @@ struct Header {
     silence: Duration,
     /// What comes the other way has had losses, and more datagrams would show sooner how many.
     wants_more: bool,
-    /// It is part of a train, of which so many follow. Then only `sent` counts: a full queue drops
-    /// some of a burst, and that must not pass for loss.
-    left_in_train: Option<u8>,
 }
 
 #[derive(Default)]
@@ -54,11 +39,6 @@ struct Meter {
     samples: u8,
     /// The one that is being measured, and the one before.
     periods: [Option<Period>; 2],
-    next_train: Duration,
-    /// When the train that is arriving was sent, and when each of its datagrams came.
-    arriving: Option<(Duration, Vec<Duration>)>,
-    /// When each of the last trains came, and how long it had taken.
-    trains: VecDeque<(Duration, Duration)>,
 }
 
 /// The round trips of about a second.
@@ -84,7 +64,6 @@ impl Meters {
             echo: (meter.last_heard.as_ref()).map(|(it, at)| it.sent.saturating_add(uptime - *at)),
             silence: (meter.last_heard.as_ref()).map_or(Duration::ZERO, |(_, at)| uptime - *at),
             wants_more: meter.losses.count_ones() >= DOUBTFUL_LOSSES,
-            left_in_train: None,
         };
         let datagram = postcard::to_extend(&header, Vec::with_capacity(32 + message.len()));
         let mut datagram = datagram.expect("a header is plain data");
@@ -92,35 +71,10 @@ impl Meters {
         datagram.into()
     }
 
-    /// The datagrams of a train to a node, if one is due.
-    pub(crate) fn train(
-        &mut self,
-        to: NodeId,
-        uptime: Duration,
-    ) -> Option<impl Iterator<Item = Bytes> + use<>> {
-        let meter = self.0.get_mut(&to).filter(|it| uptime >= it.next_train)?;
-        meter.next_train = uptime + RETRY_AFTER;
-        Some((0..TRAIN_DATAGRAMS).rev().map(move |left| {
-            let header = Header {
-                sent: uptime,
-                left_in_train: Some(left),
-                ..Header::default()
-            };
-            let mut datagram = postcard::to_stdvec(&header).expect("a header is plain data");
-            datagram.resize(TRAIN_DATAGRAM_BYTES, 0);
-            datagram.into()
-        }))
-    }
-
     /// The message in a datagram.
     pub(crate) fn open(&mut self, from: NodeId, bytes: &Bytes, uptime: Duration) -> Option<Bytes> {
         let (header, message): (Header, _) = postcard::take_from_bytes(bytes).ok()?;
         let meter = self.0.entry(from).or_default();
-        meter.trains.retain(|&(at, _)| uptime < at + CALM_AFTER);
-        if let Some(left) = header.left_in_train {
-            meter.time_train(header.sent, left, uptime);
-            return None;
-        }
         // A run of losses counts once. It costs TCP one timeout, and an outage is not a lossy link.
         let is_after_gap = |(last, _): &(Header, _)| header.number.saturating_sub(last.number) > 1;
         if meter.last_heard.as_ref().is_some_and(is_after_gap) {
@@ -175,14 +129,11 @@ impl Meters {
         let shortest = this.shortest.min(last.shortest);
         let mean = (this.sum + last.sum) / (this.count + last.count);
         let micros = |span: Duration| u32::try_from(span.as_micros()).unwrap_or(u32::MAX);
-        let mut trains_us = Vec::from_iter(meter.trains.iter().map(|&(_, took)| micros(took)));
-        trains_us.sort_unstable();
         Some(LinkQuality {
             samples: meter.samples,
             lost: meter.losses.count_ones() as u8,
             round_trip_us: micros(shortest),
             jitter_us: micros(mean.saturating_sub(shortest)),
-            trains_us: trains_us.try_into().ok(),
         })
     }
 }
@@ -191,22 +142,6 @@ impl Meter {
     fn count(&mut self, is_lost: bool) {
         self.losses = self.losses << 1 | u128::from(is_lost);
         self.samples = (self.samples + 1).min(u128::BITS as u8);
-    }
-
-    fn time_train(&mut self, sent: Duration, left: u8, uptime: Duration) {
-        self.arriving.take_if(|it| it.0 != sent);
-        let (_, came) = self.arriving.get_or_insert((sent, Vec::new()));
-        came.extend((came.len() < TRAIN_DATAGRAMS.into()).then_some(uptime));
-        if left == 0 {
-            let mut gaps = Vec::from_iter(came.windows(2).map(|it| it[1] - it[0]));
-            gaps.sort_unstable();
-            let most = gaps.iter().rev().nth(ODD_GAPS).copied().unwrap_or_default();
-            let took = gaps.iter().map(|&it| it.min(most)).sum();
-            if self.trains.len() == TRAINS_TIMED {
-                self.trains.pop_front();
-            }
-            self.trains.push_back((uptime, took));
-        }
     }
 
     fn time(&mut self, round_trip: Duration, uptime: Duration) {
@@ -228,30 +163,6 @@ impl Meter {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn a_train_is_timed_whatever_it_waited_behind_and_what_it_loses_is_no_loss() {
-        let (mut a, mut b, node) = (Meters::default(), Meters::default(), NodeId(1));
-        let (ms, us) = (Duration::from_millis, Duration::from_micros);
-        let mut seen = Vec::new();
-        for second in 0..10 {
-            let now = ms(1000 * second);
-            a.open(node, &b.wrap(node, b"", now), now);
-            b.open(node, &a.wrap(node, b"", now), now);
-            let train = (second < 4).then(|| a.train(node, now).unwrap());
-            for (nth, datagram) in (0..).zip(train.into_iter().flatten()) {
-                let at = now + ms(20 * second) + us(nth * (100 + second));
-                assert!(nth == 5 || b.open(node, &datagram, at).is_none());
-            }
-            seen.push(
-                b.quality(node)
-                    .and_then(|it| it.trains_us)
-                    .map_or(0, |it| it[0]),
-            );
-        }
-        assert_eq!(seen, [0, 0, 1000, 1010, 1010, 1010, 1010, 0, 0, 0]);
-        assert_eq!(b.quality(node).unwrap().lost, 0);
-    }
 
     #[test]
     fn loss_and_round_trip_are_measured_between_clocks_that_disagree() {

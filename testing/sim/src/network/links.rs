@@ -98,12 +98,6 @@ pub(crate) struct Links {
 }
 
 impl Links {
-    /// Whether a card is narrow beside another's, which is a fault of its node.
-    pub(crate) fn has_a_narrow_card(&self) -> bool {
-        let speeds = || self.cards.iter().map(|it| it.mbit_s);
-        speeds().any(|it| it.is_none()) && speeds().flatten().any(|mbit_s| mbit_s <= 100)
-    }
-
     pub(crate) fn new(nodes: usize, latency: Duration) -> Self {
         let pairs = (0..nodes).flat_map(|from| (0..nodes).map(move |to| (from, to)));
         let pairs = pairs.filter(|(from, to)| from != to);

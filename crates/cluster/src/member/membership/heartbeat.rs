@@ -8,9 +8,8 @@ use std::time::{Duration, Instant};
 use ids::{Incarnation, LogIndex, MapVersion, NodeId};
 
 use super::{GATHERS_NOBODY, Membership};
-use crate::api::{Event, Output, Progress};
+use crate::api::{Event, Progress};
 use crate::health::{Fault, LinkFault, LinkQuality};
-use crate::links::lane::Lane;
 use crate::local::Local;
 use crate::message::{Ack, Heartbeat, Message};
 use crate::safety::lease::{Grant, LEASE_STEP};
@@ -67,9 +66,6 @@ impl Membership {
         }
         // A deposed leader learns the new term from this.
         local.send(from, Message::Ack(self.ack(heartbeat.sent, local)), &[]);
-        if heartbeat.wants_trains {
-            self.send_train(local);
-        }
     }
 
     /// Heartbeats may arrive although the log does not.
@@ -178,17 +174,6 @@ impl Membership {
         local.pipes.probe_some(serving.filter(|&it| it != me), now);
     }
 
-    /// One at a time, so that a narrow card is not kept from sending heartbeats.
-    fn send_train(&self, local: &mut Local) {
-        let serving = self.state.iter().flat_map(|state| state.map.in_service());
-        let (me, lane, uptime) = (local.node, Lane::Heartbeat, local.clock.uptime());
-        let mut others = serving.filter(|&it| it != me);
-        if let Some((to, train)) = others.find_map(|to| Some((to, local.meters.train(to, uptime)?)))
-        {
-            (local.output).extend(train.map(|bytes| Output::Send { to, lane, bytes }));
-        }
-    }
-
     /// Each node must have been heard in this term too. A follower may have been missing the last
     /// leader's heartbeats, and the new leader knows nothing of that. And each lane must be connected,
     /// since one that never connects costs a tenure as soon as it has something to carry.
@@ -244,12 +229,8 @@ impl Membership {
         let trusted_map = leader.trusted_map(&self.log, state);
         let me = (local.node, local.incarnation);
         self.election.hear_leader(me, leader.term, local.now());
-        let wants_trains = leader.wants_trains();
         if leader.wants_probes() {
             self.probe_all_links(local);
-        }
-        if wants_trains {
-            self.send_train(local);
         }
         self.note_progress(self.applied(), local);
         self.take_lease(grant, local);

@@ -56,8 +56,6 @@ pub(crate) struct Verdict {
     pub(crate) unfit: BTreeSet<NodeId>,
     /// Every link is to be probed at full size.
     pub(crate) wants_probes: bool,
-    /// Every card is to be measured.
-    pub(crate) wants_trains: bool,
 }
 
 pub(crate) fn verdict(evidence: &Evidence, timing: Timing) -> Verdict {
@@ -72,7 +70,6 @@ pub(crate) fn verdict(evidence: &Evidence, timing: Timing) -> Verdict {
             .chain(evidence.all().filter_map(is_out_for_links))
             .collect(),
         wants_probes: links::want_probes(evidence),
-        wants_trains: quality::want_trains(evidence, timing),
         ..Verdict::default()
     };
     if let Some(fault) = why_unable_to_lead(evidence, timing) {
@@ -302,10 +299,8 @@ fn hold_down(node: &NodeEvidence, timing: Timing) -> Duration {
         Some(Fault::Unheard) => Duration::ZERO,
         // A probe of its links takes this long to fail.
         Some(Fault::BadLinks) => damping.max(RETRY_AFTER + STUCK_AFTER),
-        // A lossy link has lucky seconds, and a slow one may look healthy while it is idle.
-        Some(Fault::Lossy | Fault::Slow | Fault::Narrow) => {
-            CALM_AFTER * (1 << (node.failures.clamp(1, 3) - 1))
-        }
+        // A lossy link has lucky seconds, and a narrow one looks healthy while it is idle.
+        Some(Fault::Lossy | Fault::Slow) => CALM_AFTER * (1 << (node.failures.clamp(1, 3) - 1)),
         _ => damping,
     }
 }

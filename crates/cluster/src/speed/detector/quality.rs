@@ -2,20 +2,17 @@
 //!
 //! One link has too few datagrams to tell 5% of loss from 0.5% soon, and cannot show which end is at
 //! fault. So a node is judged by all its links together, beside the links between the other nodes.
-//!
-//! A node whose card is both full and far narrower than the others' goes too. Peers can fill
-//! any card, but they cannot make it narrow (P6).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ids::NodeId;
 
-use super::evidence::{Evidence, Measurement, NodeEvidence};
+use super::evidence::{Evidence, Measurement};
 use super::links::is_needed;
 use crate::health::{Fault, LinkQuality};
 use crate::safety::lease::QUORUM_LASTS;
-use crate::timing::{RECENT, Timing};
+use crate::timing::Timing;
 
 /// This much loss is healthy, however clean the other links are.
 const HEALTHY_LOSS: f64 = 0.005;
@@ -25,19 +22,12 @@ const LOSSY_FACTOR: f64 = 4.0;
 const DEVIATIONS: f64 = 6.0;
 /// It has recovered once it loses no more than so many times what is healthy.
 const RECOVERED_FACTOR: f64 = 3.0;
-/// A card is narrow if a packet train takes this long to leave it, as at 150 Mbit/s,
-const NARROW_TRAIN: Duration = Duration::from_micros(750);
-/// and full if its round trips vary by this much,
-const FULL_JITTER: Duration = Duration::from_millis(2);
-/// each so many times as much as between the other nodes.
-const NARROW_FACTOR: u32 = 4;
 
-/// The nodes at work that are lossy, slow or narrow, unless most are.
+/// The nodes at work that are lossy or slow, unless most are.
 pub(super) fn impaired(evidence: &Evidence, timing: Timing) -> BTreeMap<NodeId, Fault> {
     let is_clean = |it: &Measurement| {
         it.quality.loss() <= HEALTHY_LOSS * LOSSY_FACTOR
             && it.quality.round_trip() <= timing.slow_after()
-            && quickest_train(it.quality) < Some(NARROW_TRAIN)
     };
     // This runs at every heartbeat, and seldom has anything to compare.
     if evidence.measurements.iter().all(is_clean) {
@@ -80,28 +70,9 @@ pub(super) fn lingering(evidence: &Evidence, id: NodeId, timing: Timing) -> Opti
     });
     let is_slow = before == Some(Fault::Slow)
         && links.extra_delay(LinkQuality::round_trip) > timing.slow_after() * 9 / 16;
-    let is_narrow = before == Some(Fault::Narrow) && links.is_narrow(2);
     (is_lossy.then_some(Fault::Lossy))
         .or(is_slow.then_some(Fault::Slow))
-        .or(is_narrow.then_some(Fault::Narrow))
         .or(links.fault(timing))
-}
-
-/// Whether some node alone has a queue in its card, or is out for its card. Only trains tell a narrow
-/// card from a busy one, or from one that has been mended.
-pub(super) fn want_trains(evidence: &Evidence, timing: Timing) -> bool {
-    let waits = |it: &NodeEvidence| it.fault == Some(Fault::Narrow) && it.silence < RECENT;
-    if evidence.nodes.values().any(waits) {
-        return true;
-    }
-    let among = colleagues(evidence, timing);
-    let total_jitter = |id: &&NodeId| {
-        let own = evidence.measurements.iter().filter(|it| it.of == **id);
-        own.map(|it| jitter(it.quality)).sum::<Duration>()
-    };
-    let worst = among.iter().max_by_key(total_jitter);
-    let full = worst.filter(|it| total_jitter(it) >= FULL_JITTER);
-    (full.and_then(|&id| Comparison::new(evidence, id, &among))).is_some_and(|it| it.is_full())
 }
 
 /// Whether all links between followers are known to be too slow for leases as well.
@@ -127,8 +98,6 @@ struct Comparison {
     own: [Vec<LinkQuality>; 2],
     healthy_loss: f64,
     usual_round_trip: Duration,
-    usual_jitter: Duration,
-    usual_train: Option<Duration>,
     /// A node that waits for a processor answers late, but its links are not to blame.
     scheduling_delay: Duration,
 }
@@ -155,8 +124,6 @@ impl Comparison {
             ],
             healthy_loss: HEALTHY_LOSS.max(usual_loss),
             usual_round_trip: others[others.len() / 2].round_trip(),
-            usual_jitter: median(others.iter().copied().map(jitter))?,
-            usual_train: median(others.iter().copied().filter_map(middle_train)),
             scheduling_delay: evidence.nodes.get(&id)?.delay,
         })
     }
@@ -173,21 +140,7 @@ impl Comparison {
         });
         let extra_delay = self.extra_delay(LinkQuality::steady_round_trip);
         let is_slow = extra_delay > timing.slow_after() + self.scheduling_delay;
-        (is_lossy.then_some(Fault::Lossy))
-            .or(is_slow.then_some(Fault::Slow))
-            .or((self.is_full() && self.is_narrow(1)).then_some(Fault::Narrow))
-    }
-
-    fn is_full(&self) -> bool {
-        let own = median(self.own.iter().flatten().copied().map(jitter));
-        own >= Some(FULL_JITTER.max(self.usual_jitter * NARROW_FACTOR) + self.scheduling_delay)
-    }
-
-    /// Whether it would be narrow if its trains took `margin` times as long.
-    fn is_narrow(&self, margin: u32) -> bool {
-        let own = median(self.own[1].iter().copied().map(quickest_train)).flatten();
-        (own.zip(self.usual_train))
-            .is_some_and(|(own, usual)| own * margin >= NARROW_TRAIN.max(usual * NARROW_FACTOR))
+        (is_lossy.then_some(Fault::Lossy)).or(is_slow.then_some(Fault::Slow))
     }
 
     /// How many datagrams these links have lost, and how many healthy ones would have.
@@ -209,25 +162,4 @@ impl Comparison {
 
 fn is_far_more(lost: f64, healthy: f64) -> bool {
     lost > (healthy * LOSSY_FACTOR).max(healthy + DEVIATIONS * healthy.max(0.5).sqrt())
-}
-
-fn jitter(link: LinkQuality) -> Duration {
-    Duration::from_micros(link.jitter_us.into())
-}
-
-fn quickest_train(link: LinkQuality) -> Option<Duration> {
-    Some(Duration::from_micros(link.trains_us?[0].into()))
-}
-
-/// What the others are measured by. When all cards change at once, some links are a train ahead.
-fn middle_train(link: LinkQuality) -> Option<Duration> {
-    Some(Duration::from_micros(link.trains_us?[1].into()))
-}
-
-/// The lower one, of an even number.
-fn median<T: Ord>(values: impl Iterator<Item = T>) -> Option<T> {
-    let mut values = Vec::from_iter(values);
-    values.sort_unstable();
-    let middle = values.len().saturating_sub(1) / 2;
-    values.into_iter().nth(middle)
 }

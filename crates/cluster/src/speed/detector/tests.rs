@@ -101,7 +101,6 @@ impl Evidence {
                 lost,
                 round_trip_us: millis * 1000,
                 jitter_us: 0,
-                trains_us: None,
             };
             (self.measurements).extend((of != by).then_some(Measurement { by, of, quality }));
         }
@@ -342,39 +341,6 @@ fn lossy_and_slow_nodes() {
         ("out for silence, and lossy", out_for(Silent).measured(loses(&[B], 6)), &[]),
         ("no worse than the rest", out_for(Lossy).measured(|_, _| (6, 0)), &[Admit(B)]),
         ("sessions wait for it", out_for(Slow).last_copy(B).measured(late(B, 60)), &[Admit(B)]),
-    ]);
-}
-
-#[test]
-#[rustfmt::skip]
-fn narrow_cards() {
-    use Fault::Narrow;
-    let cards = |evidence: Evidence, ids: &[NodeId], jitter_us, trains_us: [Option<u32>; 2]| evidence.with(|it| {
-        for link in &mut it.measurements {
-            link.quality.jitter_us = if ids.contains(&link.of) || ids.contains(&link.by) { jitter_us } else { 200 };
-            link.quality.trains_us = trains_us[usize::from(!ids.contains(&link.of))].map(|it| [it; 3]);
-        }
-    });
-    let (near, narrow) = (|count| of(count).measured(|_, _| (0, 0)), [Some(2700), Some(80)]);
-    let out = || near(5).out(B, 1, LONG).each(&[B], |it| it.fault = Some(Narrow));
-    check(vec![
-        ("narrow and full", cards(near(5), &[B], 10_000, narrow), &[TakeOut(B, Narrow)]),
-        ("one of three", cards(near(3), &[B], 10_000, narrow), &[TakeOut(B, Narrow)]),
-        ("the leader's", cards(near(5), &[A], 10_000, narrow), &[StepDown(Narrow)]),
-        ("it carries its load", cards(near(5), &[B], 1000, narrow), &[]),
-        ("peers fill a wide one", cards(near(5), &[B], 10_000, [Some(80); 2]), &[]),
-        ("all are as narrow", cards(near(5), &[B], 10_000, [Some(2700); 2]), &[]),
-        ("or were, a train ago", cards(near(5), &[B], 10_000, narrow).with(|it| {
-            (it.measurements.iter_mut().filter(|it| it.of != B)).for_each(|it| it.quality.trains_us = Some([80, 2700, 2700]));
-        }), &[]),
-        ("or may be", cards(near(5), &[B], 10_000, [Some(2700), None]), &[]),
-        ("most are narrow and full", cards(near(5), &[B, C, D], 10_000, narrow), &[]),
-        ("it lacks a processor", cards(near(5).delayed(&[B], 10), &[B], 10_000, narrow), &[]),
-        ("among far nodes", cards(of(5).measured(|_, _| (0, 40)), &[B], 10_000, narrow), &[TakeOut(B, Narrow)]),
-        ("idle, it is still narrow", cards(out(), &[B], 200, [Some(500), Some(80)]), &[]),
-        ("it is wide again", cards(out(), &[B], 200, [Some(80); 2]), &[Admit(B)]),
-        ("or as wide as the others", cards(out(), &[B], 200, [Some(2700); 2]), &[Admit(B)]),
-        ("it was out for its delay", cards(out().each(&[B], |it| it.fault = Some(Fault::Slow)), &[B], 200, narrow), &[Admit(B)]),
     ]);
 }
 
