@@ -41,7 +41,7 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 33 | [a door that dropped the peers' packets ended their sessions](bug-33-door-deaf-to-peers.md) | mended |
 | 34 | [a door that the router had never reached stayed where it was](bug-34-door-unreached-from-the-start.md) | mended |
 | 35 | [a stopped forwarder ended sessions while the node said that it was live](bug-35-stuck-threads.md) | mended |
-| 36 | [with two routers in a rack, one sick link was seen by only some nodes](bug-36-two-routers.md) | **open in part** |
+| 36 | [with two routers in a rack, one sick link was seen by only some nodes](bug-36-two-routers.md) | mended |
 | 37 | [a founder that lost its large packets kept the cluster from forming](bug-37-sick-founder.md) | mended |
 | 38 | [a node with an old disk never joined](bug-38-old-disk.md) | mended |
 | 39 | [timers shorter than a round trip let no leader be elected](bug-39-timers-shorter-than-the-way.md) | mended |
@@ -75,11 +75,11 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 67 | [`cluster stop` without a majority told no peer](bug-67-stop-without-cease.md) | mended |
 | 68 | [a drain was forgotten when all nodes restarted](bug-68-drain-forgotten.md) | mended |
 | 69 | [what a door handed on had no bound in its card](bug-69-doors-without-a-bound.md) | mended |
-| 70 | [a flood from its own range keeps a new peer waiting](bug-70-flood-from-own-range.md) | **open** |
+| 70 | [a flood from its own range kept a new peer waiting](bug-70-flood-from-own-range.md) | mended |
 | 71 | [a standby kept its owners' export caches, outside any budget](bug-71-standbys-chunks.md) | mended |
 | 72 | [a peer that SACKed all but one byte was sent all that we had](bug-72-endless-sacks.md) | mended |
 | 73 | [retransmissions kept the pace of ACKs that had long been quick again](bug-73-slow-retransmissions.md) | mended |
-| 74 | [one client's narrow link cuts the whole node's window](bug-74-one-narrow-client.md) | **open** |
+| 74 | [one client's narrow link cut the whole node's window](bug-74-one-narrow-client.md) | mended |
 | 75 | [when a card became narrow, the next burst took a healthy node out](bug-75-card-becomes-narrow.md) | mended |
 | 76 | [among three nodes, 5% of loss was found late](bug-76-loss-among-three.md) | mended |
 | 77 | [a healthy node was taken out for the leader's fault](bug-77-verdict-on-one-link.md) | mended |
@@ -91,34 +91,58 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 83 | [the first burst on a narrow card deposed the leader](bug-83-first-burst.md) | mended |
 | 84 | [enough small floods could keep a takeover waiting for room in the feed](bug-84-feed-that-stays-full.md) | mended |
 | 85 | [a standby parsed the rest of a restarted peer's input in one step](bug-85-unsliced-inheritance.md) | mended |
-| 86 | [a peer that acknowledges blindly takes a node's link](bug-86-blind-acks.md) | **open** |
+| 86 | [a peer that acknowledges blindly takes a link beyond the node's card](bug-86-blind-acks.md) | **open** |
 | 87 | [a takeover around a closing pass repeated announcements](bug-87-repeats-after-a-takeover.md) | mended |
 | 88 | [a recovery stopped half-way](bug-88-recover-half-way.md) | mended |
 | 89 | [`show route --to` showed what no peer was sent](bug-89-listing-during-a-change-of-policy.md) | mended |
 | 90 | [a drained survivor stopped a recovery half-way](bug-90-recover-with-a-drain.md) | mended |
 | 91 | [a client's plan was dropped again and again at the start of a change](bug-91-plan-dropped-at-the-start-of-a-change.md) | mended |
-| 92 | [a takeover repeats withdrawals while one is deferred](bug-92-withdrawals-after-a-takeover.md) | **open** |
-| 93 | [under `routed`, a port that drops the peers' packets ends their sessions](bug-93-routed-port-deaf-to-peers.md) | **open** |
-| 94 | [a plan that began again and again took all the planning](bug-94-plans-among-sweeps.md) | **open in part** |
+| 92 | [a takeover repeated withdrawals while one was deferred](bug-92-withdrawals-after-a-takeover.md) | mended |
+| 93 | [under `routed`, a port that dropped the peers' packets ended their sessions](bug-93-routed-port-deaf-to-peers.md) | mended |
+| 94 | [a plan that began again and again took all the planning](bug-94-plans-among-sweeps.md) | mended |
 | 95 | [a long list of dropped attributes was sent to peers](bug-95-long-list-of-dropped-attributes.md) | mended |
-| 96 | [a starved majority still costs some nodes their service](bug-96-starved-majority.md) | **open** |
-| 97 | [on a narrow card, a restart keeps KEEPALIVEs waiting for seconds](bug-97-keepalive-behind-copies.md) | **open** |
-| 98 | [under heavy churn a far node can take over a minute to return](bug-98-far-node-rejoins.md) | **open** |
+| 96 | [a starved majority cost some nodes their service](bug-96-starved-majority.md) | mended |
+| 97 | [on a narrow card, a restart kept KEEPALIVEs waiting for seconds](bug-97-keepalive-behind-copies.md) | mended |
+| 98 | [with one far node, a restarted node could take over a minute to return](bug-98-far-node-rejoins.md) | mended |
+| 99 | [with no fault, many slow clients were sent announcements twice](bug-99-marks-beyond-their-budget.md) | mended |
+| 100 | [a node took silence to mean that no client was behind](bug-100-unheard-laggards.md) | mended |
+| 101 | [the routes of a session that a change left to time out could leak](bug-101-leak-before-a-timeout.md) | mended |
+| 102 | [`attributes.max_bytes` did not count the attributes that we drop](bug-102-max-bytes.md) | mended |
+| 103 | [a cut at the leader's zone took up to twice the promised half second](bug-103-cut-timed-afresh.md) | mended |
+| 104 | [beyond the distance that the default timers are for, a cut takes longer than half a second](bug-104-far-zones.md) | **open** |
+| 105 | [a cluster was founded after `cluster recover` had failed](bug-105-founding-after-a-failed-recover.md) | mended |
+| 106 | [a removed node was believed if a rewritten file named it](bug-106-removed-node-in-a-rewritten-file.md) | **open** |
+| 107 | [a stop on a cut-off node reset sessions that the majority served](bug-107-stop-in-a-minority.md) | mended |
+| 108 | [`cluster stop` left one node running if the operator hung up](bug-108-stop-half-way.md) | mended |
+| 109 | [a recovery with one survivor kept a change on trial](bug-109-lone-survivor-on-trial.md) | mended |
+| 110 | [a node's pause has stalled clients closed](bug-110-sweep-while-away.md) | mended |
+| 111 | [a feed that churned paid for a peer that slowly varied its paths](bug-111-churning-feed-blamed.md) | **open** |
+| 112 | [a feed paid for best paths that another peer handed back](bug-112-hidden-feed.md) | mended |
+| 113 | [a flooder's growth was excused while import policy changed](bug-113-flood-during-a-reimport.md) | mended |
+| 114 | [a crowded shard was packed in one step](bug-114-packing-a-crowded-shard.md) | mended |
+| 115 | [asking about one prefix took nodes past their budget](bug-115-one-prefix-with-long-paths.md) | mended |
+| 116 | [the budget refused configurations that fit, and let others pass it](bug-116-configuration-and-budget.md) | mended |
+| 117 | [a loop that allocated lost all that it had taken](bug-117-loop-that-allocates.md) | **open** |
+| 118 | [an endless loop has a starved node taken out](bug-118-loop-on-a-starved-node.md) | **open** |
+| 119 | [after a move, a peer that reopened its window was sent nothing](bug-119-window-reopened-after-a-move.md) | mended |
+| 120 | [a flood with the right sequence numbers stopped other flooded sessions' packets](bug-120-flood-with-known-numbers.md) | mended |
+| 121 | [a link that becomes narrow beyond the card queues for over a second](bug-121-narrow-beyond-the-card.md) | **open** |
+| 122 | [`cluster stop` left slow clients to their hold timers](bug-122-stop-with-slow-clients.md) | mended |
+| 123 | [two changes of export policy have a stalled client closed](bug-123-two-changes-across-a-gap.md) | mended |
+| 124 | [a takeover after a change of export policy sends a table again](bug-124-takeover-after-a-change.md) | mended |
+| 125 | [a path that End-of-RIB has ended is advertised again](bug-125-dead-path-returns.md) | mended |
+| 126 | [a node that could not hand over its newer record kept the cluster from forming](bug-126-newer-record-out-of-reach.md) | mended |
+| 127 | [a fault that began as a door or a session moved ended that session](bug-127-fault-as-a-door-moves.md) | mended |
+| 128 | [an outage of all links cost the last leader its service](bug-128-outage-cost-the-leader.md) | mended |
+| 129 | [every survivor refused `cluster recover` if one had missed a change of the nodes](bug-129-recover-with-a-survivor-behind.md) | mended |
+| 130 | [among starved nodes, a deaf one was kept for up to 19 s](bug-130-deaf-among-starved.md) | mended |
+| 131 | [under `routed`, a lone peer is not helped after a trial that was in vain](bug-131-lone-peer-after-a-futile-trial.md) | **open** |
+| 132 | [a takeover after a change of policy can still repeat routes](bug-132-no-copy-saw-the-change.md) | **open** |
+| 133 | [a stalled client with a deferred withdrawal was closed when it read on](bug-133-deferred-across-a-gap.md) | mended |
+| 134 | [a slow copy was begun again for as long as a flood lasted](bug-134-slow-copy-begun-again.md) | mended |
+| 135 | [a restart during a flood on narrow cards takes a second node out](bug-135-queue-taken-for-distance.md) | **open** |
+| 136 | [among starved nodes a dead one stays in service for seconds](bug-136-dead-among-starved.md) | **open** |
+| 137 | [a shard's new owner withdrew a route one barrier too early](bug-137-new-owner-withdraws-early.md) | mended |
+| 138 | [under a long policy, a route could get another route's verdict](bug-138-two-routes-of-one-class.md) | mended |
 
-## Doubts that no run has shown
-
-Each is still to be tried, and gets a number if it shows.
-
-- A stale route, if a node sweeps tombstones while the reports of all of a lagging session's holders are lost, and then takes it over (22).
-- A leak, if a change lowers `send_hold_time` and alters export (5). `attributes.max_bytes` does not count attributes that we drop (15).
-- A founding after `cluster recover` has failed, if a survivor is cut off just as the order is withdrawn (3). The error names that node.
-- A feed blamed for a peer that varies its attributes more slowly than the feed churns (25).
-- The budget, with a file that is too long at the start, or one prefix with thousands of long paths (55, 57).
-- A stuck worker, when a shard with eight million entries is packed or copied in one step (23).
-- At Kestrel's size, an outside checker counted 9,208 and 29,527 advertisements of what a client already held, among billions. They have not been traced.
-- A loop that allocates, or gets a starved node taken out; a flood by one who can read sequence numbers; a flooder's growth during a re-import.
-- Only one door of a node is probed. A hold time of 3 s is accepted, and some remedies take 3.2 s.
-- Delays of 4.5 s in `chaos`, and [four failed rolling restarts](replay-buffer.md).
-
-Two times of the guarantees are still missed in places, and have no test of their own: the half second for a deaf zone, under `routed` or between far zones (31),
-and the 30 ms for a hidden route during a sweep, which took 98 to 151 ms on a busy machine (65).
+[Doubts that were tried](doubts.md) have a page of their own.
