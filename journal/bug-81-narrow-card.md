@@ -2,7 +2,7 @@
 
 **How it shows.** One node of five has a card of 30 Mbit/s, and its clients wait 3.7 s for each 5 MB of routes, where the others' wait 0.3 s.
 At 5 Mbit/s, among three nodes, they wait longer than 30 s, which P3 promises only for machines that can carry the load. No session ends.
-The story `one_narrow_card_does_not_keep_its_clients_behind` and the case `narrow_card` are expected to fail.
+The story `one_narrow_card_does_not_keep_its_clients_behind` and the case `narrow_card`, also with `NODE=leader`, are expected to fail.
 
 **The cause.** Links and sessions send only what the card can carry, so its queue stays short and the heartbeats prompt. The detector sees loss and delay,
 and this node has neither. Nothing tells a narrow card from one that peers have filled, and no peer may have a node taken out (P6).
