@@ -1,50 +1,49 @@
 # What the fixes cost
 
-Each `bug-*.md` has its own cost. This is the sum, from `e0e26f4`, before the first of them, to `34b41ef`. Later fixes are not in the figures.
+Each `bug-*.md` has its own cost. This is the sum, from `e0e26f4`, before the first of them, to `c85a542`.
 
 ## Speed
 
 The two commits took turns on an otherwise idle virtual machine with 32 processors (AMD EPYC), three times each, with no run to warm up.
 Each ran `kestrel` and `kestrel-kill` under its own lab, with the default seed. The older lab takes the kernel's congestion control, which was BBR, so the
-newer had `STRATUS_LAB_TCP=bbr`. All twelve runs passed, no session was lost, and no healthy node was taken out.
+newer had `STRATUS_LAB_TCP=bbr`. All twelve runs passed, no session was lost, and no death had a healthy node taken out.
 
-| median (range) | `e0e26f4` | `34b41ef` |
+| median (range) | `e0e26f4` | `c85a542` |
 | --- | --- | --- |
-| `kestrel`: `load`, s | 7.44 (5.54 to 7.90) | 7.94 (7.69 to 8.49) |
-| `join`, s | 1.99 (1.87 to 2.19) | 1.85 (1.76 to 2.28) |
-| p99, skewed burst, ms | 33 (28 to 43) | 27 (26 to 354) |
-| p99, even burst, ms | 38 (26 to 327) | 27 (25 to 229) |
-| `withdraw`, s | 7.02 (6.46 to 10.55) | 7.99 (6.61 to 8.08) |
-| `announce`, s | 5.18 (5.14 to 10.22) | 7.13 (5.42 to 7.62) |
-| peak memory of a node, MiB | 297 (291 to 303) | 334 (332 to 335) |
-| `kestrel-kill`: `load`, s | 5.93 (5.08 to 7.19) | 8.89 (8.11 to 9.40) |
-| `join`, s | 1.91 (1.90 to 2.31) | 2.08 (1.96 to 2.39) |
-| p99, a node dies, ms | 126 (122 to 140) | 154 (119 to 174) |
-| fault p99 there, ms | 180 (170 to 183) | 195 (191 to 206) |
-| p99, the leader dies, ms | 134 (125 to 180) | 182 (177 to 205) |
-| fault p99 there, ms | 186 (179 to 222) | 218 (212 to 261) |
-| longest takeover, s | 0.29 (0.29 to 0.34) | 0.34 (0.31 to 0.37) |
-| `peel`, s | 6.90 (6.79 to 12.41) | 6.76 (6.53 to 8.19) |
-| peak memory of a node, MiB | 294 (291 to 298) | 334 (333 to 335) |
+| `kestrel`: `load`, s | 5.20 (5.09 to 6.34) | 8.49 (8.25 to 9.07) |
+| `join`, s | 1.91 (1.89 to 1.94) | 2.30 (2.25 to 2.66) |
+| `withdraw`, s | 7.15 (6.92 to 10.37) | 7.53 (7.35 to 8.60) |
+| `announce`, s | 5.63 (5.27 to 7.33) | 6.97 (6.13 to 7.26) |
+| peak memory of a node, MiB | 302 (294 to 305) | 334 (333 to 334) |
+| `kestrel-kill`: `load`, s | 5.28 (5.01 to 8.31) | 8.43 (8.00 to 9.15) |
+| `join`, s | 1.99 (1.95 to 2.34) | 2.28 (2.28 to 2.44) |
+| p99, a node dies, ms | 230 (218 to 247) | 235 (202 to 256) |
+| fault p99 there, ms | 282 (278 to 292) | 273 (256 to 289) |
+| p99, the leader dies, ms | 159 (149 to 160) | 187 (146 to 191) |
+| fault p99 there, ms | 195 (194 to 203) | 223 (197 to 228) |
+| longest takeover, s | 0.31 (0.30 to 0.32) | 0.32 (0.30 to 0.33) |
+| `peel`, s | 7.42 (7.20 to 9.68) | 6.91 (6.84 to 7.60) |
+| peak memory of a node, MiB | 294 (289 to 297) | 334 (333 to 334) |
 
-The machine's host was busy during one turn of the older commit and two of the newer: the processors waited for it for 165 to 344 s in all,
-and otherwise for 15 s at most. Every p99 above 40 ms in `kestrel` is from those turns, and so is every `announce` above 5.5 s. So this leans against the newer commit.
+The processors waited for the machine's host for 5, 102 and 77 s in the older commit's turns, and for 5, 26 and 47 s in the newer's. So this leans against the older commit.
+The p99 of `kestrel`'s bursts was not recorded this time. In an earlier comparison of the same kind, with `21ecc60`, the skewed burst had 36 ms (35 to 44) before and 36 ms (27 to 149) after.
 
-Three costs show in its quiet turn too. We have not traced them to single fixes.
+These costs showed in both comparisons. We have not traced them to single fixes.
 
-- **`load` takes a quarter longer**, over the six of each commit: 8.3 s (7.7 to 9.4) against 6.6 s (5.1 to 7.9).
-- **The p99 of a burst with a death is about 40% higher**: 174 and 182 ms, against 122 to 134 ms in the older commit's quiet turns.
-- **A node takes about 40 MiB more.**
+- **`load` takes half as long again**, over the six of each commit: 8.5 s (8.0 to 9.2) against 5.2 s (5.0 to 8.3).
+- **`join` takes a sixth longer.**
+- **The p99 of a burst in which the leader dies is about a fifth higher.** For another node's death it was a quarter higher with `21ecc60`, and no higher here.
+- **A node takes about 35 MiB more.**
 
-On this machine both commits miss two of [the targets](../docs/performance.md) by their medians: 6 s for `load`, and 120 ms for the fault p99.
+On this machine the newer commit misses [the target](../docs/performance.md) of 6 s for `load`, which the older meets by its median. Both miss that of 120 ms for the fault p99.
 
 ## Formats and the protocol
 
-**A running cluster cannot be upgraded across these fixes.** The protocol went from version 4 to 5, and `oldest` is 5 too, so old and new nodes do not link.
+**A running cluster cannot be upgraded across these fixes.** The protocol went from version 4 to 5 and then to 6, and `oldest` is 6 too, so old and new nodes do not link.
 [All must be stopped](../docs/deployment.md#adding-replacing-and-upgrading-nodes), which ends every session. The disk's format went from 2 to 3.
 Format 2 is still read, but an earlier release takes format 3 for a corrupt file.
 
-| what changed | how, and for which bug |
+| what changed in version 5 | how, and for which bug |
 | --- | --- |
 | the record, on disk and between nodes | a third number in the stamp (1); one more field each (19, 68); on disk, the nodes of the file (38) |
 | hellos | the stamp (1); some ten bytes more (66) |
@@ -61,3 +60,14 @@ Format 2 is still read, but an earlier release takes format 3 for a corrupt file
 | the slot of a peer | another hash (78) |
 | the API's JSON | a field in the statistics (48); a field in the answer to a stop (67); a key in the history (82) |
 | the configuration | refused if it filters on attribute 3, 14 or 15 (15), or is too long for its memory budget (57) |
+
+Version 6 reads the disks of version 5.
+
+| what changed in version 6 | how, and for which bug |
+| --- | --- |
+| heartbeats | `silent_for` in the answer, and `is_clear` in the reply to a pre-vote (103); a probe of a dismissal (31) |
+| the record, between nodes | it goes in parts, by `Part` and `WantsPart` (126) |
+| a session's journal | the addressee, and lists of deferred routes, also in the cursor (92); what was sent ahead (123, 133); `Macs` (127) |
+| the feed | `Marks` and `Sent` (99); `Laggards` (100, 110); a frame's number can say "busy" (47) |
+| packets between nodes | `Missing` (93) |
+| questions between nodes | `Abandon`, and what the answer to `Stop` means (105, 107); a field each in the statistics (27) and in those of memory (116) |
