@@ -144,5 +144,6 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 136 | [among starved nodes a dead one stays in service for seconds](bug-136-dead-among-starved.md) | **open** |
 | 137 | [a shard's new owner withdrew a route one barrier too early](bug-137-new-owner-withdraws-early.md) | mended |
 | 138 | [under a long policy, a route could get another route's verdict](bug-138-two-routes-of-one-class.md) | mended |
+| 149 | [two targets of speed are missed](bug-149-missed-targets.md) | **open** |
 
 [Doubts that were tried](doubts.md) have a page of their own.

@@ -36,6 +36,7 @@ These costs showed in both comparisons. We have not traced them to single fixes.
 - **A node takes about 35 MiB more.**
 
 On this machine the newer commit misses [the target](../docs/performance.md) of 6 s for `load`, which the older meets by its median. Both miss that of 120 ms for the fault p99.
+That is [bug 149](bug-149-missed-targets.md). On another machine `load` took about 7 s at both commits.
 
 ## Formats and the protocol
 
