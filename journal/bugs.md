@@ -145,5 +145,8 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 137 | [a shard's new owner withdrew a route one barrier too early](bug-137-new-owner-withdraws-early.md) | mended |
 | 138 | [under a long policy, a route could get another route's verdict](bug-138-two-routes-of-one-class.md) | mended |
 | 149 | [two targets of speed are missed](bug-149-missed-targets.md) | **open** |
+| 139 | [a route outlived a filter that was applied during its quarantine](bug-139-filter-during-a-quarantine.md) | mended |
+| 140 | [after an early release, a deferred withdrawal waited for some other change](bug-140-deferred-across-a-release.md) | mended |
+| 143 | [a release in the middle of a pass let a needed tombstone be swept](bug-143-release-in-mid-pass.md) | mended |
 
 [Doubts that were tried](doubts.md) have a page of their own.

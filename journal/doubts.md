@@ -33,6 +33,13 @@ A faulty edit in a term with a condition still has the routes blamed. We left th
 We listed the fields of every collection that was added since e0e26f4, and held [the bounds](bounds.md) against the constants, where a figure is one. Each such collection is limited by the nodes, the shards, the
 sessions, the configuration or a constant, and the page now has those that a peer can fill. What did pass the budget became bugs 114 to 116. This was reading: no run filled each of them.
 
+## All of export's troubles at once
+
+A variant of the model of export, which we did not keep, drew for each seed some of these: closing passes over few shards, deferred withdrawals, shared encoders, VPN routes, little room for plans or history, sweeps, quarantines,
+offers that are turned down, and takeovers from the last cursor that was journalled. It checked that no route goes back, that no last path goes early, and the tables at the end, but not repeats.
+Of 4,300 seeds only those with a quarantine failed, which became bugs [139](bug-139-filter-during-a-quarantine.md) and [140](bug-140-deferred-across-a-release.md). With those mended, 3,100 more passed.
+It had no changes of import rules, so a quarantine during such a change has only been read.
+
 ## Seeds that had never been run
 
 The simulator ran seeds 100000 to 109999 on ee09c2a, which is 63 hours of its time. None failed.

@@ -75,6 +75,10 @@ pub(super) fn screen<F: TableFormat>(
             return true;
         };
         any = true;
+        // Later passes take it that the peer holds nothing of a route that its group is never sent.
+        if !group.may_send::<F>(&row.entry.key) {
+            return true;
+        }
         let group = group.for_decision(&row.entry.key, new.id, table);
         let is_withheld = (group.select(table.choice(new))).any(|(_, path, _)| is_held(path));
         if is_withheld {

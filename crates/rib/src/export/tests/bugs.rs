@@ -8,8 +8,8 @@ use guard::planted::{self, Kind, Site};
 use guard::{Cost, Incident, Quarantine};
 
 use crate::{
-    BatchWriter, Cursor, DecisionWriter, Exporter, LocRib, LogIndex, Pace, Path, Pulled,
-    UpdateGroups,
+    BatchWriter, Cursor, DecisionWriter, Exporter, LocRib, LogIndex, Notes, Pace, Path, Pulled,
+    ShardId, UpdateGroups,
 };
 
 const CLIENT: [u8; 4] = [192, 0, 2, 1];
@@ -28,7 +28,10 @@ struct Node {
     exporter: Exporter,
     groups: Arc<UpdateGroups>,
     cursor: Cursor,
+    notes: Notes,
     quarantine: Quarantine,
+    /// None while no route may be withdrawn.
+    withdrawn: Option<Vec<Prefix>>,
 }
 
 fn dialect() -> Dialect {
@@ -43,17 +46,23 @@ fn prefix(n: u8) -> Prefix {
     Prefix::new([10, n, 0, 0].into(), 16).unwrap()
 }
 
+fn groups(more_config: &str) -> Arc<UpdateGroups> {
+    let config = Config::parse(&format!("{CONFIG}{more_config}")).unwrap();
+    let group = &config.peer(CLIENT.into()).unwrap().group;
+    UpdateGroups::new(&config, group, &dialect())
+}
+
 impl Node {
     fn new(more_config: &str) -> Node {
         guard::watchdog::catch_panics_on_this_thread();
-        let config = Config::parse(&format!("{CONFIG}{more_config}")).unwrap();
-        let group = &config.peer(CLIENT.into()).unwrap().group;
         Node {
             table: LocRib::default(),
             exporter: Exporter::default(),
-            groups: UpdateGroups::new(&config, group, &dialect()),
+            groups: groups(more_config),
             cursor: Cursor::default(),
+            notes: Notes::default(),
             quarantine: Quarantine::default(),
+            withdrawn: None,
         }
     }
 
@@ -73,11 +82,27 @@ impl Node {
             };
             batch.announce(prefix(n), DecisionWriter::new(1).single(path));
         }
+        self.apply(batch);
+    }
+
+    fn apply(&mut self, mut batch: BatchWriter) {
         let index = LogIndex(self.table.applied().0 + 1);
         self.table.apply(index, &batch.take(), |_| true).unwrap();
     }
 
-    /// Returns the prefixes that are announced. None may be withdrawn.
+    fn withdraw(&mut self, n: u8) {
+        let mut batch = BatchWriter::default();
+        batch.withdraw(prefix(n));
+        self.apply(batch);
+    }
+
+    fn pass_barrier(&mut self) {
+        let mut batch = BatchWriter::default();
+        batch.state_barrier(self.table.applied(), &Vec::from_iter(ShardId::all()));
+        self.apply(batch);
+    }
+
+    /// Returns the prefixes that are announced.
     fn pull(&mut self) -> (Pulled, Vec<Prefix>) {
         let (mut slices, mut announced) = (Vec::new(), Vec::new());
         let (table, cursor) = (&self.table, &mut self.cursor);
@@ -85,7 +110,7 @@ impl Node {
             table,
             &self.groups,
             CLIENT.into(),
-            (cursor, &mut Default::default()),
+            (cursor, &mut self.notes),
             Pace::AT_ONCE,
             &mut slices,
         );
@@ -95,7 +120,9 @@ impl Node {
         while let Some(len) = bgp::message_len(rest, 4096).unwrap() {
             let (mut decoder, message) = (Decoder::default(), rest.split_off(..len).unwrap());
             if let Message::Update(update) = decoder.decode(message, &dialect()).unwrap() {
-                assert_eq!(update.withdrawn().count(), 0);
+                for nlri in update.withdrawn().flat_map(|all| all.unicast()) {
+                    (self.withdrawn.as_mut().expect("a withdrawal")).push(nlri.prefix);
+                }
                 announced.extend(
                     update
                         .announced()
@@ -118,6 +145,18 @@ impl Node {
     fn follow_quarantine(&mut self, change: impl FnOnce(&mut Quarantine)) {
         change(&mut self.quarantine);
         self.log_findings();
+    }
+
+    fn quarantine_offender(&mut self) {
+        self.follow_quarantine(|it| {
+            it.add(&Incident {
+                peer: OFFENDER.into(),
+                prefix: None,
+                stage: guard::Stage::Parse,
+                bug: guard::Bug::Panic(String::new()),
+                cost: Cost::QuarantinedPeer,
+            })
+        });
     }
 
     /// Pulls until it is up to date.
@@ -183,15 +222,7 @@ fn a_sound_route_that_was_withheld_is_sent_after_the_release_by_any_node() {
         let mut node = Node::new("");
         node.decide(&[(1, HONEST, 5), (2, HONEST, 5)]);
         node.drain();
-        node.follow_quarantine(|it| {
-            it.add(&Incident {
-                peer: OFFENDER.into(),
-                prefix: None,
-                stage: guard::Stage::Parse,
-                bug: guard::Bug::Panic(String::new()),
-                cost: Cost::QuarantinedPeer,
-            })
-        });
+        node.quarantine_offender();
         node.decide(&[(1, OFFENDER, 6)]);
         assert_eq!(node.drain(), []);
         if is_replaced {
@@ -200,11 +231,79 @@ fn a_sound_route_that_was_withheld_is_sent_after_the_release_by_any_node() {
             node.decide(&[(1, OFFENDER, 6)]);
         }
         if is_taken_over {
-            node.exporter = Exporter::default();
+            (node.exporter, node.notes) = Default::default();
         }
         node.follow_quarantine(|it| it.release(OFFENDER.into()));
         assert_eq!(node.drain(), [prefix(1)]);
     }
+}
+
+#[test]
+fn a_filter_that_is_applied_while_a_route_is_in_quarantine_takes_that_route_away() {
+    for is_replaced in [false, true] {
+        let mut node = Node::new("");
+        node.decide(&[(1, OFFENDER, 5), (2, HONEST, 5)]);
+        node.pass_barrier();
+        node.drain();
+        node.quarantine_offender();
+        node.withdrawn = Some(Vec::new());
+        node.groups = groups(
+            "policy.out.term = [{ match.prefix = ['10.1.0.0/16'], then.action = 'reject' }]",
+        );
+        node.drain();
+        match is_replaced {
+            true => node.decide(&[(1, HONEST, 6)]),
+            false => node.withdraw(1),
+        }
+        node.pass_barrier();
+        assert_eq!(node.drain(), []);
+        assert_eq!(node.withdrawn, Some(vec![prefix(1)]));
+    }
+}
+
+const HIDES_OFFENDER: &str =
+    "policy.out.term = [{ match.peer = ['192.0.2.3/32'], then.action = 'reject' }]";
+
+#[test]
+fn a_deferred_withdrawal_that_waits_for_a_quarantined_path_goes_out_after_its_release() {
+    let mut node = Node::new(HIDES_OFFENDER);
+    node.decide(&[(1, HONEST, 5)]);
+    node.drain();
+    node.decide(&[(1, OFFENDER, 5)]);
+    node.drain();
+    node.quarantine_offender();
+    node.pass_barrier();
+    node.drain();
+    node.withdrawn = Some(Vec::new());
+    node.follow_quarantine(|it| it.release(OFFENDER.into()));
+    assert_eq!(node.drain(), []);
+    assert_eq!(node.withdrawn, Some(vec![prefix(1)]));
+}
+
+#[test]
+fn a_release_in_the_middle_of_a_pass_keeps_the_tombstones_of_what_was_withheld() {
+    let mut node = Node::new(HIDES_OFFENDER);
+    node.decide(&[(1, HONEST, 5)]);
+    node.drain();
+    node.quarantine_offender();
+    node.decide(&[(1, OFFENDER, 5)]);
+    node.drain();
+    node.withdraw(1);
+    node.decide(&Vec::from_iter((2..60).map(|n| (n, HONEST, 5))));
+    node.pass_barrier();
+    while !node.cursor.is_inside_a_pass() {
+        assert_ne!(node.pull().0, Pulled::UpToDate);
+    }
+    node.withdrawn = Some(Vec::new());
+    node.follow_quarantine(|it| it.release(OFFENDER.into()));
+    while node.cursor.is_inside_a_pass() {
+        node.pull();
+    }
+    let spans = Vec::from_iter(node.cursor.held());
+    node.table.begin_sweep(&spans, node.table.applied());
+    while node.table.tidy() {}
+    node.drain();
+    assert_eq!(node.withdrawn, Some(vec![prefix(1)]));
 }
 
 #[test]
