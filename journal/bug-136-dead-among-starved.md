@@ -1,12 +1,59 @@
-# Open: bug 136, among starved nodes a dead one stays in service for seconds
+# Open in part: bug 136, among starved nodes a dead one stayed in service for seconds
 
-**How it shows.** On virtual time, most nodes run for a tenth of the time, and another dies. It is out after 4 s, and 6.6 s at most. e0e26f4 was no quicker.
-Its sessions and shards stand still until then, so a session with a hold time that short can end. `a_dead_node_among_throttled_ones_is_taken_for_dead_after_800_ms` shows the delay.
+**How it showed.** On virtual time, most nodes ran for a tenth of the time, and another died. It was out after 4 s, and 6.6 s at most. e0e26f4 was no quicker.
+Its sessions and shards stand still until then, so a session with a hold time that short can end.
 
 **What is promised.** Nodes take ["up to 800 ms on starved machines"](../docs/deployment.md) of silence for a death, and timeouts ["stretch by themselves, up to 800 ms"](../docs/configuration.md#cluster).
 Neither says that this is time in which the leader runs.
 
-**The cause.** Silence is measured on a clock that stands still while the leader waits for a processor, as it hears nobody then. So a starved leader's 0.8 s last several seconds.
+**The cause.** Silence is measured on a clock that stands still while a node waits for a processor, as it hears nobody then. So a starved leader's 0.8 s lasted several seconds.
+So did a follower's wait for a dead leader, and for the end of a term whose vote was split.
 
-**What might mend it.** A node could count as dead once a quorum has answered heartbeats that were sent 0.8 s of real time after its own last answer. That was not tried.
-It would also take out a live node whose pauses add up to 0.8 s, which [bug 96](bug-96-starved-majority.md) was about, so it needs that bug's runs again.
+**The fix.** From 0.8 s on, a silence counts in real time, as far as it was witnessed: every datagram of a majority came meanwhile, and none of that node's, or it says that it heard nothing.
+A gap in a witness's numbers begins the count again, so an outage counts against nobody. The count ends at the witnesses' echoes, so neither does what waits to be read.
+To keep [bug 96](bug-96-starved-majority.md) away, the silence must also be three times the worst scheduling delay known, and that must be under 0.4 s, where its scale ends.
+The leader and the election use the same function, `Local::silence`. No message has changed.
+
+Most or all of 3 to 9 nodes were throttled, the leader among them. These are the seconds until a node had applied the removal, as median and most, in 480 to 1,200 runs each:
+
+| fault | the nodes run for | before | now |
+| --- | --- | --- | --- |
+| a follower dies | a tenth, with pauses up to 0.26 s | 4.0, 5.3 | 1.1, 2.2 |
+| it goes deaf | the same | 4.2, 5.3 | 1.2, 2.2 |
+| the leader dies | the same | 5.1, 10.7 | 1.2, 3.3 |
+| it goes deaf | the same | 11.9, 14.1 | **8.5, 9.9** |
+| a follower dies | 10 ms of every 100 | 1.3, 1.4 | 1.0, 1.0 |
+| | a fifteenth, with pauses up to 0.41 s | 6.0, 7.4 | 1.7, **6.6** |
+| | a twenty-first, with pauses up to 0.58 s | 8.4, 10.6 | **8.4, 10.6** |
+| | a tenth, but one turn in ten is missed (245 runs) | 4.4, 5.6 | **4.0, 5.6** |
+
+**The tests.** In the cluster's `detection`: `a_dead_node_among_throttled_ones_is_taken_for_dead_after_800_ms`, `a_deaf_node_among_throttled_ones_is_out_within_2500_ms`
+and `a_dead_leader_among_throttled_nodes_is_out_within_4_s`. Each fails without the fix. Bug 96's tests and its case `starved_majority` pass.
+
+**Cost.** A live node that alone pauses for 0.8 s, and three times as long as any has lately, is now taken out by a starved leader too, as it always was by a healthy one.
+These are the runs in which a live node was taken out, with the same seeds, in 20 s of throttling without warning:
+
+| pauses | runs | before | now |
+| --- | --- | --- | --- |
+| up to 0.26 s, as in bug 96 | 2,400 | 8 | 8 |
+| the same, with an outage of all links for 0.2 to 2 s (8 s in all) | 480 | 2 | 2 |
+| the same, and every node loses 2% (10 s) | 480 | 212 | 212 |
+| the same, but one turn in ten is missed | 800 | 6 | 6 |
+| up to 0.09 s, and 90 ms of every 100 | 800 each | 0, 0 | 0, 0 |
+| up to 0.41, 0.58 and 0.87 s | 800 each | 4, 6, 29 | 4, 6, 29 |
+| up to 1.4 s | 480 | 51 | 51 |
+| each node has its own share, from a third to a thirty-first | 800 | 216 | 216 |
+| exponential, with a mean of 75 ms | 800 | 17 | 17 |
+| exponential, with a mean of 110 ms | 800 | 64 | **66** |
+
+Why the old code loses those nodes was not looked into. Seven of the first row's eight are two starved nodes of three, as under bug 96's "what no fix can do".
+
+**Wrong guesses.** The first version left a term without a leader on the old clock, and a split vote then took 6 to 10 s. With no margin over the scheduling delay,
+it took out live nodes in 18 and 67 runs of the last two rows. With four times the delay it was 64 in the last row, but at a tenth of a core that waits over 1 s.
+
+**What is left.** The first two have an expected failure each.
+
+- While a pause of 0.4 s or more is remembered, the old clock alone counts (`a_dead_node_among_ones_that_pause_for_half_a_second_is_out_within_5_s`). Nodes do not say how long
+  such a pause was, so a live one may be silent for any time. Without that exception the test passes, but what this costs live nodes was measured in only 40 runs.
+- A starved leader that goes deaf has no witnesses, and steps down by its own clock (`a_deaf_leader_among_throttled_nodes_is_out_within_5_s`). No fix was tried.
+- With pauses of 0.27 to 0.4 s, the silence that is tolerated is up to 1.2 s. And where datagrams are lost, little time is witnessed.

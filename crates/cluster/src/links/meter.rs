@@ -37,6 +37,8 @@ struct Meter {
     /// A bit for each of the last `samples` datagrams, which is set if it was lost.
     losses: u128,
     samples: u8,
+    /// All that was sent since then has come.
+    lossless_since: Duration,
     /// The one that is being measured, and the one before.
     periods: [Option<Period>; 2],
 }
@@ -80,6 +82,9 @@ impl Meters {
         if meter.last_heard.as_ref().is_some_and(is_after_gap) {
             meter.count(true);
         }
+        if meter.last_heard.as_ref().is_none_or(is_after_gap) {
+            meter.lossless_since = uptime;
+        }
         meter.count(false);
         if let Some(round_trip) = header.echo.and_then(|echo| uptime.checked_sub(echo)) {
             meter.time(round_trip, uptime);
@@ -120,6 +125,26 @@ impl Meters {
     pub(crate) fn unheard_for(&self, by: NodeId) -> Duration {
         let last = self.0.get(&by).and_then(|it| it.last_heard.as_ref());
         last.map_or(Duration::ZERO, |(header, _)| header.silence)
+    }
+
+    /// When a node was last heard or, if it says that it has long been deaf, when it last heard.
+    pub(crate) fn last_contact(&self, with: NodeId) -> Option<Duration> {
+        let (header, at) = self.0.get(&with)?.last_heard.as_ref()?;
+        Some(match header.silence >= MAX_TOLERANCE {
+            true => at.saturating_sub(header.silence),
+            false => *at,
+        })
+    }
+
+    /// For how long `since` then every datagram of so many `nodes` has come. That ends at their
+    /// echoes, since what was sent later may still wait to be read.
+    pub(crate) fn witnessed(&self, since: Duration, nodes: usize) -> Option<Duration> {
+        let mut spans = Vec::from_iter(self.0.values().filter_map(|it| {
+            let (header, at) = it.last_heard.as_ref()?;
+            (header.echo?.min(*at)).checked_sub(since.max(it.lossless_since))
+        }));
+        spans.sort_unstable();
+        spans.into_iter().nth_back(nodes.checked_sub(1)?)
     }
 
     /// Nothing until a whole period has been measured.
@@ -163,6 +188,23 @@ impl Meter {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn time_is_witnessed_only_up_to_an_echo_and_since_the_last_loss() {
+        let (mut a, mut b, node) = (Meters::default(), Meters::default(), NodeId(1));
+        let ms = Duration::from_millis;
+        let mut exchange = |sent, read: Option<u64>| {
+            b.open(node, &a.wrap(node, b"", ms(sent)), ms(sent));
+            let back = b.wrap(node, b"", ms(sent));
+            read.and_then(|read| a.open(node, &back, ms(read)));
+            [1, 2].map(|nodes| a.witnessed(ms(100), nodes))
+        };
+        assert_eq!(exchange(0, Some(0)), [None, None]);
+        assert_eq!(exchange(300, Some(900)), [Some(ms(200)), None]);
+        exchange(1000, None);
+        exchange(1100, Some(1100));
+        assert_eq!(exchange(1150, Some(1150)), [Some(ms(50)), None]);
+    }
 
     #[test]
     fn loss_and_round_trip_are_measured_between_clocks_that_disagree() {

@@ -38,6 +38,8 @@ const RELUCTANT_TERMS: u32 = 3;
 pub(crate) struct Election {
     term: u64,
     term_began: Moment,
+    /// The uptime at which it began, until its leader is heard.
+    leaderless_term_began: Option<Duration>,
     /// The leader of this term, once it has been heard.
     leader: Option<(NodeId, Incarnation)>,
     /// The leader of this or an earlier term.
@@ -101,11 +103,15 @@ impl Election {
 
     pub(crate) fn hear_leader(&mut self, leader: (NodeId, Incarnation), term: u64, now: Moment) {
         let is_new = self.last_leader.is_some_and(|last| last != leader.0);
-        self.note_term(term, now);
+        let term_began = if term == self.term {
+            self.term_began
+        } else {
+            now
+        };
         *self = Election {
             replaced_at: is_new.then_some(now).or(self.replaced_at),
             term,
-            term_began: self.term_began,
+            term_began,
             stepped_down_at: self.stepped_down_at,
             cut_off_at: self.cut_off_at,
             leader: Some(leader),
@@ -122,8 +128,10 @@ impl Election {
     }
 
     /// Gives the candidate of a new term its time to win.
-    pub(crate) fn note_term(&mut self, term: u64, now: Moment) {
+    pub(crate) fn note_term(&mut self, term: u64, local: &Local) {
         if term != self.term {
+            let now = local.now();
+            self.leaderless_term_began = Some(local.clock.uptime());
             (self.term, self.leader, self.quiet_since, self.pre_vote) = (term, None, now, None);
             (self.term_began, self.is_busy, self.has_resigned) = (now, false, false);
         }
@@ -268,11 +276,11 @@ impl Election {
     }
 
     fn is_lost(&self, local: &Local, slack: Duration) -> bool {
-        let silence = local.now().since(self.quiet_since);
-        let tolerance = match self.leader {
-            Some(_) => self.tolerance(local),
-            None => self.term_lasts(local),
+        let (uptime, tolerance) = match self.leader {
+            Some((node, _)) => (local.meters.last_contact(node), self.tolerance(local)),
+            None => (self.leaderless_term_began, self.term_lasts(local)),
         };
+        let silence = local.silence(self.quiet_since, uptime, self.leader_delay);
         self.has_resigned
             || silence + slack >= tolerance
             || self

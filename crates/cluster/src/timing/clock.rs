@@ -3,12 +3,13 @@
 //! A thread that was not scheduled has heard nothing, and that says nothing about the other nodes.
 //! So silence is measured in [`Moment`]s, which stand still while this member runs later than it
 //! asked to. The worst such *scheduling delay* of the last few seconds goes into its heartbeats.
-//! Leases are promises about real time, and never use this clock.
+//! Leases are promises about real time, and never use this clock. Nor does a long silence that a
+//! majority has witnessed (`Local::silence`).
 
 use std::ops::Add;
 use std::time::{Duration, Instant};
 
-use super::{MAX_TOLERANCE, RECENT, Timing};
+use super::{MAX_DELAY, RECENT, Timing};
 
 /// A timer may fire this late without anything being wrong.
 const TIMER_SLACK: Duration = Duration::from_millis(5);
@@ -70,7 +71,7 @@ impl Clock {
         self.awake = self.awake + passed.saturating_sub(delay);
         self.real = self.real.max(now);
         if delay > self.delay() {
-            self.worst_delay = delay.min(MAX_TOLERANCE / 2);
+            self.worst_delay = delay.min(MAX_DELAY);
             self.worst_delay_at = self.awake;
         }
     }

@@ -285,12 +285,17 @@ fn a_starved_cluster_keeps_its_nodes() {
 
 /// As in the lab's `starved`: without warning, each of the first `nodes` runs for a tenth of the time.
 pub(crate) fn throttle(world: &mut World, nodes: usize, millis: u64) {
+    throttle_to(10, world, nodes, millis);
+}
+
+/// Each runs for one part in so many `parts`.
+fn throttle_to(parts: u64, world: &mut World, nodes: usize, millis: u64) {
     let mut turns = vec![(0, 0); nodes];
     for now in 0..millis {
         for (node, (wakes, stops)) in turns.iter_mut().enumerate() {
             if now == *stops {
                 let turn = world.rng.random_range(2..30);
-                (*wakes, *stops) = (now + 9 * turn, now + 10 * turn);
+                (*wakes, *stops) = (now + (parts - 1) * turn, now + parts * turn);
             }
             if let Some(process) = &mut world.machines[node].process {
                 process.paused = now < *wakes;
@@ -338,15 +343,63 @@ fn a_deaf_node_among_throttled_ones_is_out_as_soon_as_a_dead_one() {
     }
 }
 
-/// Bug 136. Beside the 0.8 s of silence, this leaves 1.2 s to commit the removal.
+/// Beside the 0.8 s of silence, this leaves 1.2 s to commit the removal.
 #[test]
-#[should_panic = "it is still in service"]
 fn a_dead_node_among_throttled_ones_is_taken_for_dead_after_800_ms() {
     let mut world = World::running(5, 0);
     throttle(&mut world, 4, 3000);
     world.kill(4);
     throttle(&mut world, 4, 2000);
     assert!(world.checker.tenures_ended > 0, "it is still in service");
+}
+
+/// Strikes one of five nodes that all run for one part in `parts`. It must be out within `millis`.
+fn strike_among_throttled(parts: u64, seed: u64, millis: u64, strike: fn(&mut World) -> usize) {
+    let mut world = World::running(5, seed);
+    world.load = None;
+    throttle_to(parts, &mut world, 5, 3000);
+    // Otherwise the last pause and the next would be one, of twice the length.
+    (0..5).for_each(|node| world.process(node).paused = false);
+    world.run(ms(2));
+    let node = strike(&mut world);
+    throttle_to(parts, &mut world, 5, millis);
+    let is_out = (world.alive()).any(|other| world.map(other).tenure(id(node)).is_none());
+    assert!(is_out, "it is still in service, with seed {seed}");
+    assert_eq!(world.checker.tenures_ended, 1, "seed {seed}");
+}
+
+fn deafen(world: &mut World, node: usize) -> usize {
+    (0..5).for_each(|from| world.cut(from, node));
+    node
+}
+
+#[test]
+fn a_deaf_node_among_throttled_ones_is_out_within_2500_ms() {
+    for seed in 0..20 {
+        strike_among_throttled(10, seed, 2500, |world| deafen(world, world.followers()[0]));
+    }
+}
+
+/// This leaves time for a split vote, after which the next term must not be seconds away either.
+#[test]
+fn a_dead_leader_among_throttled_nodes_is_out_within_4_s() {
+    for seed in 0..300 {
+        strike_among_throttled(10, seed, 4000, |world| kill(world, &[world.leader()])[0]);
+    }
+}
+
+/// Bug 136. Beside the 1.6 s after which a leader steps down, this leaves 3.4 s to replace it.
+#[test]
+#[should_panic = "it is still in service"]
+fn a_deaf_leader_among_throttled_nodes_is_out_within_5_s() {
+    strike_among_throttled(10, 0, 5000, |world| deafen(world, world.leader()));
+}
+
+/// Bug 136. Beside the 0.8 s of silence, this leaves 4.2 s to commit the removal.
+#[test]
+#[should_panic = "it is still in service"]
+fn a_dead_node_among_ones_that_pause_for_half_a_second_is_out_within_5_s() {
+    strike_among_throttled(20, 0, 5000, |world| kill(world, &[world.followers()[0]])[0]);
 }
 
 #[test]
