@@ -5,11 +5,7 @@
 //! in their stretch of keys, and one index says so. Those of a small pass or a crowded shard do not,
 //! and list a hash of each route. Beyond a budget no hashes are kept, and their routes are repeated.
 
-use std::{
-    hash::{BuildHasher, Hash, Hasher},
-    ops::Range,
-    sync::Arc,
-};
+use std::{hash::BuildHasher, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use ids::LogIndex;
@@ -35,9 +31,10 @@ fn own_salt() -> u64 {
 }
 
 fn salted_mark<F: TableFormat>(salt: u64, key: &F::Key, changed: LogIndex) -> Mark {
-    let mut hasher = SipHasher13::new_with_keys(salt, 0);
-    (key, changed).hash(&mut hasher);
-    hasher.finish().to_be_bytes()
+    // A key's `Hash` will not do, as that may be the same for two keys.
+    let bytes = postcard::to_stdvec(&(key, changed)).expect("plain values always serialise");
+    let hasher = SipHasher13::new_with_keys(salt, 0);
+    hasher.hash(&bytes).to_be_bytes()
 }
 
 /// The marks of one chunk, in order.

@@ -37,6 +37,7 @@ pub(super) fn prefix(n: usize) -> Prefix {
         return names::vpn(n as u16 % 3, prefix(n - n % 3 + 1));
     }
     let text = match n % 3 {
+        _ if n >= super::FIRST_TWIN => super::twin(n),
         0 => format!("{}:{n:x}::/{}", 2000 + n % 2, 32 + n % 97),
         _ => format!("{}.{}.{}.0/24", 10 + n % 2, n % 251, n / 251),
     };
