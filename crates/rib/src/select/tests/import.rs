@@ -3,6 +3,7 @@
 use bgp::{Decoder, Dialect, Families, Message};
 
 use super::*;
+use crate::secret::SecretHash;
 
 /// An owner at which the peer that is returned has these keys and import terms.
 fn with_group(keys: &str, terms: &str) -> (Owner, Source) {
@@ -179,4 +180,31 @@ fn one_long_path_is_held_against_a_long_policy_in_several_steps() {
 #[test]
 fn terms_that_name_other_ases_cost_a_path_no_steps() {
     assert_eq!(steps_of_a_long_path("$"), Some(1));
+}
+
+/// The tables' hash takes some sets for those that have two words inverted, whatever its secret.
+/// This pair is one for the secret of the tests.
+#[test]
+fn a_path_does_not_pass_a_long_filter_behind_one_that_was_made_to_collide_with_it() {
+    const WORDS: [(usize, u64); 2] = [(16, 0x5273_f542_ed46_a65c), (48, 0x01a7_08c5_4c70_5627)];
+    let [harmless, forbidden] = [u64::MAX, 0].map(|mask| {
+        let mut bytes = through(&[64500; 40]).to_bytes();
+        for (at, word) in WORDS {
+            bytes[at..][..8].copy_from_slice(&(word ^ mask).to_be_bytes());
+        }
+        Attributes::parse(&bytes).unwrap()
+    });
+    let hash =
+        |it: &Attributes| std::hash::BuildHasher::hash_one(&SecretHash, (0u64, it.to_bytes()));
+    assert_eq!(hash(&harmless), hash(&forbidden), "the sets do not collide");
+
+    let term = |n| format!("{{ match.as_path = '_{n}_', then.action = 'reject' }},");
+    let terms = String::from_iter((1..200).chain(forbidden.as_path.asns().nth(1)).map(term));
+    let (mut owner, from) = with_group("enforce_first_as = false", &terms);
+    let [first, second] = ["20.0.0.0/24", "20.0.1.0/24"].map(prefix);
+    owner.send(&from, first, Some(&harmless));
+    owner.send(&from, second, Some(&forbidden));
+    owner.settle();
+    assert!(owner.best(first).is_some());
+    assert_eq!(owner.best(second), None);
 }
