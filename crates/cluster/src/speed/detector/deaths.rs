@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use ids::NodeId;
 
-use super::evidence::{Contact, Evidence, NodeEvidence, Worker};
+use super::evidence::{Contact, Evidence, Worker};
 use crate::health::{Fault, LinkFault};
 use crate::timing::{DELAY_FACTOR, MAX_TOLERANCE, Timing, stretch};
 
@@ -32,20 +32,23 @@ pub(super) fn missing(evidence: &Evidence, timing: Timing) -> BTreeSet<NodeId> {
             hears_nothing && link.lasted.is_some() && (link.by, link.of) == (by, of)
         })
     };
-    // Among starved nodes `links` takes many times as long, and a deaf node's sessions stand still too.
-    let is_long_deaf = |id, node: &NodeEvidence| {
-        node.silence >= MAX_TOLERANCE
-            && !evidence.holds_last_copies(|copy| copy == id)
-            && do_most_say(&|witness| misses(id, witness))
-    };
-    (evidence.all())
+    let mut missing: BTreeSet<NodeId> = (evidence.all())
         .filter(|&(id, it)| {
             it.contact == Contact::Replaced
                 || !it.is_responsive(timing) && do_most_say(&|witness| misses(witness, id))
-                || it.is_in_service() && is_long_deaf(id, it)
         })
         .map(|(id, _)| id)
-        .collect()
+        .collect();
+    // Among starved nodes `links` takes many times as long, and a deaf node's sessions stand still too.
+    for (id, node) in evidence.in_service() {
+        if node.silence >= MAX_TOLERANCE
+            && do_most_say(&|witness| misses(id, witness))
+            && !evidence.holds_last_copies(|copy| copy == id || missing.contains(&copy))
+        {
+            missing.insert(id);
+        }
+    }
+    missing
 }
 
 /// Those of the `missing` that are to be taken out now.

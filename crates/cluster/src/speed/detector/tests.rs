@@ -308,6 +308,19 @@ fn links_between_zones() {
 
 #[test]
 #[rustfmt::skip]
+fn deaf_nodes_that_share_the_last_copies() {
+    let starved = || of(7).delayed(&[A, D, E, NodeId(5)], 200).with(|it| _ = Arc::make_mut(&mut it.copy_sets).insert([B, C].into()));
+    let deaf = |evidence: Evidence, ids: &[NodeId]| {
+        evidence.bad(ids, &[D, E, NodeId(5), NodeId(6)], LinkFault::Silent, 1500).each(ids, |it| it.silence = ms(1600))
+    };
+    check(vec![
+        ("one of them stays", deaf(starved(), &[B, C]), &[TakeOut(B, Fault::Silent)]),
+        ("and so it does if the other is dead", deaf(starved().silent(&[C], 1600), &[B]), &[TakeOut(C, Fault::Silent)]),
+    ]);
+}
+
+#[test]
+#[rustfmt::skip]
 fn lossy_and_slow_nodes() {
     use Fault::{Lossy, Slow};
     let loses = |ids: &'static [NodeId], lost| move |of, _| (if ids.contains(&of) { lost } else { 0 }, 0);
