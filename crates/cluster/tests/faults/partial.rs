@@ -283,7 +283,7 @@ fn a_node_that_was_late_returns_although_all_cards_are_narrow() {
     }
 }
 
-/// Its round trips vary as behind a full card, and its packet trains are drawn out.
+/// Its round trips vary as behind a full card.
 #[test]
 fn a_node_whose_links_have_jitter_does_not_pass_for_narrow() {
     for (nodes, most_ms) in [(3, 6), (5, 10), (7, 20)] {
