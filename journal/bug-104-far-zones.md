@@ -12,9 +12,13 @@ and [for one site](../docs/deployment.md). Both were so at e0e26f4. `kestrel-sit
 
 **What was mended.** At 16 to 50 ms, a split vote could make it 0.6 to 0.7 s. That was [a hole in the fix of bug 103](bug-103-cut-timed-afresh.md). Half a second now holds for two and a half times the distance that is promised.
 
-**Why it cannot hold at 100 ms.** Let the leader's zone become deaf. Answers that were on their way arrive for another 50 ms. No node may be judged on less than the 160 ms
+**Why it is hard at 100 ms.** Let the leader's zone become deaf. Answers that were on their way arrive for another 50 ms. No node may be judged on less than the 160 ms
 of `dead_after_ms`. The others hear of it 50 ms later. A vote takes 100 ms, the removal's commit 100, and the word of that 50. That is 510 ms, without the pre-vote and the wait for the first reports,
 which keep a cut-off node from deposing a leader and a new leader from blaming the wrong end.
 
-**What is left** is 50 to 90 ms, where dropping those two might do. It was not tried. At 60 ms, two runs of 480 lost further nodes, which the table leaves out.
+**What is left** is 50 to 100 ms. Up to 90, dropping those two might do. It was not tried. At 60 ms, two runs of 480 lost further nodes, which the table leaves out.
 In the one that was traced, the smaller zone that remained counted as slow, by P8's rule for 53 ms.
+
+**A second reader** checked the sum on paper, and ran nothing. This page said that half a second cannot hold at 100 ms, which the sum does not prove. It has the vote begin after the 160 ms, but only a removal must wait for those:
+a busy leader is already replaced after 48 ms. And the expected failure cuts another way. There one zone is deaf to the leader's, and could be taken out with no election, after 410 ms by the same reckoning.
+So a fix may be possible, and none was tried. That the default timers are for 16 ms is so in the documents.

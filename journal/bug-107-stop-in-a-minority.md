@@ -42,3 +42,5 @@ So the command can take as long as the slowest node's wait, and a node with a st
 **A third reading** ran `HEAL=1 stop_comes_late` twelve times on crowded cores, and it failed twice. After a cut the links come back one by one, over some 0.25 s. The first node that was reached ended the session,
 nobody had anything left to reset, and the command ended. It named the nodes that it had not reached, and they ran on without the session. Now it goes on for 3 s after a silent node has answered, unless all have.
 That is also its cost. `a_stop_that_has_met_one_returning_node_waits_a_little_for_the_others`, in `api/tests.rs`, fails without it, and the case, unchanged, then passed 42 times of 42. By reading, a stop cannot hang: a node that answers has taken the order, and each of its waits is bounded.
+
+**A second reader** of that change saw its test fail without the 3 s, and only read the loop. Each node can prolong it once. Nothing was found.

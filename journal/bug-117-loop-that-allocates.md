@@ -29,3 +29,5 @@ After them the same ran with 4,000 AS-path terms, 16 locations and 3,200 paths t
 
 **Still open.** The Adj-RIB-In of a session whose parser was interrupted is lost and not counted, and so are a stage's buffers from earlier units. Enough offending peers can lose more than half of the share, and only a restart gives it back.
 With 256 MiB and a full share, one peer can be enough. `so_has_the_least_if_a_loop_that_allocates_is_met_again_and_again` shows that by the budget's sums, and is expected to fail. No test has such a loop in a real node.
+
+**A second reader** of the fourth's changes saw both tests fail without them, and only read the rest. Nothing was found in them.

@@ -12,3 +12,6 @@ Where nodes keep up, the rule for links still comes first.
 In 960 runs it was out after 4 s, and 6.6 s at most, and no other node was.
 
 **Cost.** `show cluster` then calls that node silent.
+
+**A second reader** saw the story and the table fail without the fix, and found a hole. Each deaf node was asked alone whether it held a last copy. So two that shared a slot's last copies went together,
+without the 10 s that P8 gives to the last. Now those that are missing already count too. `deaf_nodes_that_share_the_last_copies`, a table of the detector, fails without that. The 960 runs were not repeated.

@@ -29,3 +29,5 @@ By reading only: a pass that changes group does not recall what the peer holds o
 **A second reader** found that the 2 s began anew with each change of the configuration, so changes that came faster than the history was parsed held a session for as long as they went on.
 Each session now has a deadline of its own (`changes_that_outrun_the_reading_of_the_history_hold_a_session_only_for_a_while`). The choice by fingerprint and the limit on memory were only read.
 Before that change, the case passed 16 times of 16, two at a time on four cores.
+
+**Another second reader** saw that test fail without the deadline, and read that a session which gives up goes on just as with an empty history. Nothing was found.

@@ -12,3 +12,5 @@ So it stayed short of a copy, and what had been sent was wasted.
 **Cost.** A copy that hangs again and again keeps its place for longer each time. The tries that fail take up to twice as long as the one that succeeds. A new leader starts at 120 s again. No format changes.
 
 **Wrong guess.** That it takes a far joiner, which [bug 97](bug-97-keepalive-behind-copies.md) holds to a piece for each round trip. At 12 Mbit/s, 1.4 MB took 32 s with the joiner 1 ms away, and also 50 ms away.
+
+**A second reader** saw the test fail without the doubling, and only read the rest. The longer time belongs to a slot and a node, so a copy that is begun again on another node starts at 120 s. Nothing was found.

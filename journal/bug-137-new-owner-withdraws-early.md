@@ -13,3 +13,5 @@ undecided, as the fix of [bug 5](bug-05-leak-of-an-ended-peer.md) requires, but 
 
 **A second reader** read each place where a shard drops a path. One other leaves the old barrier standing: a held-back withdrawal that is released because its path has just been blamed for a bug. That path could not have been sent, so it was left.
 The four models of the decision then passed 33,000 to 57,000 new cases each.
+
+**Another second reader** saw the test fail without the fix, and read the review against held-back changes and against a key whose turn comes first. Nothing was found.

@@ -11,3 +11,6 @@ One route then got the other's verdict and edits: it could be leaked, lost or se
 **Tests.** `destinations_that_meet_different_terms_of_a_long_policy_differ_in_class`, and the case that was drawn, which is kept. Both fail without the fix.
 
 **Cost.** None was measured. No format changes.
+
+**A second reader** saw the first test fail without the fix, and read the other hashes in `rib` and `config` that stand in for equality. Two were unsound: [bug 141](bug-141-twin-of-a-route-sent-early.md) and [bug 142](bug-142-colliding-path-passes-a-filter.md).
+Pools compare the bytes, and the hashes of locations' names are checked. The fingerprints of policies and update groups have 64 bits, of input that no peer can craft. A ranked decision's has 48 that tell it from the last, under a secret key.

@@ -22,3 +22,6 @@ The second sent packet trains of twelve datagrams, and compared how far each nod
   The scenario `full-links` failed so, with every card at 99 Mbit/s. A longer train would only move this to larger buckets.
 
 Those tests stay, for whoever tries again. A sound fix must compare like with like: every card while it is full, or every card while it is idle.
+
+**A second reader** of the undoing compared the cluster's code with that before the first fix, and searched code and documents for what is left. That was one comment in a test.
+The change to elections that came in one commit with the trains is still there. Nothing was run for this but the cluster's tests, which pass.

@@ -148,5 +148,7 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 139 | [a route outlived a filter that was applied during its quarantine](bug-139-filter-during-a-quarantine.md) | mended |
 | 140 | [after an early release, a deferred withdrawal waited for some other change](bug-140-deferred-across-a-release.md) | mended |
 | 143 | [a release in the middle of a pass let a needed tombstone be swept](bug-143-release-in-mid-pass.md) | mended |
+| 141 | [an IPv6 route that was sent early stood for another, which was never sent](bug-141-twin-of-a-route-sent-early.md) | mended |
+| 142 | [a crafted AS path could pass a long import filter](bug-142-colliding-path-passes-a-filter.md) | mended |
 
 [Doubts that were tried](doubts.md) have a page of their own.
