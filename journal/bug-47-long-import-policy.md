@@ -79,3 +79,6 @@ In one automaton for all the expressions, every state would hold a part of each,
 An expression that can match without any AS that it names, such as `_64500$|^$`, is still tried on every path. With 8,000 of those the restart took 79 s in one run, and over 100 s, when the case stops waiting, in another (`FORM=unnamed long_path_filter_restart`, which is expected to fail).
 A path that contains the words of thousands of terms, and matches none, costs as much. Terms on communities and prefixes have no index either, so by the times above they would pass 30 s with some 650,000 routes or more.
 Only `max_prefixes` bounds that work. A fix for any policy needs copies that know what import made of a route.
+
+**A second reader** read the index for a term that it could wrongly rule out, and found none. `terms_that_name_other_ases_cost_a_path_no_steps` failed without it. A longer run of the random expressions did not finish.
+The results that are kept between slices had a weak name: [bug 142](bug-142-colliding-path-passes-a-filter.md).
