@@ -23,8 +23,8 @@ no input at all.
 ## What we do
 
 A beginning starts an *era*, named by its position in the peer's input; positions count on across
-connections. A route's era follows from the position of its UPDATE, so it is the same whenever and
-wherever that is parsed. An end marker or a timer raises the family's *floor*, and routes below the
+connections. A route's era follows from the position of its UPDATE, so it is stale or not whenever and
+wherever that is parsed ([bug 144](bug-144-dead-route-purged-early.md)). An end marker or a timer raises the family's *floor*, and routes below the
 floor are dead. Beginnings, floors and the seconds left are one small value, which only the owner
 changes and which goes through the journal.
 

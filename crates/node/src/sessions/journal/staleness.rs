@@ -3,8 +3,8 @@
 //!
 //! Both say: what is not announced again between here and an end marker is gone. No route is ever
 //! marked, as that could not be parsed twice. Instead the beginning's *position* in the peer's
-//! input starts a refresh epoch, and the end kills the routes of all earlier epochs. A route's epoch depends only on where
-//! it was announced, however often and on whichever node that is parsed. Positions count on across
+//! input starts a refresh epoch, and the end kills the routes of all earlier epochs. Whether a route is stale depends
+//! only on where it was announced, however often and on whichever node that is parsed. Positions count on across
 //! the connections of a peer that restarts.
 //!
 //! Only the owner changes this value, and it goes through the journal whole.
@@ -45,11 +45,15 @@ pub(crate) struct Staleness {
 }
 
 impl Staleness {
-    /// The epoch of the message that ends at `offset`. No other beginning can ever make routes dead.
+    /// The epoch of the message that ends at `offset`.
+    ///
+    /// Whoever parses it late may have forgotten the beginning that it followed, and `swept` can still
+    /// come to rest there. So it counts as just before the next beginning, and is not purged too soon.
     pub(crate) fn epoch_at(&self, offset: u64) -> RefreshEpoch {
-        let beginnings = self.begun.into_iter().chain(self.dead_below);
-        let passed = beginnings.filter(|&epoch| epoch <= self.base + offset);
-        passed.max().unwrap_or(0)
+        let known = [self.begun, self.dead_below, self.swept];
+        let beginnings = known.into_iter().flatten();
+        let later = beginnings.clone().filter(|&it| it > self.base + offset);
+        (later.min()).map_or_else(|| beginnings.max().unwrap_or(0), |next| next - 1)
     }
 
     pub(crate) fn is_waiting(&self) -> bool {
@@ -176,7 +180,7 @@ mod tests {
         let once = state;
         parse(&mut state);
         assert_eq!(state, once);
-        assert_eq!([99, 150, 350].map(|at| state.epoch_at(at)), [0, 100, 300]);
+        assert_eq!([99, 150, 350].map(|at| state.epoch_at(at)), [99, 299, 300]);
         assert_eq!(state.dead_below, [0, 100, 0]);
     }
 
