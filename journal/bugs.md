@@ -150,5 +150,7 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 143 | [a release in the middle of a pass let a needed tombstone be swept](bug-143-release-in-mid-pass.md) | mended |
 | 141 | [an IPv6 route that was sent early stood for another, which was never sent](bug-141-twin-of-a-route-sent-early.md) | mended |
 | 142 | [a crafted AS path could pass a long import filter](bug-142-colliding-path-passes-a-filter.md) | mended |
+| 144 | [a takeover after two refreshes left a dead route for ever](bug-144-dead-route-purged-early.md) | mended |
+| 145 | [a session whose parser had failed was read as having no routes](bug-145-read-after-a-failed-parser.md) | mended |
 
 [Doubts that were tried](doubts.md) have a page of their own.

@@ -39,6 +39,14 @@ A variant of the model of export, which we did not keep, drew for each seed some
 offers that are turned down, and takeovers from the last cursor that was journalled. It checked that no route goes back, that no last path goes early, and the tables at the end, but not repeats.
 Of 4,300 seeds only those with a quarantine failed, which became bugs [139](bug-139-filter-during-a-quarantine.md) and [140](bug-140-deferred-across-a-release.md). With those mended, 3,100 more passed.
 It had no changes of import rules, so a quarantine during such a change has only been read.
+## The way in, from a peer's bytes to the shards
+
+A second reader followed input through the journal, new copies, replay, restarts and reads, and found bugs 144 and 145. The doubts below were settled by reading, with no test.
+
+- A checkpoint counts as reached when a channel ends or a deposed owner's routes are dropped. But the word of that waits for the same view, so the slot has stepped down before it could record `Fed`.
+- A peer is disabled and let in again while its owner is dead, so its session survives. Shards of the old version still import its routes, and no read for the new one is answered while the Cease is pending.
+- A read that is taken for a later one needs a slot that was not waited for. That has no owner in service, and gets a new epoch when it returns.
+- A shard drops an evicted peer's paths before the session has ended. The order is repeated for as long as the session is listed.
 
 ## Seeds that had never been run
 

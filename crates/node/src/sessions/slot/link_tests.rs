@@ -9,6 +9,7 @@ use bgp::{Attributes, Nlri, Prefix};
 use bytes::Bytes;
 use cluster::{Epoch, Event, Holder, Lane, Map, NodeId, SlotId};
 use config::Config;
+use guard::planted::{self, Kind, Site};
 use rib::{Chunk, Cursor, ShardId};
 
 use super::tests::sessions;
@@ -158,6 +159,60 @@ fn a_heavy_shard_goes_to_its_new_owner_and_to_a_joiner_in_pieces() {
     pair.run(1000);
     assert_eq!(pair.b.stats(pair.now).paths, 800);
     assert_eq!(pair.copy(0).routes.len(), 800);
+}
+
+/// The parser fails on `a` alone, as in a false alarm, and the first session loses its routes there.
+fn fail_to_parse(pair: &mut Pair) {
+    guard::watchdog::catch_panics_on_this_thread();
+    let (address, mut input) = (IpAddr::from([192, 0, 2, 1]), Vec::new());
+    let mut attrs = Attributes::new(address);
+    attrs.med = Some(planted::med(Site::AdjIn, Kind::Panic));
+    let nlri = [Prefix::from(address).into()];
+    bgp::write_announcements(&mut input, &attrs.to_bytes(), &nlri, &dialect()).unwrap();
+    pair.session(0).replica.apply(Record::Input(input.into()));
+    pair.run(5);
+    assert!(pair.session(0).replica.is_unparsed());
+}
+
+#[test]
+fn a_session_that_outlives_its_owners_parser_has_its_routes_in_a_shard_that_moved_meanwhile() {
+    let mut pair = Pair::new(|_, _| {});
+    pair.add(0, large_routes(50));
+    pair.change(|map, b| map.slots[0].joiners.push(b));
+    pair.run(2000);
+    pair.change(|map, _| map.slots[0].standbys = std::mem::take(&mut map.slots[0].joiners));
+    pair.stuck = Some(Lane::Journal);
+    fail_to_parse(&mut pair);
+    pair.change(give_shards);
+    pair.run(1000);
+    pair.change(|map, b| {
+        let slot = &mut map.slots[0];
+        (slot.owner, slot.epoch, slot.standbys) = (b.node, Epoch::at(b.since), Vec::new());
+    });
+    pair.run(1000);
+    assert!(sessions(&mut pair.b, 0)[0].fsm.established().is_some());
+    assert_eq!(pair.b.stats(pair.now).paths, 50);
+}
+
+/// A standby that never heard of the session's end could take over, and undo it on that copy too.
+#[test]
+fn no_copy_is_made_of_a_session_that_has_lost_its_routes_until_its_end_has_committed() {
+    let mut pair = Pair::new(|_, _| {});
+    pair.add(0, large_routes(50));
+    pair.run(1000);
+    let node = NodeId::of("c");
+    pair.change(|map, b| map.slots[0].joiners.push(Holder { node, ..b }));
+    let owner = pair.a.slots().owned.get_mut(SlotId(0)).unwrap();
+    owner.followers.wait_for(pair.map.slots[0].joiners[0]);
+    fail_to_parse(&mut pair);
+    pair.change(|map, b| map.slots[0].joiners.push(b));
+    let has_copy = |pair: &mut Pair| {
+        pair.run(1000);
+        pair.b.slots().copied().count() == 1
+    };
+    assert!(!has_copy(&mut pair));
+    pair.change(|map, _| _ = map.slots[0].joiners.remove(0));
+    assert!(has_copy(&mut pair) && pair.copy(0).phase.is_closing());
 }
 
 #[test]

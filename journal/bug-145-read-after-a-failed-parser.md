@@ -1,0 +1,16 @@
+# Bug 145: a session whose parser had failed was read as having no routes
+
+**How it showed.** By reading, and then with two workers in a unit test. A [false alarm](bug-51-false-alarm-in-parsing.md) in the Adj-RIB-In costs the owner a session's routes, and it proposes to end that session.
+Before that commits, a shard moves, and the owner dies. The standby parses without trouble and keeps the session, but the shard has none of its 50 routes, and nothing would ever bring them. No run on real processes has shown it.
+
+**Cause.** The routes go at once, and the session's end only when it commits. In between, the owner answered the shard's read from the empty Adj-RIB-In. It would also give a joiner that as a whole copy,
+whose record of the end a standby that had missed it could then replace.
+
+**Fix.** A slot answers no read, and goes on with no copy, while it has such a session.
+
+**Test.** `a_session_that_outlives_its_owners_parser_has_its_routes_in_a_shard_that_moved_meanwhile`, and `no_copy_is_made_of_a_session_that_has_lost_its_routes_until_its_end_has_committed`.
+The second shows only that the copy was made, not the two takeovers that would have to follow.
+
+**Cost.** That slot's reads and copies wait for one commit.
+
+**Wrong guess.** That a new owner has the same hole. Its replay does not end before such a session's end has committed.
