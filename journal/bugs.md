@@ -152,5 +152,8 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 142 | [a crafted AS path could pass a long import filter](bug-142-colliding-path-passes-a-filter.md) | mended |
 | 144 | [a takeover after two refreshes left a dead route for ever](bug-144-dead-route-purged-early.md) | mended |
 | 145 | [a session whose parser had failed was read as having no routes](bug-145-read-after-a-failed-parser.md) | mended |
+| 146 | [one peer's long AS path ended other peers' sessions](bug-146-path-too-long-to-widen.md) | mended |
+| 147 | [a route with a malformed SRv6 service was passed on without it](bug-147-bad-srv6-service.md) | mended |
+| 148 | [a filter or a term could take ONLY_TO_CUSTOMER off, and so leak](bug-148-only-to-customer-removed.md) | mended |
 
 [Doubts that were tried](doubts.md) have a page of their own.

@@ -47,6 +47,12 @@ A second reader followed input through the journal, new copies, replay, restarts
 - A peer is disabled and let in again while its owner is dead, so its session survives. Shards of the old version still import its routes, and no read for the new one is answered while the Cease is pending.
 - A read that is taken for a later one needs a slot that was not waited for. That has no owner in service, and gets a new epoch when it returns.
 - A shard drops an evicted peer's paths before the session has ended. The order is repeated for as long as the session is listed.
+## What a route means on its way
+
+A second reader held the codec, import, ranking, update groups and policy against [the standards](../docs/standards.md), and found bugs 146 to 148. The rest was only read, and nothing was found in: the merging of AS4_PATH, the room that
+a set leaves in a message, what an update group's fingerprint and sharing class leave out, sets that differ only in their IGP cost or router id, lists of locations that are left out of a decision, and changes of a label alone.
+
+Two things were left, as no promise is broken. An IPv6 next hop for IPv4 is taken only from a peer that also offers RFC 8950. Internal attributes are stopped on the way in from eBGP, but go out to it unless policy removes them.
 
 ## Seeds that had never been run
 

@@ -361,6 +361,22 @@ fn a_filter_for_an_attribute_that_no_route_has_is_refused() {
 }
 
 #[test]
+fn only_to_customer_cannot_be_taken_off_where_roles_are_in_use() {
+    for (from, to) in [
+        ("hold_time = 9", "attributes.discard = [35]"),
+        ("import = \"in\"", "attributes.discard = [99, 35]"),
+        ("local_pref = 80", "remove_attribute = [35]"),
+    ] {
+        let text = BASE.replacen(from, to, 1);
+        assert!(Config::parse_new(&text).is_ok());
+        let text = text.replace("password = \"hunter2\"", "local_role = \"customer\"");
+        Config::parse(&text).expect("one that is in force stays readable");
+        assert!(Config::parse_new(&text).is_err(), "{to}");
+        assert!(Config::parse_new(&text.replace("35]", "34]")).is_ok());
+    }
+}
+
+#[test]
 fn edits_keep_the_rest_of_the_text() {
     let node = NewNode {
         name: "n1".into(),

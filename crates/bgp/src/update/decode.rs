@@ -284,7 +284,9 @@ impl<'a> Pass<'a> {
         for (next_hop, set) in sets {
             if let Some(next_hop) = next_hop {
                 let out = &mut set.attrs;
+                // The set outlives this message, so it must be sound also if writing fails.
                 out.clear();
+                set.kept_len = 0;
                 wire::write_next_hop(out, next_hop);
                 self.collector
                     .write(attributes, self.dialect, out)

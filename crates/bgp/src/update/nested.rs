@@ -43,31 +43,46 @@ const TUNNEL_SUB_TLV: Header = |reader| match reader.u8()? {
     kind => Some((kind.into(), reader.u16()?)),
 };
 
-/// `None` unless the last one ends exactly where `bytes` do.
-fn tlvs(bytes: &[u8], header: Header) -> Option<Vec<Tlv<'_>>> {
-    let (mut reader, mut all) = (Reader::new(bytes), Vec::new());
-    while !reader.is_empty() {
-        let rest = reader.rest();
-        let (kind, len) = header(&mut reader)?;
-        let value = reader.bytes(len.into())?;
-        let whole = &rest[..rest.len() - reader.rest().len()];
+/// The TLVs up to the first that is cut short, and the bytes from that one on.
+fn whole_tlvs(mut rest: &[u8], header: Header) -> (Vec<Tlv<'_>>, &[u8]) {
+    let (mut reader, mut all) = (Reader::new(rest), Vec::new());
+    while let Some((kind, len)) = header(&mut reader)
+        && let Some(value) = reader.bytes(len.into())
+    {
+        let whole;
+        (whole, rest) = rest.split_at(rest.len() - reader.rest().len());
         all.push(Tlv { kind, value, whole });
     }
-    Some(all)
+    (all, rest)
+}
+
+/// `None` unless the last one ends exactly where `bytes` do.
+fn tlvs(bytes: &[u8], header: Header) -> Option<Vec<Tlv<'_>>> {
+    let (all, cut_short) = whole_tlvs(bytes, header);
+    cut_short.is_empty().then_some(all)
 }
 
 /// What is passed on of a Prefix-SID: all but the repeats of a TLV that may come only once. A bad one
 /// is discarded (RFC 8669 section 6), unless the fault is in an SRv6 service (RFC 9252 section 7).
 pub(super) fn prefix_sid(value: &[u8]) -> Result<Vec<u8>, Verdict> {
-    let all = tlvs(value, PREFIX_SID_TLV).filter(|all| !all.is_empty());
+    let (all, cut_short) = whole_tlvs(value, PREFIX_SID_TLV);
+    let is_service = |kind| SRV6_SERVICES.contains(&kind);
+    let is_bad_service = |tlv: &Tlv| is_service(tlv.kind) && srv6_service(tlv.value).is_none();
+    // The stronger verdict wins, wherever its fault is (RFC 7606 section 3 (h)).
+    if all.iter().any(is_bad_service) || matches!(*cut_short, [kind, ..] if is_service(kind.into()))
+    {
+        return Err(Withdraw);
+    }
+    if all.is_empty() || !cut_short.is_empty() {
+        return Err(Discard);
+    }
     let (mut seen, mut kept) = ([false; 7], Vec::new());
-    for Tlv { kind, value, whole } in all.ok_or(Discard)? {
+    for Tlv { kind, value, whole } in all {
         let len = value.len();
         match kind {
             LABEL_INDEX if len != 7 => return Err(Discard),
             ORIGINATOR_SRGB if len < 8 || len % 6 != 2 => return Err(Discard),
             _ if OLD_SIDS.contains(&kind) && len != 19 => return Err(Discard),
-            _ if SRV6_SERVICES.contains(&kind) => srv6_service(value).ok_or(Withdraw)?,
             _ => {}
         }
         let seen = seen.get_mut(usize::from(kind)).filter(|_| kind != 0);

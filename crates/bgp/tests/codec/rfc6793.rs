@@ -112,3 +112,21 @@ fn an_old_peer_gets_them_only_when_needed_and_in_order() {
         Ok(update("", &expected, NLRI))
     );
 }
+
+#[test]
+fn a_path_that_is_too_long_to_widen_leaves_no_trace_in_the_decoder() {
+    let dialect = Dialect {
+        max_message: MAX_EXTENDED_MESSAGE,
+        ..TWO_BYTE
+    };
+    let segment = format!("02ff {}", "0001".repeat(255));
+    let too_long = format!("5002 8200 {}", segment.repeat(65));
+    let reach = format!("800e18 000201 10 {IPV6_NEXT_HOP} 00 10 2001");
+    for (next_hop, nlri) in [(NEXT_HOP, NLRI), (&reach, "")] {
+        let with = |path| update("", &[ORIGIN, path, next_hop], nlri);
+        let stream = [SHORT_PATH, &too_long, SHORT_PATH].map(with).concat();
+        let heard = hear(&stream, &dialect).unwrap();
+        assert_eq!((heard.announced.len(), heard.withdrawn.len()), (2, 1));
+        assert_eq!(heard.announced[0], heard.announced[1]);
+    }
+}

@@ -542,3 +542,22 @@ fn a_non_transitive_or_withdrawn_attribute_is_not_passed_on_whatever_its_flags_s
 fn becomes_nothing(attribute: &str) {
     assert_eq!(with(attribute, &INTERNAL), with("", &INTERNAL));
 }
+
+#[test]
+fn rfc_9252_a_bad_srv6_service_withdraws_whatever_else_is_wrong() {
+    let (index, bad_index) = ("010007 00 0000 00000064", "010001 00");
+    let srv6 = format!("050022 00 01001e 00 {IPV6_NEXT_HOP} 00 0013 00 010006 281810001040");
+    for bad in [
+        srv6.replacen("050022", "050023", 1),
+        format!("{index} 060005 00"),
+        format!("{index} 05"),
+        format!("{bad_index} 050000"),
+        "050000 0100".to_owned(),
+    ] {
+        withdraws(&[&passed_on(40, &bad)]);
+        discards(&EXTERNAL, &[&passed_on(40, &bad)]);
+    }
+    for bad in [format!("{bad_index} {srv6}"), format!("{srv6} 0100")] {
+        discards(&INTERNAL, &[&passed_on(40, &bad)]);
+    }
+}

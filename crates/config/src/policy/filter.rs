@@ -66,6 +66,7 @@ impl Filter {
 }
 
 const EXTENDED_COMMUNITIES: u8 = 16;
+const ONLY_TO_CUSTOMER: u8 = 35;
 
 /// RFC 4271 section 6.3. An empty path has none, and nor has one that begins with a set.
 fn first_as(attrs: &Attributes) -> Option<u32> {
@@ -93,5 +94,24 @@ pub(crate) fn check_matchable(file: &file::File) -> Checked<()> {
         let problem = "this attribute carries routes or their next hop, and no route has it";
         let remedy = "match on `family` or `next_hop` in a policy";
         require(bgp::is_of_a_route(**code), code, problem, remedy)
+    })
+}
+
+/// Refuses a filter or a term that would hide a leak from the roles (RFC 9234 section 5). Any group
+/// counts, as a route may be marked at one border and checked at another.
+pub(crate) fn check_roles(file: &file::File) -> Checked<()> {
+    let has_roles = file.group.values().any(|group| group.local_role.is_some());
+    let of_groups = file.group.values().map(|group| &group.attributes.discard);
+    let terms = file.policy.values().flat_map(|policy| &policy.term);
+    let of_terms = terms.map(|term| &term.then.remove_attribute);
+    of_groups.chain(of_terms).flatten().try_for_each(|code| {
+        let problem = "a group has `local_role`, which needs ONLY_TO_CUSTOMER to stop leaks";
+        let remedy = "keep this attribute, or remove `local_role` from every group";
+        require(
+            !has_roles || **code != ONLY_TO_CUSTOMER,
+            code,
+            problem,
+            remedy,
+        )
     })
 }

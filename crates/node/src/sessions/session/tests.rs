@@ -30,6 +30,10 @@ pub(crate) fn dialect() -> Dialect {
 
 /// An established session without a hold timer, whose last owner had acknowledged `input`.
 pub(crate) fn taken_over(input: Vec<u8>, now: Instant) -> Session {
+    taken_over_in(dialect(), input, now)
+}
+
+fn taken_over_in(dialect: Dialect, input: Vec<u8>, now: Instant) -> Session {
     let config = Config::parse(CONFIG).unwrap();
     let origin = Origin {
         password: None,
@@ -58,7 +62,7 @@ pub(crate) fn taken_over(input: Vec<u8>, now: Instant) -> Session {
         cursor: Cursor::default(),
     });
     replica.apply(Record::Phase(Box::new(Phase::Established(Agreement {
-        dialect: dialect(),
+        dialect,
         hold_time: 0,
         peer_asn: config.router.asn,
         peer_router_id: PEER,
@@ -319,6 +323,52 @@ fn a_peer_is_quarantined_only_if_parsing_is_interrupted_twice() {
         assert_eq!(after(Kind::FalseAlarm), (false, loses_routes), "{site:?}");
         assert_eq!(after(Kind::Sleep), (true, true), "{site:?}");
     }
+}
+
+#[test]
+fn paths_that_are_too_long_to_widen_cost_no_other_session_its_routes() {
+    let two_byte = Dialect {
+        max_message: bgp::MAX_EXTENDED_MESSAGE,
+        ..Dialect::default()
+    };
+    let announce = |dialect: &Dialect| {
+        let (mut input, attrs) = (Vec::new(), Attributes::new(PEER.into()));
+        let nlri = [Prefix::from(IpAddr::from(PEER)).into()];
+        bgp::write_announcements(&mut input, &attrs.to_bytes(), &nlri, dialect).unwrap();
+        input
+    };
+    // No canonical set holds such a path, so it is written by hand.
+    let path = [&[2, 255][..], &[0, 1].repeat(255)].concat().repeat(65);
+    let attrs = [
+        &[0x40, 1, 1, 0, 0x40, 3, 4, 10, 0, 0, 1, 0x50, 2, 0x82, 0][..],
+        &path,
+    ]
+    .concat();
+    let [length, attrs_length] =
+        [24 + attrs.len(), attrs.len()].map(|it| (it as u16).to_be_bytes());
+    let long = [
+        &[0xff; 16][..],
+        &length,
+        &[2, 0, 0],
+        &attrs_length,
+        &attrs,
+        &[0],
+    ]
+    .concat();
+    let short = announce(&two_byte);
+    let input = [&short, &long, &short, &short, &long, &long, &short, &long];
+    let input = input.map(Vec::as_slice).concat();
+    let run = move || {
+        guard::watchdog::watch_this_thread("test", std::time::Duration::from_secs(10)).unwrap();
+        let (now, mut parser) = (Instant::now(), Parser::default());
+        let sender = taken_over_in(two_byte, input, now);
+        [sender, taken_over(announce(&dialect()), now)].map(|mut session| {
+            session.parse(&mut parser, Some(&mut Changes::new()), usize::MAX, now);
+            (session.fsm.has_ended(), session.replica.routes.len())
+        })
+    };
+    let outcomes = std::thread::spawn(run).join().unwrap();
+    assert_eq!(outcomes, [(false, 1); 2]);
 }
 
 /// A peer refreshes one prefix. It had the `old` path ids, sends the `new` ones, and right behind the
