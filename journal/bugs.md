@@ -155,5 +155,7 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 146 | [one peer's long AS path ended other peers' sessions](bug-146-path-too-long-to-widen.md) | mended |
 | 147 | [a route with a malformed SRv6 service was passed on without it](bug-147-bad-srv6-service.md) | mended |
 | 148 | [a filter or a term could take ONLY_TO_CUSTOMER off, and so leak](bug-148-only-to-customer-removed.md) | mended |
+| 150 | [a change that was held back outlasted its path, and removed another session's route](bug-150-change-outlasts-its-path.md) | mended |
+| 151 | [a session that ended during its replay voided no withdraw barrier](bug-151-session-ends-in-its-replay.md) | mended |
 
 [Doubts that were tried](doubts.md) have a page of their own.

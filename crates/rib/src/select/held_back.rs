@@ -30,6 +30,10 @@ impl<F: TableFormat> HeldBack<F> {
         self.0.trim()
     }
 
+    pub(super) fn has_any(&self, key: &F::Key) -> bool {
+        self.0.get(key).is_some()
+    }
+
     /// Holds back the replacement of a path by `next`, or its withdrawal. Returns false if the source
     /// has as many changes waiting as can be chosen, so that new path ids cannot pile up.
     #[cold]

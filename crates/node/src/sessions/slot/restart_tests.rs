@@ -10,6 +10,7 @@ use tcp::{Flags, Segment};
 
 use super::tests::{lone_node, sessions};
 use crate::Worker;
+use crate::feed::Feed;
 use crate::sessions::journal::{Phase, Record};
 use crate::sessions::session::Session;
 use crate::sessions::session::tests::{CONFIG, dialect, taken_over};
@@ -120,6 +121,28 @@ fn a_session_ends_only_after_its_acknowledged_input_has_been_fed() {
         assert_eq!(paths.max(), Some(1));
         assert!(sessions(&mut worker, 0).iter().all(|s| s.fsm.has_ended()));
     }
+}
+
+/// The shards never hear of its path, which another peer's may have replaced (I8).
+#[test]
+fn a_session_that_ends_during_its_replay_voids_the_running_barriers() {
+    let now = Instant::now();
+    let mut worker = lone_node(now);
+    let mut session = taken_over(announcement(1), now);
+    reset(&mut session, now);
+    let slots = worker.slots();
+    let owner = slots.owned.get_mut(cluster::SlotId(0)).unwrap();
+    owner.stage = super::owner::Stage::Replaying;
+    owner.sessions.push(session);
+    (0..4).for_each(|_| _ = slots.step(true, Default::default(), now));
+    assert_eq!(slots.sessions().count(), 0);
+    assert!(slots.replayed().any(|slot| slot.0 == 0));
+    assert!(
+        !slots
+            .feeder
+            .has_said(|it| matches!(it, Feed::Routes { .. }))
+    );
+    assert!(slots.feeder.has_said(|it| matches!(it, Feed::Merged)));
 }
 
 fn open() -> Vec<u8> {

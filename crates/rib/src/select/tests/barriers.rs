@@ -285,3 +285,45 @@ fn a_new_owner_waits_again_if_a_session_brought_a_path_and_ended_during_the_barr
     owner.settle();
     assert_eq!(owner.best(to).unwrap().0, lasting.address);
 }
+
+/// Has a session bring a path to a waiting route, change it to `next` and end, all before a new
+/// owner's first review. The route has not had its turn when that review is over.
+fn with_a_change_that_the_first_review_meets(next: Option<&Attributes>) -> (Owner, Prefix) {
+    let (mut owner, from, to) = with_one_path();
+    let passing = source(Role::Client, 2);
+    owner.shards.acquire(shard_of(to));
+    owner.send(&from, to, Some(&through(&[1])));
+    owner.shards.activate(shard_of(to), &owner.table);
+    owner.send(&from, to, None);
+    owner.send(&passing, to, Some(&through(&[2])));
+    owner.send(&passing, to, next);
+    owner.shards.remove_source(passing.session);
+    owner.decide(0);
+    (owner, to)
+}
+
+#[test]
+fn a_withdrawal_that_was_held_back_does_not_hit_the_next_session_to_get_its_sources_id() {
+    let (mut owner, to) = with_a_change_that_the_first_review_meets(None);
+    let lasting = source(Role::Client, 3);
+    owner.send(&lasting, to, Some(&through(&[3])));
+    owner.settle();
+    barrier_with(&mut owner, to, |_| {});
+    assert_eq!(owner.best(to).map(|it| it.0), Some(lasting.address));
+}
+
+#[test]
+fn an_announcement_that_was_held_back_does_not_outlast_its_routes_withdrawal() {
+    let (mut owner, to) = with_a_change_that_the_first_review_meets(Some(&through(&[])));
+    while owner.best(to).is_some() {
+        barrier_with(&mut owner, to, |_| {});
+    }
+    let later = source(Role::Client, 3);
+    owner.send(&later, to, Some(&through(&[3])));
+    owner.settle();
+    let decided = barrier_with(&mut owner, to, |owner| {
+        owner.send(&later, to, Some(&through(&[4])));
+        owner.send(&later, to, Some(&through(&[5])));
+    });
+    assert_eq!(decided, [Some(later.address); 2]);
+}

@@ -1,0 +1,19 @@
+# Bug 150: a change that was held back outlasted its path, and removed another session's route
+
+**How it showed.** In unit tests, written after reading how a shard reuses the ids of its sources. An acknowledged route was withdrawn for good. In a second test, a path whose session had long ended was advertised
+again, in between two changes of a live one. It was not seen on real processes.
+
+**Cause.** A shard has just been read, and one of its routes waits for a withdraw barrier. A session brings a path, changes or withdraws it, and ends. That change is held back until the path has been decided on (I8).
+If the shard's first review came before the route's turn, it dropped the path, as the fix of [bug 5](bug-05-leak-of-an-ended-peer.md) requires, but not the change.
+
+- A withdrawal that is held back names its source only by an id, which is free once the source has no path. The next session got that id, and the withdrawal removed its path to the same route.
+- If the route was withdrawn first, nothing released the change. It stayed until the next time that the route had a change held back, however much later, and was then carried out.
+
+**Fix.** That review leaves a route alone that has changes held back. Its turn, which it is queued for, then drops the paths and releases the changes together. Bug 5 stays mended: a route holds changes back only after it has been
+decided, reviewed or left without a path, and by then it has no path of a session that ended during the read.
+
+**Tests.** `a_withdrawal_that_was_held_back_does_not_hit_the_next_session_to_get_its_sources_id` and `an_announcement_that_was_held_back_does_not_outlast_its_routes_withdrawal`. Both fail without the fix.
+
+**Cost.** One look-up for each waiting route in that review. No format changes.
+
+**Wrong guess.** That the model of the decision would find it, once it could review without deciding and had most of its actions on one prefix. It passed 3,000 such cases without the fix.
