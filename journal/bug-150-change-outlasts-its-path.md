@@ -9,11 +9,16 @@ If the shard's first review came before the route's turn, it dropped the path, a
 - A withdrawal that is held back names its source only by an id, which is free once the source has no path. The next session got that id, and the withdrawal removed its path to the same route.
 - If the route was withdrawn first, nothing released the change. It stayed until the next time that the route had a change held back, however much later, and was then carried out.
 
+A route's own turn could do the same. It first drops the paths that are quarantined or superseded, and a false alarm of the watchdog then ended it before the changes were released.
+
 **Fix.** That review leaves a route alone that has changes held back. Its turn, which it is queued for, then drops the paths and releases the changes together. Bug 5 stays mended: a route holds changes back only after it has been
 decided, reviewed or left without a path, and by then it has no path of a session that ended during the read.
+After a false alarm, the changes of the paths that have been dropped are released at once.
 
-**Tests.** `a_withdrawal_that_was_held_back_does_not_hit_the_next_session_to_get_its_sources_id` and `an_announcement_that_was_held_back_does_not_outlast_its_routes_withdrawal`. Both fail without the fix.
+**Tests.** `a_withdrawal_that_was_held_back_does_not_hit_the_next_session_to_get_its_sources_id`, `an_announcement_that_was_held_back_does_not_outlast_its_routes_withdrawal`
+and `a_false_alarm_leaves_no_change_held_back_without_its_path`. Each fails without the fix.
 
 **Cost.** One look-up for each waiting route in that review. No format changes.
 
 **Wrong guess.** That the model of the decision would find it, once it could review without deciding and had most of its actions on one prefix. It passed 3,000 such cases without the fix.
+It took [random walks](doubts.md#shards-and-the-loc-rib) that crowd their events between an activation and its review.

@@ -79,3 +79,16 @@ With 45 s of churn, five rolls passed, and the longest pause was 0.56 s. That is
 
 **Pairs of events.** `meetings` held for 75 more rounds with other seeds and sizes, and the audit's `three`, `five`, `rules`, `storm` and `hasty` with seed 2. `overlaps` adds pairs and a stricter record, and found bugs 124 and 125.
 `sleepers` sets stalled clients against sweeps of tombstones, and found bugs 110 and 123.
+
+## Shards and the Loc-RIB
+
+Reading these for lost routes and wrong answers gave bugs [150](bug-150-change-outlasts-its-path.md) and [151](bug-151-session-ends-in-its-replay.md). Two random tests were written for it, and not kept.
+
+- The model of the decision got more actions: a review with no room to decide, new locations and numbers of paths while shards keep the old ones, barrier reports, and evictions. Three variants passed 30,000 cases each.
+- Walks of some 20,000 steps had three peers change one prefix through delayed feeds, while its shard was read again and barriers ran. They were checked against what had been acknowledged: no gap, also behind a hidden backup,
+  no step back, and the right table. Without the fix of bug 150, 22 of 1,650 failed. With it, none of 43,538 did.
+
+Only read, with nothing found: reads and barriers while slots move, what begins a policy version, the pieces of a copied Loc-RIB, the reuse of the ids of sets, decisions and entries, the barrier's short number, and evictions.
+
+One doubt was not tried. A session that we close at once, for a limit, for memory or by `peer clear`, may have acknowledged input that is never parsed, and voids no barrier. If that input had a prefix's only path,
+and another peer's came just before the close, a withdrawal might overtake that one.

@@ -93,6 +93,28 @@ impl<F: TableFormat> HeldBack<F> {
         paths: &mut Vec<Candidate<F::Payload>>,
         store: &mut Store,
     ) -> bool {
+        self.move_on(key, paths, store, true)
+    }
+
+    /// The same only for changes whose paths have been dropped. A later path could otherwise take
+    /// the place of one, also from another session that has got its source's id.
+    #[cold]
+    pub(super) fn release_orphans(
+        &mut self,
+        key: &F::Key,
+        paths: &mut Vec<Candidate<F::Payload>>,
+        store: &mut Store,
+    ) {
+        self.move_on(key, paths, store, false);
+    }
+
+    fn move_on(
+        &mut self,
+        key: &F::Key,
+        paths: &mut Vec<Candidate<F::Payload>>,
+        store: &mut Store,
+        replaces_paths: bool,
+    ) -> bool {
         let Some(mut changes) = self.0.remove(key) else {
             return false;
         };
@@ -101,6 +123,9 @@ impl<F: TableFormat> HeldBack<F> {
                 (path.source, path.path_id) == (change.source, change.path_id)
             };
             if let Some(offset) = paths.iter().position(is_old) {
+                if !replaces_paths {
+                    return true;
+                }
                 store.drop_path(paths.swap_remove(offset));
             }
             let next = change.next.take();

@@ -94,3 +94,29 @@ fn a_route_that_was_in_hand_when_the_machine_stalled_is_not_blamed() {
         std::thread::spawn(run).join().unwrap();
     }
 }
+
+/// The turn drops the path of a session that has been superseded, and is then interrupted.
+#[test]
+fn a_false_alarm_leaves_no_change_held_back_without_its_path() {
+    let run = || {
+        guard::watchdog::watch_this_thread("test", Duration::from_millis(10)).unwrap();
+        let (mut owner, wanted) = (Owner::new(), prefix("10.1.0.0/16"));
+        let [old, unlucky, late] = [1, 2, 3].map(|host| source(Role::Client, host));
+        let mut new = old.clone();
+        new.session.0 = u64::MAX;
+        owner.send(&old, wanted, Some(&with_med(1)));
+        owner.settle();
+        let med = planted::med(Site::BestPath, Kind::FalseAlarm);
+        owner.send(&unlucky, wanted, Some(&with_med(med)));
+        owner.send(&old, wanted, None);
+        owner.shards.remove_source(old.session);
+        owner.send(&new, wanted, Some(&with_med(2)));
+        owner.decide(100);
+        assert!(guard::has_hung());
+        guard::step();
+        owner.send(&late, wanted, Some(&with_med(0)));
+        owner.settle();
+        assert_eq!(owner.best(wanted).unwrap().0, late.address);
+    };
+    std::thread::spawn(run).join().unwrap();
+}
