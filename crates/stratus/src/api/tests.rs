@@ -1,5 +1,6 @@
 //! Commands against whole nodes, while those fail.
 
+mod showing;
 mod stories;
 
 use axum::extract::{Path, Query, State};

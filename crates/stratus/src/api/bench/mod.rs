@@ -1,6 +1,8 @@
 //! Whole nodes without sockets or threads: each has a real member, worker and API. They run on the
 //! paused clock of a test's runtime, so that a minute takes a moment and every run is the same.
 
+mod peer;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use ::cluster::{Lane, Member, Output, Ticket};
@@ -12,6 +14,7 @@ use tokio::task::JoinSet;
 use super::*;
 use crate::reactor::Reactor;
 use crate::threads::{admin, control, worker};
+pub(super) use peer::PEER;
 
 const TICK: Duration = Duration::from_millis(10);
 const LANES: [Lane; 5] = [
@@ -32,6 +35,10 @@ pub(super) fn file(nodes: usize) -> String {
 
 pub(super) fn id(n: usize) -> NodeId {
     NodeId::of(&format!("n{n}"))
+}
+
+fn mac(n: usize) -> [u8; 6] {
+    [2, 0, 0, 0, 0, n as u8]
 }
 
 fn now() -> std::time::Instant {
@@ -62,6 +69,7 @@ pub(super) struct Bench {
     pub(super) questions: Vec<(usize, questions::Question)>,
     cuts: BTreeSet<(usize, usize)>,
     starts: u64,
+    peer: Option<peer::Peer>,
 }
 
 impl Bench {
@@ -72,6 +80,7 @@ impl Bench {
             questions: Vec::new(),
             cuts: BTreeSet::new(),
             starts: 0,
+            peer: None,
         }
     }
 
@@ -85,7 +94,7 @@ impl Bench {
     pub(super) fn start(&mut self, n: usize) {
         self.starts += 1;
         let config = config::Config::parse(&file(self.machines.len())).unwrap();
-        let (name, mac, seed) = (format!("n{n}"), [2, 0, 0, 0, 0, n as u8], self.starts);
+        let (name, mac, seed) = (format!("n{n}"), mac(n), self.starts);
         let control_letters = Reactor::new("control").unwrap();
         let worker_letters = Reactor::new("worker").unwrap();
         let admin_letters = Reactor::new("admin").unwrap();
@@ -289,7 +298,14 @@ impl Bench {
                 other.worker.handle_message(id(n), lane, bytes, now());
             }
         }
-        while worker.poll_packet(now()).is_some() {}
+        while let Some(frame) = worker.poll_packet(now()) {
+            if let Some(peer) = &mut self.peer {
+                peer.receive(&frame.to_vec());
+                while let Some(answer) = peer.poll_frame() {
+                    worker.handle_packet(&answer.to_vec(), now());
+                }
+            }
+        }
     }
 
     fn carry_questions(&mut self, n: usize, process: &mut Process) {

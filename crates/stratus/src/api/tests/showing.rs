@@ -1,0 +1,136 @@
+//! What is shown of a peer and its routes while they are on the move. An answer may be refused, or
+//! say that it is incomplete, but it must not be false.
+
+use serde_json::{Value, to_value};
+
+use super::super::bench::PEER;
+use super::*;
+
+const ACCEPTED: &str = "203.0.113.0/24";
+const REFUSED: &str = "198.18.0.0/24";
+
+async fn with_routes(nodes: usize) -> Bench {
+    let mut bench = Bench::running(nodes).await;
+    bench.connect_peer().await;
+    bench.announce(ACCEPTED);
+    bench.announce(REFUSED);
+    bench.run(2).await;
+    bench
+}
+
+/// The answers to a question that is begun every 10 ms, so many times.
+async fn every_moment<T, F: Future<Output = T>>(times: u64, ask: impl Fn() -> F) -> Vec<T> {
+    let late = async |moment: u64| {
+        tokio::time::sleep(Duration::from_millis(10 * moment)).await;
+        ask().await
+    };
+    futures_util::future::join_all((0..times).map(late)).await
+}
+
+async fn explain(api: &State<Api>, prefix: &str) -> Option<Value> {
+    let query = Query(from_value(json!({"prefix": prefix})).unwrap());
+    let answer = routes::explain(api.clone(), query).await.ok()?;
+    Some(to_value(answer.0).unwrap())
+}
+
+fn is_whole(answer: &Value) -> bool {
+    (answer["silent_nodes"].as_array()).is_none_or(Vec::is_empty)
+}
+
+/// Kills the session's owner and the standby that comes second, and returns a node that has no copy.
+fn slow_takeover(bench: &mut Bench) -> State<Api> {
+    let copies = bench.copies();
+    bench.kill(copies[0]);
+    bench.kill(copies[2]);
+    bench.api((0..5).find(|n| !copies.contains(n)).unwrap())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_route_on_its_way_to_its_shard_is_not_called_refused() {
+    let (mut bench, mut ticks) = (with_routes(3).await, 0);
+    let api = bench.api(0);
+    let announce = |bench: &mut Bench| {
+        ticks += 1;
+        if ticks == 10 {
+            bench.announce("192.168.0.0/24");
+        }
+    };
+    let answers = every_moment(50, || explain(&api, "192.168.0.0/24"));
+    let answers = bench.serve_with(answers, announce).await;
+    for answer in answers.iter().flatten() {
+        assert!(!answer.to_string().contains("refused"), "{answer}");
+    }
+    assert_eq!(answers[49].as_ref().unwrap()["paths"][0]["igp_cost"], 0);
+    let refused = bench.serve(explain(&api, REFUSED)).await.unwrap();
+    assert!(refused.to_string().contains("refused on import"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_explanation_says_so_if_it_may_lack_a_path() {
+    let mut bench = with_routes(5).await;
+    let prefixes = Vec::from_iter((1..6).map(|n| format!("198.18.{n}.0/24")));
+    prefixes.iter().for_each(|it| bench.announce(it));
+    bench.run(2).await;
+    let api = slow_takeover(&mut bench);
+    let all = || futures_util::future::join_all(prefixes.iter().map(|it| explain(&api, it)));
+    let answers = bench.serve(every_moment(300, all)).await;
+    for answer in answers.iter().flatten().flatten() {
+        let has_path = answer["paths"][0].is_object();
+        assert!(has_path || !is_whole(answer), "{answer}");
+    }
+    assert!(is_whole(answers[299][0].as_ref().unwrap()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_without_the_table_explains_no_address() {
+    let mut bench = with_routes(3).await;
+    let restarted = bench.copies()[2];
+    bench.start(restarted);
+    let api = bench.api(restarted);
+    let answers = every_moment(300, || explain(&api, "203.0.113.9"));
+    let answers = bench.serve(answers).await;
+    for answer in answers.iter().flatten() {
+        assert_eq!(answer["prefix"], ACCEPTED, "{answer}");
+    }
+    assert!(answers[299].is_some());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_session_that_is_being_taken_over_is_not_called_idle() {
+    let mut bench = with_routes(5).await;
+    let api = slow_takeover(&mut bench);
+    let states = async || {
+        let one = peers::one(api.clone(), Path(PEER));
+        let all = peers::list(api.clone(), Query(from_value(json!({})).unwrap()));
+        let query = json!({"from": PEER, "prefix": REFUSED});
+        let sent = routes::list(api.clone(), Query(from_value(query).unwrap()));
+        let (one, all, sent) = tokio::join!(one, all, sent);
+        let mut states = Vec::from_iter(one.map(|it| it.0.state));
+        states.extend(all.map(|it| it.peers[0].state.clone()));
+        states.extend(sent.err().filter(|it| it.0.is_client_error()).map(|it| it.1));
+        states
+    };
+    let mut states = bench.serve(every_moment(300, states)).await.concat();
+    assert_eq!(states.last().unwrap(), "established");
+    states.retain(|it| it != "established" && it != "unknown");
+    assert_eq!(states, [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_dump_that_begins_as_a_node_dies_names_the_peer_of_each_route() {
+    let mut bench = with_routes(3).await;
+    let copies = bench.copies();
+    bench.kill(copies[0]);
+    let api = bench.api(copies[1]);
+    let dump = async || {
+        let body = mrt::dump(api.clone()).await.ok()?.into_body();
+        axum::body::to_bytes(body, usize::MAX).await.ok()
+    };
+    let dumps = bench.serve(async { [dump().await, dump().await] }).await;
+    assert!(dumps[1].is_some());
+    // Its identifier and its address, as the index of peers has them.
+    let entry = [192, 0, 2, 7].repeat(2);
+    for dump in dumps.iter().flatten() {
+        assert!(dump.windows(8).any(|it| it == entry));
+    }
+}
