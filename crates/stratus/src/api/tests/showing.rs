@@ -37,12 +37,20 @@ fn is_whole(answer: &Value) -> bool {
     (answer["silent_nodes"].as_array()).is_none_or(Vec::is_empty)
 }
 
-/// Kills the session's owner and the standby that comes second, and returns a node that has no copy.
-fn slow_takeover(bench: &mut Bench) -> State<Api> {
+/// Kills the session's owner, and returns a node that has no copy. The function that comes with it
+/// kills the other standby once the new owner is chosen, so that the takeover has to wait.
+fn slow_takeover(bench: &mut Bench) -> (State<Api>, impl FnMut(&mut Bench) + use<>) {
     let copies = bench.copies();
     bench.kill(copies[0]);
-    bench.kill(copies[2]);
-    bench.api((0..5).find(|n| !copies.contains(n)).unwrap())
+    let api = bench.api((0..5).find(|n| !copies.contains(n)).unwrap());
+    let kill_standby = move |bench: &mut Bench| {
+        let owner_on = |n| peers::owner(&bench.status(n).map.unwrap(), PEER).unwrap();
+        let heir = bench.alive().map(owner_on).find(|&it| it != id(copies[0]));
+        if let Some(heir) = heir {
+            bench.kill(copies[1 + usize::from(heir == id(copies[1]))]);
+        }
+    };
+    (api, kill_standby)
 }
 
 #[tokio::test(start_paused = true)]
@@ -71,9 +79,9 @@ async fn an_explanation_says_so_if_it_may_lack_a_path() {
     let prefixes = Vec::from_iter((1..6).map(|n| format!("198.18.{n}.0/24")));
     prefixes.iter().for_each(|it| bench.announce(it));
     bench.run(2).await;
-    let api = slow_takeover(&mut bench);
+    let (api, meddle) = slow_takeover(&mut bench);
     let all = || futures_util::future::join_all(prefixes.iter().map(|it| explain(&api, it)));
-    let answers = bench.serve(every_moment(300, all)).await;
+    let answers = bench.serve_with(every_moment(300, all), meddle).await;
     for answer in answers.iter().flatten().flatten() {
         let has_path = answer["paths"][0].is_object();
         assert!(has_path || !is_whole(answer), "{answer}");
@@ -98,7 +106,7 @@ async fn a_node_without_the_table_explains_no_address() {
 #[tokio::test(start_paused = true)]
 async fn a_session_that_is_being_taken_over_is_not_called_idle() {
     let mut bench = with_routes(5).await;
-    let api = slow_takeover(&mut bench);
+    let (api, meddle) = slow_takeover(&mut bench);
     let states = async || {
         let one = peers::one(api.clone(), Path(PEER));
         let all = peers::list(api.clone(), Query(from_value(json!({})).unwrap()));
@@ -107,10 +115,17 @@ async fn a_session_that_is_being_taken_over_is_not_called_idle() {
         let (one, all, sent) = tokio::join!(one, all, sent);
         let mut states = Vec::from_iter(one.map(|it| it.0.state));
         states.extend(all.map(|it| it.peers[0].state.clone()));
-        states.extend(sent.err().filter(|it| it.0.is_client_error()).map(|it| it.1));
+        states.extend(
+            sent.err()
+                .filter(|it| it.0.is_client_error())
+                .map(|it| it.1),
+        );
         states
     };
-    let mut states = bench.serve(every_moment(300, states)).await.concat();
+    let mut states = bench
+        .serve_with(every_moment(300, states), meddle)
+        .await
+        .concat();
     assert_eq!(states.last().unwrap(), "established");
     states.retain(|it| it != "established" && it != "unknown");
     assert_eq!(states, [""; 0]);
