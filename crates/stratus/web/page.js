@@ -220,9 +220,11 @@ async function explain() {
   try {
     const to = byId("viewer").value.trim();
     const answer = await (await ask(`v1/explain?${new URLSearchParams(to ? { prefix, to } : { prefix })}`)).json();
+    const silent = answer.silent_nodes.join(", ");
     byId("verdict").textContent = answer.paths.length
       ? `${answer.prefix}${answer.to ? ` from the location of ${answer.to}` : ""}, decided by ${answer.decided_by}`
-      : `No peer has announced ${answer.prefix}.`;
+      : silent ? `No path to ${answer.prefix} was found.` : `No peer has announced ${answer.prefix}.`;
+    if (silent) byId("verdict").textContent += ` (Some sessions of ${silent} are not accounted for.)`;
     const headings = ["Result", "From", "Next hop", "Pref", "MED", "IGP", "Path and communities"];
     fill("paths", headings, answer.paths.map(({ lost_at, igp_cost, route }) => [
       lost_at ?? element("b", "best", "best"), route.from, route.next_hop, route.local_pref, route.med, igp_cost,

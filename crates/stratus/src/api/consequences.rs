@@ -90,7 +90,7 @@ impl Api {
     }
 
     /// Fails rather than leave a session out.
-    async fn all_peers(&self) -> Result<Vec<PeerInfo>, Failure> {
+    pub(super) async fn all_peers(&self) -> Result<Vec<PeerInfo>, Failure> {
         // A slot that is on the move is asked for again, for as long as a takeover may take.
         let (deadline, mut tally) = (Instant::now() + DEAD_NODE_TIMEOUT, Tally::default());
         loop {
@@ -102,8 +102,8 @@ impl Api {
             }
             if Instant::now() >= deadline {
                 return Err(Failure::unavailable(
-                    "some sessions are moving, or their node does not answer, so it is not known \
-                     which this would end; try again",
+                    "some sessions are moving, or their node does not answer, and this must take \
+                     account of them all; try again",
                 ));
             }
             tokio::time::sleep(node::TICK).await;

@@ -151,7 +151,7 @@ pub(crate) struct PeerQuery {
 pub(crate) struct Peers {
     /// How many there are before `limit`.
     pub(crate) total: usize,
-    /// Nodes in service that did not answer. Their sessions are missing.
+    /// Nodes that did not answer, or are still taking sessions over. Those may be missing.
     pub(crate) silent_nodes: Vec<String>,
     pub(crate) peers: Vec<Peer>,
 }
@@ -161,7 +161,7 @@ pub(crate) struct Peers {
 pub(crate) struct Peer {
     pub(crate) address: IpAddr,
     /// That of its session, or "idle", "held-down", "disabled", "quarantined", "unconfigured", or
-    /// "unknown" if its owner is silent.
+    /// "unknown" if its owner is silent, or is still taking it over.
     pub(crate) state: String,
     pub(crate) group: Option<String>,
     pub(crate) role: Option<config::Role>,
@@ -283,6 +283,9 @@ pub(crate) struct Explanation {
     /// The owner of the prefix's shard.
     pub(crate) decided_by: String,
     pub(crate) paths: Vec<Candidate>,
+    /// Nodes that did not answer, or are still taking sessions over. Paths that those sessions have
+    /// received, and the owner of the shard does not hold, may be missing.
+    pub(crate) silent_nodes: Vec<String>,
 }
 
 /// A path, and how far it came.
@@ -290,7 +293,7 @@ pub(crate) struct Explanation {
 pub(crate) struct Candidate {
     /// The step at which it lost. The best path has none.
     pub(crate) lost_at: Option<String>,
-    /// A path that was refused on import has none.
+    /// A path that was refused on import, or is still on its way, has none.
     pub(crate) igp_cost: Option<u32>,
     pub(crate) route: Route,
 }

@@ -13,7 +13,6 @@ use bytes::{BufMut, Bytes};
 use futures_util::{StreamExt, stream};
 use node::observe::{PeerInfo, RankedPath};
 
-use super::questions::Question;
 use super::routes::streamed;
 use super::{Api, Failure, unix_time};
 
@@ -33,8 +32,7 @@ struct Writer {
 
 pub(super) async fn dump(State(api): State<Api>) -> Result<Response, Failure> {
     let map = api.view().await?.map;
-    let poll = api.ask_all::<Vec<PeerInfo>>(&map, Question::Peers).await;
-    let peers: Vec<PeerInfo> = poll.answers.into_iter().flat_map(|(_, all)| all).collect();
+    let peers = api.all_peers().await?;
     let mut writer = Writer {
         time_s: unix_time().as_secs() as u32,
         indexes: BTreeMap::new(),

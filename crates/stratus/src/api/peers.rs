@@ -19,18 +19,21 @@ use crate::handle::{ANSWER_TIMEOUT, STATUS_POLL};
 pub(super) async fn list(State(api): State<Api>, Query(query): Query<PeerQuery>) -> Reply<Peers> {
     let map = api.view().await?.map;
     let config = &api.running(&map)?.config;
-    let poll = api.ask_all::<Vec<PeerInfo>>(&map, Question::Peers).await;
-    let answered: Vec<NodeId> = poll.answers.iter().map(|(node, _)| *node).collect();
+    let poll = api
+        .ask_all::<(Vec<PeerInfo>, _)>(&map, Question::PeersOfSlots)
+        .await;
+    let (slots, silent_nodes) = (poll.known_slots(), poll.lacking(&map));
+    let is_known = |address| slots.contains(&cluster::slot_of(address));
 
     let mut known = BTreeMap::new();
     let entries = config.peers().map(|(range, _)| range);
     let single = entries.filter(|range| range.prefix_len() == range.max_prefix_len());
     let disabled = config.router.disabled_peers.keys().copied();
     for address in single.map(|range| range.addr()).chain(disabled) {
-        let heard = answered.contains(&owner(&map, address)?);
-        known.insert(address, heard.then(|| PeerInfo::idle(address)));
+        known.insert(address, is_known(address).then(|| PeerInfo::idle(address)));
     }
-    let reported = poll.answers.into_iter().flat_map(|(_, peers)| peers);
+    let reported = poll.answers.into_iter().flat_map(|(_, (peers, _))| peers);
+    let reported = reported.filter(|info| info.session.is_some() || is_known(info.address));
     known.extend(reported.map(|info| (info.address, Some(info))));
 
     let search = query.search.unwrap_or_default().to_lowercase();
@@ -43,7 +46,7 @@ pub(super) async fn list(State(api): State<Api>, Query(query): Query<PeerQuery>)
     peers.truncate(query.limit.unwrap_or(total));
     Ok(Json(Peers {
         total,
-        silent_nodes: poll.silent,
+        silent_nodes,
         peers,
     }))
 }
@@ -114,7 +117,7 @@ pub(super) fn owner(map: &Map, address: IpAddr) -> Result<NodeId, Failure> {
     Ok(slot(map, address)?.owner)
 }
 
-/// `info` is missing if the owner did not answer.
+/// `info` is missing if the owner did not answer, or has yet to take the slot over.
 fn describe(
     api: &Api,
     map: &Map,

@@ -9,11 +9,12 @@ use std::time::{Duration, Instant};
 
 use bgp::Key;
 use bytes::Bytes;
-use cluster::{Map, NodeId};
+use cluster::{Map, NodeId, SlotId};
 use config::LocationId;
 use futures_util::future::join_all;
 use node::observe::{KeyRoom, RawRoute, Selection};
 use node::{Threads, Worker};
+use rib::Source;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::event_log::Report;
@@ -29,13 +30,20 @@ pub(super) const DEAD_NODE_TIMEOUT: Duration = Duration::from_secs(1);
 /// log. Otherwise it parses it on a routing thread, which stalls its sessions.
 const PARSED_BYTES_PER_S: usize = 512 << 10;
 
+/// A path as its peer sent it, with its id.
+pub(super) type Offer = (Source, u32, RawRoute);
+
 /// New kinds go at the end, so that nodes of different releases still understand each other.
 #[derive(Serialize, Deserialize)]
 pub(super) enum Question {
     Stats,
+    /// `PeersOfSlots` has replaced it.
     Peers,
+    /// Not answered if the peer's slot is still on its way to this node, and it has no session here.
     Peer(IpAddr),
+    /// Not answered while the peer's slot is being taken over.
     Received(IpAddr, Selection),
+    /// The offers, and the slots of which they are all.
     Offers(Key),
     Explain(Key, LocationId),
     Paths(Selection),
@@ -88,28 +96,30 @@ pub(super) async fn answer(api: &Api, question: &[u8]) -> Bytes {
         Question::Peers => encode_answer(handle.peers().await.map(|(peers, _)| peers)),
         Question::PeersOfSlots => encode_answer(handle.peers().await),
         Question::Peer(peer) => {
-            call(handle, handle.thread_of(peer), move |w, now| {
-                w.peer(peer, now)
-            })
-            .await
+            let info = handle.on_worker(handle.thread_of(peer), move |w, now| {
+                Some(w.peer(peer, now)).filter(|it| it.session.is_some() || w.knows_slot_of(peer))
+            });
+            encode_answer(info.await.and_then(|it| it.ok_or(NoAnswer)))
         }
         Question::Received(peer, selection) => {
-            call(handle, handle.thread_of(peer), move |w, _| {
-                w.received(peer, &selection, room)
-            })
-            .await
+            let page = handle.on_worker(handle.thread_of(peer), move |w, _| {
+                (w.knows_slot_of(peer)).then(|| w.received(peer, &selection, room))
+            });
+            encode_answer(page.await.and_then(|it| it.ok_or(NoAnswer)))
         }
         Question::Offers(key) => {
             let parts = handle
-                .on_workers(move |worker, _| worker.offers(&key, room))
+                .on_workers(move |worker, _| (worker.offers(&key, room), worker.known_slots()))
                 .await;
-            let fitting = |(id, mut route): (u32, RawRoute)| {
+            let fitting = |(source, id, mut route): Offer| {
                 route.attrs.truncate(room.take(&route.attrs)?.len());
-                Some((id, route))
+                Some((source, id, route))
             };
-            encode_answer(
-                parts.map(|it| Vec::from_iter(it.into_iter().flatten().map_while(fitting))),
-            )
+            encode_answer(parts.map(|parts| {
+                let (offers, slots): (Vec<_>, Vec<_>) = parts.into_iter().unzip();
+                let offers = offers.into_iter().flatten().map_while(fitting);
+                (Vec::from_iter(offers), slots.concat())
+            }))
         }
         Question::Explain(key, location) => {
             call(handle, deciding, move |w, _| {
@@ -185,6 +195,23 @@ fn encode(value: &impl Serialize) -> Bytes {
 pub(super) struct Poll<T> {
     pub(super) answers: Vec<(NodeId, T)>,
     pub(super) silent: Vec<String>,
+}
+
+impl<T> Poll<(T, Vec<SlotId>)> {
+    /// The slots of which some node has given a full account.
+    pub(super) fn known_slots(&self) -> BTreeSet<SlotId> {
+        let slots = self.answers.iter().flat_map(|(_, (_, slots))| slots);
+        slots.copied().collect()
+    }
+
+    /// The names of the nodes that said nothing, and of the owners of all other slots than those.
+    pub(super) fn lacking(&self, map: &Map) -> Vec<String> {
+        let known = self.known_slots();
+        let slots = (0..).map(SlotId).zip(&map.slots);
+        let unknown = slots.filter(|(id, _)| !known.contains(id));
+        let owners = unknown.map(|(_, slot)| name_of(map, slot.owner));
+        Vec::from_iter(BTreeSet::from_iter(owners.chain(self.silent.clone())))
+    }
 }
 
 impl Api {

@@ -20,14 +20,14 @@ use config::LocationId;
 use futures_util::{Stream, StreamExt, stream};
 use node::Threads;
 use node::observe::{Page, PeerInfo, RankedPath, RawRoute, Selection};
-use rib::{Decided, ShardId, UpdateGroups, shard_of};
+use rib::{Decided, ShardId, Source, UpdateGroups, shard_of};
 use serde::{Serialize, de::DeserializeOwned};
 
 use super::model::{
     Candidate, ExplainQuery, Explanation, Match, OtherAttribute, Route, RouteQuery,
 };
 use super::quarantine::show_guarded;
-use super::questions::Question;
+use super::questions::{Offer, Question};
 use super::{Api, Failure, Reply, name_of, peers};
 use crate::heap;
 
@@ -35,7 +35,11 @@ use crate::heap;
 const PAUSE_PER_PAGE: Duration = Duration::from_millis(1);
 const NO_RULES: &str = "this node is still copying the Loc-RIB, or this peer's routes wait for a change of policy; try again";
 const REFUSED: &str = "refused on import, by policy, for its attributes or first AS, or as a loop";
-const REFUSED_OR_QUARANTINED: &str = "refused on import, or quarantined";
+const PERHAPS_REFUSED: &str = "refused on import, or still on its way to the node that decides";
+const PERHAPS_QUARANTINED: &str = "refused on import, quarantined, or still on its way";
+const ON_ITS_WAY: &str = "passes import, but is still on its way to the node that decides";
+const COPYING: &str = "this node is still copying the Loc-RIB; ask another";
+const STALE: &str = "this node's Loc-RIB is behind; ask another";
 
 #[derive(Clone, Copy)]
 enum Listing {
@@ -125,8 +129,7 @@ impl Api {
     }
 
     async fn decisions(&self, selection: Selection) -> Result<Page<Decided>, Failure> {
-        let unready =
-            || Failure::unavailable("this node is still copying the Loc-RIB; ask another");
+        let unready = || Failure::unavailable(COPYING);
         let read = move |worker: &mut node::Worker, _| worker.decisions(&selection);
         (self.handle.on_worker(Threads::LOG, read).await?).ok_or_else(unready)
     }
@@ -134,9 +137,7 @@ impl Api {
     async fn listing(&self, query: &RouteQuery) -> Result<Listing, Failure> {
         let super::View { status, map } = self.view().await?;
         if status.has_stale_table && query.from.is_none() {
-            return Err(Failure::unavailable(
-                "this node's Loc-RIB is behind; ask another",
-            ));
+            return Err(Failure::unavailable(STALE));
         }
         let Some(peer) = query.from.or(query.to) else {
             return Ok(Listing::Best);
@@ -251,12 +252,15 @@ pub(super) async fn explain(
     State(api): State<Api>,
     Query(query): Query<ExplainQuery>,
 ) -> Reply<Explanation> {
-    let map = api.view().await?.map;
+    let super::View { status, map } = api.view().await?;
     let (mut key, matching) = parse(&query.prefix)?;
     if matching == Match::Longest {
+        if status.has_stale_table {
+            return Err(Failure::unavailable(STALE));
+        }
         let asked = key.clone();
         let longest = (api.handle).on_worker(Threads::LOG, move |w, _| w.longest_match(&asked));
-        key = longest.await?.unwrap_or(key);
+        key = (longest.await?).ok_or_else(|| Failure::unavailable(COPYING))?;
     }
     let running = api.running(&map)?;
     let location = query.to.map(|peer| location_of(&running.config, peer));
@@ -264,11 +268,13 @@ pub(super) async fn explain(
     let (owner, ranked_paths): (_, Vec<RankedPath>) = api
         .ask_decider(&map, shard_of(key.clone()), question)
         .await?;
-    let offers = api.ask_all::<Vec<(u32, RawRoute)>>(&map, Question::Offers(key.clone()));
-    let offers = Vec::from_iter(offers.await.answers.into_iter().flat_map(|(_, all)| all));
+    let question = Question::Offers(key.clone());
+    let poll = api.ask_all::<(Vec<Offer>, _)>(&map, question).await;
+    let silent_nodes = poll.lacking(&map);
+    let offers = Vec::from_iter(poll.answers.into_iter().flat_map(|(_, (all, _))| all));
     let all = ranked_paths.iter().map(|it| &it.route);
     require_room_for(
-        all.chain(offers.iter().map(|(_, it)| it)),
+        all.chain(offers.iter().map(|(.., it)| it)),
         heap::budget_bytes(),
     )?;
 
@@ -284,26 +290,41 @@ pub(super) async fn explain(
             .iter()
             .map(|ranked| (ranked.route.from, ranked.path_id)),
     );
-    let refused = offers
-        .into_iter()
-        .filter(|(id, offer)| !passed.contains(&(offer.from, *id)));
-    let refused = refused.filter_map(|(_, offer)| {
-        let reason = map
-            .quarantine
-            .case(offer.from)
-            .map_or(REFUSED, |_| REFUSED_OR_QUARANTINED);
-        Some(Candidate {
-            lost_at: Some(reason.to_owned()),
+    let mut paths = Vec::from_iter(accepted);
+    let is_absent = |(_, id, route): &&Offer| !passed.contains(&(route.from, *id));
+    for (source, _, route) in offers.iter().filter(is_absent) {
+        paths.extend(readable(route).map(|shown| Candidate {
+            lost_at: Some(why_absent(&map, &running.config, source, route).to_owned()),
             igp_cost: None,
-            route: readable(&offer)?,
-        })
-    });
+            route: shown,
+        }));
+        tokio::task::yield_now().await;
+    }
     Ok(Json(Explanation {
         prefix: key.to_string(),
         to: query.to,
         decided_by: name_of(&map, owner),
-        paths: accepted.chain(refused).collect(),
+        paths,
+        silent_nodes,
     }))
+}
+
+/// A shard's owner keeps nothing of a path that it has refused, so import is run again.
+fn why_absent(
+    map: &Map,
+    config: &config::Config,
+    source: &Source,
+    route: &RawRoute,
+) -> &'static str {
+    if map.quarantine.case(route.from).is_some() {
+        return PERHAPS_QUARANTINED;
+    }
+    let passes = || rib::passes_import(config, source, &route.key, &route.attrs);
+    match show_guarded((&route.key, route.from, &route.attrs), passes) {
+        Ok(Some(true)) => ON_ITS_WAY,
+        Ok(Some(false)) => REFUSED,
+        Ok(None) | Err(_) => PERHAPS_REFUSED,
+    }
 }
 
 /// The paths of one key are shown whole or not at all, and as text they take up to sixteen times as much.

@@ -233,7 +233,14 @@ pub(super) fn peers(all: &Peers) -> String {
         ]
     });
     let heading = heading("PEER, AS, GROUP, STATE, UP, ROUTES, LAG, OWNER, NOTE");
-    table([heading].into_iter().chain(rows))
+    table([heading].into_iter().chain(rows)) + &incomplete(&all.silent_nodes)
+}
+
+fn incomplete(silent_nodes: &[String]) -> String {
+    match silent_nodes.join(", ") {
+        none if none.is_empty() => none,
+        names => format!("Incomplete: some sessions of {names} are not accounted for\n"),
+    }
 }
 
 pub(super) fn peer(peer: &Peer) -> String {
@@ -336,7 +343,11 @@ pub(super) fn explanation(explanation: &Explanation) -> String {
         to,
         decided_by,
         paths,
+        silent_nodes,
     } = explanation;
+    if paths.is_empty() && !silent_nodes.is_empty() {
+        return format!("No path to {prefix} was found.\n") + &incomplete(silent_nodes);
+    }
     if paths.is_empty() {
         return format!("No peer has announced {prefix}.\n");
     }
@@ -358,6 +369,7 @@ pub(super) fn explanation(explanation: &Explanation) -> String {
     let whence = whence.unwrap_or_default();
     format!("{prefix}{whence}, decided by {decided_by}\n")
         + &table([heading].into_iter().chain(rows))
+        + &incomplete(silent_nodes)
 }
 
 pub(super) fn event(event: &Event) -> String {
@@ -409,6 +421,7 @@ mod tests {
             prefix: route.prefix.clone(),
             to: None,
             decided_by: "n0".to_owned(),
+            silent_nodes: Vec::new(),
             paths: vec![crate::api::model::Candidate {
                 lost_at: None,
                 igp_cost: None,
