@@ -105,7 +105,17 @@ async fn a_node_without_the_table_explains_no_address() {
 
 #[tokio::test(start_paused = true)]
 async fn a_session_that_is_being_taken_over_is_not_called_idle() {
+    for ticks in 1..5 {
+        ask_during_a_takeover(ticks).await;
+    }
+}
+
+/// The owner dies so many ticks after an UPDATE, which its standbys may not know to be committed.
+async fn ask_during_a_takeover(ticks: u64) {
     let mut bench = with_routes(5).await;
+    bench.announce("192.168.0.0/24");
+    let moment = tokio::time::sleep(Duration::from_millis(10 * ticks));
+    bench.serve(moment).await;
     let (api, meddle) = slow_takeover(&mut bench);
     let states = async || {
         let one = peers::one(api.clone(), Path(PEER));
@@ -141,11 +151,12 @@ async fn a_dump_that_begins_as_a_node_dies_names_the_peer_of_each_route() {
         let body = mrt::dump(api.clone()).await.ok()?.into_body();
         axum::body::to_bytes(body, usize::MAX).await.ok()
     };
-    let dumps = bench.serve(async { [dump().await, dump().await] }).await;
-    assert!(dumps[1].is_some());
+    let first = bench.serve(dump()).await;
+    bench.settle().await;
+    let second = bench.serve(dump()).await.unwrap();
     // Its identifier and its address, as the index of peers has them.
     let entry = [192, 0, 2, 7].repeat(2);
-    for dump in dumps.iter().flatten() {
+    for dump in first.into_iter().chain([second]) {
         assert!(dump.windows(8).any(|it| it == entry));
     }
 }
