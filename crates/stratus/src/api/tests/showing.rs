@@ -149,6 +149,8 @@ async fn a_dump_that_begins_as_a_node_dies_names_the_peer_of_each_route() {
     let api = bench.api(copies[1]);
     let dump = async || {
         let body = mrt::dump(api.clone()).await.ok()?.into_body();
+        // Its reader is slow to begin, so the shards have moved by then.
+        tokio::time::sleep(Duration::from_secs(3)).await;
         axum::body::to_bytes(body, usize::MAX).await.ok()
     };
     let first = bench.serve(dump()).await;
