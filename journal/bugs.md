@@ -157,5 +157,9 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 148 | [a filter or a term could take ONLY_TO_CUSTOMER off, and so leak](bug-148-only-to-customer-removed.md) | mended |
 | 150 | [a change that was held back outlasted its path, and removed another session's route](bug-150-change-outlasts-its-path.md) | mended |
 | 151 | [a session that ended during its replay voided no withdraw barrier](bug-151-session-ends-in-its-replay.md) | mended |
+| 152 | [`explain` called a route refused that was only on its way](bug-152-route-on-its-way.md) | mended |
+| 153 | [`explain` said that no peer had announced a prefix, when it could not know](bug-153-explain-denies-a-prefix.md) | mended |
+| 154 | [a session that was being taken over was shown as idle](bug-154-idle-in-a-takeover.md) | mended |
+| 155 | [an MRT dump lacked the peers of a node that did not answer](bug-155-dump-without-peers.md) | mended |
 
 [Doubts that were tried](doubts.md) have a page of their own.

@@ -53,6 +53,20 @@ A second reader held the codec, import, ranking, update groups and policy agains
 a set leaves in a message, what an update group's fingerprint and sharing class leave out, sets that differ only in their IGP cost or router id, lists of locations that are left out of a decision, and changes of a label alone.
 
 Two things were left, as no promise is broken. An IPv6 next hop for IPv4 is taken only from a peer that also offers RFC 8950. Internal attributes are stopped on the way in from eBGP, but go out to it unless policy removes them.
+## The log, the disks and the commands, read once more
+
+A second reader looked for a confirmed change that is lost, and for a second cluster. This was reading, and no test was written for any of these.
+
+- A rollback that no disk took shares the stamp of what it replaces. Founders may find either, but it is reported as unsaved, and a trial that comes back is rolled back again.
+- A node forgets the number of a founding that failed when it joins a running generation. That number never ranked a record.
+- A removal is confirmed by a majority of the old list, which may be the removed nodes alone. The rest then still have the old list, and found nothing without most of it.
+- A submission that has timed out, or whose entry a snapshot skipped, can take effect later. Its answer says so.
+- The age of a trial is taken only from hellos with the same stamp and version, so a drain or a snapshot does not set it back.
+
+Two were left untried. `node drain` says that a node which is down holds nothing, although it stays the owner of slots whose other copies are out too, until those are given up.
+And a version that a loss of power undid is given out again, so the note that `diff` left beside a file can name another text than it saw.
+
+What is shown of peers and routes while they move did give bugs 152 to 155.
 
 ## Seeds that had never been run
 
