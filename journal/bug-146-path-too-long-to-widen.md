@@ -11,3 +11,7 @@ announcement sliced the buffer by that length, and panicked. A thread's sessions
 **Tests.** `a_path_that_is_too_long_to_widen_leaves_no_trace_in_the_decoder`, and `paths_that_are_too_long_to_widen_cost_no_other_session_its_routes` for two sessions with one parser. Both fail without the fix, and so does the case.
 
 **Cost.** One store for each set. No format changes.
+
+**A second reader** found no other hole of this kind. `a_used_decoder_and_a_used_set_give_what_fresh_ones_give` hands one decoder 20,000 sound and damaged UPDATEs in changing dialects, reads their sets into one
+`Attributes`, and compares both with fresh ones. It fails without the fix, and without either of two other clearings that were taken out in turn. The case was run again, and passes. The rest was only read: import's buffers, the decision writer,
+the ranker, the store's contenders and the lists for the shards are emptied before or by each use, and renewed after a caught bug. An encoder lives for one attempt, and a policy's scratch for one call. The caches inside the `regex` crate were not read.

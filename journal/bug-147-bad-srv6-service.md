@@ -10,3 +10,6 @@ another fault, only had the attribute discarded. The route must be treated as wi
 **Test.** `rfc_9252_a_bad_srv6_service_withdraws_whatever_else_is_wrong` fails without the fix.
 
 **Cost.** None.
+
+**A second reader** ran the codec's tests, read the change, and found no hole. Nothing was run on real processes. A route still goes on without its SID in two cases, both as [the standards](../docs/standards.md#attributes-that-reset-routers) say: if the
+service is sound and another TLV is not, and if it comes from eBGP, even where `attributes.allow` lists 40.

@@ -4,6 +4,7 @@
 mod corpus;
 mod encoding;
 mod messages;
+mod reuse;
 mod rfc6793;
 mod rfc7606;
 mod round_trips;
