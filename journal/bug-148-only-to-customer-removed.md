@@ -10,4 +10,9 @@ relies on. Without roles the attribute stays removable, for routers that it harm
 
 **Test.** `only_to_customer_cannot_be_taken_off_where_roles_are_in_use` fails without the fix.
 
-**Cost.** Such a file must be changed.
+**Cost.** Such a file must be changed before it is applied, and before a node with an empty disk starts from it. The leak stays possible until then, and after a rollback to such a version.
+
+**A second reader** found that the fix kept an upgraded node from starting, as `stratus run` held the node's own file to the new rule. The refusal of bug 15 did the same. Now a node that has a saved configuration only warns:
+`a_node_returns_with_a_file_that_is_now_refused_but_no_new_one_starts_from_it` fails without that. Three real processes were started on such a file by a build without the rule, and one was upgraded: it stayed down. With the mended program
+they came back, also from a loss of power, and could disable a peer, apply a corrected file, roll back by hand and by the timer, and remove a node. A wiped node joined once its file was corrected. `node add` was only read.
+So were other ways to lose or forge the mark, and none was found: a malformed one withdraws the route, of two the first counts, no edit can set it, and no eBGP group is sent the stored bytes unchecked.
