@@ -14,3 +14,9 @@ The second shows only that the copy was made, not the two takeovers that would h
 **Cost.** That slot's reads and copies wait for one commit.
 
 **Wrong guess.** That a new owner has the same hole. Its replay does not end before such a session's end has committed.
+
+**A second reader** found a third listener. If the commit took over a second, and the owner had not itself seen a route arrive, the slot told the log that it had no routes, and decisions do not wait for such a slot when its copies are out of reach.
+That now waits too: `no_slot_is_declared_to_have_no_routes_until_the_end_of_the_session_that_lost_them_has_committed`, which shows the declaration and not a lost route.
+The rest was only read. Sweeps and checkpoints of the empty table are recorded behind the session's end, purging and freeing follow a commit, and that commit never waits for a paused copy.
+One peer cannot prolong the wait, as it needs several commits to come back. Many peers of one slot that take turns at a real bug in the parser could.
+An owner that steps down before the end commits keeps a copy without routes and tells nobody, so the session is reset if that copy ever takes over.

@@ -44,6 +44,10 @@ impl Owner {
         }
         let contents = self.sessions.iter().map(Session::content);
         let content = contents.max().unwrap_or_default();
+        if content < self.declared.allowed && self.lacks_routes() {
+            return None;
+        }
+        let declared = &mut self.declared;
         if content >= declared.allowed {
             declared.emptier_since = None;
         } else if now < *declared.emptier_since.get_or_insert(now) + LOWER_AFTER {

@@ -215,6 +215,27 @@ fn no_copy_is_made_of_a_session_that_has_lost_its_routes_until_its_end_has_commi
     assert!(has_copy(&mut pair) && pair.copy(0).phase.is_closing());
 }
 
+/// Decisions would not wait for such a slot, although a standby may carry its routes on.
+#[test]
+fn no_slot_is_declared_to_have_no_routes_until_the_end_of_the_session_that_lost_them_has_committed()
+{
+    let mut pair = Pair::new(|_, _| {});
+    pair.add(0, large_routes(50));
+    pair.change(|map, b| map.slots[0].joiners.push(b));
+    pair.run(2000);
+    pair.change(|map, _| map.slots[0].standbys = std::mem::take(&mut map.slots[0].joiners));
+    (pair.stuck, pair.step) = (Some(Lane::Journal), Duration::from_millis(5));
+    fail_to_parse(&mut pair);
+    let allowed = |pair: &mut Pair| {
+        pair.run(400);
+        let owner = pair.a.slots().owned.get(SlotId(0)).unwrap();
+        owner.declared.allowed
+    };
+    assert_eq!(allowed(&mut pair), cluster::Content::Routes);
+    pair.change(|map, _| map.slots[0].standbys.clear());
+    assert!(allowed(&mut pair) < cluster::Content::Routes);
+}
+
 #[test]
 fn a_joiner_holds_up_no_commit_until_it_has_its_copy() {
     let mut pair = Pair::new(|_, _| {});
