@@ -2,7 +2,7 @@
 
 use bgp::{Cease, Notification};
 use config::{Conduct, Config, Peer, Unfit};
-use rib::UpdateGroups;
+use rib::{AdjIn, SHARDS, ShardId, StaleBelow, UpdateGroups};
 
 use super::reader::Core;
 use super::{Event, Fsm, Replica};
@@ -101,13 +101,53 @@ pub(super) fn handle_config(at: &mut Core<'_>, config: &Config, before: Option<&
     }
 }
 
+/// The dead routes that a new owner finds. The last one may have purged them and let others in, so they
+/// do not count towards `max_prefixes`.
+pub(super) struct Leftovers {
+    below: StaleBelow,
+    /// How many there are in the shards before `next`. They are counted only as far as the peer needs it.
+    found: usize,
+    next: u16,
+}
+
+impl Leftovers {
+    pub(super) fn of(replica: &Replica, dead_below: StaleBelow) -> Option<Leftovers> {
+        let leftovers = Leftovers {
+            below: dead_below,
+            found: 0,
+            next: 0,
+        };
+        Some(leftovers).filter(|it| !it.are_purged(replica))
+    }
+
+    pub(super) fn are_purged(&self, replica: &Replica) -> bool {
+        replica.staleness.swept >= self.below && !replica.is_purging()
+    }
+
+    /// Whether `routes` are within the limits, but for these.
+    fn excuse(&mut self, routes: &AdjIn, most: usize) -> bool {
+        while routes.is_past_limits(most + self.found) {
+            if usize::from(self.next) == SHARDS {
+                return false;
+            }
+            guard::progress();
+            routes.find_below(ShardId(self.next), self.below, |_| self.found += 1);
+            self.next += 1;
+        }
+        true
+    }
+}
+
 /// Ends the session and holds the peer down if it is past a limit. Returns whether it is.
-pub(super) fn enforce(at: &mut Core<'_>) -> bool {
+pub(super) fn enforce(at: &mut Core<'_>, leftovers: Option<&mut Leftovers>) -> bool {
     let routes = &at.replica.routes;
     let most = at.peer.map(|peer| peer.group.max_prefixes as usize);
     let Some(most) = most.filter(|&most| routes.is_past_limits(most)) else {
         return false;
     };
+    if leftovers.is_some_and(|it| it.excuse(routes, most)) {
+        return false;
+    }
     let reason = match routes.len() > most {
         true => format!("it announced more than its `max_prefixes` of {most}"),
         false => format!("its attributes or paths are too much for a `max_prefixes` of {most}"),

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use bgp::{Attributes, Families, Family, Nlri, Prefix, RefreshKind};
+use bgp::{Attributes, Families, Family, GracefulRestart, Nlri, Prefix, RefreshKind};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -18,13 +18,25 @@ struct Pair {
     feed: Changes,
     /// The path ids that the shards have.
     held: BTreeSet<u32>,
+    /// What the owner goes by, from the next move on.
+    max_prefixes: usize,
     now: Instant,
+}
+
+fn limited_to(max_prefixes: usize) -> Config {
+    Config::parse(&CONFIG.replace("2000", &max_prefixes.to_string())).unwrap()
 }
 
 fn replica(now: Instant) -> Replica {
     let mut replica = taken_over(Vec::new(), now).replica;
     if let Phase::Established(agreed) = &mut replica.phase {
         (agreed.dialect.enhanced_refresh, agreed.dialect.families) = (true, Families::ALL);
+        agreed.graceful_restart = Some(GracefulRestart {
+            restarting: true,
+            restart_time: 60,
+            families: Families::ALL,
+            forwarding: Families::ALL,
+        });
     }
     replica
 }
@@ -57,6 +69,7 @@ impl Pair {
             standby: replica(now),
             feed,
             held: BTreeSet::new(),
+            max_prefixes: 2000,
             now,
         }
     }
@@ -108,7 +121,7 @@ impl Pair {
     /// The two change places, and what is in the feed is lost.
     fn swap(mut self) -> Pair {
         self.feed.take();
-        let config = Config::parse(CONFIG).unwrap();
+        let config = limited_to(self.max_prefixes);
         let mut owner = Session::resume(self.standby, &config, 1500, self.now);
         owner.replay(self.now);
         owner.refeed(&mut self.feed, usize::MAX);
@@ -118,6 +131,48 @@ impl Pair {
             standby,
             ..self
         }
+    }
+
+    /// The peer restarts gracefully, and its next session inherits the routes.
+    fn restart(mut self, moves_meanwhile: bool) -> Pair {
+        assert!(self.owner.fsm.begin_restart());
+        self.commit();
+        self.receive(Vec::new());
+        if moves_meanwhile {
+            self = self.swap();
+        }
+        self.begin_checkpoint();
+        self.owner.end_checkpoint();
+        self.commit();
+        assert!(self.owner.replica.is_settled());
+        let config = limited_to(self.max_prefixes);
+        let mut owner = Session::resume(replica(self.now), &config, 1500, self.now);
+        let mut standby = replica(self.now);
+        owner.inherit(&mut self.owner);
+        owner.replica.inherit(self.owner.replica);
+        standby.inherit(self.standby);
+        let mut pair = Pair {
+            owner,
+            standby,
+            ..self
+        };
+        pair.commit();
+        pair
+    }
+
+    /// A joiner takes the standby's place, and has no routes until [`Pair::copy`].
+    fn admit(&mut self) {
+        let from = &self.owner.replica;
+        self.standby = Replica::new(from.id, from.origin.clone(), from.fed, from.acked);
+        from.to_records().for_each(|it| self.standby.apply(it));
+    }
+
+    fn copy(&mut self) {
+        let (from, shard) = (&self.owner.replica, rib::shard_of(path(0)[0].prefix));
+        let mut list = from.routes.list_shard(shard);
+        let routes = (from.routes).copy_routes(&mut list, from.staleness.swept, usize::MAX);
+        self.standby.routes.clear_shard(shard);
+        self.standby.routes.add_copy(shard, &routes).unwrap();
     }
 
     fn settle(&mut self) {
@@ -197,4 +252,141 @@ fn refreshes_end_in_the_right_routes_whenever_the_session_moves() {
         let lengths = [&pair.owner.replica, &pair.standby].map(|it| it.routes.len());
         assert_eq!(lengths, [live.len(); 2], "seed {seed}");
     }
+}
+
+/// The peer's limit at each move is just what it has alive.
+#[test]
+fn refreshes_restarts_and_new_copies_lose_no_route_and_no_session_at_a_move() {
+    for seed in 0..2000 {
+        let (mut rng, mut pair) = (StdRng::seed_from_u64(seed), Pair::new());
+        let (mut live, mut resent) = (BTreeSet::new(), None::<BTreeSet<u32>>);
+        let (mut is_restart, mut is_joining) = (false, false);
+        let end = |live: &mut BTreeSet<u32>, resent: Option<BTreeSet<u32>>| {
+            live.retain(|id| resent.as_ref().is_none_or(|it| it.contains(id)));
+        };
+        for _ in 0..100 {
+            let id = rng.random_range(1..6);
+            match rng.random_range(0..23) {
+                0..=3 => {
+                    pair.receive(announcement(id));
+                    live.insert(id);
+                    resent.iter_mut().for_each(|it| _ = it.insert(id));
+                }
+                4 | 5 => {
+                    pair.receive(marker(RefreshKind::Begin));
+                    resent = resent.filter(|_| is_restart).or(Some(BTreeSet::new()));
+                }
+                6 | 7 => {
+                    pair.receive(marker(RefreshKind::End));
+                    end(&mut live, resent.take_if(|_| !is_restart));
+                }
+                8 => {
+                    pair = pair.restart(id == 1 && !is_joining);
+                    end(&mut live, resent.filter(|_| is_restart));
+                    (resent, is_restart) = (Some(BTreeSet::new()), true);
+                }
+                9 | 10 => {
+                    pair.receive(bgp::end_of_rib(Family::Ipv4).to_vec());
+                    end(&mut live, resent.take_if(|_| is_restart));
+                    is_restart = false;
+                }
+                11..=13 => pair.commit(),
+                14 | 15 => pair.sweep(),
+                16 => pair.begin_checkpoint(),
+                17 => pair.owner.end_checkpoint(),
+                18 => pair.follow(),
+                19 if id < 3 => {
+                    pair.admit();
+                    is_joining = true;
+                }
+                _ if std::mem::take(&mut is_joining) => pair.copy(),
+                _ => {
+                    pair.max_prefixes = live.len().max(1);
+                    pair = pair.swap();
+                    assert!(!pair.owner.fsm.has_ended(), "seed {seed}");
+                    pair.max_prefixes = 2000;
+                    pair.owner.handle_config(&limited_to(2000));
+                }
+            }
+        }
+        if is_joining {
+            pair.copy();
+        }
+        pair.settle();
+        assert_eq!(pair.held, live, "seed {seed}");
+        let lengths = [&pair.owner.replica, &pair.standby].map(|it| it.routes.len());
+        assert_eq!(lengths, [live.len(); 2], "seed {seed}");
+    }
+}
+
+/// A peer that may have two routes, and whose first two the owner has purged and the standby has not.
+fn with_leftovers() -> Pair {
+    let mut pair = Pair::new();
+    pair.max_prefixes = 2;
+    pair.owner.handle_config(&limited_to(2));
+    pair.receive([1, 2].map(announcement).concat());
+    pair.receive([RefreshKind::Begin, RefreshKind::End].map(marker).concat());
+    pair.commit();
+    pair.sweep();
+    pair.begin_checkpoint();
+    pair.owner.end_checkpoint();
+    pair.commit();
+    pair.sweep();
+    assert!(pair.owner.replica.routes.is_empty());
+    pair
+}
+
+#[test]
+fn a_new_owner_counts_no_route_towards_the_limit_that_the_last_had_purged() {
+    for is_replayed in [true, false] {
+        let mut pair = with_leftovers();
+        if !is_replayed {
+            pair = pair.swap();
+        }
+        pair.receive([3, 4].map(announcement).concat());
+        if is_replayed {
+            pair = pair.swap();
+        }
+        pair.settle();
+        assert!(!pair.owner.fsm.has_ended());
+        assert_eq!(pair.held, [3, 4].into());
+    }
+}
+
+#[test]
+fn dead_routes_make_no_room_for_live_ones_at_a_new_owner() {
+    let mut pair = with_leftovers().swap();
+    pair.receive([3, 4, 5].map(announcement).concat());
+    assert!(pair.owner.fsm.has_ended());
+
+    // These are let off as dead, and then come back to life.
+    let mut pair = with_leftovers().swap();
+    pair.receive([3, 1, 2].map(announcement).concat());
+    pair.sweep();
+    assert!(pair.owner.fsm.has_ended());
+}
+
+#[test]
+fn a_new_owner_applies_a_lowered_limit_although_it_has_yet_to_purge() {
+    let mut pair = with_leftovers();
+    pair.receive([3, 4].map(announcement).concat());
+    pair.begin_checkpoint();
+    pair.owner.end_checkpoint();
+    pair.commit();
+    pair.max_prefixes = 1;
+    assert!(pair.swap().owner.fsm.has_ended());
+}
+
+#[test]
+fn dead_routes_are_let_off_in_the_peers_next_session_only_if_that_inherits_them() {
+    let mut pair = with_leftovers().swap().restart(false);
+    pair.receive([3, 4].map(announcement).concat());
+    assert!(!pair.owner.fsm.has_ended());
+
+    let (mut old, mut pair) = (with_leftovers().swap().owner, Pair::new());
+    old.fsm.abort("it has nothing to hand over");
+    pair.owner.handle_config(&limited_to(2));
+    pair.owner.inherit(&mut old);
+    pair.receive([3, 4, 5].map(announcement).concat());
+    assert!(pair.owner.fsm.has_ended());
 }

@@ -1,0 +1,20 @@
+# Bug 156: a new owner counted dead routes, and reset a peer that was within its limit
+
+**How it showed.** As a doubt about [bug 144](bug-144-dead-route-purged-early.md), and then in a unit test. A peer that may have two routes ends a refresh without its two, the owner purges them, and the peer announces two others.
+The owner dies, and its successor sends a Cease and holds the peer down. No run on real processes has shown it.
+
+**Cause.** Each copy purges for itself, and a standby only once it has parsed all that was fed. Its dead routes counted towards `max_prefixes`, after the replay and at each announcement until the purge was done.
+With nothing to replay the judgement was skipped while a purge ran, so a limit that had been lowered meanwhile was not applied until the next announcement.
+
+**Fix.** A new owner notes which routes are dead at the end of its replay. If the peer passes its limit before they are purged, they are counted, shard by shard as far as is needed, and taken off. Once they are purged the limit is judged again.
+The judgement after the replay is never skipped.
+
+**Test.** `a_new_owner_counts_no_route_towards_the_limit_that_the_last_had_purged`, `a_new_owner_applies_a_lowered_limit_although_it_has_yet_to_purge`, and
+`refreshes_restarts_and_new_copies_lose_no_route_and_no_session_at_a_move` fail without it. Two tests beside them check that no peer keeps the extra room.
+
+**Cost.** At most one more walk over a peer's routes for each takeover, not sliced and not timed, and only where the session would otherwise have ended. A peer that announces again what was taken off can be past its limit by that many, until that sweep ends.
+The limits on bytes are eased only as a higher `max_prefixes` would ease them, and the one on paths to a prefix not at all. No format changes.
+
+**Wrong guess.** That finishing the purge first would do. A standby can also hold dead routes that it may not purge yet.
+
+**A second reader** has not yet tried this fix.
