@@ -15,3 +15,6 @@ In 960 runs it was out after 4 s, and 6.6 s at most, and no other node was.
 
 **A second reader** saw the story and the table fail without the fix, and found a hole. Each deaf node was asked alone whether it held a last copy. So two that shared a slot's last copies went together,
 without the 10 s that P8 gives to the last. Now those that are missing already count too. `deaf_nodes_that_share_the_last_copies`, a table of the detector, fails without that. The 960 runs were not repeated.
+
+**A second reader** of that change found that it asked whether *any* slot had all its copies missing. So while one slot waited for a lost node, every deaf node was left to the rule for links again.
+Now only its own slots count. A third row of that table fails without this. It was not run as a story.

@@ -41,9 +41,12 @@ pub(super) fn missing(evidence: &Evidence, timing: Timing) -> BTreeSet<NodeId> {
         .collect();
     // Among starved nodes `links` takes many times as long, and a deaf node's sessions stand still too.
     for (id, node) in evidence.in_service() {
+        let is_last_in = |copies: &BTreeSet<NodeId>| {
+            copies.contains(&id) && copies.iter().all(|it| *it == id || missing.contains(it))
+        };
         if node.silence >= MAX_TOLERANCE
             && do_most_say(&|witness| misses(id, witness))
-            && !evidence.holds_last_copies(|copy| copy == id || missing.contains(&copy))
+            && !evidence.copy_sets.iter().any(is_last_in)
         {
             missing.insert(id);
         }

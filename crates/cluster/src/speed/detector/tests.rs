@@ -310,12 +310,14 @@ fn links_between_zones() {
 #[rustfmt::skip]
 fn deaf_nodes_that_share_the_last_copies() {
     let starved = || of(7).delayed(&[A, D, E, NodeId(5)], 200).with(|it| _ = Arc::make_mut(&mut it.copy_sets).insert([B, C].into()));
+    let orphaned = |it: Evidence| it.each(&[C], |it| it.role = Role::OutOfService).with(|it| it.copy_sets = Arc::new([[C].into()].into()));
     let deaf = |evidence: Evidence, ids: &[NodeId]| {
         evidence.bad(ids, &[D, E, NodeId(5), NodeId(6)], LinkFault::Silent, 1500).each(ids, |it| it.silence = ms(1600))
     };
     check(vec![
         ("one of them stays", deaf(starved(), &[B, C]), &[TakeOut(B, Fault::Silent)]),
         ("and so it does if the other is dead", deaf(starved().silent(&[C], 1600), &[B]), &[TakeOut(C, Fault::Silent)]),
+        ("but not for a slot that it has no copy of", deaf(orphaned(starved().silent(&[C], LONG)), &[B]), &[TakeOut(B, Fault::Silent)]),
     ]);
 }
 
