@@ -15,6 +15,8 @@ use crate::timing::clock::Moment;
 pub(super) struct Follower {
     pub(super) incarnation: Incarnation,
     pub(super) heard: Moment,
+    /// The uptime before which its silence does not count, as only its hellos were heard then.
+    pub(super) watched_since: Duration,
     /// Its recent scheduling delay.
     pub(super) delay: Duration,
     pub(super) ack: Option<Ack>,
@@ -40,6 +42,7 @@ impl Followers {
             self.all.entry(node).or_insert_with(|| Follower {
                 incarnation,
                 heard: now + local.meters.round_trip(node),
+                watched_since: local.clock.uptime() + local.meters.round_trip(node),
                 delay: Duration::ZERO,
                 ack: None,
                 advanced: now,
@@ -53,6 +56,7 @@ impl Followers {
     pub(super) fn backdate(&mut self, node: NodeId, heard: Moment, delay: Duration) {
         if let Some(follower) = self.all.get_mut(&node) {
             (follower.heard, follower.delay) = (heard, delay);
+            follower.watched_since = Duration::ZERO;
         }
     }
 

@@ -1,8 +1,10 @@
 //! Dead and half-dead nodes are taken out of service quickly, and busy ones are not.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use rand::Rng;
+use stratus_cluster::Timing;
 
 use crate::worker::Health;
 use crate::world::{World, id, ms};
@@ -285,13 +287,12 @@ fn a_starved_cluster_keeps_its_nodes() {
 
 /// As in the lab's `starved`: without warning, each of the first `nodes` runs for a tenth of the time.
 pub(crate) fn throttle(world: &mut World, nodes: usize, millis: u64) {
-    throttle_to(10, world, nodes, millis);
+    throttle_to(10, world, &mut vec![(0, 0); nodes], 0..millis);
 }
 
-/// Each runs for one part in so many `parts`.
-fn throttle_to(parts: u64, world: &mut World, nodes: usize, millis: u64) {
-    let mut turns = vec![(0, 0); nodes];
-    for now in 0..millis {
+/// Each runs for one part in so many `parts`. Its next turn is kept, so a later call can go on.
+fn throttle_to(parts: u64, world: &mut World, turns: &mut [(u64, u64)], millis: Range<u64>) {
+    for now in millis {
         for (node, (wakes, stops)) in turns.iter_mut().enumerate() {
             if now == *stops {
                 let turn = world.rng.random_range(2..30);
@@ -357,12 +358,10 @@ fn a_dead_node_among_throttled_ones_is_taken_for_dead_after_800_ms() {
 fn strike_among_throttled(parts: u64, seed: u64, millis: u64, strike: fn(&mut World) -> usize) {
     let mut world = World::running(5, seed);
     world.load = None;
-    throttle_to(parts, &mut world, 5, 3000);
-    // Otherwise the last pause and the next would be one, of twice the length.
-    (0..5).for_each(|node| world.process(node).paused = false);
-    world.run(ms(2));
+    let mut turns = [(0, 0); 5];
+    throttle_to(parts, &mut world, &mut turns, 0..3000);
     let node = strike(&mut world);
-    throttle_to(parts, &mut world, 5, millis);
+    throttle_to(parts, &mut world, &mut turns, 3000..3000 + millis);
     let is_out = (world.alive()).any(|other| world.map(other).tenure(id(node)).is_none());
     assert!(is_out, "it is still in service, with seed {seed}");
     assert_eq!(world.checker.tenures_ended, 1, "seed {seed}");
@@ -386,6 +385,27 @@ fn a_dead_leader_among_throttled_nodes_is_out_within_4_s() {
     for seed in 0..300 {
         strike_among_throttled(10, seed, 4000, |world| kill(world, &[world.leader()])[0]);
     }
+}
+
+/// A follower hears another only in hellos, so the last of those may be older than the silence.
+#[test]
+fn a_new_leader_gives_a_follower_all_of_a_long_dead_after() {
+    let is_taken_out = |&seed: &u64| {
+        let mut world = World::new(5, seed);
+        world.file.timing = Timing::new(20, 800);
+        (0..5).for_each(|node| world.start(node));
+        world.settle();
+        world.run(ms(11_000 + 20 * seed));
+        let (leader, node) = (world.leader(), world.followers()[seed as usize % 4]);
+        let tenure = world.map(node).tenure(id(node));
+        world.isolate(&[node]);
+        world.crash(leader);
+        world.run(ms(700));
+        world.mend();
+        world.run(ms(3000));
+        world.map(node).tenure(id(node)) != tenure
+    };
+    assert_eq!((0..20).filter(is_taken_out).collect::<Vec<_>>(), [0; 0]);
 }
 
 /// Bug 136. Beside the 1.6 s after which a leader steps down, this leaves 3.4 s to replace it.
