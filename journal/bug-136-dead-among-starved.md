@@ -57,3 +57,16 @@ it took out live nodes in 18 and 67 runs of the last two rows. With four times t
   such a pause was, so a live one may be silent for any time. Without that exception the test passes, but what this costs live nodes was measured in only 40 runs.
 - A starved leader that goes deaf has no witnesses, and steps down by its own clock (`a_deaf_leader_among_throttled_nodes_is_out_within_5_s`). No fix was tried.
 - With pauses of 0.27 to 0.4 s, the silence that is tolerated is up to 1.2 s. And where datagrams are lost, little time is witnessed.
+
+**A second reader** found that the fix could take a live node out of a cluster that was not starved at all. A new leader counted a follower's silence from its last hello, which may be
+half of `dead_after_ms` older than the silence. With 800 ms, a follower that was cut off for less than that while the leader crashed was taken out in 53 of 240 runs, and in none before the fix.
+Now a new leader counts from its election, as it does on the old clock, except for the last leader and its zone. It is none again, and `a_new_leader_gives_a_follower_all_of_a_long_dead_after` fails without that.
+
+Old and new code were also compared in 240 runs each, starved and not, with `dead_after_ms` at 160 and 800, and with zones 100 ms apart: a pause of all nodes, outages, and restarts of the leader or a follower.
+They took out as many nodes, and none in 90 runs each of a pause or an outage with one or two nodes. Among starved nodes, real faults of about a second now get their remedy: a mute leader is replaced
+(180 elections for 38), and in 7 runs a follower whose link to the leader was cut went out as silent. The runs with 2% of loss and with unequal shares are explained under [bug 157](bug-157-shared-loss.md).
+
+Two of the tests had first failed on one seed each, and a wake of 2 ms was then put between their two spells of throttling. The reason was sound, as two pauses ran into one, which is the case that stays open.
+But it also let every node run just before the fault. Now the throttling goes on unbroken, with the same seeds and limits. They pass, and fail without the fix. Their limits come from the measurements, not from a promise.
+
+On real processes, six of seven nodes were starved and the seventh was stopped. Its removal was decided after 1.0 to 1.4 s in four runs, three of them with an election. No other node was taken out, and no session ended.

@@ -162,5 +162,6 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 154 | [a session that was being taken over was shown as idle](bug-154-idle-in-a-takeover.md) | mended |
 | 155 | [an MRT dump lacked the peers of a node that did not answer](bug-155-dump-without-peers.md) | mended |
 | 156 | [a new owner counted dead routes, and reset a peer that was within its limit](bug-156-dead-routes-counted-at-a-takeover.md) | mended |
+| 157 | [loss that begins on all links at once takes a node out](bug-157-shared-loss.md) | **open** |
 
 [Doubts that were tried](doubts.md) have a page of their own.

@@ -196,6 +196,19 @@ fn half_a_percent_of_loss_on_all_links_takes_no_node_out() {
     }
 }
 
+/// Bug 157. The leader's links carry the most datagrams, so they show the loss first.
+#[test]
+#[should_panic = "a node was taken out"]
+fn loss_that_begins_on_all_links_at_once_takes_no_node_out() {
+    for seed in 0..10 {
+        let mut world = World::running(5, seed);
+        world.run(ms(11_000));
+        world.loss = (0..5).map(|node| (node, 0.03)).collect();
+        world.run(ms(15_000));
+        assert_eq!(world.checker.tenures_ended, 0, "a node was taken out");
+    }
+}
+
 /// It must be out `within` so long, for one of these reasons, and stay out until it is healed.
 fn expect_one_removal(world: &mut World, sick: usize, faults: &[Fault], within: Duration) {
     let witness = (sick + 1) % world.machines.len();
