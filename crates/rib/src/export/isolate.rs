@@ -55,7 +55,8 @@ impl Withheld {
 /// that had one, as the group may not have been sent them. Returns whether any row has such a path,
 /// if only for another group, and what it has left out.
 pub(super) fn screen<F: TableFormat>(
-    rows: &mut Vec<Row<'_, F>>,
+    (share, rows): (&mut Share<F>, &mut Vec<Row<'_, F>>),
+    pass: &Pass,
     table: &Table<F>,
     group: &UpdateGroup,
     suspects: &Suspects,
@@ -84,6 +85,10 @@ pub(super) fn screen<F: TableFormat>(
         if is_withheld {
             let (after, releases) = (LogIndex(row.entry.index.0 - 1), suspects.releases());
             withheld = Some(Withheld { after, releases }.with(withheld));
+            // The peer also misses the decision at the end of the pass, which may be a sound one.
+            if row.entry.index > pass.to {
+                share.left_out = share.left_out.max(row.entry.index);
+            }
         }
         !is_withheld
     });

@@ -113,7 +113,7 @@ pub(super) struct Share<F: TableFormat> {
     pub(super) recalled: bool,
     /// It has every entry of its stretch that has changed, up to this moment.
     pub(super) is_current: bool,
-    /// The newest index of an entry that the plan left out, or zero.
+    /// The newest index of an entry that the plan or the quarantine left to the next pass, or zero.
     pub(super) left_out: LogIndex,
     pub(super) start: Position<F>,
     pub(super) end: Position<F>,

@@ -198,10 +198,13 @@ impl<F: TableFormat> Turn<'_, F> {
         if table.changed() < before.seen() || !group.is_ranked_in(table) {
             return Pulled::Later;
         }
-        // Only the log's count of releases means the same on every node.
         let suspects = &self.resources.suspects;
-        let released = Some(suspects.releases())
-            .filter(|&it| before.has_missed_a_release(it) && !suspects.is_ahead_of_log());
+        let released = Some(suspects.releases()).filter(|&it| before.has_missed_a_release(it));
+        // Only the log's count of releases means the same on every node. Until then even a cached
+        // parcel will not do, as it may take the peer to hold what was withheld.
+        if released.is_some() && suspects.is_ahead_of_log() {
+            return Pulled::Later;
+        }
         // Another node may have taken it out of one of this table's gaps, and left out a route that flapped.
         if !notes.has_served && before.is_blurred_since_before(table.abandoned()) {
             return Pulled::BehindHorizon;

@@ -1,6 +1,6 @@
 //! A route that makes encoding panic costs only itself, and an update group that does, only its sessions.
 
-use std::{net::IpAddr, sync::Arc, time::Duration};
+use std::{mem::take, net::IpAddr, sync::Arc, time::Duration};
 
 use bgp::{AsPath, Attributes, Decoder, Dialect, Families, Family, Message, Prefix};
 use config::{Config, Role};
@@ -100,6 +100,12 @@ impl Node {
         let mut batch = BatchWriter::default();
         batch.state_barrier(self.table.applied(), &Vec::from_iter(ShardId::all()));
         self.apply(batch);
+    }
+
+    fn sweep(&mut self) {
+        let spans = Vec::from_iter(self.cursor.held());
+        self.table.begin_sweep(&spans, self.table.applied());
+        while self.table.tidy() {}
     }
 
     /// Returns the prefixes that are announced.
@@ -247,9 +253,7 @@ fn a_filter_that_is_applied_while_a_route_is_in_quarantine_takes_that_route_away
         node.drain();
         node.quarantine_offender();
         node.withdrawn = Some(Vec::new());
-        node.groups = groups(
-            "policy.out.term = [{ match.prefix = ['10.1.0.0/16'], then.action = 'reject' }]",
-        );
+        node.groups = groups(HIDES_PREFIX);
         node.drain();
         match is_replaced {
             true => node.decide(&[(1, HONEST, 6)]),
@@ -261,6 +265,25 @@ fn a_filter_that_is_applied_while_a_route_is_in_quarantine_takes_that_route_away
     }
 }
 
+#[test]
+fn such_a_filter_does_not_have_the_quarantined_path_read_again() {
+    for site in [Site::Export, Site::Writer] {
+        let mut node = Node::new("");
+        node.decide(&[(1, HONEST, 5)]);
+        node.drain();
+        node.decide(&[(1, OFFENDER, planted::med(site, Kind::Panic))]);
+        node.drain();
+        node.withdrawn = Some(Vec::new());
+        node.groups = groups(HIDES_PREFIX);
+        node.pass_barrier();
+        assert!((0..100).any(|_| node.pull().0 == Pulled::UpToDate));
+        assert!(!node.exporter.suspects().has_findings());
+        assert_eq!(node.withdrawn, Some(vec![prefix(1)]));
+    }
+}
+
+const HIDES_PREFIX: &str =
+    "policy.out.term = [{ match.prefix = ['10.1.0.0/16'], then.action = 'reject' }]";
 const HIDES_OFFENDER: &str =
     "policy.out.term = [{ match.peer = ['192.0.2.3/32'], then.action = 'reject' }]";
 
@@ -299,9 +322,52 @@ fn a_release_in_the_middle_of_a_pass_keeps_the_tombstones_of_what_was_withheld()
     while node.cursor.is_inside_a_pass() {
         node.pull();
     }
-    let spans = Vec::from_iter(node.cursor.held());
-    node.table.begin_sweep(&spans, node.table.applied());
-    while node.table.tidy() {}
+    node.sweep();
+    node.drain();
+    assert_eq!(node.withdrawn, Some(vec![prefix(1)]));
+}
+
+#[test]
+fn a_route_that_is_displaced_by_a_quarantined_path_before_its_turn_is_sent_when_it_is_back() {
+    let mut node = Node::new("");
+    let all = Vec::from_iter((1..200).map(|n| (n, HONEST, 5)));
+    node.decide(&all);
+    let mut sent = Vec::new();
+    while !node.cursor.is_inside_a_pass() {
+        sent.extend(node.pull().1);
+    }
+    let late = (1..200).find(|&n| !sent.contains(&prefix(n))).unwrap();
+    node.decide(&[(late, OFFENDER, 6)]);
+    node.quarantine_offender();
+    while node.cursor.is_inside_a_pass() {
+        sent.extend(node.pull().1);
+    }
+    node.decide(&[(late, HONEST, 5)]);
+    sent.extend(node.drain());
+    assert!(sent.contains(&prefix(late)));
+}
+
+#[test]
+fn a_release_is_followed_before_a_cached_pass_while_another_finding_waits_for_the_log() {
+    let mut node = Node::new(HIDES_OFFENDER);
+    node.decide(&[(1, HONEST, 5)]);
+    node.drain();
+    node.quarantine_offender();
+    node.decide(&[(1, OFFENDER, 5)]);
+    node.drain();
+    node.follow_quarantine(|it| it.release(OFFENDER.into()));
+    // A client that has come since the release has the next pass encoded.
+    let older = (take(&mut node.cursor), take(&mut node.notes));
+    node.drain();
+    node.withdraw(1);
+    node.drain();
+    (node.cursor, node.notes) = older;
+    node.withdrawn = Some(Vec::new());
+    let known = Arc::new(node.quarantine.clone());
+    node.exporter.suspects().follow(&known, true);
+    node.pull();
+    node.sweep();
+    node.log_findings();
     node.drain();
     assert_eq!(node.withdrawn, Some(vec![prefix(1)]));
 }
