@@ -13,3 +13,7 @@ what a peer holds takes it to hold nothing of a prefix that its policy never sen
 **Cost.** None.
 
 **Wrong guesses.** None.
+
+**A second reader** planted a panic in the quarantined path, and the new filter withdrew the route without meeting it (`such_a_filter_does_not_have_the_quarantined_path_read_again`). That the same holds with ADD-PATH was only read.
+A throwaway model quarantined routes while import rules and prefix filters changed: 696 seeds passed before the next two fixes and 3,054 after them, judged by what the client holds at the end.
+The same screen had another hole, [bug 158](bug-158-displaced-in-mid-pass.md). 800 seeds of the simulator passed, half of them after those fixes, but it plants no bug that would bring a quarantine.

@@ -13,3 +13,6 @@ The fix of [bug 8](bug-08-release-before-the-sweep.md) covered only the rows of 
 **Cost.** The next release costs such a peer what it costs one from which a route was withheld: it is sent again all that has changed since. No format changes.
 
 **Wrong guesses.** None.
+
+**A second reader** looked for endless resending, and found none. With bugs [158](bug-158-displaced-in-mid-pass.md) and [159](bug-159-cached-pass-before-a-release.md) mended, the model of export passed 20,629 short and 4,512 long seeds.
+In a quarter of them, every peer had to come to rest before the last quarantines were lifted or their paths replaced. That one release costs only one such pass was only read.

@@ -11,3 +11,6 @@ It takes a first table or a refresh under churn, and a crowded shard or, by read
 **Test.** `a_route_that_was_sent_early_does_not_stand_for_its_twin` fails without the fix.
 
 **Cost.** One small allocation for each mark, which was not measured. Marks move with a session, so one that moves between builds from before and after this is sent those routes again. No format changes.
+
+**A second reader** saw the test fail with the fix undone, and ran the model of export, in which sessions move with their marks, for some 25,000 seeds. It has no twins, and they were not run across a move.
+The rest was only read: each family's key is serialised whole and alike on every node, the salt moves with the list, and a mark that does not match costs only a repeat. Nothing was found.

@@ -10,3 +10,6 @@ and the folded product is now and then the same if both are inverted. Of 2^31 su
 **Test.** `a_path_does_not_pass_a_long_filter_behind_one_that_was_made_to_collide_with_it` has one of those pairs, and fails without the fix.
 
 **Cost.** A slower hash for each set that is costly to judge, which was not measured. No format changes.
+
+**A second reader** saw the test fail with the fix undone. The rest was only read: the name covers the whole set and the policy's fingerprint, both places that use it have the same key, and a name that is not found
+only has the policy run in full. No new collision was searched for, and nothing was found.

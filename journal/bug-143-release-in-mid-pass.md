@@ -13,3 +13,6 @@ Since [bug 133](bug-133-deferred-across-a-gap.md) a cursor keeps the end of an e
 **Cost.** Such a client pins tombstones for one pass longer. No format changes.
 
 **Wrong guess.** That the model which found [bug 139](bug-139-filter-during-a-quarantine.md) would find this too. It passed 3,000 seeds with the bug in place.
+
+**A second reader** ran the model on this fix, with nodes whose quarantine is now and then ahead of the log, and 1,577 long seeds passed. A unit test then lost the same tombstone in another way,
+which is [bug 159](bug-159-cached-pass-before-a-release.md). That the spans which are kept cover the rest of the pass was only read.
