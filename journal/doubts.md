@@ -67,6 +67,7 @@ Two were left untried. `node drain` says that a node which is down holds nothing
 And a version that a loss of power undid is given out again, so the note that `diff` left beside a file can name another text than it saw.
 
 What is shown of peers and routes while they move did give bugs 152 to 155.
+It had no changes of import rules, and released every quarantine in the end. A second reader added such changes and lasting quarantines, and found [bug 158](bug-158-displaced-in-mid-pass.md) where nothing is released.
 
 ## Seeds that had never been run
 
