@@ -69,6 +69,19 @@ And a version that a loss of power undid is given out again, so the note that `d
 What is shown of peers and routes while they move did give bugs 152 to 155.
 It had no changes of import rules, and released every quarantine in the end. A second reader added such changes and lasting quarantines, and found [bug 158](bug-158-displaced-in-mid-pass.md) where nothing is released.
 
+## Between threads, and between nodes
+
+A second reader followed the hand-overs inside a node, the channels across a new connection, a node's return and a new generation, and found [bug 165](bug-165-request-of-an-earlier-generation.md). The rest was only read.
+
+- Deciding may see a Loc-RIB that was emptied under a later view than its own. Whatever it makes of that is a proposal of a tenure or a generation that has ended.
+- A late report of progress names no generation. It counts for a copied table only if it names the same snapshot, and the next report replaces it.
+- A connection that is replaced, also by an older one, makes both ends send again. The log's lane may drop a message without a break, but its senders repeat.
+- A failed parser discards changes that were not fed. A checkpoint that passes them is recorded behind the session's end, and a barrier waits until that end has committed.
+- What a full queue drops is a packet, a piece of a copy that is asked for again, or a report that is repeated.
+
+Two were left untried, for want of a way to bring them about. A route's path ids are replaced under guard, so a false alarm that fell between freeing the old and storing the new would leave them dangling.
+And a joiner that is dropped and named again within one snapshot of the log might be sent a batch out of turn, at which its process ends.
+
 ## Seeds that had never been run
 
 The simulator ran seeds 100000 to 109999 on ee09c2a, which is 63 hours of its time. None failed.

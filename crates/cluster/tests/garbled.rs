@@ -72,9 +72,12 @@ fn run(seed: u64) -> usize {
             ..Progress::default()
         };
         member.handle_request(Request::Progress(progress), now);
-        if let Some(tenure) = member.status(now).map.and_then(|map| map.tenure(me)) {
+        if let Some(map) = member.status(now).map
+            && let Some(tenure) = map.tenure(me)
+        {
             member.handle_request(
                 Request::Propose {
+                    generation: map.generation,
                     tenure,
                     seen: MapVersion(tenure.0),
                     batch: Bytes::new(),

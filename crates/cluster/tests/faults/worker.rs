@@ -163,10 +163,19 @@ impl Worker {
             linked: Vec::from_iter(self.map.iter().flat_map(|map| map.nodes.keys().copied())),
             peer_paths: self.health.peer_paths(),
         })];
-        requests.extend(self.undeclared.drain(..).map(Request::Declare));
+        let generation = self.map.as_ref().map_or(0, |map| map.generation);
+        requests.extend(
+            self.undeclared
+                .drain(..)
+                .map(|declaration| Request::Declare {
+                    generation,
+                    declaration,
+                }),
+        );
         for (&(slot, epoch, joiner), due) in &mut self.joiners {
             if due.take_if(|due| now >= *due).is_some() {
                 requests.push(Request::Synced {
+                    generation,
                     slot,
                     epoch,
                     joiner,
@@ -182,6 +191,7 @@ impl Worker {
             batch.resize(size.max(batch.len()), 0);
             self.proposed += 1;
             requests.push(Request::Propose {
+                generation,
                 tenure,
                 seen,
                 batch: Bytes::from(batch),

@@ -436,7 +436,7 @@ impl World {
             let has_source =
                 process.worker.copying_since.is_some() && self.has_table(&process.worker);
             for request in process.worker.tick(self.load, has_source, now) {
-                if !self.has_routes && matches!(request, stratus_cluster::Request::Declare(_)) {
+                if !self.has_routes && matches!(request, stratus_cluster::Request::Declare { .. }) {
                     continue;
                 }
                 process.member.handle_request(request, now);

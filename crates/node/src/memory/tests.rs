@@ -137,7 +137,11 @@ impl Pair {
                     batch,
                 });
                 is_busy = true;
-            } else if let Request::Declare(declared) = request {
+            } else if let Request::Declare {
+                declaration: declared,
+                ..
+            } = request
+            {
                 self.commit(|map, index| {
                     let slot = &mut map.slots[usize::from(declared.slot.0)];
                     if (slot.epoch, slot.content_since) == (declared.epoch, declared.replaces) {
