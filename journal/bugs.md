@@ -166,5 +166,6 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 158 | [a sound route that a quarantined path displaced in mid-pass was never sent](bug-158-displaced-in-mid-pass.md) | mended |
 | 159 | [a cached pass was served before a release was followed, and left a stale route](bug-159-cached-pass-before-a-release.md) | mended |
 | 165 | [what a worker had asked of one generation took effect in the next](bug-165-request-of-an-earlier-generation.md) | mended |
+| 169 | [a node that skipped a change of export policy went back to the one before](bug-169-skipped-export-rules.md) | mended |
 
 [Doubts that were tried](doubts.md) have a page of their own.

@@ -120,3 +120,14 @@ Only read, with nothing found: reads and barriers while slots move, what begins 
 
 One doubt was not tried. A session that we close at once, for a limit, for memory or by `peer clear`, may have acknowledged input that is never parsed, and voids no barrier. If that input had a prefix's only path,
 and another peer's came just before the close, a withdrawal might overtake that one.
+
+## Changes of update group in quick succession
+
+Reading the session's side of export gave [bug 169](bug-169-skipped-export-rules.md). Two random tests were written for it, and not kept.
+
+- In the model of export, five peers changed policy, location and number of paths some 240 times a run, half of the time back to what they first had, with refreshes, takeovers and copied tables in between. Of some 1,800 seeds one failed.
+  A peer that had never been sent a route moved to a node that was behind, and its cursor claimed to have come further than its first pass. The model lacks the floor that keeps a real owner from serving then.
+- Changes of export alone were mixed with overlapping changes of import, refreshes, copied tables and lost rules, for a peer that takes one path. No route leaked or was lost in 1,741 seeds, and all tables ended right.
+
+Only read, with nothing found: wants and offers around a refresh, cursors that move unrecorded, the floor for a peer that reconnects, and locations or numbers of paths during a change of import.
+A client that stalls in a pass during a change of import finishes that pass afterwards, so it may still be sent routes under the earlier export rules. The next pass puts that right.
