@@ -167,5 +167,7 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 159 | [a cached pass was served before a release was followed, and left a stale route](bug-159-cached-pass-before-a-release.md) | mended |
 | 165 | [what a worker had asked of one generation took effect in the next](bug-165-request-of-an-earlier-generation.md) | mended |
 | 169 | [a node that skipped a change of export policy went back to the one before](bug-169-skipped-export-rules.md) | mended |
+| 161 | [`node drain` said that a node with the last copies of a session held nothing](bug-161-drain-of-a-node-that-is-down.md) | mended |
+| 162 | [a version's number was used again, and `apply` overwrote a change that it had not seen](bug-162-version-used-again.md) | mended |
 
 [Doubts that were tried](doubts.md) have a page of their own.

@@ -71,4 +71,4 @@ Version 6 reads the disks of version 5.
 | a session's journal | the addressee, and lists of deferred routes, also in the cursor (92); what was sent ahead (123, 133); `Macs` (127) |
 | the feed | `Marks` and `Sent` (99); `Laggards` (100, 110); a frame's number can say "busy" (47) |
 | packets between nodes | `Missing` (93) |
-| questions between nodes | `Abandon`, and what the answer to `Stop` means (105, 107); a field each in the statistics (27) and in those of memory (116); the answer to `Offers` (152, 153) |
+| questions between nodes | `Abandon`, and what the answer to `Stop` means (105, 107); a field each in the statistics (27) and in those of memory (116); the answer to `Offers` (152, 153); `Peers` is gone (154, 155) |

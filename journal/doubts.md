@@ -63,8 +63,7 @@ A second reader looked for a confirmed change that is lost, and for a second clu
 - A submission that has timed out, or whose entry a snapshot skipped, can take effect later. Its answer says so.
 - The age of a trial is taken only from hellos with the same stamp and version, so a drain or a snapshot does not set it back.
 
-Two were left untried. `node drain` says that a node which is down holds nothing, although it stays the owner of slots whose other copies are out too, until those are given up.
-And a version that a loss of power undid is given out again, so the note that `diff` left beside a file can name another text than it saw.
+Two more were tried later, and became bugs [161](bug-161-drain-of-a-node-that-is-down.md) and [162](bug-162-version-used-again.md).
 
 What is shown of peers and routes while they move did give bugs 152 to 155.
 It had no changes of import rules, and released every quarantine in the end. A second reader added such changes and lasting quarantines, and found [bug 158](bug-158-displaced-in-mid-pass.md) where nothing is released.

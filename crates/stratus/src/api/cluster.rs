@@ -86,12 +86,12 @@ fn describe(view: &View) -> Cluster {
 pub(super) fn node(map: &Map, id: NodeId) -> Node {
     let name = name_of(map, id);
     let node = map.settings.nodes.iter().find(|node| node.name == name);
-    let standbys = map.slots.iter().flat_map(|slot| &slot.standbys);
+    let standbys = map.slots.iter().flat_map(|slot| slot.copies().skip(1));
     Node {
         state: format!("{:?}", map.state(id)).to_lowercase(),
         zone: node.and_then(|node| node.zone.clone()),
         slots: map.slots.iter().filter(|slot| slot.owner == id).count(),
-        standby_slots: standbys.filter(|holder| holder.node == id).count(),
+        standby_slots: standbys.filter(|&node| node == id).count(),
         shards: map.shards.iter().filter(|shard| shard.owner == id).count(),
         doors: map.doors.iter().filter(|&&holder| holder == id).count(),
         fault: (map.nodes.get(&id)).and_then(|node| Some(node.fault?.to_string())),

@@ -23,7 +23,7 @@ const KEPT_BYTES: usize = 4 << 20;
 #[serde(default)]
 pub(super) struct History {
     /// When the configuration in force was applied, and why.
-    time_s: Option<u64>,
+    pub(super) time_s: Option<u64>,
     comment: String,
     /// The configuration in force must be confirmed within so many seconds.
     pub(super) confirm_within_s: Option<u64>,

@@ -55,7 +55,8 @@ pub(crate) struct Node {
     pub(crate) zone: Option<String>,
     /// The groups of peers whose sessions it owns.
     pub(crate) slots: usize,
-    /// Those for which it is a standby, ready to take them over (NSR).
+    /// Those for which it is a standby, ready to take them over (NSR). A node that is down may be one
+    /// still, if it has one of the last copies.
     pub(crate) standby_slots: usize,
     /// The groups of prefixes for which it runs the decision process.
     pub(crate) shards: usize,
@@ -361,6 +362,8 @@ pub(crate) struct Proposal {
     pub(crate) dry_run: bool,
     /// Refuse the change if the configuration has changed since this version. Default for a text: 1.
     pub(crate) if_version: Option<u64>,
+    /// The `time_s` that came with that version, as a number that a loss of power undid is used again.
+    pub(crate) if_time_s: Option<u64>,
     /// Overwrite whatever has changed since.
     #[serde(default)]
     pub(crate) force: bool,
@@ -388,6 +391,8 @@ pub(crate) enum Source {
 pub(crate) struct Outcome {
     /// The version now in force.
     pub(crate) version: u64,
+    /// When that was made, as the history has it.
+    pub(crate) time_s: Option<u64>,
     /// False after a dry run, and if the configuration was the same already.
     pub(crate) applied: bool,
     /// A rollback is in force although a majority of the nodes could not save it.

@@ -37,8 +37,6 @@ pub(super) type Offer = (Source, u32, RawRoute);
 #[derive(Serialize, Deserialize)]
 pub(super) enum Question {
     Stats,
-    /// `PeersOfSlots` has replaced it.
-    Peers,
     /// Not answered if the peer's slot is still on its way to this node, and it has no session here.
     Peer(IpAddr),
     /// Not answered while the peer's slot is being taken over.
@@ -93,7 +91,6 @@ pub(super) async fn answer(api: &Api, question: &[u8]) -> Bytes {
                 .map(with_resident)
                 .map(pins::with_failure),
         ),
-        Question::Peers => encode_answer(handle.peers().await.map(|(peers, _)| peers)),
         Question::PeersOfSlots => encode_answer(handle.peers().await),
         Question::Peer(peer) => {
             let info = handle.on_worker(handle.thread_of(peer), move |w, now| {

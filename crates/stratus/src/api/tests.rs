@@ -57,6 +57,61 @@ async fn an_apply_that_changes_nothing_succeeds_only_if_its_file_will_last() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_version_whose_number_was_used_again_has_not_been_seen() {
+    let mut bench = Bench::running(1).await;
+    let propose = async |bench: &mut Bench, asked| {
+        let answer = settings::propose(bench.api(0), Json(from_value(asked).unwrap()));
+        bench.serve(answer).await
+    };
+    let forced = |more: &str| json!({"source": {"text": file(1) + more}, "force": true});
+    let after = |seen: &Outcome| {
+        let source = json!({"text": file(1) + "[policy.mine]\n"});
+        json!({"source": source, "if_version": seen.version, "if_time_s": seen.time_s})
+    };
+    _ = propose(&mut bench, forced("[policy.p]\n")).await.unwrap();
+    bench.machines[0].is_disk_full = true;
+    let rollback = json!({"source": {"version": null}});
+    let undone = propose(&mut bench, rollback).await.unwrap();
+    bench.start(0);
+    bench.machines[0].is_disk_full = false;
+    bench.settle().await;
+    // The time of day is not paused.
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    let other = propose(&mut bench, forced("[policy.q]\n")).await.unwrap();
+    assert_eq!(other.version, undone.version);
+    assert!(error(propose(&mut bench, after(&undone)).await).contains("could undo"));
+    assert!(propose(&mut bench, after(&other)).await.unwrap().applied);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_drained_node_that_is_down_with_the_last_copies_is_not_to_be_stopped() {
+    let mut bench = Bench::running(7).await;
+    bench.connect_peer().await;
+    bench.announce("203.0.113.0/24");
+    bench.run(2).await;
+    let copies = bench.copies();
+    copies.iter().for_each(|&n| bench.isolate(n));
+    bench.run(5).await;
+    let other = (0..7).find(|n| !copies.contains(n)).unwrap();
+    let (api, map) = (bench.api(other), bench.status(other).map.unwrap());
+    // One that was taken out before the others has no copy that counts.
+    let slot = map.slot(::cluster::slot_of(super::bench::PEER)).unwrap();
+    assert!(!slot.reserves.is_empty());
+    for n in (0..7).filter(|&n| slot.involves(id(n))) {
+        let cluster = bench.serve(drain(api.clone(), n)).await.unwrap();
+        let node = &cluster.nodes[n];
+        assert_eq!(node.state, "down");
+        assert!(node.why_not_to_stop().unwrap().contains("last copies"));
+    }
+    bench.heal();
+    bench.run(20).await;
+    let peer = peers::one(api.clone(), Path(super::bench::PEER));
+    assert_eq!(bench.serve(peer).await.unwrap().state, "established");
+    let cluster = bench.serve(cluster::cluster(api)).await.unwrap();
+    assert!((copies.iter()).all(|&n| cluster.nodes[n].why_not_to_stop().is_none()));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_recovery_that_a_survivor_refuses_was_ordered_nowhere() {
     let mut bench = Bench::new(5);
     bench.cut(0, 2);

@@ -19,13 +19,16 @@ pub(super) async fn propose_file(
 ) -> anyhow::Result<()> {
     let source = Source::Text(Config::load(file)?.text().to_owned());
     let note = note_of(file);
-    let noted = std::fs::read_to_string(&note).ok();
+    let noted = std::fs::read_to_string(&note).unwrap_or_default();
     let mut proposal = proposal(source, options);
-    let seen = noted.and_then(|text| text.trim().parse().ok());
-    proposal.if_version = proposal.if_version.or(seen);
+    if proposal.if_version.is_none() {
+        let mut numbers = noted.split_whitespace().map_while(|it| it.parse().ok());
+        (proposal.if_version, proposal.if_time_s) = (numbers.next(), numbers.next());
+    }
     let outcome: Outcome = api.post("/v1/config").body(&proposal)?.fetch().await?;
     let version = outcome.version;
-    if let Err(error) = std::fs::write(&note, format!("{version}\n")) {
+    let time = outcome.time_s.map_or(String::new(), |it| format!(" {it}"));
+    if let Err(error) = std::fs::write(&note, format!("{version}{time}\n")) {
         let note = note.display();
         eprintln!("Cannot write {note}: {error}. Next time, apply with --if-version {version}.");
     }
@@ -54,6 +57,7 @@ fn proposal(source: Source, options: Option<ChangeOptions>) -> Proposal {
         source,
         dry_run,
         if_version: options.if_version,
+        if_time_s: None,
         force: options.force,
         confirm_within_s: options.confirm_within,
         remove_nodes: options.remove_nodes,

@@ -162,3 +162,27 @@ async fn a_dump_that_begins_as_a_node_dies_names_the_peer_of_each_route() {
         assert!(dump.windows(8).any(|it| it == entry));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn answers_are_whole_with_one_node_and_after_a_drain_or_a_death() {
+    async fn check(bench: &mut Bench) {
+        bench.run(10).await;
+        for api in Vec::from_iter(bench.alive().map(|n| bench.api(n))) {
+            let answer = bench.serve(explain(&api, "203.0.113.9")).await.unwrap();
+            assert!(is_whole(&answer) && answer["prefix"] == ACCEPTED);
+            let all = peers::list(api.clone(), Query(from_value(json!({})).unwrap()));
+            assert_eq!(bench.serve(all).await.unwrap().silent_nodes, [""; 0]);
+            let query = Query(from_value(json!({"from": PEER})).unwrap());
+            assert!(bench.serve(routes::list(api.clone(), query)).await.is_ok());
+            assert!(bench.serve(mrt::dump(api)).await.is_ok());
+        }
+    }
+    check(&mut with_routes(1).await).await;
+    let mut bench = with_routes(3).await;
+    let drained = drain(bench.api(0), bench.copies()[0]);
+    _ = bench.serve(drained).await.unwrap();
+    check(&mut bench).await;
+    let mut bench = with_routes(3).await;
+    bench.kill(bench.copies()[0]);
+    check(&mut bench).await;
+}
