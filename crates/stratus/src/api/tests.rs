@@ -108,7 +108,8 @@ async fn a_drained_node_that_is_down_with_the_last_copies_is_not_to_be_stopped()
     let peer = peers::one(api.clone(), Path(super::bench::PEER));
     assert_eq!(bench.serve(peer).await.unwrap().state, "established");
     let cluster = bench.serve(cluster::cluster(api)).await.unwrap();
-    assert!((copies.iter()).all(|&n| cluster.nodes[n].why_not_to_stop().is_none()));
+    let mut drained = (0..7).filter(|&n| slot.involves(id(n)));
+    assert!(drained.all(|n| cluster.nodes[n].why_not_to_stop().is_none()));
 }
 
 #[tokio::test(start_paused = true)]
