@@ -9,3 +9,7 @@
 **Test.** `a_route_on_its_way_to_its_shard_is_not_called_refused` in `stratus/src/api/tests/showing.rs`, for which the bench of whole nodes was given a peer.
 
 **Cost.** One run of import on the main thread for each such path. The answer to the question `Offers` has the source of each path.
+
+**A second reader** planted a panic, a loop, a sleep, an abort and a stack overflow in import, and asked all three nodes to explain each such route as it came in, some 6,000 times. No node died, a bystander kept its session,
+and each answer that had the path named both possibilities. The audit's `api`, `planted`, `ops` and `diff`, the scenario `poison` and the case `many_long_paths` passed on real processes.
+Only read: one run takes some 15 ms at most, and other requests get their turn after each. But only the room for an answer limits their sum, so hundreds of refused long paths under a long policy could make one `explain` take seconds.

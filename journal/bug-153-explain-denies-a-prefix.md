@@ -9,3 +9,6 @@
 **Tests.** `a_node_without_the_table_explains_no_address` and `an_explanation_says_so_if_it_may_lack_a_path` in `stratus/src/api/tests/showing.rs`. The Loc-RIB that is behind has no test of its own here.
 
 **Cost.** The answer to `Offers` lists slots, and the JSON has one more field.
+
+**A second reader** cut off all copies of a session on seven real nodes. The command said that it was incomplete, with a path and without, and no longer once the session had been given up. The page's function was run by itself on those answers and on whole ones,
+but not in a browser. `answers_are_whole_with_one_node_and_after_a_drain_or_a_death` shows that neither the warning nor a 503 stays. The case `stale_node_answers` passed.

@@ -11,3 +11,6 @@
 **Cost.** That 503, for as long as a replay takes. No message has changed its form.
 
 **Wrong guess.** With a quiet session it did not show: there is no tail, and the takeover waits for nobody.
+
+**A second reader** saw `show summary` say that it was incomplete while all copies of a session were cut off, and no longer once they had been given up. The list and `show route --from` are whole with one node, and after a drain or a death (see [bug 153](bug-153-explain-denies-a-prefix.md)).
+That warning comes from the list of peers: `/v1/summary` still names only silent nodes that are in service, and its counts leave such a session out. The question `Peers`, which nobody asked any more, was removed afterwards. The takeover itself was only read.

@@ -9,3 +9,5 @@
 **Test.** `a_dump_that_begins_as_a_node_dies_names_the_peer_of_each_route` in `stratus/src/api/tests/showing.rs`.
 
 **Cost.** No dump begins while a node in service is silent, or a takeover is under way.
+
+**A second reader** saw a dump refused on real processes while all copies of a session were cut off, and made once they had been given up. On the bench, dumps begin with one node, and after a drain or a death. Only read: a silent node that owns no slot delays a dump by a second, and does not prevent it.

@@ -7,7 +7,8 @@ Yet the session went on once they were back, so an operator who believed it woul
 
 **Fix.** It counts them, and the command fails with the reason, or only warns with `--force`. The node stays drained either way.
 
-**Test.** `a_drained_node_that_is_down_with_the_last_copies_is_not_to_be_stopped` in `stratus/src/api/tests.rs`. It calls the API and the command's verdict, not the command itself.
+**Test.** `a_drained_node_that_is_down_with_the_last_copies_is_not_to_be_stopped` in `stratus/src/api/tests.rs`. It calls the API and the command's verdict, and fails without the fix.
+On seven real nodes the command failed for the two that had a copy, and succeeded once the session had been given up.
 
 **Cost.** Such a drain has to be repeated. Nobody else has tried to break this fix.
 

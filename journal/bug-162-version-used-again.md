@@ -8,7 +8,7 @@ An `apply` that had seen only the rollback then overwrote that change, against p
 **Fix.** An outcome also says when its version was made (`time_s`), the note keeps that, and a proposal brings it back (`if_time_s`). If the history has another time for that number, all of it counts as unseen.
 A digest of the text would either miss a changed password or let it be guessed.
 
-**Test.** `a_version_whose_number_was_used_again_has_not_been_seen` in `stratus/src/api/tests.rs`.
+**Test.** `a_version_whose_number_was_used_again_has_not_been_seen` in `stratus/src/api/tests.rs`. The command's note was tried by hand on real processes, with its time altered.
 
 **Cost.** One more field in each direction of the JSON, and a second number in the note. A note without it, and `--if-version N`, still go by the number alone. So would two versions that a clock, set back, dates to the same second.
 Nobody else has tried to break this fix.
