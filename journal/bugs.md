@@ -169,5 +169,6 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 169 | [a node that skipped a change of export policy went back to the one before](bug-169-skipped-export-rules.md) | mended |
 | 161 | [`node drain` said that a node with the last copies of a session held nothing](bug-161-drain-of-a-node-that-is-down.md) | mended |
 | 162 | [a version's number was used again, and `apply` overwrote a change that it had not seen](bug-162-version-used-again.md) | mended |
+| 160 | [a session that we cut off let a withdrawal overtake another peer's path](bug-160-cut-off-with-unparsed-input.md) | **open in part** |
 
 [Doubts that were tried](doubts.md) have a page of their own.

@@ -130,3 +130,4 @@ Reading the session's side of export gave [bug 169](bug-169-skipped-export-rules
 
 Only read, with nothing found: wants and offers around a refresh, cursors that move unrecorded, the floor for a peer that reconnects, and locations or numbers of paths during a change of import.
 A client that stalls in a pass during a change of import finishes that pass afterwards, so it may still be sent routes under the earlier export rules. The next pass puts that right.
+A second reader tried the doubt that was left, about sessions that we close at once with input unparsed. It is [bug 160](bug-160-cut-off-with-unparsed-input.md).

@@ -146,14 +146,15 @@ impl Memory {
     }
 
     /// Counts what routes take, and closes the peers that cost too much.
+    /// Returns whether the shards now ignore some session that has yet to end.
     pub(crate) fn review(
         &mut self,
         mut holders: Holders<'_>,
         mesh: &mut Mesh,
         view: &View,
         now: Instant,
-    ) {
-        let census = self.count(&mut holders, view);
+    ) -> bool {
+        let (census, mut has_cut_off) = (self.count(&mut holders, view), false);
         self.warn(&census);
         let crowding = holders.shards.take_crowding_peers();
         let crowding = crowding.map(|peer| (peer, Excess::Paths));
@@ -164,7 +165,9 @@ impl Memory {
                 next_order: now,
             });
             // What is already in the feed must not be imported while the order is on its way.
+            let had = eviction.sessions.len();
             (eviction.sessions).extend(holders.shards.remove_peer(peer));
+            has_cut_off |= eviction.sessions.len() > had;
         }
         self.evictions.retain(|&peer, eviction| {
             if now < eviction.next_order {
@@ -182,6 +185,7 @@ impl Memory {
             }
             is_wanted
         });
+        has_cut_off
     }
 
     fn count(&mut self, holders: &mut Holders<'_>, view: &View) -> Census {

@@ -227,6 +227,36 @@ fn a_withdrawal_waits_for_a_round_in_which_no_path_can_have_been_missed() {
     assert_eq!(rounds, Some(21));
 }
 
+/// How many questions a withdrawal waits for, if a session is cut off during each of the first so many.
+fn questions_despite_cut_offs(cut_offs: usize) -> Option<usize> {
+    let (mut lone, prefix) = (Lone::new(), prefixes().next().unwrap());
+    lone.send(prefix, None);
+    (0..100).position(|question| {
+        lone.step();
+        if question < cut_offs {
+            lone.decider.handle_cut_off();
+        }
+        lone.answer();
+        lone.commit();
+        lone.decided(prefix).is_none()
+    })
+}
+
+#[test]
+fn sessions_that_are_cut_off_hold_a_withdrawal_up_for_one_more_question() {
+    assert_eq!(
+        [0, 1, 100].map(questions_despite_cut_offs),
+        [1, 2, 2].map(Some)
+    );
+}
+
+/// The second session took the path with it that had followed the first one's.
+#[test]
+#[should_panic = "bug 160"]
+fn a_withdrawal_waits_for_a_question_during_which_no_session_is_cut_off() {
+    assert_eq!(questions_despite_cut_offs(2), Some(3), "bug 160");
+}
+
 /// How many questions a withdrawal waits for, if `moving` says which slot moves during each.
 fn questions_until_withdrawn(moving: impl Fn(u16) -> u16) -> Option<usize> {
     let (mut lone, prefix) = (Lone::new(), prefixes().next().unwrap());

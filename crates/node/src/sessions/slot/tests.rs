@@ -28,6 +28,10 @@ impl super::Slots {
 }
 
 pub(super) fn lone_node(now: Instant) -> Worker {
+    lone_node_with(CONFIG, now)
+}
+
+pub(super) fn lone_node_with(config: &str, now: Instant) -> Worker {
     let setup = Setup {
         name: "a".into(),
         mac: [2; 6],
@@ -35,7 +39,7 @@ pub(super) fn lone_node(now: Instant) -> Worker {
         seed: 1,
     };
     let mut worker = Worker::new(setup, now);
-    let map = View::lone(Config::parse(CONFIG).unwrap()).map;
+    let map = View::lone(Config::parse(config).unwrap()).map;
     worker.handle_event(Event::Map(map));
     worker.step(now);
     worker
@@ -47,7 +51,7 @@ pub(super) fn sessions(worker: &mut Worker, slot: u16) -> &mut super::sessions::
 }
 
 /// So many UPDATEs of 4 KB, each of which changes the one route.
-fn churn(updates: u32) -> Record {
+pub(super) fn churn(updates: u32) -> Record {
     let (address, mut input) = (IpAddr::from([192, 0, 2, 1]), Vec::new());
     for number in 0..updates {
         let mut attrs = Attributes::new(address);

@@ -327,3 +327,67 @@ fn an_announcement_that_was_held_back_does_not_outlast_its_routes_withdrawal() {
     });
     assert_eq!(decided, [Some(later.address); 2]);
 }
+
+/// Two peers act at random around a new owner's first review, which other shards' reviews put off.
+#[test]
+fn a_path_of_a_session_that_ended_during_a_read_is_never_decided_on_and_no_other_stays() {
+    for seed in 0..4000u64 {
+        let mut state = seed;
+        let mut draw = |below: u64| {
+            state = state.wrapping_mul(6364136223846793005).wrapping_add(1);
+            (state >> 33) % below
+        };
+        let (mut owner, from, to) = with_one_path();
+        let (shut_out, mut peers) = (source(Role::Client, 2), [from, source(Role::Client, 3)]);
+        owner.shards.acquire(shard_of(to));
+        owner.send(&peers[0], to, Some(&through(&[1])));
+        if draw(2) == 0 {
+            owner.send(&shut_out, to, Some(&through(&[])));
+            owner.shards.remove_source(shut_out.session);
+        }
+        owner.shards.activate(shard_of(to), &owner.table);
+        let others = crate::ShardId::all().filter(|&it| it != shard_of(to));
+        for other in others.take(draw(3) as usize) {
+            owner.shards.acquire(other);
+            owner.shards.activate(other, &owner.table);
+        }
+        let mut has_path = [true, false];
+        for step in 0..12 {
+            let at = draw(2) as usize;
+            match draw(10) {
+                0..3 => {
+                    has_path[at] = true;
+                    owner.send(&peers[at], to, Some(&through(&[10 + step])));
+                }
+                3..6 => {
+                    has_path[at] = false;
+                    owner.send(&peers[at], to, None);
+                }
+                6..8 => {
+                    has_path[at] = false;
+                    owner.shards.remove_source(peers[at].session);
+                    peers[at].session.0 += 1000;
+                }
+                _ => _ = owner.decide(at),
+            }
+            assert_ne!(
+                owner.best(to).map(|it| it.0),
+                Some(shut_out.address),
+                "{seed}"
+            );
+        }
+        while owner.shards.has_work() || owner.shards.wants_barrier() {
+            owner.shards.begin_barrier();
+            owner.shards.finish_barrier();
+            owner.decide(1);
+            assert_ne!(
+                owner.best(to).map(|it| it.0),
+                Some(shut_out.address),
+                "{seed}"
+            );
+        }
+        let live = has_path.into_iter().filter(|&it| it).count();
+        let held = (owner.shards.store.all_paths, owner.best(to).is_some());
+        assert_eq!(held, (live, live > 0), "{seed}");
+    }
+}

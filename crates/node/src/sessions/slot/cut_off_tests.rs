@@ -1,0 +1,183 @@
+//! Sessions that we end at once, while a withdraw barrier waits for their input (I8).
+
+use std::net::IpAddr;
+use std::time::{Duration, Instant};
+
+use bgp::{Attributes, Prefix};
+use cluster::{Event, LogIndex, Request, SlotId, slot_of};
+use config::{LocationId, Role};
+use rib::{RouteWriter, SessionId, Source};
+
+use super::copy::Duty;
+use super::tests::{churn, lone_node, lone_node_with, sessions};
+use crate::Worker;
+use crate::feed::Feed;
+use crate::sessions::journal::{Phase, Record};
+use crate::sessions::session::Session;
+use crate::sessions::session::tests::{CONFIG, dialect, taken_over};
+
+fn wanted() -> Prefix {
+    IpAddr::from([198, 51, 100, 1]).into()
+}
+
+fn peer(host: u8) -> IpAddr {
+    [10, 0, 0, host].into()
+}
+
+fn announcement() -> Record {
+    let (mut out, attrs) = (Vec::new(), Attributes::new(peer(1)).to_bytes());
+    bgp::write_announcements(&mut out, &attrs, &[wanted().into()], &dialect()).unwrap();
+    Record::Input(out.into())
+}
+
+fn session(worker: &mut Worker, host: u8) -> &mut Session {
+    let all = sessions(worker, slot_of(peer(host)).0);
+    all.by_id(SessionId(host.into())).unwrap()
+}
+
+/// Plays the log.
+fn commit(worker: &mut Worker) {
+    while let Some(request) = worker.poll_request() {
+        if let Request::Propose { seen, batch, .. } = request {
+            let index = LogIndex(worker.loc_rib().read().applied().0 + 1);
+            let proposer = worker.slots().view.me;
+            worker.handle_event(Event::Decisions {
+                index,
+                proposer,
+                seen,
+                batch,
+            });
+        }
+    }
+}
+
+fn is_advertised(worker: &Worker) -> bool {
+    worker
+        .loc_rib()
+        .read()
+        .get(wanted())
+        .is_some_and(|it| it.0.best().is_some())
+}
+
+/// Peer 1 loses its path while peer 2's waits behind a full feed. Peer 3's is acknowledged just before
+/// peer 2 is `cut_off`. Returns whether the prefix stayed until that path came.
+fn waits_for_the_third_path(cut_off: impl FnOnce(&mut Worker, Instant)) -> bool {
+    let mut now = Instant::now();
+    let worker = &mut lone_node_with(&CONFIG.replace("10.0.0.1", "10.0.0.0/24"), now);
+    for host in 1..=3 {
+        let mut session = taken_over(Vec::new(), now);
+        session.replica.id = SessionId(host.into());
+        session.replica.origin.tcp.remote.set_ip(peer(host));
+        worker.slots().insert(session);
+    }
+    let mut run = |worker: &mut Worker, steps| {
+        for _ in 0..steps {
+            now += Duration::from_micros(100);
+            worker.step(now);
+            commit(worker);
+        }
+        now
+    };
+    let announce_slowly = |worker: &mut Worker, host| {
+        session(worker, host).replica.apply(churn(8));
+        session(worker, host).replica.apply(announcement());
+    };
+    let paths = |worker: &mut Worker| worker.shards().explain(wanted(), LocationId::OWN).len();
+    run(worker, 2 * rib::SHARDS);
+    session(worker, 1).replica.apply(announcement());
+    run(worker, 10);
+    assert!(is_advertised(worker));
+
+    let slots = worker.slots();
+    slots.feeder.full = vec![slots.view.me];
+    announce_slowly(worker, 2);
+    let mut withdrawal = Vec::new();
+    bgp::write_withdrawals(&mut withdrawal, &[wanted().into()], &dialect());
+    (session(worker, 1).replica).apply(Record::Input(withdrawal.into()));
+    let then = run(worker, 10);
+    assert!(worker.shards().wants_barrier());
+    assert!(session(worker, 2).holds_barrier());
+
+    announce_slowly(worker, 3);
+    cut_off(worker, then);
+    run(worker, 10);
+    assert_eq!(paths(worker), 0);
+    let has_waited = is_advertised(worker);
+    worker.slots().feeder.full.clear();
+    run(worker, 10);
+    assert!(paths(worker) == 1 && is_advertised(worker));
+    has_waited
+}
+
+#[test]
+fn a_barrier_waits_for_the_path_that_followed_that_of_a_cleared_peer() {
+    assert!(waits_for_the_third_path(|worker, _| {
+        worker.slots().clear(peer(2), "cleared");
+    }));
+}
+
+#[test]
+fn so_it_does_if_the_peer_is_closed_for_what_it_costs() {
+    assert!(waits_for_the_third_path(|worker, _| {
+        worker.slots().hold_down(peer(2), "too costly");
+    }));
+}
+
+/// Here no slot drops input for an end, so the shards alone know of it.
+#[test]
+fn so_it_does_if_the_shards_ignore_a_peer_ahead_of_its_end() {
+    assert!(waits_for_the_third_path(|worker, now| {
+        let crowding = Source {
+            session: SessionId(9),
+            address: peer(1),
+            router_id: [10, 0, 0, 1].into(),
+            asn: 65000,
+            role: Role::Client,
+        };
+        let (mut writer, attrs) = (RouteWriter::default(), Attributes::new(peer(1)).to_bytes());
+        for path_id in 0..5000 {
+            let mut nlri = bgp::Nlri::from(Prefix::from(peer(9)));
+            nlri.path_id = path_id;
+            writer.announce(&attrs, nlri.to_wire(&mut Vec::new()));
+        }
+        let (slot, session, routes) = (SlotId(0), crowding.session, writer.take());
+        let (begun, ended, feeder) = (vec![crowding], Vec::new(), &mut worker.slots().feeder);
+        feeder.broadcast(Feed::SourceChanges { slot, begun, ended });
+        feeder.broadcast(Feed::Routes {
+            slot,
+            session,
+            routes,
+        });
+        (0..10).for_each(|_| _ = worker.step(now));
+        self::session(worker, 2).replica.discard();
+    }));
+}
+
+#[test]
+fn a_session_that_ends_with_all_its_input_fed_costs_no_question() {
+    let now = Instant::now();
+    let mut worker = lone_node(now);
+    let slots = worker.slots();
+    slots.insert(taken_over(Vec::new(), now));
+    slots.clear(peer(1), "cleared");
+    slots.step(true, Default::default(), now);
+    assert!(slots.sessions().all(|it| it.replica.phase.is_closing()));
+    assert!(!slots.feeder.has_said(|it| matches!(it, Feed::CutOff)));
+}
+
+#[test]
+fn an_end_that_the_next_owner_commits_is_taken_for_a_cut_off() {
+    let now = Instant::now();
+    let mut worker = lone_node(now);
+    let (slots, slot) = (worker.slots(), SlotId(0));
+    let mut owner = slots.owned.remove(slot).unwrap();
+    owner.sessions.push(taken_over(Vec::new(), now));
+    let end = Record::Phase(Box::new(Phase::Closing("cleared".into())));
+    owner.journal.append(vec![(SessionId(1), end)]);
+    let mut copy = owner.step_down(now);
+    copy.follow(slot, slots.view.slot(slot), true, &mut slots.links);
+    assert!(matches!(copy.duty, Duty::TakingOver { .. }));
+    slots.copies.insert(slot, copy);
+    slots.step(true, Default::default(), now);
+    assert!(slots.feeder.has_said(|it| matches!(it, Feed::CutOff)));
+}

@@ -1,0 +1,18 @@
+# Bug 160: a session that we cut off let a withdrawal overtake another peer's path
+
+**How it showed.** In a test of a lone worker, written for a doubt that the reading of the shards had left. A prefix that always had an acknowledged path left the Loc-RIB for a moment (P2, I8). It was not seen on real processes.
+
+**Cause.** One peer withdraws a prefix, while a second one's path is acknowledged and waits behind a full feed. The withdraw barrier waits for that, and has passed a third peer. That one now announces the prefix, and
+we end the second at once: by `peer clear`, for memory, for a limit or a bad message, or by a new configuration. Its input is never parsed, so the barrier finished with the third peer's path still on its way.
+A shard that evicts a peer ignores its feed, with the same result.
+
+**Fix.** The owner that commits such an end says `CutOff` ahead of its answer, as does a new owner that commits any end which its predecessor had proposed. A barrier that hears this, or whose own shards evict a session, asks all slots once more.
+
+**Still open.** It asks only once more. A gap remains if the third peer is cut off in turn, during that second question and with its path unparsed, just after a fourth one's was acknowledged.
+`a_withdrawal_waits_for_a_question_during_which_no_session_is_cut_off` is expected to fail. A peer can have itself cut off at will, so to ask until none has been would let it hold every withdrawal up, as in bugs
+[9](bug-09-second-connection.md) and [10](bug-10-endless-replay.md). To parse the input first, as after a reset, would import what a limit, an eviction or a new configuration is there to keep out. Neither was built.
+
+**Tests.** In `node/src/sessions/slot/cut_off_tests.rs`, `a_barrier_waits_for_the_path_that_followed_that_of_a_cleared_peer` and the two after it show the gap if the barrier ignores the news.
+`sessions_that_are_cut_off_hold_a_withdrawal_up_for_one_more_question` shows the bound. Limits, bad messages and new configurations end a session by the same record, and have no test of their own.
+
+**Cost.** A barrier during which a session is cut off takes two questions. One more message in version 6 of the protocol.
