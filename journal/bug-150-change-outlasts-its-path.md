@@ -22,3 +22,7 @@ and `a_false_alarm_leaves_no_change_held_back_without_its_path`. Each fails with
 
 **Wrong guess.** That the model of the decision would find it, once it could review without deciding and had most of its actions on one prefix. It passed 3,000 such cases without the fix.
 It took [random walks](doubts.md#shards-and-the-loc-rib) that crowd their events between an activation and its review.
+
+**A second reader** found no hole. With the review's part of the fix taken out, the first two tests failed. So did a new one, which passes with it: 4,000 fixed walks around a first review check that no path of a session that ended
+during the read is decided on, and that just the live paths stay (`a_path_of_a_session_that_ended_during_a_read_is_never_decided_on_and_no_other_stays`). Only read: the release after a false alarm, the wait of
+bug 137, and what else holds a source's id. The ids under which paths are sent go by the peer's address, and intake looks its source up for each message.

@@ -11,3 +11,6 @@ and clients lost for a moment a prefix that always had a path.
 **Test.** `a_session_that_ends_during_its_replay_voids_the_running_barriers`. It fails without the fix.
 
 **Cost.** One more barrier in such a takeover. No format changes.
+
+**A second reader** saw the test fail without the fix. By reading, no peer can hold a barrier off with it: `Merged` is said once for each takeover, and no session replays after that. A session that we end before its input has been
+parsed at all, in a replay or at any other time, was not covered. That is [bug 160](bug-160-cut-off-with-unparsed-input.md).
