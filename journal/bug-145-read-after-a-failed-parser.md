@@ -19,4 +19,6 @@ The second shows only that the copy was made, not the two takeovers that would h
 That now waits too: `no_slot_is_declared_to_have_no_routes_until_the_end_of_the_session_that_lost_them_has_committed`, which shows the declaration and not a lost route.
 The rest was only read. Sweeps and checkpoints of the empty table are recorded behind the session's end, purging and freeing follow a commit, and that commit never waits for a paused copy.
 One peer cannot prolong the wait, as it needs several commits to come back. Many peers of one slot that take turns at a real bug in the parser could.
-An owner that steps down before the end commits keeps a copy without routes and tells nobody, so the session is reset if that copy ever takes over.
+
+**A second reader** of that change ran its test, and otherwise only read it, and found no hole: a slot lowers its declaration only when all its sessions are looked at, so the one without routes is seen.
+They ran an owner that steps down before the end commits. It kept a copy without routes and told nobody, which is [bug 163](bug-163-lost-copy-not-reported.md).

@@ -194,6 +194,29 @@ fn a_session_that_outlives_its_owners_parser_has_its_routes_in_a_shard_that_move
     assert_eq!(pair.b.stats(pair.now).paths, 50);
 }
 
+/// Otherwise the slot would seem safe, and the next failure of one node would end the session.
+#[test]
+fn an_owner_that_steps_down_without_a_sessions_routes_tells_its_successor() {
+    let mut pair = Pair::new(|_, _| {});
+    pair.add(0, large_routes(50));
+    pair.change(|map, b| map.slots[0].joiners.push(b));
+    pair.run(2000);
+    pair.change(|map, _| map.slots[0].standbys = std::mem::take(&mut map.slots[0].joiners));
+    pair.byte_time = Duration::from_secs(1);
+    fail_to_parse(&mut pair);
+    let node = pair.a.me();
+    pair.change(|map, b| {
+        let slot = &mut map.slots[0];
+        (slot.owner, slot.epoch) = (b.node, Epoch::at(b.since));
+        slot.standbys = vec![Holder { node, ..b }];
+    });
+    pair.byte_time = Duration::ZERO;
+    pair.card.iter_mut().for_each(|it| it.0 = pair.now);
+    pair.run(3000);
+    assert!(pair.a.slots().copied().all(|it| it.phase.is_closing()));
+    assert!((sessions(&mut pair.b, 0).iter()).all(|it| it.replica.phase.is_closing()));
+}
+
 /// A standby that never heard of the session's end could take over, and undo it on that copy too.
 #[test]
 fn no_copy_is_made_of_a_session_that_has_lost_its_routes_until_its_end_has_committed() {
