@@ -12,9 +12,11 @@ The judgement after the replay is never skipped.
 **Test.** `a_new_owner_counts_no_route_towards_the_limit_that_the_last_had_purged`, `a_new_owner_applies_a_lowered_limit_although_it_has_yet_to_purge`, and
 `refreshes_restarts_and_new_copies_lose_no_route_and_no_session_at_a_move` fail without it. Two tests beside them check that no peer keeps the extra room.
 
-**Cost.** At most one more walk over a peer's routes for each takeover, not sliced and not timed, and only where the session would otherwise have ended. A peer that announces again what was taken off can be past its limit by that many, until that sweep ends.
+**Cost.** At most one more walk over a peer's routes for each takeover, and only where the session would otherwise have ended. A peer that announces again what was taken off can be past its limit by that many, until that sweep ends.
 The limits on bytes are eased only as a higher `max_prefixes` would ease them, and the one on paths to a prefix not at all. No format changes.
 
 **Wrong guess.** That finishing the purge first would do. A standby can also hold dead routes that it may not purge yet.
 
-**A second reader** has not yet tried this fix.
+**A second reader** timed the walk, which was one step: that is [bug 164](bug-164-unsliced-count-of-dead-routes.md). They also ran a peer that revives its dead routes and kills them all again between takeovers.
+It gains `max_prefixes` at each takeover that comes before a purge, and the first purge ends it (`a_peer_that_revives_its_dead_routes_at_each_takeover_is_ended_by_the_first_purge`). So one takeover can double what a peer holds, for one sweep.
+The rest was only read. A peer cannot put that purge off with more refreshes, as purging goes before the next walk. Dead routes with very large attributes, or very many dead paths to one prefix, can still end a session at a takeover.

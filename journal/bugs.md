@@ -170,5 +170,7 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 161 | [`node drain` said that a node with the last copies of a session held nothing](bug-161-drain-of-a-node-that-is-down.md) | mended |
 | 162 | [a version's number was used again, and `apply` overwrote a change that it had not seen](bug-162-version-used-again.md) | mended |
 | 160 | [a session that we cut off let a withdrawal overtake another peer's path](bug-160-cut-off-with-unparsed-input.md) | **open in part** |
+| 163 | [a copy that had lost a session's routes did not always tell the owner](bug-163-lost-copy-not-reported.md) | mended |
+| 164 | [counting dead routes after a takeover could hold a thread for seconds](bug-164-unsliced-count-of-dead-routes.md) | mended |
 
 [Doubts that were tried](doubts.md) have a page of their own.

@@ -2,7 +2,7 @@
 
 use bgp::{Cease, Notification};
 use config::{Conduct, Config, Peer, Unfit};
-use rib::{AdjIn, SHARDS, ShardId, StaleBelow, UpdateGroups};
+use rib::{SHARDS, ShardId, StaleBelow, UpdateGroups};
 
 use super::reader::Core;
 use super::{Event, Fsm, Replica};
@@ -108,6 +108,8 @@ pub(super) struct Leftovers {
     /// How many there are in the shards before `next`. They are counted only as far as the peer needs it.
     found: usize,
     next: u16,
+    /// The peer is past its limits but for those that are still to be counted. Its input waits meanwhile.
+    pub(super) is_counting: bool,
 }
 
 impl Leftovers {
@@ -116,6 +118,7 @@ impl Leftovers {
             below: dead_below,
             found: 0,
             next: 0,
+            is_counting: false,
         };
         Some(leftovers).filter(|it| !it.are_purged(replica))
     }
@@ -124,28 +127,34 @@ impl Leftovers {
         replica.staleness.swept >= self.below && !replica.is_purging()
     }
 
-    /// Whether `routes` are within the limits, but for these.
-    fn excuse(&mut self, routes: &AdjIn, most: usize) -> bool {
-        while routes.is_past_limits(most + self.found) {
-            if usize::from(self.next) == SHARDS {
-                return false;
+    /// Counts on, while that may yet bring the peer within its limits. Returns the work done, which is
+    /// at least `budget` if there is more to count.
+    pub(super) fn count(&mut self, at: &Core<'_>, budget: usize) -> usize {
+        let (routes, mut work) = (&at.replica.routes, 0);
+        loop {
+            self.is_counting = usize::from(self.next) < SHARDS
+                && max_prefixes(at).is_some_and(|most| routes.is_past_limits(most + self.found));
+            if !self.is_counting || work >= budget {
+                return work;
             }
             guard::progress();
-            routes.find_below(ShardId(self.next), self.below, |_| self.found += 1);
+            work += 1 + routes.find_below(ShardId(self.next), self.below, |_| self.found += 1);
             self.next += 1;
         }
-        true
     }
 }
 
+fn max_prefixes(at: &Core<'_>) -> Option<usize> {
+    at.peer.map(|peer| peer.group.max_prefixes as usize)
+}
+
 /// Ends the session and holds the peer down if it is past a limit. Returns whether it is.
-pub(super) fn enforce(at: &mut Core<'_>, leftovers: Option<&mut Leftovers>) -> bool {
+pub(super) fn enforce(at: &mut Core<'_>, leftovers: Option<&Leftovers>) -> bool {
     let routes = &at.replica.routes;
-    let most = at.peer.map(|peer| peer.group.max_prefixes as usize);
-    let Some(most) = most.filter(|&most| routes.is_past_limits(most)) else {
+    let Some(most) = max_prefixes(at).filter(|&most| routes.is_past_limits(most)) else {
         return false;
     };
-    if leftovers.is_some_and(|it| it.excuse(routes, most)) {
+    if leftovers.is_some_and(|it| it.is_counting || !routes.is_past_limits(most + it.found)) {
         return false;
     }
     let reason = match routes.len() > most {

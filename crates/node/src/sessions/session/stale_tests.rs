@@ -390,3 +390,59 @@ fn dead_routes_are_let_off_in_the_peers_next_session_only_if_that_inherits_them(
     pair.receive([3, 4, 5].map(announcement).concat());
     assert!(pair.owner.fsm.has_ended());
 }
+
+/// A full table takes tens of milliseconds to count, and a thread may take over many (I10).
+#[test]
+fn dead_routes_are_counted_in_slices_before_a_new_owner_serves() {
+    let mut pair = with_leftovers();
+    pair.receive([3, 4].map(announcement).concat());
+    let mut owner = Session::resume(pair.standby, &limited_to(1), 1500, pair.now);
+    owner.replay(pair.now);
+    let mut steps = 0;
+    while !owner.fsm.has_ended() {
+        assert!(steps < rib::SHARDS && (steps == 0 || !owner.has_refed()));
+        assert!(owner.refeed(&mut pair.feed, 8) <= 8 + 4);
+        steps += 1;
+    }
+    assert!(steps >= rib::SHARDS / 12, "{steps}");
+}
+
+#[test]
+fn a_peers_input_waits_while_its_dead_routes_are_counted() {
+    for is_swept in [false, true] {
+        let mut pair = with_leftovers().swap();
+        pair.receive([3, 4].map(announcement).concat());
+        let input = Record::Input([5, 6].map(announcement).concat().into());
+        pair.owner.replica.apply(input);
+        let mut steps = 0;
+        while !pair.owner.fsm.has_ended() {
+            match is_swept && steps > 0 {
+                true => _ = pair.owner.sweep(&mut pair.feed, 1),
+                false => {
+                    let feed = Some(&mut pair.feed);
+                    (pair.owner).parse(&mut Parser::default(), feed, 1, pair.now);
+                }
+            }
+            steps += 1;
+            assert!(steps <= rib::SHARDS && pair.owner.replica.routes.len() <= 5);
+        }
+        assert!(steps > 1);
+    }
+}
+
+/// Each takeover that comes before a purge lets the peer have `max_prefixes` more, until one is done.
+#[test]
+fn a_peer_that_revives_its_dead_routes_at_each_takeover_is_ended_by_the_first_purge() {
+    let mut pair = with_leftovers();
+    for most in [4, 6, 8] {
+        pair = pair.swap();
+        pair.receive(Vec::from_iter((1..=most).rev().flat_map(announcement)));
+        assert!(!pair.owner.fsm.has_ended());
+        if most < 8 {
+            pair.receive([RefreshKind::Begin, RefreshKind::End].map(marker).concat());
+        }
+        pair.commit();
+    }
+    pair.settle();
+    assert!(pair.owner.fsm.has_ended());
+}
