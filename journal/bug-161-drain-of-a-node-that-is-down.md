@@ -10,6 +10,10 @@ Yet the session went on once they were back, so an operator who believed it woul
 **Test.** `a_drained_node_that_is_down_with_the_last_copies_is_not_to_be_stopped` in `stratus/src/api/tests.rs`. It calls the API and the command's verdict, and fails without the fix.
 On seven real nodes the command failed for the two that had a copy, and succeeded once the session had been given up.
 
-**Cost.** Such a drain has to be repeated. Nobody else has tried to break this fix.
+**Cost.** Such a drain has to be repeated.
 
 **Wrong guess.** That all three nodes would still count. One was taken out before the others, and does hold nothing.
+
+**A second reader** found no hole. By reading: only this command uses `standby_slots`, so `settled` and `degraded` mean what they did. A dead node whose slots were taken over, or were empty, counts nothing, so its drain succeeds as before.
+`node remove` does not share the bug, as a node stays listed while it has a copy; `the_removal_of_nodes_that_are_down_with_the_last_copies_ends_no_session` now shows that.
+The scenario `maintenance` passed once, but it drains through the API and does not reach the command's verdict. The audit's drains were only read.

@@ -11,4 +11,7 @@ A digest of the text would either miss a changed password or let it be guessed.
 **Test.** `a_version_whose_number_was_used_again_has_not_been_seen` in `stratus/src/api/tests.rs`. The command's note was tried by hand on real processes, with its time altered.
 
 **Cost.** One more field in each direction of the JSON, and a second number in the note. A note without it, and `--if-version N`, still go by the number alone. So would two versions that a clock, set back, dates to the same second.
-Nobody else has tried to break this fix.
+
+**A second reader** found that the command sent `if_time_s` even when it was null. A node refuses a field that it does not know, so the new program's `diff`, `apply` and `rollback` would all fail against nodes not yet upgraded.
+It is now left out, and `a_proposal_without_a_time_can_be_read_by_an_earlier_release` fails without that; no earlier program was run.
+No `apply` was wrongly refused in `a_version_stays_seen_across_a_confirmation_a_new_leader_and_a_restart_of_all`, which also goes through other nodes. The reading and writing of the note still have no test of their own.

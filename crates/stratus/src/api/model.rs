@@ -363,6 +363,7 @@ pub(crate) struct Proposal {
     /// Refuse the change if the configuration has changed since this version. Default for a text: 1.
     pub(crate) if_version: Option<u64>,
     /// The `time_s` that came with that version, as a number that a loss of power undid is used again.
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub(crate) if_time_s: Option<u64>,
     /// Overwrite whatever has changed since.
     #[serde(default)]

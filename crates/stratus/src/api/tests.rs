@@ -84,6 +84,35 @@ async fn a_version_whose_number_was_used_again_has_not_been_seen() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_version_stays_seen_across_a_confirmation_a_new_leader_and_a_restart_of_all() {
+    let mut bench = Bench::running(3).await;
+    let on_trial = file(3) + "[policy.p]\n";
+    let seen = apply(bench.api(0), &on_trial, Some(60));
+    let seen = bench.serve(seen).await.unwrap();
+    // The time of day is not paused.
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    _ = bench.serve(settings::confirm(bench.api(1))).await.unwrap();
+    let propose = async |bench: &mut Bench, n, seen: &Outcome, dry_run: bool| {
+        let text = file(3) + &format!("[policy.p{}]\n", seen.version);
+        let asked = json!({
+            "source": {"text": text}, "dry_run": dry_run,
+            "if_version": seen.version, "if_time_s": seen.time_s.unwrap(),
+        });
+        let answer = settings::propose(bench.api(n), Json(from_value(asked).unwrap()));
+        bench.serve(answer).await.unwrap()
+    };
+    let seen = propose(&mut bench, 2, &seen, false).await;
+    let leader = bench.settle().await;
+    let seen = propose(&mut bench, leader, &seen, true).await;
+    bench.kill(leader);
+    bench.run(5).await;
+    let seen = propose(&mut bench, (leader + 1) % 3, &seen, false).await;
+    (0..3).for_each(|n| bench.start(n));
+    bench.settle().await;
+    assert!(propose(&mut bench, leader, &seen, false).await.applied);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_drained_node_that_is_down_with_the_last_copies_is_not_to_be_stopped() {
     let mut bench = Bench::running(7).await;
     bench.connect_peer().await;
@@ -110,6 +139,32 @@ async fn a_drained_node_that_is_down_with_the_last_copies_is_not_to_be_stopped()
     let cluster = bench.serve(cluster::cluster(api)).await.unwrap();
     let mut drained = (0..7).filter(|&n| slot.involves(id(n)));
     assert!(drained.all(|n| cluster.nodes[n].why_not_to_stop().is_none()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_removal_of_nodes_that_are_down_with_the_last_copies_ends_no_session() {
+    let mut bench = Bench::running(7).await;
+    bench.connect_peer().await;
+    bench.announce("203.0.113.0/24");
+    bench.run(2).await;
+    let copies = bench.copies();
+    copies.iter().for_each(|&n| bench.isolate(n));
+    bench.run(5).await;
+    let other = (0..7).find(|n| !copies.contains(n)).unwrap();
+    let (api, map) = (bench.api(other), bench.status(other).map.unwrap());
+    let slot = map.slot(::cluster::slot_of(super::bench::PEER)).unwrap();
+    let last = (0..7).filter(|&n| slot.involves(id(n)));
+    let names = Vec::from_iter(last.map(|n| format!("n{n}")));
+    let removal = api.remove_nodes(&names, String::new(), false);
+    _ = bench.serve(removal).await.unwrap();
+    bench.run(1).await;
+    let listed = |bench: &Bench| bench.status(other).map.unwrap().nodes.len();
+    assert_eq!(listed(&bench), 7);
+    bench.heal();
+    bench.run(20).await;
+    assert_eq!(listed(&bench), 7 - names.len());
+    let peer = peers::one(api, Path(super::bench::PEER));
+    assert_eq!(bench.serve(peer).await.unwrap().state, "established");
 }
 
 #[tokio::test(start_paused = true)]

@@ -74,3 +74,16 @@ fn report(api: &Connection, proposal: &Proposal, outcome: &Outcome) -> anyhow::R
         text::outcome(done) + &warning.unwrap_or_default()
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A node refuses a field that it does not know, and only a node that knows this one gives a time.
+    #[test]
+    fn a_proposal_without_a_time_can_be_read_by_an_earlier_release() {
+        let sent = serde_json::to_value(proposal(Source::Version(None), None)).unwrap();
+        assert_eq!(sent.get("if_time_s"), None);
+        assert!(serde_json::from_value::<Proposal>(sent).is_ok());
+    }
+}
