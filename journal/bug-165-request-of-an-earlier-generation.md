@@ -14,3 +14,9 @@ the requests of the log's thread alone, and only when that thread reads it. The 
 **Cost.** Eight bytes in a request, which never leaves its node. No format changes.
 
 **Wrong guess.** That founders always wait for old leases, which would leave a late thread two seconds to catch up. They do not if all the configured nodes are fresh.
+
+**A second reader** found no hole, and saw the test fail with the fence undone. 500 seeds of the simulator passed, but in none was a request ignored, so they show only that no valid one was. The rest was only read.
+A generation's number is its founder's incarnation, which is a new 64-bit hash after each fresh start. A worker has only maps that its member has had, so an ignored request is always one of a generation that the member has left.
+A node that rejoins the same generation gets a new tenure. The other three requests have no fence. A late `Quarantine` names a peer and attributes that did cause a bug. A late `Halt` may cost the node one tenure.
+A late `Progress` vouches for the node until the next report, and for its table only if it names the same snapshot, which a node that rejoins while routes are quiet may have again.
+Between threads, a stage drops what was written before it left. The log's own stage does not, but a piece of a copy names its generation, and the next report replaces an old one.

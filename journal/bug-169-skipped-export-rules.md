@@ -11,3 +11,8 @@ its Loc-RIB. A snapshot that skips no decision comes as a plain map. That takes 
 **Test.** `a_node_that_skipped_the_last_export_rules_of_a_version_does_not_use_earlier_ones`. It fails without the fix.
 
 **Cost.** Such a node stays out of service until the change is over, like one that has restarted during it. No format changes.
+
+**A second reader** found no hole, and saw the test fail with the fix undone. No rules were forgotten this way in 500 seeds of the simulator, which all passed, so only the unit test covers the fix. The rest was only read.
+Quick changes and rollbacks do not set it off: each raises the version by one and has a map of its own, and no queue between the log and export merges maps. Only a snapshot skips one, and whoever logged the change of import has seen the configuration before it.
+A node stays out only while another is in service, and deciding needs no export rules, so the change can end. The cost has one more part: a node that is still in service when such a snapshot comes stays so,
+and its sessions are sent no changes until the change of import is over.
