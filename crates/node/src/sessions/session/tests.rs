@@ -430,3 +430,42 @@ fn input_behind_a_marker_takes_the_dead_paths_to_its_prefixes_along() {
         assert!(held.is_empty(), "the shard is left with path {held:?}");
     }
 }
+
+/// Input that comes while an end is put off is dropped, and a closing session takes input again.
+#[test]
+fn input_that_was_dropped_before_a_close_is_acknowledged_only_when_it_has_come_again() {
+    let (now, stream) = (Instant::now(), Vec::from_iter(0..200));
+    let mut session = taken_over(bgp::KEEPALIVE.into(), now);
+    let start = bgp::KEEPALIVE.len();
+    let hear = |session: &mut Session, part: Range<usize>, flags| {
+        let Session {
+            transport,
+            fsm,
+            replica,
+            ..
+        } = session;
+        let segment = Segment {
+            src: transport.tcp.remote(),
+            dst: transport.tcp.local(),
+            seq: (1 + start + part.start) as u32,
+            ack: 1,
+            flags: Flags::ACK | flags,
+            window: 1000,
+            options: Default::default(),
+            payload: &stream[part],
+        };
+        transport.handle_segment(Some(&segment), fsm, replica, now);
+        (0..3).for_each(|_| _ = commit_and_parse(session, now));
+        let acknowledged = session.transport.tcp.committed_input();
+        let held = session.replica.input.from(start as u64);
+        assert_eq!(held, &stream[..acknowledged as usize - start]);
+    };
+    let cease = Notification::cease(Cease::OutOfResources);
+    session.fsm.notify_after_input(cease, &session.replica);
+    hear(&mut session, 0..150, Flags::empty());
+    assert!(session.replica.phase.is_closing());
+    hear(&mut session, 150..200, Flags::FIN);
+    hear(&mut session, 0..200, Flags::FIN);
+    let position = session.replica.position();
+    assert!(position.peer_fin && position.received == start as u64 + 200);
+}
