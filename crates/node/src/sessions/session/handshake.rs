@@ -5,7 +5,7 @@
 //!
 //! Only a few are remembered. Further SYNs get a cookie, so no flood pushes a real peer out.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -28,6 +28,8 @@ const PER_SLOT: usize = 16;
 
 /// A cookie is good for one to two of these.
 const KEY_LIFETIME: Duration = Duration::from_secs(60);
+/// A key is replaced early once so many cookies have been spent in its time.
+const SPENT_PER_KEY: usize = 1024;
 
 /// A handshake is given up after this time. A peer is dialled again after between three fifths of it and
 /// all of it, at random (RFC 4271 section 10).
@@ -40,11 +42,15 @@ pub(crate) struct Handshakes {
     /// The present key and the one before it.
     cookie_keys: [Option<CookieKey>; 2],
     key_expires: Option<Instant>,
+    /// The cookies that have opened a session in the time of each. A late copy of a segment must not
+    /// begin a second stream with the same numbers (I2).
+    spent: [BTreeSet<u32>; 2],
 }
 
 pub(crate) struct Handshake {
     tcp: Connection,
     dialed: bool,
+    is_from_cookie: bool,
     started: Instant,
     /// Set once the handshake has ended and the session has been proposed.
     session: Option<SessionId>,
@@ -98,7 +104,12 @@ impl Handshakes {
     }
 
     pub(crate) fn is_cookie(&self, ack: &Segment<'_>) -> bool {
-        (self.cookie_keys.iter().flatten()).any(|key| key.redeem(ack).is_some())
+        self.read_cookie(ack).is_some()
+    }
+
+    fn read_cookie(&self, ack: &Segment<'_>) -> Option<tcp::Opened> {
+        let opened = (self.cookie_keys.iter().flatten()).find_map(|key| key.redeem(ack))?;
+        (!self.spent.iter().any(|it| it.contains(&opened.local_isn))).then_some(opened)
     }
 
     /// Opens a connection if the segment acknowledges a cookie. Returns whether it does.
@@ -110,8 +121,7 @@ impl Handshakes {
         now: Instant,
     ) -> bool {
         let ack = &packet.segment;
-        let mut keys = self.cookie_keys.iter().flatten();
-        let Some(opened) = keys.find_map(|key| key.redeem(ack)) else {
+        let Some(opened) = self.read_cookie(ack) else {
             return false;
         };
         // A forged SYN from the same port may have begun a handshake. None has ended, or the
@@ -119,13 +129,17 @@ impl Handshakes {
         (self.list).retain(|h| (h.tcp.local(), h.tcp.remote()) != (ack.dst, ack.src));
         let settings = tcp_settings(password(peer), mtu_for(peer, ack.src.ip(), mtu));
         let tcp = Connection::redeem(opened, ack, settings, now);
-        self.add(tcp, false, now).ttl = (!ack.payload.is_empty()).then_some(packet.ttl);
+        let handshake = self.add(tcp, false, now);
+        handshake.is_from_cookie = true;
+        handshake.ttl = (!ack.payload.is_empty()).then_some(packet.ttl);
         true
     }
 
     pub(crate) fn needs_new_key(&self, tags: Option<TagKey>, now: Instant) -> bool {
         let own = self.cookie_keys[0].map(|key| key.tags());
-        self.key_expires <= Some(now) || tags.is_some_and(|_| tags != own)
+        self.key_expires <= Some(now)
+            || self.spent[0].len() >= SPENT_PER_KEY
+            || tags.is_some_and(|_| tags != own)
     }
 
     /// The key for new cookies, which the steering of every node must be told.
@@ -141,6 +155,7 @@ impl Handshakes {
             let lifetime = KEY_LIFETIME + KEY_LIFETIME / 4 * u32::from(slot != TAGGING_SLOT);
             self.key_expires = Some(now + lifetime);
             self.cookie_keys = [None, self.cookie_keys[0]];
+            self.spent = [BTreeSet::new(), std::mem::take(&mut self.spent[0])];
             // A move changes no tags.
             tags.take_if(|_| slot == TAGGING_SLOT && self.cookie_keys[1].is_some());
         }
@@ -185,6 +200,7 @@ impl Handshakes {
         self.list.push(Handshake {
             tcp,
             dialed,
+            is_from_cookie: false,
             started,
             session: None,
             ttl: None,
@@ -214,6 +230,7 @@ impl Handshakes {
             let Some(origin) = origin.filter(|it| admit(&it.tcp)).map(Box::new) else {
                 return false;
             };
+            self.spent[0].extend(handshake.is_from_cookie.then_some(origin.tcp.local_isn));
             let id = *handshake.session.insert(SessionId(rng.random()));
             batch.push((
                 id,

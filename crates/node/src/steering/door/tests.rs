@@ -215,6 +215,40 @@ fn a_cookie_opens_no_connection_while_its_peer_has_a_session() {
     assert_eq!(bench.connect("10.0.0.1:5002", 9, 20), ACCEPTED);
 }
 
+/// Otherwise a second stream would begin with the numbers of the first (I2).
+#[test]
+fn a_late_copy_of_a_segment_does_not_redeem_its_cookie_again() {
+    let (mut bench, from) = (Bench::new(true), SocketAddr::from(([10, 0, 0, 1], 5000)));
+    let ask = |bench: &mut Bench, transmit: Transmit| {
+        bench.send(transmit);
+        let frames = (0..3).flat_map(|_| bench.pass(Duration::from_millis(20)).0);
+        let frames = Vec::from_iter(frames);
+        let packets = (frames.iter()).filter_map(|it| bench.peers.segment_in(it, false));
+        let segments = packets.map(|it| it.segment).filter(|it| it.dst == from);
+        Vec::from_iter(segments.map(|it| (it.flags, it.seq, it.payload.len())))
+    };
+    // So many that the real SYN gets a cookie.
+    (0..4).for_each(|port| bench.forge((from.ip(), 10_000 + port).into(), Flags::SYN));
+    let syn = call(from, bench.now).poll_transmit(bench.now).unwrap();
+    let ack = Transmit {
+        flags: Flags::ACK,
+        seq: syn.seq + 1,
+        ack: ask(&mut bench, syn.clone())[0].1.wrapping_add(1),
+        ..syn
+    };
+    let reset = Transmit {
+        flags: Flags::RST,
+        ..ack.clone()
+    };
+    assert!(ask(&mut bench, ack.clone()).iter().any(|it| it.2 > 0));
+    // The second wait outlasts the key of the cookie, which is still good for as long again.
+    for seconds in [1, 80] {
+        ask(&mut bench, reset.clone());
+        (0..seconds).for_each(|_| _ = bench.pass(Duration::from_secs(1)));
+        assert_eq!(ask(&mut bench, ack.clone()), [(Flags::RST, ack.ack, 0)]);
+    }
+}
+
 #[test]
 fn a_range_has_no_more_sessions_than_its_limit() {
     let mut bench = Bench::new(true);
