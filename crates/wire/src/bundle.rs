@@ -5,10 +5,13 @@
 //! that holds each of them whole, behind one byte of length. A long frame, or a short one that is
 //! alone, only gets new MACs. Either way the IP header is untouched, so TTL 1 and GTSM work, and
 //! the source is this node, so the receiver can tell that it was forwarded.
+//!
+//! No card checks what is in a bundle, so each segment in it has a finished checksum for its owner to check.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use crate::frame::{Arrival, Frame, Hop, Mac};
+use crate::ip;
 
 /// IEEE 802's first EtherType for local use.
 pub const ETHER_TYPE_BUNDLE: u16 = 0x88b5;
@@ -53,12 +56,18 @@ impl Bundler {
     }
 
     fn close(&mut self, to: Mac) {
-        let Some(body) = self.open.remove(&to) else {
+        let Some(mut body) = self.open.remove(&to) else {
             return;
         };
         let hop = Hop { from: self.mac, to };
         if body.len() == 1 + usize::from(body[0]) {
             return self.closed.push_back(Frame::readdressed(&body[1..], hop));
+        }
+        let mut rest = &mut body[..];
+        while let Some(&mut length) = rest.split_off_first_mut()
+            && let Some(frame) = rest.split_off_mut(..usize::from(length))
+        {
+            ip::finish_tcp_checksum(frame);
         }
         let mut frame = Frame::new(hop, ETHER_TYPE_BUNDLE);
         frame.payload.push(body.into());

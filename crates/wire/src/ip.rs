@@ -9,7 +9,9 @@ use etherparse::checksum::Sum16BitWords;
 use etherparse::{Ipv4Slice, Ipv6Slice};
 use smallvec::SmallVec;
 
-use crate::frame::{Arrival, ETHER_TYPE_IPV4, ETHER_TYPE_IPV6, Frame, Hop, Mac};
+use crate::frame::{
+    Arrival, ETHER_TYPE_IPV4, ETHER_TYPE_IPV6, Frame, Hop, Mac, TCP_CHECKSUM_AT, VNET_BYTES,
+};
 
 pub(crate) const ICMP_V4: u8 = 1;
 pub(crate) const TCP: u8 = 6;
@@ -120,6 +122,24 @@ pub fn glance(frame: &[u8], mac: Mac) -> Option<Glance> {
         data_from: (tcp.ok().filter(|tcp| !tcp.payload().is_empty()))
             .map(|it| it.sequence_number()),
     })
+}
+
+/// Replaces a device's word for a segment by a checksum. That is worked out afresh, since a device that
+/// merges segments may leave a stale one. Any other frame is left alone.
+pub(crate) fn finish_tcp_checksum(frame: &mut [u8]) -> Option<()> {
+    let arrival = Arrival::parse(frame).filter(|it| it.vouched)?;
+    let Datagram {
+        header, payload, ..
+    } = Datagram::parse(&arrival).filter(|it| it.header.protocol == TCP)?;
+    let (before, after) = (
+        payload.get(..TCP_CHECKSUM_AT)?,
+        payload.get(TCP_CHECKSUM_AT + 2..)?,
+    );
+    let sum = checksum(&[&header.pseudo_header(payload.len()), before, after]);
+    let at = payload.as_ptr().addr() - frame.as_ptr().addr() + TCP_CHECKSUM_AT;
+    frame[at..at + 2].copy_from_slice(&sum);
+    frame[..VNET_BYTES].fill(0);
+    Some(())
 }
 
 /// A whole IP packet that arrived.

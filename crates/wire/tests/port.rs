@@ -192,6 +192,31 @@ fn a_frame_that_is_handed_on_arrives_unchanged() {
     }
 }
 
+/// The door's card has vouched for these frames, and no card looks into a bundle.
+#[test]
+fn a_segment_that_is_damaged_in_a_bundle_is_refused() {
+    let now = Instant::now();
+    let unfinished = [0, 1].map(|family| {
+        let sent = transmit(gateways()[family], service()[family], 33);
+        send(&mut informed_router(now), sent, None, now).remove(0)
+    });
+    let checked = plain_segments().map(|frame| [&[2], &frame[1..]].concat());
+    for frame in unfinished.into_iter().chain(checked) {
+        let mut bundler = stratus_wire::Bundler::new(NODE, 1500);
+        (0..2).for_each(|_| bundler.push(&frame, OTHER_NODE));
+        let mut bundle = bundler.poll_frame().unwrap().to_vec();
+        *bundle.last_mut().unwrap() ^= 1;
+        let inner = stratus_wire::unbundle(&bundle).unwrap();
+        let packets = inner.map(|it| node(OTHER_NODE).segment_in(it, true).unwrap());
+        let packets = Vec::from_iter(packets);
+        assert_eq!(
+            packets[0].segment,
+            packet(&mut node(NODE), &frame).unwrap().segment
+        );
+        assert_eq!([0, 1].map(|at| packets[at].verify(None)), [true, false]);
+    }
+}
+
 #[test]
 fn a_carried_frame_keeps_its_ttl_signature_and_unfinished_checksum() {
     let now = Instant::now();
