@@ -172,5 +172,8 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 160 | [a session that we cut off let a withdrawal overtake another peer's path](bug-160-cut-off-with-unparsed-input.md) | **open in part** |
 | 163 | [a copy that had lost a session's routes did not always tell the owner](bug-163-lost-copy-not-reported.md) | mended |
 | 164 | [counting dead routes after a takeover could hold a thread for seconds](bug-164-unsliced-count-of-dead-routes.md) | mended |
+| 166 | [input that was dropped before a close was acknowledged](bug-166-input-dropped-before-a-close.md) | mended |
+| 167 | [one SYN cookie opened a second connection](bug-167-cookie-spent-twice.md) | mended |
+| 168 | [damage to a segment inside a bundle went unnoticed](bug-168-damage-in-a-bundle.md) | mended |
 
 [Doubts that were tried](doubts.md) have a page of their own.

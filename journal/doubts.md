@@ -81,6 +81,15 @@ A second reader followed the hand-overs inside a node, the channels across a new
 Two were left untried, for want of a way to bring them about. A route's path ids are replaced under guard, so a false alarm that fell between freeing the old and storing the new would leave them dangling.
 And a joiner that is dropped and named again within one snapshot of the log might be sent a batch out of turn, at which its process ends.
 
+## TCP and the frames
+
+Reading these for lost or altered bytes gave bugs 166 to 168. Only read, with nothing found: overlapping and reordered segments, SACKs, numbers that wrap, a FIN with data or beyond the window, the bytes of probes,
+what a successor is given, the offloads of lone and detoured frames, fragments, IP options and TCP-MD5. Three doubts were not tried.
+
+- A reset that is put off is not in the journal. If the peer calls again from the same port and the slot moves just then, the older session gets the newer one's segments. Their numbers would not fit, so that should cost only time.
+- A stray SYN replaces the peer's initial number in a handshake that has not ended. If the two are within 64 KB, the connection opens at the wrong offset, and should fail before its OPEN is accepted.
+- Without timestamps, a segment that is delayed while its peer sends another 4 GiB looks new. Our own queues keep one for seconds at most.
+
 ## Seeds that had never been run
 
 The simulator ran seeds 100000 to 109999 on ee09c2a, which is 63 hours of its time. None failed.
