@@ -13,10 +13,18 @@ The judgement after the replay is never skipped.
 `refreshes_restarts_and_new_copies_lose_no_route_and_no_session_at_a_move` fail without it. Two tests beside them check that no peer keeps the extra room.
 
 **Cost.** At most one more walk over a peer's routes for each takeover, and only where the session would otherwise have ended. A peer that announces again what was taken off can be past its limit by that many, until that sweep ends.
-The limits on bytes are eased only as a higher `max_prefixes` would ease them, and the one on paths to a prefix not at all. No format changes.
+The count eases the limits on bytes only as a higher `max_prefixes` would, and the one on paths to a prefix not at all. No format changes.
 
 **Wrong guess.** That finishing the purge first would do. A standby can also hold dead routes that it may not purge yet.
 
 **A second reader** timed the walk, which was one step: that is [bug 164](bug-164-unsliced-count-of-dead-routes.md). They also ran a peer that revives its dead routes and kills them all again between takeovers.
 It gains `max_prefixes` at each takeover that comes before a purge, and the first purge ends it (`a_peer_that_revives_its_dead_routes_at_each_takeover_is_ended_by_the_first_purge`). So one takeover can double what a peer holds, for one sweep.
-The rest was only read. A peer cannot put that purge off with more refreshes, as purging goes before the next walk. Dead routes with very large attributes, or very many dead paths to one prefix, can still end a session at a takeover.
+The rest was only read. A peer cannot put that purge off with more refreshes, as purging goes before the next walk.
+
+**A second reader**, another, showed that a takeover still reset a peer with 768 dead and 768 live paths to one prefix, or with 10 MB of each in one shard. Where the count excuses the number of routes and the peer
+is still past a limit, a purge that is due is now finished first, in the same slices. Its input, or the takeover, waits for that, and only where the session would otherwise have ended.
+`a_takeover_spares_a_peer_with_many_dead_paths_to_one_prefix` and `a_takeover_spares_a_peer_whose_dead_routes_have_large_attributes` fail without it. Nobody else has tried this change.
+
+**Still open.** A standby that lagged by a whole refresh may not purge such routes until the next sweep is confirmed ([bug 144](bug-144-dead-route-purged-early.md)), and resets the peer as before.
+`so_does_a_takeover_by_a_standby_that_lagged_by_a_whole_refresh` is expected to fail. Two ways were weighed and not tried. Waiting for that sweep would make the peer's input, and so withdraw barriers, wait for a checkpoint.
+Suspending those limits until then would let a peer pile up paths to one prefix.

@@ -13,4 +13,5 @@ The successor carries the session on, with the old owner as a standby that has n
 
 **Wrong guess.** The first test dropped the owner's frames. A channel sends nothing again on the same connection, so that test could not pass with any fix. It now holds them back.
 
-**A second reader** has not yet tried this fix.
+**A second reader** ran its test, and otherwise only read the fix, and found no hole. Nothing waits for the message, an owner ignores one of another epoch, and it stops once the session's end has committed.
+The owner does not check that the sender still holds the slot, so a copy that has just been dropped can end a session until it sees the new map. That takes a failure of the parser on that session's input.

@@ -13,4 +13,5 @@ it took 0.25 s if each was a tenth past its limit, and 2.6 s if all had to be co
 
 **Wrong guess.** That the peer could be let off while the count goes on. It could then add an UPDATE for each slice.
 
-**A second reader** has not yet tried this fix.
+**A second reader** tried to hold up a barrier with a hundred announcements that each needed the count. Together they cost one walk: `a_peer_cannot_have_its_dead_routes_counted_twice`.
+The rest was only read, and showed no hole: every slice advances by a shard, none waits for another node, and a sweep carries the count on if the peer falls silent. Nothing was timed again.

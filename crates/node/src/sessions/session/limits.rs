@@ -108,7 +108,7 @@ pub(super) struct Leftovers {
     /// How many there are in the shards before `next`. They are counted only as far as the peer needs it.
     found: usize,
     next: u16,
-    /// The peer is past its limits but for those that are still to be counted. Its input waits meanwhile.
+    /// The peer is past its limits but for those that are still to be counted or purged. Its input waits meanwhile.
     pub(super) is_counting: bool,
 }
 
@@ -129,17 +129,28 @@ impl Leftovers {
 
     /// Counts on, while that may yet bring the peer within its limits. Returns the work done, which is
     /// at least `budget` if there is more to count.
-    pub(super) fn count(&mut self, at: &Core<'_>, budget: usize) -> usize {
-        let (routes, mut work) = (&at.replica.routes, 0);
+    ///
+    /// A count excuses neither bytes nor the paths to one prefix. For those, a purge that is due comes first.
+    pub(super) fn count(&mut self, at: &mut Core<'_>, budget: usize) -> usize {
+        let mut work = 0;
         loop {
-            self.is_counting = usize::from(self.next) < SHARDS
-                && max_prefixes(at).is_some_and(|most| routes.is_past_limits(most + self.found));
+            let (replica, is_counted) = (&*at.replica, usize::from(self.next) == SHARDS);
+            let may_purge = replica.is_purging() && replica.unparsed_bytes() == 0;
+            self.is_counting = max_prefixes(at).is_some_and(|most| {
+                let (routes, most) = (&replica.routes, most + self.found);
+                routes.is_past_limits(most) && (!is_counted || may_purge && routes.len() <= most)
+            });
             if !self.is_counting || work >= budget {
                 return work;
             }
             guard::progress();
-            work += 1 + routes.find_below(ShardId(self.next), self.below, |_| self.found += 1);
-            self.next += 1;
+            if is_counted {
+                work += at.replica.purge(1);
+            } else {
+                let shard = ShardId(self.next);
+                work += 1 + (replica.routes).find_below(shard, self.below, |_| self.found += 1);
+                self.next += 1;
+            }
         }
     }
 }

@@ -446,3 +446,109 @@ fn a_peer_that_revives_its_dead_routes_at_each_takeover_is_ended_by_the_first_pu
     pair.settle();
     assert!(pair.owner.fsm.has_ended());
 }
+
+/// The owner has purged the first half of `routes`, and the standby has not. Also returns each half's UPDATEs.
+fn with_heavy_leftovers((attrs, routes): (Vec<u8>, Vec<Nlri>), lags: bool) -> (Pair, [Vec<u8>; 2]) {
+    let mut pair = Pair::new();
+    pair.max_prefixes = routes.len();
+    pair.owner.handle_config(&limited_to(routes.len()));
+    let halves = [0, 1].map(|half| {
+        let (mut out, half) = (Vec::new(), routes.chunks(routes.len() / 2).nth(half));
+        bgp::write_announcements(&mut out, &attrs, half.unwrap(), &dialect()).unwrap();
+        out
+    });
+    let refresh = [RefreshKind::Begin, RefreshKind::End].map(marker).concat();
+    pair.receive(halves[0].clone());
+    pair.begin_checkpoint();
+    pair.owner.end_checkpoint();
+    pair.receive(refresh.clone());
+    pair.commit();
+    pair.sweep();
+    pair.begin_checkpoint();
+    if lags {
+        pair.receive(refresh);
+        pair.commit();
+    }
+    pair.follow();
+    pair.owner.end_checkpoint();
+    pair.commit();
+    pair.sweep();
+    assert!(pair.owner.replica.routes.is_empty());
+    (pair, halves)
+}
+
+/// Each half has 768 of the 1,024 paths that a peer may have to one prefix.
+fn crowded_routes() -> (Vec<u8>, Vec<Nlri>) {
+    let attrs = Attributes::new([10, 0, 0, 1].into()).to_bytes();
+    (attrs.to_vec(), Vec::from_iter((1..=1536).flat_map(path)))
+}
+
+/// Each half takes 10 MB of the 16 that a peer may have in one shard.
+fn large_routes() -> (Vec<u8>, Vec<Nlri>) {
+    let mut attrs = crowded_routes().0;
+    attrs.extend([0xd0, 200].into_iter().chain(3500u16.to_be_bytes()));
+    attrs.resize(attrs.len() + 3500, 0);
+    let prefixes = (10u32 << 24..).map(|it| Prefix::from(IpAddr::from(it.to_be_bytes())));
+    let prefixes = prefixes.filter(|&it| rib::shard_of(it) == rib::ShardId(0));
+    let routes = prefixes.map(|prefix| Nlri { prefix, path_id: 1 });
+    (attrs, routes.take(6000).collect())
+}
+
+fn check_heavy_leftovers(routes: fn() -> (Vec<u8>, Vec<Nlri>)) {
+    for is_replayed in [true, false] {
+        let (mut pair, [first, second]) = with_heavy_leftovers(routes(), false);
+        if !is_replayed {
+            pair = pair.swap();
+        }
+        pair.receive(second);
+        if is_replayed {
+            pair = pair.swap();
+        }
+        assert!(!pair.owner.fsm.has_ended());
+        assert_eq!(pair.owner.replica.routes.len(), pair.max_prefixes / 2);
+        // It has gained no room.
+        pair.deliver();
+        pair.receive(first);
+        assert!(pair.owner.fsm.has_ended());
+    }
+}
+
+#[test]
+fn a_takeover_spares_a_peer_with_many_dead_paths_to_one_prefix() {
+    check_heavy_leftovers(crowded_routes);
+}
+
+#[test]
+fn a_takeover_spares_a_peer_whose_dead_routes_have_large_attributes() {
+    check_heavy_leftovers(large_routes);
+}
+
+/// The standby dates the first half so late that it may purge it only after the second sweep.
+#[test]
+#[should_panic = "bug 156"]
+fn so_does_a_takeover_by_a_standby_that_lagged_by_a_whole_refresh() {
+    let ended = [crowded_routes(), large_routes()].map(|routes| {
+        let (mut pair, [_, second]) = with_heavy_leftovers(routes, true);
+        pair.receive(second);
+        pair.commit();
+        assert!(!pair.owner.fsm.has_ended());
+        pair.swap().owner.fsm.has_ended()
+    });
+    assert_eq!(ended, [false; 2], "bug 156");
+}
+
+/// The count goes on from where it was, so all of a peer's announcements together cost one walk.
+#[test]
+fn a_peer_cannot_have_its_dead_routes_counted_twice() {
+    let mut pair = with_leftovers().swap();
+    let flap = [3, 4].map(announcement).concat().repeat(50);
+    pair.owner.replica.apply(Record::Input(flap.into()));
+    pair.owner.begin_barrier();
+    let mut steps = 0;
+    while !pair.owner.pass_barrier() {
+        (pair.owner).parse(&mut Parser::default(), Some(&mut pair.feed), 1, pair.now);
+        steps += 1;
+        assert!(steps <= rib::SHARDS + 100);
+    }
+    assert!(steps > 100 && !pair.owner.fsm.has_ended());
+}
