@@ -110,6 +110,22 @@ pub enum PeerPath {
 /// The paths for IPv4 and for IPv6.
 pub type PeerPaths = [PeerPath; 2];
 
+/// How many datagrams a link has carried, and how many of them were lost.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Tally {
+    pub(crate) samples: u16,
+    pub(crate) lost: u16,
+}
+
+impl Tally {
+    pub(crate) fn plus(self, other: Tally) -> Tally {
+        Tally {
+            samples: self.samples.saturating_add(other.samples),
+            lost: self.lost.saturating_add(other.lost),
+        }
+    }
+}
+
 /// What one node has lately measured of the datagrams from another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LinkQuality {
@@ -117,6 +133,8 @@ pub struct LinkQuality {
     pub(crate) samples: u8,
     /// so many were lost.
     pub(crate) lost: u8,
+    /// Those reach back further on a quiet link than on a busy one. This covers the same time on all.
+    pub(crate) lately: Tally,
     pub(crate) round_trip_us: u32,
     /// By how much the mean round trip exceeded that, the shortest.
     pub(crate) jitter_us: u32,

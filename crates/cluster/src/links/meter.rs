@@ -10,11 +10,15 @@ use bytes::Bytes;
 use ids::NodeId;
 use serde::{Deserialize, Serialize};
 
-use crate::health::LinkQuality;
+use crate::health::{LinkQuality, Tally};
 use crate::timing::{MAX_TOLERANCE, STUCK_AFTER};
 
 /// So many losses among the last datagrams are seldom chance, and not yet proof of a lossy link.
 const DOUBTFUL_LOSSES: u32 = 2;
+/// With so many, a node may soon be judged, and the links that it is compared with need datagrams too.
+const SUSPECT_LOSSES: u32 = 5;
+/// [`LinkQuality::lately`] covers this second and those before it, so many in all.
+const SECONDS: usize = 6;
 
 #[derive(Serialize, Deserialize)]
 struct Header {
@@ -24,7 +28,8 @@ struct Header {
     echo: Option<Duration>,
     /// That time alone.
     silence: Duration,
-    /// What comes the other way has had losses, and more datagrams would show sooner how many.
+    /// What comes the other way has had losses, or is compared with what has. More datagrams would
+    /// show sooner how many.
     wants_more: bool,
 }
 
@@ -37,6 +42,9 @@ struct Meter {
     /// A bit for each of the last `samples` datagrams, which is set if it was lost.
     losses: u128,
     samples: u8,
+    /// The datagrams of `last_second` of the uptime, and of each one before it.
+    seconds: [Tally; SECONDS],
+    last_second: u64,
     /// All that was sent since then has come.
     lossless_since: Duration,
     /// The one that is being measured, and the one before.
@@ -58,6 +66,10 @@ pub(crate) struct Meters(BTreeMap<NodeId, Meter>);
 impl Meters {
     /// The datagram that carries `message` to a node.
     pub(crate) fn wrap(&mut self, to: NodeId, message: &[u8], uptime: Duration) -> Bytes {
+        // A link that has fallen silent keeps its losses, but is not judged by them.
+        let suspects_any = self.0.values().any(|it| {
+            it.losses.count_ones() >= SUSPECT_LOSSES && uptime.as_secs() <= it.last_second + 1
+        });
         let meter = self.0.entry(to).or_default();
         (meter.last_sent, meter.last_sent_at) = (meter.last_sent + 1, uptime);
         let header = Header {
@@ -65,7 +77,7 @@ impl Meters {
             sent: uptime,
             echo: (meter.last_heard.as_ref()).map(|(it, at)| it.sent.saturating_add(uptime - *at)),
             silence: (meter.last_heard.as_ref()).map_or(Duration::ZERO, |(_, at)| uptime - *at),
-            wants_more: meter.losses.count_ones() >= DOUBTFUL_LOSSES,
+            wants_more: suspects_any || meter.losses.count_ones() >= DOUBTFUL_LOSSES,
         };
         let datagram = postcard::to_extend(&header, Vec::with_capacity(32 + message.len()));
         let mut datagram = datagram.expect("a header is plain data");
@@ -80,12 +92,12 @@ impl Meters {
         // A run of losses counts once. It costs TCP one timeout, and an outage is not a lossy link.
         let is_after_gap = |(last, _): &(Header, _)| header.number.saturating_sub(last.number) > 1;
         if meter.last_heard.as_ref().is_some_and(is_after_gap) {
-            meter.count(true);
+            meter.count(true, uptime);
         }
         if meter.last_heard.as_ref().is_none_or(is_after_gap) {
             meter.lossless_since = uptime;
         }
-        meter.count(false);
+        meter.count(false, uptime);
         if let Some(round_trip) = header.echo.and_then(|echo| uptime.checked_sub(echo)) {
             meter.time(round_trip, uptime);
         }
@@ -157,6 +169,7 @@ impl Meters {
         Some(LinkQuality {
             samples: meter.samples,
             lost: meter.losses.count_ones() as u8,
+            lately: (meter.seconds.into_iter()).fold(Tally::default(), Tally::plus),
             round_trip_us: micros(shortest),
             jitter_us: micros(mean.saturating_sub(shortest)),
         })
@@ -164,7 +177,16 @@ impl Meters {
 }
 
 impl Meter {
-    fn count(&mut self, is_lost: bool) {
+    fn count(&mut self, is_lost: bool, uptime: Duration) {
+        for _ in (self.last_second..uptime.as_secs()).take(SECONDS) {
+            self.seconds.rotate_right(1);
+            self.seconds[0] = Tally::default();
+        }
+        self.last_second = uptime.as_secs();
+        self.seconds[0] = self.seconds[0].plus(Tally {
+            samples: 1,
+            lost: is_lost.into(),
+        });
         self.losses = self.losses << 1 | u128::from(is_lost);
         self.samples = (self.samples + 1).min(u128::BITS as u8);
     }

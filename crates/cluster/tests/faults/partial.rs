@@ -198,7 +198,6 @@ fn half_a_percent_of_loss_on_all_links_takes_no_node_out() {
 
 /// Bug 157. The leader's links carry the most datagrams, so they show the loss first.
 #[test]
-#[should_panic = "a node was taken out"]
 fn loss_that_begins_on_all_links_at_once_takes_no_node_out() {
     for seed in 0..10 {
         let mut world = World::running(5, seed);

@@ -2,6 +2,9 @@
 //!
 //! One link has too few datagrams to tell 5% of loss from 0.5% soon, and cannot show which end is at
 //! fault. So a node is judged by all its links together, beside the links between the other nodes.
+//!
+//! A busy link shows new loss sooner than a quiet one. So a lossy node must also stand out over the
+//! same few seconds, and by more than chance explains, given how few datagrams the others had in them.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -20,6 +23,10 @@ const HEALTHY_LOSS: f64 = 0.005;
 const LOSSY_FACTOR: f64 = 4.0;
 /// and so many standard deviations more, which chance does not explain.
 const DEVIATIONS: f64 = 6.0;
+/// Over the same seconds it must have lost so many times the others' share,
+const LATELY_FACTOR: f64 = 2.0;
+/// and that must explain the counts better than one share for all, by this logarithm of the odds.
+const LOG_ODDS: f64 = 9.0;
 /// It has recovered once it loses no more than so many times what is healthy.
 const RECOVERED_FACTOR: f64 = 3.0;
 
@@ -96,6 +103,7 @@ fn colleagues(evidence: &Evidence, timing: Timing) -> BTreeSet<NodeId> {
 struct Comparison {
     /// Towards the node and away from it, each with the lossiest link last.
     own: [Vec<LinkQuality>; 2],
+    others: Vec<LinkQuality>,
     healthy_loss: f64,
     usual_round_trip: Duration,
     /// A node that waits for a processor answers late, but its links are not to blame.
@@ -125,6 +133,7 @@ impl Comparison {
             healthy_loss: HEALTHY_LOSS.max(usual_loss),
             usual_round_trip: others[others.len() / 2].round_trip(),
             scheduling_delay: evidence.nodes.get(&id)?.delay,
+            others,
         })
     }
 
@@ -140,7 +149,29 @@ impl Comparison {
         });
         let extra_delay = self.extra_delay(LinkQuality::steady_round_trip);
         let is_slow = extra_delay > timing.slow_after() + self.scheduling_delay;
+        let is_lossy = is_lossy && self.stands_out_lately();
         (is_lossy.then_some(Fault::Lossy)).or(is_slow.then_some(Fault::Slow))
+    }
+
+    /// Whether its links, one way or both, have lately lost more than all the rest.
+    fn stands_out_lately(&self) -> bool {
+        let [to, from] = self.own.each_ref().map(Vec::as_slice);
+        let both = [to, from].concat();
+        let splits = [(to, from), (from, to), (&both[..], &[][..])];
+        splits.into_iter().any(|(suspect, spared)| {
+            let (lost, samples) = lately(suspect.iter());
+            let share = lost / samples.max(1.0);
+            // A link that is clearly worse still has a fault of its own, and must not hide this one.
+            let rest = self.others.iter().chain(spared).filter(|it| {
+                let alike = f64::from(it.lately.samples) * share;
+                f64::from(it.lately.lost) <= alike + DEVIATIONS * alike.max(0.5).sqrt()
+            });
+            let (rest_lost, rest_samples) = lately(rest);
+            let common = (lost + rest_lost) / (samples + rest_samples);
+            let fit = |lost: f64, samples: f64| lost * (lost.max(1.0) / (samples * common)).ln();
+            share * rest_samples > rest_lost * LATELY_FACTOR
+                && fit(lost, samples) + fit(rest_lost, rest_samples) >= LOG_ODDS
+        })
     }
 
     /// How many datagrams these links have lost, and how many healthy ones would have.
@@ -158,6 +189,16 @@ impl Comparison {
             it.saturating_sub(self.usual_round_trip)
         })
     }
+}
+
+/// How many datagrams these links have lately lost, and of how many.
+fn lately<'a>(links: impl Iterator<Item = &'a LinkQuality>) -> (f64, f64) {
+    links.fold((0.0, 0.0), |(lost, samples), it| {
+        (
+            lost + f64::from(it.lately.lost),
+            samples + f64::from(it.lately.samples),
+        )
+    })
 }
 
 fn is_far_more(lost: f64, healthy: f64) -> bool {

@@ -99,6 +99,10 @@ impl Evidence {
             let quality = LinkQuality {
                 samples: 128,
                 lost,
+                lately: crate::health::Tally {
+                    samples: 128,
+                    lost: lost.into(),
+                },
                 round_trip_us: millis * 1000,
                 jitter_us: 0,
             };
