@@ -7,7 +7,7 @@ use super::evidence::{Contact, LinkEvidence, Measurement};
 use super::*;
 use crate::health::Fault::{BadLinks, Crashed, Lagging, PeersUnreachable, Silent, WorkerStuck};
 use crate::health::PeerPath::{Down, NoCarrier, NoIngress, Unused, Up};
-use crate::health::{LinkFault, LinkQuality};
+use crate::health::{LinkFault, LinkQuality, Tally};
 
 /// The leader.
 const A: NodeId = NodeId(0);
@@ -99,7 +99,7 @@ impl Evidence {
             let quality = LinkQuality {
                 samples: 128,
                 lost,
-                lately: crate::health::Tally {
+                lately: Tally {
                     samples: 128,
                     lost: lost.into(),
                 },
@@ -331,6 +331,11 @@ fn lossy_and_slow_nodes() {
     use Fault::{Lossy, Slow};
     let loses = |ids: &'static [NodeId], lost| move |of, _| (if ids.contains(&of) { lost } else { 0 }, 0);
     let late = |id, millis| move |of, by| (0, if of == id || by == id { millis } else { 0 });
+    let on_the_leaders = |of, by| (if of == A || by == A { 6 } else { 0 }, 0);
+    let others_lately = |evidence: Evidence, samples, lost| evidence.with(|it| {
+        let others = it.measurements.iter_mut().filter(|it| it.of != A && it.by != A);
+        others.for_each(|it| it.quality.lately = Tally { samples, lost });
+    });
     let zones = |of: NodeId, by: NodeId| if of.0 % 3 == by.0 % 3 { 0 } else { 20 };
     let out_for = |fault| of(5).out(B, 1, LONG).each(&[B], |it| it.fault = Some(fault));
     check(vec![
@@ -343,6 +348,10 @@ fn lossy_and_slow_nodes() {
         ("one link has two ends", of(5).measured(|of, by| (if (of, by) == (B, C) { 30 } else { 0 }, 0)), &[]),
         ("two go together", of(7).measured(loses(&[B, C], 30)), &[TakeOut(B, Lossy), TakeOut(C, Lossy)]),
         ("all lose 5%", of(5).measured(|_, _| (6, 0)), &[]),
+        ("all have just begun to", others_lately(of(5).measured(on_the_leaders), 25, 1), &[]),
+        ("the others have carried too little to tell", others_lately(of(5).measured(on_the_leaders), 5, 0), &[]),
+        ("and now enough", others_lately(of(5).measured(on_the_leaders), 25, 0), &[StepDown(Lossy)]),
+        ("a worse link elsewhere hides nothing", of(5).measured(|of, by| (if of == B { 6 } else if (of, by) == (C, D) { 40 } else { 0 }, 0)), &[TakeOut(B, Lossy)]),
         ("most do", of(5).measured(loses(&[B, C, D], 6)), &[]),
         ("a last copy is spared", of(5).last_copy(B).measured(loses(&[B], 6)), &[]),
         ("60 ms late", of(5).measured(late(B, 60)), &[TakeOut(B, Slow)]),
