@@ -18,3 +18,5 @@ without the 10 s that P8 gives to the last. Now those that are missing already c
 
 **A second reader** of that change found that it asked whether *any* slot had all its copies missing. So while one slot waited for a lost node, every deaf node was left to the rule for links again.
 Now only its own slots count. A third row of that table fails without this. It was not run as a story.
+
+A third reader found no hole in that: a deaf node is still spared for each slot of which it is the last copy that is not missing. This was by reading, and by running the table.

@@ -1,4 +1,4 @@
-# Open: bug 157, loss that begins on all links at once takes a node out
+# Bug 157: loss that begins on all links at once takes a node out
 
 **How it showed.** Among the runs for [bug 136](bug-136-dead-among-starved.md), starved nodes that all lost 2% of their packets lost a node in 212 of 480. It needs no starvation.
 On virtual time, 3 to 9 healthy nodes all began to lose packets. Within 15 s a node was taken out as lossy in so many of 80 runs:
@@ -13,7 +13,7 @@ With five real processes and `lose 3 all port=nodes` for 11 s, it happened once 
 and the others' in 10 s. So for some seconds the leader's links show the new loss, and the others' mostly the clean past. The leader steps down, and its successor takes it out.
 Less often it is a follower.
 
-**What was tried.** None of it is enough, so none was kept. These are runs of 80, at 2% and at 5%:
+**What was tried first.** None of it was enough. These are runs of 80, at 2% and at 5%:
 
 | | 2% | 5% |
 | --- | --- | --- |
@@ -23,9 +23,40 @@ Less often it is a follower.
 | All three. | 8 | 6 |
 
 The first adds traffic where packets are being lost, and the others would hide a lossy node among slightly lossy ones. Those costs were not measured.
-A whole fix must compare the same span of time on all links, and the reports do not say which span they cover.
+A whole fix must compare the same span of time on all links, and the reports did not say which span they cover.
 
-**The test.** `partial::loss_that_begins_on_all_links_at_once_takes_no_node_out`, in the cluster's tests, is expected to fail.
+**The fix.** Each report of a link also counts its datagrams and losses of the last 5 to 6 s. A node that the old rule finds lossy must also stand out in those counts: by twice the share of the rest,
+and by more than chance explains, given how few datagrams the rest had. And a node that has lost 5 of 128 on one link asks for more datagrams on all, so that the rest soon have enough.
+
+Runs of 240 that lost a node within 15 s, with 3, 5 and 9 nodes, and with seeds that had no part in choosing the constants:
+
+| loss | 1% | 2% | 5% | 10% |
+| --- | --- | --- | --- | --- |
+| before | 8 | 159 | 214 | 205 |
+| after | 0 | 0 | 1 | 2 |
+
+**What remains.** Those three were taken out as lossy, and were not read one by one. Shared loss can by chance give the very counts that a lossy node gives, so no rule that decides in seconds brings this to nothing.
+A higher `LOG_ODDS` would make it rarer, and the remedy slower.
+
+**The cost.** Seconds until a node that really loses 5% is out, as the median and the longest of 80 runs. No healthy node went out in any.
+
+| | 3 nodes, before | after | 5 nodes, before | after |
+| --- | --- | --- | --- | --- |
+| a follower, of what it sends | 3.8, 13.5 | 3.7, 12.6 | 2.6, 6.7 | 2.7, 6.2 |
+| the same, and the others lose 0.5% | 3.5, 10.9 | 3.8, 15.7 | 2.6, 8.1 | 2.7, 6.5 |
+| a follower, both ways | 2.7, 8.0 | 2.2, 4.9 | 2.2, 6.3 | 1.8, 3.4 |
+| the leader, of what it sends | 1.4, 4.0 | 1.7, 5.3 | 1.0, 2.0 | 1.0, 2.1 |
+| the leader, both ways | 1.1, 2.0 | 3.7, 5.3 | 0.9, 1.7 | 1.2, 1.8 |
+| the same, and the others lose 0.5% | 1.1, 2.4 | 4.9, 9.7 | 0.9, 2.0 | 2.0, 3.5 |
+| the leader, 15% both ways | 0.5, 0.8 | 1.6, 2.0 | 0.4, 0.6 | 0.6, 0.8 |
+
+So a leader that loses both ways stays longer: its quick removal was this bug's guess, where it happened to be right. Every median is within the promised 3 s, or 7 s among three nodes.
+With two such followers among 5 or 7, a healthy node went out in 16 of 60 runs before, and in none now.
+
+A message between nodes has changed: each link in an `Ack` takes about 3 bytes more. While any node is lossy, in service or not, every link may carry a hello every 15 ms, where most had one every 80 ms.
+All of this was measured on virtual time, and the run on real processes was not repeated.
+
+**The tests.** `partial::loss_that_begins_on_all_links_at_once_takes_no_node_out`, in the cluster's tests, failed without the fix, and passes unchanged. `lossy_and_slow_nodes`, a table of the detector, has four more rows.
 
 **Wrong guesses.** Starvation was blamed first. With it there are fewer removals, not more.
 

@@ -175,5 +175,7 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 166 | [input that was dropped before a close was acknowledged](bug-166-input-dropped-before-a-close.md) | mended |
 | 167 | [one SYN cookie opened a second connection](bug-167-cookie-spent-twice.md) | mended |
 | 168 | [damage to a segment inside a bundle went unnoticed](bug-168-damage-in-a-bundle.md) | mended |
+| 156 | [a new owner counted dead routes, and reset a peer that was within its limit](bug-156-dead-routes-counted-at-a-takeover.md) | mended |
+| 157 | [loss that begins on all links at once takes a node out](bug-157-shared-loss.md) | mended, but for chance: 3 runs in 960 |
 
 [Doubts that were tried](doubts.md) have a page of their own.

@@ -351,7 +351,7 @@ fn lossy_and_slow_nodes() {
         ("all have just begun to", others_lately(of(5).measured(on_the_leaders), 25, 1), &[]),
         ("the others have carried too little to tell", others_lately(of(5).measured(on_the_leaders), 5, 0), &[]),
         ("and now enough", others_lately(of(5).measured(on_the_leaders), 25, 0), &[StepDown(Lossy)]),
-        ("a worse link elsewhere hides nothing", of(5).measured(|of, by| (if of == B { 6 } else if (of, by) == (C, D) { 40 } else { 0 }, 0)), &[TakeOut(B, Lossy)]),
+        ("a worse link elsewhere hides nothing", of(5).measured(loses(&[B], 6)).with(|it| it.measurements.iter_mut().filter(|it| (it.of, it.by) == (C, D)).for_each(|it| it.quality.lately.lost = 60)), &[TakeOut(B, Lossy)]),
         ("most do", of(5).measured(loses(&[B, C, D], 6)), &[]),
         ("a last copy is spared", of(5).last_copy(B).measured(loses(&[B], 6)), &[]),
         ("60 ms late", of(5).measured(late(B, 60)), &[TakeOut(B, Slow)]),
