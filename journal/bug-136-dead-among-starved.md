@@ -70,3 +70,7 @@ Two of the tests had first failed on one seed each, and a wake of 2 ms was then 
 But it also let every node run just before the fault. Now the throttling goes on unbroken, with the same seeds and limits. They pass, and fail without the fix. Their limits come from the measurements, not from a promise.
 
 On real processes, six of seven nodes were starved and the seventh was stopped. Its removal was decided after 1.0 to 1.4 s in four runs, three of them with an election. No other node was taken out, and no session ended.
+
+**A third reader** did not break the count from the election. With 5 and 7 nodes, 400 and 800 ms, and a leader that was killed or crashed, no follower that was cut off for less than that went out as silent,
+though some did as lossy, for another cause. A leader and a follower that were cut off together among seven starved nodes were both out within 3.2 s in 40 runs (10.3 s without the count in real time).
+The two replaced tests keep their seeds and limits, no longer wake the nodes before the fault, and fail without the fix.
