@@ -177,5 +177,6 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 168 | [damage to a segment inside a bundle went unnoticed](bug-168-damage-in-a-bundle.md) | mended |
 | 156 | [a new owner counted dead routes, and reset a peer that was within its limit](bug-156-dead-routes-counted-at-a-takeover.md) | mended |
 | 157 | [loss that begins on all links at once takes a node out](bug-157-shared-loss.md) | mended, but for chance: 3 runs in 960 |
+| 170 | [one short outage passed for loss on links that were new](bug-170-outage-of-new-links.md) | mended |
 
 [Doubts that were tried](doubts.md) have a page of their own.

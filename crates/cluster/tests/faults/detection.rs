@@ -408,6 +408,27 @@ fn a_new_leader_gives_a_follower_all_of_a_long_dead_after() {
     assert_eq!((0..20).filter(is_taken_out).collect::<Vec<_>>(), [0; 0]);
 }
 
+/// Bug 170. With so long a `dead_after`, the links between followers have carried about ten datagrams.
+#[test]
+fn one_short_outage_of_new_links_does_not_pass_for_loss() {
+    for seed in 20..30 {
+        let mut world = World::new(7, seed);
+        world.file.timing = Timing::new(20, 800);
+        (0..7).for_each(|node| world.start(node));
+        world.settle();
+        world.load = None;
+        world.run(ms(3000 + 37 * seed));
+        let (leader, node) = (world.leader(), world.followers()[seed as usize % 4]);
+        let tenure = world.map(node).tenure(id(node));
+        world.isolate(&[node]);
+        world.crash(leader);
+        world.run(ms(650));
+        world.mend();
+        world.run(ms(3000));
+        assert_eq!(world.map(node).tenure(id(node)), tenure, "seed {seed}");
+    }
+}
+
 /// Bug 136. Beside the 1.6 s after which a leader steps down, this leaves 3.4 s to replace it.
 #[test]
 #[should_panic = "it is still in service"]

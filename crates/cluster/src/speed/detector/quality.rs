@@ -145,7 +145,9 @@ impl Comparison {
             };
             let unconfirmed = worst.lost.saturating_sub(next.lost.saturating_mul(2));
             let (lost, healthy) = self.losses(way);
-            is_far_more(lost - f64::from(unconfirmed), healthy)
+            let lost = lost - f64::from(unconfirmed);
+            // One outage costs each link a loss, which is a large share while the links are new.
+            lost > way.len() as f64 && is_far_more(lost, healthy)
         });
         let extra_delay = self.extra_delay(LinkQuality::steady_round_trip);
         let is_slow = extra_delay > timing.slow_after() + self.scheduling_delay;
