@@ -59,17 +59,24 @@ fn is_advertised(worker: &Worker) -> bool {
         .is_some_and(|it| it.0.best().is_some())
 }
 
+fn connect(worker: &mut Worker, host: u8, now: Instant) {
+    let mut session = taken_over(Vec::new(), now);
+    session.replica.id = SessionId(host.into());
+    session.replica.origin.tcp.remote.set_ip(peer(host));
+    worker.slots().insert(session);
+}
+
+fn announce_slowly(worker: &mut Worker, host: u8) {
+    session(worker, host).replica.apply(churn(8));
+    session(worker, host).replica.apply(announcement());
+}
+
 /// Peer 1 loses its path while peer 2's waits behind a full feed. Peer 3's is acknowledged just before
 /// peer 2 is `cut_off`. Returns whether the prefix stayed until that path came.
 fn waits_for_the_third_path(cut_off: impl FnOnce(&mut Worker, Instant)) -> bool {
     let mut now = Instant::now();
     let worker = &mut lone_node_with(&CONFIG.replace("10.0.0.1", "10.0.0.0/24"), now);
-    for host in 1..=3 {
-        let mut session = taken_over(Vec::new(), now);
-        session.replica.id = SessionId(host.into());
-        session.replica.origin.tcp.remote.set_ip(peer(host));
-        worker.slots().insert(session);
-    }
+    (1..=3).for_each(|host| connect(worker, host, now));
     let mut run = |worker: &mut Worker, steps| {
         for _ in 0..steps {
             now += Duration::from_micros(100);
@@ -77,10 +84,6 @@ fn waits_for_the_third_path(cut_off: impl FnOnce(&mut Worker, Instant)) -> bool 
             commit(worker);
         }
         now
-    };
-    let announce_slowly = |worker: &mut Worker, host| {
-        session(worker, host).replica.apply(churn(8));
-        session(worker, host).replica.apply(announcement());
     };
     let paths = |worker: &mut Worker| worker.shards().explain(wanted(), LocationId::OWN).len();
     run(worker, 2 * rib::SHARDS);
@@ -151,6 +154,45 @@ fn so_it_does_if_the_shards_ignore_a_peer_ahead_of_its_end() {
         (0..10).for_each(|_| _ = worker.step(now));
         self::session(worker, 2).replica.discard();
     }));
+}
+
+/// Hands the path on from peer 3 through so many peers that connect during the barrier. Each is
+/// cleared in a question of its own, once the next one's path is acknowledged.
+fn waits_for_the_path_after_clearing(peers: u8) -> bool {
+    waits_for_the_third_path(|worker, now| {
+        worker.slots().clear(peer(2), "cleared");
+        for host in 3..3 + peers {
+            (0..10).for_each(|_| _ = worker.step(now));
+            connect(worker, host + 1, now);
+            announce_slowly(worker, host + 1);
+            worker.slots().clear(peer(host), "cleared");
+        }
+    })
+}
+
+#[test]
+#[should_panic = "bug 160"]
+fn so_it_does_if_the_path_passes_through_sessions_that_began_later() {
+    assert!(waits_for_the_path_after_clearing(4), "bug 160");
+}
+
+/// A peer may write its OPEN, KEEPALIVE and UPDATE at once, and the barrier waits for all of them.
+#[test]
+fn a_connection_can_be_cut_off_ahead_of_its_open() {
+    let now = Instant::now();
+    let mut worker = lone_node(now);
+    let slots = worker.slots();
+    let mut session = taken_over(Vec::new(), now);
+    let replica = &mut session.replica;
+    replica.phase = Phase::OpenSent;
+    replica.apply(Record::Input(replica.origin.open.encode().into()));
+    replica.apply(Record::Input(bgp::KEEPALIVE.to_vec().into()));
+    replica.apply(announcement());
+    slots.insert(session);
+    slots.clear(peer(1), "cleared");
+    slots.step(true, Default::default(), now);
+    assert!(slots.sessions().all(|it| it.replica.phase.is_closing()));
+    assert!(slots.feeder.has_said(|it| matches!(it, Feed::CutOff)));
 }
 
 #[test]
