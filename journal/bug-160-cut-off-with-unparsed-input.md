@@ -19,7 +19,7 @@ A shard that evicts a peer ignores its feed, with the same result.
 
 **A second reader** found one end that said nothing: that of a connection whose OPEN was still unparsed, with an UPDATE acknowledged behind it, which the barrier does wait for (bug 9). It now says `CutOff` too, so such
 a connection can cost a second question. `a_connection_can_be_cut_off_ahead_of_its_open` fails without that. By reading, `CutOff` is ahead of its own node's answer, as both take one queue and one channel.
-One doubt was not tried: if a slot moves twice in one question, the owner between may commit an end after its own answer, and nothing orders its `CutOff` ahead of the last owner's.
+The three cases of bugs 9 and 10 passed again. One doubt was not tried: if a slot moves twice in one question, the owner between may commit an end after its own answer, and nothing orders its `CutOff` ahead of the last owner's.
 
 **Attempts to close the gap.** `so_it_does_if_the_path_passes_through_sessions_that_began_later` shows it on a whole worker, and is expected to fail.
 
