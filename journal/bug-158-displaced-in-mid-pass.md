@@ -14,3 +14,8 @@ A throwaway model of export with short runs, in half of which nothing is release
 **Cost.** Such a client's next pass may repeat routes, and its End-of-RIB waits for that pass, as after any change in mid-pass. No format changes.
 
 **Wrong guess.** That long runs of the model would show it. They passed 1,577 seeds with the bug in place, probably as later changes mend the damage.
+
+**A second reader** tried to make the fix hold End-of-RIB off, or repeat passes, for ever, and could not. A row counts as left out only while it is newer than its pass, and the next pass ends no earlier.
+A quarantined path that keeps flapping does hold End-of-RIB off, as any flapping route does, until the closing pass that is asked for after 5 s: `a_quarantined_path_that_keeps_flapping_holds_end_of_rib_off_only_until_it_is_hastened`.
+The model is now a test with fixed seeds, `rib/src/export/tests/model/quarantine.rs`. It checks that clients come to rest while a quarantine lasts, and their tables at the end, but not at an end marker.
+Of 6,000 seeds none fails, and 41 do with this fix undone, the first of them seed 79. The scenario `poison` passed once on real processes, but it quarantines nothing, and so shows only that ordinary export is unharmed.

@@ -12,3 +12,7 @@ the prefix is withdrawn, and that pass is encoded for another client. The first 
 **Cost.** Such a client waits for the finding to be committed, as all do whose parcel is not cached. No format changes.
 
 **Wrong guess.** That the late pass would always miss the tombstone. Without the sweep, the test passed with the bug in place.
+
+**A second reader** looked for a wait without end, and found none. This was by reading alone: a node repeats its report every second until its map shows it, the log refuses no report, and a client that waits is tried again by a timer.
+So the wait lasts while the node can commit nothing, or while the report queues behind a change of the same node that waits for disks, which has a time limit. No test loses such a report on purpose.
+With this fix undone, 7 of 6,000 seeds of the model in `rib/src/export/tests/model/quarantine.rs` end with a stale route. Four of them are in its usual run: 316, 1252, 2390 and 2930.

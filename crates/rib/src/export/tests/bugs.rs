@@ -348,6 +348,28 @@ fn a_route_that_is_displaced_by_a_quarantined_path_before_its_turn_is_sent_when_
 }
 
 #[test]
+fn a_quarantined_path_that_keeps_flapping_holds_end_of_rib_off_only_until_it_is_hastened() {
+    let mut node = Node::new("");
+    node.quarantine_offender();
+    node.decide(&Vec::from_iter((1..200).map(|n| (n, HONEST, 5))));
+    let mut sent = Vec::new();
+    for flap in 0..100 {
+        if flap == 50 {
+            assert!(node.cursor.awaits_end_marker());
+            node.cursor.hasten_end_marker();
+        }
+        // Every other prefix flaps, so that each pass has one ahead of it.
+        let flapping = (2..200).step_by(2).map(|n| (n, OFFENDER, flap));
+        node.decide(&Vec::from_iter(flapping));
+        sent.extend(node.pull().1);
+    }
+    assert!(!node.cursor.awaits_end_marker());
+    sent.extend(node.drain());
+    sent.sort();
+    assert_eq!(sent, Vec::from_iter((1..200).step_by(2).map(prefix)));
+}
+
+#[test]
 fn a_release_is_followed_before_a_cached_pass_while_another_finding_waits_for_the_log() {
     let mut node = Node::new(HIDES_OFFENDER);
     node.decide(&[(1, HONEST, 5)]);

@@ -1,6 +1,8 @@
 //! Everything at once, at random: churn, peers of all speeds that move between two nodes, copied
 //! tables, horizons, refreshes and changes of policy, location and number of paths. The peers do the checking.
 
+mod quarantine;
+
 use std::collections::BTreeMap;
 
 use bgp::Family;
@@ -344,6 +346,22 @@ impl Model {
         }
     }
 
+    /// A gap may refuse a cursor at any pull, and not only at the first.
+    fn settle_among_gaps(&mut self) {
+        self.log.mark(self.log.last());
+        for _ in 0..100 {
+            while self.copy.is_some() {
+                self.copy_some();
+            }
+            for node in &mut self.nodes {
+                node.follow(&self.log, usize::MAX);
+                while node.table.tidy() | node.exporter.work(&node.table) {}
+            }
+            (0..self.peers.len()).for_each(|peer| self.pull(peer as u8));
+        }
+        self.settle();
+    }
+
     fn settle(&mut self) {
         self.log.mark(self.log.last());
         while self.copy.is_some() {
@@ -430,19 +448,7 @@ fn refusals_among_sweeps(are_informed: bool) -> usize {
             }
             while round % 3 > 0 && model.nodes[round % 2].table.tidy() {}
         }
-        // A gap may refuse a cursor at any pull, and not only at the first.
-        model.log.mark(model.log.last());
-        for _ in 0..100 {
-            while model.copy.is_some() {
-                model.copy_some();
-            }
-            for node in &mut model.nodes {
-                node.follow(&model.log, usize::MAX);
-                while node.table.tidy() | node.exporter.work(&node.table) {}
-            }
-            (0..model.peers.len()).for_each(|peer| model.pull(peer as u8));
-        }
-        model.settle();
+        model.settle_among_gaps();
         refusals += model.refusals;
     }
     refusals

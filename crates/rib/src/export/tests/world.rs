@@ -11,9 +11,11 @@ use bgp::{
     NO_EXPORT, Nlri, Prefix, RefreshKind, message_len, with_format,
 };
 use bytes::Bytes;
-use config::{Config, LocationId, Role};
+use config::{LocationId, Role};
 
 use super::super::{pass::Knowledge, table_cursor::TableCursor, update_group::UpdateGroup};
+use super::policies::groups;
+pub(super) use super::policies::{Outlook, Rule};
 use crate::{
     BatchWriter, Cursor, DecisionWriter, EarlyRoutes, Exporter, LocRib, LogIndex, Notes, Pace,
     Path, Pulled, Slice, UpdateGroups,
@@ -50,7 +52,7 @@ fn is_odd(prefix: Prefix) -> bool {
 }
 
 /// Peers are numbered, and take the three roles in turn.
-fn address(peer: u8) -> IpAddr {
+pub(super) fn address(peer: u8) -> IpAddr {
     Ipv4Addr::new(192, 0, 2, peer).into()
 }
 
@@ -122,53 +124,6 @@ pub(super) const LOCATIONS: [Option<&str>; 3] = [None, Some("east"), Some("west"
 /// For each location, its routes with their path ids, the best first. All are empty, or none is.
 pub(super) type State = [Vec<(u8, Route)>; LOCATIONS.len()];
 
-/// Which of a decision's paths a peer takes.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Outlook {
-    pub(super) location: usize,
-    pub(super) send: usize,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub(super) enum Rule {
-    All,
-    Odd,
-    Untagged,
-    /// The same routes, without an edit.
-    Sieve,
-    /// Sets the next hop that IPv4 routes already have.
-    SameNextHop,
-    /// Makes every path a kilobyte longer.
-    Prepend,
-    /// Has a thousand terms that match nothing.
-    Long,
-    Nothing,
-}
-
-const CONFIG: &str = r#"
-    router = { asn = 65000, router_id = "198.18.0.1", addresses = ["198.18.0.1"] }
-    igp.location = { east = {}, west = {} }
-    policy.All = { default = "accept" }
-    policy.Nothing = { default = "reject" }
-    policy.SameNextHop.term = [{ then = { next_hop = "203.0.113.9", action = "accept" } }]
-    policy.Prepend.term = [{ then = { prepend = 250, action = "accept" } }]
-    [[policy.Odd.term]]
-    match = { prefix = ["11.0.0.0/8 le 32", "2001::/16 le 128"] }
-    then = { action = "accept" }
-    [[policy.Untagged.term]]
-    match = { community = ["1:1"] }
-    then = { action = "reject" }
-    [[policy.Untagged.term]]
-    then = { med = 5, action = "accept" }
-    [policy.Sieve]
-    default = "accept"
-    term = [{ match = { community = ["1:1"] }, then = { action = "reject" } }]
-    [[peer]]
-    address = "192.0.2.0/24"
-    group = "g"
-    [group.g]
-"#;
-
 #[derive(Default)]
 pub(super) struct Log {
     batches: Vec<(LogIndex, Bytes)>,
@@ -183,6 +138,8 @@ pub(super) struct Log {
     /// Decisions pass the withdraw barrier only when the test says so. Each mark has its own index,
     /// and the one that has passed.
     pub(super) marks: Option<Vec<(LogIndex, LogIndex)>>,
+    /// Routes may be withheld, so a peer's table is checked only when it is drained, and repeats are allowed.
+    pub(super) has_quarantine: bool,
 }
 
 impl Log {
@@ -547,6 +504,7 @@ impl Peer {
             let group = self.groups.of::<F>().cloned();
             group.map_or(Thrift::Exact, |group| self.thrift(cursor, &group, table.tables.of::<F>()))
         });
+        let thrift = thrift.map(|it| if log.has_quarantine { Thrift::None } else { it });
         let bytes = slices.iter().map(Slice::bytes);
         let bytes: usize = bytes.map(|bytes| bytes.len()).sum();
         assert!(bytes <= LONGEST_PULL, "a pull of {bytes} bytes");
@@ -564,7 +522,7 @@ impl Peer {
             .dialect
             .families
             .iter()
-            .filter(|_| pulled == Pulled::Slices)
+            .filter(|_| pulled == Pulled::Slices && !log.has_quarantine)
         {
             let Progress {
                 reached,
@@ -664,7 +622,7 @@ impl Peer {
                     RefreshKind::Begin => self.stale.extend(self.held.keys().filter(of_family)),
                     _ => {
                         let stale = Vec::from_iter(self.stale.iter().filter(of_family).copied());
-                        assert!(stale.is_empty() || self.is_blurred(family));
+                        assert!(stale.is_empty() || self.is_blurred(family) || log.has_quarantine);
                         for nlri in stale {
                             self.stale.remove(&nlri);
                             self.held.remove(&nlri);
@@ -725,6 +683,9 @@ impl Peer {
     /// What must be true at an end marker. After a closing pass, the peer may lack only routes that
     /// were gone at some time since that pass began.
     fn assert_has_lasting_routes(&self, log: &Log, family: Family) {
+        if log.has_quarantine {
+            return;
+        }
         let Progress { reached, seen, .. } = self.progress(family);
         if !self.is_blurred(family) {
             return self.assert_holds(log, family, reached);
@@ -782,17 +743,4 @@ fn with_label(attrs: &[u8], label: Option<u32>) -> Vec<u8> {
         .copied()
         .chain(label.into_iter().flat_map(u32::to_be_bytes))
         .collect()
-}
-
-fn groups(peer: u8, rule: Rule, outlook: Outlook, dialect: &Dialect) -> Arc<UpdateGroups> {
-    let role = ["client", "non-client", "ebgp"][usize::from(peer % 3)];
-    let location =
-        LOCATIONS[outlook.location].map_or(String::new(), |name| format!("location = '{name}'"));
-    let send = outlook.send;
-    let group = format!("role = '{role}'\nexport = '{rule:?}'\nadd_path.send = {send}\n{location}");
-    let terms = if rule == Rule::Long { 1000 } else { 0 };
-    let terms = "{ match.prefix = ['9.0.0.0/8'], then.action = 'reject' },".repeat(terms);
-    let long = format!("policy.Long = {{ default = 'accept', term = [{terms}] }}");
-    let config = Config::parse(&format!("{long}{CONFIG}{group}")).unwrap();
-    UpdateGroups::new(&config, &config.peer(address(peer)).unwrap().group, dialect)
 }
