@@ -11,3 +11,5 @@ A frame that is forwarded alone is checked again by the owner's card, and a carr
 **Test.** `a_segment_that_is_damaged_in_a_bundle_is_refused`, in both IP versions, with checked and with unfinished checksums. It fails without the fix.
 
 **Cost.** For each bundled frame, which has under 256 bytes, the door reads the IP header once more, and both nodes work out a checksum. That was not measured. No format changes.
+
+**A second reader** found no hole. `a_bundle_makes_no_bad_segment_good_and_no_good_one_bad` compares the checksum with an independent one, in both IP versions, for 0 to 39 bytes of data, padded, merged and signed. A bad segment for which no card vouches goes through unchanged, and so stays bad. Only read: the filter drops other VLANs, and a frame with a tag in its bytes is not taken for IP. The owner still believes a vouching header in a bundle, as a door of an earlier release sends one.

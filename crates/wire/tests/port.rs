@@ -218,6 +218,49 @@ fn a_segment_that_is_damaged_in_a_bundle_is_refused() {
 }
 
 #[test]
+fn a_bundle_makes_no_bad_segment_good_and_no_good_one_bad() {
+    let now = Instant::now();
+    let bundled = |frame: &[u8]| {
+        let mut bundler = stratus_wire::Bundler::new(NODE, 1500);
+        (0..2).for_each(|_| bundler.push(frame, OTHER_NODE));
+        let bundle = bundler.poll_frame().unwrap().to_vec();
+        let mut inner = stratus_wire::unbundle(&bundle).unwrap();
+        inner.next().unwrap().to_vec()
+    };
+    for (peer, service) in gateways().into_iter().zip(service()) {
+        for (len, key) in (0..40).flat_map(|len| [(len, None), (len, Some(&b"key"[..]))]) {
+            let mut sent = transmit(peer, service, len);
+            // So an unsigned frame stands for several segments that a device has merged.
+            sent.mss = if key.is_none() { 16 } else { sent.mss };
+            let mut frame = send(&mut informed_router(now), sent, key, now).remove(0);
+            let last = frame.len() - 1;
+            frame.extend([0xaa; 3]);
+            let good = bundled(&frame);
+            assert_eq!(good[..VNET_BYTES], [0; VNET_BYTES]);
+            let sliced = SlicedPacket::from_ethernet(&good[VNET_BYTES..]).unwrap();
+            let Some(TransportSlice::Tcp(tcp)) = sliced.transport else {
+                panic!("the segment is gone");
+            };
+            let sum = match (peer, service) {
+                (IpAddr::V4(from), IpAddr::V4(to)) => {
+                    tcp.calc_checksum_ipv4(from.octets(), to.octets())
+                }
+                (IpAddr::V6(from), IpAddr::V6(to)) => {
+                    tcp.calc_checksum_ipv6(from.octets(), to.octets())
+                }
+                _ => unreachable!(),
+            };
+            assert_eq!(sum, Ok(tcp.checksum()));
+            assert!(packet(&mut node(NODE), &good).unwrap().verify(key));
+            // No card vouches for this one.
+            let mut bad = good.clone();
+            bad[last] ^= 1;
+            assert_eq!(bundled(&bad), bad);
+        }
+    }
+}
+
+#[test]
 fn a_carried_frame_keeps_its_ttl_signature_and_unfinished_checksum() {
     let now = Instant::now();
     for (peer, service) in gateways().into_iter().zip(service()) {

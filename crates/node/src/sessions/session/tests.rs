@@ -469,3 +469,27 @@ fn input_that_was_dropped_before_a_close_is_acknowledged_only_when_it_has_come_a
     let position = session.replica.position();
     assert!(position.peer_fin && position.received == start as u64 + 200);
 }
+
+#[test]
+fn a_fin_that_was_dropped_before_a_close_is_taken_when_it_comes_again() {
+    let now = Instant::now();
+    let mut session = taken_over(bgp::KEEPALIVE.into(), now);
+    let cease = Notification::cease(Cease::OutOfResources);
+    session.fsm.notify_after_input(cease, &session.replica);
+    let fin = Segment {
+        src: session.transport.tcp.remote(),
+        dst: session.transport.tcp.local(),
+        seq: 1 + bgp::KEEPALIVE.len() as u32,
+        ack: 1,
+        flags: Flags::ACK | Flags::FIN,
+        window: 1000,
+        options: Default::default(),
+        payload: &[],
+    };
+    for is_taken in [false, true] {
+        (session.transport).handle_segment(Some(&fin), &mut session.fsm, &session.replica, now);
+        (0..3).for_each(|_| _ = commit_and_parse(&mut session, now));
+        assert!(session.replica.phase.is_closing());
+        assert_eq!(session.replica.position().peer_fin, is_taken);
+    }
+}

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cluster::{Event, Lane, Tenure};
+use cluster::{Event, Lane, SlotId, Tenure, slot_of};
 use config::Config;
 use tcp::{Connection, CookieKey, Flags, Transmit};
 
@@ -246,6 +246,57 @@ fn a_late_copy_of_a_segment_does_not_redeem_its_cookie_again() {
         ask(&mut bench, reset.clone());
         (0..seconds).for_each(|_| _ = bench.pass(Duration::from_secs(1)));
         assert_eq!(ask(&mut bench, ack.clone()), [(Flags::RST, ack.ack, 0)]);
+    }
+}
+
+#[test]
+fn spent_cookies_replace_their_key_early_and_none_is_good_again() {
+    use crate::directory::TAGGING_SLOT;
+    let key = |bench: &mut Bench, slot: SlotId| {
+        let listing = &bench.door().directory.listings[usize::from(slot.0)];
+        listing.cookie_key.unwrap()
+    };
+    let cookie = |bench: &mut Bench, from: SocketAddr| {
+        let syn = call(from, bench.now).poll_transmit(bench.now).unwrap();
+        let key = key(bench, slot_of(from.ip()));
+        let answer = key.answer(&syn.as_segment(&[]), tcp_settings(None, 1500));
+        Transmit {
+            flags: Flags::ACK,
+            seq: answer.ack,
+            ack: answer.seq.wrapping_add(1),
+            ..syn
+        }
+    };
+    // Returns whether a session was opened, and resets that.
+    let spend = |bench: &mut Bench, ack: &Transmit| {
+        let (flow, flags) = (Flow::new(ack.dst, ack.src), Flags::RST);
+        bench.send(ack.clone());
+        bench.pass(Duration::from_millis(5));
+        let has_opened = bench.door().directory.trusts(flow);
+        bench.send(Transmit {
+            flags,
+            ..ack.clone()
+        });
+        bench.pass(Duration::from_millis(5));
+        has_opened
+    };
+    for slot in [TAGGING_SLOT, SlotId(TAGGING_SLOT.0 + 1)] {
+        let bench = &mut Bench::new(true);
+        (0..2).for_each(|_| _ = bench.pass(Duration::from_millis(100)));
+        let mut hosts = (0..).map(host).filter(|it| slot_of(it.ip()) == slot);
+        let mut spent = Vec::new();
+        for _ in 0..3 {
+            let (before, honest) = (key(bench, slot), cookie(bench, hosts.next().unwrap()));
+            let had = spent.len();
+            while key(bench, slot) == before {
+                let ack = cookie(bench, hosts.next().unwrap());
+                assert!(spend(bench, &ack) && spent.len() < had + 1024);
+                spent.push(ack);
+            }
+            assert!(spent.len() > had + 1000);
+            assert!(spend(bench, &honest), "a cookie outlasts one change");
+            assert!(spent.iter().rev().step_by(50).all(|it| !spend(bench, it)));
+        }
     }
 }
 
