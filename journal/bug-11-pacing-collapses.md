@@ -35,7 +35,18 @@ In the 43.9 s credit did not collapse: trips took 100 to 540 ms, and the nodes w
 is decided 2.4 times as the tables come in.
 
 At 5a9fe9b both whole workloads ran once each on 24 quiet cores, and the outside checker passed them. The three feeds returned in 10.1 s after a night of restarts, and
-all 1,260 peers in 14.7 s after a partition. That is under the 20 s that we aim for, but five runs of each are still to be made.
+all 1,260 peers in 14.7 s after a partition. That is under the 20 s that we aim for.
+
+At c85a542 each ran five times on 24 cores, while tests and builds ran on the machine's other eight. The checker passed all ten runs.
+
+| seconds | the five runs |
+| --- | --- |
+| three feeds return after a night of restarts | 13.0, 12.5, 13.2, 13.9, 13.0 |
+| 394 peers return after seven nodes were cut off | 10.6, 11.2, 12.0, 11.2, 11.3 |
+| all 1,260 return after a partition | 10.1, 13.5, 10.6, 9.2, 11.5 |
+
+It also counts advertisements that repeat what a client holds, without holding them against us. There were 24,000 to 56,000 in each night, and about a million in each run with partitions,
+of several billion. At 5a9fe9b there were 9,208 and 29,527. We have not traced the rise.
 
 **Cost.** Where trips are long anyway, other peers' changes wait behind a flood for up to 200 ms more than the trip, where they waited for next to nothing.
 A flood loses about three trips every 3 s. The feed has one more message.
