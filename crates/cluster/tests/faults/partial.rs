@@ -208,6 +208,46 @@ fn loss_that_begins_on_all_links_at_once_takes_no_node_out() {
     }
 }
 
+/// What is left of bug 157. With seed 58 a node passes for lossy. At 10%, losses in a row stall a
+/// connection that carries the log, and one of its ends is taken out for its links.
+#[test]
+#[should_panic = "a node was taken out"]
+fn heavy_loss_on_all_links_takes_no_node_out_by_chance() {
+    let runs = (0..30).map(|seed| (0.1, seed)).chain([(0.05, 58)]);
+    let failed = Vec::from_iter(runs.filter(|&(share, seed)| {
+        let mut world = World::running(5, seed);
+        world.run(ms(11_000));
+        world.loss = (0..5).map(|node| (node, share)).collect();
+        world.run(ms(15_000));
+        world.checker.tenures_ended > 0
+    }));
+    assert!(failed.is_empty(), "a node was taken out: {failed:?}");
+}
+
+/// Bug 157. Each is an end of many of the links that the others are compared with.
+#[test]
+fn nodes_that_lose_5_percent_both_ways_do_not_hide_each_other() {
+    for (nodes, seed) in [7, 5, 9]
+        .into_iter()
+        .flat_map(|n| (0..4).map(move |s| (n, s)))
+    {
+        println!("{nodes} nodes, seed {seed}");
+        let mut world = World::running(nodes, seed);
+        world.load = None;
+        world.run(ms(11_000));
+        let all = Vec::from_iter([world.leader()].into_iter().chain(world.followers()));
+        let (lossy, healthy) = all.split_at(nodes / 2);
+        world.loss = lossy.iter().map(|&node| (node, 0.05)).collect();
+        world.loss_towards = world.loss.clone();
+        world.wait("their removal", ms(7000), |world| {
+            let map = world.map(healthy[0]);
+            (lossy.iter()).all(|&node| map.role(id(node)) == Role::OutOfService)
+        });
+        world.run(ms(10_000));
+        assert_eq!(world.checker.tenures_ended, lossy.len());
+    }
+}
+
 /// It must be out `within` so long, for one of these reasons, and stay out until it is healed.
 fn expect_one_removal(world: &mut World, sick: usize, faults: &[Fault], within: Duration) {
     let witness = (sick + 1) % world.machines.len();

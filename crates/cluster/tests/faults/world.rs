@@ -111,6 +111,8 @@ pub(crate) struct World {
     pub(crate) deaf_to_log: Option<usize>,
     /// These nodes lose such a share of all that they send.
     pub(crate) loss: Vec<(usize, f64)>,
+    /// And these of all else that is sent to them.
+    pub(crate) loss_towards: Vec<(usize, f64)>,
     /// Added to all that one node sends to another.
     pub(crate) delays: BTreeMap<(usize, usize), Duration>,
     /// Each message that this node sends is held up by chance, for at most so long.
@@ -141,6 +143,7 @@ impl World {
             small_mtu: BTreeSet::new(),
             deaf_to_log: None,
             loss: Vec::new(),
+            loss_towards: Vec::new(),
             delays: BTreeMap::new(),
             jitter: None,
             ids: (0..nodes).map(id).collect(),
@@ -540,7 +543,9 @@ impl World {
             sent = *until.insert(until.map_or(sent, |it| it.max(sent)) + takes);
         }
         // TCP resends after 200 ms, and waits twice as long each time. What follows waits behind it.
-        if let Some(&(_, share)) = self.loss.iter().find(|(node, _)| *node == from) {
+        let loss = self.loss.iter().find(|(node, _)| *node == from);
+        let loss = loss.or(self.loss_towards.iter().find(|(node, _)| *node == to));
+        if let Some(&(_, share)) = loss {
             let losses = (0..3).take_while(|_| self.rng.random_bool(share));
             let wait: Duration = losses.map(|nth| ms(200 << nth)).sum();
             if lane == Lane::Heartbeat && matches!(input, Input::Message { .. }) && !wait.is_zero()

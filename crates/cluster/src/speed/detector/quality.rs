@@ -59,10 +59,37 @@ pub(super) fn impaired(evidence: &Evidence, timing: Timing) -> BTreeMap<NodeId, 
         rest.remove(&worst);
         found.insert(worst, fault);
     }
+    found.extend(
+        lossy_together(evidence, &rest, timing)
+            .into_iter()
+            .map(|id| (id, Fault::Lossy)),
+    );
     match evidence.is_most(found.len()) {
         true => BTreeMap::new(),
         false => found,
     }
+}
+
+/// Nodes that lose both ways can hide each other: one of four is an end of half of all links. So the
+/// worst few, if they are less than half, are each judged beside the rest alone. All must stand out.
+fn lossy_together(evidence: &Evidence, among: &BTreeSet<NodeId>, timing: Timing) -> Vec<NodeId> {
+    let loss = |id| {
+        let own = (evidence.measurements.iter()).filter(|it| it.by == id || it.of == id);
+        let own = own.filter(|it| among.contains(&it.by) && among.contains(&it.of));
+        own.map(|it| it.quality.loss()).sum::<f64>()
+    };
+    let mut ranked = Vec::from_iter(among.iter().map(|&id| (loss(id), id)));
+    ranked.sort_by(|a, b| b.0.total_cmp(&a.0));
+    let ranked = Vec::from_iter(ranked.into_iter().map(|(_, id)| id));
+    let mut splits = (2..ranked.len().div_ceil(2)).map(|count| ranked.split_at(count));
+    let found = splits.find(|(worst, rest)| {
+        worst.iter().rev().all(|&id| {
+            let among = rest.iter().copied().chain([id]).collect();
+            let links = Comparison::new(evidence, id, &among);
+            links.and_then(|it| it.fault(timing)) == Some(Fault::Lossy)
+        })
+    });
+    found.map_or(Vec::new(), |(worst, _)| worst.to_vec())
 }
 
 /// What keeps out a node that is out of service. It must do clearly better than what took it out.
