@@ -23,7 +23,8 @@ The rest was only read. A peer cannot put that purge off with more refreshes, as
 
 **A second reader**, another, showed that a takeover still reset a peer with 768 dead and 768 live paths to one prefix, or with 10 MB of each in one shard. Where the count excuses the number of routes and the peer
 is still past a limit, a purge that is due is now finished first, in the same slices. Its input, or the takeover, waits for that, and only where the session would otherwise have ended.
-`a_takeover_spares_a_peer_with_many_dead_paths_to_one_prefix` and `a_takeover_spares_a_peer_whose_dead_routes_have_large_attributes` fail without it. Nobody else has tried this change.
+`a_takeover_spares_a_peer_with_many_dead_paths_to_one_prefix` and `a_takeover_spares_a_peer_whose_dead_routes_have_large_attributes` fail without it.
+A third reader only read this change, and found no fault: each turn purges one shard and counts as work, so it ends and keeps to its budget, and it purges only below `swept`, which moves once a checkpoint has confirmed the withdrawals.
 
 **Still open.** A standby that lagged by a whole refresh may not purge such routes until the next sweep is confirmed ([bug 144](bug-144-dead-route-purged-early.md)), and resets the peer as before.
 `so_does_a_takeover_by_a_standby_that_lagged_by_a_whole_refresh` is expected to fail. Two ways were weighed and not tried. Waiting for that sweep would make the peer's input, and so withdraw barriers, wait for a checkpoint.

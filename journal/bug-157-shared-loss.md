@@ -63,3 +63,13 @@ All of this was measured on virtual time, and the run on real processes was not 
 **Unequal shares of the processor** are another matter. With shares from a third to a thirty-first, 96 of 400 runs lost a node. In 35 it paused for 0.4 s or more, and most nodes did not:
 that trouble is its own. The other 61 came as the throttling began. In those that were read, a node's first pause outlasted `dead_after_ms` before most had been seen late,
 which looks like a death ([bug 96](bug-96-starved-majority.md)). Neither is counted as a break of G34.
+
+**A second reader** compared the rule before and after on virtual time, with 4 or 12 seeds for each case: 3 to 16 nodes, leader or follower, either way or both, and for some sizes far zones, starved nodes, or others that lose 0.5 or 1%.
+One node that loses 5% was always taken out. The slowest was a leader of three that loses both ways while the others lose 1%: 5.7 s as the median and 20 s at most, where it had been 1.3 and 3.2.
+Several nodes that lose both ways could stay for good, which is [bug 171](bug-171-lossy-nodes-hid-each-other.md). With that mended, the fix should stay.
+Sixteen idle nodes send 4,500 messages a second in all. With one lossy node that is now 10,200, where it was 5,000, and with all lossy 13,500, as before. It falls back after the heal. What that costs real processes was not measured.
+On three real nodes, `owner-lossy` and `leader-lossy` of `half-broken` passed, once. They lose 40%, so they say little about 5%.
+
+**Still open.** More remains than the first table shows. With batches on the log, five nodes lost one in 4 of 200 runs at 5%, and in 59 of 200 at 10%; before the fix it was 196 and 199. Seven lost one in 5 of 60 at 5%.
+All but one of those went for bad links, not as lossy, presumably because losses in a row stalled a connection. No fix for that was tried. Seven idle nodes at 2% lost one as lossy in 4 of 200.
+`heavy_loss_on_all_links_takes_no_node_out_by_chance` has both kinds, and is expected to fail.

@@ -10,6 +10,9 @@ This follows from the rule and from the fix; the counts were not printed.
 
 **The cost.** None once a link has carried 50 datagrams, as the rule asks for more than that by then. Two outages of such new links can still pass for loss.
 
-**The test.** `detection::one_short_outage_of_new_links_does_not_pass_for_loss`, in the cluster's tests. Its story lost the node with all ten seeds before the fix. No second reader has tried the fix.
+**The test.** `detection::one_short_outage_of_new_links_does_not_pass_for_loss`, in the cluster's tests. Its story lost the node with all ten seeds before the fix.
 
 **Wrong guesses.** The count of silence in real time was suspected first. As many nodes went out without it.
+
+**A second reader** read the rule, and had it in place for the runs of [bug 157](bug-157-shared-loss.md), whose links were 11 s old. It asks for just over one loss for each link, where 5% gives six of 128, so it can only delay a verdict on new links.
+They ran no new story of outages.

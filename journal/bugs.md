@@ -162,7 +162,7 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 154 | [a session that was being taken over was shown as idle](bug-154-idle-in-a-takeover.md) | mended |
 | 155 | [an MRT dump lacked the peers of a node that did not answer](bug-155-dump-without-peers.md) | mended |
 | 156 | [a new owner counted dead routes, and reset a peer that was within its limit](bug-156-dead-routes-counted-at-a-takeover.md) | **open in part** |
-| 157 | [loss that begins on all links at once takes a node out](bug-157-shared-loss.md) | **open** |
+| 157 | [loss that begins on all links at once takes a node out](bug-157-shared-loss.md) | **open in part** |
 | 158 | [a sound route that a quarantined path displaced in mid-pass was never sent](bug-158-displaced-in-mid-pass.md) | mended |
 | 159 | [a cached pass was served before a release was followed, and left a stale route](bug-159-cached-pass-before-a-release.md) | mended |
 | 165 | [what a worker had asked of one generation took effect in the next](bug-165-request-of-an-earlier-generation.md) | mended |
@@ -175,8 +175,7 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 166 | [input that was dropped before a close was acknowledged](bug-166-input-dropped-before-a-close.md) | mended |
 | 167 | [one SYN cookie opened a second connection](bug-167-cookie-spent-twice.md) | mended |
 | 168 | [damage to a segment inside a bundle went unnoticed](bug-168-damage-in-a-bundle.md) | mended |
-| 156 | [a new owner counted dead routes, and reset a peer that was within its limit](bug-156-dead-routes-counted-at-a-takeover.md) | mended |
-| 157 | [loss that begins on all links at once takes a node out](bug-157-shared-loss.md) | mended, but for chance: 3 runs in 960 |
 | 170 | [one short outage passed for loss on links that were new](bug-170-outage-of-new-links.md) | mended |
+| 171 | [nodes that lost packets both ways hid each other](bug-171-lossy-nodes-hid-each-other.md) | mended |
 
 [Doubts that were tried](doubts.md) have a page of their own.

@@ -224,7 +224,7 @@ fn heavy_loss_on_all_links_takes_no_node_out_by_chance() {
     assert!(failed.is_empty(), "a node was taken out: {failed:?}");
 }
 
-/// Bug 157. Each is an end of many of the links that the others are compared with.
+/// Bug 171. Each is an end of many of the links that the others are compared with.
 #[test]
 fn nodes_that_lose_5_percent_both_ways_do_not_hide_each_other() {
     for (nodes, seed) in [7, 5, 9]
