@@ -29,6 +29,8 @@ const LATELY_FACTOR: f64 = 2.0;
 const LOG_ODDS: f64 = 9.0;
 /// It has recovered once it loses no more than so many times what is healthy.
 const RECOVERED_FACTOR: f64 = 3.0;
+/// Beyond so many times, it is no proof that other nodes are alone with their losses.
+const DOUBTFUL_FACTOR: f64 = 1.5;
 
 /// The nodes at work that are lossy or slow, unless most are.
 pub(super) fn impaired(evidence: &Evidence, timing: Timing) -> BTreeMap<NodeId, Fault> {
@@ -82,12 +84,15 @@ fn lossy_together(evidence: &Evidence, among: &BTreeSet<NodeId>, timing: Timing)
     ranked.sort_by(|a, b| b.0.total_cmp(&a.0));
     let ranked = Vec::from_iter(ranked.into_iter().map(|(_, id)| id));
     let mut splits = (2..ranked.len().div_ceil(2)).map(|count| ranked.split_at(count));
+    let beside = |id, rest: &[NodeId]| {
+        Comparison::new(evidence, id, &rest.iter().copied().chain([id]).collect())
+    };
     let found = splits.find(|(worst, rest)| {
-        worst.iter().rev().all(|&id| {
-            let among = rest.iter().copied().chain([id]).collect();
-            let links = Comparison::new(evidence, id, &among);
-            links.and_then(|it| it.fault(timing)) == Some(Fault::Lossy)
-        })
+        let stands_out =
+            |&id| beside(id, rest).and_then(|it| it.fault(timing)) == Some(Fault::Lossy);
+        // One of the rest may only be slower to prove the same trouble, which most may then share (I15).
+        let is_doubtful = |&id| beside(id, rest).is_some_and(|it| it.is_doubtful());
+        worst.iter().rev().all(stands_out) && !rest.iter().any(is_doubtful)
     });
     found.map_or(Vec::new(), |(worst, _)| worst.to_vec())
 }
@@ -180,6 +185,12 @@ impl Comparison {
         let is_slow = extra_delay > timing.slow_after() + self.scheduling_delay;
         let is_lossy = is_lossy && self.stands_out_lately();
         (is_lossy.then_some(Fault::Lossy)).or(is_slow.then_some(Fault::Slow))
+    }
+
+    /// Whether it loses more than the others, if only by chance.
+    fn is_doubtful(&self) -> bool {
+        let (lost, healthy) = self.losses(&self.own.concat());
+        lost > healthy * DOUBTFUL_FACTOR
     }
 
     /// Whether its links, one way or both, have lately lost more than all the rest.
