@@ -16,3 +16,6 @@ relies on. Without roles the attribute stays removable, for routers that it harm
 `a_node_returns_with_a_file_that_is_now_refused_but_no_new_one_starts_from_it` fails without that. Three real processes were started on such a file by a build without the rule, and one was upgraded: it stayed down. With the mended program
 they came back, also from a loss of power, and could disable a peer, apply a corrected file, roll back by hand and by the timer, and remove a node. A wiped node joined once its file was corrected. `node add` was only read.
 So were other ways to lose or forge the mark, and none was found: a malformed one withdraws the route, of two the first counts, no edit can set it, and no eBGP group is sent the stored bytes unchecked.
+
+A third reader only read `open`, and ran nothing: it asks whether a file is saved, not whether that is used, so a node whose saved file is corrupt, or that of a cluster of one that now grows,
+gets only the warning and starts from the refused file.

@@ -30,3 +30,5 @@ The three cases of bugs 9 and 10 passed again. One doubt was not tried: if a slo
 No rule that hears only `CutOff` can do it: a chain of hand-overs and a peer that means to hold us up say the same. For that reason the decider's two tests cannot both pass, whatever the rule.
 What is left to try is to name the prefixes in the dropped input without importing them, and to hold only those for the next barrier. A peer could then delay only what it announces. That needs a new message, a paced
 parse of an ended session on whichever copy owns it, and an answer for input that breaks the parser. It was not built.
+
+A third reader only read the change for connections ahead of their OPEN, and ran nothing: whoever can open one can cause the second question, but no number of them a third.

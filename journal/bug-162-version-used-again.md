@@ -15,3 +15,5 @@ A digest of the text would either miss a changed password or let it be guessed.
 **A second reader** found that the command sent `if_time_s` even when it was null. A node refuses a field that it does not know, so the new program's `diff`, `apply` and `rollback` would all fail against nodes not yet upgraded.
 It is now left out, and `a_proposal_without_a_time_can_be_read_by_an_earlier_release` fails without that; no earlier program was run.
 No `apply` was wrongly refused in `a_version_stays_seen_across_a_confirmation_a_new_leader_and_a_restart_of_all`, which also goes through other nodes. The reading and writing of the note still have no test of their own.
+
+A third reader only read the omission, and ran nothing: a missing field is read as none, but a note with a time from an upgraded node is still refused, with an error, by one that is not; `--if-version N` sends no time.

@@ -12,3 +12,5 @@ A successor would so have taken the ACK back (I1). No route was lost by it, sinc
 **Cost.** Such a close waits for one retransmission, and at most for the 3 s that any close may take. No format changes.
 
 **A second reader** found by reading that nothing waits without bound: dropped input does not put the NOTIFICATION off, and no segment restarts the 3 s. But a FIN that was dropped *alone* was not forgotten, as there were no bytes to go back over. Its copies were ignored, and the close took the 3 s and ended in a reset. TCP is now told of a dropped FIN. `a_fin_that_was_dropped_before_a_close_is_taken_when_it_comes_again` fails without that. A reset that follows such a FIN now draws a challenge first.
+
+A third reader only read `forget_peer_fin`, and ran nothing: it undoes only a FIN that was reported and never proposed, so it takes no ACK back.

@@ -17,6 +17,9 @@ The old rule seems to have caught them by the same early guess that was bug 157.
 **The cost.** While any link is not clean, the leader makes a few more comparisons at each heartbeat, which was not timed. Shared loss of 2 to 5% took a node out as often as without it, in 7 of 700 runs.
 No healthy node went out in the runs with several lossy ones. Three of seven that lose 30% both ways take 5.6 s, and took 4.4 before the fix of bug 157.
 
-**The test.** `partial::nodes_that_lose_5_percent_both_ways_do_not_hide_each_other`, in the cluster's tests, fails without the fix. On five real nodes, `leader-lossy` of `half-broken` passed with it, once; that has one lossy node. No second reader has tried the fix.
+**The test.** `partial::nodes_that_lose_5_percent_both_ways_do_not_hide_each_other`, in the cluster's tests, fails without the fix. On five real nodes, `leader-lossy` of `half-broken` passed with it, once; that has one lossy node.
 
 **Wrong guesses.** None.
+
+**A second reader** ran twelve patterns of loss among five to nine nodes, on 20 fresh seeds each and on virtual time only: the fix took no healthy node out, but it took out four of seven, which is
+[bug 172](bug-172-most-went-out-a-few-at-a-time.md). The figures above are from before that was mended.
