@@ -23,3 +23,5 @@ All of these came before the fix of bug 171 too. No fix was tried. `loss_both_wa
 **The test.** `partial::most_nodes_are_not_taken_out_a_few_at_a_time`, in the cluster's tests, fails without the fix. It was not run on real processes, and no second reader has tried the fix.
 
 **Wrong guesses.** To doubt only the next in rank: the ranking is too noisy. To doubt only where one more would be most: five of nine still went out in 8 runs of 20. A factor of 3 let one more run in 20 through.
+
+**A second reader** only read the fix. It adds a condition to the rule of bug 171, so it cannot take out a node that that rule would have kept.
