@@ -9,7 +9,7 @@ No session ends and no route is wrong, and the brief asks for neither. `testing/
 | 32 of an Intel Xeon, with other work on 8 of them | 3 | 6.8 to 7.3 | 6.9 to 7.3 |
 | 24 of that Xeon | 2 | 7.4 and 7.6 | 6.9 and 7.2 |
 
-The p99 around a death was [194 to 292 ms](cost-of-the-fixes.md) at both commits.
+The p99 around a death was 194 to 292 ms at both commits. [A later comparison](cost-of-the-fixes.md) gave much the same.
 
 **Cause.** The load took 3.3 to 4.0 s before [the threads and pacing](reshaping.md#what-it-has-cost), and no profile of that showed one culprit.
 On the EPYC the older commit has two kinds of run. In the fast ones the peers were sent 1,200 MB, and in the slow one 1,450 MB, so more best paths changed on the way.

@@ -20,7 +20,7 @@ These are 40 runs of 20 s each, on other seeds than those by which the fix was c
 **Still open.** The rule for a single node is as it was. With four of seven lossy it took a node out in 5 runs of 40, twice a healthy one. With three of seven it once took out a fourth that lost only 1%.
 All of these came before the fix of bug 171 too. No fix was tried. `loss_both_ways_at_four_of_seven_takes_no_node_out` is expected to fail.
 
-**The test.** `partial::most_nodes_are_not_taken_out_a_few_at_a_time`, in the cluster's tests, fails without the fix. It was not run on real processes, and no second reader has tried the fix.
+**The test.** `partial::most_nodes_are_not_taken_out_a_few_at_a_time`, in the cluster's tests, fails without the fix. It was not run on real processes.
 
 **Wrong guesses.** To doubt only the next in rank: the ranking is too noisy. To doubt only where one more would be most: five of nine still went out in 8 runs of 20. A factor of 3 let one more run in 20 through.
 

@@ -1,6 +1,6 @@
 # What the fixes cost
 
-Each `bug-*.md` has its own cost. This is the sum, from `e0e26f4`, before the first of them, to `c85a542`.
+Each `bug-*.md` has its own cost. This is the sum, from `e0e26f4`, before the first of them, to `1111831`.
 
 ## Speed
 
@@ -8,31 +8,32 @@ The two commits took turns on an otherwise idle virtual machine with 32 processo
 Each ran `kestrel` and `kestrel-kill` under its own lab, with the default seed. The older lab takes the kernel's congestion control, which was BBR, so the
 newer had `STRATUS_LAB_TCP=bbr`. All twelve runs passed, no session was lost, and no death had a healthy node taken out.
 
-| median (range) | `e0e26f4` | `c85a542` |
+| median (range) | `e0e26f4` | `1111831` |
 | --- | --- | --- |
-| `kestrel`: `load`, s | 5.20 (5.09 to 6.34) | 8.49 (8.25 to 9.07) |
-| `join`, s | 1.91 (1.89 to 1.94) | 2.30 (2.25 to 2.66) |
-| `withdraw`, s | 7.15 (6.92 to 10.37) | 7.53 (7.35 to 8.60) |
-| `announce`, s | 5.63 (5.27 to 7.33) | 6.97 (6.13 to 7.26) |
-| peak memory of a node, MiB | 302 (294 to 305) | 334 (333 to 334) |
-| `kestrel-kill`: `load`, s | 5.28 (5.01 to 8.31) | 8.43 (8.00 to 9.15) |
-| `join`, s | 1.99 (1.95 to 2.34) | 2.28 (2.28 to 2.44) |
-| p99, a node dies, ms | 230 (218 to 247) | 235 (202 to 256) |
-| fault p99 there, ms | 282 (278 to 292) | 273 (256 to 289) |
-| p99, the leader dies, ms | 159 (149 to 160) | 187 (146 to 191) |
-| fault p99 there, ms | 195 (194 to 203) | 223 (197 to 228) |
-| longest takeover, s | 0.31 (0.30 to 0.32) | 0.32 (0.30 to 0.33) |
-| `peel`, s | 7.42 (7.20 to 9.68) | 6.91 (6.84 to 7.60) |
-| peak memory of a node, MiB | 294 (289 to 297) | 334 (333 to 334) |
+| `kestrel`: `load`, s | 5.46 (5.37 to 7.68) | 7.79 (7.56 to 8.39) |
+| `join`, s | 2.00 (1.84 to 2.11) | 2.41 (2.23 to 2.50) |
+| p99, skewed burst, ms | 39 (27 to 44) | 47 (42 to 72) |
+| p99, even burst, ms | 50 (49 to 67) | 38 (37 to 72) |
+| `withdraw`, s | 7.76 (6.69 to 7.78) | 8.16 (7.19 to 8.90) |
+| `announce`, s | 6.27 (5.08 to 6.41) | 6.57 (6.56 to 6.66) |
+| peak memory of a node, MiB | 298 (296 to 305) | 332 (331 to 334) |
+| `kestrel-kill`: `load`, s | 5.44 (4.92 to 5.68) | 8.46 (8.03 to 8.47) |
+| `join`, s | 2.08 (1.89 to 2.22) | 2.39 (2.35 to 2.59) |
+| p99, a node dies, ms | 152 (119 to 154) | 171 (163 to 184) |
+| fault p99 there, ms | 189 (171 to 205) | 215 (196 to 221) |
+| p99, the leader dies, ms | 152 (152 to 195) | 170 (150 to 188) |
+| fault p99 there, ms | 200 (196 to 228) | 202 (200 to 235) |
+| longest takeover, s | 0.26 (0.26 to 0.32) | 0.29 (0.29 to 0.33) |
+| `peel`, s | 7.30 (6.75 to 8.43) | 7.56 (7.51 to 8.19) |
+| peak memory of a node, MiB | 296 (295 to 303) | 334 (332 to 336) |
 
-The processors waited for the machine's host for 5, 102 and 77 s in the older commit's turns, and for 5, 26 and 47 s in the newer's. So this leans against the older commit.
-The p99 of `kestrel`'s bursts was not recorded this time. In an earlier comparison of the same kind, with `21ecc60`, the skewed burst had 36 ms (35 to 44) before and 36 ms (27 to 149) after.
+The processors waited for the machine's host for 5, 139 and 40 s in the older commit's turns, and for 32, 37 and 42 s in the newer's.
 
-These costs showed in both comparisons. We have not traced them to single fixes.
+These costs also showed in two earlier comparisons of the same kind, with `21ecc60` and `c85a542`. We have not traced them to single fixes.
 
-- **`load` takes half as long again**, over the six of each commit: 8.5 s (8.0 to 9.2) against 5.2 s (5.0 to 8.3).
+- **`load` takes half as long again**, over the six of each commit: 8.2 s (7.6 to 8.5) against 5.5 s (4.9 to 7.7).
 - **`join` takes a sixth longer.**
-- **The p99 of a burst in which the leader dies is about a fifth higher.** For another node's death it was a quarter higher with `21ecc60`, and no higher here.
+- **The p99 of a burst with a death is higher**, by up to a quarter. It varies as much from one comparison to the next.
 - **A node takes about 35 MiB more.**
 
 On this machine the newer commit misses [the target](../docs/performance.md) of 6 s for `load`, which the older meets by its median. Both miss that of 120 ms for the fault p99.
