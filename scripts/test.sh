@@ -42,8 +42,7 @@ check() {
         touch "$log.passed"
         echo "ok      $name ($((SECONDS - start)) s)"
     else
-        touch "$log.failed"
-        printf '%s\n' "$(tail -n 60 "$log.log")" "FAILED  $name; repeat it with: $*"
+        printf '%s\n' "$(tail -n 60 "$log.log")" "FAILED  $name; repeat it with: $*" | tee "$log.failed"
         return 1
     fi
 }
@@ -111,6 +110,9 @@ if check build make --no-print-directory build; then
     check planted env STRATUS_BIN=target/debug/stratus timeout --foreground $scenario_timeout_s \
         target/release/stratus-lab run scenarios/planted.toml
 fi
+
+# Whoever sees only the end of the output should still see why.
+find "$logs" -name '*.failed' -exec tail -q -n 30 {} +
 
 # The tests count one by one. Their step counts only if it failed with no test to blame.
 rm -f "$logs/tests.passed"

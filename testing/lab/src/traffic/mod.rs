@@ -154,7 +154,7 @@ impl Run {
         for (index, phase) in phases.flat_map(|(index, phase)| vec![(index, phase); phase.repeat]) {
             let converged = self.run_phase(index, phase)?;
             match &self.faults.capture {
-                Some(capture) if phase.may_drop => capture.excuse_closes(|_| true),
+                Some(capture) if phase.may_drop => capture.excuse_drops(),
                 Some(capture) => capture.blame_closes(),
                 None => {}
             }
