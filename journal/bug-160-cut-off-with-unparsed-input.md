@@ -6,29 +6,49 @@
 we end the second at once: by `peer clear`, for memory, for a limit or a bad message, or by a new configuration. Its input is never parsed, so the barrier finished with the third peer's path still on its way.
 A shard that evicts a peer ignores its feed, with the same result.
 
-**Fix.** The owner that commits such an end says `CutOff` ahead of its answer, as does a new owner that commits any end which its predecessor had proposed. A barrier that hears this, or whose own shards evict a session, asks all slots once more.
+**Fix.** The owner that commits such an end says `CutOff` ahead of its answer, as does a new owner that commits any end which its predecessor had proposed. A barrier that hears this, or whose own shards evict a session,
+asks all slots again. One question without a cut-off is a proof: each path that was acknowledged when it was asked has reached the shard. How long the barrier waits for such a question depends on the cause.
 
-**Still open.** It asks only once more. A gap remains if the third peer is cut off in turn, during that second question and with its path unparsed, just after a fourth one's was acknowledged.
-`a_withdrawal_waits_for_a_question_during_which_no_session_is_cut_off` is expected to fail. A peer can have itself cut off at will, so to ask until none has been would let it hold every withdrawal up, as in bugs
-[9](bug-09-second-connection.md) and [10](bug-10-endless-replay.md). To parse the input first, as after a reset, would import what a limit, an eviction or a new configuration is there to keep out.
+| cause | who can repeat it | the barrier asks again |
+| --- | --- | --- |
+| `Order`: `peer clear`, a new configuration, a takeover | the operator and the cluster | always |
+| `Cost`: an eviction, a quarantine, a failure of the parser | an evicted address, after 30 s; a range, at once | for 2 s, and at least once |
+| `Refusal`: a bad message, a NOTIFICATION, `max_prefixes`, a refused connection | any peer, at once | once |
 
-**Tests.** In `node/src/sessions/slot/cut_off_tests.rs`, `a_barrier_waits_for_the_path_that_followed_that_of_a_cleared_peer` and the two after it show the gap if the barrier ignores the news.
-`sessions_that_are_cut_off_hold_a_withdrawal_up_for_one_more_question` shows the bound. Limits, bad messages and new configurations end a session by the same record, and have no test of their own.
+A refusal loses no path. All that came before the message is fed ahead of the end, and what follows it in the stream comes after the session's end, as on any router. Its one question is only a margin.
+Resets and the send hold timer parse the input first, and the hold timer does not run while input waits.
 
-**Cost.** A barrier during which a session is cut off takes two questions. One more message in version 6 of the protocol.
+**A slot that moved twice.** The owner in between was never asked, so its `CutOff`, or its last routes, could come after the barrier or be lost with it. Now every node in service answers the question that follows a move,
+and a barrier is void if any node leaves service.
 
-**A second reader** found one end that said nothing: that of a connection whose OPEN was still unparsed, with an UPDATE acknowledged behind it, which the barrier does wait for (bug 9). It now says `CutOff` too, so such
-a connection can cost a second question. `a_connection_can_be_cut_off_ahead_of_its_open` fails without that. By reading, `CutOff` is ahead of its own node's answer, as both take one queue and one channel.
-The three cases of bugs 9 and 10 passed again. One doubt was not tried: if a slot moves twice in one question, the owner between may commit an end after its own answer, and nothing orders its `CutOff` ahead of the last owner's.
+**Still open.** A gap remains if every question for 2 s has a cut-off for `Cost`, and the prefix's only path passes from each of those sessions to the next unseen.
+`so_it_does_if_every_question_has_an_eviction_for_seconds` is expected to fail. Where a question takes over 2 s, two such sessions are enough.
 
-**Attempts to close the gap.** `so_it_does_if_the_path_passes_through_sessions_that_began_later` shows it on a whole worker, and is expected to fail.
+**No rule closes it for every configuration.** Let an import policy make 64 KB of a small attribute set. A peer withdraws so many prefixes that one such path for each is past the budget. Addresses of a range announce them all,
+with distinct sets, each before the last is evicted, and go on for ever. They have done nothing wrong until that input is acknowledged, so we cannot hold the ACK back without slowing honest peers (I11).
+Each prefix then always has an acknowledged path. To withdraw one breaks I8. To keep an old route breaks the promise that flapping peers cannot keep a withdrawn route alive. To replace them all breaks I9.
+So one of the three must give, and it is I8, after 2 s, for prefixes that only evicted peers announce.
 
-- *Ask until no session is cut off.* This was built. Both expected failures passed, but with a cut-off in each question the withdrawal had not come after 100. It was taken out again.
-- *Count only sessions that are older than the barrier.* The new test's path passes through sessions that are not, so the gap stays.
-- *Count each address once, or ask for a limited time.* A peer can connect again, and a chain can outlast the time. These narrow the gap, and let peers delay every withdrawal for longer. They were not built.
+That proves nothing for input which would fit. It could be parsed before the end, and imported only for routes that wait for the barrier, up to some number of bytes. That was not built:
+it feeds a peer's routes to every node just when memory is short, and past that number it needs this same rule.
 
-No rule that hears only `CutOff` can do it: a chain of hand-overs and a peer that means to hold us up say the same. For that reason the decider's two tests cannot both pass, whatever the rule.
-What is left to try is to name the prefixes in the dropped input without importing them, and to hold only those for the next barrier. A peer could then delay only what it announces. That needs a new message, a paced
-parse of an ended session on whichever copy owns it, and an answer for input that breaks the parser. It was not built.
+**Tests.** In `node/src/sessions/slot/cut_off_tests.rs`, `a_barrier_waits_for_the_path_that_followed_that_of_a_cleared_peer` and the two after it show the gap if the barrier ignores the news. The next three
+(`…_sessions_that_began_later`, `…_new_configurations_end_them`, `…_they_are_evicted`) show it if the barrier asks only once more. `what_a_peer_sends_is_never_a_cause_to_ask_again_and_again`,
+`sessions_that_are_cut_off_hold_a_withdrawal_up_for_one_more_question` and `evictions_hold_a_withdrawal_up_for_two_seconds` show the bounds. `a_barrier_hears_from_a_node_that_had_a_slot_between_two_questions`
+and the test after it cover the two moves, on the barrier alone: no gap from that was shown on a whole cluster.
 
-A third reader only read the change for connections ahead of their OPEN, and ran nothing: whoever can open one can cause the second question, but no number of them a third.
+The decider's two tests once gave it the same news and wanted different answers, so no rule could pass both. Each now names its cause, and wants the same number of questions as before.
+
+**Cost.** A barrier during which a session is cut off takes at least two questions. While evictions come in every question it takes 2 s and two questions, and a withdrawal may wait for two such barriers.
+A node's departure costs a running barrier, also if it had answered. One more message in version 6 of the protocol.
+
+**A second reader** of the first fix found one end that said nothing: that of a connection whose OPEN was still unparsed, with an UPDATE acknowledged behind it, which the barrier does wait for (bug 9). It now says `CutOff` too.
+`a_connection_can_be_cut_off_ahead_of_its_open` fails without that. By reading, `CutOff` is ahead of its own node's answer, as both take one queue and one channel.
+
+**Wrong guesses.**
+
+- *Ask once more, whatever the cause.* This was the first fix. Two cut-offs in a row made a gap, also those of an operator.
+- *Ask until no session is cut off, whatever the cause.* This was built. A peer could hold every withdrawal up, as in bugs [9](bug-09-second-connection.md) and [10](bug-10-endless-replay.md).
+- *Count only sessions that are older than the barrier.* The path can pass through sessions that are not.
+- *Name the prefixes in the dropped input, and hold only those* (on paper). That takes the second way out above. A peer that writes a bad message and then an UPDATE could keep any withdrawn route alive, even one that
+  its import policy denies. Nor can a report hold back one route, so it would still hold up all withdrawals from peers to which a backup is hidden.

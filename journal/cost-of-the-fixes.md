@@ -70,7 +70,7 @@ Version 6 reads the disks of version 5.
 | heartbeats | `silent_for` in the answer, and `is_clear` in the reply to a pre-vote (103); a probe of a dismissal (31); a tally of each link's last seconds (157) |
 | the record, between nodes | it goes in parts, by `Part` and `WantsPart` (126) |
 | a session's journal | the addressee, and lists of deferred routes, also in the cursor (92); what was sent ahead (123, 133); `Macs` (127) |
-| the feed | `Marks` and `Sent` (99); `Laggards` (100, 110); `CutOff` (160); a frame's number can say "busy" (47) |
+| the feed | `Marks` and `Sent` (99); `Laggards` (100, 110); `CutOff`, with its cause (160); a frame's number can say "busy" (47) |
 | packets between nodes | `Missing` (93); a finished checksum for each segment in a bundle (168) |
 | questions between nodes | `Abandon`, and what the answer to `Stop` means (105, 107); a field each in the statistics (27) and in those of memory (116); the answer to `Offers` (152, 153); `Peers` is gone (154, 155) |
 | a session's marks of routes that were sent early | another hash (141) |

@@ -140,3 +140,8 @@ Reading the session's side of export gave [bug 169](bug-169-skipped-export-rules
 Only read, with nothing found: wants and offers around a refresh, cursors that move unrecorded, the floor for a peer that reconnects, and locations or numbers of paths during a change of import.
 A client that stalls in a pass during a change of import finishes that pass afterwards, so it may still be sent routes under the earlier export rules. The next pass puts that right.
 A second reader tried the doubt that was left, about sessions that we close at once with input unparsed. It is [bug 160](bug-160-cut-off-with-unparsed-input.md).
+
+## Every way in which a session ends
+
+Each was read for acknowledged input that it could drop. A collision, a restart that runs out and a peer that comes back as another router all wait for the input, as do resets and both hold timers.
+The others are sorted by cause in bug 160, which also settles the doubt about a slot that moves twice in one question.

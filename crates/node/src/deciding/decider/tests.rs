@@ -228,13 +228,13 @@ fn a_withdrawal_waits_for_a_round_in_which_no_path_can_have_been_missed() {
 }
 
 /// How many questions a withdrawal waits for, if a session is cut off during each of the first so many.
-fn questions_despite_cut_offs(cut_offs: usize) -> Option<usize> {
+fn questions_despite_cut_offs(cause: Cause, cut_offs: usize) -> Option<usize> {
     let (mut lone, prefix) = (Lone::new(), prefixes().next().unwrap());
     lone.send(prefix, None);
-    (0..100).position(|question| {
+    (0..1000).position(|question| {
         lone.step();
         if question < cut_offs {
-            lone.decider.handle_cut_off();
+            lone.decider.handle_cut_off(cause);
         }
         lone.answer();
         lone.commit();
@@ -245,16 +245,23 @@ fn questions_despite_cut_offs(cut_offs: usize) -> Option<usize> {
 #[test]
 fn sessions_that_are_cut_off_hold_a_withdrawal_up_for_one_more_question() {
     assert_eq!(
-        [0, 1, 100].map(questions_despite_cut_offs),
+        [0, 1, 100].map(|it| questions_despite_cut_offs(Cause::Refusal, it)),
         [1, 2, 2].map(Some)
     );
 }
 
 /// The second session took the path with it that had followed the first one's.
 #[test]
-#[should_panic = "bug 160"]
 fn a_withdrawal_waits_for_a_question_during_which_no_session_is_cut_off() {
-    assert_eq!(questions_despite_cut_offs(2), Some(3), "bug 160");
+    assert_eq!(questions_despite_cut_offs(Cause::Cost, 2), Some(3));
+    assert_eq!(questions_despite_cut_offs(Cause::Order, 2), Some(3));
+    assert_eq!(questions_despite_cut_offs(Cause::Order, 900), Some(901));
+}
+
+/// A question takes 4 ms.
+#[test]
+fn evictions_hold_a_withdrawal_up_for_two_seconds() {
+    assert_eq!(questions_despite_cut_offs(Cause::Cost, 1000), Some(501));
 }
 
 /// How many questions a withdrawal waits for, if `moving` says which slot moves during each.
@@ -286,12 +293,48 @@ fn a_round_does_not_wait_for_a_node_that_has_left_service() {
     let mut lone = Lone::new();
     let (mut barrier, view) = (Barrier::new(&lone.view), &mut lone.view);
     barrier.begin();
-    barrier.ask(&mut lone.mesh, view);
+    barrier.ask(&mut lone.mesh, view, lone.now);
     barrier.follow(view, &[]);
     assert!(barrier.is_running());
     let node = Arc::make_mut(&mut view.map).nodes.get_mut(&view.me);
     node.unwrap().tenure = None;
     barrier.follow(view, &[]);
+    assert!(!barrier.is_running());
+}
+
+/// Nodes `b` and `c` have no slot at the first question. During it, one goes to `b` and on to `c`.
+/// Returns the barrier, which has asked a second time, and that question.
+fn after_two_moves(lone: &mut Lone) -> (Barrier, u64) {
+    let (me, map) = (lone.view.me, Arc::make_mut(&mut lone.view.map));
+    for name in ["b", "c"] {
+        map.nodes.insert(NodeId::of(name), map.nodes[&me].clone());
+    }
+    lone.mesh.set_map(map);
+    let mut barrier = Barrier::new(&lone.view);
+    let first = (lone.view.tenure().unwrap().0 << 32) + 1;
+    barrier.begin();
+    barrier.ask(&mut lone.mesh, &lone.view, lone.now);
+    Arc::make_mut(&mut lone.view.map).slots[7].owner = NodeId::of("c");
+    barrier.follow(&lone.view, &[SlotId(7)]);
+    assert!(!barrier.handle_answer(me, first));
+    barrier.ask(&mut lone.mesh, &lone.view, lone.now);
+    (barrier, first + 1)
+}
+
+/// `b` may have ended a session, of which `c` then knows nothing. What it has said of that is ahead of its answer.
+#[test]
+fn a_barrier_hears_from_a_node_that_had_a_slot_between_two_questions() {
+    let (mut barrier, question) = after_two_moves(&mut Lone::new());
+    let finished = ["c", "a", "b"].map(|name| barrier.handle_answer(NodeId::of(name), question));
+    assert_eq!(finished, [false, false, true]);
+}
+
+#[test]
+fn a_barrier_is_void_if_such_a_node_may_have_left_service_unheard() {
+    let mut lone = Lone::new();
+    let (mut barrier, _) = after_two_moves(&mut lone);
+    Arc::make_mut(&mut lone.view.map).departures += 1;
+    barrier.follow(&lone.view, &[]);
     assert!(!barrier.is_running());
 }
 

@@ -5,16 +5,18 @@ use std::time::{Duration, Instant};
 
 use bgp::{Attributes, Prefix};
 use cluster::{Event, LogIndex, Request, SlotId, slot_of};
-use config::{LocationId, Role};
+use config::{Config, LocationId, Role};
 use rib::{RouteWriter, SessionId, Source};
 
 use super::copy::Duty;
 use super::tests::{churn, lone_node, lone_node_with, sessions};
 use crate::Worker;
-use crate::feed::Feed;
+use crate::feed::{Cause, Feed};
 use crate::sessions::journal::{Phase, Record};
 use crate::sessions::session::Session;
 use crate::sessions::session::tests::{CONFIG, dialect, taken_over};
+
+const SECOND: Duration = Duration::from_secs(1);
 
 fn wanted() -> Prefix {
     IpAddr::from([198, 51, 100, 1]).into()
@@ -73,22 +75,21 @@ fn announce_slowly(worker: &mut Worker, host: u8) {
 
 /// Peer 1 loses its path while peer 2's waits behind a full feed. Peer 3's is acknowledged just before
 /// peer 2 is `cut_off`. Returns whether the prefix stayed until that path came.
-fn waits_for_the_third_path(cut_off: impl FnOnce(&mut Worker, Instant)) -> bool {
+fn waits_for_the_third_path(cut_off: impl FnOnce(&mut Worker, &mut Instant)) -> bool {
     let mut now = Instant::now();
     let worker = &mut lone_node_with(&CONFIG.replace("10.0.0.1", "10.0.0.0/24"), now);
     (1..=3).for_each(|host| connect(worker, host, now));
-    let mut run = |worker: &mut Worker, steps| {
+    let run = |worker: &mut Worker, now: &mut Instant, steps| {
         for _ in 0..steps {
-            now += Duration::from_micros(100);
-            worker.step(now);
+            *now += Duration::from_micros(100);
+            worker.step(*now);
             commit(worker);
         }
-        now
     };
     let paths = |worker: &mut Worker| worker.shards().explain(wanted(), LocationId::OWN).len();
-    run(worker, 2 * rib::SHARDS);
+    run(worker, &mut now, 2 * rib::SHARDS);
     session(worker, 1).replica.apply(announcement());
-    run(worker, 10);
+    run(worker, &mut now, 10);
     assert!(is_advertised(worker));
 
     let slots = worker.slots();
@@ -97,17 +98,17 @@ fn waits_for_the_third_path(cut_off: impl FnOnce(&mut Worker, Instant)) -> bool 
     let mut withdrawal = Vec::new();
     bgp::write_withdrawals(&mut withdrawal, &[wanted().into()], &dialect());
     (session(worker, 1).replica).apply(Record::Input(withdrawal.into()));
-    let then = run(worker, 10);
+    run(worker, &mut now, 10);
     assert!(worker.shards().wants_barrier());
     assert!(session(worker, 2).holds_barrier());
 
     announce_slowly(worker, 3);
-    cut_off(worker, then);
-    run(worker, 10);
+    cut_off(worker, &mut now);
+    run(worker, &mut now, 10);
     assert_eq!(paths(worker), 0);
     let has_waited = is_advertised(worker);
     worker.slots().feeder.full.clear();
-    run(worker, 10);
+    run(worker, &mut now, 10);
     assert!(paths(worker) == 1 && is_advertised(worker));
     has_waited
 }
@@ -151,29 +152,84 @@ fn so_it_does_if_the_shards_ignore_a_peer_ahead_of_its_end() {
             session,
             routes,
         });
-        (0..10).for_each(|_| _ = worker.step(now));
+        (0..10).for_each(|_| _ = worker.step(*now));
         self::session(worker, 2).replica.discard();
     }));
 }
 
-/// Hands the path on from peer 3 through so many peers that connect during the barrier. Each is
-/// cleared in a question of its own, once the next one's path is acknowledged.
-fn waits_for_the_path_after_clearing(peers: u8) -> bool {
+/// Hands the path on from peer 3 through so many peers that connect during the barrier. Each is ended
+/// in a question of its own, which takes `time`, once the next one's path is acknowledged.
+fn waits_for_the_path_after(peers: u8, time: Duration, end: impl Fn(&mut Worker, u8)) -> bool {
     waits_for_the_third_path(|worker, now| {
-        worker.slots().clear(peer(2), "cleared");
+        end(worker, 2);
         for host in 3..3 + peers {
-            (0..10).for_each(|_| _ = worker.step(now));
-            connect(worker, host + 1, now);
+            // The feed stays full, and no checkpoint comes through it to open its spare.
+            worker.slots().checkpoint.is_running = true;
+            *now += time;
+            (0..10).for_each(|_| _ = worker.step(*now));
+            connect(worker, host + 1, *now);
             announce_slowly(worker, host + 1);
-            worker.slots().clear(peer(host), "cleared");
+            end(worker, host);
         }
     })
 }
 
+fn evict(worker: &mut Worker, host: u8) {
+    worker.slots().hold_down(peer(host), "too costly");
+}
+
+#[test]
+fn so_it_does_if_the_path_passes_through_sessions_that_began_later() {
+    let clear = |worker: &mut Worker, host| _ = worker.slots().clear(peer(host), "cleared");
+    for time in [Duration::ZERO, SECOND] {
+        assert!(waits_for_the_path_after(4, time, clear));
+    }
+}
+
+#[test]
+fn so_it_does_if_new_configurations_end_them() {
+    let without = Config::parse(&CONFIG.replace("10.0.0.1", "10.0.1.1")).unwrap();
+    let remove = |worker: &mut Worker, host| session(worker, host).handle_config(&without);
+    assert!(waits_for_the_path_after(4, SECOND, remove));
+}
+
+#[test]
+fn so_it_does_if_they_are_evicted() {
+    assert!(waits_for_the_path_after(8, SECOND / 5, evict));
+}
+
 #[test]
 #[should_panic = "bug 160"]
-fn so_it_does_if_the_path_passes_through_sessions_that_began_later() {
-    assert!(waits_for_the_path_after_clearing(4), "bug 160");
+fn so_it_does_if_every_question_has_an_eviction_for_seconds() {
+    assert!(waits_for_the_path_after(4, SECOND, evict), "bug 160");
+}
+
+/// What the node says of a session that has `first` ahead of an announcement.
+fn causes_after(first: Vec<u8>) -> [bool; 3] {
+    let now = Instant::now();
+    let mut worker = lone_node(now);
+    let slots = worker.slots();
+    let mut session = taken_over(Vec::new(), now);
+    session.replica.apply(Record::Input(first.into()));
+    session.replica.apply(announcement());
+    slots.insert(session);
+    (0..3).for_each(|_| _ = slots.step(true, Default::default(), now));
+    assert!(slots.sessions().all(|it| it.replica.phase.is_closing()));
+    [Cause::Refusal, Cause::Cost, Cause::Order]
+        .map(|cause| (slots.feeder).has_said(|it| matches!(it, Feed::CutOff(it) if *it == cause)))
+}
+
+/// Any peer can send these as often as it can connect.
+#[test]
+fn what_a_peer_sends_is_never_a_cause_to_ask_again_and_again() {
+    let (mut too_many, attrs) = (Vec::new(), Attributes::new(peer(1)).to_bytes());
+    let hosts = (0..2001).map(|it| Prefix::from(IpAddr::from(u32::to_be_bytes(20 << 24 | it))));
+    let nlri = Vec::from_iter(hosts.map(Into::into));
+    bgp::write_announcements(&mut too_many, &attrs, &nlri, &dialect()).unwrap();
+    let cease = bgp::Notification::reset("").encode();
+    for first in [vec![0; bgp::KEEPALIVE.len()], too_many, cease.into()] {
+        assert_eq!(causes_after(first), [true, false, false]);
+    }
 }
 
 /// A peer may write its OPEN, KEEPALIVE and UPDATE at once, and the barrier waits for all of them.
@@ -192,7 +248,7 @@ fn a_connection_can_be_cut_off_ahead_of_its_open() {
     slots.clear(peer(1), "cleared");
     slots.step(true, Default::default(), now);
     assert!(slots.sessions().all(|it| it.replica.phase.is_closing()));
-    assert!(slots.feeder.has_said(|it| matches!(it, Feed::CutOff)));
+    assert!(slots.feeder.has_said(|it| matches!(it, Feed::CutOff(_))));
 }
 
 #[test]
@@ -204,7 +260,7 @@ fn a_session_that_ends_with_all_its_input_fed_costs_no_question() {
     slots.clear(peer(1), "cleared");
     slots.step(true, Default::default(), now);
     assert!(slots.sessions().all(|it| it.replica.phase.is_closing()));
-    assert!(!slots.feeder.has_said(|it| matches!(it, Feed::CutOff)));
+    assert!(!slots.feeder.has_said(|it| matches!(it, Feed::CutOff(_))));
 }
 
 #[test]
@@ -221,5 +277,9 @@ fn an_end_that_the_next_owner_commits_is_taken_for_a_cut_off() {
     assert!(matches!(copy.duty, Duty::TakingOver { .. }));
     slots.copies.insert(slot, copy);
     slots.step(true, Default::default(), now);
-    assert!(slots.feeder.has_said(|it| matches!(it, Feed::CutOff)));
+    assert!(
+        slots
+            .feeder
+            .has_said(|it| matches!(it, Feed::CutOff(Cause::Order)))
+    );
 }

@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use super::Slots;
 use super::owner::Owner;
 use crate::clock::REPEAT_INTERVAL;
+use crate::feed::Cause;
 use crate::sessions::journal::{Batch, HoldDown, Phase, Record};
 use crate::sessions::session::Session;
 
@@ -158,9 +159,8 @@ impl Slots {
             owner.hold_downs.propose(hold);
         }
         for session in owner.sessions.iter_mut().filter(|s| s.address() == peer) {
-            session
-                .fsm
-                .notify(&Notification::cease(Cease::OutOfResources), Some(reason));
+            let cease = Notification::cease(Cease::OutOfResources);
+            session.may_end_for(Cause::Cost, |it| it.fsm.notify(&cease, Some(reason)));
         }
     }
 
@@ -170,7 +170,8 @@ impl Slots {
         let is_held = owner.hold_downs.propose_lift(peer);
         let mut sessions = Vec::new();
         for session in owner.sessions.iter_mut().filter(|it| it.address() == peer) {
-            session.fsm.notify(&Notification::reset(message), None);
+            let cease = Notification::reset(message);
+            session.may_end_for(Cause::Order, |it| it.fsm.notify(&cease, None));
             sessions.push(session.replica.id);
         }
         Some(Clearing {
