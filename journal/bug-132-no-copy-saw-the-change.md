@@ -1,6 +1,6 @@
 # Open: bug 132, a takeover after a change of policy can still repeat routes
 
-It is mended but for the cases under "What is left".
+It is mended but for the case under "What is left".
 
 **How it showed.** A client is behind when the export policy changes. Then all three nodes restart in turn. When it reads on, it is sent all 20,000 routes that it holds again (`FAULT=each takeover_after_a_change`).
 `overlaps.py 25 3 4` showed repeats too, when import and export rules change together just as a node pauses. No session ends. P1 promises no duplicates.
@@ -16,11 +16,12 @@ The peer's group is made under each configuration, and under each transition bet
 
 **Cost.** Such a session gets no UPDATE until the history is parsed, for 2 s at most. The parsed configurations are kept for 5 s, and only as many are read as the budget has room for. No format changes.
 
-**What is left.** The table is still sent again
+**Changes of import rules that overlapped.** The group's name then depends on which shards had skipped which version, and only a node that ran remembered that. But it follows from the versions that each shard
+has stated, which a copy of the table already carries. They were dropped as soon as the table had left them, and are now kept for 20 versions more. That costs up to 20 short statements in each piece of a copy, and no format changes.
+`nor_does_a_node_that_has_restarted_since_two_changes_overlapped` failed before. It was not tried on real processes.
 
-- by a node that has restarted since two changes of import rules overlapped. The group's name then depends on which shards had finished with which, and only a node that ran remembers that.
-  `nor_does_a_node_that_has_restarted_since_two_changes_overlapped` is expected to fail;
-- if no copy kept the group, and its configuration has left the history (20 versions, 4 MiB), does not fit the budget, or is not parsed in time.
+**What is left.** The table is still sent again if no copy kept the group, and its configuration has left the history (20 versions, 4 MiB), does not fit the budget, or is not parsed in time.
+`nor_does_one_that_cannot_read_the_old_configuration` is expected to fail. Without the old rules nobody can tell what the peer holds, so they would have to move with the session. That was not built.
 
 By reading only: a pass that changes group does not recall what the peer holds of entries that were decided again since its last. That is so without a takeover too.
 

@@ -11,15 +11,15 @@ use bgp::{Dialect, Family};
 use config::Config;
 
 use super::{
-    Cursor, ExportRules, Exporter, UpdateGroups,
+    Cursor, Exporter, UpdateGroups,
     table_cursor::TableCursor,
     table_exporter::{GroupState, TableExporter},
     update_group::{Transition, UpdateGroup},
 };
 use crate::{
-    PolicyVersion, SHARDS,
+    LocRib, PolicyVersion,
     family::{TableFormat, each_family, for_each_family},
-    loc_rib::ShardVersions,
+    loc_rib::Versions,
 };
 
 /// Configurations with their policy versions, the newest first and with none missing in between.
@@ -63,12 +63,12 @@ impl Exporter {
         &mut self,
         (cursor, groups): (&Cursor, &UpdateGroups),
         (peer, dialect): (IpAddr, &Dialect),
-        (lineage, rules): (&Lineage, &ExportRules),
+        (lineage, loc_rib): (&Lineage, &LocRib),
     ) {
         for_each_family!(F => {
             let (table, family) = (self.tables.of_mut::<F>(), <F as bgp::Format>::FAMILY);
             for name in table.unknown(cursor.tables.of::<F>().as_deref(), groups) {
-                let past = (lineage, rules.were_in_force(family));
+                let past = (lineage, loc_rib.tables.of::<F>().versions());
                 if let Some(group) = find(name, (peer, dialect, family), past) {
                     GroupState::of(&mut table.groups, &group);
                 }
@@ -93,7 +93,7 @@ impl<F: TableFormat> TableExporter<F> {
 fn find(
     name: u64,
     (peer, dialect, family): (IpAddr, &Dialect, Family),
-    (lineage, were_in_force): (&Lineage, &[ShardVersions]),
+    (lineage, versions): (&Lineage, &Versions),
 ) -> Option<Arc<UpdateGroup>> {
     let own = |(version, config): &(_, Arc<Config>)| {
         let group = &config.peer(peer)?.group;
@@ -109,19 +109,14 @@ fn find(
         let pairs = all[n..].windows(2).filter(|it| it[0].0 != it[1].0);
         for (oldest, group) in pairs.take(MOST_KEPT).map(|it| &it[1]) {
             each.insert(0, Arc::clone(group));
-            // Unless changes have overlapped, all shards had the same version.
-            let seen = (were_in_force.iter()).filter(|it| it.iter().min() == Some(oldest));
-            let transition = |in_force| {
-                UpdateGroup::in_transition(Transition {
-                    oldest: *oldest,
-                    each: each.clone(),
-                    in_force,
-                    equals: Vec::new(),
-                })
-            };
-            let mut made = (seen.cloned().chain([[*oldest; SHARDS].into()])).map(transition);
-            if let Some(found) = made.find(|it| it.fingerprint() == name) {
-                return Some(found);
+            let made = UpdateGroup::in_transition(Transition {
+                oldest: *oldest,
+                each: each.clone(),
+                in_force: versions.in_force_with(*oldest),
+                equals: Vec::new(),
+            });
+            if made.fingerprint() == name {
+                return Some(made);
             }
         }
     }

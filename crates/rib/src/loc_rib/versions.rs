@@ -11,8 +11,12 @@ use crate::{PolicyVersion, SHARDS, ShardId};
 /// For each shard, a version under which all its older decisions hold.
 pub(crate) type ShardVersions = Arc<[PolicyVersion]>;
 
+/// Statements are kept for so many versions that the table has left, which is as many configurations as the
+/// cluster's history has. A cursor may still name an update group of that time.
+const VERSIONS_RECALLED: u32 = 20;
+
 pub(crate) struct Versions {
-    /// What has been stated for each shard, in order, from `oldest` on. None is empty.
+    /// What has been stated for each shard, in order, from somewhat before `oldest` on. None is empty.
     stated: Vec<Vec<PolicyVersion>>,
     /// The version of the shard that is furthest behind.
     oldest: PolicyVersion,
@@ -42,12 +46,18 @@ impl Versions {
         let latest = self.stated.iter().filter_map(|stated| stated.last());
         self.oldest = latest.copied().min().unwrap_or_default();
         for stated in &mut self.stated {
-            stated.retain(|&version| version >= self.oldest);
+            stated.retain(|&version| version.0 + VERSIONS_RECALLED >= self.oldest.0);
         }
-        let in_force = self.stated.iter().map(|stated| stated[0]);
-        if in_force.clone().ne(self.in_force.iter().copied()) {
-            self.in_force = in_force.collect();
+        let in_force = self.in_force_with(self.oldest);
+        if in_force != self.in_force {
+            self.in_force = in_force;
         }
+    }
+
+    /// What was in force while `oldest` was the oldest version. Where changes overlapped, some shards skipped it.
+    pub(crate) fn in_force_with(&self, oldest: PolicyVersion) -> ShardVersions {
+        let first = |stated: &Vec<_>| stated.iter().copied().find(|&it| it >= oldest);
+        (self.stated.iter().map(|it| first(it).unwrap_or(oldest))).collect()
     }
 
     pub(super) fn of(&self, shard: ShardId) -> &[PolicyVersion] {
