@@ -227,7 +227,7 @@ fn what_a_peer_sends_is_never_a_cause_to_ask_again_and_again() {
     let nlri = Vec::from_iter(hosts.map(Into::into));
     bgp::write_announcements(&mut too_many, &attrs, &nlri, &dialect()).unwrap();
     let cease = bgp::Notification::reset("").encode();
-    for first in [vec![0; bgp::KEEPALIVE.len()], too_many, cease.into()] {
+    for first in [vec![0; bgp::KEEPALIVE.len()], too_many, cease] {
         assert_eq!(causes_after(first), [true, false, false]);
     }
 }
