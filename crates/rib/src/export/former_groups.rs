@@ -26,7 +26,7 @@ use crate::{
 pub type Lineage = Vec<(PolicyVersion, Arc<Config>)>;
 
 /// Each holds its export policy, so no more than these are kept.
-pub(super) const MOST_KEPT: usize = 4;
+const MOST_KEPT: usize = 4;
 
 /// The oldest first.
 #[derive(Clone, Default)]
@@ -107,7 +107,7 @@ fn find(
         let mut each = vec![Arc::clone(newest)];
         // A version's export rules are the last that it had.
         let pairs = all[n..].windows(2).filter(|it| it[0].0 != it[1].0);
-        for (oldest, group) in pairs.take(MOST_KEPT).map(|it| &it[1]) {
+        for (oldest, group) in pairs.map(|it| &it[1]) {
             each.insert(0, Arc::clone(group));
             let made = UpdateGroup::in_transition(Transition {
                 oldest: *oldest,

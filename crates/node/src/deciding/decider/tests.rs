@@ -229,11 +229,15 @@ fn a_withdrawal_waits_for_a_round_in_which_no_path_can_have_been_missed() {
 
 /// How many questions a withdrawal waits for, if a session is cut off during each of the first so many.
 fn questions_despite_cut_offs(cause: Cause, cut_offs: usize) -> Option<usize> {
+    questions_despite(|question| (question < cut_offs).then_some(cause))
+}
+
+fn questions_despite(cut_off_in: impl Fn(usize) -> Option<Cause>) -> Option<usize> {
     let (mut lone, prefix) = (Lone::new(), prefixes().next().unwrap());
     lone.send(prefix, None);
     (0..1000).position(|question| {
         lone.step();
-        if question < cut_offs {
+        if let Some(cause) = cut_off_in(question) {
             lone.decider.handle_cut_off(cause);
         }
         lone.answer();
@@ -262,6 +266,15 @@ fn a_withdrawal_waits_for_a_question_during_which_no_session_is_cut_off() {
 #[test]
 fn evictions_hold_a_withdrawal_up_for_two_seconds() {
     assert_eq!(questions_despite_cut_offs(Cause::Cost, 1000), Some(501));
+}
+
+/// Neither the peers' other means nor an operator who clears one now and then give them more.
+#[test]
+fn nothing_renews_the_time_that_evictions_have() {
+    for other in [Cause::Refusal, Cause::Order] {
+        let cause = |question| Some([Cause::Cost, other][usize::from(question % 100 == 50)]);
+        assert!(questions_despite(cause).is_some_and(|it| it <= 501));
+    }
 }
 
 /// How many questions a withdrawal waits for, if `moving` says which slot moves during each.

@@ -198,6 +198,16 @@ fn so_it_does_if_they_are_evicted() {
     assert!(waits_for_the_path_after(8, SECOND / 5, evict));
 }
 
+/// The time that the operator has taken is not the evictions'.
+#[test]
+fn so_it_does_if_one_is_evicted_after_others_were_cleared() {
+    let end = |worker: &mut Worker, host| match host {
+        6 => evict(worker, host),
+        _ => _ = worker.slots().clear(peer(host), "cleared"),
+    };
+    assert!(waits_for_the_path_after(4, SECOND, end));
+}
+
 #[test]
 #[should_panic = "bug 160"]
 fn so_it_does_if_every_question_has_an_eviction_for_seconds() {
@@ -229,6 +239,25 @@ fn what_a_peer_sends_is_never_a_cause_to_ask_again_and_again() {
     let cease = bgp::Notification::reset("").encode();
     for first in [vec![0; bgp::KEEPALIVE.len()], too_many, cease] {
         assert_eq!(causes_after(first), [true, false, false]);
+    }
+}
+
+/// That is why a refusal loses no path.
+#[test]
+fn what_is_ahead_of_a_bad_message_is_fed_and_what_is_behind_it_is_not() {
+    for is_ahead in [true, false] {
+        let now = Instant::now();
+        let (mut worker, mut session) = (lone_node(now), taken_over(Vec::new(), now));
+        let slots = worker.slots();
+        (0..3).for_each(|_| _ = slots.step(true, Default::default(), now));
+        let mut input = [announcement(), Record::Input(vec![0; 19].into())];
+        input.rotate_left(usize::from(!is_ahead));
+        input.into_iter().for_each(|it| session.replica.apply(it));
+        slots.insert(session);
+        (0..3).for_each(|_| _ = slots.step(true, Default::default(), now));
+        assert!(slots.sessions().all(|it| it.replica.phase.is_closing()));
+        let is_fed = (slots.feeder).has_said(|it| matches!(it, Feed::Routes { .. }));
+        assert_eq!(is_fed, is_ahead);
     }
 }
 
