@@ -32,3 +32,8 @@ Each session now has a deadline of its own (`changes_that_outrun_the_reading_of_
 Before that change, the case passed 16 times of 16, two at a time on four cores.
 
 **Another second reader** saw that test fail without the deadline, and read that a session which gives up goes on just as with an empty history. Nothing was found.
+
+**A second reader of the kept statements** saw their test fail without them, and compared takeovers with the last owner after 34 series of up to 32 changes. Every table was right. But five or more changes that overlapped
+had the table sent again, as no transition over more than four was tried. Now all in the history are, at most 190 for a name: `nor_does_one_after_as_many_overlapping_changes_as_the_history_has` fails without that.
+The README said that only a newer copy needs the history. No copy keeps the group of a transition, so after a change of import rules any does.
+By reading, a shard keeps at most 20 statements more than before, and neither `latest` nor what is in force depends on them.

@@ -12,7 +12,7 @@ asks all slots again. One question without a cut-off is a proof: each path that 
 | cause | who can repeat it | the barrier asks again |
 | --- | --- | --- |
 | `Order`: `peer clear`, a new configuration, a takeover | the operator and the cluster | always |
-| `Cost`: an eviction, a quarantine, a failure of the parser | an evicted address, after 30 s; a range, at once | for 2 s, and at least once |
+| `Cost`: an eviction, a quarantine, a failure of the parser | an evicted address, after 30 s; a range or a quarantined peer, at once | for 2 s from the first, and at least once |
 | `Refusal`: a bad message, a NOTIFICATION, `max_prefixes`, a refused connection | any peer, at once | once |
 
 A refusal loses no path. All that came before the message is fed ahead of the end, and what follows it in the stream comes after the session's end, as on any router. Its one question is only a margin.
@@ -21,7 +21,7 @@ Resets and the send hold timer parse the input first, and the hold timer does no
 **A slot that moved twice.** The owner in between was never asked, so its `CutOff`, or its last routes, could come after the barrier or be lost with it. Now every node in service answers the question that follows a move,
 and a barrier is void if any node leaves service.
 
-**Still open.** A gap remains if every question for 2 s has a cut-off for `Cost`, and the prefix's only path passes from each of those sessions to the next unseen.
+**Still open.** A gap remains if every question has a cut-off, two of them for `Cost` and over 2 s apart, and the prefix's only path passes from each of those sessions to the next unseen.
 `so_it_does_if_every_question_has_an_eviction_for_seconds` is expected to fail. Where a question takes over 2 s, two such sessions are enough.
 
 **No rule closes it for every configuration.** Let an import policy make 64 KB of a small attribute set. A peer withdraws so many prefixes that one such path for each is past the budget. Addresses of a range announce them all,
@@ -44,6 +44,15 @@ A node's departure costs a running barrier, also if it had answered. One more me
 
 **A second reader** of the first fix found one end that said nothing: that of a connection whose OPEN was still unparsed, with an UPDATE acknowledged behind it, which the barrier does wait for (bug 9). It now says `CutOff` too.
 `a_connection_can_be_cut_off_ahead_of_its_open` fails without that. By reading, `CutOff` is ahead of its own node's answer, as both take one queue and one channel.
+
+**A second reader of the causes** found that the 2 s ran from the barrier's first question, so after 2 s of `peer clear` a single eviction made a gap. They now run from the first question with an eviction:
+`so_it_does_if_one_is_evicted_after_others_were_cleared` failed before, and `nothing_renews_the_time_that_evictions_have` shows the bound. Each of the three rules (the causes, the owners in between, departures)
+was taken out in turn, and its tests failed. The rest was only read:
+
+- No peer can bring about an `Order` alone. Its end can be in a journal that a new owner commits, but once for each move, and its UPDATE there voids the barrier anyway.
+- `Order` has no bound. A script that clears a peer with unparsed input in every question holds all withdrawals up while it runs, as one that keeps changing the configuration always did. That is the price of I8.
+- A paused node without slots now holds up the question that follows a move, until it is taken out. That voids the barrier, and the next does not ask it.
+- The argument that no rule closes the gap holds for input past the budget only, as it says. What would fit has a fix left to try.
 
 **Wrong guesses.**
 

@@ -1,4 +1,4 @@
-# Six changes of tests, read by somebody else
+# Changes of tests, read by somebody else
 
 A test that is changed to pass must stay as strict. A second reader, who wrote none of these, checked each.
 
@@ -24,3 +24,16 @@ Each was undone on ef0f0ac, and run. **None hid a failure in these runs.**
 
 The first two traded cover for time. What the old `policy-edit` shows is a price: a group that gets all paths is sent four times as much when feeds arrive in turn.
 The third is right on its face, since a connection does stand still until its lost packet is resent. The seed that called for it was not recorded, and we found none.
+
+## Two that now name a cause
+
+c3c65a5, for [bug 160](bug-160-cut-off-with-unparsed-input.md). The decider's tests had given it the same news and wanted different answers.
+
+| test | as strict? |
+| --- | --- |
+| `a_withdrawal_waits_for_a_question_during_which_no_session_is_cut_off` | Yes. It wants the same three questions for `Cost` and `Order`, and is no longer expected to fail. It fails if the barrier asks only once more. It leaves out `Refusal`, which loses no path. |
+| `sessions_that_are_cut_off_hold_a_withdrawal_up_for_one_more_question` | For `Refusal`, yes: the same numbers, and it fails if the barrier always asks again. For the other causes its bound is gone, by intent. Evictions have one of 2 s, with a test, and the operator has none. |
+
+So the first rests on a claim: what follows a bad message or a passed limit comes after the session's end. It is right. RFC 4271 section 6 and RFC 4486 section 4 end the session at that message, whatever TCP has acknowledged.
+What is ahead of a bad message is fed (`what_is_ahead_of_a_bad_message_is_fed_and_what_is_behind_it_is_not`). By reading, so is the UPDATE that passes a limit, a replay that meets either voids the barrier,
+and a limit that a new configuration lowers is an `Order`.
