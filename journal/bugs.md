@@ -179,5 +179,6 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 171 | [nodes that lost packets both ways hid each other](bug-171-lossy-nodes-hid-each-other.md) | mended |
 | 172 | [most nodes were taken out for loss, a few at a time](bug-172-most-went-out-a-few-at-a-time.md) | **open in part** |
 | 178 | [the lab blamed the reset of a connection that the peer had given up](bug-178-reset-of-a-connection-given-up.md) | mended |
+| 193 | [two trials of doors ended together](bug-193-two-trials-ended-together.md) | mended |
 
 [Doubts that were tried](doubts.md) have a page of their own.

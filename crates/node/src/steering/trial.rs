@@ -48,6 +48,8 @@ pub(super) struct Trials {
     rested_at: Option<Instant>,
     /// For the sessions here.
     accused: BTreeMap<IpAddr, Accusations>,
+    /// When this node last held a door.
+    held_at: Option<Instant>,
     /// By IP version: until when this node is to hold no door.
     until: [Option<Instant>; 2],
     /// By IP version: since when its door is unproven, and how often it has been tried for that, last when.
@@ -173,9 +175,13 @@ impl Trials {
     pub(super) fn tick(&mut self, is_unproven: [bool; 2], view: &View, now: Instant) -> [bool; 2] {
         self.accused.retain(|_, it| now < it.until);
         let is_spare = |&id: &NodeId| id != view.me && view.map.attracts_traffic(id);
-        // One of them may be accused next, or fail.
-        let is_needed = view.map.in_service().filter(is_spare).count() < 2
-            && !view.map.doors.contains(&view.me);
+        let holds_door = view.map.doors.contains(&view.me);
+        self.held_at = holds_door.then_some(now).or(self.held_at);
+        // One of them may be accused next, or fail. But an earlier trial gives way first, or the doors
+        // would come straight back.
+        let is_latest = self.held_at.is_some_and(|at| now < at + REST / 2);
+        let wanted = if is_latest { 1 } else { 2 };
+        let is_needed = !holds_door && view.map.in_service().filter(is_spare).count() < wanted;
         [0, 1].map(|ip| {
             let since = &mut self.unproven_since[ip];
             *since = is_unproven[ip].then(|| since.unwrap_or(now));
@@ -213,6 +219,35 @@ mod tests {
         assert_eq!(counted, [true, true, true, false, false]);
         assert_eq!(trials.hear(peer), Some(NodeId(2)));
         assert!(is_accused(&mut trials, 1));
+    }
+
+    #[test]
+    fn of_two_trials_that_leave_one_node_the_earlier_gives_way() {
+        let router = "router = { asn = 1, router_id = '1.1.1.1', addresses = ['1.1.1.1'] }";
+        let mut view = View::lone(config::Config::parse(router).unwrap());
+        let (me, spare, other) = (view.me, NodeId(1), NodeId(2));
+        let sound = view.map.nodes[&me].clone();
+        let nodes = &mut Arc::make_mut(&mut view.map).nodes;
+        nodes.extend([spare, other].map(|it| (it, sound.clone())));
+        // Each step has its time since the accusation, and the nodes that are without doors for a trial.
+        let mut lasts = |steps: &[(Duration, &[NodeId])]| {
+            let (mut trials, start) = (Trials::default(), Instant::now());
+            Arc::make_mut(&mut view.map).doors = vec![me];
+            trials.handle_silent([10, 0, 0, 1].into(), &view, start);
+            assert!(trials.tick([false; 2], &view, start)[0]);
+            steps.iter().all(|&(after, tried)| {
+                let map = Arc::make_mut(&mut view.map);
+                map.doors = vec![spare];
+                for (id, node) in &mut map.nodes {
+                    node.fault = tried.contains(id).then_some(cluster::Fault::Unheard);
+                }
+                trials.tick([false; 2], &view, start + after)[0]
+            })
+        };
+        let (alone, both, soon) = (&[me][..], &[me, other][..], Duration::from_millis(100));
+        assert!(lasts(&[(soon, both), (REST, alone)]));
+        assert!(!lasts(&[(soon, alone), (REST, both)]));
+        assert!(!lasts(&[(soon, both), (REST / 2, both)]));
     }
 
     #[test]

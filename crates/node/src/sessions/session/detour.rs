@@ -39,6 +39,8 @@ pub(super) struct Detour {
     moved_at: Option<Instant>,
     /// The offset at which the peer's stream stands still, and from when a packet has that reported.
     gap: Option<(u64, Instant)>,
+    /// The earliest that the data of that gap can have been lost.
+    whole_at: Option<Instant>,
     is_gap_reported: bool,
     is_reported: bool,
 }
@@ -72,15 +74,20 @@ impl Detour {
 
     /// Takes a frame's MACs, and what TCP finds `missing` after it.
     pub(super) fn hear(&mut self, macs: [Mac; 2], missing: Option<u64>, now: Instant) {
-        // A peer that was not heard may be backing off for as long again.
-        let unheard = self.macs.filter(|_| self.silent_stalls > 0);
-        let patience = MISSING_AFTER + unheard.map_or(Duration::ZERO, |(_, at)| now - at);
+        let is_new_gap = self.gap.map(|(offset, _)| offset) != missing;
+        let was_silent = self.silent_stalls >= SILENT_AFTER;
+        if is_new_gap {
+            let unheard = self.macs.filter(|_| self.silent_stalls > 0);
+            self.whole_at = Some(unheard.map_or(now, |(_, at)| at));
+        }
+        // A peer that was not heard may be backing off for as long as its data has been missing.
+        let patience = MISSING_AFTER + self.whole_at.map_or(Duration::ZERO, |at| now - at);
         (self.macs, self.silent_stalls) = (Some((macs, now)), 0);
         if self.recorded_macs.is_none() {
             self.moved_at.get_or_insert(now);
         }
         self.moved_at.take_if(|at| now >= *at + IN_FLIGHT);
-        if self.gap.map(|(offset, _)| offset) != missing {
+        if is_new_gap || was_silent {
             self.gap = missing.map(|offset| (offset, now + patience));
             self.is_gap_reported = false;
         }
@@ -127,5 +134,28 @@ impl Detour {
         if (self.ended_at.replace(now)).is_none_or(|at| now >= at + SAME_OUTAGE) {
             self.turn = None;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Its data was lost from the start, so it is resent after 4, 8 and 16 s.
+    #[test]
+    fn a_peer_that_was_unheard_twice_gets_time_to_resend() {
+        let (mut detour, start) = (Detour::default(), Instant::now());
+        let mut is_accusing = |stalls, missing, second| {
+            let now = start + Duration::from_secs(second);
+            (0..stalls).for_each(|_| _ = detour.review(detour.stalls + 1, now));
+            detour.hear([Mac([2; 6]); 2], missing, now);
+            let news = detour.news([10, 0, 0, 1].into(), false);
+            matches!(news, Some(Outbound::Silent(..)))
+        };
+        assert!(!is_accusing(0, None, 0));
+        assert!(!is_accusing(2, Some(7), 5));
+        assert!(!is_accusing(2, Some(7), 9));
+        assert!(!is_accusing(0, Some(7), 16));
+        assert!(is_accusing(1, Some(7), 19));
     }
 }
