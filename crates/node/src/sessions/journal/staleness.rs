@@ -45,15 +45,17 @@ pub(crate) struct Staleness {
 }
 
 impl Staleness {
-    /// The epoch of the message that ends at `offset`.
+    /// The epoch of the message that ends at `offset`. No refresh begins between `since` and there.
     ///
-    /// Whoever parses it late may have forgotten the beginning that it followed, and `swept` can still
-    /// come to rest there. So it counts as just before the next beginning, and is not purged too soon.
-    pub(crate) fn epoch_at(&self, offset: u64) -> RefreshEpoch {
+    /// Whoever parses it late may not find here the beginnings on either side of it, and `swept` can still
+    /// come to rest on those. `since` lies between the same two, so all copies purge the route together.
+    pub(crate) fn epoch_at(&self, offset: u64, since: u64) -> RefreshEpoch {
         let known = [self.begun, self.dead_below, self.swept];
-        let beginnings = known.into_iter().flatten();
-        let later = beginnings.clone().filter(|&it| it > self.base + offset);
-        (later.min()).map_or_else(|| beginnings.max().unwrap_or(0), |next| next - 1)
+        let newest = known.into_iter().flatten().max().unwrap_or(0);
+        match newest <= self.base + offset {
+            true => newest,
+            false => self.base + since,
+        }
     }
 
     pub(crate) fn is_waiting(&self) -> bool {
@@ -156,7 +158,7 @@ mod tests {
             assert_eq!(dead(&state, 0), [false, true]);
             state.end(Ipv4, Marker::EndOfRib, 200);
             assert_eq!(dead(&state, 0), [true, true]);
-            assert_eq!(dead(&state, state.epoch_at(20)), [false, false]);
+            assert_eq!(dead(&state, state.epoch_at(20, 0)), [false, false]);
         }
     }
 
@@ -165,7 +167,7 @@ mod tests {
         let first = restarted(Staleness::default(), Families::ALL, Families::ALL);
         let second = restarted(first, Families::ALL, Families::ALL);
         assert_eq!(dead(&second, 0), [true, true]);
-        assert_eq!(dead(&second, first.epoch_at(1000)), [false, false]);
+        assert_eq!(dead(&second, first.epoch_at(1000, 0)), [false, false]);
     }
 
     #[test]
@@ -180,7 +182,8 @@ mod tests {
         let once = state;
         parse(&mut state);
         assert_eq!(state, once);
-        assert_eq!([99, 150, 350].map(|at| state.epoch_at(at)), [99, 299, 300]);
+        let epochs = [(99, 0), (150, 100), (350, 320)].map(|(at, since)| state.epoch_at(at, since));
+        assert_eq!(epochs, [0, 100, 300]);
         assert_eq!(state.dead_below, [0, 100, 0]);
     }
 

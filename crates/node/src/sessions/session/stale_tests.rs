@@ -118,6 +118,21 @@ impl Pair {
         self.standby.purge(usize::MAX);
     }
 
+    /// Whether both are left with as many routes, if they have parsed as far.
+    fn purges_alike(&self) -> bool {
+        let copies = [&self.owner.replica, &self.standby];
+        let [owner, standby] = copies.map(|it| {
+            let (mut due, shard) = (0, rib::shard_of(path(0)[0].prefix));
+            let below = it
+                .staleness
+                .swept
+                .map(|swept| swept * u64::from(it.is_purging()));
+            it.routes.find_below(shard, below, |_| due += 1);
+            it.routes.len() - due
+        });
+        owner == standby || self.owner.replica.parsed != self.standby.parsed
+    }
+
     /// The two change places, and what is in the feed is lost.
     fn swap(mut self) -> Pair {
         self.feed.take();
@@ -294,7 +309,10 @@ fn refreshes_restarts_and_new_copies_lose_no_route_and_no_session_at_a_move() {
                 14 | 15 => pair.sweep(),
                 16 => pair.begin_checkpoint(),
                 17 => pair.owner.end_checkpoint(),
-                18 => pair.follow(),
+                18 => {
+                    pair.follow();
+                    assert!(is_joining || pair.purges_alike(), "seed {seed}");
+                }
                 19 if id < 3 => {
                     pair.admit();
                     is_joining = true;
@@ -523,9 +541,8 @@ fn a_takeover_spares_a_peer_whose_dead_routes_have_large_attributes() {
     check_heavy_leftovers(large_routes);
 }
 
-/// The standby dates the first half so late that it may purge it only after the second sweep.
+/// The standby parses the first half when the journal no longer tells where the first refresh began.
 #[test]
-#[should_panic = "bug 156"]
 fn so_does_a_takeover_by_a_standby_that_lagged_by_a_whole_refresh() {
     let ended = [crowded_routes(), large_routes()].map(|routes| {
         let (mut pair, [_, second]) = with_heavy_leftovers(routes, true);
@@ -534,7 +551,7 @@ fn so_does_a_takeover_by_a_standby_that_lagged_by_a_whole_refresh() {
         assert!(!pair.owner.fsm.has_ended());
         pair.swap().owner.fsm.has_ended()
     });
-    assert_eq!(ended, [false; 2], "bug 156");
+    assert_eq!(ended, [false; 2]);
 }
 
 /// The count goes on from where it was, so all of a peer's announcements together cost one walk.
