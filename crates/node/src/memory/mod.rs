@@ -213,6 +213,7 @@ impl Memory {
             room_bytes: view.budget.routes_bytes,
             used_bytes: (self.stats.routes_bytes() as usize).saturating_sub(pinned_bytes),
             output_bytes,
+            slow_output_bytes: usages().map(|usage| usage.slow_output_bytes).sum(),
             charges: BTreeMap::new(),
             unread: Vec::new(),
             announced: holders.shards.take_announced(),

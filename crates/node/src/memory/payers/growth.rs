@@ -123,7 +123,9 @@ impl Baseline {
         (self.peers).retain(|peer, _| census.charges.contains_key(peer));
         for (peer, now) in charged(census).filter(|_| census.is_taking_on_work) {
             let before = last.peers.get(&peer).map_or(0, |it| it.placed);
-            self.peers.entry(peer).or_default().placed += now.placed.saturating_sub(before);
+            let start = &mut self.peers.entry(peer).or_default().placed;
+            // Work that has been here before, and has gone again, is not excused twice.
+            *start = (*start).max((*start).min(before) + now.placed.saturating_sub(before));
         }
         for (&peer, charge) in &census.charges {
             let before = last.peers.get(&peer).map(|it| it.effects);

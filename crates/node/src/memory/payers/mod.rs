@@ -87,7 +87,7 @@ pub(super) struct Payers {
     /// As of the last census.
     last: Baseline,
     speakers: Speakers,
-    /// Each peer's growth when it last was less than the room that was left.
+    /// The most that each peer has had added while as much was left. It may return to that after a dip.
     allowed_bytes: BTreeMap<IpAddr, usize>,
     /// The entries that are to take no further addresses.
     pub(super) grown_ranges: Vec<IpNet>,
@@ -99,6 +99,8 @@ pub(super) struct Census {
     pub(super) used_bytes: usize,
     /// The part of that which is the sessions' output.
     pub(super) output_bytes: usize,
+    /// The most of that which closing all slow readers could free.
+    pub(super) slow_output_bytes: usize,
     /// This and the next may be left empty while no more than half of the room is used.
     pub(super) charges: BTreeMap<IpAddr, Charge>,
     /// What each slow reader has yet to read.
@@ -126,10 +128,10 @@ impl Payers {
         let allowed_bytes = census.room_bytes.saturating_sub(ordinary_bytes) / 2;
         let oversized = census.largest(oversized, oversized_bytes.saturating_sub(allowed_bytes));
         let mut named = Vec::from_iter(oversized.map(|peer| (peer, Excess::OversizedAttributes)));
-        let slow = census.largest(
-            census.unread.clone(),
-            unread_bytes.saturating_sub(allowed_bytes),
-        );
+        // Many that keep up, or have only just stopped, can hold as much between them.
+        let is_their_doing = census.slow_output_bytes >= census.output_bytes / 8;
+        let wanted_bytes = usize::from(is_their_doing) * unread_bytes.saturating_sub(allowed_bytes);
+        let slow = census.largest(census.unread.clone(), wanted_bytes);
         named.extend(slow.map(|peer| (peer, Excess::UnreadOutput)));
         self.note_growth(census, ordinary_bytes);
         let growing = self.name_growing(census, ordinary_bytes).into_iter();
@@ -175,10 +177,10 @@ impl Payers {
         };
         let before = std::mem::take(&mut self.allowed_bytes);
         for (grown_bytes, peer) in all {
-            let allowed_bytes = match grown_bytes <= free_bytes {
-                true => grown_bytes,
-                false => before.get(&peer).copied().unwrap_or(0),
-            };
+            let mut allowed_bytes = before.get(&peer).copied().unwrap_or(0);
+            if grown_bytes <= free_bytes {
+                allowed_bytes = allowed_bytes.max(grown_bytes);
+            }
             named.extend((grown_bytes > allowed_bytes + tolerated_bytes).then_some(peer));
             self.allowed_bytes.insert(peer, allowed_bytes);
         }

@@ -11,6 +11,8 @@ struct Node {
     charges: BTreeMap<IpAddr, Charge>,
     closed: Vec<(u8, Excess)>,
     unread: Vec<(usize, IpAddr)>,
+    /// The output that is on its way to those that keep up.
+    passing_bytes: usize,
     announced: Vec<(IpAddr, usize)>,
     is_taking_on_work: bool,
     is_copying: bool,
@@ -56,11 +58,13 @@ impl Node {
     }
 
     fn review(&mut self) {
-        let output_bytes = self.unread.iter().map(|&(bytes, _)| bytes).sum();
+        let slow_output_bytes = self.unread.iter().map(|&(bytes, _)| bytes).sum();
+        let output_bytes = slow_output_bytes + self.passing_bytes;
         let census = Census {
             room_bytes: 100 * MIB,
             used_bytes: self.used_bytes() + output_bytes,
             output_bytes,
+            slow_output_bytes,
             unread: self.unread.clone(),
             announced: self.announced.clone(),
             undecided: 0,
@@ -397,4 +401,76 @@ fn a_range_takes_no_more_addresses_while_there_is_still_room_for_those_that_it_h
     assert!(node.used_bytes() > 66 * MIB);
     node.add(&[1], 10 * MIB, MIB / 8, false);
     assert_eq!(node.closed, []);
+}
+
+/// Feed 1 has added 20 MiB since half was full, and peer 2 has since left less than that.
+fn with_a_feed_that_loaded_late() -> Node {
+    let mut node = Node::default();
+    node.add(&[3], 51 * MIB, MIB, false);
+    node.add(&[1], 8 * MIB, MIB, false);
+    (0..=12).for_each(|mib| node.set_loc_rib([mib, 0]));
+    node.add(&[2], 14 * MIB, MIB, false);
+    assert_eq!(node.closed, []);
+    node
+}
+
+#[test]
+fn a_feed_keeps_the_room_that_it_had_while_another_peer_hides_its_paths() {
+    let mut node = with_a_feed_that_loaded_late();
+    for mib in (0..12).rev().chain(1..=12) {
+        node.charge(1).effects.inherited_bytes = (mib as i64 - 12) * MIB as i64;
+        node.set_loc_rib([mib, 0]);
+    }
+    assert_eq!(node.closed, []);
+}
+
+#[test]
+fn it_keeps_that_room_while_its_routes_flap_and_gains_no_more() {
+    let mut node = with_a_feed_that_loaded_late();
+    for mib in (9..12).rev().chain(10..=12) {
+        node.set_loc_rib([mib, 0]);
+    }
+    assert_eq!(node.closed, []);
+    node.add(&[1], 2 * MIB, MIB, false);
+    assert_eq!(node.closed, [(1, Excess::Growth)]);
+}
+
+#[test]
+fn work_that_comes_and_goes_lets_no_peer_grow_past_the_budget() {
+    let mut node = Node::default();
+    node.add(&[2], 56 * MIB, MIB, false);
+    node.is_taking_on_work = true;
+    node.add(&[1], 20 * MIB, MIB, false);
+    for _ in 0..10 {
+        node.is_taking_on_work = true;
+        node.add(&[1], 5 * MIB, MIB, false);
+        node.is_taking_on_work = false;
+        node.charge(1).placed -= Weight::ordinary(5 * MIB);
+        node.review();
+    }
+    assert_eq!(node.closed, []);
+    node.add(&[1], 100 * MIB, MIB, false);
+    assert!(node.used_bytes() <= 100 * MIB);
+}
+
+#[test]
+fn a_slow_reader_does_not_pay_for_the_output_of_those_that_keep_up() {
+    let mut node = Node::default();
+    node.add(&[2], 70 * MIB, MIB, false);
+    node.unread.push((1000, [10, 0, 0, 1].into()));
+    for mib in 0..=25 {
+        node.passing_bytes = mib * MIB;
+        node.review();
+    }
+    assert!(node.closed.iter().all(|&(peer, _)| peer != 1));
+    node.passing_bytes = 0;
+    node.unread
+        .extend((10..35).map(|peer| (MIB, IpAddr::from([10, 0, 0, peer]))));
+    node.review();
+    assert!(!node.closed.is_empty());
+    assert!(
+        node.closed.iter().all(|&(peer, _)| peer >= 10),
+        "{:?}",
+        node.closed
+    );
 }
