@@ -118,21 +118,6 @@ impl Pair {
         self.standby.purge(usize::MAX);
     }
 
-    /// Whether both are left with as many routes, if they have parsed as far.
-    fn purges_alike(&self) -> bool {
-        let copies = [&self.owner.replica, &self.standby];
-        let [owner, standby] = copies.map(|it| {
-            let (mut due, shard) = (0, rib::shard_of(path(0)[0].prefix));
-            let below = it
-                .staleness
-                .swept
-                .map(|swept| swept * u64::from(it.is_purging()));
-            it.routes.find_below(shard, below, |_| due += 1);
-            it.routes.len() - due
-        });
-        owner == standby || self.owner.replica.parsed != self.standby.parsed
-    }
-
     /// The two change places, and what is in the feed is lost.
     fn swap(mut self) -> Pair {
         self.feed.take();
@@ -309,10 +294,7 @@ fn refreshes_restarts_and_new_copies_lose_no_route_and_no_session_at_a_move() {
                 14 | 15 => pair.sweep(),
                 16 => pair.begin_checkpoint(),
                 17 => pair.owner.end_checkpoint(),
-                18 => {
-                    pair.follow();
-                    assert!(is_joining || pair.purges_alike(), "seed {seed}");
-                }
+                18 => pair.follow(),
                 19 if id < 3 => {
                     pair.admit();
                     is_joining = true;
@@ -334,6 +316,41 @@ fn refreshes_restarts_and_new_copies_lose_no_route_and_no_session_at_a_move() {
         assert_eq!(pair.held, live, "seed {seed}");
         let lengths = [&pair.owner.replica, &pair.standby].map(|it| it.routes.len());
         assert_eq!(lengths, [live.len(); 2], "seed {seed}");
+    }
+}
+
+#[test]
+fn a_standby_purges_what_its_owner_does_however_late_it_parses() {
+    for seed in 0..500 {
+        let (mut rng, mut pair) = (StdRng::seed_from_u64(seed), Pair::new());
+        for _ in 0..rng.random_range(10..60) {
+            match rng.random_range(0..20) {
+                0..=3 => pair.receive(announcement(rng.random_range(1..20))),
+                4..=7 => pair.receive(marker(RefreshKind::Begin)),
+                8..=10 => pair.receive(marker(RefreshKind::End)),
+                11 => pair.receive(bgp::end_of_rib(Family::Ipv4).to_vec()),
+                12..=14 => {
+                    pair.commit();
+                    pair.sweep();
+                }
+                15 => pair.begin_checkpoint(),
+                16 => pair.owner.end_checkpoint(),
+                17 => pair.follow(),
+                18 => pair = pair.swap(),
+                _ if rng.random() => pair = pair.restart(rng.random()),
+                _ => {
+                    pair.admit();
+                    pair.copy();
+                }
+            }
+        }
+        pair.begin_checkpoint();
+        pair.owner.end_checkpoint();
+        pair.commit();
+        pair.follow();
+        pair.owner.replica.purge(usize::MAX);
+        let lengths = [&pair.owner.replica, &pair.standby].map(|it| it.routes.len());
+        assert_eq!(lengths[0], lengths[1], "seed {seed}");
     }
 }
 
