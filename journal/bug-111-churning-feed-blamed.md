@@ -35,3 +35,17 @@ We worked other rules through on paper. To settle among the peers of each decisi
 To count only replaced paths misses a peer that withdraws first. And to take the excess from the busiest peer lets the other shed its blame by churning.
 
 A fourth reader only read the rule of makers and its tests. It changes no decision, and nothing that crosses between nodes. Nothing was found.
+
+**A further attempt** gave a real Loc-RIB 240 prefixes from two flapping feeds and a peer that varies its paths, and worked out three more signals beside it, each with perfect memory. The code was not kept.
+The table has how much of the growth each signal puts on that peer, and on the slower feed, in percent. The present rule of makers put over 100 on that feed in every row.
+
+| | who first made the decision | replaced paths only | paths that differ from the baseline |
+| --- | --- | --- | --- |
+| a 24th of the routes is down at a time | 100, 0 | 104, 0 | 104, 9 |
+| and the peer withdraws first | 100, 0 | **0, 0** | 104, 9 |
+| or the feed comes back with other attributes | **6, 104** | 104, 0 | **104, 115** |
+| half are down at a time | **61, 50** | 100, 0 | **200, 222** |
+| and the peer varies only those | **11, 100** | **0, 0** | **200, 222** |
+
+Each fails in some row, and all in the last. There the copies really are made by the feed's announcements, and only what it had sent before its withdrawal tells it from an attacker.
+Two ways are left, and both are new designs. A decision could name its paths and not copy them, so that little is left to blame. Or a sample of prefixes that shared a decision at the baseline could show whose paths now tell them apart.

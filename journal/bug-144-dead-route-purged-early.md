@@ -12,7 +12,7 @@ and against a forgotten one it errs towards keeping.
 **Test.** `a_standby_keeps_a_route_that_a_second_refresh_has_ended_until_the_shards_have_lost_it`. `refreshes_end_in_the_right_routes_whenever_the_session_moves` mixes markers, sweeps, checkpoints and moves
 in 300 fixed orders, and fails without the fix too.
 
-**Cost.** A standby that lags by a whole refresh may keep dead routes for one sweep longer than its owner. That made [bug 156](bug-156-dead-routes-counted-at-a-takeover.md) likelier. No format changes.
+**Cost.** A standby that lags by a whole refresh may keep dead routes for one sweep longer than its owner. That made [bug 156](bug-156-dead-routes-counted-at-a-takeover.md) likelier, whose fix has since made the dates exact. No format changes.
 
 **Wrong guess.** That remembering `swept` as a third beginning would do. The route can be parsed before the sweep that forgot it is confirmed.
 

@@ -26,6 +26,10 @@ is still past a limit, a purge that is due is now finished first, in the same sl
 `a_takeover_spares_a_peer_with_many_dead_paths_to_one_prefix` and `a_takeover_spares_a_peer_whose_dead_routes_have_large_attributes` fail without it.
 A third reader only read this change, and found no fault: each turn purges one shard and counts as work, so it ends and keeps to its budget, and it purges only below `swept`, which moves once a checkpoint has confirmed the withdrawals.
 
-**Still open.** A standby that lagged by a whole refresh may not purge such routes until the next sweep is confirmed ([bug 144](bug-144-dead-route-purged-early.md)), and resets the peer as before.
-`so_does_a_takeover_by_a_standby_that_lagged_by_a_whole_refresh` is expected to fail. Two ways were weighed and not tried. Waiting for that sweep would make the peer's input, and so withdraw barriers, wait for a checkpoint.
-Suspending those limits until then would let a peer pile up paths to one prefix.
+**A standby that lagged by a whole refresh** still reset such a peer. It dated a route just before the next beginning that the journal still told of ([bug 144](bug-144-dead-route-purged-early.md)), and so could purge it only a sweep after its owner.
+But every copy parses the markers too. It now notes where the last beginning was, or else where it took the input up, and dates a late route there. That is exact against every beginning, so all copies may purge the same routes.
+`so_does_a_takeover_by_a_standby_that_lagged_by_a_whole_refresh` and `a_standby_purges_what_its_owner_does_however_late_it_parses` fail without it. The latter and bug 144's two mixes passed 50,000 orders each, once.
+`markers_may_be_parsed_again` expects the new dates, which are again three exact values on the same sides of both beginnings.
+
+It costs eight bytes for each copy of a session, and no format changes. As before, a copy that takes the input up in mid-epoch and parses it late may hold a set under two dates until the next refresh.
+Our wrong guess was that the limits had to give way, by waiting for the next sweep or by being suspended until then.

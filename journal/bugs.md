@@ -161,7 +161,7 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 153 | [`explain` said that no peer had announced a prefix, when it could not know](bug-153-explain-denies-a-prefix.md) | mended |
 | 154 | [a session that was being taken over was shown as idle](bug-154-idle-in-a-takeover.md) | mended |
 | 155 | [an MRT dump lacked the peers of a node that did not answer](bug-155-dump-without-peers.md) | mended |
-| 156 | [a new owner counted dead routes, and reset a peer that was within its limit](bug-156-dead-routes-counted-at-a-takeover.md) | **open in part** |
+| 156 | [a new owner counted dead routes, and reset a peer that was within its limit](bug-156-dead-routes-counted-at-a-takeover.md) | mended |
 | 157 | [loss that begins on all links at once takes a node out](bug-157-shared-loss.md) | **open in part** |
 | 158 | [a sound route that a quarantined path displaced in mid-pass was never sent](bug-158-displaced-in-mid-pass.md) | mended |
 | 159 | [a cached pass was served before a release was followed, and left a stale route](bug-159-cached-pass-before-a-release.md) | mended |
@@ -180,5 +180,8 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 172 | [most nodes were taken out for loss, a few at a time](bug-172-most-went-out-a-few-at-a-time.md) | **open in part** |
 | 178 | [the lab blamed the reset of a connection that the peer had given up](bug-178-reset-of-a-connection-given-up.md) | mended |
 | 193 | [two trials of doors ended together](bug-193-two-trials-ended-together.md) | mended |
+| 181 | [a feed lost its room whenever its charge dipped](bug-181-room-lost-in-a-dip.md) | mended |
+| 182 | [work that came and went excused ever more growth](bug-182-work-excused-again.md) | mended |
+| 183 | [a slow reader paid for the output of others](bug-183-slow-reader-paid-for-others.md) | mended |
 
 [Doubts that were tried](doubts.md) have a page of their own.

@@ -145,3 +145,10 @@ A second reader tried the doubt that was left, about sessions that we close at o
 
 Each was read for acknowledged input that it could drop. A collision, a restart that runs out and a peer that comes back as another router all wait for the input, as do resets and both hold timers.
 The others are sorted by cause in bug 160, which also settles the doubt about a slot that moves twice in one question.
+## Whom a node closes for memory
+
+A second reader went through `node/src/memory`, and found bugs [181](bug-181-room-lost-in-a-dip.md), [182](bug-182-work-excused-again.md) and [183](bug-183-slow-reader-paid-for-others.md).
+Only read, with nothing found: the order of groups, entries and addresses, oversized paths in joint decisions, a budget that changes, accounts that close and open again, the repeating of an eviction, ranges,
+and which laggards are given up. No rule for the budget names anybody while half of the share is free.
+
+One doubt was not tried. Output for peers that keep up has no payer, and is bounded only by each session's buffer.

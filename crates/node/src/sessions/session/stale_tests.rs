@@ -326,8 +326,12 @@ fn a_standby_purges_what_its_owner_does_however_late_it_parses() {
         for _ in 0..rng.random_range(10..60) {
             match rng.random_range(0..20) {
                 0..=3 => pair.receive(announcement(rng.random_range(1..20))),
-                4..=7 => pair.receive(marker(RefreshKind::Begin)),
-                8..=10 => pair.receive(marker(RefreshKind::End)),
+                4 => pair.receive(marker(RefreshKind::Begin)),
+                5..=8 => pair.receive([RefreshKind::Begin, RefreshKind::End].map(marker).concat()),
+                9 | 10 => {
+                    pair.begin_checkpoint();
+                    pair.owner.end_checkpoint();
+                }
                 11 => pair.receive(bgp::end_of_rib(Family::Ipv4).to_vec()),
                 12..=14 => {
                     pair.commit();
@@ -344,10 +348,12 @@ fn a_standby_purges_what_its_owner_does_however_late_it_parses() {
                 }
             }
         }
-        pair.begin_checkpoint();
-        pair.owner.end_checkpoint();
-        pair.commit();
-        pair.follow();
+        for _ in 0..2 {
+            pair.commit();
+            pair.follow();
+            pair.begin_checkpoint();
+            pair.owner.end_checkpoint();
+        }
         pair.owner.replica.purge(usize::MAX);
         let lengths = [&pair.owner.replica, &pair.standby].map(|it| it.routes.len());
         assert_eq!(lengths[0], lengths[1], "seed {seed}");
