@@ -53,6 +53,8 @@ pub(crate) struct Memory {
     reviewed_bytes: usize,
     /// Some group has reported copies of slots since the last review. Its next report may come before that.
     has_joined: bool,
+    /// How many slots and shards it held at the last review.
+    work: [usize; 2],
     has_warned: bool,
 }
 
@@ -86,6 +88,7 @@ impl Memory {
             evictions: BTreeMap::new(),
             reviewed_bytes: 0,
             has_joined: false,
+            work: [0; 2],
             has_warned: false,
         }
     }
@@ -209,6 +212,8 @@ impl Memory {
         // Clients that are behind may always have this much, and no growing peer is to pay for it.
         let least_bytes = tombstones::least_for_laggards(view.budget.routes_bytes);
         let pinned_bytes = least_bytes.min(self.pinned * rib::ENTRY_BYTES);
+        let work = [usages().map(|it| it.slots).sum(), holders.shards.held()];
+        let had = std::mem::replace(&mut self.work, work);
         let mut census = Census {
             room_bytes: view.budget.routes_bytes,
             used_bytes: (self.stats.routes_bytes() as usize).saturating_sub(pinned_bytes),
@@ -219,6 +224,7 @@ impl Memory {
             announced: holders.shards.take_announced(),
             undecided: holders.shards.backlog(),
             is_taking_on_work: std::mem::take(&mut self.has_joined) || holders.has_read,
+            has_given_up_work: work[0] < had[0] || work[1] < had[1],
             is_copying: !table.is_ready(),
         };
         if census.used_bytes > census.room_bytes / 2 {

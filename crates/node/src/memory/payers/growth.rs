@@ -44,6 +44,8 @@ impl Speakers {
 #[derive(Default)]
 pub(super) struct Baseline {
     peers: BTreeMap<IpAddr, Bytes>,
+    /// The part of each that it has been given, and has not given up again.
+    given: BTreeMap<IpAddr, usize>,
     loc_rib_bytes: usize,
     /// What each peer's changes have since made joint decisions grow by.
     made: BTreeMap<IpAddr, usize>,
@@ -121,11 +123,9 @@ impl Baseline {
     /// Takes in a census, after the `last`.
     pub(super) fn follow(&mut self, census: &Census, last: &Baseline, speakers: &Speakers) {
         (self.peers).retain(|peer, _| census.charges.contains_key(peer));
-        for (peer, now) in charged(census).filter(|_| census.is_taking_on_work) {
-            let before = last.peers.get(&peer).map_or(0, |it| it.placed);
-            let start = &mut self.peers.entry(peer).or_default().placed;
-            // Work that has been here before, and has gone again, is not excused twice.
-            *start = (*start).max((*start).min(before) + now.placed.saturating_sub(before));
+        (self.given).retain(|peer, _| census.charges.contains_key(peer));
+        if census.is_taking_on_work || census.has_given_up_work {
+            self.follow_work(census, last);
         }
         for (&peer, charge) in &census.charges {
             let before = last.peers.get(&peer).map(|it| it.effects);
@@ -160,6 +160,23 @@ impl Baseline {
         }
         shrink_to(&mut self.standing, grown);
         self.take_out_drift(grown);
+    }
+
+    /// Moves the size from which each peer's growth counts by the work that has come or gone.
+    fn follow_work(&mut self, census: &Census, last: &Baseline) {
+        for (peer, now) in charged(census) {
+            let before = last.peers.get(&peer).map_or(0, |it| it.placed);
+            let start = &mut self.peers.entry(peer).or_default().placed;
+            let given = self.given.entry(peer).or_default();
+            if now.placed >= before && census.is_taking_on_work {
+                // Work that has been here before, and has gone again, is not excused twice.
+                let come = (now.placed - before).saturating_sub(start.saturating_sub(before));
+                (*start, *given) = (*start + come, *given + come);
+            } else if census.has_given_up_work {
+                let gone = before.saturating_sub(now.placed).min(*given);
+                (*start, *given) = (*start - gone, *given - gone);
+            }
+        }
     }
 
     /// Of two feeds with a route that flaps, one may always make its decision and the other end it. So

@@ -87,10 +87,18 @@ pub(super) struct Payers {
     /// As of the last census.
     last: Baseline,
     speakers: Speakers,
-    /// The most that each peer has had added while as much was left. It may return to that after a dip.
-    allowed_bytes: BTreeMap<IpAddr, usize>,
+    allowances: BTreeMap<IpAddr, Allowance>,
     /// The entries that are to take no further addresses.
     pub(super) grown_ranges: Vec<IpNet>,
+}
+
+/// What a peer may have added.
+#[derive(Clone, Copy, Default)]
+struct Allowance {
+    /// Its growth when that last was no more than the room that was left.
+    last_bytes: usize,
+    /// The most that this has been. It may return to that after a dip, as far as there is room.
+    most_bytes: usize,
 }
 
 /// A node's memory for routes, at one moment.
@@ -111,7 +119,9 @@ pub(super) struct Census {
     pub(super) undecided: usize,
     /// The node has been given slots or shards since the last census, which is no peer's doing.
     pub(super) is_taking_on_work: bool,
-    /// Nor is the Loc-RIB's growth while it is copied from other nodes.
+    /// It holds fewer of them than at the last census.
+    pub(super) has_given_up_work: bool,
+    /// The Loc-RIB is being copied from other nodes, so its growth is no peer's doing either.
     pub(super) is_copying: bool,
 }
 
@@ -131,6 +141,9 @@ impl Payers {
         // Many that keep up, or have only just stopped, can hold as much between them.
         let is_their_doing = census.slow_output_bytes >= census.output_bytes / 8;
         let wanted_bytes = usize::from(is_their_doing) * unread_bytes.saturating_sub(allowed_bytes);
+        // The least of them wait for a later census, when the others' output is gone.
+        let slow_bytes: usize = census.unread.iter().map(|&(bytes, _)| bytes).sum();
+        let wanted_bytes = wanted_bytes.min(slow_bytes - slow_bytes / 8);
         let slow = census.largest(census.unread.clone(), wanted_bytes);
         named.extend(slow.map(|peer| (peer, Excess::UnreadOutput)));
         self.note_growth(census, ordinary_bytes);
@@ -175,14 +188,16 @@ impl Payers {
             true => FEW_ROUTES_BYTES,
             false => CHURN_BYTES.max(free_bytes / 8),
         };
-        let before = std::mem::take(&mut self.allowed_bytes);
+        let spare_bytes = free_bytes.saturating_sub(census.room_bytes / 16);
+        let before = std::mem::take(&mut self.allowances);
         for (grown_bytes, peer) in all {
-            let mut allowed_bytes = before.get(&peer).copied().unwrap_or(0);
+            let mut it = before.get(&peer).copied().unwrap_or_default();
             if grown_bytes <= free_bytes {
-                allowed_bytes = allowed_bytes.max(grown_bytes);
+                it.last_bytes = grown_bytes;
             }
-            named.extend((grown_bytes > allowed_bytes + tolerated_bytes).then_some(peer));
-            self.allowed_bytes.insert(peer, allowed_bytes);
+            it.most_bytes = (it.most_bytes.min(grown_bytes + spare_bytes)).max(it.last_bytes);
+            named.extend((grown_bytes > it.most_bytes + tolerated_bytes).then_some(peer));
+            self.allowances.insert(peer, it);
         }
         named
     }

@@ -15,6 +15,7 @@ struct Node {
     passing_bytes: usize,
     announced: Vec<(IpAddr, usize)>,
     is_taking_on_work: bool,
+    has_given_up_work: bool,
     is_copying: bool,
     entry_of: Option<fn(u8) -> Entry>,
 }
@@ -70,6 +71,7 @@ impl Node {
             undecided: 0,
             charges: self.charges.clone(),
             is_taking_on_work: self.is_taking_on_work,
+            has_given_up_work: std::mem::take(&mut self.has_given_up_work),
             is_copying: self.is_copying,
         };
         for (peer, excess) in self.payers.name(&census) {
@@ -473,4 +475,73 @@ fn a_slow_reader_does_not_pay_for_the_output_of_those_that_keep_up() {
         "{:?}",
         node.closed
     );
+}
+
+#[test]
+fn a_small_slow_reader_does_not_pay_beside_a_large_one() {
+    let mut node = Node::default();
+    node.add(&[3], 70 * MIB, MIB, false);
+    node.unread = vec![
+        (1000, [10, 0, 0, 1].into()),
+        (4 * MIB, [10, 0, 0, 2].into()),
+    ];
+    node.passing_bytes = 24 * MIB;
+    node.review();
+    node.unread.pop();
+    node.review();
+    assert_eq!(node.closed, [(2, Excess::UnreadOutput)]);
+}
+
+#[test]
+fn a_peer_cannot_return_to_room_that_a_dead_nodes_work_has_taken() {
+    for work_mib in 30..48 {
+        let mut node = Node::default();
+        node.add(&[2], 51 * MIB, MIB, false);
+        node.add(&[1], 23 * MIB, MIB, false);
+        node.charge(1).placed = Weight::default();
+        node.review();
+        node.is_taking_on_work = true;
+        node.add(&[2], work_mib * MIB, work_mib * MIB, false);
+        node.is_taking_on_work = false;
+        node.add(&[1], 100 * MIB, MIB / 8, false);
+        assert_eq!(node.closed, [(1, Excess::Growth)]);
+        assert!(node.used_bytes() <= 100 * MIB, "{work_mib}");
+    }
+}
+
+impl Node {
+    /// It is given so much more of peer 1's routes, and then gives them up again.
+    fn stand_in(&mut self, bytes: usize) {
+        self.is_taking_on_work = true;
+        self.add(&[1], bytes, MIB, false);
+        (self.is_taking_on_work, self.has_given_up_work) = (false, true);
+        self.charge(1).placed -= Weight::ordinary(bytes);
+        self.review();
+    }
+}
+
+#[test]
+fn a_peer_cannot_fill_the_room_of_work_that_has_left_time_after_time() {
+    let mut node = Node::default();
+    node.add(&[2], 56 * MIB, MIB, false);
+    while node.closed.is_empty() {
+        node.stand_in(5 * MIB);
+        node.add(&[1], 5 * MIB, MIB / 8, false);
+        assert!(node.used_bytes() <= 90 * MIB);
+    }
+    assert_eq!(node.closed, [(1, Excess::Growth)]);
+}
+
+#[test]
+fn a_feed_may_load_again_after_a_reset_just_as_work_left() {
+    let mut node = Node::default();
+    node.add(&[1], 30 * MIB, MIB, false);
+    node.add(&[2], 25 * MIB, MIB, false);
+    node.is_taking_on_work = true;
+    node.add(&[2], 30 * MIB, MIB, false);
+    (0..10).for_each(|_| node.stand_in(10 * MIB));
+    (node.charge(1).placed, node.has_given_up_work) = (Weight::default(), true);
+    node.review();
+    node.add(&[1], 30 * MIB, MIB, false);
+    assert_eq!(node.closed, []);
 }

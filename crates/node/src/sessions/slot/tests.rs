@@ -14,6 +14,7 @@ use crate::segments::Outbound;
 use crate::sessions::journal::Record;
 use crate::sessions::session::Session;
 use crate::sessions::session::tests::{CONFIG, dialect, refreshed, taken_over};
+use crate::sessions::usage::Meter;
 use crate::view::View;
 use crate::{Setup, Worker};
 
@@ -292,4 +293,28 @@ fn a_route_keeps_the_types_of_its_dropped_attributes_for_import() {
         dropped.extend(Attributes::parse(attrs.unwrap()).unwrap().dropped());
     });
     assert_eq!((read, dropped), (Ok(()), vec![(200, 1)]));
+}
+
+#[test]
+fn slow_readers_hold_each_of_their_chunks_whole_and_once() {
+    let start = Instant::now();
+    let (mut worker, mut meter) = (lone_node(start), Meter::default());
+    let [large, small] = [60_000, 100].map(|len| rib::Chunk::new(vec![0; len].into()));
+    let piece = |chunk: &rib::Chunk, start| rib::Slice {
+        chunk: chunk.clone(),
+        start,
+        end: start + 100,
+    };
+    let pieces = (0..10).map(|at| piece(&large, 200 * at));
+    let mut session = taken_over(Vec::new(), start);
+    session.replica.apply(Record::Output {
+        pieces: pieces.chain([piece(&small, 0)]).collect(),
+        cursor: rib::Cursor::default(),
+    });
+    worker.slots().insert(session);
+    let mut read = |after_s| meter.read(worker.slots(), start + Duration::from_secs(after_s));
+    assert_eq!([0, 1].map(|at| read(at).slow_output_bytes), [0; 2]);
+    let usage = read(2);
+    assert_eq!(usage.slow_output_bytes, usage.output_bytes + 60_000);
+    assert_eq!(usage.slots, cluster::SLOTS);
 }
