@@ -33,3 +33,6 @@ But every copy parses the markers too. It now notes where the last beginning was
 
 It costs eight bytes for each copy of a session, and no format changes. As before, a copy that takes the input up in mid-epoch and parses it late may hold a set under two dates until the next refresh.
 Our wrong guess was that the limits had to give way, by waiting for the next sweep or by being suspended until then.
+
+**A second reader** of that change found no fault. Both tests fail with the old dates. Three mixes fail if the owner does not note a beginning, and if winding back does not move the note.
+6,000 longer orders passed, once, with markers of IPv6 and of an unknown family, withdrawals, and a standby that parses a few messages at a time. In each, both copies ended with as many routes as the shards had.

@@ -11,4 +11,8 @@ before it was closed (I9). No run on real processes has shown it.
 
 **Cost.** If new work arrives while a peer has withdrawn some routes, up to that work's size counts as growth when they return.
 
-**Not covered.** Work that has left still excuses its size once, as the blame is not told what leaves.
+**A second reader** saw the test fail without the fix, and found a way round it. A peer that filled the room of the departed work each time was excused each time, without bound.
+Now a census says when the node holds fewer slots or shards, and what a peer's routes then fall by is taken off what it was excused. `a_peer_cannot_fill_the_room_of_work_that_has_left_time_after_time` fails without this.
+No more is taken off than was given, which `a_feed_may_load_again_after_a_reset_just_as_work_left` checks. It costs a count of slots and of shards at each review.
+
+**Not covered.** Work that was there when the count began still excuses its size once after it has left. Work that leaves in the very census in which more arrives is set off against that.

@@ -1,4 +1,5 @@
 # Changes of tests, read by somebody else
+# Eight changes of tests, read by somebody else
 
 A test that is changed to pass must stay as strict. A second reader, who wrote none of these, checked each.
 
@@ -37,3 +38,12 @@ c3c65a5, for [bug 160](bug-160-cut-off-with-unparsed-input.md). The decider's te
 So the first rests on a claim: what follows a bad message or a passed limit comes after the session's end. It is right. RFC 4271 section 6 and RFC 4486 section 4 end the session at that message, whatever TCP has acknowledged.
 What is ahead of a bad message is fed (`what_is_ahead_of_a_bad_message_is_fed_and_what_is_behind_it_is_not`). By reading, so is the UPDATE that passes a limit, a replay that meets either voids the barrier,
 and a limit that a new configuration lowers is an `Order`.
+## Two later ones
+
+**The capture, for bug 178,** is as strict, but for the false alarm. It newly lets off only a FIN or RST on a connection whose peer had a later one when a phase with `may_drop` ended.
+The lab's peers only call, and have one connection at a time, so they have given that one up. Resent bytes are still compared on it, and the peers still report each session that ends.
+The shorter list of findings changes no verdict. `deaths`, `partition` and `maintenance` get the same excuse as `power`.
+`hostile` and `planted` excuse just before the capture ends. In `backbone` a majority always runs, so a peer's FIN or RST is not held up for long, and each step waits for the close that it excuses. This was read, and not run.
+
+**`markers_may_be_parsed_again`, for bug 156,** still asks for three exact dates, on the same sides of both beginnings, and fails with the old ones. It is now told where the last beginning was.
+That the callers know this rightly is left to three mixes in `stale_tests.rs`, which fail if the owner does not note it.
