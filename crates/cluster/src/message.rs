@@ -86,7 +86,7 @@ pub(crate) struct Heartbeat {
     pub(crate) applied: LogIndex,
     /// The leader's uptime.
     pub(crate) sent: Duration,
-    /// Its recent scheduling delay.
+    /// Its recent scheduling delay, however long.
     pub(crate) delay: Duration,
     /// How long the failure detector would let it be silent.
     pub(crate) tolerance: Duration,
@@ -113,7 +113,7 @@ pub(crate) struct Ack {
     pub(crate) echo: Duration,
     /// The follower's uptime.
     pub(crate) sent: Duration,
-    /// Its recent scheduling delay.
+    /// Its recent scheduling delay, however long.
     pub(crate) delay: Duration,
     /// Its worker has dealt with the log up to here.
     pub(crate) taken: LogIndex,

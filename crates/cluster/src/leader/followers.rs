@@ -17,13 +17,20 @@ pub(super) struct Follower {
     pub(super) heard: Moment,
     /// The uptime before which its silence does not count, as only its hellos were heard then.
     pub(super) watched_since: Duration,
-    /// Its recent scheduling delay.
+    /// Its recent scheduling delay, however long.
     pub(super) delay: Duration,
     pub(super) ack: Option<Ack>,
     /// When its worker was last seen to get further in the log.
     pub(super) advanced: Moment,
     matched: LogIndex,
     matched_at: Moment,
+}
+
+impl Follower {
+    /// The uptime at which its silence began.
+    pub(super) fn last_contact(&self, node: NodeId, local: &Local) -> Option<Duration> {
+        Some(local.meters.last_contact(node)?.max(self.watched_since))
+    }
 }
 
 #[derive(Default)]

@@ -4,7 +4,7 @@
 //! So silence is measured in [`Moment`]s, which stand still while this member runs later than it
 //! asked to. The worst such *scheduling delay* of the last few seconds goes into its heartbeats.
 //! Leases are promises about real time, and never use this clock. Nor does a long silence that a
-//! majority has witnessed (`Local::silence`).
+//! majority has witnessed (`Local::silence`), or that costs only an election.
 
 use std::ops::Add;
 use std::time::{Duration, Instant};
@@ -36,13 +36,24 @@ impl Add<Duration> for Moment {
     }
 }
 
+/// The longest of some spans, halved for each [`RECENT`] that has passed since.
+#[derive(Default)]
+struct Peak(Duration, Moment);
+
+impl Peak {
+    fn at(&self, now: Moment) -> Duration {
+        let halvings = now.since(self.1).as_secs() / RECENT.as_secs();
+        self.0 / (1 << halvings.min(16))
+    }
+}
+
 pub(crate) struct Clock {
     started: Instant,
     real: Instant,
     due: Instant,
     awake: Moment,
-    worst_delay: Duration,
-    worst_delay_at: Moment,
+    worst_delay: Peak,
+    longest_pause: Peak,
     configured: Timing,
     configured_at: Moment,
     sending: Timing,
@@ -56,8 +67,8 @@ impl Clock {
             real: now,
             due: now,
             awake: Moment::default(),
-            worst_delay: Duration::ZERO,
-            worst_delay_at: Moment::default(),
+            worst_delay: Peak::default(),
+            longest_pause: Peak::default(),
             configured: timing,
             configured_at: Moment::default(),
             sending: timing,
@@ -71,8 +82,10 @@ impl Clock {
         self.awake = self.awake + passed.saturating_sub(delay);
         self.real = self.real.max(now);
         if delay > self.delay() {
-            self.worst_delay = delay.min(MAX_DELAY);
-            self.worst_delay_at = self.awake;
+            self.worst_delay = Peak(delay.min(MAX_DELAY), self.awake);
+        }
+        if delay > self.longest_pause.at(self.awake) {
+            self.longest_pause = Peak(delay, self.awake);
         }
     }
 
@@ -119,7 +132,14 @@ impl Clock {
 
     /// The worst scheduling delay, halved for each [`RECENT`] that has passed since.
     pub(crate) fn delay(&self) -> Duration {
-        let halvings = self.awake.since(self.worst_delay_at).as_secs() / RECENT.as_secs();
-        self.worst_delay / (1 << halvings.min(16))
+        self.worst_delay.at(self.awake)
+    }
+
+    /// The same, but at its whole length while it is [`MAX_DELAY`].
+    pub(crate) fn whole_delay(&self) -> Duration {
+        match self.delay() {
+            MAX_DELAY => self.longest_pause.at(self.awake).max(MAX_DELAY),
+            delay => delay,
+        }
     }
 }

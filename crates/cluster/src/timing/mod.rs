@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 /// The longest silence that is tolerated, however starved the machines are.
 pub(crate) const MAX_TOLERANCE: Duration = Duration::from_millis(800);
-/// A longer scheduling delay is reported as this.
+/// A longer scheduling delay stretches no timeout any further, and counts as this.
 pub(crate) const MAX_DELAY: Duration = MAX_TOLERANCE.checked_div(2).unwrap();
 /// From a leader's last heartbeat until its successor's first, with time for a split vote.
 pub const LONGEST_ELECTION: Duration = Duration::from_secs(1);

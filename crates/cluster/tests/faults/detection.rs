@@ -431,16 +431,27 @@ fn one_short_outage_of_new_links_does_not_pass_for_loss() {
 
 /// Bug 136. Beside the 1.6 s after which a leader steps down, this leaves 3.4 s to replace it.
 #[test]
-#[should_panic = "it is still in service"]
 fn a_deaf_leader_among_throttled_nodes_is_out_within_5_s() {
-    strike_among_throttled(10, 0, 5000, |world| deafen(world, world.leader()));
+    for seed in 0..20 {
+        strike_among_throttled(10, seed, 5000, |world| deafen(world, world.leader()));
+    }
 }
 
 /// Bug 136. Beside the 0.8 s of silence, this leaves 4.2 s to commit the removal.
 #[test]
-#[should_panic = "it is still in service"]
 fn a_dead_node_among_ones_that_pause_for_half_a_second_is_out_within_5_s() {
-    strike_among_throttled(20, 0, 5000, |world| kill(world, &[world.followers()[0]])[0]);
+    for seed in 0..20 {
+        strike_among_throttled(20, seed, 5000, |world| {
+            kill(world, &[world.followers()[0]])[0]
+        });
+    }
+}
+
+/// What is left of bug 136: a silence must be three times the longest pause.
+#[test]
+#[should_panic = "it is still in service"]
+fn a_dead_node_among_ones_that_pause_for_a_second_is_taken_for_dead_after_800_ms() {
+    strike_among_throttled(35, 0, 3000, |world| kill(world, &[world.followers()[0]])[0]);
 }
 
 #[test]

@@ -208,19 +208,29 @@ fn loss_that_begins_on_all_links_at_once_takes_no_node_out() {
     }
 }
 
-/// What is left of bug 157. With seed 58 a node passes for lossy. At 10%, losses in a row stall a
-/// connection that carries the log, and one of its ends is taken out for its links.
+/// Whether one of five nodes is taken out once all lose such a share.
+fn shared_loss_takes_one_out(&(share, seed): &(f64, u64)) -> bool {
+    let mut world = World::running(5, seed);
+    world.run(ms(11_000));
+    world.loss = (0..5).map(|node| (node, share)).collect();
+    world.run(ms(15_000));
+    world.checker.tenures_ended > 0
+}
+
+/// Bug 157. Losses in a row stall a connection that carries the log, and one of its ends was taken out.
+#[test]
+fn a_stall_where_all_links_lose_a_tenth_takes_no_node_out() {
+    let runs = (0..30).map(|seed| (0.1, seed));
+    let failed = Vec::from_iter(runs.filter(shared_loss_takes_one_out));
+    assert!(failed.is_empty(), "a node was taken out: {failed:?}");
+}
+
+/// What is left of bug 157.
 #[test]
 #[should_panic = "a node was taken out"]
 fn heavy_loss_on_all_links_takes_no_node_out_by_chance() {
-    let runs = (0..30).map(|seed| (0.1, seed)).chain([(0.05, 58)]);
-    let failed = Vec::from_iter(runs.filter(|&(share, seed)| {
-        let mut world = World::running(5, seed);
-        world.run(ms(11_000));
-        world.loss = (0..5).map(|node| (node, share)).collect();
-        world.run(ms(15_000));
-        world.checker.tenures_ended > 0
-    }));
+    let runs = [(0.05, 58), (0.2, 194), (0.2, 232), (0.2, 258), (0.2, 282)];
+    let failed = Vec::from_iter(runs.into_iter().filter(shared_loss_takes_one_out));
     assert!(failed.is_empty(), "a node was taken out: {failed:?}");
 }
 
@@ -248,6 +258,25 @@ fn nodes_that_lose_5_percent_both_ways_do_not_hide_each_other() {
     }
 }
 
+/// Bug 191. The third is doubtful beside the other two, but its trouble is not theirs.
+#[test]
+fn a_node_that_loses_a_little_does_not_hide_two_that_lose_much() {
+    for seed in 0..10 {
+        let mut world = World::running(5, seed);
+        world.load = None;
+        world.run(ms(11_000));
+        let all = world.followers();
+        world.loss = vec![(all[0], 0.15), (all[1], 0.15), (all[2], 0.02)];
+        world.loss_towards = world.loss.clone();
+        world.wait("their removal", ms(7000), |world| {
+            let map = world.map(all[3]);
+            (all[..2].iter()).all(|&node| map.role(id(node)) == Role::OutOfService)
+        });
+        world.run(ms(10_000));
+        assert_eq!(world.checker.tenures_ended, 2, "seed {seed}");
+    }
+}
+
 /// How many of seven nodes are taken out once four of them lose 5% both ways.
 fn removals_if_most_are_lossy(seed: u64) -> usize {
     let mut world = World::running(7, seed);
@@ -265,20 +294,30 @@ fn removals_if_most_are_lossy(seed: u64) -> usize {
     world.checker.tenures_ended
 }
 
-/// Bug 172. Three stood out beside the rest, and then the fourth did. The next test has the other seeds.
+/// Bug 172. Three stood out beside the rest, and then the fourth did.
 #[test]
 fn most_nodes_are_not_taken_out_a_few_at_a_time() {
-    for seed in (91_000..91_020).filter(|&it| it != 91_011) {
+    for seed in 91_000..91_020 {
         assert!(removals_if_most_are_lossy(seed) <= 1, "seed {seed}");
     }
 }
 
-/// What is left of bug 172: a node that is judged alone can stand out by chance, and the rest are then few.
+/// Bug 172. A node that was judged alone stood out by chance, and the rest were then few.
 #[test]
-#[should_panic = "a node was taken out"]
 fn loss_both_ways_at_four_of_seven_takes_no_node_out() {
     let removals = [91_002, 91_011].map(removals_if_most_are_lossy);
     assert_eq!(removals, [0, 0], "a node was taken out");
+}
+
+/// What is left of bug 172. As the loss begins, the links that first asked for more datagrams show it most.
+#[test]
+#[should_panic = "a node was taken out"]
+fn loss_at_four_of_seven_takes_none_out_by_chance() {
+    let mut seeds = [92_066, 92_115, 92_162, 92_173, 92_174, 92_191].into_iter();
+    assert!(
+        seeds.all(|seed| removals_if_most_are_lossy(seed) == 0),
+        "a node was taken out"
+    );
 }
 
 /// It must be out `within` so long, for one of these reasons, and stay out until it is healed.

@@ -100,7 +100,7 @@ impl Membership {
             term: self.log.term(),
             echo,
             sent: local.clock.uptime(),
-            delay: local.clock.delay(),
+            delay: local.clock.whole_delay(),
             taken: self.taken(),
             is_worker_running,
             has_worker_halted: self.halted_in.is_some()

@@ -12,6 +12,7 @@ use std::time::Duration;
 use ids::NodeId;
 
 use super::evidence::{Evidence, LinkEvidence};
+use super::quality;
 use crate::health::LinkFault;
 use crate::timing::{GIVE_UP_AFTER, STUCK_AFTER, Timing};
 
@@ -145,7 +146,10 @@ pub(super) fn overdue(
             tolerance(evidence, link, timing) * 2 - evidence.head_start(blamed, timing)
         }
     };
-    lasted.checked_sub(wait)
+    // Where all links lose packets, now and then one loses the same segment several times over.
+    let may_be_chance =
+        link.fault == LinkFault::Stalled && quality::do_others_lose(evidence, blamed, timing);
+    lasted.checked_sub(wait + STUCK_AFTER * u32::from(may_be_chance))
 }
 
 /// The nodes with which `id`, which is out of service, could not work if it returned.

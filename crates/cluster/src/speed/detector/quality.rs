@@ -11,11 +11,11 @@ use std::time::Duration;
 
 use ids::NodeId;
 
-use super::evidence::{Evidence, Measurement};
+use super::evidence::{Evidence, Measurement, Worker};
 use super::links::is_needed;
 use crate::health::{Fault, LinkQuality};
 use crate::safety::lease::QUORUM_LASTS;
-use crate::timing::Timing;
+use crate::timing::{MAX_DELAY, Timing};
 
 /// This much loss is healthy, however clean the other links are.
 const HEALTHY_LOSS: f64 = 0.005;
@@ -24,9 +24,9 @@ const LOSSY_FACTOR: f64 = 4.0;
 /// and so many standard deviations more, which chance does not explain.
 const DEVIATIONS: f64 = 6.0;
 /// Over the same seconds it must have lost so many times the others' share,
-const LATELY_FACTOR: f64 = 2.0;
+const LATELY_FACTOR: f64 = 3.0;
 /// and that must explain the counts better than one share for all, by this logarithm of the odds.
-const LOG_ODDS: f64 = 9.0;
+const LOG_ODDS: f64 = 11.0;
 /// It has recovered once it loses no more than so many times what is healthy.
 const RECOVERED_FACTOR: f64 = 3.0;
 /// Beyond so many times, it is no proof that other nodes are alone with their losses.
@@ -66,10 +66,23 @@ pub(super) fn impaired(evidence: &Evidence, timing: Timing) -> BTreeMap<NodeId, 
             .into_iter()
             .map(|id| (id, Fault::Lossy)),
     );
-    match evidence.is_most(found.len()) {
-        true => BTreeMap::new(),
-        false => found,
+    if evidence.is_most(found.len()) {
+        found.clear();
+    } else if are_most_lossy(evidence, &found, timing) {
+        found.retain(|_, fault| *fault != Fault::Lossy);
     }
+    found
+}
+
+/// Those that are out for their losses count too, or most nodes could go one after another.
+fn are_most_lossy(evidence: &Evidence, found: &BTreeMap<NodeId, Fault>, timing: Timing) -> bool {
+    let out = evidence.all().filter(|(id, it)| {
+        it.fault == Some(Fault::Lossy)
+            && it.silence < timing.dead_after()
+            && !found.contains_key(id)
+    });
+    let lossy = found.values().filter(|&&it| it == Fault::Lossy).count();
+    lossy * 2 + out.count() > evidence.in_service().count()
 }
 
 /// Nodes that lose both ways can hide each other: one of four is an end of half of all links. So the
@@ -91,7 +104,11 @@ fn lossy_together(evidence: &Evidence, among: &BTreeSet<NodeId>, timing: Timing)
         let stands_out =
             |&id| beside(id, rest).and_then(|it| it.fault(timing)) == Some(Fault::Lossy);
         // One of the rest may only be slower to prove the same trouble, which most may then share (I15).
-        let is_doubtful = |&id| beside(id, rest).is_some_and(|it| it.is_doubtful());
+        let shares = worst
+            .iter()
+            .filter_map(|&id| Some(beside(id, rest)?.share()));
+        let alike = shares.fold(1.0, f64::min) / LATELY_FACTOR;
+        let is_doubtful = |&id| beside(id, rest).is_some_and(|it| it.is_doubtful(alike));
         worst.iter().rev().all(stands_out) && !rest.iter().any(is_doubtful)
     });
     found.map_or(Vec::new(), |(worst, _)| worst.to_vec())
@@ -112,6 +129,12 @@ pub(super) fn lingering(evidence: &Evidence, id: NodeId, timing: Timing) -> Opti
     (is_lossy.then_some(Fault::Lossy))
         .or(is_slow.then_some(Fault::Slow))
         .or(links.fault(timing))
+}
+
+/// Whether most links between the other nodes lose packets.
+pub(super) fn do_others_lose(evidence: &Evidence, id: NodeId, timing: Timing) -> bool {
+    let links = Comparison::new(evidence, id, &colleagues(evidence, timing));
+    links.is_some_and(|it| it.healthy_loss > HEALTHY_LOSS * LOSSY_FACTOR)
 }
 
 /// Whether all links between followers are known to be too slow for leases as well.
@@ -138,7 +161,8 @@ struct Comparison {
     others: Vec<LinkQuality>,
     healthy_loss: f64,
     usual_round_trip: Duration,
-    /// A node that waits for a processor answers late, but its links are not to blame.
+    /// A node that waits for a processor answers late, but its links are not to blame. At
+    /// [`MAX_DELAY`] the wait may be any length.
     scheduling_delay: Duration,
 }
 
@@ -155,6 +179,7 @@ impl Comparison {
         // Near links are measured first, and beside those alone every node of a wide cluster is slow.
         let count = among.iter().filter(|&&it| it != id).count();
         (others.len() * 4 >= count * count.saturating_sub(1) * 3).then_some(())?;
+        let node = evidence.nodes.get(&id)?;
         let usual_loss = others.get(others.len() / 2)?.loss();
         others.sort_unstable_by_key(|it| it.round_trip_us);
         Some(Comparison {
@@ -164,7 +189,11 @@ impl Comparison {
             ],
             healthy_loss: HEALTHY_LOSS.max(usual_loss),
             usual_round_trip: others[others.len() / 2].round_trip(),
-            scheduling_delay: evidence.nodes.get(&id)?.delay,
+            scheduling_delay: match node.worker {
+                // A new leader may have the others' reports of it before its own.
+                Worker::Unknown => MAX_DELAY,
+                _ => node.delay,
+            },
             others,
         })
     }
@@ -182,15 +211,28 @@ impl Comparison {
             lost > way.len() as f64 && is_far_more(lost, healthy)
         });
         let extra_delay = self.extra_delay(LinkQuality::steady_round_trip);
-        let is_slow = extra_delay > timing.slow_after() + self.scheduling_delay;
+        let is_slow = self.scheduling_delay < MAX_DELAY
+            && extra_delay > timing.slow_after() + self.scheduling_delay;
         let is_lossy = is_lossy && self.stands_out_lately();
         (is_lossy.then_some(Fault::Lossy)).or(is_slow.then_some(Fault::Slow))
     }
 
-    /// Whether it loses more than the others, if only by chance.
-    fn is_doubtful(&self) -> bool {
-        let (lost, healthy) = self.losses(&self.own.concat());
-        lost > healthy * DOUBTFUL_FACTOR
+    /// The share that its links have lost, both ways together.
+    fn share(&self) -> f64 {
+        let sum = |of: fn(&LinkQuality) -> u8| {
+            self.own
+                .iter()
+                .flatten()
+                .map(of)
+                .map(f64::from)
+                .sum::<f64>()
+        };
+        sum(|it| it.lost) / sum(|it| it.samples).max(1.0)
+    }
+
+    /// Whether it loses more than the others, if only by chance, and more than a share that is `alike`.
+    fn is_doubtful(&self, alike: f64) -> bool {
+        self.share() > alike.max(self.healthy_loss * DOUBTFUL_FACTOR)
     }
 
     /// Whether its links, one way or both, have lately lost more than all the rest.

@@ -338,6 +338,7 @@ fn lossy_and_slow_nodes() {
     });
     let zones = |of: NodeId, by: NodeId| if of.0 % 3 == by.0 % 3 { 0 } else { 20 };
     let out_for = |fault| of(5).out(B, 1, LONG).each(&[B], |it| it.fault = Some(fault));
+    let two_out = || out_for(Lossy).out(C, 1, LONG).each(&[C], |it| it.fault = Some(Lossy)).with(|it| it.copy_sets = Arc::default());
     check(vec![
         ("loses 5% of what it sends", of(5).measured(loses(&[B], 6)), &[TakeOut(B, Lossy)]),
         ("of what it is sent", of(5).measured(|_, by| (if by == B { 6 } else { 0 }, 0)), &[TakeOut(B, Lossy)]),
@@ -353,11 +354,15 @@ fn lossy_and_slow_nodes() {
         ("and now enough", others_lately(of(5).measured(on_the_leaders), 25, 0), &[StepDown(Lossy)]),
         ("a worse link elsewhere hides nothing", of(5).measured(loses(&[B], 6)).with(|it| it.measurements.iter_mut().filter(|it| (it.of, it.by) == (C, D)).for_each(|it| it.quality.lately.lost = 60)), &[TakeOut(B, Lossy)]),
         ("most do", of(5).measured(loses(&[B, C, D], 6)), &[]),
+        ("with those that are out for it, most would", two_out().measured(loses(&[B, C, D], 6)), &[]),
+        ("but not if those have died", two_out().measured(loses(&[D], 6)).silent(&[B, C], LONG), &[TakeOut(D, Lossy)]),
         ("a last copy is spared", of(5).last_copy(B).measured(loses(&[B], 6)), &[]),
         ("60 ms late", of(5).measured(late(B, 60)), &[TakeOut(B, Slow)]),
         ("a far standby", of(3).measured(late(B, 50)), &[]),
         ("the leader is", of(3).measured(late(A, 60)), &[StepDown(Slow)]),
         ("for want of a processor", of(5).delayed(&[B], 50).measured(late(B, 60)), &[]),
+        ("or perhaps, as it has yet to report", of(5).each(&[B], |it| it.worker = Worker::Unknown).measured(late(B, 200)), &[]),
+        ("or has paused for longer than counts", of(5).delayed(&[B], 400).measured(late(B, 1000)), &[]),
         ("behind a queue of its own", of(5).measured(late(B, 60)).with(|it| it.measurements.iter_mut().for_each(|it| it.quality.jitter_us = 10_000)), &[]),
         ("all are far apart", of(5).measured(|_, _| (0, 60)), &[]),
         ("alone in its zone", of(5).measured(late(B, 20)), &[]),
