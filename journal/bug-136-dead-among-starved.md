@@ -51,7 +51,7 @@ Why the old code loses those nodes was not looked into. Seven of the first row's
 **Wrong guesses.** The first version left a term without a leader on the old clock, and a split vote then took 6 to 10 s. With no margin over the scheduling delay,
 it took out live nodes in 18 and 67 runs of the last two rows. With four times the delay it was 64 in the last row, but at a tenth of a core that waits over 1 s.
 
-**What is left.** The first two have an expected failure each.
+**What that left.** The first two are taken up under [the second fix](#the-second-fix).
 
 - While a pause of 0.4 s or more is remembered, the old clock alone counts (`a_dead_node_among_ones_that_pause_for_half_a_second_is_out_within_5_s`). Nodes do not say how long
   such a pause was, so a live one may be silent for any time. Without that exception the test passes, but what this costs live nodes was measured in only 40 runs.
@@ -74,3 +74,29 @@ On real processes, six of seven nodes were starved and the seventh was stopped. 
 **A third reader** did not break the count from the election. With 5 and 7 nodes, 400 and 800 ms, and a leader that was killed or crashed, no follower that was cut off for less than that went out as silent,
 though some did as lossy, for another cause. A leader and a follower that were cut off together among seven starved nodes were both out within 3.2 s in 40 runs (10.3 s without the count in real time).
 The two replaced tests keep their seeds and limits, no longer wake the nodes before the fault, and fail without the fix.
+
+## The second fix
+
+Nodes now say how long a pause was, also beyond 0.4 s, so the rule of three times the worst delay needs no exception. Every other use of the delay still ends at 0.4 s. The field's format is the same.
+And a leader counts a quorum's silence in real time, without witnesses, from 1.6 s and four times the worst delay on. If it is wrong, that costs an election.
+
+Five throttled nodes, on virtual time. Seconds until the removal, as median and most of 800 runs:
+
+| fault | pauses up to | before | now |
+| --- | --- | --- | --- |
+| a follower dies | 0.26 s | 1.2, 2.2 | 1.2, 2.2 |
+| | 0.41 s | 1.8, 6.9 | 1.8, 3.3 |
+| | 0.55 s | 8.1, 10.1 | 2.4, 4.5 |
+| | 0.84 s | 12.1, 16.2 | 3.7, 7.2 |
+| the leader dies | 0.55 s | 11.1, 12.7 | 3.6, 5.0 |
+| it goes deaf | 0.26 s | 8.7, 10.3 | 2.6, 3.4 |
+| | 0.55 s | 24.4, 27.2 | 4.3, 5.7 |
+
+Both expected failures are now ordinary tests, with the same limits and 20 seeds in place of one. It was not run on real processes.
+
+**The cost.** An outage of all links for 0.2 to 4 s among throttled nodes now brings an election in 518 runs of 800, where it brought none. It took a live node out in 9 before, and in none now.
+Those elections first showed [bug 192](bug-192-starved-passed-for-slow.md). With that mended, live nodes went out no more often under steady, unequal or exponential pauses, or when all stopped for up to 20 s,
+but for 114 runs of 800 against 113 on one set of seeds, where two of three nodes paused for a mean of 250 ms.
+
+**Still open.** Three times the longest pause can be more than the 800 ms that are promised. A live node is silent for longer than those too, so to keep them would take live nodes out.
+`a_dead_node_among_ones_that_pause_for_a_second_is_taken_for_dead_after_800_ms` is expected to fail. Where datagrams are lost, little time is witnessed, as before.

@@ -70,6 +70,25 @@ Several nodes that lose both ways could stay for good, which is [bug 171](bug-17
 Sixteen idle nodes send 4,500 messages a second in all. With one lossy node that is now 10,200, where it was 5,000, and with all lossy 13,500, as before. It falls back after the heal. What that costs real processes was not measured.
 On three real nodes, `owner-lossy` and `leader-lossy` of `half-broken` passed, once. They lose 40%, so they say little about 5%.
 
-**Still open.** More remains than the first table shows. With batches on the log, five nodes lost one in 4 of 200 runs at 5%, and in 59 of 200 at 10%; before the fix it was 196 and 199. Seven lost one in 5 of 60 at 5%.
-All but one of those went for bad links, not as lossy, presumably because losses in a row stalled a connection. No fix for that was tried. Seven idle nodes at 2% lost one as lossy in 4 of 200.
-`heavy_loss_on_all_links_takes_no_node_out_by_chance` has both kinds, and is expected to fail.
+**What that left.** More remained than the first table shows. With batches on the log, five nodes lost one in 4 of 200 runs at 5%, and in 59 of 200 at 10%; before the fix it was 196 and 199. Seven lost one in 5 of 60 at 5%.
+All but one of those went for bad links, not as lossy, presumably because losses in a row stalled a connection. Seven idle nodes at 2% lost one as lossy in 4 of 200.
+
+## The second fix
+
+A stalled link is given a second longer if most links between the other nodes lose over 2%. That covers three losses of one segment in a row. The rule for lossy nodes is also stricter, for [bug 172](bug-172-most-went-out-a-few-at-a-time.md).
+These are runs of 200 in which one of five nodes went out within 15 s, on virtual time and fresh seeds, half of them under load:
+
+| loss | before | now |
+| --- | --- | --- |
+| 10% | 20 | 0 |
+| 20% | 98, and most nodes in 8 | 7, and never most |
+
+With all runs under load it was none of 200 at 5%, none at 10%, and 4 at 20%. The simulator loses a segment three times at most, so real links will do somewhat worse.
+`a_stall_where_all_links_lose_a_tenth_takes_no_node_out` has the runs at 10% of the old expected failure, and fails without the fix.
+
+**The cost.** While all lose 5%, a node that loses all its large packets is out after 3.3 s as the median and 4.6 at most, where it was 2.0 and 2.7. That is beyond the promised 3 s.
+Without shared loss it takes as long as before, and so does a death with it.
+
+**Tried and dropped.** Half a second more left 16 runs of 160 at 20%, where one second left 2. Two seconds left 1, and cost another second.
+
+**Still open.** `heavy_loss_on_all_links_takes_no_node_out_by_chance` is expected to fail. It keeps its seed at 5%, and has four at 20%.

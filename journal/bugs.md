@@ -183,5 +183,7 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 181 | [a feed lost its room whenever its charge dipped](bug-181-room-lost-in-a-dip.md) | mended |
 | 182 | [work that came and went excused ever more growth](bug-182-work-excused-again.md) | mended |
 | 183 | [a slow reader paid for the output of others](bug-183-slow-reader-paid-for-others.md) | mended |
+| 191 | [a slightly lossy node hid very lossy ones](bug-191-slight-loss-hid-heavy-loss.md) | mended |
+| 192 | [a starved node passed for slow](bug-192-starved-passed-for-slow.md) | mended |
 
 [Doubts that were tried](doubts.md) have a page of their own.

@@ -67,7 +67,7 @@ Version 6 reads the disks of version 5.
 
 | what changed in version 6 | how, and for which bug |
 | --- | --- |
-| heartbeats | `silent_for` in the answer, and `is_clear` in the reply to a pre-vote (103); a probe of a dismissal (31); a tally of each link's last seconds (157) |
+| heartbeats | `silent_for` in the answer, and `is_clear` in the reply to a pre-vote (103); a probe of a dismissal (31); a tally of each link's last seconds (157); a scheduling delay at its whole length (136) |
 | the record, between nodes | it goes in parts, by `Part` and `WantsPart` (126) |
 | a session's journal | the addressee, and lists of deferred routes, also in the cursor (92); what was sent ahead (123, 133); `Macs` (127) |
 | the feed | `Marks` and `Sent` (99); `Laggards` (100, 110); `CutOff`, with its cause (160); a frame's number can say "busy" (47) |
