@@ -234,6 +234,44 @@ fn heavy_loss_on_all_links_takes_no_node_out_by_chance() {
     assert!(failed.is_empty(), "a node was taken out: {failed:?}");
 }
 
+/// Five nodes that have all lost 5% for a while.
+fn with_shared_loss(seed: u64) -> World {
+    let mut world = World::running(5, seed);
+    world.run(ms(3000 + 43 * seed));
+    world.loss = (0..5).map(|node| (node, 0.05)).collect();
+    world.run(ms(6000));
+    world
+}
+
+/// Bug 194. Chance seldom stalls two links of one node at once.
+#[test]
+fn shared_loss_does_not_keep_a_node_that_loses_its_large_packets_for_over_3_s() {
+    for (seed, is_leader) in (0..10).flat_map(|it| [(it, false), (it, true)]) {
+        println!("seed {seed}");
+        let mut world = with_shared_loss(seed);
+        let (leader, witness) = (world.leader(), (world.leader() + 2) % 5);
+        let sick = [(leader + 1) % 5, leader][usize::from(is_leader)];
+        world.black_hole = Some(sick);
+        world.wait("its removal", ms(3000), |world| {
+            world.map(witness).tenure(id(sick)).is_none()
+        });
+        assert_eq!(world.checker.tenures_ended, 1);
+    }
+}
+
+/// What is left of bug 194. One stalled link may be chance, and each of two leaders waits to see.
+#[test]
+#[should_panic = "waited 3s for a removal"]
+fn shared_loss_does_not_keep_one_link_that_loses_large_packets_for_over_3_s() {
+    for seed in 0..5 {
+        let mut world = with_shared_loss(seed);
+        let (leader, other) = (world.leader(), world.followers()[0]);
+        world.load = Some(1200);
+        world.small_mtu.extend([(leader, other), (other, leader)]);
+        world.wait("a removal", ms(3000), |it| it.checker.tenures_ended > 0);
+    }
+}
+
 /// Bug 171. Each is an end of many of the links that the others are compared with.
 #[test]
 fn nodes_that_lose_5_percent_both_ways_do_not_hide_each_other() {

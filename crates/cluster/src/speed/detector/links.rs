@@ -16,6 +16,11 @@ use super::quality;
 use crate::health::LinkFault;
 use crate::timing::{GIVE_UP_AFTER, STUCK_AFTER, Timing};
 
+/// Where all links lose more than this share, now and then one loses a segment several times over,
+const STALLS_ONE: f64 = 0.02;
+/// and beyond this, several links of one node do so at once.
+const STALLS_SEVERAL: f64 = 0.125;
+
 /// Each node that is blamed, with its links.
 type Blamed = BTreeMap<NodeId, Vec<LinkEvidence>>;
 
@@ -146,10 +151,21 @@ pub(super) fn overdue(
             tolerance(evidence, link, timing) * 2 - evidence.head_start(blamed, timing)
         }
     };
-    // Where all links lose packets, now and then one loses the same segment several times over.
     let may_be_chance =
-        link.fault == LinkFault::Stalled && quality::do_others_lose(evidence, blamed, timing);
+        link.fault == LinkFault::Stalled && may_stall_by_chance(evidence, blamed, wait, timing);
     lasted.checked_sub(wait + STUCK_AFTER * u32::from(may_be_chance))
+}
+
+/// Whether the loss that all share explains as many stalls of this `length` as the node has.
+fn may_stall_by_chance(evidence: &Evidence, id: NodeId, length: Duration, timing: Timing) -> bool {
+    let stalled = (evidence.links.iter())
+        .filter(|it| it.fault == LinkFault::Stalled && lasted(evidence, it) >= Some(length));
+    let ends = BTreeSet::from_iter(stalled.filter_map(|it| it.other_end(id)));
+    let least = match ends.len() {
+        0 | 1 => STALLS_ONE,
+        _ => STALLS_SEVERAL,
+    };
+    quality::others_loss(evidence, id, timing) > least
 }
 
 /// The nodes with which `id`, which is out of service, could not work if it returned.

@@ -131,10 +131,10 @@ pub(super) fn lingering(evidence: &Evidence, id: NodeId, timing: Timing) -> Opti
         .or(links.fault(timing))
 }
 
-/// Whether most links between the other nodes lose packets.
-pub(super) fn do_others_lose(evidence: &Evidence, id: NodeId, timing: Timing) -> bool {
+/// The share that most links between the other nodes lose.
+pub(super) fn others_loss(evidence: &Evidence, id: NodeId, timing: Timing) -> f64 {
     let links = Comparison::new(evidence, id, &colleagues(evidence, timing));
-    links.is_some_and(|it| it.healthy_loss > HEALTHY_LOSS * LOSSY_FACTOR)
+    links.map_or(0.0, |it| it.healthy_loss)
 }
 
 /// Whether all links between followers are known to be too slow for leases as well.
