@@ -100,3 +100,8 @@ but for 114 runs of 800 against 113 on one set of seeds, where two of three node
 
 **Still open.** Three times the longest pause can be more than the 800 ms that are promised. A live node is silent for longer than those too, so to keep them would take live nodes out.
 `a_dead_node_among_ones_that_pause_for_a_second_is_taken_for_dead_after_800_ms` is expected to fail. Where datagrams are lost, little time is witnessed, as before.
+
+**A second reader** throttled most or all of three and five nodes for 20 s, with pauses of up to 0.55 or 1 s, also with 2% of loss. In six such settings of 40 runs each, the second fix added no removal and no change of leader.
+It has one more cost. Where all pause for up to 0.55 s, and one pause in fifty is up to 2.5 s longer, a live node went out in 9 runs of 40 among three and in 7 among five, where none did before.
+Such a pause looks like a death, and among nodes that pause half as long the old code took it for one too: both did in 11 runs of 40.
+On real processes `starved`, `pause` and `half-dead` passed, once each.

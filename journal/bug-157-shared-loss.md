@@ -86,9 +86,12 @@ These are runs of 200 in which one of five nodes went out within 15 s, on virtua
 With all runs under load it was none of 200 at 5%, none at 10%, and 4 at 20%. The simulator loses a segment three times at most, so real links will do somewhat worse.
 `a_stall_where_all_links_lose_a_tenth_takes_no_node_out` has the runs at 10% of the old expected failure, and fails without the fix.
 
-**The cost.** While all lose 5%, a node that loses all its large packets is out after 3.3 s as the median and 4.6 at most, where it was 2.0 and 2.7. That is beyond the promised 3 s.
+**The cost.** While all lose 5%, a node that loses all its large packets is out after 3.3 s as the median and 4.6 at most, where it was 2.0 and 2.7. That is beyond the promised 3 s, and is [bug 194](bug-194-shared-loss-delayed-a-remedy.md).
 Without shared loss it takes as long as before, and so does a death with it.
 
 **Tried and dropped.** Half a second more left 16 runs of 160 at 20%, where one second left 2. Two seconds left 1, and cost another second.
 
 **Still open.** `heavy_loss_on_all_links_takes_no_node_out_by_chance` is expected to fail. It keeps its seed at 5%, and has four at 20%.
+
+**A second reader** confirmed the gain on other seeds: of 60 loaded runs at 10 and 20%, five nodes lost one in 0 and 1, where it was 12 and 60, and three nodes in none, where it was 1 and 31.
+The cost was larger for the leader's links than is said above. Bug 194 has that, and what its fix changes here.

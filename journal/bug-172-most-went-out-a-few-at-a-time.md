@@ -62,3 +62,15 @@ and a factor of 4 about as few, but both were slower where the others lose a lit
 
 **Still open.** The last column of the first table, and exactly half of the nodes. In the run that lost most, one went for a stalled link, and so was not counted. `loss_at_four_of_seven_takes_none_out_by_chance` is expected to fail.
 To weigh all links by the same seconds, reports would have to count each second by itself. That was not tried.
+
+**A second reader** made one node lossy both ways in seven settings, 32 runs each, half of them on the leader. A healthy node went out in 6 runs, where it was 13. Removals are later:
+
+| median seconds, and runs with none in 20 s | before | now |
+| --- | --- | --- |
+| 1 of 3 loses 5% | 2.9, 0 | 3.7, 0 |
+| 1 of 4 does | 1.8, 0 | 2.0, 0 |
+| 1 of 5 loses 15%, and the others 5% | 7.4, 9 | 16.7, 14 |
+| 2 of 5 are out as lossy, and a third loses 15% | 0.9, 2 | none, 30 |
+| or 40% | 0.6, 0 | 2.9, 1 |
+
+The first two keep the promised times. In the others most nodes lose packets, for which I15 asks that none goes.

@@ -18,3 +18,5 @@ The last column includes the second fixes of bugs 157 and 172, which without thi
 **The test.** `partial::a_node_that_loses_a_little_does_not_hide_two_that_lose_much`, in the cluster's tests. It was not run on real processes.
 
 **Wrong guesses.** A quarter in place of a third left the second row at 25 s.
+
+**A second reader** read the fix, and ran it only as part of [the runs for bug 172](bug-172-most-went-out-a-few-at-a-time.md#the-second-fix), which took out fewer healthy nodes than before.

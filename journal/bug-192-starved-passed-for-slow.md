@@ -12,3 +12,6 @@ after an outage that brought an election, and in 34 of 800 with pauses of up to 
 **The test.** Two rows of `lossy_and_slow_nodes`, a table of the detector. It was not run on real processes.
 
 **Wrong guesses.** A larger excuse, up to four times the delay, hardly helped after an election: the delay was zero.
+
+**A second reader** looked, by reading, for a slow node that the excuse keeps for good. It would have to pause for 0.4 s again and again, and among nodes that do not, it is then taken out as silent.
+The fix was part of that reader's [runs for bug 136](bug-136-dead-among-starved.md#the-second-fix).

@@ -185,5 +185,6 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 183 | [a slow reader paid for the output of others](bug-183-slow-reader-paid-for-others.md) | mended |
 | 191 | [a slightly lossy node hid very lossy ones](bug-191-slight-loss-hid-heavy-loss.md) | mended |
 | 192 | [a starved node passed for slow](bug-192-starved-passed-for-slow.md) | mended |
+| 194 | [shared loss delayed the remedy for lost large packets](bug-194-shared-loss-delayed-a-remedy.md) | **open in part** |
 
 [Doubts that were tried](doubts.md) have a page of their own.

@@ -47,3 +47,13 @@ The shorter list of findings changes no verdict. `deaths`, `partition` and `main
 
 **`markers_may_be_parsed_again`, for bug 156,** still asks for three exact dates, on the same sides of both beginnings, and fails with the old ones. It is now told where the last beginning was.
 That the callers know this rightly is left to three mixes in `stale_tests.rs`, which fail if the owner does not note it.
+## Those of bugs 136, 157 and 172
+
+A second reader compared these with what they replaced. All are at least as strict.
+
+| test | what changed |
+| --- | --- |
+| `a_deaf_leader_among_throttled_…`, `…_that_pause_for_half_a_second_…` | They must now pass, with the same limits, on their old seed and 19 more. |
+| `heavy_loss_on_all_links_…` | It was split. Its 30 runs at 10% must now pass, with the same times and check, as `a_stall_where_all_links_…`. Its run at 5% stays in the expected failure, and still fails by itself. |
+| `most_nodes_are_not_taken_out_…` | It has the seed that it skipped, and the same limit. |
+| `loss_both_ways_at_four_of_seven_…` | It must now pass, and is otherwise the same. |
