@@ -18,7 +18,7 @@ as median and most of 24 runs, among five loaded nodes that all lose 5%:
 **The cost.** With 14% of shared loss and no other fault, one of five nodes went out in 3 runs of 80. It was none without this fix, and 50 before that of bug 157. One of seven at 10% did in 3, 1 and 43.
 Five nodes at 5, 10 and 20% did as without it. Beside the faulty node a healthy one went out in 6 runs of about 350, at 3 to 10%, against 2 and 8.
 
-**The test.** `partial::shared_loss_does_not_keep_a_node_that_loses_its_large_packets_for_over_3_s`, in the cluster's tests. Shared loss was not run on real processes.
+**The test.** `partial::shared_loss_does_not_keep_a_node_that_loses_its_large_packets_for_over_3_s`, in the cluster's tests. On real processes `half-broken` passed with the parts `follower-large` and `between-zones`, once each, but shared loss was not run there.
 
 **Tried and dropped.** To count a second link as soon as it has stalled took a node out in 33 runs of 60 at 20%, where it is 1. To do without the limit of an eighth did in 11.
 
