@@ -1,7 +1,7 @@
 # Changes of tests, read by somebody else
 # Eight changes of tests, read by somebody else
 
-A test that is changed to pass must stay as strict. A second reader, who wrote none of these, checked each.
+A test that is changed to pass must stay as strict. A second reader, who wrote none of them, checked the first six.
 
 ## Three that made tests steady
 
@@ -57,3 +57,17 @@ A second reader compared these with what they replaced. All are at least as stri
 | `heavy_loss_on_all_links_…` | It was split. Its 30 runs at 10% must now pass, with the same times and check, as `a_stall_where_all_links_…`. Its run at 5% stays in the expected failure, and still fails by itself. |
 | `most_nodes_are_not_taken_out_…` | It has the seed that it skipped, and the same limit. |
 | `loss_both_ways_at_four_of_seven_…` | It must now pass, and is otherwise the same. |
+## `sleepers` calls again
+
+It failed at 1111831. A client called just as its owner was paused, was reset, and never called again. The case asked for more than is promised: the brief speaks of established sessions,
+and [P1](../docs/guarantees.md#p1-a-session-outlives-any-one-node) lets a connection be made again if its OPEN had not been acknowledged. That run did not record whether it had been.
+So we made 11,520 calls across 48 pauses, kills, partitions and drains. Of those 1,414 were reset, **each before any of its OPEN had been acknowledged**, and no established session ended. Five were reset a second time.
+
+| change | as strict? |
+| --- | --- |
+| A client calls again after a reset, if its kernel says that none of the OPEN was acknowledged, and the call fell between a fault or a drain and the cluster's settling. | Yes, to the letter of P1. All its calls together have the 15 s that the one had. A reset at any other time or after that ACK still fails, and so do a FIN, a NOTIFICATION and silence. |
+| The 0.2 s between hanging up and calling count from when the socket is closed. | Yes. A busy client closed it up to 0.5 s late, and so was rightly refused for having a session. |
+
+Seed, load and faults are the same. The case passed, but no call in it was reset. A copy whose clients did nothing but reconnect passed too, with 1,635 calls across 19 faults, of which 5 were made again.
+
+By reading, nothing among the guarding cases and the short audit has this weakness. The cases call only once the cluster has settled, and so do the audit's probes of bad input. Its routers call until they get through.

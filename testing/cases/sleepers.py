@@ -3,13 +3,14 @@
 nodes fail, export policy changes, and a feed withdraws so many prefixes that the least budget cannot remember them all.
 
 Each client holds only some 10,000 routes, so none may be closed (P1, P6), and each must end with the right table (P3).
+A client calls again only if it was reset before any of its OPEN had been acknowledged, while a node left or returned (P1).
 WITHOUT=faults,policy,refresh,rejoin,crawl leaves those out."""
 
 from speakers import *
 
 SEED, NODES, SECONDS = (int(it) for it in sys.argv[1:] + ["1", "3", "150"][len(sys.argv) - 1 :])
 WITHOUT = os.environ.get("WITHOUT", "").split(",")
-BLOCK, BLOCKS_PER_S, LIVE = 300, 40, 30
+BLOCK, BLOCKS_PER_S, LIVE, PATIENCE = 300, 40, 30, 15
 GROUP = 'export = "out"\nadd_path.send = 2'
 POLICY = '[memory]\nbudget_mib = 256\n[policy.out]\ndefault = "accept"\n[[policy.out.term]]\nthen = { med = 0 }\n'
 
@@ -20,9 +21,21 @@ def block(n):
 
 def check(lab):
     feeds, held, found = [Speaker(f"198.18.1.{it}", [V4]) for it in (1, 2)], [{}, {}], []
-    join = lambda n: Speaker(f"198.19.{n}.1", [V4], buffer=16384, refresh=True, add_path=n % 3 == 0, patience=15)
+    join = lambda n, patience=PATIENCE: Speaker(f"198.19.{n}.1", [V4], buffer=16384, refresh=True, add_path=n % 3 == 0, patience=patience)
     clients, end, med = [join(n) for n in range(12)], time.monotonic() + SECONDS, [0]
     is_on = lambda: time.monotonic() < end and not found
+    calm_since = [0]
+
+    def rejoin(n):
+        due = time.monotonic() + PATIENCE
+        while True:
+            began = time.monotonic()
+            try:
+                return join(n, due - began)
+            except (ResetBeforeOpen, ConnectionResetError) as error:
+                if calm_since[0] < began or time.monotonic() >= due:
+                    raise
+                say(clients[n].address, "calls again after:", error)
 
     def churn(draw):
         """The first feed has ever new prefixes. The second brings back some of any age, and keeps them for a while."""
@@ -50,8 +63,10 @@ def check(lab):
             say(clients[n].address, kind)
             if kind == "rejoin" and not clients[n].ended:
                 clients[n].hang_up(True)
+                # The reset leaves only when its reader closes the socket.
+                assert wait_for(lambda: clients[n].socket.fileno() < 0, PATIENCE)
                 time.sleep(0.2)
-                clients[n] = join(n)
+                clients[n] = rejoin(n)
             if kind == "refresh":
                 clients[n].refresh(V4)
             clients[n].reads, clients[n].rate = kind == "crawl", draw.choice([2000, 20_000])
@@ -73,10 +88,12 @@ def check(lab):
                 done = lab.on(node, STRATUS, "--socket", f"{lab.files}/n{node}.sock", "config", "apply", "--force", file.name)
                 found.extend([f"a change was refused: {done.stderr}"] * bool(done.returncode))
             else:
+                calm_since[0] = float("inf")
                 lab.fault(kind, node)
                 time.sleep(draw.random() * 4)
                 lab.fault(*{"kill": ("restart", node), "pause": ("resume", node), "drain": ("undrain", node), "partition": ("heal",)}[kind])
             found.extend(["the cluster does not settle"] * (not settle(lab)))
+            calm_since[0] = min(calm_since[0], time.monotonic())
 
     def wrong(client):
         due = {}
