@@ -47,7 +47,7 @@ At c85a542 each ran five times on 24 cores, while tests and builds ran on the ma
 
 It also counts advertisements that repeat what a client holds, without holding them against us. There were 24,000 to 56,000 in each night, and about a million in each run with partitions,
 of several billion. At 5a9fe9b there were 9,208 and 29,527. In the one run with partitions that we looked into, 98% came while full feeds and clients returned together,
-where [changes that undo each other are merged](doubts.md#advertisements-of-what-a-client-already-held). We have not shown that this explains the rise.
+where [changes that undo each other are merged](doubts.md#advertisements-of-what-a-client-already-held). At a small size that explains every repeat, and more merging the rise.
 
 **Cost.** Where trips are long anyway, other peers' changes wait behind a flood for up to 200 ms more than the trip, where they waited for next to nothing.
 A flood loses about three trips every 3 s. The feed has one more message.

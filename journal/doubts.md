@@ -11,6 +11,20 @@ An outside checker counted 9,208 and 29,527 at Kestrel's size, and all of the fi
 With MED, a new path can make an earlier winner the best again. If a big pass has left that route out, the next does not know which decision the client has, and sends the newest. So two changes were merged into one UPDATE where one
 reflector would have sent two, and the lab's checker allows just that. Some 3,700 came in phases with both churn and a partition, where a backup that comes and goes does the same; we did not trace those one by one.
 
+At c85a542 the count in the workload with partitions was about a million, nearly all while feeds and clients returned together. We traced that with four nodes, 100 clients, 60 feeds and 300,000 prefixes.
+With no MED there were none. A build that wrote down each decision and each pass had 29,377 in one run. **For every one the log held a decision that went elsewhere and came back**, and the pass was one after
+a pass that had left something out. The node whose whole log we read never had one decision twice in a row. So no promise is broken: one reflector would have sent both changes, and P1 forbids only UPDATEs where no route changes.
+
+Decisions came back as often at 5a9fe9b, some 500 times in that phase. What rose is how many of those a client gets merged, as passes span more of the log: 184 entries at the median against 38, in one run of each.
+At this size the step comes with 151a0cf, a part of [bug 86](bug-86-blind-acks.md)'s fix that changes how output is paced. We did not trace how it lengthens passes, nor repeat this at Kestrel's size.
+
+| in that phase | runs | repeats | all advertisements, in millions |
+| --- | --- | --- | --- |
+| 5a9fe9b to the commit before | 14 | 180 to 1,591, but 4,184 to 7,773 in three | 55 to 59 |
+| 151a0cf to 1a380d6 | 10 | 3,959 to 28,318 | 45 to 52 |
+
+So clients are sent a tenth less in all, and the phase took 2.8 to 3.3 s where it had taken 3.8 to 4.7.
+
 ## Only one door of a node is probed
 
 We lost one peer's flow at a node's second door, which no probe visits, with six doors on three nodes. Its session had that door [tried elsewhere](bug-33-door-deaf-to-peers.md) and went on, even with a hold time of 3 s
