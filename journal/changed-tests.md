@@ -71,3 +71,7 @@ So we made 11,520 calls across 48 pauses, kills, partitions and drains. Of those
 Seed, load and faults are the same. The case passed, but no call in it was reset. A copy whose clients did nothing but reconnect passed too, with 1,635 calls across 19 faults, of which 5 were made again.
 
 By reading, nothing among the guarding cases and the short audit has this weakness. The cases call only once the cluster has settled, and so do the audit's probes of bad input. Its routers call until they get through.
+
+**A second reader** held the change against P1, whose sentence on an unacknowledged OPEN is the same at e0e26f4. **The old check was wrong,** as it failed on a call that P1 allows to be made again.
+The new one had one hole: it asked only the socket's state, so a NOTIFICATION or a FIN was excused too if a reset followed at once and the OPEN was unacknowledged. Now the reset must itself be what ended the call.
+With that it is as strict as P1. This was found by reading, and the case was not run again.
