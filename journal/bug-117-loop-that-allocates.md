@@ -31,3 +31,13 @@ After them the same ran with 4,000 AS-path terms, 16 locations and 3,200 paths t
 With 256 MiB and a full share, one peer can be enough. `so_has_the_least_if_a_loop_that_allocates_is_met_again_and_again` shows that by the budget's sums, and is expected to fail. No test has such a loop in a real node.
 
 **A second reader** of the fourth's changes saw both tests fail without them, and only read the rest. Nothing was found in them.
+
+**Weighed since, and not built.** By the budget's sums, with 256 MiB:
+
+| remedy | why not |
+| --- | --- |
+| Go on taking from the share for routes below its half. | It carries 128 MiB in place of 80, but leaves 36 of 96 MiB for routes in the test's case and none in the end. So it closes bystanders, which is worse. |
+| Take the loss from the caches. | Export already gives up to 26 MiB when the process nears its budget. To count that would pass the test and change nothing in a node. |
+| Lower the limits with the budget. | Sound units take up to 12 MB and 704 KiB whatever the budget, so sound routes would be blamed. |
+
+Each only moves the point at which the budget is passed. A bound needs the memory back: a heap for each unit, or a node that hands over and restarts by itself.

@@ -13,8 +13,11 @@ TERMS, UPDATES = int(os.environ.get("TERMS", 8000)), int(os.environ.get("UPDATES
 PREFIXES, EVENT = int(os.environ.get("PREFIXES", 50)), "".join(sys.argv[1:]) or "restart"
 FORM = {
     "origins": 'as_path = "^64066(_[0-9]+)*_({origins})$"',
-    # An expression that can match without any of its ASes.
+    # Expressions that can match without any of their own ASes.
     "unnamed": 'as_path = "^64066(_[0-9]+)*_({origins})$|^$"',
+    "optional": 'as_path = "^64066(_64066)*(_({origins}))?$"',
+    # Each does so in a way of its own, so none can be ruled out.
+    "unlike": 'as_path = "^64066(_[0-9]+)*_({origins})$|^{letters}$"',
     "community": 'community = ["64066:{number}", "1:{number}"]',
     "prefix": 'prefix = ["100.{high}.{low}.0/24"]',
 }[os.environ.get("FORM", "origins")]
@@ -34,7 +37,8 @@ def change_policy(lab):
 def rest():
     draw = random.Random(1)
     origins = lambda: "|".join(str(draw.randrange(1, 400_000)) for _ in range(4))
-    condition = lambda n: FORM.format(origins=origins(), number=n, high=n // 250, low=n % 250)
+    letters = lambda n: "".join(chr(ord("a") + int(it)) for it in str(n))
+    condition = lambda n: FORM.format(origins=origins(), letters=letters(n), number=n, high=n // 250, low=n % 250)
     group = '[group.customers]\nrole = "ebgp"\nhold_time = 9\nimport = "cone"\nmax_prefixes = 100000\n'
     return group + '[[peer]]\naddress = "198.18.1.66"\ngroup = "customers"\n' + "".join(term(condition(n)) for n in range(TERMS))
 

@@ -4,11 +4,15 @@
 //! under some *words*, one of which any path that it matches must contain. The index only ever
 //! rules terms out: the expressions of the rest still decide, and so no verdict depends on it (I6).
 //!
+//! An expression may also match without its own ASes, as `_64500$|^$` and `^64499(_64500)?$` do.
+//! What is left of it without them is its *rest*. A filter's terms share that, so it is tried once.
+//!
 //! Words are looked for in a path's text with every edge of a number as one space, and with its
 //! ends marked: `^ 64500 64501 64502 $`.
 
 use aho_corasick::AhoCorasick;
-use regex_syntax::hir::{Class, Hir, HirKind, Look};
+use regex_automata::meta::Regex;
+use regex_syntax::hir::{Class, Hir, HirKind, Look, Repetition};
 
 use super::as_path::{Expression, Text};
 
@@ -17,6 +21,8 @@ const LEAST_EXPRESSIONS: usize = 16;
 /// Words are made no longer once that would multiply them to more than this, or they have these bytes.
 const MOST_WORDS: usize = 16;
 const LONG_WORD_BYTES: usize = 64;
+/// Every path is held against all rests in one go (I10).
+const MOST_RESTS: usize = 16;
 
 type Words = Vec<Vec<u8>>;
 type Lists = hashbrown::HashMap<Vec<u8>, Vec<usize>, foldhash::fast::FixedState>;
@@ -27,6 +33,22 @@ pub(super) struct PathIndex {
     /// The terms that are listed under each word, and those that are under none.
     listed: Vec<Vec<usize>>,
     unlisted: Candidates,
+    rests: Vec<Rest>,
+}
+
+#[derive(Debug)]
+struct Rest {
+    syntax: Hir,
+    regex: Regex,
+    terms: Vec<usize>,
+}
+
+/// Collects the rests that many terms share.
+#[derive(Default)]
+struct Rests {
+    shared: Vec<Rest>,
+    /// How often each has been met, by a hash.
+    counts: hashbrown::HashMap<u64, usize, foldhash::fast::FixedState>,
 }
 
 /// A bit for each term.
@@ -41,8 +63,16 @@ impl PathIndex {
         }
         let mut lists = Lists::default();
         let mut unlisted = Candidates(vec![0; terms.len().div_ceil(64)]);
+        let mut rests = Rests::default();
         for (number, expression) in terms.iter().enumerate() {
-            match expression.and_then(|it| needed(&it.syntax()?, &lists)) {
+            let words = expression.and_then(Expression::syntax).and_then(|syntax| {
+                let mut words = Words::new();
+                match rest(&syntax, &lists, &mut words).is_none_or(|it| rests.take(it, number)) {
+                    true => Some(distinct(words)),
+                    false => needed(&syntax, &lists),
+                }
+            });
+            match words {
                 Some(words) => {
                     (words.into_iter()).for_each(|it| lists.entry(it).or_default().push(number));
                 }
@@ -54,6 +84,7 @@ impl PathIndex {
             words: AhoCorasick::new(words).ok()?,
             listed,
             unlisted,
+            rests: rests.shared,
         })
     }
 
@@ -68,8 +99,38 @@ impl PathIndex {
         found.dedup();
         let mut candidates = self.unlisted.clone();
         let numbers = found.into_iter().flat_map(|word| &self.listed[word]);
+        let rests = self.rests.iter().filter(|rest| {
+            guard::progress();
+            guard::roomy(|| rest.regex.is_match(text))
+        });
+        let numbers = numbers.chain(rests.flat_map(|rest| &rest.terms));
         numbers.for_each(|&number| candidates.insert(number));
         candidates
+    }
+}
+
+impl Rests {
+    /// Returns whether the term is now listed under its rest.
+    fn take(&mut self, syntax: Hir, number: usize) -> bool {
+        if let Some(known) = self.shared.iter_mut().find(|it| it.syntax == syntax) {
+            known.terms.push(number);
+            return true;
+        }
+        let name = xxhash_rust::xxh3::xxh3_64(syntax.to_string().as_bytes());
+        let count = self.counts.entry(name).or_default();
+        *count += 1;
+        if *count < LEAST_EXPRESSIONS || self.shared.len() == MOST_RESTS {
+            return false;
+        }
+        let Ok(regex) = Regex::builder().build_from_hir(&syntax) else {
+            return false;
+        };
+        self.shared.push(Rest {
+            syntax,
+            regex,
+            terms: vec![number],
+        });
+        true
     }
 }
 
@@ -91,6 +152,30 @@ impl Candidates {
 
 fn plain(byte: &u8) -> u8 {
     if b",{}".contains(byte) { b' ' } else { *byte }
+}
+
+/// Leaves out each part that needs words which few terms have so far, and adds those to `words`. A
+/// path that `syntax` matches then contains one of them, or matches what is left, if anything is.
+fn rest(syntax: &Hir, lists: &Lists, words: &mut Words) -> Option<Hir> {
+    let is_rare = |word: &Vec<u8>| lists.get(word).map_or(0, Vec::len) < LEAST_EXPRESSIONS;
+    if let Some(rare) = needed(syntax, lists).filter(|it| it.iter().all(is_rare)) {
+        words.extend(rare);
+        return None;
+    }
+    let mut rest_of = |part: &Hir| rest(part, lists, words);
+    match syntax.kind() {
+        HirKind::Capture(group) => rest_of(&group.sub),
+        HirKind::Concat(parts) => Option::from_iter(parts.iter().map(rest_of)).map(Hir::concat),
+        HirKind::Alternation(branches) => {
+            let left = Vec::from_iter(branches.iter().filter_map(rest_of));
+            (!left.is_empty()).then(|| Hir::alternation(left))
+        }
+        HirKind::Repetition(repeated) => match rest_of(&repeated.sub).map(Box::new) {
+            Some(sub) => Some(Hir::repetition(Repetition { sub, ..*repeated })),
+            None => (repeated.min == 0).then(Hir::empty),
+        },
+        _ => Some(syntax.clone()),
+    }
 }
 
 /// Words of which every match contains one. Where there is a choice, it takes those with the fewest
@@ -217,6 +302,24 @@ mod tests {
         }
     }
 
+    #[test]
+    fn so_it_is_if_they_can_match_without_those() {
+        let path = AsPath::sequence([64066, 174, 3356, 7150]);
+        for (form, bare) in [
+            ("^64066(_[0-9]+)*_(N|1N)$|^$", vec![]),
+            ("_N$|^[0-9]+$", vec![1]),
+            ("^64066(_64066)*(_174_3356_(N|1N))?$", vec![64066, 64066]),
+            ("^(64066_)+([0-9]+_)*(64066|N)$", vec![64066, 174, 64066]),
+        ] {
+            let expression = |n: u32| Expression::new(&form.replace('N', &n.to_string())).unwrap();
+            let all = Vec::from_iter((7000..7600).map(expression));
+            // The first terms are listed before it shows what they all share.
+            let late = Vec::from_iter(candidates(&all, &path).into_iter().filter(|&it| it >= 150));
+            assert_eq!(late, [150], "{form}");
+            assert_eq!(candidates(&all, &AsPath::sequence(bare)).len(), all.len());
+        }
+    }
+
     fn expression() -> impl Strategy<Value = String> {
         const ATOMS: &str = r"1;2;12;21;_;_;_;^;$; ;,;\{;\};[12];[ 1];[^1];.;\b;\B;(?m:^);(?u:\d);";
         let atom = prop::sample::select(Vec::from_iter(ATOMS.split(';').map(String::from)));
@@ -239,6 +342,25 @@ mod tests {
     }
 
     proptest! {
+        #[test]
+        fn nor_is_one_whose_rest_is_shared(
+            form in expression(),
+            paths in prop::collection::vec(path(), 16),
+        ) {
+            let own = |n: usize| Expression::new(&form.replace("21", &format!("(21|9{n})"))).unwrap();
+            let all = Vec::from_iter((0..5 * LEAST_EXPRESSIONS).map(own));
+            let index = PathIndex::new(&Vec::from_iter(all.iter().map(Some))).unwrap();
+            for mut path in paths {
+                let asns = path.segments.iter_mut().flat_map(|it| &mut it.asns);
+                asns.filter(|it| **it == 121).for_each(|it| *it = 979);
+                let mut text = Text::new();
+                let found = index.candidates(Expression::spelt(&path, &mut text));
+                for number in (0..all.len()).filter(|&it| found.next(it) != Some(it)) {
+                    prop_assert!(!all[number].matches(&path, &mut text), "{form} and {path}");
+                }
+            }
+        }
+
         #[test]
         fn no_expression_that_matches_is_ruled_out(
             texts in prop::collection::vec(expression(), LEAST_EXPRESSIONS),

@@ -151,8 +151,10 @@ fn a_step_of_import_counts_the_terms_of_the_policy() {
 }
 
 /// How many steps one long path takes through 200 terms, whose expressions end in `ending`.
+/// An `N` in that is a run of letters, of another length in each term.
 fn steps_of_a_long_path(ending: &str) -> Option<usize> {
     let term = |n| {
+        let ending = ending.replace('N', &"x".repeat(n));
         format!("{{ match.as_path = '_{n}{ending}', then = {{ med = {n}, action = 'accept' }} }},")
     };
     let (mut owner, from) = with_group("", &String::from_iter((1..=200).map(term)));
@@ -170,16 +172,21 @@ fn steps_of_a_long_path(ending: &str) -> Option<usize> {
     steps
 }
 
-/// These expressions need no AS in particular, so none can be ruled out.
+/// These expressions need no AS in particular, each in a way of its own, so none can be ruled out.
 #[test]
 fn one_long_path_is_held_against_a_long_policy_in_several_steps() {
-    let steps = steps_of_a_long_path("$|^$");
+    let steps = steps_of_a_long_path("$|^N$");
     assert!(steps > Some(4), "{steps:?}");
 }
 
 #[test]
 fn terms_that_name_other_ases_cost_a_path_no_steps() {
     assert_eq!(steps_of_a_long_path("$"), Some(1));
+}
+
+#[test]
+fn nor_do_they_if_all_match_the_empty_path_too() {
+    assert_eq!(steps_of_a_long_path("$|^$"), Some(1));
 }
 
 /// The tables' hash takes some sets for those that have two words inverted, whatever its secret.
