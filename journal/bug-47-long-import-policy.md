@@ -74,11 +74,25 @@ and by `a_long_policy_keeps_its_order_and_sees_what_is_prepended`. The index wou
 **What was weighed, and not built.** Remembering each set's verdict helps only where a set has many prefixes, and its peer chooses that. To decide without that peer's routes would withdraw those that are accepted.
 In one automaton for all the expressions, every state would hold a part of each, as they all loop over the middle of the path.
 
-## Open: terms that the index cannot rule out
-
-An expression that can match without any AS that it names, such as `_64500$|^$`, is still tried on every path. With 8,000 of those the restart took 79 s in one run, and over 100 s, when the case stops waiting, in another (`FORM=unnamed long_path_filter_restart`, which is expected to fail).
-A path that contains the words of thousands of terms, and matches none, costs as much. Terms on communities and prefixes have no index either, so by the times above they would pass 30 s with some 650,000 routes or more.
-Only `max_prefixes` bounds that work. A fix for any policy needs copies that know what import made of a route.
-
 **A second reader** read the index for a term that it could wrongly rule out, and found none. `terms_that_name_other_ases_cost_a_path_no_steps` failed without it. A longer run of the random expressions did not finish.
 The results that are kept between slices had a weak name: [bug 142](bug-142-colliding-path-passes-a-filter.md).
+
+## Terms that can match without their own ASes
+
+**How it showed.** An expression such as `_64500$|^$` was still tried on every path. With 8,000 of those the restart took 79 s in one run, and over 100 s, when the case stops waiting, in another (`FORM=unnamed long_path_filter_restart`).
+
+**Cause.** No word is in all its matches. In `^64066(_64066)*(_64500)?$` only the customer's AS is, which rules nothing out.
+
+**Fix.** The parts that need rare words are cut out, and the term is listed under those words and under its *rest*, here `^$` or `^64066(_64066)*$`. A rest that 16 terms share is tried once for all of them.
+The terms' own expressions still decide. In single runs that restart now took under 0.1 s, and so did `FORM=optional`.
+
+**Tests.** `nor_do_they_if_all_match_the_empty_path_too` and `so_it_is_if_they_can_match_without_those`. `nor_is_one_whose_rest_is_shared` checks with random expressions that no verdict changes. It passed 3,000 of them, and fails if an optional part is taken for a needed one.
+`one_long_path_is_held_…` needs terms that cannot be ruled out, so each now has a rest of its own. Its limit is the same. `FORM=unlike` does that for the cases.
+
+**Cost.** Up to 16 more expressions for each path, and more work when such a policy is compiled, neither measured. `config` now names `regex-automata`, which `regex` already brought. No format changes.
+
+## Open: terms that the index cannot rule out
+
+Terms that have a rest of their own, or one beyond a policy's first 16, are still tried on every path. With 8,000 of those the restart took 82 s (`FORM=unlike long_path_filter_restart`, which is expected to fail).
+A path that contains the words of thousands of terms, and matches none, costs as much. Terms on communities and prefixes have no index either, so by the times above they would pass 30 s with some 650,000 routes or more.
+Only `max_prefixes` bounds that work. A fix for any policy needs copies that know what import made of a route.
