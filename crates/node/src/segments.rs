@@ -25,6 +25,15 @@ pub(crate) enum Via {
     Replay,
 }
 
+/// Nothing comes from a peer despite its detours, or only ACKs.
+pub(crate) struct Silence {
+    pub(crate) peer: IpAddr,
+    /// The MACs and the time of its last frame.
+    pub(crate) last: Option<([wire::Mac; 2], std::time::Instant)>,
+    /// A trial that began any later might not save the session.
+    pub(crate) is_expiring: bool,
+}
+
 /// Something to send to a peer, not yet in frames.
 pub(crate) enum Outbound {
     /// TCP segments, and the TCP-MD5 password to sign them with.
@@ -33,8 +42,8 @@ pub(crate) enum Outbound {
     Detour(usize, tcp::Transmit, Option<Arc<[u8]>>),
     /// Word to the doors that this peer's session is stalled.
     Stalled(IpAddr),
-    /// Word to its door that the peer stays silent, with the MACs and the time of its last frame.
-    Silent(IpAddr, Option<([wire::Mac; 2], std::time::Instant)>),
+    /// Word to its door that the peer stays silent.
+    Silent(Silence),
     /// Word that it has ceased to.
     Answered(IpAddr),
     /// An ICMP message that makes a peer which has backed off resend from `sequence` (RFC 6069).

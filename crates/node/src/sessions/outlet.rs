@@ -104,8 +104,8 @@ impl Outlet {
             Outbound::Stalled(peer) if bus.has_room(Address::Steering) => {
                 bus.tell_steering(ToSteering::Stalled(peer))
             }
-            Outbound::Silent(peer, macs) if bus.has_room(Address::Steering) => {
-                bus.tell_steering(ToSteering::Silent(peer, macs))
+            Outbound::Silent(silence) if bus.has_room(Address::Steering) => {
+                bus.tell_steering(ToSteering::Silent(silence))
             }
             Outbound::Answered(peer) if bus.has_room(Address::Steering) => {
                 bus.tell_steering(ToSteering::Answered(peer))

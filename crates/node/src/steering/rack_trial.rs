@@ -8,6 +8,7 @@
 //!   two racks tried, so that a third keeps a steady route.
 //! - Each node of the rack keeps its own [`Record`]. Trials that follow each other grow longer, and after
 //!   one that did not help it takes two peers to begin the next, or one that seems to be alive.
+//!   Any other gets its trial only just before its session would end, as only that tells a fault from a death.
 //! - The failure detector limits a node only while another is better, so the last routes stay.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -29,6 +30,8 @@ const MEMORY: Duration = Duration::from_secs(20 * 60);
 const SHORT_TRIALS: u32 = 3;
 /// but only so often.
 const MOST_DOUBLINGS: u32 = 6;
+/// A rest as long as the longest futile trial takes one doubling back.
+const AMENDS: Duration = TRIAL.saturating_mul(1 << MOST_DOUBLINGS);
 /// A session reports its peer's silence more often than this.
 const REPORT_LASTS: Duration = Duration::from_secs(3);
 
@@ -41,6 +44,16 @@ const STALEMATE: Duration = Duration::from_secs(1);
 /// It goes by its first node.
 type Rack = NodeId;
 
+/// What speaks for a trial, beside a peer's silence.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Plea {
+    /// Nothing.
+    Silent,
+    Alive,
+    /// Its session is about to end.
+    Expiring,
+}
+
 /// What one peer's silence has done lately.
 struct Accusations {
     /// The racks that are still to be tried in this silence, the next one last.
@@ -50,6 +63,8 @@ struct Accusations {
     accused: Option<Rack>,
     /// Those that have withdrawn for it, and when.
     tried: BTreeMap<Rack, Instant>,
+    /// The one on whose trial it has insisted although no other announced, and when.
+    last_rack: Option<(Rack, Instant)>,
 }
 
 #[derive(Default)]
@@ -161,6 +176,7 @@ impl Accuser {
             reported_at: now,
             accused: None,
             tried: BTreeMap::new(),
+            last_rack: None,
         });
         let is_allowed =
             |it: &Rack| known.tried.len() < MOST_ACCUSED || known.tried.contains_key(it);
@@ -168,6 +184,23 @@ impl Accuser {
         let rack = suspects.iter().copied().rfind(is_allowed);
         known.accused = rack.or(known.accused);
         self.nodes_of(rack)
+    }
+
+    /// Whether `peer` alone may have the rack of these `nodes` tried. The last rack's trial cuts the others'
+    /// short, so a peer could have two take turns without end. But a real fault is always in the same one.
+    pub(super) fn may_insist(&mut self, peer: IpAddr, nodes: &[NodeId], now: Instant) -> bool {
+        let is_last_rack = nodes.iter().any(|&it| self.is_last_rack(it));
+        let rack = nodes.first().and_then(|it| self.racks.get(it));
+        let Some((known, &rack)) = self.peers.get_mut(&peer).zip(rack) else {
+            return false;
+        };
+        if is_last_rack {
+            if known.last_rack.is_some_and(|(it, _)| it != rack) {
+                return false;
+            }
+            known.last_rack = Some((rack, now));
+        }
+        true
     }
 
     /// Whether a peer that was last heard `at` that time has hardly been since one of these `nodes` began
@@ -189,6 +222,7 @@ impl Accuser {
     pub(super) fn tick(&mut self, now: Instant) {
         self.peers.retain(|_, it| {
             it.tried.retain(|_, at| now < *at + MEMORY);
+            it.last_rack.take_if(|(_, at)| now >= *at + MEMORY);
             // Its session has ended, or moved.
             if now >= it.reported_at + REPORT_LASTS {
                 it.suspects = None;
@@ -238,19 +272,21 @@ impl Record {
     pub(super) fn handle_silent(
         &mut self,
         peer: IpAddr,
-        is_alive: bool,
+        plea: Plea,
         is_last_rack: bool,
         now: Instant,
     ) {
-        if is_last_rack && self.unanswered.contains_key(&peer) {
+        if is_last_rack && plea != Plea::Expiring && self.unanswered.contains_key(&peer) {
             return;
         }
         let before = self.witnesses[version(peer)].replace((peer, now));
         let are_several = before.is_some_and(|(it, at)| it != peer && now < at + REPORT_LASTS);
-        let is_due = match is_last_rack {
+        let is_due = match plea {
             _ if self.rests_until > Some(now) => false,
-            true => are_several,
-            false => are_several || self.futile == 0 || is_alive && self.futile < SHORT_TRIALS,
+            Plea::Expiring => true,
+            _ if are_several || is_last_rack => are_several,
+            Plea::Alive => self.futile < SHORT_TRIALS,
+            Plea::Silent => self.futile == 0,
         };
         if is_due && self.trial.is_none() {
             self.trial = Some(Trial {
@@ -292,6 +328,9 @@ impl Record {
         };
         if !trial.has_withdrawn && !may_announce && !is_explained {
             (trial.since, trial.has_withdrawn) = (now, true);
+            let rest = self.ended_at.map_or(Duration::ZERO, |at| now - at);
+            self.count = (self.count.min(SHORT_TRIALS + MOST_DOUBLINGS - 1))
+                .saturating_sub(rest.div_duration_f32(AMENDS) as u32);
         }
         let length = match (trial.has_withdrawn, trial.has_helped) {
             (false, _) => TRIAL,
@@ -317,13 +356,17 @@ mod tests {
 
     /// The withdrawals in the second hour, if so many peers accuse the node whenever it announces.
     fn flaps(peers: u8, do_answer: bool, is_last_rack: bool) -> usize {
+        flaps_with(Plea::Silent, peers, do_answer, is_last_rack)
+    }
+
+    fn flaps_with(plea: Plea, peers: u8, do_answer: bool, is_last_rack: bool) -> usize {
         let (mut record, start) = (Record::default(), Instant::now());
         let (mut may_announce, mut flaps) = (true, 0);
         let hour = Duration::from_secs(3600).div_duration_f64(TICK) as u32;
         for tick in 0..2 * hour {
             let now = start + TICK * tick;
             for peer in (0..peers).filter(|_| may_announce) {
-                record.handle_silent([10, 0, 0, peer].into(), false, is_last_rack, now);
+                record.handle_silent([10, 0, 0, peer].into(), plea, is_last_rack, now);
             }
             if do_answer {
                 record.handle_answered([10, 0, 0, 0].into(), may_announce);
@@ -337,7 +380,8 @@ mod tests {
 
     /// One peer accuses the node and does not answer. The trial ends at once if the node `is_needed`.
     fn is_tried(record: &mut Record, is_alive: bool, is_needed: bool, now: &mut Instant) -> bool {
-        record.handle_silent([10, 0, 0, 1].into(), is_alive, false, *now);
+        let plea = if is_alive { Plea::Alive } else { Plea::Silent };
+        record.handle_silent([10, 0, 0, 1].into(), plea, false, *now);
         let is_tried = record.tick(false, false, *now);
         *now += if is_needed { TICK } else { LONG_TRIAL };
         assert!(!record.tick(is_needed, false, *now));
@@ -365,7 +409,7 @@ mod tests {
         let (mut record, mut now) = (Record::default(), Instant::now());
         let mut is_tried = |peers: [u8; 2], do_answer: bool| {
             let peers = peers.map(|it| IpAddr::from([10, 0, 0, it]));
-            (peers.iter()).for_each(|&it| record.handle_silent(it, false, true, now));
+            (peers.iter()).for_each(|&it| record.handle_silent(it, Plea::Silent, true, now));
             let is_tried = record.tick(false, false, now);
             (peers.iter().filter(|_| do_answer)).for_each(|&it| record.handle_answered(it, false));
             record.tick(true, false, now);
@@ -385,5 +429,18 @@ mod tests {
         assert!(flaps(5, false, false) <= 12);
         assert_eq!(flaps(1, true, true), 0);
         assert!(flaps(5, false, true) <= 3);
+        assert!(flaps_with(Plea::Expiring, 1, false, false) <= 12);
+        assert_eq!(flaps_with(Plea::Expiring, 1, true, false), 3);
+    }
+
+    #[test]
+    fn deaths_that_are_minutes_apart_do_not_make_trials_longer() {
+        let (mut record, mut now) = (Record::default(), Instant::now());
+        for peer in 0..20 {
+            record.handle_silent([10, 0, 0, peer].into(), Plea::Expiring, false, now);
+            assert!(record.tick(false, false, now));
+            assert!(!record.tick(false, false, now + TRIAL));
+            now += TRIAL + AMENDS;
+        }
     }
 }

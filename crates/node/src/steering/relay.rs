@@ -28,6 +28,8 @@ pub(crate) enum Relayed<B> {
     Answered(IpAddr),
     /// Like `Silent`, but it seems alive: its ACKs come, or it was heard until the rack came back.
     Missing(IpAddr),
+    /// Like `Silent`, but its session ends unless the rack is tried now.
+    Expiring(IpAddr),
 }
 
 /// A frame is not copied byte by byte: it follows its message, which holds `()` in its place.
@@ -44,6 +46,7 @@ impl<'a> Relayed<&'a [u8]> {
             Relayed::Silent(peer) => (Relayed::Silent(peer), &[]),
             Relayed::Answered(peer) => (Relayed::Answered(peer), &[]),
             Relayed::Missing(peer) => (Relayed::Missing(peer), &[]),
+            Relayed::Expiring(peer) => (Relayed::Expiring(peer), &[]),
         };
         let bytes = postcard::to_extend(&head, Vec::with_capacity(1 + frame.len()));
         let mut bytes = bytes.expect("a vector takes any message");
@@ -63,6 +66,7 @@ impl<'a> Relayed<&'a [u8]> {
             (Relayed::Silent(peer), _) => Relayed::Silent(peer),
             (Relayed::Answered(peer), _) => Relayed::Answered(peer),
             (Relayed::Missing(peer), _) => Relayed::Missing(peer),
+            (Relayed::Expiring(peer), _) => Relayed::Expiring(peer),
         })
     }
 }

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use wire::Mac;
 
 use crate::clock::{DETOUR_TIME, IN_FLIGHT};
-use crate::segments::Outbound;
+use crate::segments::{Outbound, Silence};
 
 /// After so many stalls without a packet, a standby and the nodes' own links have both been tried.
 const SILENT_AFTER: u32 = 2;
@@ -26,6 +26,8 @@ const TWO_TRIALS: Duration = Duration::from_secs(9);
 #[derive(Default)]
 pub(super) struct Detour {
     pub(super) hold_time: Duration,
+    /// How much of it has passed.
+    pub(super) held_for: Duration,
     stalls: u32,
     /// How often the way has been changed, and until when that holds.
     turn: Option<(usize, Instant)>,
@@ -94,7 +96,12 @@ impl Detour {
     }
 
     /// Says again and again that the peer is silent or its data missing, and once that this is over.
-    pub(super) fn news(&mut self, peer: IpAddr, has_stalled: bool) -> Option<Outbound> {
+    pub(super) fn news(
+        &mut self,
+        peer: IpAddr,
+        has_stalled: bool,
+        now: Instant,
+    ) -> Option<Outbound> {
         let mut is_due = has_stalled && self.silent_stalls >= SILENT_AFTER;
         if let Some(((_, due_at), (_, heard_at))) = self.gap.as_mut().zip(self.macs)
             && heard_at >= *due_at
@@ -103,10 +110,21 @@ impl Detour {
         }
         if is_due {
             self.is_reported = true;
-            return Some(Outbound::Silent(peer, self.macs));
+            return Some(Outbound::Silent(Silence {
+                peer,
+                last: self.macs,
+                is_expiring: self.is_expiring(now),
+            }));
         }
         (self.silent_stalls == 0 && !self.is_gap_reported && std::mem::take(&mut self.is_reported))
             .then_some(Outbound::Answered(peer))
+    }
+
+    /// Whether either end's hold timer leaves time for no more than two trials. The peer's runs on while
+    /// we keep it waiting, and some routers shorten theirs by up to a quarter.
+    fn is_expiring(&self, now: Instant) -> bool {
+        let unheard = self.macs.map_or(Duration::ZERO, |(_, at)| now - at);
+        self.held_for.max(unheard) + TWO_TRIALS >= self.hold_time * 3 / 4
     }
 
     /// One that follows this peer's own accusation does not count, or a dead peer would always be sought.

@@ -334,9 +334,8 @@ fn a_session_finds_its_sound_standby_while_routes_keep_changing() {
     }
 }
 
-/// A dead peer looks the same, and a trial for each would keep the route flapping.
+/// It looks like a second death, until the trial is made.
 #[test]
-#[should_panic(expected = "lost its session")]
 fn a_lone_peer_is_helped_although_a_dead_one_has_had_its_rack_tried() {
     let patient = |plan: &mut Plan| {
         routed(plan);
@@ -351,5 +350,77 @@ fn a_lone_peer_is_helped_although_a_dead_one_has_had_its_rack_tried() {
         script.world.run_for(seconds(15))?;
         (script.world.defect, script.world.muted) = (None, Vec::new());
         Ok(())
+    });
+}
+
+/// By its trial, its TCP has backed off for most of a minute.
+#[test]
+fn so_is_one_with_a_long_hold_time() {
+    for wake_peers in [true, false] {
+        let patient = |plan: &mut Plan| {
+            routed(plan);
+            plan.wake_peers = wake_peers;
+            (plan.peers[3].hold_time, plan.peers[6].hold_time) = (180, 60);
+        };
+        tell(3, patient, |script| {
+            script.world.run_for(seconds(2))?;
+            script.world.muted.push(3);
+            script.world.run_for(seconds(32))?;
+            script.world.muted.clear();
+            let flow = Scope::FlowToDoor(script.world.peers[6].profile.end());
+            script.world.defect = Some(deaf(vec![0], flow, 0));
+            script.world.run_for(seconds(75))?;
+            script.world.defect = None;
+            script.world.run_for(seconds(30))
+        });
+    }
+}
+
+/// The pretender then goes on, and may bring the faulty rack back.
+#[test]
+fn a_lone_peer_is_helped_at_the_last_rack_that_a_pretender_has_left() {
+    tell(3, routed, |script| {
+        let mut flaps = [0; RACKS];
+        script.world.run_for(seconds(2))?;
+        script.pretend(3, 2)?;
+        script.pretend(3, 1)?;
+        let flow = Scope::FlowToDoor(script.world.peers[6].profile.end());
+        script.world.defect = Some(deaf(script.open_racks(), flow, 0));
+        script.count_flaps(seconds(10), &mut flaps)?;
+        for _ in 0..6 {
+            script.world.muted.push(3);
+            script.count_flaps(millis(3500), &mut flaps)?;
+            script.world.muted.clear();
+            script.count_flaps(seconds(4), &mut flaps)?;
+        }
+        script.world.defect = None;
+        Ok(())
+    });
+}
+
+/// With one of three racks dead, it could have the other two take turns at being the last.
+#[test]
+fn a_peer_that_pretends_does_not_cut_its_own_trials_short() {
+    tell(3, routed, |script| {
+        let (peer, mut flaps) = (script.world.peers[3].profile.end(), [0; RACKS]);
+        script.kill(2);
+        script.world.run_for(seconds(5))?;
+        for round in 0..24 {
+            if round == 12 {
+                flaps = [0; RACKS];
+            }
+            script.silence(Scope::FlowToDoor(peer));
+            script.count_flaps(millis(3500), &mut flaps)?;
+            script.world.defect = None;
+            script.count_flaps(millis(4000), &mut flaps)?;
+        }
+        require!(
+            flaps.iter().all(|&it| it <= 2),
+            "P6",
+            "the racks withdrew {flaps:?} times"
+        );
+        script.start_all()?;
+        // The longest trial.
+        script.world.run_for(seconds(160))
     });
 }
