@@ -30,6 +30,8 @@ pub(crate) struct Silence {
     pub(crate) peer: IpAddr,
     /// The MACs and the time of its last frame.
     pub(crate) last: Option<([wire::Mac; 2], std::time::Instant)>,
+    /// The agreed one, which may be far shorter than its group's.
+    pub(crate) hold_time: std::time::Duration,
     /// A trial that began any later might not save the session.
     pub(crate) is_expiring: bool,
 }

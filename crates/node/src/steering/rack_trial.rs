@@ -21,6 +21,7 @@ use wire::Mac;
 use super::announcer::{CONVERGENCE, LONGEST_CONVERGENCE};
 use super::probes::racks;
 use super::trial::{LONG_TRIAL, MOST_ACCUSED, REST, TRIAL, version};
+use crate::segments::Silence;
 use crate::view::View;
 
 /// How long a trial counts against its rack and its peer. Routers that damp routes have by then
@@ -149,19 +150,13 @@ impl Accuser {
         suspects.split_off(suspects.len().saturating_sub(MOST_ACCUSED))
     }
 
-    /// The nodes to be told that `peer` is silent, given the MACs and the time of its `last` frame.
-    pub(super) fn accuse(
-        &mut self,
-        peer: IpAddr,
-        last: Option<([Mac; 2], Instant)>,
-        view: &View,
-        now: Instant,
-    ) -> Vec<NodeId> {
+    /// The nodes to be told of a peer's silence.
+    pub(super) fn accuse(&mut self, silence: &Silence, view: &View, now: Instant) -> Vec<NodeId> {
+        let Silence { peer, last, .. } = *silence;
         let with = |mac: &Mac| view.map.nodes.iter().find(|(_, it)| it.mac == mac.0);
         let entry = last.and_then(|(macs, at)| Some((*macs.iter().find_map(with)?.0, at)));
         // Without BFD, the fabric may take a third of the hold time to give a dead rack up.
-        let hold_time = view.config.peer(peer).map_or(0, |it| it.group.hold_time);
-        let patience = LONGEST_CONVERGENCE.max(Duration::from_secs(hold_time.into()) / 3);
+        let patience = LONGEST_CONVERGENCE.max(silence.hold_time / 3);
         let is_explained = self.failed_at.is_some_and(|at| now < at + patience)
             && entry.is_none_or(|(node, _)| !self.announcing.contains_key(&node));
         if let Some(known) = self.peers.get_mut(&peer) {

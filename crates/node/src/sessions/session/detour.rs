@@ -113,6 +113,7 @@ impl Detour {
             return Some(Outbound::Silent(Silence {
                 peer,
                 last: self.macs,
+                hold_time: self.hold_time,
                 is_expiring: self.is_expiring(now),
             }));
         }

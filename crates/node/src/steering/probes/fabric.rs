@@ -38,12 +38,14 @@ fn ways_of(ip: usize) -> [usize; 2] {
     [ip, 2 + ip]
 }
 
-/// Each node, with the first node of its rack. Nodes share a rack if they have the same zone and routers.
-/// If all do, there is no spine between them, and each counts as a rack of its own.
+/// Each node, with the first node of its rack. Nodes share a rack if they have the same zone, and one
+/// has all the other's routers. If all do, there is no spine between them, and each counts as a rack of its own.
 pub(crate) fn racks(view: &View) -> BTreeMap<NodeId, NodeId> {
     let nodes = &view.config.nodes;
+    let covers =
+        |a: &config::Node, b: &config::Node| b.gateways.iter().all(|it| a.gateways.contains(it));
     let is_alike =
-        |a: &config::Node, b: &config::Node| a.zone == b.zone && a.gateways == b.gateways;
+        |a: &config::Node, b: &config::Node| a.zone == b.zone && (covers(a, b) || covers(b, a));
     let has_spine = nodes.iter().any(|it| !is_alike(it, &nodes[0]));
     let with_rack = |node| {
         let first = nodes.iter().find(|it| has_spine && is_alike(it, node));

@@ -22,13 +22,20 @@ fn id(node: u8) -> NodeId {
 
 impl Racks {
     fn new(count: u8) -> Racks {
+        Racks::with_gateways(count, &[0, 1])
+    }
+
+    /// A rack's first node names both its routers, and the others name `those`.
+    fn with_gateways(count: u8, those: &[u8]) -> Racks {
         let mut text = String::from(
             "router = { asn = 1, router_id = '192.0.2.1', addresses = ['192.0.2.1'] }
              steering = { mode = 'routed', interface = 'eth0' }\n",
         );
         for (n, rack) in (0..count).map(|n| (n, n % 3)) {
             text += &format!("[[node]]\nname = 'n{n}'\naddress = '10.9.0.{n}:1'\n");
-            text += &format!("gateways = ['10.{rack}.1.0', '10.{rack}.1.1']\n");
+            let named = if n == rack { &[0, 1] } else { those };
+            let named = Vec::from_iter(named.iter().map(|it| format!("10.{rack}.1.{it}")));
+            text += &format!("gateways = {named:?}\n");
         }
         let lone = View::lone(Config::parse(&text).unwrap());
         let (mut map, node) = ((*lone.map).clone(), lone.map.nodes[&lone.me].clone());
@@ -119,6 +126,16 @@ fn each_fault_is_laid_at_its_rack_within_a_second_however_many_nodes_that_has() 
             assert_eq!(racks.run(200, loses), expected, "{row}, later");
             assert_eq!(racks.run(60, NOTHING), [Up; 3], "{row}");
         }
+    }
+}
+
+#[test]
+fn a_rack_is_one_witness_whichever_of_its_routers_each_node_names_first() {
+    for those in [&[1, 0][..], &[1]] {
+        let mut racks = Racks::with_gateways(4, those);
+        racks.run(60, NOTHING);
+        let deaf: Loses = |from, to, _| from != 0 && to == 0;
+        assert_eq!(racks.run(60, deaf), [NoIngress, Up, Up]);
     }
 }
 

@@ -13,6 +13,7 @@ use crate::{
         defect::{Defect, Scope},
         fabric::RACKS,
     },
+    peer::Farewell,
     plan::Plan,
     script::Script,
     time::{millis, seconds},
@@ -422,5 +423,29 @@ fn a_peer_that_pretends_does_not_cut_its_own_trials_short() {
         script.start_all()?;
         // The longest trial.
         script.world.run_for(seconds(160))
+    });
+}
+
+/// The peers offer a shorter hold time than their groups have. The port gets no packets until the near rack dies.
+#[test]
+fn a_deaf_port_that_a_death_brings_into_use_is_found_within_the_agreed_hold_time() {
+    let near = |plan: &mut Plan| {
+        routed(plan);
+        plan.near_rack = Some(0);
+        plan.peers.iter_mut().for_each(|peer| peer.hold_time = 90);
+    };
+    tell(3, near, |script| {
+        for peer in 0..script.world.peers.len() {
+            script.world.peers[peer].profile.hold_time = 9;
+            (script.world).act(peer, |peer, at| peer.leave(Farewell::Notification, at))?;
+        }
+        script.converge()?;
+        script.world.run_for(seconds(2))?;
+        script.world.checks.health.settled = None;
+        script.world.defect = Some(deaf(vec![1], Scope::Peers, 0));
+        script.kill(0);
+        script.world.run_for(seconds(20))?;
+        script.world.defect = None;
+        script.start_all()
     });
 }
