@@ -1,15 +1,26 @@
-# Open: bug 131, under `routed`, a lone peer is not helped after a trial that was in vain
+# Bug 131: under `routed`, a lone peer was not helped after a trial that was in vain
 
-**How it shows.** One peer dies silently, and its rack [withdraws on trial](bug-93-routed-port-deaf-to-peers.md) in vain. Within 20 minutes a port of that rack begins to drop the packets of just one other peer,
-while probes pass. That session ends, which it would not have without the death. `a_lone_peer_is_helped_although_a_dead_one_has_had_its_rack_tried` shows it.
+**How it showed.** One peer died silently, and its rack [withdrew on trial](bug-93-routed-port-deaf-to-peers.md) in vain. Within 20 minutes a port of that rack began to drop the packets of just one other peer,
+while probes passed. That session ended. So did a lone peer's at the last rack that announced, after a pretender had had the other two withdraw.
 
-By reading, two more limits can end a lone peer's session. It cannot have the last rack tried, nor a third rack within 20 minutes.
+**Cause.** The second peer looks exactly like a second death, and we refused it a trial so that deaths would not keep a healthy route flapping.
 
-**Cause.** The second peer looks exactly like a second death, and a trial for each death would keep a healthy route flapping. The story `peers_that_die_one_by_one_have_a_rack_tried_once_and_a_fault_is_still_found` forbids that.
+**Fix.** The trial is now put off, not refused. Once three quarters of the agreed hold time, less 9 s, have passed, the owner says `Expiring`, and the rack withdraws whatever came of its earlier trials.
+The quarter is for routers that shorten their timer, and the 9 s are enough for two trials. With a hold time of up to 12 s there is no waiting.
 
-**What was tried.** A lone peer now gets its trial if it fell silent just as the rack came back. That mends the cases in which the same fault had brought the first trial about.
-For any other, the cluster sees the same as after a second death, until it makes the trial. To tell them apart would take probes in the peer's name, which a fabric that filters sources drops.
+- One peer still cannot keep routes moving. Trials in a row grow longer as before, so in the end it has a rack withdraw 12 times an hour at most, and it can have only two racks tried.
+- The last rack's trial brings the others back early, which would undo that. So in 20 minutes a lone peer can have only one and the same rack tried as the last. A real fault needs no more, as there is nothing to guess then.
+- Every 320 s without a trial take one doubling back. Otherwise a death every quarter of an hour would in the end have cost 320 s each.
 
-**A second reader** read both stories, and ran neither. This page said that no rule passes both, which they do not show. The second peer has a hold time of 90 s in one and is silent for 25, and has 9 s in the other.
-So a trial just before a hold timer runs out might pass both. But it would be made for every peer that really dies. What holds is that no rule both helps every lone peer and bounds the trials that deaths bring about.
-The bound is our choice, and that rule was not tried.
+**Tests.** In `racks.rs`, `a_lone_peer_is_helped_although_a_dead_one_has_had_its_rack_tried`, `so_is_one_with_a_long_hold_time` and `a_lone_peer_is_helped_at_the_last_rack_that_a_pretender_has_left` lost a session before.
+`a_peer_that_pretends_does_not_cut_its_own_trials_short` and the tests in `rack_trial.rs` guard the bounds. In 120 more runs, which we did not keep, a pretender kept falling silent while one rack lost another peer's flow, and no session ended.
+
+**Cost.** Every peer that dies silently now has a rack withdraw before its session ends, or two if routes had just changed, with the cluster `degraded` meanwhile: for 5 s, or up to 320 s if deaths come thick and fast.
+So many deaths move routes many times. No rule can avoid that and help every lone peer. One peer that dies again and again has a rack withdraw 12 times an hour, where it was 3.
+A lone peer with a real fault and a hold time of 90 s may be cut off for a minute before its trial. The nodes have one new message.
+
+**What is left.** A peer that has itself had two racks tried in 20 minutes gets no third, as [the guarantees](../docs/guarantees.md#p8-a-fault-in-part-ends-no-session) say. It looks like the peer of
+`a_peer_that_pretends_leaves_one_rack_a_steady_route`, and with a hold time of 9 s there is no time to wait and see.
+
+**Wrong guesses.** That no rule could pass both this bug's story and `peers_that_die_one_by_one_have_a_rack_tried_once_and_a_fault_is_still_found`. A second reader saw that the peers of that one come back well within their hold time.
+A first attempt gave a lone peer its trial only if it fell silent just as the rack came back. That rule stays, as it is sooner.

@@ -28,7 +28,7 @@ While the fault lasts, its peers are cut off for 2 to 3 s at the end of each tri
 **Wrong guesses.** That one futile trial should silence every lone peer, and that a rack may be accused again as soon as it is back. We added this fault to the end of the routed seeds that draw a partial one,
 often within a second of another node's return, and 5 of 120 lost a session. In three, all racks were accused at once, so none withdrew.
 
-**What is left.** A peer that is alone may get no trial, which is [bug 131](bug-131-lone-peer-after-a-futile-trial.md). Peers with several addresses can have every rack tried, again and again,
+**What is left.** A peer that was alone could get no trial, which was [bug 131](bug-131-lone-peer-after-a-futile-trial.md). Peers with several addresses can have every rack tried, again and again,
 so routers must not damp the service addresses, as before. No rule can stop that and save every session: when each rack is accused, any of them may be the faulty one.
 
 ## A second reader

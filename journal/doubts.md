@@ -169,3 +169,12 @@ Output for peers that keep up has no payer. Beyond export's share, only a sessio
 with 400 clients that each had an export policy of their own and read 250 KB/s. With 6,000 and 18,000 routes of 850 bytes, `show cluster` put routes at up to 111% and 134% of their share, as a node's own chunks count there and in export's.
 No session ended, and no node passed 213 MiB. With 480 clients and 36,000 routes the feed was closed for its growth, and no node passed 223 MiB.
 Such a table nearly fills the share by itself, but we did not try it without the clients. Nor did we try a table just small enough to stay.
+## Steering and BFD
+
+Reading these gave bugs [179](bug-179-gateways-in-another-order.md) and [180](bug-180-patience-by-the-wrong-hold-time.md). Only read, with nothing found: BFD's states, polls and timers, and forged packets before and after it is up;
+the uplink's timers and its changes of configuration; the carrier's marks across lost messages and restarts; the policers; keys, replays and dismissals of probes; the trials of doors; and a drain of the last rack while the others are on trial.
+
+Two doubts were not tried, and each takes a second fault or a coincidence.
+
+- A rack that has lost IPv6 still announces IPv4, but counts as withdrawn, so no silent peer can accuse it.
+- One silence has two racks tried. If a third begins to drop a peer's flow within a second of those two coming back, it is not among them.

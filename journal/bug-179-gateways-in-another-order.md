@@ -1,0 +1,12 @@
+# Bug 179: the order of a node's gateways split its rack
+
+**How it showed.** By reading, and then in a test of the probes. A node sends through the first of its two routers, so an operator may well list them in another order on each node of a rack.
+With four nodes in three racks, the rack of two then went deaf. Both healthy racks found their own ways `Down`, which is worse than the deaf rack's `NoIngress`. By the failure detector's rules, all packets and sessions would go to the deaf rack. That was not run.
+
+**Cause.** Nodes shared a rack only if their lists of gateways were equal. So one rack gave two witnesses against the others. Its trial would also have withdrawn only some of its nodes.
+
+**Fix.** Nodes share a rack if they have the same zone, and one names all the other's routers, in any order.
+
+**Test.** `a_rack_is_one_witness_whichever_of_its_routers_each_node_names_first`.
+
+**Cost.** None. Nodes of one rack that name different routers still count as different racks, as a zone may hold several. [The page](../docs/routed.md#the-nodes) now says what makes a rack.
