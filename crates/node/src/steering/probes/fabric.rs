@@ -46,15 +46,18 @@ pub(crate) fn racks(view: &View) -> BTreeMap<NodeId, NodeId> {
         |a: &config::Node, b: &config::Node| b.gateways.iter().all(|it| a.gateways.contains(it));
     let is_alike =
         |a: &config::Node, b: &config::Node| a.zone == b.zone && (covers(a, b) || covers(b, a));
-    let has_spine = nodes.iter().any(|it| !is_alike(it, &nodes[0]));
-    let with_rack = |node| {
-        let first = nodes.iter().find(|it| has_spine && is_alike(it, node));
-        (
-            NodeId::of(&node.name),
-            NodeId::of(&first.unwrap_or(node).name),
-        )
-    };
-    nodes.iter().map(with_rack).collect()
+    // A node that names two routers joins those that name one each.
+    let mut firsts = Vec::from_iter(0..nodes.len());
+    for (a, b) in (0..nodes.len()).flat_map(|a| (0..a).map(move |b| (a, b))) {
+        if is_alike(&nodes[a], &nodes[b]) {
+            let (first, later) = (firsts[a].min(firsts[b]), firsts[a].max(firsts[b]));
+            (firsts.iter_mut().filter(|it| **it == later)).for_each(|it| *it = first);
+        }
+    }
+    let has_spine = firsts.iter().any(|&it| it != 0);
+    let id = |index: usize| NodeId::of(&nodes[index].name);
+    let with_rack = |node| (id(node), id(if has_spine { firsts[node] } else { node }));
+    (0..nodes.len()).map(with_rack).collect()
 }
 
 impl Fabric {

@@ -168,3 +168,21 @@ fn one_witness_upholds_a_finding_and_makes_none() {
     assert_eq!(racks.run(60, NOTHING), [Up, Up]);
     assert_eq!(racks.run(60, deaf), [Up, Up]);
 }
+
+#[test]
+fn a_node_that_names_both_routers_joins_those_that_name_one_each() {
+    let (one, other, both) = ("'10.0.1.0'", "'10.0.1.1'", "'10.0.1.0', '10.0.1.1'");
+    for rack in [[both, one, other], [one, both, other], [one, other, both]] {
+        let mut text = String::from(
+            "router = { asn = 1, router_id = '192.0.2.1', addresses = ['192.0.2.1'] }
+             steering = { mode = 'routed', interface = 'eth0' }\n",
+        );
+        for (n, gateways) in rack.iter().chain(&["'10.1.1.0'"]).enumerate() {
+            text += &format!("[[node]]\nname = 'n{n}'\naddress = '10.9.0.{n}:1'\n");
+            text += &format!("gateways = [{gateways}]\n");
+        }
+        let racks = super::racks(&View::lone(Config::parse(&text).unwrap()));
+        let firsts = [0, 1, 2, 3].map(|it| racks[&id(it)]);
+        assert_eq!(firsts, [0, 0, 0, 3].map(id), "{rack:?}");
+    }
+}
