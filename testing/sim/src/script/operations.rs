@@ -15,7 +15,7 @@ use crate::{
 
 impl Script {
     /// Submits a change to a healthy cluster, which must confirm it.
-    fn order(&mut self, node: usize, change: Change) -> Verdict {
+    pub(super) fn order(&mut self, node: usize, change: Change) -> Verdict {
         self.submit(node, change, Result::is_ok)
     }
 

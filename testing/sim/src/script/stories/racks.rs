@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bgp::Family;
-use cluster::Fault;
+use cluster::{Change, Fault, NodeState};
 
 use super::tell;
 use crate::{
@@ -447,5 +447,40 @@ fn a_deaf_port_that_a_death_brings_into_use_is_found_within_the_agreed_hold_time
         script.world.run_for(seconds(20))?;
         script.world.defect = None;
         script.start_all()
+    });
+}
+
+/// It looks like the peer of `a_peer_that_pretends_leaves_one_rack_a_steady_route`.
+#[test]
+#[should_panic(expected = "lost its session")]
+fn a_peer_that_has_had_two_racks_tried_is_helped_at_the_third() {
+    tell(3, routed, |script| {
+        script.world.run_for(seconds(2))?;
+        script.pretend(3, 2)?;
+        script.pretend(3, 1)?;
+        let third = script.open_racks();
+        let flow = Scope::FlowToDoor(script.world.peers[3].profile.end());
+        script.world.defect = Some(deaf(third, flow, 0));
+        script.world.run_for(seconds(15))?;
+        script.world.defect = None;
+        Ok(())
+    });
+}
+
+#[test]
+fn the_last_rack_drains_while_the_others_are_on_trial() {
+    tell(3, routed, |script| {
+        script.world.run_for(seconds(2))?;
+        script.pretend(3, 2)?;
+        script.pretend(3, 1)?;
+        let node = script.open_racks()[0];
+        let id = script.world.machines[node].id;
+        script.order(node, Change::Drain(id))?;
+        script.run_until("the drain", |it| {
+            let map = it.machines[node].map(it.now);
+            map.is_some_and(|map| map.state(id) == NodeState::Drained)
+        })?;
+        script.count_flaps(seconds(12), &mut [0; RACKS])?;
+        script.order(node, Change::Undrain(id))
     });
 }
