@@ -19,8 +19,24 @@ The quarter is for routers that shorten their timer, and the 9 s are enough for 
 So many deaths move routes many times. No rule can avoid that and help every lone peer. One peer that dies again and again has a rack withdraw 12 times an hour, where it was 3.
 A lone peer with a real fault and a hold time of 90 s may be cut off for a minute before its trial. The nodes have one new message.
 
-**What is left.** A peer that has itself had two racks tried in 20 minutes gets no third, as [the guarantees](../docs/guarantees.md#p8-a-fault-in-part-ends-no-session) say. It looks like the peer of
+**What is left.** A peer that has itself had two racks tried in 20 minutes gets no third, so a real fault there ends its session. The documents at e0e26f4 had no such limit, so this stays open:
+`a_peer_that_has_had_two_racks_tried_is_helped_at_the_third` is expected to fail. It looks like the peer of
 `a_peer_that_pretends_leaves_one_rack_a_steady_route`, and with a hold time of 9 s there is no time to wait and see.
 
 **Wrong guesses.** That no rule could pass both this bug's story and `peers_that_die_one_by_one_have_a_rack_tried_once_and_a_fault_is_still_found`. A second reader saw that the peers of that one come back well within their hold time.
 A first attempt gave a lone peer its trial only if it fell silent just as the rack came back. That rule stays, as it is sooner.
+
+## A second reader
+
+In 261 runs of the simulator, which we did not keep, one to four peers kept falling silent, with hold times of 12 or 24 s. In four of five, a rack or node then dropped all peers' packets or one flow, or a node died.
+No session ended, and some rack always announced, except that the first 3 s after a death were not looked at. Without a fault, a single pretender always left one rack a steady route.
+With the new plea switched off no session ended either, so these runs show only that it does no harm. Routes moved more often with it.
+`the_last_rack_drains_while_the_others_are_on_trial` passed at once.
+
+On real processes, the routed scenarios `half-broken`, `partition` and both of `rack-loss` passed once each. So did the cases of bugs 27, 36, 43, 62 and 93 that use racks, and `statements silent_peers_routed`.
+
+The fix goes further from [G40](../docs/promises.md), that a silent peer moves nothing but its own packets: every silent death now moves a route, and one peer can have the last rack withdraw once the others are back.
+It stays, as the bug ended sessions. Two doubts were only read:
+
+- The last rack withdraws as soon as the map has the others back. A fabric that passes announcements on more slowly than withdrawals would have no route for that long. Two peers could bring that about before.
+- The limits count by address, so a router with a session in each IP version has them twice.

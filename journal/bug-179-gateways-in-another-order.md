@@ -10,3 +10,6 @@ With four nodes in three racks, the rack of two then went deaf. Both healthy rac
 **Test.** `a_rack_is_one_witness_whichever_of_its_routers_each_node_names_first`.
 
 **Cost.** None. Nodes of one rack that name different routers still count as different racks, as a zone may hold several. [The page](../docs/routed.md#the-nodes) now says what makes a rack.
+
+**A second reader** found that the order of the nodes still mattered. If one named the first router, the next both and a third only the second, the rack was split again.
+Now a node that names both joins the others (`a_node_that_names_both_routers_joins_those_that_name_one_each`, which failed before).

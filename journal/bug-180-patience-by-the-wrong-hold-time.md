@@ -10,3 +10,5 @@ No rack was tried, and sessions ended. With the shorter time in the groups too, 
 **Test.** `a_deaf_port_that_a_death_brings_into_use_is_found_within_the_agreed_hold_time`.
 
 **Cost.** None. The simulator's peers had always offered just their groups' hold time.
+
+**A second reader** read the fix and ran its test. A node's death among silent peers ended no session in [the runs for bug 131](bug-131-lone-peer-after-a-futile-trial.md#a-second-reader), where the two hold times were the same.

@@ -136,7 +136,7 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 128 | [an outage of all links cost the last leader its service](bug-128-outage-cost-the-leader.md) | mended |
 | 129 | [every survivor refused `cluster recover` if one had missed a change of the nodes](bug-129-recover-with-a-survivor-behind.md) | mended |
 | 130 | [among starved nodes, a deaf one was kept for up to 19 s](bug-130-deaf-among-starved.md) | mended |
-| 131 | [under `routed`, a lone peer was not helped after a trial that was in vain](bug-131-lone-peer-after-a-futile-trial.md) | mended |
+| 131 | [under `routed`, a lone peer was not helped after a trial that was in vain](bug-131-lone-peer-after-a-futile-trial.md) | **open in part** |
 | 132 | [a takeover after a change of policy can still repeat routes](bug-132-no-copy-saw-the-change.md) | **open** |
 | 133 | [a stalled client with a deferred withdrawal was closed when it read on](bug-133-deferred-across-a-gap.md) | mended |
 | 134 | [a slow copy was begun again for as long as a flood lasted](bug-134-slow-copy-begun-again.md) | mended |

@@ -172,7 +172,7 @@ Such a table nearly fills the share by itself, but we did not try it without the
 ## Steering and BFD
 
 Reading these gave bugs [179](bug-179-gateways-in-another-order.md) and [180](bug-180-patience-by-the-wrong-hold-time.md). Only read, with nothing found: BFD's states, polls and timers, and forged packets before and after it is up;
-the uplink's timers and its changes of configuration; the carrier's marks across lost messages and restarts; the policers; keys, replays and dismissals of probes; the trials of doors; and a drain of the last rack while the others are on trial.
+the uplink's timers and its changes of configuration; the carrier's marks across lost messages and restarts; the policers; keys, replays and dismissals of probes; and the trials of doors.
 
 Two doubts were not tried, and each takes a second fault or a coincidence.
 
