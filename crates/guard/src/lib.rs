@@ -7,7 +7,8 @@
 //! signal handler jumps out of the stage, which the [`watchdog`] arranges.
 //!
 //! An interruption runs no destructor and may come between any two instructions. So a guarded stage
-//! changes only buffers of its own, and its caller gives those to [`Bug::discard`].
+//! changes only buffers of its own, and its caller gives those to [`Bug::discard`]. What it
+//! must change besides, it changes [`whole`].
 //!
 //! The caller then finds the route at fault, and notes it in its [`Suspects`]. From there it goes
 //! through the cluster log into the [`Quarantine`], which all nodes obey.
@@ -15,6 +16,8 @@
 //! A thread that the watchdog does not watch has no guard, so a panic still fails a test or a simulation.
 
 mod bug;
+#[cfg(feature = "planted")]
+pub mod false_alarms;
 pub mod planted;
 mod quarantine;
 mod run;
@@ -23,5 +26,5 @@ pub mod watchdog;
 
 pub use bug::{Bug, Cause, confirm, first_to_fail};
 pub use quarantine::{Case, Quarantine};
-pub use run::{Pace, enter, expect, has_hung, progress, roomy, run, step};
+pub use run::{Pace, Whole, enter, expect, has_hung, progress, roomy, run, step, whole};
 pub use suspects::{Cost, Incident, Stage, Suspects};

@@ -42,6 +42,8 @@ thread_local! {
     static LANDING: AtomicPtr<()> = const { AtomicPtr::new(ptr::null_mut()) };
     /// The innermost stage is in [`roomy`].
     static IS_ROOMY: AtomicBool = const { AtomicBool::new(false) };
+    /// The innermost stage holds a [`Whole`].
+    static IS_WHOLE: AtomicBool = const { AtomicBool::new(false) };
     /// A stage has hung in this turn of the main loop.
     static HAS_HUNG: Cell<bool> = const { Cell::new(false) };
     /// A panic was interrupted, so the standard library takes the thread for panicking ever after.
@@ -73,6 +75,7 @@ pub fn run<T>(stage: impl FnOnce() -> T) -> Result<T, Bug> {
         vitals.pace.store(outer_pace, Relaxed);
         count(&vitals.unit);
         set_roomy(was_roomy);
+        set_whole(false);
         compiler_fence(SeqCst);
     };
     let mut stage = std::mem::ManuallyDrop::new(Some(stage));
@@ -120,6 +123,33 @@ fn set_roomy(is_roomy: bool) {
     compiler_fence(SeqCst);
     IS_ROOMY.with(|it| it.store(is_roomy, Relaxed));
     compiler_fence(SeqCst);
+}
+
+/// While it lives, the watchdog does not interrupt the stage.
+#[must_use]
+pub struct Whole(bool);
+
+/// For a short change to something that cannot be discarded. It must be sure to end, and run no stage.
+#[inline]
+pub fn whole() -> Whole {
+    Whole(set_whole(true))
+}
+
+impl Drop for Whole {
+    #[inline]
+    fn drop(&mut self) {
+        set_whole(self.0);
+    }
+}
+
+/// Returns what it was before.
+#[inline]
+fn set_whole(is_whole: bool) -> bool {
+    compiler_fence(SeqCst);
+    let was_whole = IS_WHOLE.with(|it| it.load(Relaxed));
+    IS_WHOLE.with(|it| it.store(is_whole, Relaxed));
+    compiler_fence(SeqCst);
+    was_whole
 }
 
 /// Says that a guarded stage has finished a unit of work. Call it only from a loop that is sure to end.
@@ -181,6 +211,11 @@ fn landing() -> *mut () {
 
 pub(crate) fn is_guarded() -> bool {
     !landing().is_null()
+}
+
+/// Whether the watchdog may, as far as the stage is concerned.
+pub(crate) fn may_interrupt() -> bool {
+    !is_unwinding() && !IS_WHOLE.with(|it| it.load(Relaxed))
 }
 
 /// A panic ends its stage by itself. If its hook were interrupted, every later panic would abort.

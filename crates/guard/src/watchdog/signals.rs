@@ -66,7 +66,7 @@ fn handle(signal: c_int, handler: Handler) -> libc::sigaction {
 }
 
 extern "C" fn answer(_: c_int, _: &libc::siginfo_t, _: *mut c_void) {
-    let is_in_own_code = !allocator::is_busy() && !run::is_unwinding();
+    let is_in_own_code = !allocator::is_busy() && run::may_interrupt();
     let Some(vitals) = VITALS.get().filter(|_| is_in_own_code) else {
         return;
     };

@@ -38,9 +38,8 @@ pub(super) fn blame<F: TableFormat>(
 ) -> bool {
     renew(&bug, store, &mut ranker);
     let mut fails = |paths: &[Candidate<F::Payload>]| {
-        let mut ids = ids.cloned();
         let tried = choose(paths, || match &mut ranker {
-            Some(ranker) => _ = ranker.choose(store, paths, None, ids.as_mut()),
+            Some(ranker) => _ = ranker.choose(store, paths, None, ids),
             None => _ = store.choose(paths),
         });
         tried

@@ -97,14 +97,14 @@ impl Ranker {
     }
 
     /// The decision for a route with these paths, at least one. With a depth above one, `ids` are
-    /// those of its `last` decision, and become those of this one.
+    /// those of its `last` decision, and it also returns those of this one.
     pub(super) fn choose<P: Payload>(
         &mut self,
         store: &Store,
         paths: &[Candidate<P>],
         last: Option<Last>,
-        ids: Option<&mut PathIds>,
-    ) -> Choice<'_, P> {
+        ids: Option<&PathIds>,
+    ) -> (Choice<'_, P>, Option<PathIds>) {
         let path = |offset: usize| (store.path(&paths[offset]), paths[offset].payload);
         self.gather(store, paths);
         let Choice { decision, payload } = if let ([only], None) = (&self.field[..], &ids) {
@@ -123,9 +123,7 @@ impl Ranker {
             }
             self.writer.ranked(&self.rankings, path)
         };
-        if let Some(ids) = ids {
-            *ids = PathIds::of(Choice { decision, payload }, &self.config.locations);
-        }
+        let ids = ids.map(|_| PathIds::of(Choice { decision, payload }, &self.config.locations));
         // While a location may keep its best path, the entry must keep its sorting bits. Otherwise the
         // table could not tell that location's peers that nothing has changed for them.
         let stays = |last: &Last| {
@@ -133,10 +131,8 @@ impl Ranker {
             self.config.locations.len() > 1 && (is_same || last.is_ranked || !decision.is_single())
         };
         let hash = last.filter(stays).map_or(decision.hash(), |last| last.hash);
-        Choice {
-            decision: self.writer.moved_to(hash),
-            payload,
-        }
+        let decision = self.writer.moved_to(hash);
+        (Choice { decision, payload }, ids)
     }
 
     /// Collects the candidates into `field`, leaving out the paths that no location can choose.

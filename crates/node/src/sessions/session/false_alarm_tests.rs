@@ -1,0 +1,66 @@
+//! An interruption may come anywhere in parsing. It costs the session, and must leave all else sound.
+
+use bgp::{Attributes, Cease, Families, Family, Nlri, Prefix, RefreshKind};
+use guard::false_alarms;
+
+use super::tests::{CONFIG, dialect, taken_over};
+use super::*;
+use crate::sessions::journal::Phase;
+use crate::view::View;
+
+#[global_allocator]
+static ALLOCATOR: false_alarms::Allocator = false_alarms::Allocator;
+
+/// One path to each of three prefixes, in so many bytes that they fill frames of the feed.
+fn announcements(path_id: u32) -> Vec<u8> {
+    let mut out = Vec::new();
+    for host in 0..3 {
+        let mut attrs = Attributes::new([10, 0, 0, 1].into());
+        attrs.communities = (u32::from(host) + path_id..990).collect();
+        let prefix = Prefix::from(IpAddr::from([192, 0, 2, host]));
+        let nlri = [Nlri { prefix, path_id }];
+        bgp::write_announcements(&mut out, &attrs.to_bytes(), &nlri, &dialect()).unwrap();
+    }
+    out
+}
+
+/// Refreshes in both directions, of which each leaves routes stale.
+fn input() -> Vec<u8> {
+    let mut input = Vec::new();
+    for path_id in 1..10 {
+        input.extend(RefreshKind::Begin.encode(Family::Ipv4));
+        input.extend(announcements(path_id));
+        input.extend(RefreshKind::End.encode(Family::Ipv4));
+        input.extend(RefreshKind::Request.encode(Family::Ipv4));
+        input.extend(announcements(path_id + 10));
+    }
+    input
+}
+
+#[test]
+fn a_false_alarm_anywhere_leaves_no_freed_block_in_use() {
+    let config = Config::parse(CONFIG).unwrap();
+    let map = View::lone(config.clone()).map;
+    let (input, now) = (input(), Instant::now());
+    for ending in [Vec::new(), Notification::cease(Cease::Collision).encode()] {
+        let alarms = false_alarms::at_each_free(|| {
+            let mut replica = taken_over([&input[..], &ending].concat(), now).replica;
+            if let Phase::Established(agreed) = &mut replica.phase {
+                (agreed.dialect.enhanced_refresh, agreed.dialect.families) = (true, Families::ALL);
+            }
+            let mut session = Session::resume(replica, &config, 1500, now);
+            let end = Notification::reset("an end that is put off");
+            session.fsm.notify_after_input(end, &session.replica);
+            let mut feed = Changes::new();
+            feed.set_map(&map);
+            session.parse(&mut Parser::default(), Some(&mut feed), usize::MAX, now);
+            let mut batch = Vec::new();
+            session.poll_records(&mut batch, 0, None);
+            assert_eq!(batch.iter().filter(|(_, it)| it.is_end()).count(), 1);
+            let written = session.fsm.proposed().written();
+            (batch.into_iter()).for_each(|(_, record)| session.replica.apply(record));
+            assert_eq!(session.replica.written, written);
+        });
+        assert!(alarms > 0);
+    }
+}
