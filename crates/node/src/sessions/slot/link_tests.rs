@@ -161,15 +161,22 @@ fn a_heavy_shard_goes_to_its_new_owner_and_to_a_joiner_in_pieces() {
     assert_eq!(pair.copy(0).routes.len(), 800);
 }
 
-/// The parser fails on `a` alone, as in a false alarm, and the first session loses its routes there.
-fn fail_to_parse(pair: &mut Pair) {
-    guard::watchdog::catch_panics_on_this_thread();
+/// An UPDATE on which the parser fails, where there is a guard.
+fn unparsable() -> Vec<u8> {
     let (address, mut input) = (IpAddr::from([192, 0, 2, 1]), Vec::new());
     let mut attrs = Attributes::new(address);
     attrs.med = Some(planted::med(Site::AdjIn, Kind::Panic));
     let nlri = [Prefix::from(address).into()];
     bgp::write_announcements(&mut input, &attrs.to_bytes(), &nlri, &dialect()).unwrap();
-    pair.session(0).replica.apply(Record::Input(input.into()));
+    input
+}
+
+/// The parser fails on `a` alone, as in a false alarm, and the first session loses its routes there.
+fn fail_to_parse(pair: &mut Pair) {
+    guard::watchdog::catch_panics_on_this_thread();
+    pair.session(0)
+        .replica
+        .apply(Record::Input(unparsable().into()));
     pair.run(5);
     assert!(pair.session(0).replica.is_unparsed());
 }
@@ -215,6 +222,32 @@ fn an_owner_that_steps_down_without_a_sessions_routes_tells_its_successor() {
     pair.run(3000);
     assert!(pair.a.slots().copied().all(|it| it.phase.is_closing()));
     assert!((sessions(&mut pair.b, 0).iter()).all(|it| it.replica.phase.is_closing()));
+}
+
+/// It goes on parsing until it has the map that the owner has.
+#[test]
+fn a_copy_that_has_been_dropped_ends_no_session() {
+    for (is_dropped, is_in_service) in [(false, true), (true, true), (true, false)] {
+        let mut pair = Pair::new(|_, _| {});
+        pair.add(0, large_routes(50));
+        pair.change(|map, b| map.slots[0].joiners.push(b));
+        pair.run(2000);
+        pair.change(|map, _| map.slots[0].standbys = std::mem::take(&mut map.slots[0].joiners));
+        pair.map.version.0 += 1;
+        pair.map.slots[0].standbys.retain(|_| !is_dropped);
+        let node = pair.map.nodes.get_mut(&pair.b.me()).unwrap();
+        node.tenure.take_if(|_| !is_in_service);
+        pair.a.handle_event(Event::Map(Arc::new(pair.map.clone())));
+        guard::watchdog::catch_panics_on_this_thread();
+        let (input, copy) = (unparsable(), pair.copy(0));
+        let end = copy.parsed + input.len() as u64;
+        copy.apply(Record::Input(input.into()));
+        copy.apply(Record::Fed(end));
+        pair.run(3000);
+        let goes_on = |it: &Session| it.fsm.established().is_some();
+        let goes_on = sessions(&mut pair.a, 0).iter().any(goes_on);
+        assert_eq!(goes_on, is_dropped, "in service: {is_in_service}");
+    }
 }
 
 /// A standby that never heard of the session's end could take over, and undo it on that copy too.
