@@ -203,6 +203,7 @@ impl<'a, F: TableFormat> Draft<'a, F> {
         left_out: LogIndex,
         unsendable: usize,
         sent_early: Bytes,
+        rules: Box<[u64]>,
     ) -> Part<F> {
         let mut out = Vec::with_capacity(self.bytes + self.bytes / 64 + 4 * WITHDRAWAL_OVERHEAD);
         let layers = std::mem::take(&mut self.lines).map(|lines| self.write_layer(lines, &mut out));
@@ -215,6 +216,7 @@ impl<'a, F: TableFormat> Draft<'a, F> {
             left_out,
             unsendable,
             sent_early,
+            rules,
         }
     }
 

@@ -23,6 +23,7 @@ use super::{
     deferred::List,
     isolate::Withheld,
     position::Position,
+    update_group::UpdateGroup,
 };
 use crate::{LogIndex, family::TableFormat};
 
@@ -54,6 +55,8 @@ pub(super) struct Part<F: TableFormat> {
     pub(super) left_out: LogIndex,
     /// Routes that were withdrawn because no UPDATE can carry them.
     pub(super) unsendable: usize,
+    /// In a transition, the update groups under which it announces routes.
+    pub(super) rules: Box<[u64]>,
 }
 
 #[derive(Default)]
@@ -81,6 +84,12 @@ impl<F: TableFormat> Parcel<F> {
     /// Appends what `peer` is to be sent.
     pub(super) fn cut_for(&self, peer: IpAddr, meter: &ChunkMeter, out: &mut Vec<Slice>) {
         (self.parts.iter()).for_each(|part| part.cut_for(peer, meter, out));
+    }
+
+    /// Whether it announces a route under rules that have ended for the peers of `newest`.
+    pub(super) fn has_outlived_its_rules(&self, newest: &UpdateGroup) -> bool {
+        let mut rules = self.parts.iter().flat_map(|part| &part.rules);
+        rules.any(|&it| !newest.has_rules(it))
     }
 
     /// The most that a peer is sent of it.

@@ -238,10 +238,9 @@ impl<F: TableFormat> Turn<'_, F> {
         {
             return Pulled::BehindHorizon;
         }
-        let request = Request { group, ..request };
         match self
             .admit(group, request.peer)
-            .unwrap_or_else(|| self.advance(request, &mut moved, notes, out))
+            .unwrap_or_else(|| self.advance(request, group, &mut moved, notes, out))
         {
             Pulled::UpToDate if moved == *before => {
                 let is_overdue = notes
@@ -289,12 +288,13 @@ impl<F: TableFormat> Turn<'_, F> {
     fn advance(
         &mut self,
         Request {
-            group,
+            group: newest,
             peer,
             may_begin,
             room_bytes,
             ..
         }: Request<'_>,
+        group: &Arc<UpdateGroup>,
         cursor: &mut TableCursor<F>,
         notes: &mut TableNotes<F>,
         out: &mut Vec<Slice>,
@@ -340,16 +340,20 @@ impl<F: TableFormat> Turn<'_, F> {
                 return Pulled::Later;
             }
         }
-        if start == Position::START {
-            push_markers(cursor.begin(&pass, group), out);
-        }
-        if let Some(parcel) = parcel {
-            parcel.cut_for(peer, &self.resources.meter, out);
-            notes.take(parcel, (&pass, peer), cursor, self.resources);
-            cursor.step(&pass, parcel.end.clone(), parcel.left_out, self.table);
-        }
-        if parcel.is_none_or(|parcel| parcel.end == Position::END) {
-            push_markers(cursor.finish(&pass, group), out);
+        if parcel.is_some_and(|it| it.has_outlived_its_rules(newest)) {
+            cursor.adopt(newest);
+        } else {
+            if start == Position::START {
+                push_markers(cursor.begin(&pass, group), out);
+            }
+            if let Some(parcel) = parcel {
+                parcel.cut_for(peer, &self.resources.meter, out);
+                notes.take(parcel, (&pass, peer), cursor, self.resources);
+                cursor.step(&pass, parcel.end.clone(), parcel.left_out, self.table);
+            }
+            if parcel.is_none_or(|parcel| parcel.end == Position::END) {
+                push_markers(cursor.finish(&pass, group), out);
+            }
         }
         if pass.is_private {
             self.cache.drop_private(&pass);
@@ -359,7 +363,8 @@ impl<F: TableFormat> Turn<'_, F> {
 
     /// The update group of the pass that a cursor is in, if that leads to the same rules as `newest`.
     /// Giving such a pass up would leave nothing known about what the peer holds. A closing pass
-    /// cannot go on, as it may meet decisions that are too new for its update group.
+    /// cannot go on, as it may meet decisions that are too new for its update group. Any other is given up
+    /// only at a parcel that has outlived its rules.
     fn unfinished_transition(
         &self,
         cursor: &TableCursor<F>,

@@ -563,7 +563,7 @@ fn closing_passes_over_few_shards_lose_no_route_whatever_happens() {
 }
 
 /// `STRATUS_SEEDS` asks for more runs than the usual few.
-fn seeds() -> u64 {
+pub(super) fn seeds() -> u64 {
     std::env::var("STRATUS_SEEDS").map_or(30, |text| text.parse().unwrap())
 }
 
