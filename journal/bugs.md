@@ -188,5 +188,8 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 194 | [shared loss delayed the remedy for lost large packets](bug-194-shared-loss-delayed-a-remedy.md) | **open in part** |
 | 179 | [the order of a node's gateways split its rack](bug-179-gateways-in-another-order.md) | mended |
 | 180 | [a silent peer waited by its group's hold time, not the agreed one](bug-180-patience-by-the-wrong-hold-time.md) | mended |
+| 187 | [a false alarm could leave a freed block in use](bug-187-freed-block-after-a-false-alarm.md) | mended |
+| 188 | [a copy that had been dropped could end a session](bug-188-dropped-copy-ends-a-session.md) | mended |
+| 189 | [a stalled client was sent routes under export rules that had ended](bug-189-pass-outlives-its-rules.md) | mended |
 
 [Doubts that were tried](doubts.md) have a page of their own.

@@ -87,13 +87,11 @@ It had no changes of import rules, and released every quarantine in the end. A s
 A second reader followed the hand-overs inside a node, the channels across a new connection, a node's return and a new generation, and found [bug 165](bug-165-request-of-an-earlier-generation.md). The rest was only read.
 
 - Deciding may see a Loc-RIB that was emptied under a later view than its own. Whatever it makes of that is a proposal of a tenure or a generation that has ended.
-- A late report of progress names no generation. It counts for a copied table only if it names the same snapshot, and the next report replaces it.
 - A connection that is replaced, also by an older one, makes both ends send again. The log's lane may drop a message without a break, but its senders repeat.
 - A failed parser discards changes that were not fed. A checkpoint that passes them is recorded behind the session's end, and a barrier waits until that end has committed.
 - What a full queue drops is a packet, a piece of a copy that is asked for again, or a report that is repeated.
 
-Two were left untried, for want of a way to bring them about. A route's path ids are replaced under guard, so a false alarm that fell between freeing the old and storing the new would leave them dangling.
-And a joiner that is dropped and named again within one snapshot of the log might be sent a batch out of turn, at which its process ends.
+One was left untried, for want of a way to bring it about. A joiner that is dropped and named again within one snapshot of the log might be sent a batch out of turn, at which its process ends.
 
 ## TCP and the frames
 
@@ -152,7 +150,6 @@ Reading the session's side of export gave [bug 169](bug-169-skipped-export-rules
 - Changes of export alone were mixed with overlapping changes of import, refreshes, copied tables and lost rules, for a peer that takes one path. No route leaked or was lost in 1,741 seeds, and all tables ended right.
 
 Only read, with nothing found: wants and offers around a refresh, cursors that move unrecorded, the floor for a peer that reconnects, and locations or numbers of paths during a change of import.
-A client that stalls in a pass during a change of import finishes that pass afterwards, so it may still be sent routes under the earlier export rules. The next pass puts that right.
 A second reader tried the doubt that was left, about sessions that we close at once with input unparsed. It is [bug 160](bug-160-cut-off-with-unparsed-input.md).
 
 ## Every way in which a session ends
@@ -178,3 +175,14 @@ Two doubts were not tried, and each takes a second fault or a coincidence.
 
 - A rack that has lost IPv6 still announces IPv4, but counts as withdrawn, so no silent peer can accuse it.
 - One silence has two racks tried. If a third begins to drop a peer's flow within a second of those two coming back, it is not among them.
+## The fixes of bugs 139 to 171 together
+
+Three doubts became bugs [187](bug-187-freed-block-after-a-false-alarm.md) to [189](bug-189-pass-outlives-its-rules.md).
+
+- `rib/src/export/tests/together.rs` runs real shards, a Loc-RIB and export under changes of import and export, quarantines and releases, ended sessions, stalls, refreshes, closing passes, sweeps and copied tables,
+  with and without path ids. It checks the rules of each announcement and the tables at the end, but not gaps or repeats, and only export hears of its quarantines. With bug 189 mended, 4,000 seeds passed.
+- That model first lost withdrawals, as its log began with a decision: a pass that looks again at all after index 0 skips the tombstones, like a first one. A real log's first entry is its founding.
+- A late report of progress names no generation. After one from the last generation, a node whose worker stayed stuck still ended out of service, and came back once that ran
+  (`a_late_report_of_progress_vouches_for_a_stuck_worker_only_for_a_while`). That a node which it lets in too soon sends nothing until its table is whole was only read.
+
+Only read, with nothing found: changes that are held back across a false alarm and a first review, the wait of a slot without a session's routes against its barrier, and a filter by community during a quarantine.
