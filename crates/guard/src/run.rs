@@ -125,7 +125,7 @@ fn set_roomy(is_roomy: bool) {
     compiler_fence(SeqCst);
 }
 
-/// While it lives, the watchdog does not interrupt the stage.
+/// While it lives, the stage is not interrupted for taking too much time or memory.
 #[must_use]
 pub struct Whole(bool);
 
@@ -219,7 +219,7 @@ pub(crate) fn may_interrupt() -> bool {
 }
 
 /// A panic ends its stage by itself. If its hook were interrupted, every later panic would abort.
-pub(crate) fn is_unwinding() -> bool {
+fn is_unwinding() -> bool {
     std::thread::panicking() && !SEEMS_TO_PANIC.get()
 }
 

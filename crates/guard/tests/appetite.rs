@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use stratus_guard::{Bug, Cause, Pace, expect, progress, roomy, run, watchdog};
+use stratus_guard::{Bug, Cause, Pace, expect, progress, roomy, run, watchdog, whole};
 
 static BYTES: AtomicUsize = AtomicUsize::new(0);
 static PEAK: AtomicUsize = AtomicUsize::new(0);
@@ -81,6 +81,29 @@ fn a_loop_that_allocates_loses_little_and_a_stage_that_grows_tables_is_left_alon
     assert_eq!(run(|| roomy(many)), Ok(()));
     assert_eq!(run(|| (expect(Pace::Slow), many())), Ok(((), ())));
     an_interruption_frees_nothing_that_outlives_its_stage();
+    a_loop_is_stopped_only_between_whole_changes();
+}
+
+fn a_loop_is_stopped_only_between_whole_changes() {
+    let (mut begun, mut ended) = (0, 0);
+    let stage = || {
+        for _ in 0..100_000 {
+            std::mem::forget(black_box(vec![1u8; 16]));
+            let _whole = whole();
+            *black_box(&mut begun) += 1;
+            std::mem::forget(black_box(vec![1u8; 1000]));
+            *black_box(&mut ended) += 1;
+        }
+    };
+    assert_eq!(run(stage), Err(Bug::Interrupted(Cause::Hang)));
+    assert_eq!(begun, ended);
+    // A change that fails does not protect the next stage.
+    let failing = || {
+        let _whole = whole();
+        std::process::abort()
+    };
+    assert_eq!(run(failing), Err::<(), _>(Bug::Interrupted(Cause::Abort)));
+    assert!(lost_mib(4096, Pace::Quick) <= 4);
 }
 
 fn an_interruption_frees_nothing_that_outlives_its_stage() {

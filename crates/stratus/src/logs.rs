@@ -74,6 +74,8 @@ struct Queue(SyncSender<Vec<u8>>);
 
 impl Write for Queue {
     fn write(&mut self, line: &[u8]) -> io::Result<usize> {
+        // The parser logs under guard. A send that was cut short would block the queue for every thread.
+        let _whole = guard::whole();
         UNWRITTEN.fetch_add(1, Relaxed);
         if self.0.try_send(line.to_vec()).is_err() {
             UNWRITTEN.fetch_sub(1, Relaxed);
@@ -97,7 +99,7 @@ impl<S: Subscriber> Layer<S> for Limiter {
         if *event.metadata().level() > Level::INFO {
             return true;
         }
-        let now = Instant::now();
+        let (now, _whole) = (Instant::now(), guard::whole());
         // To wait for a starved thread would look like a hang to the watchdog.
         let Ok(mut places) = self.0.try_lock() else {
             return true;
@@ -109,5 +111,36 @@ impl<S: Subscriber> Layer<S> for Limiter {
         }
         *used_until = now.max(*used_until) + LINE_INTERVAL;
         true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::hint::black_box;
+
+    use super::*;
+
+    /// Runs a stage that has all the memory that it may have, so that it is interrupted if it allocates.
+    fn sated(stage: impl FnOnce()) -> Result<(), guard::Bug> {
+        guard::watchdog::catch_panics_on_this_thread();
+        guard::run(|| {
+            guard::expect(guard::Pace::Slow);
+            let _blocks = black_box([(); 4].map(|()| Vec::<u8>::with_capacity(8 << 20)));
+            stage();
+        })
+    }
+
+    #[test]
+    fn a_stage_is_not_interrupted_while_it_holds_a_part_of_the_log() {
+        let (queue, lines) = mpsc::sync_channel(1);
+        let mut queue = Queue(queue);
+        assert_eq!(sated(|| _ = queue.write(b"line")), Ok(()));
+        assert_eq!(lines.try_recv().unwrap(), b"line");
+        UNWRITTEN.fetch_sub(1, Relaxed);
+
+        let limited = || tracing_subscriber::registry().with(Limiter::default());
+        let log = || tracing::warn!("line");
+        tracing::subscriber::with_default(limited(), log);
+        tracing::subscriber::with_default(limited(), || assert_eq!(sated(log), Ok(())));
     }
 }

@@ -60,7 +60,7 @@ fn uninterrupted<T>(work: impl FnOnce() -> T) -> T {
 /// Runs `allocate`, which takes `more_bytes` if it succeeds.
 #[inline(always)]
 fn counted(more_bytes: usize, allocate: impl FnOnce() -> *mut u8) -> *mut u8 {
-    if !appetite::take(more_bytes) && !run::is_unwinding() {
+    if !appetite::take(more_bytes) && run::may_interrupt() {
         // SAFETY: the allocator has not been entered yet.
         unsafe { run::interrupt(Cause::Hang) }
     }

@@ -5,7 +5,7 @@ use guard::false_alarms;
 
 use super::tests::{CONFIG, dialect, taken_over};
 use super::*;
-use crate::sessions::journal::Phase;
+use crate::sessions::journal::{Phase, Record};
 use crate::view::View;
 
 #[global_allocator]
@@ -57,9 +57,29 @@ fn a_false_alarm_anywhere_leaves_no_freed_block_in_use() {
             let mut batch = Vec::new();
             session.poll_records(&mut batch, 0, None);
             assert_eq!(batch.iter().filter(|(_, it)| it.is_end()).count(), 1);
+            let is_notification = |it: &&rib::Slice| it.bytes()[18] == 3;
+            let notifications = batch.iter().map(|(_, record)| match record {
+                Record::Output { pieces, .. } => pieces.iter().filter(is_notification).count(),
+                _ => 0,
+            });
+            assert!(notifications.sum::<usize>() <= 1);
             let written = session.fsm.proposed().written();
             (batch.into_iter()).for_each(|(_, record)| session.replica.apply(record));
             assert_eq!(session.replica.written, written);
+        });
+        assert!(alarms > 0);
+    }
+}
+
+/// It frees the input that it has parsed, all of it or all but the last message.
+#[test]
+fn a_false_alarm_anywhere_on_a_standby_leaves_no_freed_block_in_use() {
+    let (input, now) = (input(), Instant::now());
+    for rest in [&[][..], bgp::KEEPALIVE] {
+        let alarms = false_alarms::at_each_free(|| {
+            let mut replica = taken_over([&input, rest].concat(), now).replica;
+            replica.apply(Record::Fed(input.len() as u64));
+            replica.follow_guarded(&mut Parser::default(), usize::MAX);
         });
         assert!(alarms > 0);
     }
