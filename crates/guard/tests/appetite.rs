@@ -103,7 +103,8 @@ fn a_loop_is_stopped_only_between_whole_changes() {
         std::process::abort()
     };
     assert_eq!(run(failing), Err::<(), _>(Bug::Interrupted(Cause::Abort)));
-    assert!(lost_mib(4096, Pace::Quick) <= 4);
+    let next = || (0..100_000).for_each(|_| std::mem::forget(black_box(vec![1u8; 1000])));
+    assert_eq!(run(next), Err(Bug::Interrupted(Cause::Hang)));
 }
 
 fn an_interruption_frees_nothing_that_outlives_its_stage() {
