@@ -10,8 +10,20 @@ the feed's list of finished frames, and the keys whose dead paths have gone ahea
 
 **Tests.** `a_false_alarm_anywhere_leaves_no_freed_block_in_use` and `a_false_alarm_anywhere_leaves_no_freed_block_in_use_and_changes_no_decision` fail without the fix.
 The first still passes if only the keys are not discarded, so that part rests on reading. Export had no such fault (`a_false_alarm_anywhere_in_export_changes_no_table`).
-No test interrupts a stage between two plain stores, or while it writes a line of the log.
+No test interrupts a stage between two plain stores.
 
 **Cost.** A few stores for each record that a session proposes. A loop inside those changes would not be interrupted, but none of them reads a peer's bytes. No format changes.
 
 **Wrong guess.** That the path ids were the only case.
+
+**A second reader** saw both tests fail without the fix, read every guarded stage, and found five more places. Each has a test that fails without its mending.
+
+- A standby frees the input that it has parsed under guard, in every turn. An alarm there left the freed buffer in use (`a_false_alarm_anywhere_on_a_standby_leaves_no_freed_block_in_use`).
+- An alarm between a NOTIFICATION and the session's end had a second one sent. The parser's test now counts them.
+- The limit on a stage's memory still interrupted a whole change (`a_loop_is_stopped_only_between_whole_changes`, in `guard/tests/appetite.rs`). A loop around such changes is stopped between them.
+- The parser logs under guard. An alarm could leave the limiter locked, or a place in the queue unfilled, at which every thread that logs would in the end have waited for ever.
+  Both steps are now whole (`a_stage_is_not_interrupted_while_it_holds_a_part_of_the_log`). The test shows the interruption; what follows from it was only read.
+- An alarm before a turn's first message had the last message tried again, which had been forgotten. That panicked, so the peer was quarantined for one false alarm
+  (`a_false_alarm_before_a_turn_takes_its_first_message_quarantines_nobody`).
+
+No whole change has a loop that a peer's bytes could keep going. The longest copies the input that is left, a sixteenth of its buffer or one message. The scenario `planted` passed.

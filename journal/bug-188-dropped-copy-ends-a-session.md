@@ -12,3 +12,5 @@ The owner reset the session, although every copy that counted had its routes. It
 **Cost.** None.
 
 **Wrong guess.** That a node which stalls, is taken out of service and wakes to a false alarm would do the same. That case passed without the fix.
+
+**A second reader** saw the test fail without the fix. Only read, with nothing found: a joiner's report still counts, and a copy that is dropped and named again without having noticed is heard at its next tick.

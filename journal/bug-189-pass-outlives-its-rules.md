@@ -13,3 +13,8 @@ What a session had been given before, about 512 KB and what TCP holds, still goe
 **Cost.** Such a client may be sent repeats and needless withdrawals, as after a change of export in mid-pass. A pass that announces nothing under the ended rules is still finished. No format changes.
 
 **Wrong guesses.** None.
+
+**A second reader** saw both tests fail without the fix, and added routes that every set of rules sends to the model. No peer was without one for a moment, and all tables ended right, in 3,000 seeds
+(`a_route_that_all_rules_send_is_never_withdrawn`). The model has fixed seeds and hashes, and no clock.
+A first table that is given up, or a pass from one set of rules to another, is followed by the whole table again. With changes back to back that can also happen to a client that reads on.
+No fault causes those repeats, so P1 holds. No scenario of the lab changes export rules, and `overlaps` allows repeats after two changes.

@@ -180,7 +180,7 @@ Two doubts were not tried, and each takes a second fault or a coincidence.
 Three doubts became bugs [187](bug-187-freed-block-after-a-false-alarm.md) to [189](bug-189-pass-outlives-its-rules.md).
 
 - `rib/src/export/tests/together.rs` runs real shards, a Loc-RIB and export under changes of import and export, quarantines and releases, ended sessions, stalls, refreshes, closing passes, sweeps and copied tables,
-  with and without path ids. It checks the rules of each announcement and the tables at the end, but not gaps or repeats, and only export hears of its quarantines. With bug 189 mended, 4,000 seeds passed.
+  with and without path ids. It checks the rules of each announcement and the tables at the end, and gaps in routes that all rules send, but not repeats, and only export hears of its quarantines. With bug 189 mended, 4,000 seeds passed.
 - That model first lost withdrawals, as its log began with a decision: a pass that looks again at all after index 0 skips the tombstones, like a first one. A real log's first entry is its founding.
 - A late report of progress names no generation. After one from the last generation, a node whose worker stayed stuck still ended out of service, and came back once that ran
   (`a_late_report_of_progress_vouches_for_a_stuck_worker_only_for_a_while`). That a node which it lets in too soon sends nothing until its table is whole was only read.

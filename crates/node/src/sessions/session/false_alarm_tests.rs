@@ -84,3 +84,17 @@ fn a_false_alarm_anywhere_on_a_standby_leaves_no_freed_block_in_use() {
         assert!(alarms > 0);
     }
 }
+
+#[test]
+fn a_false_alarm_before_a_turn_takes_its_first_message_quarantines_nobody() {
+    guard::watchdog::catch_panics_on_this_thread();
+    let (input, mut parser) = (input(), Parser::default());
+    let mut replica = taken_over(input.clone(), Instant::now()).replica;
+    replica.apply(Record::Fed(input.len() as u64));
+    replica.follow_guarded(&mut parser, usize::MAX);
+    for is_second in [false, true] {
+        let alarm = guard::Bug::Interrupted(guard::Cause::Hang);
+        replica.give_up(alarm, guard::Cost::QuarantinedPeer, &mut parser);
+        assert_eq!(parser.suspects.holds_peer(replica.peer()), is_second);
+    }
+}

@@ -103,7 +103,7 @@ impl Replica {
     /// Puts the message in hand into an empty Adj-RIB-In.
     fn fails_again(&self) -> bool {
         let tried = guard::run(|| {
-            let message = self.input.message_at(self.in_hand, &self.phase).ok()??;
+            let message = self.message_in_hand()?;
             let (mut decoder, dialect) = (bgp::Decoder::default(), self.phase.agreement()?.dialect);
             let Ok(Message::Update(update)) = decoder.decode(message, &dialect) else {
                 return None;
@@ -130,7 +130,7 @@ impl Replica {
         self.is_unparsed = true;
         let dialect = self.phase.agreement().map(|agreed| agreed.dialect);
         let prefix = guard::run(|| {
-            let message = self.input.message_at(self.in_hand, &self.phase).ok()??;
+            let message = self.message_in_hand()?;
             bgp::first_key(message, &dialect.unwrap_or_default())
         });
         parser.suspects.note(Incident {
