@@ -17,4 +17,6 @@ What a session had been given before, about 512 KB and what TCP holds, still goe
 **A second reader** saw both tests fail without the fix, and added routes that every set of rules sends to the model. No peer was without one for a moment, and all tables ended right, in 3,000 seeds
 (`a_route_that_all_rules_send_is_never_withdrawn`). The model has fixed seeds and hashes, and no clock.
 A first table that is given up, or a pass from one set of rules to another, is followed by the whole table again. With changes back to back that can also happen to a client that reads on.
-No fault causes those repeats, so P1 holds. No scenario of the lab changes export rules, and `overlaps` allows repeats after two changes.
+No fault causes those repeats, so P1 holds. No scenario of the lab changes export rules. `overlaps` allows repeats after two changes but not after one, so a slow client's could fail it.
+`meetings`, `overlaps` and the cases of bugs 6, 63, 123 and 124 passed. `sleepers` failed at [the same handshake as before](../docs/promises.md).
+Aimed at clients that stall in their first table, `overlaps` [found repeats](doubts.md#the-fixes-of-bugs-139-to-171-together), but also without this fix.

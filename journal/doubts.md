@@ -186,3 +186,6 @@ Three doubts became bugs [187](bug-187-freed-block-after-a-false-alarm.md) to [1
   (`a_late_report_of_progress_vouches_for_a_stuck_worker_only_for_a_while`). That a node which it lets in too soon sends nothing until its table is whole was only read.
 
 Only read, with nothing found: changes that are held back across a false alarm and a first review, the wait of a slot without a session's routes against its barrier, and a filter by community during a quarantine.
+
+One is not settled. `ONLY=asleep-join,apply,pause,leader overlaps.py 2 3 8`, and seed 3, mostly fail with routes that are sent again, with and without the fix of bug 189.
+Probably a first table is given up for new export rules, and is then sent anew. Nobody has shown that the pause plays no part, and if it does, P1 is broken.
