@@ -12,4 +12,4 @@ After 1,024 the key is replaced early, which bounds the set.
 
 **Cost.** Some 20 KB for a slot at worst. A peer that calls again from the same port with the same initial number, during a flood, is reset. No format changes.
 
-**A second reader** wrote `spent_cookies_replace_their_key_early_and_none_is_good_again`, for the slot that makes the tags and for another. The key changes by the 1,024th cookie, an honest cookie outlasts that, and a sample of the spent ones stays refused. The rest was only read. A cookie counts only once it has opened a session, so blind forgeries spend next to nothing. An honest cookie is spoilt if its key changes twice before it comes back. For that, a permitted peer must open over 1,024 sessions in each of the victim's round trips, in the victim's slot or in the one that makes the tags, and flood it with SYNs too. No rate limits the early changes, but the harm ends with the attack. A spent cookie is known by its number alone, so about one honest cookie in 16,000 is reset while both sets are full, and its peer calls again.
+**A second reader** wrote `spent_cookies_replace_their_key_early_and_none_is_good_again`, for the slot that makes the tags and for another. The key changes by the 1,024th cookie, an honest cookie outlasts that, and a sample of the spent ones stays refused. The rest was only read. A cookie counts only once it has opened a session, so blind forgeries spend next to nothing. An honest cookie is spoilt if its key changes twice before it comes back. For that, a permitted peer must open over 1,024 sessions in each of the victim's round trips, in the victim's slot or in the one that makes the tags, and flood it with SYNs too. No rate limited the early changes, which became [bug 176](bug-176-spent-cookies-spoil-others.md). A spent cookie is known by its number alone, so about one honest cookie in 16,000 is reset while both sets are full, and its peer calls again.

@@ -191,5 +191,10 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 187 | [a false alarm could leave a freed block in use](bug-187-freed-block-after-a-false-alarm.md) | mended |
 | 188 | [a copy that had been dropped could end a session](bug-188-dropped-copy-ends-a-session.md) | mended |
 | 189 | [a stalled client was sent routes under export rules that had ended](bug-189-pass-outlives-its-rules.md) | mended |
+| 173 | [a change of the configuration missed what was on its way](bug-173-change-missed-what-was-on-its-way.md) | mended |
+| 174 | [a lower limit was held against half a replay](bug-174-limit-in-mid-replay.md) | mended |
+| 175 | [`diff` said that splitting a range resets its sessions](bug-175-diff-of-a-split-range.md) | mended |
+| 176 | [one range's spent cookies spoilt those of other peers](bug-176-spent-cookies-spoil-others.md) | mended |
+| 177 | [a session outlived its reset, and took the next connection's segments](bug-177-reset-lost-in-a-move.md) | mended |
 
 [Doubts that were tried](doubts.md) have a page of their own.

@@ -96,11 +96,20 @@ One was left untried, for want of a way to bring it about. A joiner that is drop
 ## TCP and the frames
 
 Reading these for lost or altered bytes gave bugs 166 to 168. Only read, with nothing found: overlapping and reordered segments, SACKs, numbers that wrap, a FIN with data or beyond the window, the bytes of probes,
-what a successor is given, the offloads of lone and detoured frames, fragments, IP options and TCP-MD5. Three doubts were not tried.
+what a successor is given, the offloads of lone and detoured frames, fragments, IP options and TCP-MD5. Of three doubts, the last has not been tried.
 
-- A reset that is put off is not in the journal. If the peer calls again from the same port and the slot moves just then, the older session gets the newer one's segments. Their numbers would not fit, so that should cost only time.
-- A stray SYN replaces the peer's initial number in a handshake that has not ended. If the two are within 64 KB, the connection opens at the wrong offset, and should fail before its OPEN is accepted.
+- A peer that calls again from the same port while its reset is put off, as the slot moves, is [bug 177](bug-177-reset-lost-in-a-move.md).
+- A stray SYN replaces the peer's initial number in a handshake that has not ended. At seven distances from the real one, that call established no session, and the next was answered
+  (`a_stray_syn_in_a_handshake_establishes_no_session_at_the_wrong_offset`). It costs that call, which may wait for the peer's own timer.
 - Without timestamps, a segment that is delayed while its peer sends another 4 GiB looks new. Our own queues keep one for seconds at most.
+
+## Changes of the configuration other than policy
+
+A second reader held each kind of change against handshakes, records on their way, restarts and takeovers, and found bugs 173 to 175. Only read, with nothing found: what begins a policy version when roles, families, the router's
+identity or IGP costs change, ADD-PATH and VPN routes across such a change, End-of-RIB and refreshes in a pass that is given up, hold-downs across a rollback, and `graceful_restart` turned off while a peer restarts.
+
+One doubt was not tried. An owner that takes a session over after its role has changed lists it with the new role, and a node that did not know it keeps that. If this owner dies before its Cease is in the journal,
+and the change is undone before the next takes over, that node's shards would refuse the session's routes.
 
 ## Seeds that had never been run
 

@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 
 use cluster::SlotId;
 use config::{Config, Peer};
+use ipnet::IpNet;
 use rand::Rng;
 use rand::rngs::StdRng;
 use rib::SessionId;
@@ -28,8 +29,12 @@ const PER_SLOT: usize = 16;
 
 /// A cookie is good for one to two of these.
 const KEY_LIFETIME: Duration = Duration::from_secs(60);
-/// A key is replaced early once so many cookies have been spent in its time.
+/// A key is replaced early once so many cookies have been spent in its time, but not before it is so
+/// old: two changes spoil a cookie that is on its way.
 const SPENT_PER_KEY: usize = 1024;
+const LEAST_KEY_AGE: Duration = CONNECT_RETRY;
+/// Until then each address may spend one more, and from this many on each `[[peer]]` entry (I11).
+const MOST_SPENT: usize = 4 * SPENT_PER_KEY;
 
 /// A handshake is given up after this time. A peer is dialled again after between three fifths of it and
 /// all of it, at random (RFC 4271 section 10).
@@ -42,9 +47,12 @@ pub(crate) struct Handshakes {
     /// The present key and the one before it.
     cookie_keys: [Option<CookieKey>; 2],
     key_expires: Option<Instant>,
+    key_made: Option<Instant>,
     /// The cookies that have opened a session in the time of each. A late copy of a segment must not
     /// begin a second stream with the same numbers (I2).
     spent: [BTreeSet<u32>; 2],
+    /// Those that have had their one cookie beyond the limit of the present key.
+    spenders: BTreeSet<IpNet>,
 }
 
 pub(crate) struct Handshake {
@@ -137,8 +145,9 @@ impl Handshakes {
 
     pub(crate) fn needs_new_key(&self, tags: Option<TagKey>, now: Instant) -> bool {
         let own = self.cookie_keys[0].map(|key| key.tags());
+        let is_old = self.key_made.is_none_or(|at| now >= at + LEAST_KEY_AGE);
         self.key_expires <= Some(now)
-            || self.spent[0].len() >= SPENT_PER_KEY
+            || (self.spent[0].len() >= SPENT_PER_KEY && is_old)
             || tags.is_some_and(|_| tags != own)
     }
 
@@ -153,7 +162,8 @@ impl Handshakes {
         if self.needs_new_key(tags, now) {
             // The other slots wait for the new tags, as two new keys in a row would spoil fresh cookies.
             let lifetime = KEY_LIFETIME + KEY_LIFETIME / 4 * u32::from(slot != TAGGING_SLOT);
-            self.key_expires = Some(now + lifetime);
+            (self.key_made, self.key_expires) = (Some(now), Some(now + lifetime));
+            self.spenders.clear();
             self.cookie_keys = [None, self.cookie_keys[0]];
             self.spent = [BTreeSet::new(), std::mem::take(&mut self.spent[0])];
             // A move changes no tags.
@@ -163,6 +173,14 @@ impl Handshakes {
             let key = CookieKey(rng.random());
             tags.map_or(key, |tags| key.with_tags(tags))
         })
+    }
+
+    /// Drops those that began on other terms, as a session gets the terms that hold when it is proposed.
+    pub(crate) fn handle_config(&mut self, old: &Config, new: &Config) {
+        self.list.retain(|h| {
+            let peer = h.tcp.remote().ip();
+            h.session.is_some() || old.session_fingerprint(peer) == new.session_fingerprint(peer)
+        });
     }
 
     /// The connections whose sessions are on their way through the journal.
@@ -226,6 +244,13 @@ impl Handshakes {
                 Some(Event::Opened(tcp)) => origin(tcp, handshake.dialed, config),
                 Some(_) => None,
             };
+            let mut may_spend = |address: IpAddr| match self.spent[0].len() {
+                ..SPENT_PER_KEY => true,
+                SPENT_PER_KEY..MOST_SPENT => self.spenders.insert(address.into()),
+                _ => (config.peer(address)).is_some_and(|it| self.spenders.insert(it.range)),
+            };
+            let origin =
+                origin.filter(|it| !handshake.is_from_cookie || may_spend(it.tcp.remote.ip()));
             // The peer's next segment draws a reset.
             let Some(origin) = origin.filter(|it| admit(&it.tcp)).map(Box::new) else {
                 return false;

@@ -86,10 +86,7 @@ pub(super) fn handle_config(at: &mut Core<'_>, config: &Config, before: Option<&
     }
     match config.why_unfit(at.replica.peer(), &conduct) {
         Some(unfit @ Unfit::MaxPrefixes) => hold_down(at, unfit.to_string()),
-        Some(unfit @ Unfit::Ttl) => {
-            let cease = Notification::cease(Cease::ConfigurationChange);
-            at.fsm.notify(&cease, Some(&unfit.to_string()));
-        }
+        Some(Unfit::Ttl) => end_as_too_far(at.fsm),
         Some(Unfit::SendHold) if at.replica.brought_about.is_stalled => {
             (at.fsm).notify(&Notification::send_hold_timer_expired(), None);
         }
@@ -99,6 +96,11 @@ pub(super) fn handle_config(at: &mut Core<'_>, config: &Config, before: Option<&
         let cease = Notification::cease(Cease::ConfigurationChange);
         (at.fsm).notify(&cease, Some("no gateway leads to it any more"));
     }
+}
+
+pub(super) fn end_as_too_far(fsm: &mut Fsm) {
+    let cease = Notification::cease(Cease::ConfigurationChange);
+    fsm.notify(&cease, Some(&Unfit::Ttl.to_string()));
 }
 
 /// The dead routes that a new owner finds. The last one may have purged them and let others in, so they

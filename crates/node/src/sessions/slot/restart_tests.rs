@@ -8,6 +8,7 @@ use config::{Config, LocationId};
 use rib::SessionId;
 use tcp::{Flags, Segment};
 
+use super::call_tests::change;
 use super::tests::{lone_node, sessions};
 use crate::Worker;
 use crate::feed::Feed;
@@ -225,4 +226,54 @@ fn a_takeover_ends_although_some_connection_is_always_ending() {
     owner.sessions.push(newcomer);
     slots.feed(now);
     assert!(slots.replayed().any(|slot| slot.0 == 0));
+}
+
+#[test]
+fn a_limit_that_falls_while_a_peer_takes_its_routes_back_ends_its_session() {
+    for (limit, goes_on) in [("max_prefixes = 2", true), ("max_prefixes = 1", false)] {
+        let mut now = Instant::now();
+        let mut worker = lone_node(now);
+        let routes = [announcement(1), announcement(2)].concat();
+        (worker.slots()).insert(connection(1, Phase::Restarting, routes, now));
+        for _ in 0..200 {
+            now += Duration::from_millis(5);
+            worker.step(now);
+        }
+        let slots = worker.slots();
+        slots.insert(connection(
+            2,
+            Phase::OpenConfirm,
+            bgp::KEEPALIVE.into(),
+            now,
+        ));
+        slots.feed(now);
+        assert!(slots.sessions().any(|it| it.fsm.established().is_some()));
+        change(slots, limit, now);
+        slots.step(true, Default::default(), now);
+        let has_routes = |it: &Session| it.fsm.is_routing() && it.replica.routes.len() == 2;
+        assert_eq!(slots.sessions().any(has_routes), goes_on);
+    }
+}
+
+/// The last owner had parsed the withdrawal, so `config diff` saw one route.
+#[test]
+fn a_limit_that_falls_during_a_replay_is_held_against_the_routes_at_its_end() {
+    for (is_withdrawn, goes_on) in [(true, true), (false, false)] {
+        let now = Instant::now();
+        let mut worker = lone_node(now);
+        let mut input = [announcement(1), announcement(2)].concat();
+        let fed = input.len() as u64;
+        if is_withdrawn {
+            bgp::write_withdrawals(&mut input, &[prefix(2).into()], &dialect());
+        }
+        let mut replica = taken_over(input, now).replica;
+        replica.apply(Record::Fed(fed));
+        replica.follow_guarded(&mut Default::default(), usize::MAX);
+        let (slots, slot) = (worker.slots(), cluster::slot_of(replica.peer()));
+        slots.insert(Session::resume(replica, &slots.view.config, 1500, now));
+        slots.owned.get_mut(slot).unwrap().stage = super::owner::Stage::Replaying;
+        change(slots, "max_prefixes = 1", now);
+        (0..4).for_each(|_| _ = slots.step(true, Default::default(), now));
+        assert_eq!(slots.sessions().any(|it| it.fsm.is_routing()), goes_on);
+    }
 }

@@ -91,6 +91,20 @@ impl Bench {
         segment.is_syn() || door.directory.trusts(flow) || door.directory.expects(&segment)
     }
 
+    /// The segment that redeems a cookie under the key that the doors have now.
+    fn cookie(&mut self, from: SocketAddr) -> Transmit {
+        let syn = call(from, self.now).poll_transmit(self.now).unwrap();
+        let listing = &self.door().directory.listings[usize::from(slot_of(from.ip()).0)];
+        let key = listing.cookie_key.unwrap();
+        let answer = key.answer(&syn.as_segment(&[]), tcp_settings(None, 1500));
+        Transmit {
+            flags: Flags::ACK,
+            seq: answer.ack,
+            ack: answer.seq.wrapping_add(1),
+            ..syn
+        }
+    }
+
     fn forge(&mut self, from: SocketAddr, flags: Flags) {
         let mut transmit = call(from, self.now).poll_transmit(self.now).unwrap();
         transmit.flags = flags;
@@ -297,6 +311,36 @@ fn spent_cookies_replace_their_key_early_and_none_is_good_again() {
             assert!(spend(bench, &honest), "a cookie outlasts one change");
             assert!(spent.iter().rev().step_by(50).all(|it| !spend(bench, it)));
         }
+    }
+}
+
+#[test]
+fn a_range_that_spends_cookies_fast_spoils_none_of_another_entry() {
+    use crate::directory::TAGGING_SLOT;
+    for slot in [TAGGING_SLOT, SlotId(TAGGING_SLOT.0 + 1)] {
+        let bench = &mut Bench::new(true);
+        (0..2).for_each(|_| _ = bench.pass(Duration::from_millis(100)));
+        let mut others =
+            (0..).map(|it| SocketAddr::from(([10, 9, (it >> 8) as u8, it as u8], 5000)));
+        let other = others.find(|it| slot_of(it.ip()) == SlotId(TAGGING_SLOT.0 + 1));
+        let honest = bench.cookie(other.unwrap());
+        let hosts = (0..).map(host).filter(|it| slot_of(it.ip()) == slot);
+        let mut hosts = Vec::from_iter(hosts.take(100));
+        // Half a second, in which it calls 2,500 times.
+        for port in 0..25 {
+            hosts.iter_mut().for_each(|it| it.set_port(5000 + port));
+            let acks = Vec::from_iter(hosts.iter().map(|&it| bench.cookie(it)));
+            for flags in [Flags::ACK, Flags::RST] {
+                for ack in acks.iter().cloned() {
+                    bench.send(Transmit { flags, ..ack });
+                }
+                bench.pass(Duration::from_millis(10));
+            }
+        }
+        bench.send(honest.clone());
+        bench.pass(Duration::from_millis(10));
+        let flow = Flow::new(honest.dst, honest.src);
+        assert!(bench.door().directory.trusts(flow), "{slot:?}");
     }
 }
 

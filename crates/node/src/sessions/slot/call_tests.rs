@@ -1,0 +1,225 @@
+//! A peer's call, packet by packet, meets a stray SYN, a move, or a change of the configuration.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bgp::{Capabilities, Families, Open};
+use cluster::slot_of;
+use config::Config;
+use tcp::{Connection, Flags, Transmit};
+
+use super::Slots;
+use super::tests::{churn, lone_node};
+use crate::Worker;
+use crate::segments::{Outbound, tcp_settings};
+use crate::sessions::journal::Record;
+use crate::sessions::session::tests::{CONFIG, taken_over};
+
+const ISN: u32 = 1 << 30;
+
+/// The configuration becomes the usual one with `keys` in place of its `max_prefixes`.
+pub(super) fn change(slots: &mut Slots, keys: &str, now: Instant) {
+    let mut view = slots.view.clone();
+    view.config = Arc::new(Config::parse(&CONFIG.replace("max_prefixes = 2000", keys)).unwrap());
+    Arc::make_mut(&mut view.map).settings_version += 1;
+    slots.follow(&view, now);
+}
+
+struct Call {
+    worker: Worker,
+    peer: Connection,
+    password: Option<&'static [u8]>,
+    /// How much of the stream the peer has been sent.
+    heard_bytes: usize,
+    now: Instant,
+}
+
+impl Call {
+    /// The peer has its OPEN and KEEPALIVE ready, and asks for no hold timer.
+    fn new() -> Call {
+        let now = Instant::now();
+        let ends = taken_over(Vec::new(), now).transport.tcp;
+        let settings = tcp_settings(None, 1500);
+        let mut peer = Connection::connect(ends.remote(), ends.local(), ISN, settings, now);
+        let open = Open {
+            asn: 65000,
+            hold_time: 0,
+            router_id: [10, 0, 0, 1].into(),
+            capabilities: Capabilities::usual(Families::ALL),
+        };
+        peer.send([&open.encode(), bgp::KEEPALIVE].concat().into());
+        Call {
+            worker: lone_node(now),
+            peer,
+            password: None,
+            heard_bytes: 0,
+            now,
+        }
+    }
+
+    fn deliver(&mut self, transmit: Transmit) {
+        let port = wire::Port::new(wire::Layout {
+            mac: wire::Mac([2; 6]),
+            addresses: vec![transmit.dst.ip()],
+            gateways: Vec::new(),
+            on_link: Vec::new(),
+        });
+        let frame = port.frames_to_relay(transmit, 64, self.password)[0].to_vec();
+        let packet = wire::Inbound::Tcp(port.segment_in(&frame, true).unwrap());
+        self.worker.slots().handle_packet(packet, self.now);
+    }
+
+    fn speak(&mut self) {
+        while let Some(transmit) = self.peer.poll_transmit(self.now) {
+            self.deliver(transmit);
+        }
+    }
+
+    fn step(&mut self) -> Vec<Transmit> {
+        let slots = self.worker.slots();
+        slots.step(true, Default::default(), self.now);
+        let segments = slots.output.packets.drain(..).filter_map(|it| match it {
+            Outbound::Segment(transmit, _) | Outbound::Detour(_, transmit, _) => Some(transmit),
+            _ => None,
+        });
+        segments.collect()
+    }
+
+    fn listen(&mut self) {
+        for transmit in self.step() {
+            let payload = transmit.payload.concat();
+            (self.peer).handle_segment(&transmit.as_segment(&payload), self.now);
+            self.peer.commit_open();
+        }
+        while let Some(event) = self.peer.poll_event() {
+            if let tcp::Event::Data(bytes) = event {
+                self.heard_bytes += bytes.len();
+                self.peer.commit_input(self.heard_bytes as u64);
+            }
+        }
+    }
+
+    fn converse(&mut self, rounds: usize) {
+        for _ in 0..rounds {
+            self.now += Duration::from_millis(50);
+            self.worker.slots().tick(|_| false, self.now);
+            self.speak();
+            self.listen();
+        }
+    }
+
+    /// The initial number of each session that is established.
+    fn established(&mut self) -> Vec<u32> {
+        let replicas = self.worker.slots().replicas();
+        let established = replicas.filter(|it| it.phase.established().is_some());
+        established.map(|it| it.origin.tcp.remote_isn).collect()
+    }
+
+    fn bare(&self, seq: u32, flags: Flags) -> Transmit {
+        let (from, to) = (self.peer.local(), self.peer.remote());
+        let mut call = Connection::connect(from, to, seq, tcp_settings(None, 1500), self.now);
+        Transmit {
+            flags,
+            ..call.poll_transmit(self.now).unwrap()
+        }
+    }
+}
+
+#[test]
+fn a_stray_syn_in_a_handshake_establishes_no_session_at_the_wrong_offset() {
+    for distance in [0, 1, 2, -1, -19, -60_000, -70_000, 1 << 20] {
+        let mut call = Call::new();
+        call.speak();
+        call.listen();
+        call.deliver(call.bare(ISN.wrapping_add_signed(distance), Flags::SYN));
+        call.converse(200);
+        let expected = Vec::from_iter((distance == 0).then_some(ISN));
+        assert_eq!(call.established(), expected, "{distance}");
+
+        // Nor does what is left keep the next call out.
+        let from = SocketAddr::new(call.peer.local().ip(), 50_001);
+        let settings = tcp_settings(None, 1500);
+        call.peer = Connection::connect(from, call.peer.remote(), 9, settings, call.now);
+        call.heard_bytes = 0;
+        call.converse(3);
+        assert!(call.heard_bytes > 0, "{distance}");
+    }
+}
+
+#[test]
+fn a_reset_that_was_put_off_outlasts_a_move_if_the_peer_has_called_from_the_same_port() {
+    let (mut call, Record::Input(routes)) = (Call::new(), churn(8)) else {
+        unreachable!("churn is input");
+    };
+    let slots = call.worker.slots();
+    slots.feeder.full = vec![slots.view.me];
+    slots.feeder.begin_step(0);
+    slots.insert(taken_over(routes.to_vec(), call.now));
+    call.deliver(call.bare(1 + routes.len() as u32, Flags::RST));
+    call.speak();
+    call.listen();
+    // The ACK comes alone, and the OPEN only after the move.
+    let mut ack = call.peer.poll_transmit(call.now).unwrap();
+    ack.payload.clear();
+    call.deliver(ack);
+    call.listen();
+    let (slots, slot) = (call.worker.slots(), slot_of(call.peer.local().ip()));
+    assert_eq!(slots.sessions().count(), 2);
+
+    let mut copy = slots.owned.remove(slot).unwrap().step_down(call.now);
+    copy.follow(slot, slots.view.slot(slot), true, &mut slots.links);
+    slots.copies.insert(slot, copy);
+    slots.feeder.full.clear();
+    slots.feeder.begin_step(0);
+    call.converse(200);
+    assert_eq!(call.established(), [ISN]);
+}
+
+/// The peer's first segment comes so many steps before the change.
+fn is_established_across(keys: &str, steps: usize) -> bool {
+    let mut call = Call::new();
+    call.speak();
+    call.listen();
+    call.speak();
+    (0..steps).for_each(|_| _ = call.step());
+    change(call.worker.slots(), keys, call.now);
+    call.converse(20);
+    !call.established().is_empty()
+}
+
+#[test]
+fn a_new_password_lets_in_no_call_that_came_without_it() {
+    for steps in 0..4 {
+        assert!(is_established_across("hold_down = 1", steps));
+        assert!(!is_established_across("password = 'new'", steps), "{steps}");
+    }
+}
+
+#[test]
+fn nor_does_a_tighter_ttl_security_let_in_one_from_afar() {
+    for steps in 0..4 {
+        assert!(!is_established_across("ttl_security = 1", steps), "{steps}");
+    }
+}
+
+/// We dial in vain until the operator adds the password that the peer has had all along.
+#[test]
+fn a_call_of_ours_across_a_new_password_leaves_room_for_the_signature() {
+    let mut call = Call::new();
+    call.now += Duration::from_millis(50);
+    call.worker.slots().tick(|_| false, call.now);
+    assert_eq!(call.step()[0].flags, Flags::SYN);
+    change(call.worker.slots(), "password = 'new'", call.now);
+    let syn = (0..200).find_map(|_| {
+        call.now += Duration::from_millis(50);
+        call.worker.slots().tick(|_| false, call.now);
+        call.step().pop()
+    });
+    call.password = Some(b"new");
+    let (syn, settings) = (syn.unwrap(), tcp_settings(call.password, 1500));
+    call.peer = Connection::accept(&syn.as_segment(&[]), ISN, settings, call.now);
+    call.converse(3);
+    let session = call.worker.slots().sessions().next().unwrap();
+    assert_eq!(session.transport.tcp.stats().mss, 1440);
+}

@@ -1,0 +1,15 @@
+# Bug 177: a session outlived its reset, and took the next connection's segments
+
+**How it showed.** In a test of a slot, written for a doubt. A peer reset its session while input was unparsed, so the end was put off. It called again from the same port, and the slot moved.
+Ten seconds later the old session was still established, with its routes, and the new one had not got its OPEN.
+
+**Cause.** A reset that is put off is not in the journal, as the next owner's first segment draws another. But a peer that has a new connection between the same ports sends none.
+Segments go to the older of the two sessions, so both would have waited for a timer, ours or the peer's.
+
+**Fix.** A new owner takes a later connection between the same ports as the reset of the earlier one. It cannot have begun otherwise.
+
+**Test.** `a_reset_that_was_put_off_outlasts_a_move_if_the_peer_has_called_from_the_same_port`. It fails without the fix.
+
+**Cost.** One lookup for each session in a takeover. No format changes.
+
+**Wrong guess.** The doubt said that this would cost only time. The dead session's routes stayed for that time too.
