@@ -319,7 +319,7 @@ fn a_range_that_spends_cookies_fast_spoils_none_of_another_entry() {
     use crate::directory::TAGGING_SLOT;
     for slot in [TAGGING_SLOT, SlotId(TAGGING_SLOT.0 + 1)] {
         let bench = &mut Bench::new(true);
-        (0..2).for_each(|_| _ = bench.pass(Duration::from_millis(100)));
+        (0..60).for_each(|_| _ = bench.pass(Duration::from_millis(100)));
         let mut others =
             (0..).map(|it| SocketAddr::from(([10, 9, (it >> 8) as u8, it as u8], 5000)));
         let other = others.find(|it| slot_of(it.ip()) == SlotId(TAGGING_SLOT.0 + 1));
@@ -337,10 +337,13 @@ fn a_range_that_spends_cookies_fast_spoils_none_of_another_entry() {
                 bench.pass(Duration::from_millis(10));
             }
         }
-        bench.send(honest.clone());
-        bench.pass(Duration::from_millis(10));
-        let flow = Flow::new(honest.dst, honest.src);
-        assert!(bench.door().directory.trusts(flow), "{slot:?}");
+        let opens = [honest, bench.cookie(hosts[0])].map(|ack| {
+            let flow = Flow::new(ack.dst, ack.src);
+            bench.send(ack);
+            bench.pass(Duration::from_millis(10));
+            bench.door().directory.trusts(flow)
+        });
+        assert_eq!(opens, [true, false], "{slot:?}");
     }
 }
 
