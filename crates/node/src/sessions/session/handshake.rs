@@ -33,8 +33,10 @@ const KEY_LIFETIME: Duration = Duration::from_secs(60);
 /// old: two changes spoil a cookie that is on its way.
 const SPENT_PER_KEY: usize = 1024;
 const LEAST_KEY_AGE: Duration = CONNECT_RETRY;
-/// Until then each address may spend one more, and from this many on each `[[peer]]` entry (I11).
+/// Until then each address may spend one more. From this many on, only so many addresses of each
+/// `[[peer]]` entry may (I11).
 const MOST_SPENT: usize = 4 * SPENT_PER_KEY;
+const SPENDERS_PER_ENTRY: usize = 64;
 
 /// A handshake is given up after this time. A peer is dialled again after between three fifths of it and
 /// all of it, at random (RFC 4271 section 10).
@@ -51,8 +53,8 @@ pub(crate) struct Handshakes {
     /// The cookies that have opened a session in the time of each. A late copy of a segment must not
     /// begin a second stream with the same numbers (I2).
     spent: [BTreeSet<u32>; 2],
-    /// Those that have had their one cookie beyond the limit of the present key.
-    spenders: BTreeSet<IpNet>,
+    /// Those that have had their one cookie beyond the limit of the present key, by entry.
+    spenders: BTreeMap<IpNet, BTreeSet<IpAddr>>,
 }
 
 pub(crate) struct Handshake {
@@ -244,10 +246,14 @@ impl Handshakes {
                 Some(Event::Opened(tcp)) => origin(tcp, handshake.dialed, config),
                 Some(_) => None,
             };
-            let mut may_spend = |address: IpAddr| match self.spent[0].len() {
-                ..SPENT_PER_KEY => true,
-                SPENT_PER_KEY..MOST_SPENT => self.spenders.insert(address.into()),
-                _ => (config.peer(address)).is_some_and(|it| self.spenders.insert(it.range)),
+            let spent = self.spent[0].len();
+            let mut may_spend = |address: IpAddr| {
+                spent < SPENT_PER_KEY
+                    || config.peer(address).is_some_and(|entry| {
+                        let spenders = self.spenders.entry(entry.range).or_default();
+                        (spent < MOST_SPENT || spenders.len() < SPENDERS_PER_ENTRY)
+                            && spenders.insert(address)
+                    })
             };
             let origin =
                 origin.filter(|it| !handshake.is_from_cookie || may_spend(it.tcp.remote.ip()));

@@ -89,7 +89,12 @@ impl Call {
     fn listen(&mut self) {
         for transmit in self.step() {
             let payload = transmit.payload.concat();
-            (self.peer).handle_segment(&transmit.as_segment(&payload), self.now);
+            let segment = transmit.as_segment(&payload);
+            if self.peer.disowns(&segment) {
+                self.deliver(segment.reset_reply().unwrap());
+                continue;
+            }
+            self.peer.handle_segment(&segment, self.now);
             self.peer.commit_open();
         }
         while let Some(event) = self.peer.poll_event() {
@@ -107,6 +112,14 @@ impl Call {
             self.speak();
             self.listen();
         }
+    }
+
+    /// The slot gets a new owner, which has only what is in the journal.
+    fn move_slot(&mut self) {
+        let (slots, slot) = (self.worker.slots(), slot_of(self.peer.local().ip()));
+        let mut copy = slots.owned.remove(slot).unwrap().step_down(self.now);
+        copy.follow(slot, slots.view.slot(slot), true, &mut slots.links);
+        slots.copies.insert(slot, copy);
     }
 
     /// The initial number of each session that is established.
@@ -147,33 +160,53 @@ fn a_stray_syn_in_a_handshake_establishes_no_session_at_the_wrong_offset() {
     }
 }
 
+/// The slot moves before or after the ACK that ends the second handshake.
 #[test]
 fn a_reset_that_was_put_off_outlasts_a_move_if_the_peer_has_called_from_the_same_port() {
-    let (mut call, Record::Input(routes)) = (Call::new(), churn(8)) else {
-        unreachable!("churn is input");
-    };
-    let slots = call.worker.slots();
-    slots.feeder.full = vec![slots.view.me];
-    slots.feeder.begin_step(0);
-    slots.insert(taken_over(routes.to_vec(), call.now));
-    call.deliver(call.bare(1 + routes.len() as u32, Flags::RST));
-    call.speak();
-    call.listen();
-    // The ACK comes alone, and the OPEN only after the move.
-    let mut ack = call.peer.poll_transmit(call.now).unwrap();
-    ack.payload.clear();
-    call.deliver(ack);
-    call.listen();
-    let (slots, slot) = (call.worker.slots(), slot_of(call.peer.local().ip()));
-    assert_eq!(slots.sessions().count(), 2);
+    for is_acknowledged in [true, false] {
+        let (mut call, Record::Input(routes)) = (Call::new(), churn(8)) else {
+            unreachable!("churn is input");
+        };
+        let slots = call.worker.slots();
+        slots.feeder.full = vec![slots.view.me];
+        slots.feeder.begin_step(0);
+        slots.insert(taken_over(routes.to_vec(), call.now));
+        call.deliver(call.bare(1 + routes.len() as u32, Flags::RST));
+        call.speak();
+        call.listen();
+        // The ACK comes alone, and the OPEN only after the move.
+        if is_acknowledged && let Some(mut ack) = call.peer.poll_transmit(call.now) {
+            ack.payload.clear();
+            call.deliver(ack);
+            call.listen();
+        }
+        assert_eq!(call.established(), [0]);
 
-    let mut copy = slots.owned.remove(slot).unwrap().step_down(call.now);
-    copy.follow(slot, slots.view.slot(slot), true, &mut slots.links);
-    slots.copies.insert(slot, copy);
-    slots.feeder.full.clear();
-    slots.feeder.begin_step(0);
-    call.converse(200);
-    assert_eq!(call.established(), [ISN]);
+        call.move_slot();
+        let slots = call.worker.slots();
+        slots.feeder.full.clear();
+        slots.feeder.begin_step(0);
+        call.converse(200);
+        assert_eq!(call.established(), [ISN], "{is_acknowledged}");
+    }
+}
+
+#[test]
+fn nothing_forged_between_its_ports_ends_a_session_at_a_move() {
+    for steps in 0..4 {
+        let mut call = Call::new();
+        call.speak();
+        call.listen();
+        call.speak();
+        (0..steps).for_each(|_| call.listen());
+        for flags in [Flags::RST, Flags::SYN, Flags::ACK] {
+            call.deliver(call.bare(ISN + 1000, flags));
+        }
+        call.converse(5);
+        call.move_slot();
+        call.converse(20);
+        assert_eq!(call.established(), [ISN], "{steps}");
+    }
 }
 
 /// The peer's first segment comes so many steps before the change.

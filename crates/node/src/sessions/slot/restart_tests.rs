@@ -277,3 +277,60 @@ fn a_limit_that_falls_during_a_replay_is_held_against_the_routes_at_its_end() {
         assert_eq!(slots.sessions().any(|it| it.fsm.is_routing()), goes_on);
     }
 }
+
+#[test]
+fn a_limit_that_falls_at_any_step_of_a_takeover_applies() {
+    for (steps, most) in (0..6).flat_map(|steps| [(steps, 1), (steps, 2)]) {
+        let now = Instant::now();
+        let mut worker = lone_node(now);
+        let session = taken_over([announcement(1), announcement(2)].concat(), now);
+        let (slots, slot) = (worker.slots(), cluster::slot_of(session.address()));
+        slots.insert(session);
+        slots.owned.get_mut(slot).unwrap().stage = super::owner::Stage::Replaying;
+        for step in 0..10 {
+            // A full feed holds the slot between its replay and its refeed.
+            slots.feeder.full = Vec::from_iter((step < 3).then_some(slots.view.me));
+            slots.feeder.begin_step(0);
+            if step == steps {
+                change(slots, &format!("max_prefixes = {most}"), now);
+            }
+            slots.step(true, Default::default(), now);
+        }
+        let goes_on = slots.sessions().any(|it| it.fsm.is_routing());
+        assert_eq!(goes_on, most == 2, "{steps}");
+    }
+}
+
+/// `config diff` judges no TTL of a peer that is restarting, so it has not named this one.
+#[test]
+fn a_tighter_ttl_security_spares_a_peer_that_has_just_begun_to_restart() {
+    let now = Instant::now();
+    let mut worker = lone_node(now);
+    let mut session = connection(1, Phase::Established, announcement(1), now);
+    session.fsm.propose(Record::Ttl(64));
+    reset(&mut session, now);
+    let slots = worker.slots();
+    slots.insert(session);
+    change(slots, "ttl_security = 1", now);
+    (0..4).for_each(|_| _ = slots.step(true, Default::default(), now));
+    assert!(slots.sessions().any(|it| it.fsm.is_restarting()));
+}
+
+/// Its Cease may die with this owner, and the change be undone. The shards would keep what they were told.
+#[test]
+fn a_new_owner_lists_no_sessions_until_those_that_a_change_ends_have_ended() {
+    for (was, is) in [("'client'", "'non-client'"), ("10.0.0.1", "10.0.0.2")] {
+        let now = Instant::now();
+        let mut worker = super::tests::lone_node_with(&CONFIG.replace(was, is), now);
+        let replica = taken_over(Vec::new(), now).replica;
+        let (slots, slot) = (worker.slots(), cluster::slot_of(replica.peer()));
+        slots.insert(Session::resume(replica, &slots.view.config, 1500, now));
+        let owner = slots.owned.get_mut(slot).unwrap();
+        (owner.stage, owner.told_sources) = (super::owner::Stage::Replaying, None);
+        (0..4).for_each(|_| _ = slots.feed(now));
+        assert_eq!(slots.owned.get(slot).unwrap().told_sources, None);
+        (0..4).for_each(|_| _ = slots.step(true, Default::default(), now));
+        let told = &slots.owned.get(slot).unwrap().told_sources;
+        assert_eq!(*told, Some(Default::default()));
+    }
+}

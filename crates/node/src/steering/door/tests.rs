@@ -348,6 +348,34 @@ fn a_range_that_spends_cookies_fast_spoils_none_of_another_entry() {
 }
 
 #[test]
+fn nor_does_it_keep_the_peers_of_another_range_out_of_its_slot() {
+    let (bench, slot) = (&mut Bench::new(true), SlotId(7));
+    let in_slot = |it: &SocketAddr| slot_of(it.ip()) == slot;
+    let at = |first: u32| (first..).map(|it| SocketAddr::from((it.to_be_bytes(), 5000)));
+    (0..2).for_each(|_| _ = bench.pass(Duration::from_millis(100)));
+    let hosts = Vec::from_iter(at(0x0a10_0000).filter(in_slot).take(4500));
+    for hosts in hosts.chunks(100) {
+        let acks = Vec::from_iter(hosts.iter().map(|&it| bench.cookie(it)));
+        for flags in [Flags::ACK, Flags::RST] {
+            for ack in acks.iter().cloned() {
+                bench.send(Transmit { flags, ..ack });
+            }
+            bench.pass(Duration::from_millis(10));
+        }
+    }
+    let own = at(0x0a80_0000).filter(in_slot).take(1);
+    let callers = own.chain(at(0x0a09_0000).filter(in_slot).take(3));
+    let opens = callers.map(|from| {
+        let ack = bench.cookie(from);
+        let flow = Flow::new(ack.dst, ack.src);
+        bench.send(ack);
+        bench.pass(Duration::from_millis(10));
+        bench.door().directory.trusts(flow)
+    });
+    assert_eq!(Vec::from_iter(opens), [false, true, true, true]);
+}
+
+#[test]
 fn a_range_has_no_more_sessions_than_its_limit() {
     let mut bench = Bench::new(true);
     for number in 1..=5 {
