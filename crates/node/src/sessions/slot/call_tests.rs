@@ -87,7 +87,8 @@ impl Call {
     }
 
     fn listen(&mut self) {
-        for transmit in self.step() {
+        let port = self.peer.local();
+        for transmit in self.step().into_iter().filter(|it| it.dst == port) {
             let payload = transmit.payload.concat();
             let segment = transmit.as_segment(&payload);
             if self.peer.disowns(&segment) {
