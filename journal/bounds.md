@@ -56,7 +56,7 @@ is slowed or closed when the bound is reached.
 | packets of no trusted connection, from a door to another node | `node/src/steering/door/admission.rs` | for each door and second: 5,000 SYNs, 5,000 resets, and 8 MiB (`routed`: 1 MiB) each of other segments and of ICMP; twice that from many addresses | their source address, which gets half at most |
 | useless segments on a connection | `node/src/sessions/session/flood.rs` | one for 256 bytes of its traffic, and 10 a second | that connection is policed until 10 s after the flood |
 | half-open connections | `node/src/sessions/session/handshake.rs` | 4 for a peer and 16 for a slot, for 5 s | nobody: further SYNs get cookies |
-| spent cookies | `node/src/sessions/session/handshake.rs` | for each of a slot's two keys, 4,096 and one for each `[[peer]]` entry | past 1,024, the address or entry that spends more, until the key is 5 s old and is replaced early |
+| spent cookies | `node/src/sessions/session/handshake.rs` | for each of a slot's two keys, 4,096 and up to 64 for each `[[peer]]` entry | past 1,024, the address or entry that spends more, until the key is 5 s old and is replaced early |
 | connections, and every node's list of them | `node/src/directory.rs` | 4 for a peer, and `max_sessions` addresses for a range | further calls from that peer or range get no answer |
 | resets for unknown connections | `node/src/sessions/slot/owner.rs` | 16 at once and 40 a second for a slot | the sender gets no answer |
 | neighbours on the link | `wire/src/neighbours.rs` | 16,384 | those that never answered go first |

@@ -10,3 +10,5 @@ although it was within the limit and `diff` would not have named it (P7).
 **Test.** `a_limit_that_falls_during_a_replay_is_held_against_the_routes_at_its_end`, with a peer on each side of the limit. It fails without the fix.
 
 **Cost.** A peer that is past the limit goes when the replay is over. No format changes.
+
+**A second reader** looked for a limit that never applies, and found none. `a_limit_that_falls_at_any_step_of_a_takeover_applies` lowers it at each of six steps, also while a full feed holds the refeed up. The test above fails on the old code.

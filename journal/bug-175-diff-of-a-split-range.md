@@ -10,3 +10,5 @@ It said the same when the range gave way to entries for just the peers that were
 **Tests.** `crates/config/tests/ranges.rs`. One holds the list against each address's terms, for 2,568 pairs of configurations with nested entries. All three fail without the fix.
 
 **Cost.** The wording of one line. A split still begins a policy version, which costs only time.
+
+**A second reader** ran that comparison once for all 59,049 pairs, and found nothing. The three tests fail on the old code. Disabled peers within a range were only read.

@@ -108,8 +108,8 @@ what a successor is given, the offloads of lone and detoured frames, fragments, 
 A second reader held each kind of change against handshakes, records on their way, restarts and takeovers, and found bugs 173 to 175. Only read, with nothing found: what begins a policy version when roles, families, the router's
 identity or IGP costs change, ADD-PATH and VPN routes across such a change, End-of-RIB and refreshes in a pass that is given up, hold-downs across a rollback, and `graceful_restart` turned off while a peer restarts.
 
-One doubt was not tried. An owner that takes a session over after its role has changed lists it with the new role, and a node that did not know it keeps that. If this owner dies before its Cease is in the journal,
-and the change is undone before the next takes over, that node's shards would refuse the session's routes.
+Could a new owner list a session with a changed role, or leave it out, and then die before its Cease is in the journal? If the change were undone, the shards would refuse or lack that session's routes.
+It cannot: the list follows the replay, which waits for that Cease to commit (`a_new_owner_lists_no_sessions_until_those_that_a_change_ends_have_ended`).
 
 ## Seeds that had never been run
 
