@@ -168,7 +168,7 @@ mod tests {
             let now = start + Duration::from_secs(second);
             (0..stalls).for_each(|_| _ = detour.review(detour.stalls + 1, now));
             detour.hear([Mac([2; 6]); 2], missing, now);
-            let news = detour.news([10, 0, 0, 1].into(), false);
+            let news = detour.news([10, 0, 0, 1].into(), false, now);
             matches!(news, Some(Outbound::Silent(..)))
         };
         assert!(!is_accusing(0, None, 0));
