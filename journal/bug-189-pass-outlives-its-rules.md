@@ -10,7 +10,7 @@ What a session had been given before, about 512 KB and what TCP holds, still goe
 
 **Tests.** `a_peer_that_stalls_in_a_pass_is_sent_nothing_under_rules_that_have_since_ended` and `nothing_goes_out_under_rules_that_have_ended_and_all_tables_end_right` fail without it.
 
-**Cost.** Such a client may be sent repeats and needless withdrawals, as after a change of export in mid-pass. A pass that announces nothing under the ended rules is still finished. No format changes.
+**Cost.** Such a client may be sent repeats and needless withdrawals, as after a change of export in mid-pass ([bug 195](bug-195-given-up-pass-is-sent-again.md)). A pass that announces nothing under the ended rules is still finished. No format changes.
 
 **Wrong guesses.** None.
 
@@ -19,4 +19,4 @@ What a session had been given before, about 512 KB and what TCP holds, still goe
 A first table that is given up, or a pass from one set of rules to another, is followed by the whole table again. With changes back to back that can also happen to a client that reads on.
 No fault causes those repeats, so P1 holds. No scenario of the lab changes export rules. `overlaps` allows repeats after two changes but not after one, so a slow client's could fail it.
 `meetings`, `overlaps` and the cases of bugs 6, 63, 123 and 124 passed. `sleepers` failed at [the same handshake as before](../docs/promises.md).
-Aimed at clients that stall in their first table, `overlaps` [found repeats](doubts.md#the-fixes-of-bugs-139-to-171-together), but also without this fix.
+Aimed at clients that stall in their first table, `overlaps` [found repeats](bug-195-given-up-pass-is-sent-again.md), but also without this fix.

@@ -196,5 +196,6 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 175 | [`diff` said that splitting a range resets its sessions](bug-175-diff-of-a-split-range.md) | mended |
 | 176 | [one range's spent cookies spoilt those of other peers](bug-176-spent-cookies-spoil-others.md) | mended |
 | 177 | [a session outlived its reset, and took the next connection's segments](bug-177-reset-lost-in-a-move.md) | mended |
+| 195 | [a pass that is given up is sent again](bug-195-given-up-pass-is-sent-again.md) | **open** |
 
 [Doubts that were tried](doubts.md) have a page of their own.

@@ -196,5 +196,4 @@ Three doubts became bugs [187](bug-187-freed-block-after-a-false-alarm.md) to [1
 
 Only read, with nothing found: changes that are held back across a false alarm and a first review, the wait of a slot without a session's routes against its barrier, and a filter by community during a quarantine.
 
-One is not settled. `ONLY=asleep-join,apply,pause,leader overlaps.py 2 3 8`, and seed 3, mostly fail with routes that are sent again, with and without the fix of bug 189.
-Probably a first table is given up for new export rules, and is then sent anew. Nobody has shown that the pause plays no part, and if it does, P1 is broken.
+The repeats that `overlaps` found for clients that stall in their first table need no fault. They are [bug 195](bug-195-given-up-pass-is-sent-again.md).

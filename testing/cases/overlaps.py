@@ -238,7 +238,9 @@ def operate(world, kind, node):
 
 def strike(world, kind, node, pause):
     lab = world.lab
-    if kind == "two" and NODES >= 5:
+    if kind == "nothing":
+        time.sleep(pause * 2)
+    elif kind == "two" and NODES >= 5:
         other = draw.choice([it for it in range(NODES) if it != node])
         lab.fault("kill", node)
         time.sleep(pause**2)

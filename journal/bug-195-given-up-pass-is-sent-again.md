@@ -1,0 +1,31 @@
+# Open: bug 195, a pass that is given up is sent again
+
+**How it shows.** A client stalls in its first table, and a change gives it another location or export policy. When it reads on, it is sent again what it already has, also where nothing differs.
+`ONLY=asleep-join,apply,pause,leader overlaps.py 2 3 8`, and seed 3, mostly fail for that. The repeats are of the same path with the same attributes, no session ends, and the tables end right.
+
+**Which promise.** O25: a change of costs and locations sends only what differs. It is also a repeat in the wide sense of B2, which `overlaps` checks, so that check is right and stays.
+P1 holds. For a change of export policy alone, the documents promise only that sessions go on with no refresh.
+
+**No fault is needed.** With `nothing` in place of `pause`, seed 2 had repeats in the same two rounds of eight, and for the same two clients. Seed 3 had them in one round with the pause, and in none without.
+For this the check was made to count and go on. Each of the five times, the client had just joined and stalled, lacked that family's End-of-RIB, and had its location or export policy changed. The unaltered check also fails without the pause.
+A fault can only make a client late, so that a change finds it inside a pass. In the unit tests a takeover, also by a node that has restarted, sends exactly as many repeats as the first owner would.
+
+**Cause.** No more routes may go out under rules that have ended, so `TableCursor::adopt` gives the pass up, and forgets how far it had come. It did so at e0e26f4 too.
+
+- After a first table, or a pass from one update group to another, nothing is known of what the peer holds. The whole table follows.
+- After any other pass, all that has changed since the last whole one follows.
+
+The fix of [bug 189](bug-189-pass-outlives-its-rules.md) gives up passes that were begun during a change of import or of costs, and so added those repeats. It stays, as a leak is worse.
+
+**Tests.** `a_new_location_repeats_nothing_of_a_first_table` and `a_pass_that_has_outlived_its_rules_is_not_sent_again` are expected to fail. Each sees the 10 routes again that were sent before the stall,
+and the second sees none without the fix of bug 189. Two more pass: `a_change_of_costs_repeats_no_route_and_nor_does_a_new_group_between_passes` and `a_takeover_adds_no_repeats_to_those_of_a_pass_that_is_given_up`.
+
+**Why it is open.** No fix was written, and these were only thought through.
+
+- To finish the pass under the old rules is bug 189. An old location may not even be ranked any more.
+- The cursor could keep the group, the end and the position of each pass that it gave up, and the encoder take what lies before that position as held under that group. That changes the cursor's format,
+  the key by which passes are shared, and the former groups that copies keep. Closing passes have another order, and deferred or withheld routes are exceptions. A route that is wrongly taken as held is never sent, which is far worse than a repeat.
+
+**Cost.** One more table at most for each pass that is given up.
+
+**Wrong guess.** That the leader's pause had a part in it.
