@@ -75,3 +75,12 @@ By reading, nothing among the guarding cases and the short audit has this weakne
 **A second reader** held the change against P1, whose sentence on an unacknowledged OPEN is the same at e0e26f4. **The old check was wrong,** as it failed on a call that P1 allows to be made again.
 The new one had one hole: it asked only the socket's state, so a NOTIFICATION or a FIN was excused too if a reset followed at once and the OPEN was unacknowledged. Now the reset must itself be what ended the call.
 With that it is as strict as P1. This was found by reading, and the case was not run again.
+## The tests of the links, on a starved machine
+
+This change came later, and is not among the six. At niceness 10 beside 48 busy loops on four cores, 6 of the 13 `links::tests` failed. Their dialers had threads of their own, and they went by the wall clock. A handshake then
+outlasted its 3 s, so that a lane came up more often than the test waited for, and 150 MB did not cross within 20 s. Giving up such a handshake is what the program should do, so the tests were at fault.
+
+Now each has one thread, and its dialers and deadlines go by a clock that counts a turn as 2 ms at most. All 13 passed under the same load, and 12 failed again with that limit taken away.
+
+No count, size or limit has changed, and on an idle machine that clock is nearly the wall's. Two tests that deafen a connection now turn the kernel's timeouts off on it, so that the kernel can neither fail nor rescue them.
+`an_idle_link_outlives_a_lost_probe` is about the kernel's own clock and keeps it, so a stall of over 3 s at the wrong moment would still fail it.
