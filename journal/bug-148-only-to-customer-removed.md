@@ -18,4 +18,4 @@ they came back, also from a loss of power, and could disable a peer, apply a cor
 So were other ways to lose or forge the mark, and none was found: a malformed one withdraws the route, of two the first counts, no edit can set it, and no eBGP group is sent the stored bytes unchecked.
 
 A third reader only read `open`, and ran nothing: it asks whether a file is saved, not whether that is used, so a node whose saved file is corrupt, or that of a cluster of one that now grows,
-gets only the warning and starts from the refused file.
+gets only the warning and starts from the refused file. That, and the leak of a saved configuration, became [bug 184](bug-184-saved-configuration-strips-the-mark.md).

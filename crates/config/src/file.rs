@@ -6,7 +6,7 @@
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
-use std::ops::{Deref, Range};
+use std::ops::{Deref, DerefMut, Range};
 
 use bgp::{Family, Origin};
 use schemars::{JsonSchema, Schema, SchemaGenerator};
@@ -39,6 +39,12 @@ impl<T> Deref for At<T> {
 
     fn deref(&self) -> &T {
         self.0.get_ref()
+    }
+}
+
+impl<T> DerefMut for At<T> {
+    fn deref_mut(&mut self) -> &mut T {
+        self.0.get_mut()
     }
 }
 

@@ -370,7 +370,12 @@ fn only_to_customer_cannot_be_taken_off_where_roles_are_in_use() {
         let text = BASE.replacen(from, to, 1);
         assert!(Config::parse_new(&text).is_ok());
         let text = text.replace("password = \"hunter2\"", "local_role = \"customer\"");
-        Config::parse(&text).expect("one that is in force stays readable");
+        let saved = Config::parse(&text).expect("one that is in force stays readable");
+        let harmless = Config::parse(&text.replace("35]", "]")).unwrap();
+        let import = |it: &Config, peer| it.peer(ip(peer)).unwrap().group.import.fingerprint();
+        for peer in ["198.19.7.7", "198.19.7.8"] {
+            assert_eq!(import(&saved, peer), import(&harmless, peer), "{to}");
+        }
         assert!(Config::parse_new(&text).is_err(), "{to}");
         assert!(Config::parse_new(&text.replace("35]", "34]")).is_ok());
     }

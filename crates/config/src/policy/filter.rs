@@ -100,7 +100,7 @@ pub(crate) fn check_matchable(file: &file::File) -> Checked<()> {
 /// Refuses a filter or a term that would hide a leak from the roles (RFC 9234 section 5). Any group
 /// counts, as a route may be marked at one border and checked at another.
 pub(crate) fn check_roles(file: &file::File) -> Checked<()> {
-    let has_roles = file.group.values().any(|group| group.local_role.is_some());
+    let has_roles = has_roles(file);
     let of_groups = file.group.values().map(|group| &group.attributes.discard);
     let terms = file.policy.values().flat_map(|policy| &policy.term);
     let of_terms = terms.map(|term| &term.then.remove_attribute);
@@ -114,4 +114,18 @@ pub(crate) fn check_roles(file: &file::File) -> Checked<()> {
             remedy,
         )
     })
+}
+
+/// A text that is in force already cannot be refused for that, so it is read as if it kept the attribute.
+pub(crate) fn protect_roles(file: &mut file::File) {
+    if has_roles(file) {
+        let of_groups = file.group.values_mut().map(|it| &mut it.attributes.discard);
+        let terms = file.policy.values_mut().flat_map(|policy| &mut policy.term);
+        let of_terms = terms.map(|term| &mut term.then.remove_attribute);
+        (of_groups.chain(of_terms)).for_each(|all| all.retain(|code| **code != ONLY_TO_CUSTOMER));
+    }
+}
+
+fn has_roles(file: &file::File) -> bool {
+    file.group.values().any(|group| group.local_role.is_some())
 }

@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 use as_path::{Expression, Text};
 use community::Pattern;
 pub(crate) use compile::compile;
-pub(crate) use filter::{Filter, check_matchable, check_roles};
+pub(crate) use filter::{Filter, check_matchable, check_roles, protect_roles};
 use path_index::{Candidates, PathIndex};
 use prefix_set::PrefixSet;
 
