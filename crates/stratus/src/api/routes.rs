@@ -278,28 +278,34 @@ pub(super) async fn explain(
         heap::budget_bytes(),
     )?;
 
-    let accepted = ranked_paths.iter().filter_map(|ranked| {
-        Some(Candidate {
-            lost_at: ranked.lost_at.map(|step| step.to_string()),
-            igp_cost: Some(ranked.igp_cost),
-            route: readable(&ranked.route)?,
-        })
-    });
     let passed = BTreeSet::from_iter(
         ranked_paths
             .iter()
             .map(|ranked| (ranked.route.from, ranked.path_id)),
     );
-    let mut paths = Vec::from_iter(accepted);
     let is_absent = |(_, id, route): &&Offer| !passed.contains(&(route.from, *id));
+    let mut absent = Vec::new();
     for (source, _, route) in offers.iter().filter(is_absent) {
-        paths.extend(readable(route).map(|shown| Candidate {
-            lost_at: Some(why_absent(&map, &running.config, source, route).to_owned()),
-            igp_cost: None,
-            route: shown,
-        }));
+        let reason = why_absent(&map, &running.config, source, route);
+        absent.push((route, Some(reason.to_owned()), None));
         tokio::task::yield_now().await;
     }
+
+    // There is room for the text of one answer, so no other request may run from here on.
+    let accepted = ranked_paths.iter().map(|ranked| {
+        let lost_at = ranked.lost_at.map(|step| step.to_string());
+        (&ranked.route, lost_at, Some(ranked.igp_cost))
+    });
+    let paths = accepted
+        .chain(absent)
+        .filter_map(|(route, lost_at, igp_cost)| {
+            Some(Candidate {
+                lost_at,
+                igp_cost,
+                route: readable(route)?,
+            })
+        });
+    let paths = paths.collect();
     Ok(Json(Explanation {
         prefix: key.to_string(),
         to: query.to,
