@@ -13,4 +13,4 @@
 **Wrong guess.** With a quiet session it did not show: there is no tail, and the takeover waits for nobody.
 
 **A second reader** saw `show summary` say that it was incomplete while all copies of a session were cut off, and no longer once they had been given up. The list and `show route --from` are whole with one node, and after a drain or a death (see [bug 153](bug-153-explain-denies-a-prefix.md)).
-That warning comes from the list of peers: `/v1/summary` still names only silent nodes that are in service, and its counts leave such a session out. The question `Peers`, which nobody asked any more, was removed afterwards. The takeover itself was only read.
+That warning comes from the list of peers: `/v1/summary` left such a session out until [bug 185](bug-185-summary-without-cut-off-sessions.md). The question `Peers`, which nobody asked any more, was removed afterwards. The takeover itself was only read.

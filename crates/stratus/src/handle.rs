@@ -92,10 +92,11 @@ impl Handle {
         (self.threads).of_group(self.threads.group_of(cluster::slot_of(peer)))
     }
 
-    pub(crate) async fn stats(&self) -> Result<Stats, NoAnswer> {
-        Ok(Stats::sum(
-            self.on_workers(|worker, now| worker.stats(now)).await?,
-        ))
+    /// This node's figures, and the slots whose sessions they count in full.
+    pub(crate) async fn stats(&self) -> Result<(Stats, Vec<SlotId>), NoAnswer> {
+        let parts = self.on_workers(|worker, now| (worker.stats(now), worker.known_slots()));
+        let (stats, slots): (Vec<_>, Vec<_>) = parts.await?.into_iter().unzip();
+        Ok((Stats::sum(stats), slots.concat()))
     }
 
     /// The peers that this node owns, and the slots of which those are all.

@@ -37,13 +37,13 @@ pub(super) async fn cluster(State(api): State<Api>) -> Reply<Cluster> {
 pub(super) async fn summary(State(api): State<Api>) -> Reply<Summary> {
     let view = api.view().await?;
     let running = api.running(&view.map)?;
-    let poll = api.ask_all::<Stats>(&view.map, Question::Stats).await;
-    let all = || poll.answers.iter().map(|(_, stats)| stats);
+    let poll = api.ask_all::<(Stats, _)>(&view.map, Question::Stats).await;
+    let all = || poll.answers.iter().map(|(_, (stats, _))| stats);
     let mut cluster = describe(&view);
     for node in &mut cluster.nodes {
         let id = NodeId::of(&node.name);
         let answer = poll.answers.iter().find(|(from, _)| *from == id);
-        node.stats = answer.map(|(_, stats)| stats.clone());
+        node.stats = answer.map(|(_, (stats, _))| stats.clone());
     }
     Ok(Json(Summary {
         node: api.handle.name.to_string(),
@@ -53,7 +53,7 @@ pub(super) async fn summary(State(api): State<Api>) -> Reply<Summary> {
         prefixes: all().map(|stats| stats.prefixes).max().unwrap_or(0),
         paths: all().map(|stats| stats.paths).sum(),
         rollback_in_s: running.time_left(&view.status).map(|left| left.as_secs()),
-        silent_nodes: poll.silent,
+        silent_nodes: poll.lacking(&view.map),
         quarantined_peers: view.map.quarantine.cases().count(),
         cluster,
     }))

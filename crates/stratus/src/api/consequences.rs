@@ -86,7 +86,9 @@ impl Api {
     /// Of the nodes that answer, which is near enough for a forecast.
     async fn all_stats(&self) -> Result<Vec<(NodeId, Stats)>, Failure> {
         let map = self.view().await?.map;
-        Ok(self.ask_all(&map, Question::Stats).await.answers)
+        let poll = self.ask_all::<(_, Vec<cluster::SlotId>)>(&map, Question::Stats);
+        let answers = poll.await.answers.into_iter();
+        Ok(answers.map(|(node, (stats, _))| (node, stats)).collect())
     }
 
     /// Fails rather than leave a session out.

@@ -50,7 +50,7 @@ impl Text {
 
 pub(super) async fn metrics(State(api): State<Api>) -> Result<impl IntoResponse, Failure> {
     let status = api.handle.status().await?;
-    let (stats, (peers, _)) = (api.handle.stats().await?, api.handle.peers().await?);
+    let ((stats, _), (peers, _)) = (api.handle.stats().await?, api.handle.peers().await?);
     let me = NodeId::of(&api.handle.name);
     let mut text = Text::default();
     membership(&mut text, &status, me);

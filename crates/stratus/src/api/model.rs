@@ -128,7 +128,7 @@ pub(crate) struct Summary {
     pub(crate) prefixes: u64,
     /// Paths that passed import, on the nodes that answered.
     pub(crate) paths: u64,
-    /// Nodes in service that did not answer.
+    /// Nodes that did not answer, or are still taking sessions over. Those may not be counted.
     pub(crate) silent_nodes: Vec<String>,
     /// Seconds until an unconfirmed configuration is rolled back.
     pub(crate) rollback_in_s: Option<u64>,

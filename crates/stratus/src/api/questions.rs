@@ -36,6 +36,7 @@ pub(super) type Offer = (Source, u32, RawRoute);
 /// New kinds go at the end, so that nodes of different releases still understand each other.
 #[derive(Serialize, Deserialize)]
 pub(super) enum Question {
+    /// The node's figures, and the slots whose sessions they count in full.
     Stats,
     /// Not answered if the peer's slot is still on its way to this node, and it has no session here.
     Peer(IpAddr),
@@ -84,13 +85,10 @@ pub(super) async fn answer(api: &Api, question: &[u8]) -> Bytes {
     let (handle, deciding) = (&api.handle, api.handle.threads.of_deciding());
     let mut room = KeyRoom::within(crate::heap::budget_bytes());
     match question {
-        Question::Stats => encode_answer(
-            handle
-                .stats()
-                .await
-                .map(with_resident)
-                .map(pins::with_failure),
-        ),
+        Question::Stats => {
+            let whole = |(stats, slots)| (pins::with_failure(with_resident(stats)), slots);
+            encode_answer(handle.stats().await.map(whole))
+        }
         Question::PeersOfSlots => encode_answer(handle.peers().await),
         Question::Peer(peer) => {
             let info = handle.on_worker(handle.thread_of(peer), move |w, now| {

@@ -97,10 +97,7 @@ pub(super) fn summary(summary: &Summary) -> String {
             node.name
         );
     }
-    if !summary.silent_nodes.is_empty() {
-        let silent = summary.silent_nodes.join(", ");
-        text += &format!("Incomplete: no answer from {silent}\n");
-    }
+    text += &incomplete(&summary.silent_nodes);
     if summary.quarantined_peers > 0 {
         let count = summary.quarantined_peers;
         text += &format!(

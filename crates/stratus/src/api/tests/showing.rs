@@ -142,6 +142,21 @@ async fn ask_during_a_takeover(ticks: u64) {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_summary_says_so_if_it_may_lack_a_session() {
+    let mut bench = with_routes(7).await;
+    let copies = bench.copies();
+    copies.iter().for_each(|&node| bench.kill(node));
+    bench.run(4).await;
+    let api = bench.api(bench.alive().next().unwrap());
+    let summary = || super::super::cluster::summary(api.clone());
+    let cut_off = bench.serve(summary()).await.unwrap();
+    assert!(cut_off.silent_nodes.contains(&format!("n{}", copies[0])));
+    bench.run(15).await;
+    let given_up = bench.serve(summary()).await.unwrap();
+    assert_eq!((given_up.sessions, given_up.silent_nodes.len()), (0, 0));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_dump_that_begins_as_a_node_dies_names_the_peer_of_each_route() {
     let mut bench = with_routes(3).await;
     let copies = bench.copies();
