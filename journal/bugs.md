@@ -197,5 +197,9 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 176 | [one range's spent cookies spoilt those of other peers](bug-176-spent-cookies-spoil-others.md) | mended |
 | 177 | [a session outlived its reset, and took the next connection's segments](bug-177-reset-lost-in-a-move.md) | mended |
 | 195 | [a pass that is given up is sent again](bug-195-given-up-pass-is-sent-again.md) | **open** |
+| 184 | [a configuration that had got past bug 148's refusal still took ONLY_TO_CUSTOMER off](bug-184-saved-configuration-strips-the-mark.md) | mended |
+| 185 | [`/v1/summary` left out sessions that were cut off, and did not say so](bug-185-summary-without-cut-off-sessions.md) | mended |
+| 186 | [sixteen long explanations at once took a node past its budget](bug-186-explanations-at-once.md) | mended |
+| 190 | [a joiner that missed being dropped ended its process](bug-190-joiner-misses-being-dropped.md) | mended |
 
 [Doubts that were tried](doubts.md) have a page of their own.

@@ -92,6 +92,17 @@ A second reader followed the hand-overs inside a node, the channels across a new
 - What a full queue drops is a packet, a piece of a copy that is asked for again, or a report that is repeated.
 
 One was left untried, for want of a way to bring it about. A joiner that is dropped and named again within one snapshot of the log might be sent a batch out of turn, at which its process ends.
+One was left untried, for want of a way to bring it about. A route's path ids are replaced under guard, so a false alarm that fell between freeing the old and storing the new would leave them dangling.
+Another, about a joiner that is dropped and named again within one snapshot of the log, became [bug 190](bug-190-joiner-misses-being-dropped.md).
+
+## The links, and the program's other threads
+
+Doubts about the start and the API gave bugs 184 to 186. The rest was only read, and nothing was found in: the keys, numbers and sockets of heartbeats, the hello and whose name it proves, a caller that is removed during its handshake,
+the framing of a connection, the order of a save's writes and syncs, a save that fails or is stuck, signals before and during a stop, the mailboxes, the log's queue, and the watchdog's main loop. Three things were not tried.
+
+- The kernel's limit on a silent connection probably also ends one whose reader has taken nothing for 5 s. Such a reader is out of service by then, and both ends send again.
+- A saved file that cannot be read for a passing reason counts as an empty disk, and is then replaced. Founding allows for one such disk, but a cluster of one has no other.
+- A summary asks the nodes at slightly different moments, so a session that moves just then may be counted twice.
 
 ## TCP and the frames
 

@@ -161,6 +161,30 @@ fn a_heavy_shard_goes_to_its_new_owner_and_to_a_joiner_in_pieces() {
     assert_eq!(pair.copy(0).routes.len(), 800);
 }
 
+/// A snapshot of the log skips maps. The owner's orders wait for it, and are then of a time that has passed.
+#[test]
+fn a_joiner_that_misses_being_dropped_takes_no_batch_until_it_is_started_off_again() {
+    let mut pair = Pair::new(|_, _| {});
+    pair.add(0, Vec::new());
+    pair.change(|map, b| map.slots[0].joiners.push(b));
+    pair.run(2000);
+    assert_eq!(pair.b.slots().copied().count(), 1);
+    for moves in 1..=4 {
+        pair.map.version.0 += 1;
+        let (node, since) = (pair.b.me(), pair.map.version.index());
+        let joiner = (moves % 2 == 0).then_some(Holder { node, since });
+        pair.map.slots[0].joiners = Vec::from_iter(joiner);
+        pair.a.handle_event(Event::Map(Arc::new(pair.map.clone())));
+        for since_s in [None, Some(1)] {
+            (pair.session(0).fsm).propose(Record::Life(Life { since_s, moves }));
+            pair.run(50);
+        }
+    }
+    pair.b.handle_event(Event::Map(Arc::new(pair.map.clone())));
+    pair.run(1000);
+    assert_eq!(pair.copy(0).life.moves, 4);
+}
+
 /// An UPDATE on which the parser fails, where there is a guard.
 fn unparsable() -> Vec<u8> {
     let (address, mut input) = (IpAddr::from([192, 0, 2, 1]), Vec::new());

@@ -1,0 +1,14 @@
+# Bug 190: a joiner that missed being dropped ended its process
+
+**How it showed.** In a test of two workers. The log dropped a joiner and named it again, twice, and the joiner saw only the last map, as after a snapshot. It failed at "copies hold all that commits", which ends a process.
+It has not been seen in the simulator or on real processes.
+
+**Cause.** A copy went on following for as long as the slot's epoch lasted. It rightly ignored the start of a copy whose time had passed, but took the batches behind that, which did not continue its own.
+
+**Fix.** A node that the map names anew as a joiner follows nothing until it is started off for that time.
+
+**Test.** `a_joiner_that_misses_being_dropped_takes_no_batch_until_it_is_started_off_again` in `node/src/sessions/slot/link_tests.rs` fails without the fix.
+
+**Cost.** None.
+
+**Wrong guess.** With a few hundred KB of routes to copy it did not show: the batch waited behind them for credit, and was thrown away at the next drop.
