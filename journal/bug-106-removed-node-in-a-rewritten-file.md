@@ -14,13 +14,21 @@ list with the same stamp. A cluster that runs without this node, or waits only f
 
 **What a name cannot show.** If most of the file's other nodes are removed ones, and all lie alike, they are believed. That is the very file of `old_disk_never_joins`, where the
 two names have been given out again and must be believed, and an empty disk believes any one of them. To tell the two apart would take a secret on every disk, drawn anew after each
-removal. That was not built.
+removal. That came later, and is told below.
 
 **Wrong guess.** To ask that the guests' hellos agree. A liar can repeat the stamp of the others, and send another text.
 
 **A second reader** read the fix, and saw the test fail when one guest is believed. No way was found to close the rest while names can be given out again: in `old_disk_never_joins` the disk, the file
 and the certificates are just those of two removed nodes that lie. A further cost is that the members must be running. Until enough are, such a node joins only if its disk is emptied.
 
-**Still open.** So the promise that a removed node's certificate stops working (S17) is not kept in full. `nor_are_removed_nodes_that_are_most_of_that_file` shows two removed nodes
-giving a third their own configuration, and is expected to fail. A secret on the disks would not close it: an empty or old disk lacks the secret too, and must be able to join.
-Keep removed nodes out of the files, and replace the authority if their keys may be in other hands.
+**A second fix: the secret.** We had held that a secret on the disks was of no use, as an old disk lacks it. But the old disk can be the one that asks. Once removed nodes have left, the leader draws a secret, which goes through the log into the record.
+The record keeps the last 64. With its list of members, a node sends the newest that the receiver's stamp says it has, and a guest counts only if that is right. A node that is added again learns them all, so names can still be given out again.
+
+**Tests.** `nor_are_removed_nodes_that_are_most_of_that_file` was expected to fail and now passes, also with liars that know an earlier secret. `nodes_that_were_removed_and_added_again_are_believed` is its counterpart.
+
+**Cost.** One more entry and save after a removal, or after the upgrade if the configuration was ever changed. The record on disk has format 4, and the older two are still read. The state, the record and `Members` have a field more, and there is a command more.
+A node whose disk names no present member must have that disk emptied if the cluster lacks its secret: after 64 more removals, or if it was founded from disks that never had it.
+
+**Still open.** The promise that a removed node's certificate stops working (S17) is not kept by a node whose disk is empty, or was last written before the secret of that removal. `nor_does_an_empty_disk_believe_them` shows it, and is expected to fail.
+No protocol can close that. Such a node has the same disk, file and authority as it would if the removal had never happened, and the removed nodes have all that they had then, so they can say just what they would have said.
+And in that case it must join them. Keep removed nodes out of the files, and replace the authority if their keys may be in other hands.

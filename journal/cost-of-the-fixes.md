@@ -75,4 +75,5 @@ Version 6 reads the disks of version 5.
 | questions between nodes | `Abandon`, and what the answer to `Stop` means (105, 107); a field each in the statistics (27) and in those of memory (116); the answer to `Offers` (152, 153); `Peers` is gone (154, 155) |
 | a session's marks of routes that were sent early | another hash (141) |
 | the API's JSON | `silent_nodes` in an explanation (153); `time_s` and `if_time_s`, and a second number in `FILE.version` (162) |
-| the configuration | refused if it takes ONLY_TO_CUSTOMER off while a group has a role (148) |
+| the configuration | refused if it takes ONLY_TO_CUSTOMER off while a group has a role (148), and a saved one is read as if it did not (184) |
+| the record, the state and `Members` | the secrets that follow removals, with format 4 on disk (106) |

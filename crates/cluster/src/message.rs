@@ -17,6 +17,7 @@ use crate::links::neighbours::Hello;
 use crate::safety::disk::Record;
 use crate::safety::lease::Grant;
 use crate::safety::log::{Packet, Position};
+use crate::safety::secrets::Secret;
 use crate::safety::state::{Declaration, Piece, Proposal, State, Submission, Synced};
 use crate::settings::{Settings, Stamp};
 
@@ -35,8 +36,9 @@ pub(crate) enum Message {
     Hello(Hello),
     /// Our configuration, for a fresh node whose hello showed an older one.
     Record(Record),
-    /// For a node without a leader whose hello showed an older configuration: the nodes of ours.
-    Members(Stamp, Vec<NodeId>),
+    /// For a node without a leader whose hello showed an older configuration: the nodes of ours, and the
+    /// newest secret in its own.
+    Members(Stamp, Vec<NodeId>, Option<Secret>),
     Heartbeat(Heartbeat),
     Ack(Ack),
     /// "I have lost the leader. Have you?"

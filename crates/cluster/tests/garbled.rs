@@ -33,6 +33,7 @@ fn start(name: &str, seed: u64, now: Instant) -> Member {
             name: name.into(),
             mac: [0; 6],
             seed,
+            entropy: [0; 32],
             settings,
             disk: None,
         },

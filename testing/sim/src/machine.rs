@@ -194,6 +194,7 @@ impl Machine {
             name: self.name.clone(),
             mac: self.mac,
             seed,
+            entropy: [seed as u8; 32],
             settings,
             disk: self.disk.file.clone(),
         };

@@ -168,6 +168,7 @@ impl World {
             name: format!("n{node}"),
             mac: [2, 0, 0, 0, 0, node as u8],
             seed: self.rng.random(),
+            entropy: [node as u8; 32],
             settings: self.file.clone(),
             disk: self.machines[node].disk.clone(),
         };

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::change::{Change, Ticket};
 use crate::health::Fault;
 use crate::map::{Content, Holder, Map};
+use crate::safety::secrets::Secret;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Command {
@@ -51,6 +52,8 @@ pub(crate) enum Command {
     Dissolve,
     /// A majority has saved the generation's number, which may now rank its records.
     Establish,
+    /// The removed nodes have left, and do not learn this.
+    Secret(Secret),
 }
 
 impl Command {

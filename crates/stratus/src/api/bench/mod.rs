@@ -110,6 +110,7 @@ impl Bench {
             name: name.clone(),
             mac,
             seed,
+            entropy: [n as u8; 32],
             settings: node::settings(&config),
             disk: self.machines[n].disk.clone(),
         };
