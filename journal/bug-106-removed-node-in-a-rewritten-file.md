@@ -22,13 +22,25 @@ removal. That came later, and is told below.
 and the certificates are just those of two removed nodes that lie. A further cost is that the members must be running. Until enough are, such a node joins only if its disk is emptied.
 
 **A second fix: the secret.** We had held that a secret on the disks was of no use, as an old disk lacks it. But the old disk can be the one that asks. Once removed nodes have left, the leader draws a secret, which goes through the log into the record.
-The record keeps the last 64. With its list of members, a node sends the newest that the receiver's stamp says it has, and a guest counts only if that is right. A node that is added again learns them all, so names can still be given out again.
+The record keeps the last 1,024. With its list of members, a node sends the newest that the receiver's stamp says it has, and a guest counts only if that is right. A node that is added again learns them all, so names can still be given out again.
 
 **Tests.** `nor_are_removed_nodes_that_are_most_of_that_file` was expected to fail and now passes, also with liars that know an earlier secret. `nodes_that_were_removed_and_added_again_are_believed` is its counterpart.
 
-**Cost.** One more entry and save after a removal, or after the upgrade if the configuration was ever changed. The record on disk has format 4, and the older two are still read. The state, the record and `Members` have a field more, and there is a command more.
-A node whose disk names no present member must have that disk emptied if the cluster lacks its secret: after 64 more removals, or if it was founded from disks that never had it.
+**Cost.** Two more entries and saves after a removal, or after the upgrade if the configuration was ever changed. The record on disk has format 4, and the older two are still read. The state has two fields more, the record and `Members` one, and there are two commands more.
+A node whose disk names no present member must have that disk emptied if the cluster lacks its secret: after 1,024 more removals, or if it was founded from disks that never had it, by `cluster recover` or with more than one bad disk.
 
-**Still open.** The promise that a removed node's certificate stops working (S17) is not kept by a node whose disk is empty, or was last written before the secret of that removal. `nor_does_an_empty_disk_believe_them` shows it, and is expected to fail.
+**A second reader** broke the secret in two ways. Each test failed before its mend.
+
+- A secret that only one disk had saved was lost with the power, and that disk went on demanding it. Once its fellows were replaced it never joined, which was [bug 38](bug-38-old-disk.md) again.
+  Now a second entry says that a majority has saved the secret, and until then the one before will do (`a_secret_that_no_majority_saved_keeps_no_node_out`).
+- If the disks filled up while the removed node left, the secret's record was not saved, and a rollback of the removal was refused. Now neither a change nor a new node waits for a record that differs only in its secrets (`a_secret_that_no_disk_takes_holds_nothing_up`).
+
+The record kept only 64 secrets, which 16 nodes use up by being replaced four times. And a node that disbelieved its guests did not say so.
+By reading, no secret reaches the API, the history or a log, the file is its owner's alone, and removed nodes are out of the roster before one is drawn. No way was found for these entries to lose a confirmed configuration.
+
+**Still open.** If `cluster recover` starts from disks that lack the secret, a disk that has it and names no present member must be emptied (`nor_does_a_secret_that_a_recovery_lost`, expected to fail).
+The survivors then know no more than the removed node does, so nothing tells them from it. We hold that the lesser harm: the log says what to do, and nothing is lost.
+
+**Also still open.** The promise that a removed node's certificate stops working (S17) is not kept by a node whose disk is empty, or was last written before the secret of that removal. `nor_does_an_empty_disk_believe_them` shows it, and is expected to fail.
 No protocol can close that. Such a node has the same disk, file and authority as it would if the removal had never happened, and the removed nodes have all that they had then, so they can say just what they would have said.
 And in that case it must join them. Keep removed nodes out of the files, and replace the authority if their keys may be in other hands.

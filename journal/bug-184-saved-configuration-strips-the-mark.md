@@ -12,3 +12,6 @@ Its file was not held against the memory budget either. And a saved configuratio
 **Cost.** Such a saved configuration changes its meaning with the upgrade, for which all nodes stop anyway. `config show` still has the line that is ignored. A node with a corrupt disk needs a correct file, as one with an empty disk does.
 
 **Wrong guess.** The earlier test saved the word "saved", and so itself showed a corrupt disk getting through.
+
+**A second reader** followed every caller of the two parsers, and found nothing. The text is kept as it was written, so edits and the history are untouched. Every node, and both sides of a diff, read it in the same way, and it first
+takes effect at a start, so no session ends for it. `prevails` agrees with what the member does with the disk. This was only read, apart from the tests.

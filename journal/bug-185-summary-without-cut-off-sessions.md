@@ -11,3 +11,5 @@
 **Cost.** The answer to `Stats` has a list of slots more. The command line and the web page say "not accounted for" where they said "no answer", and now also during a planned move.
 
 **Wrong guess.** A slow takeover of a quiet session did not show it.
+
+**A second reader** looked at all who ask for `Stats` or read `silent_nodes`, ran the tests, and found nothing. The figures and the slots are taken in one call on each thread, so they belong together.

@@ -11,3 +11,5 @@
 **Cost.** Other requests wait while the text of refused paths is made, as they always did for that of accepted ones. With and without the fix, many of these answers break off, by [the bound](bounds.md) on what is unread.
 
 **Wrong guess.** The doubt had been about the time that one such answer takes. No promise limits that.
+
+**A second reader** only read the fix, and did not rerun the case. Nothing is awaited once the first text is made, and the paths keep their order.

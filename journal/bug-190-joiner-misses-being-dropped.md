@@ -12,3 +12,5 @@ It has not been seen in the simulator or on real processes.
 **Cost.** None.
 
 **Wrong guess.** With a few hundred KB of routes to copy it did not show: the batch waited behind them for credit, and was thrown away at the next drop.
+
+**A second reader** only read the fix, and looked for a joiner that now waits for ever. It is set back only when its entry in the map is new, and the owner's start names that very entry, so none was found.

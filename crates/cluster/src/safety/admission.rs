@@ -8,7 +8,7 @@
 //! been given other nodes in their place, a node that finds no cluster takes those as *guests*. It greets
 //! them, and hears nothing from them but which nodes they take for the members. A file may still name a
 //! removed node, so that counts only once most of the file's other nodes say the same. Any cluster that
-//! runs without this node, or waits only for it, has so many. And each must show the disk's newest
+//! runs without this node, or waits only for it, has so many. And each must show the disk's newest saved
 //! [secret](super::secrets), which no node has that was removed before it was drawn.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -53,6 +53,8 @@ pub(crate) struct Admission {
     guests: BTreeSet<NodeId>,
     /// What each of them has last reported.
     claims: BTreeMap<NodeId, (Stamp, Vec<NodeId>)>,
+    /// One of them has lately shown the wrong secret.
+    pub(crate) has_disbelieved: bool,
     /// What `admitted` was worked out from.
     basis: Option<Basis>,
 }

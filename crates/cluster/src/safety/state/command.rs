@@ -54,6 +54,8 @@ pub(crate) enum Command {
     Establish,
     /// The removed nodes have left, and do not learn this.
     Secret(Secret),
+    /// A majority has saved the last secret.
+    SecretSaved,
 }
 
 impl Command {
