@@ -37,6 +37,8 @@ A node whose disk names no present member must have that disk emptied if the clu
 
 The record kept only 64 secrets, which 16 nodes use up by being replaced four times. And a node that disbelieved its guests did not say so.
 By reading, no secret reaches the API, the history or a log, the file is its owner's alone, and removed nodes are out of the roster before one is drawn. No way was found for these entries to lose a confirmed configuration.
+Three real nodes read the disks that the program had written in format 3, kept their changed configuration and a drain, and did so again from format 4. Format 2 has only its unit test.
+The scenarios `power` and `maintenance`, and the tutorial, passed with the mends.
 
 **Still open.** If `cluster recover` starts from disks that lack the secret, a disk that has it and names no present member must be emptied (`nor_does_a_secret_that_a_recovery_lost`, expected to fail).
 The survivors then know no more than the removed node does, so nothing tells them from it. We hold that the lesser harm: the log says what to do, and nothing is lost.
