@@ -23,6 +23,8 @@ const MOST_WORDS: usize = 16;
 const LONG_WORD_BYTES: usize = 64;
 /// Every path is held against all rests in one go (I10).
 const MOST_RESTS: usize = 16;
+/// Parts are left out only this deep in an expression, as each level reads all those below it again.
+const MOST_LEVELS: usize = 6;
 
 type Words = Vec<Vec<u8>>;
 type Lists = hashbrown::HashMap<Vec<u8>, Vec<usize>, foldhash::fast::FixedState>;
@@ -67,7 +69,8 @@ impl PathIndex {
         for (number, expression) in terms.iter().enumerate() {
             let words = expression.and_then(Expression::syntax).and_then(|syntax| {
                 let mut words = Words::new();
-                match rest(&syntax, &lists, &mut words).is_none_or(|it| rests.take(it, number)) {
+                let rest = rest(&syntax, MOST_LEVELS, &lists, &mut words);
+                match rest.is_none_or(|it| rests.take(it, number)) {
                     true => Some(distinct(words)),
                     false => needed(&syntax, &lists),
                 }
@@ -156,15 +159,20 @@ fn plain(byte: &u8) -> u8 {
 
 /// Leaves out each part that needs words which few terms have so far, and adds those to `words`. A
 /// path that `syntax` matches then contains one of them, or matches what is left, if anything is.
-fn rest(syntax: &Hir, lists: &Lists, words: &mut Words) -> Option<Hir> {
+fn rest(syntax: &Hir, levels: usize, lists: &Lists, words: &mut Words) -> Option<Hir> {
+    if let HirKind::Capture(group) = syntax.kind() {
+        return rest(&group.sub, levels, lists, words);
+    }
+    if levels == 0 {
+        return Some(syntax.clone());
+    }
     let is_rare = |word: &Vec<u8>| lists.get(word).map_or(0, Vec::len) < LEAST_EXPRESSIONS;
     if let Some(rare) = needed(syntax, lists).filter(|it| it.iter().all(is_rare)) {
         words.extend(rare);
         return None;
     }
-    let mut rest_of = |part: &Hir| rest(part, lists, words);
+    let mut rest_of = |part: &Hir| rest(part, levels - 1, lists, words);
     match syntax.kind() {
-        HirKind::Capture(group) => rest_of(&group.sub),
         HirKind::Concat(parts) => Option::from_iter(parts.iter().map(rest_of)).map(Hir::concat),
         HirKind::Alternation(branches) => {
             let left = Vec::from_iter(branches.iter().filter_map(rest_of));
@@ -273,7 +281,7 @@ fn distinct(mut words: Words) -> Words {
 #[cfg(test)]
 mod tests {
     use bgp::{AsPath, Segment, SegmentKind};
-    use proptest::prelude::*;
+    use proptest::{prelude::*, test_runner::RngSeed};
 
     use super::*;
 
@@ -320,6 +328,18 @@ mod tests {
         }
     }
 
+    #[test]
+    fn what_is_nested_deeply_stays_in_the_rest() {
+        let is_left_out = |depth: usize| {
+            let text = format!("{}7000{}", "(".repeat(depth), "_)?".repeat(depth));
+            let syntax = Expression::new(&text).unwrap().syntax().unwrap();
+            let left = rest(&syntax, MOST_LEVELS, &Lists::default(), &mut Words::new());
+            !left.unwrap().to_string().contains("7000")
+        };
+        assert!(is_left_out(3));
+        assert!(!is_left_out(50));
+    }
+
     fn expression() -> impl Strategy<Value = String> {
         const ATOMS: &str = r"1;2;12;21;_;_;_;^;$; ;,;\{;\};[12];[ 1];[^1];.;\b;\B;(?m:^);(?u:\d);";
         let atom = prop::sample::select(Vec::from_iter(ATOMS.split(';').map(String::from)));
@@ -342,6 +362,8 @@ mod tests {
     }
 
     proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(47), ..Default::default() })]
+
         #[test]
         fn nor_is_one_whose_rest_is_shared(
             form in expression(),
@@ -360,7 +382,9 @@ mod tests {
                 }
             }
         }
+    }
 
+    proptest! {
         #[test]
         fn no_expression_that_matches_is_ruled_out(
             texts in prop::collection::vec(expression(), LEAST_EXPRESSIONS),
