@@ -89,7 +89,24 @@ The terms' own expressions still decide. In single runs that restart now took un
 **Tests.** `nor_do_they_if_all_match_the_empty_path_too` and `so_it_is_if_they_can_match_without_those`. `nor_is_one_whose_rest_is_shared` checks with random expressions that no verdict changes. It passed 3,000 of them, and fails if an optional part is taken for a needed one.
 `one_long_path_is_held_…` needs terms that cannot be ruled out, so each now has a rest of its own. Its limit is the same. `FORM=unlike` does that for the cases.
 
-**Cost.** Up to 16 more expressions for each path, and more work when such a policy is compiled, neither measured. `config` now names `regex-automata`, which `regex` already brought. No format changes.
+**Cost.** Up to 16 more expressions for each path, and more work when such a policy is compiled (see below). `config` now names `regex-automata`, which `regex` already brought. No format changes.
+
+**A second reader** held the index against trying every term, with 13,000 random policies and 150 paths for each. **No term that matched was ruled out.** Of those policies 10,500 had rests, and 1,300 all 16.
+The expressions had alternatives, anchors, word edges, classes, flags, and counted and lazy repetition. The paths had sets, empty segments, 65 beside 650, and 4-byte numbers, or were empty. No path holds a confederation's segments.
+`nor_is_one_whose_rest_is_shared` passed 60,000 more cases. It now has a fixed seed, with which it fails if rests are not tried, or an optional part is taken for a needed one.
+
+One fault was found, in the time to compile: each level of an expression read all those below it again. Now only six levels are looked into, and what is deeper stays in the rest (`what_is_nested_deeply_stays_in_the_rest`).
+The time to build the index, in single runs:
+
+| terms | without rests | with them | with six levels |
+| --- | --- | --- | --- |
+| 8,000 that end in `\|^$` | 0.15 s | 0.24 s | 0.24 s |
+| 100 of 3,000 ASes each | 0.5 s | 0.7 s | 0.6 s |
+| 100 of 200 ASes, in 100 nested groups | 0.4 s | 34 s | 2.7 s |
+| 20 of 3,000 ASes, in 100 nested groups | 1.8 s | not finished | 12 s |
+
+`FORM=unnamed` and `FORM=optional` passed again. Such nesting still takes up to seven times as long as it did. Sixteen rests that each repeat something 3,000 times took 4 MB, some 12 MB more once used, and 12 ms for a path of 950 ASes.
+That is about what 16 of their terms take, and is spent again in each slice, whose count leaves it out.
 
 ## Open: terms that the index cannot rule out
 

@@ -87,3 +87,11 @@ No count, size or limit has changed, and on an idle machine that clock is nearly
 
 **A second reader** compared each changed line, and found the tests as strict: the same assertions, sizes and limits. With the redialling taken out, `one_dead_connection_is_replaced_by_the_end_that_notices` failed after 3.06 s
 by the wall, for its limit of 3. It is stricter in that the kernel can no longer rescue it. One thing differs: a single call that blocked the thread now counts as 2 ms, so a deadline would not notice it. Those of 20 s only ever guarded against a hang.
+
+## `one_long_path_is_held_…` has other terms
+
+Its 200 terms ended in `|^$`, which the index now tries once for all ([bug 47](bug-47-long-import-policy.md)). So the path rightly took one step, and the test no longer reached the slices that it guards.
+Since e1cbdaa each term ends in a way of its own. The path, the budget, the limit and the expected verdict are the same.
+
+**A second reader** found it **as strict.** The old terms take six steps if no rest is shared, and the new ones take six. Without slices the test fails.
+The old terms are kept in `nor_do_they_if_all_match_the_empty_path_too`, which fails if no rest is shared.
