@@ -144,17 +144,17 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 136 | [among starved nodes a dead one stayed in service for seconds](bug-136-dead-among-starved.md) | **open in part** |
 | 137 | [a shard's new owner withdrew a route one barrier too early](bug-137-new-owner-withdraws-early.md) | mended |
 | 138 | [under a long policy, a route could get another route's verdict](bug-138-two-routes-of-one-class.md) | mended |
-| 149 | [two targets of speed are missed](bug-149-missed-targets.md) | **open** |
 | 139 | [a route outlived a filter that was applied during its quarantine](bug-139-filter-during-a-quarantine.md) | mended |
 | 140 | [after an early release, a deferred withdrawal waited for some other change](bug-140-deferred-across-a-release.md) | mended |
-| 143 | [a release in the middle of a pass let a needed tombstone be swept](bug-143-release-in-mid-pass.md) | mended |
 | 141 | [an IPv6 route that was sent early stood for another, which was never sent](bug-141-twin-of-a-route-sent-early.md) | mended |
 | 142 | [a crafted AS path could pass a long import filter](bug-142-colliding-path-passes-a-filter.md) | mended |
+| 143 | [a release in the middle of a pass let a needed tombstone be swept](bug-143-release-in-mid-pass.md) | mended |
 | 144 | [a takeover after two refreshes left a dead route for ever](bug-144-dead-route-purged-early.md) | mended |
 | 145 | [a session whose parser had failed was read as having no routes](bug-145-read-after-a-failed-parser.md) | mended |
 | 146 | [one peer's long AS path ended other peers' sessions](bug-146-path-too-long-to-widen.md) | mended |
 | 147 | [a route with a malformed SRv6 service was passed on without it](bug-147-bad-srv6-service.md) | mended |
 | 148 | [a filter or a term could take ONLY_TO_CUSTOMER off, and so leak](bug-148-only-to-customer-removed.md) | mended |
+| 149 | [two targets of speed are missed](bug-149-missed-targets.md) | **open** |
 | 150 | [a change that was held back outlasted its path, and removed another session's route](bug-150-change-outlasts-its-path.md) | mended |
 | 151 | [a session that ended during its replay voided no withdraw barrier](bug-151-session-ends-in-its-replay.md) | mended |
 | 152 | [`explain` called a route refused that was only on its way](bug-152-route-on-its-way.md) | mended |
@@ -165,41 +165,41 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 157 | [loss that begins on all links at once takes a node out](bug-157-shared-loss.md) | **open in part** |
 | 158 | [a sound route that a quarantined path displaced in mid-pass was never sent](bug-158-displaced-in-mid-pass.md) | mended |
 | 159 | [a cached pass was served before a release was followed, and left a stale route](bug-159-cached-pass-before-a-release.md) | mended |
-| 165 | [what a worker had asked of one generation took effect in the next](bug-165-request-of-an-earlier-generation.md) | mended |
-| 169 | [a node that skipped a change of export policy went back to the one before](bug-169-skipped-export-rules.md) | mended |
+| 160 | [a session that we cut off let a withdrawal overtake another peer's path](bug-160-cut-off-with-unparsed-input.md) | **open in part** |
 | 161 | [`node drain` said that a node with the last copies of a session held nothing](bug-161-drain-of-a-node-that-is-down.md) | mended |
 | 162 | [a version's number was used again, and `apply` overwrote a change that it had not seen](bug-162-version-used-again.md) | mended |
-| 160 | [a session that we cut off let a withdrawal overtake another peer's path](bug-160-cut-off-with-unparsed-input.md) | **open in part** |
 | 163 | [a copy that had lost a session's routes did not always tell the owner](bug-163-lost-copy-not-reported.md) | mended |
 | 164 | [counting dead routes after a takeover could hold a thread for seconds](bug-164-unsliced-count-of-dead-routes.md) | mended |
+| 165 | [what a worker had asked of one generation took effect in the next](bug-165-request-of-an-earlier-generation.md) | mended |
 | 166 | [input that was dropped before a close was acknowledged](bug-166-input-dropped-before-a-close.md) | mended |
 | 167 | [one SYN cookie opened a second connection](bug-167-cookie-spent-twice.md) | mended |
 | 168 | [damage to a segment inside a bundle went unnoticed](bug-168-damage-in-a-bundle.md) | mended |
+| 169 | [a node that skipped a change of export policy went back to the one before](bug-169-skipped-export-rules.md) | mended |
 | 170 | [one short outage passed for loss on links that were new](bug-170-outage-of-new-links.md) | mended |
 | 171 | [nodes that lost packets both ways hid each other](bug-171-lossy-nodes-hid-each-other.md) | mended |
 | 172 | [most nodes were taken out for loss, a few at a time](bug-172-most-went-out-a-few-at-a-time.md) | **open in part** |
-| 178 | [the lab blamed the reset of a connection that the peer had given up](bug-178-reset-of-a-connection-given-up.md) | mended |
-| 193 | [two trials of doors ended together](bug-193-two-trials-ended-together.md) | mended |
-| 181 | [a feed lost its room whenever its charge dipped](bug-181-room-lost-in-a-dip.md) | mended |
-| 182 | [work that came and went excused ever more growth](bug-182-work-excused-again.md) | mended |
-| 183 | [a slow reader paid for the output of others](bug-183-slow-reader-paid-for-others.md) | mended |
-| 191 | [a slightly lossy node hid very lossy ones](bug-191-slight-loss-hid-heavy-loss.md) | mended |
-| 192 | [a starved node passed for slow](bug-192-starved-passed-for-slow.md) | mended |
-| 194 | [shared loss delayed the remedy for lost large packets](bug-194-shared-loss-delayed-a-remedy.md) | **open in part** |
-| 179 | [the order of a node's gateways split its rack](bug-179-gateways-in-another-order.md) | mended |
-| 180 | [a silent peer waited by its group's hold time, not the agreed one](bug-180-patience-by-the-wrong-hold-time.md) | mended |
-| 187 | [a false alarm could leave a freed block in use](bug-187-freed-block-after-a-false-alarm.md) | mended |
-| 188 | [a copy that had been dropped could end a session](bug-188-dropped-copy-ends-a-session.md) | mended |
-| 189 | [a stalled client was sent routes under export rules that had ended](bug-189-pass-outlives-its-rules.md) | mended |
 | 173 | [a change of the configuration missed what was on its way](bug-173-change-missed-what-was-on-its-way.md) | mended |
 | 174 | [a lower limit was held against half a replay](bug-174-limit-in-mid-replay.md) | mended |
 | 175 | [`diff` said that splitting a range resets its sessions](bug-175-diff-of-a-split-range.md) | mended |
 | 176 | [one range's spent cookies spoilt those of other peers](bug-176-spent-cookies-spoil-others.md) | mended |
 | 177 | [a session outlived its reset, and took the next connection's segments](bug-177-reset-lost-in-a-move.md) | mended |
-| 195 | [a pass that is given up is sent again](bug-195-given-up-pass-is-sent-again.md) | **open** |
+| 178 | [the lab blamed the reset of a connection that the peer had given up](bug-178-reset-of-a-connection-given-up.md) | mended |
+| 179 | [the order of a node's gateways split its rack](bug-179-gateways-in-another-order.md) | mended |
+| 180 | [a silent peer waited by its group's hold time, not the agreed one](bug-180-patience-by-the-wrong-hold-time.md) | mended |
+| 181 | [a feed lost its room whenever its charge dipped](bug-181-room-lost-in-a-dip.md) | mended |
+| 182 | [work that came and went excused ever more growth](bug-182-work-excused-again.md) | mended |
+| 183 | [a slow reader paid for the output of others](bug-183-slow-reader-paid-for-others.md) | mended |
 | 184 | [a configuration that had got past bug 148's refusal still took ONLY_TO_CUSTOMER off](bug-184-saved-configuration-strips-the-mark.md) | mended |
 | 185 | [`/v1/summary` left out sessions that were cut off, and did not say so](bug-185-summary-without-cut-off-sessions.md) | mended |
 | 186 | [sixteen long explanations at once took a node past its budget](bug-186-explanations-at-once.md) | mended |
+| 187 | [a false alarm could leave a freed block in use](bug-187-freed-block-after-a-false-alarm.md) | mended |
+| 188 | [a copy that had been dropped could end a session](bug-188-dropped-copy-ends-a-session.md) | mended |
+| 189 | [a stalled client was sent routes under export rules that had ended](bug-189-pass-outlives-its-rules.md) | mended |
 | 190 | [a joiner that missed being dropped ended its process](bug-190-joiner-misses-being-dropped.md) | mended |
+| 191 | [a slightly lossy node hid very lossy ones](bug-191-slight-loss-hid-heavy-loss.md) | mended |
+| 192 | [a starved node passed for slow](bug-192-starved-passed-for-slow.md) | mended |
+| 193 | [two trials of doors ended together](bug-193-two-trials-ended-together.md) | mended |
+| 194 | [shared loss delayed the remedy for lost large packets](bug-194-shared-loss-delayed-a-remedy.md) | **open in part** |
+| 195 | [a pass that is given up is sent again](bug-195-given-up-pass-is-sent-again.md) | **open** |
 
 [Doubts that were tried](doubts.md) have a page of their own.

@@ -42,8 +42,8 @@ That is [bug 149](bug-149-missed-targets.md). On another machine `load` took abo
 ## Formats and the protocol
 
 **A running cluster cannot be upgraded across these fixes.** The protocol went from version 4 to 5 and then to 6, and `oldest` is 6 too, so old and new nodes do not link.
-[All must be stopped](../docs/deployment.md#adding-replacing-and-upgrading-nodes), which ends every session. The disk's format went from 2 to 3.
-Format 2 is still read, but an earlier release takes format 3 for a corrupt file.
+[All must be stopped](../docs/deployment.md#adding-replacing-and-upgrading-nodes), which ends every session. The disk's format went from 2 to 3 and then to 4.
+Formats 2 and 3 are still read, but an earlier release takes a later format for a corrupt file.
 
 | what changed in version 5 | how, and for which bug |
 | --- | --- |
@@ -71,8 +71,8 @@ Version 6 reads the disks of version 5.
 | the record, between nodes | it goes in parts, by `Part` and `WantsPart` (126) |
 | a session's journal | the addressee, and lists of deferred routes, also in the cursor (92); what was sent ahead (123, 133); `Macs` (127) |
 | the feed | `Marks` and `Sent` (99); `Laggards` (100, 110); `CutOff`, with its cause (160); a frame's number can say "busy" (47) |
-| packets between nodes | `Missing` (93); a finished checksum for each segment in a bundle (168) |
-| questions between nodes | `Abandon`, and what the answer to `Stop` means (105, 107); a field each in the statistics (27) and in those of memory (116); the answer to `Offers` (152, 153); `Peers` is gone (154, 155) |
+| packets between nodes | `Missing` (93); `Expiring` (131); a finished checksum for each segment in a bundle (168) |
+| questions between nodes | `Abandon`, and what the answer to `Stop` means (105, 107); a field each in the statistics (27) and in those of memory (116); the answer to `Offers` (152, 153); `Peers` is gone (154, 155); the answer to `Stats` (185) |
 | a session's marks of routes that were sent early | another hash (141) |
 | the API's JSON | `silent_nodes` in an explanation (153); `time_s` and `if_time_s`, and a second number in `FILE.version` (162) |
 | the configuration | refused if it takes ONLY_TO_CUSTOMER off while a group has a role (148), and a saved one is read as if it did not (184) |
