@@ -22,15 +22,28 @@ Resets and the send hold timer parse the input first, and the hold timer does no
 and a barrier is void if any node leaves service.
 
 **Still open.** A gap remains if every question has a cut-off, two of them for `Cost` and over 2 s apart, and the prefix's only path passes from each of those sessions to the next unseen.
-`so_it_does_if_every_question_has_an_eviction_for_seconds` is expected to fail. Where a question takes over 2 s, two such sessions are enough.
+`so_it_does_if_every_question_has_an_eviction_for_seconds` is expected to fail, and so is the test after it. Where a question takes over 2 s, two such sessions are enough.
 
 **No rule closes it for every configuration.** Let an import policy make 64 KB of a small attribute set. A peer withdraws so many prefixes that one such path for each is past the budget. Addresses of a range announce them all,
 with distinct sets, each before the last is evicted, and go on for ever. They have done nothing wrong until that input is acknowledged, so we cannot hold the ACK back without slowing honest peers (I11).
 Each prefix then always has an acknowledged path. To withdraw one breaks I8. To keep an old route breaks the promise that flapping peers cannot keep a withdrawn route alive. To replace them all breaks I9.
 So one of the three must give, and it is I8, after 2 s, for prefixes that only evicted peers announce.
 
-That proves nothing for input which would fit. It could be parsed before the end, and imported only for routes that wait for the barrier, up to some number of bytes. That was not built:
-it feeds a peer's routes to every node just when memory is short, and past that number it needs this same rule.
+**Four attempts for input that would fit** were built, and tried on a lone worker. None was kept.
+
+| attempt | what came of it |
+| --- | --- |
+| Parse an evicted session's input ahead of its end, as for a reset. | The first expected failure passes, but only because it evicts at the slot. The shards that evict a peer ignore its feed, so the gap stays: `so_it_does_if_the_shards_evict_one_in_every_question_for_seconds`. |
+| Also let the shards import it until it ends. | The node passes its budget (I9): `a_node_that_import_policy_fills_has_the_peer_closed_on_another` fails. |
+| The same, until the node has grown by 1 MB. | No gap with 0.5 MB of routes ahead of each path, and the same gap with 2.4 MB. The peer chooses which. Each eviction can take that much more just when memory is short, and peers that crowd a route took over ten times the processor time. |
+| Wait for a question without an eviction, and let no new session in meanwhile. | No session need be new. With 200 that were established beforehand, and evicted five a second, the withdrawal was still waiting after 40 s. With the limit it took 3.8 s. |
+
+Of the last, only the wait was built, as the test has no new session to refuse. A longer limit than 2 s would only move the gap, and give such peers that much longer over all withdrawals.
+The first three cannot help a session that is quarantined or fails the parser, as it is its input that cannot be read.
+
+**A script that clears peers** could hold all withdrawals up for over 30 s with no route changing, if in every question it hit a peer whose KEEPALIVE or OPEN was acknowledged and unparsed. Any message counted as lost input.
+Now only an UPDATE does, or a broken header. So `Order` needs no bound of its own: once the input is quiet, the next question drains it, and the one after that has no cut-off.
+`a_script_that_clears_peers_holds_no_withdrawal_up_once_the_input_is_quiet` failed before. It was not seen on real processes.
 
 **Tests.** In `node/src/sessions/slot/cut_off_tests.rs`, `a_barrier_waits_for_the_path_that_followed_that_of_a_cleared_peer` and the two after it show the gap if the barrier ignores the news. The next three
 (`…_sessions_that_began_later`, `…_new_configurations_end_them`, `…_they_are_evicted`) show it if the barrier asks only once more. `what_a_peer_sends_is_never_a_cause_to_ask_again_and_again`,
@@ -50,9 +63,9 @@ A node's departure costs a running barrier, also if it had answered. One more me
 was taken out in turn, and its tests failed. The rest was only read:
 
 - No peer can bring about an `Order` alone. Its end can be in a journal that a new owner commits, but once for each move, and its UPDATE there voids the barrier anyway.
-- `Order` has no bound. A script that clears a peer with unparsed input in every question holds all withdrawals up while it runs, as one that keeps changing the configuration always did. That is the price of I8.
+- `Order` has no bound. A script that clears a peer with an unparsed UPDATE in every question holds all withdrawals up while it runs, as one that keeps changing the configuration always did. That is the price of I8.
 - A paused node without slots now holds up the question that follows a move, until it is taken out. That voids the barrier, and the next does not ask it.
-- The argument that no rule closes the gap holds for input past the budget only, as it says. What would fit has a fix left to try.
+- The argument that no rule closes the gap holds for input past the budget only, as it says. What would fit was tried later, as above.
 
 **Wrong guesses.**
 

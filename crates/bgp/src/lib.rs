@@ -23,7 +23,7 @@ pub use attributes::{
 };
 pub use dialect::{Dialect, MAX_EXTENDED_MESSAGE, MAX_MESSAGE};
 pub use family::{Families, Family};
-pub use message::{Decoder, HEADER_LEN, KEEPALIVE, Message, message_len};
+pub use message::{Decoder, HEADER_LEN, KEEPALIVE, Message, may_hold_update, message_len};
 pub use nlri::{
     BadKey, Format, Ipv4, Ipv4Prefix, Ipv6, Ipv6Prefix, Key, Label, NextHop, Nlri, Payload, Route,
     RouteBuffer, RouteDistinguisher, VpnPrefix, Vpnv4, WireRoute, WireRoutes, write_announcements,

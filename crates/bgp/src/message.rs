@@ -47,6 +47,18 @@ pub fn message_len(buffer: &[u8], max_message: usize) -> Result<Option<usize>, N
     check_header(header, max_message).map(|(_, len)| Some(len))
 }
 
+/// Whether `buffer` has a whole UPDATE among its messages, or a header past which nobody can tell.
+pub fn may_hold_update(mut buffer: &[u8], max_message: usize) -> bool {
+    while let Some(header) = buffer.first_chunk() {
+        match check_header(header, max_message) {
+            Ok((_, len)) if len > buffer.len() => break,
+            Ok((Kind::Update, _)) | Err(_) => return true,
+            Ok((_, len)) => buffer = &buffer[len..],
+        }
+    }
+    false
+}
+
 #[inline]
 fn check_header(
     header: &[u8; HEADER_LEN],

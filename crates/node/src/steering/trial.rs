@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::time::{Duration, Instant};
 
-use cluster::NodeId;
+use cluster::{Fault, NodeId};
 use wire::Mac;
 
 use crate::clock::IN_FLIGHT;
@@ -180,7 +180,9 @@ impl Trials {
         // One of them may be accused next, or fail. But an earlier trial gives way first, or the doors
         // would come straight back.
         let is_latest = self.held_at.is_some_and(|at| now < at + REST / 2);
-        let wanted = if is_latest { 1 } else { 2 };
+        let is_tried = |id| id != view.me && view.map.nodes[&id].fault == Some(Fault::Unheard);
+        let can_wait = is_latest && view.map.in_service().any(is_tried);
+        let wanted = if can_wait { 1 } else { 2 };
         let is_needed = !holds_door && view.map.in_service().filter(is_spare).count() < wanted;
         [0, 1].map(|ip| {
             let since = &mut self.unproven_since[ip];
@@ -239,7 +241,7 @@ mod tests {
                 let map = Arc::make_mut(&mut view.map);
                 map.doors = vec![spare];
                 for (id, node) in &mut map.nodes {
-                    node.fault = tried.contains(id).then_some(cluster::Fault::Unheard);
+                    node.fault = tried.contains(id).then_some(Fault::Unheard);
                 }
                 trials.tick([false; 2], &view, start + after)[0]
             })

@@ -32,6 +32,12 @@ fn announcement() -> Record {
     Record::Input(out.into())
 }
 
+fn withdrawal() -> Record {
+    let mut out = Vec::new();
+    bgp::write_withdrawals(&mut out, &[wanted().into()], &dialect());
+    Record::Input(out.into())
+}
+
 fn session(worker: &mut Worker, host: u8) -> &mut Session {
     let all = sessions(worker, slot_of(peer(host)).0);
     all.by_id(SessionId(host.into())).unwrap()
@@ -95,9 +101,7 @@ fn waits_for_the_third_path(cut_off: impl FnOnce(&mut Worker, &mut Instant)) -> 
     let slots = worker.slots();
     slots.feeder.full = vec![slots.view.me];
     announce_slowly(worker, 2);
-    let mut withdrawal = Vec::new();
-    bgp::write_withdrawals(&mut withdrawal, &[wanted().into()], &dialect());
-    (session(worker, 1).replica).apply(Record::Input(withdrawal.into()));
+    session(worker, 1).replica.apply(withdrawal());
     run(worker, &mut now, 10);
     assert!(worker.shards().wants_barrier());
     assert!(session(worker, 2).holds_barrier());
@@ -127,31 +131,36 @@ fn so_it_does_if_the_peer_is_closed_for_what_it_costs() {
     }));
 }
 
+/// Has the shards evict a peer, for too many paths to one route.
+fn crowd(worker: &mut Worker, host: u8) {
+    let crowding = Source {
+        session: SessionId(100 + u64::from(host)),
+        address: peer(host),
+        router_id: [10, 0, 0, 1].into(),
+        asn: 65000,
+        role: Role::Client,
+    };
+    let (mut writer, attrs) = (RouteWriter::default(), Attributes::new(peer(1)).to_bytes());
+    for path_id in 0..5000 {
+        let mut nlri = bgp::Nlri::from(Prefix::from(peer(9)));
+        nlri.path_id = path_id;
+        writer.announce(&attrs, nlri.to_wire(&mut Vec::new()));
+    }
+    let (slot, session, routes) = (SlotId(0), crowding.session, writer.take());
+    let (begun, ended, feeder) = (vec![crowding], Vec::new(), &mut worker.slots().feeder);
+    feeder.broadcast(Feed::SourceChanges { slot, begun, ended });
+    feeder.broadcast(Feed::Routes {
+        slot,
+        session,
+        routes,
+    });
+}
+
 /// Here no slot drops input for an end, so the shards alone know of it.
 #[test]
 fn so_it_does_if_the_shards_ignore_a_peer_ahead_of_its_end() {
     assert!(waits_for_the_third_path(|worker, now| {
-        let crowding = Source {
-            session: SessionId(9),
-            address: peer(1),
-            router_id: [10, 0, 0, 1].into(),
-            asn: 65000,
-            role: Role::Client,
-        };
-        let (mut writer, attrs) = (RouteWriter::default(), Attributes::new(peer(1)).to_bytes());
-        for path_id in 0..5000 {
-            let mut nlri = bgp::Nlri::from(Prefix::from(peer(9)));
-            nlri.path_id = path_id;
-            writer.announce(&attrs, nlri.to_wire(&mut Vec::new()));
-        }
-        let (slot, session, routes) = (SlotId(0), crowding.session, writer.take());
-        let (begun, ended, feeder) = (vec![crowding], Vec::new(), &mut worker.slots().feeder);
-        feeder.broadcast(Feed::SourceChanges { slot, begun, ended });
-        feeder.broadcast(Feed::Routes {
-            slot,
-            session,
-            routes,
-        });
+        crowd(worker, 1);
         (0..10).for_each(|_| _ = worker.step(*now));
         self::session(worker, 2).replica.discard();
     }));
@@ -212,6 +221,69 @@ fn so_it_does_if_one_is_evicted_after_others_were_cleared() {
 #[should_panic = "bug 160"]
 fn so_it_does_if_every_question_has_an_eviction_for_seconds() {
     assert!(waits_for_the_path_after(4, SECOND, evict), "bug 160");
+}
+
+/// A node with 200 more peers, whose first has just withdrawn the prefix.
+fn after_a_withdrawal(now: Instant) -> Worker {
+    let mut worker = lone_node_with(&CONFIG.replace("10.0.0.1", "10.0.0.0/24"), now);
+    (1..202).for_each(|host| connect(&mut worker, host, now));
+    session(&mut worker, 1).replica.apply(announcement());
+    (0..3 * rib::SHARDS).for_each(|_| _ = withdraws(&mut worker, now));
+    assert!(is_advertised(&worker));
+    session(&mut worker, 1).replica.apply(withdrawal());
+    worker
+}
+
+/// Takes a step, and says whether the prefix is gone.
+fn withdraws(worker: &mut Worker, now: Instant) -> bool {
+    worker.step(now);
+    commit(worker);
+    !is_advertised(worker)
+}
+
+/// The shards ignore such a peer at once, so it would not help to parse its input ahead of its end.
+#[test]
+#[should_panic = "bug 160"]
+fn so_it_does_if_the_shards_evict_one_in_every_question_for_seconds() {
+    let mut now = Instant::now();
+    let worker = &mut after_a_withdrawal(now);
+    for host in 2..20 {
+        session(worker, host).replica.apply(churn(128));
+        session(worker, host).replica.apply(announcement());
+        crowd(worker, host);
+        now += SECOND;
+        let is_waiting = |it: &mut Session| it.has_input() && !it.fsm.has_ended();
+        let (slot, id) = (slot_of(peer(host)).0, SessionId(host.into()));
+        while sessions(worker, slot).by_id(id).is_some_and(is_waiting) {
+            assert!(!withdraws(worker, now), "bug 160");
+        }
+    }
+}
+
+/// A script clears a peer in every step, 0.2 s apart, each time just as that one's `input` has come.
+/// Returns in which step of 200 another peer's withdrawal takes effect.
+fn steps_despite_clearing(input: impl Fn(u8) -> Record) -> Option<usize> {
+    let mut now = Instant::now();
+    let worker = &mut after_a_withdrawal(now);
+    (0..200).position(|step| {
+        session(worker, step + 2).replica.apply(input(step));
+        worker.slots().clear(peer(step + 2), "cleared");
+        now += SECOND / 5;
+        withdraws(worker, now)
+    })
+}
+
+/// Only UPDATEs may hold a withdrawal up, and while they come the input is not quiet (P3).
+#[test]
+fn a_script_that_clears_peers_holds_no_withdrawal_up_once_the_input_is_quiet() {
+    for quiet_from in [0, 100] {
+        let steps = steps_despite_clearing(|step| match usize::from(step) < quiet_from {
+            true => announcement(),
+            false => Record::Input(bgp::KEEPALIVE.to_vec().into()),
+        });
+        let is_prompt = steps.is_some_and(|it| (quiet_from..quiet_from + 10).contains(&it));
+        assert!(is_prompt, "{steps:?}, quiet from {quiet_from}");
+    }
 }
 
 /// What the node says of a session that has `first` ahead of an announcement.

@@ -413,6 +413,36 @@ fn a_fault_that_begins_as_doors_move_ends_no_session_with_a_hold_time_of_3_s() {
     tell(3, hasty, |script| script.lose_flow_before_its_door(5));
 }
 
+/// A wrong accusation must be over soon, as the doors have to rest before the right one counts.
+#[test]
+fn a_trial_between_two_nodes_is_quick_enough_for_a_hold_time_of_3_s() {
+    let hasty = |plan: &mut Plan| {
+        many_doors(plan);
+        plan.wake_peers = false;
+        plan.prefixes = (0..600).map(crate::plan::prefix).collect();
+        plan.peers.iter_mut().for_each(|peer| peer.hold_time = 3);
+    };
+    tell(2, hasty, |script| {
+        script.world.run_for(seconds(2))?;
+        let holder = script.world.router.door_holder(1);
+        let mut machines = script.world.machines.iter();
+        script.world.defect = Some(Defect {
+            nodes: Vec::from_iter(machines.position(|it| Some(it.mac) == holder)),
+            outward: false,
+            inward: true,
+            scope: Scope::FlowToDoor(script.world.peers[1].profile.end()),
+            over: 1000,
+            percent: 100,
+        });
+        for _ in 0..8 {
+            script.world.flap(1)?;
+            script.world.run_for(seconds(3))?;
+        }
+        script.world.defect = None;
+        Ok(())
+    });
+}
+
 /// A node returns, and takes doors and sessions over. The new owner never hears the peer.
 #[test]
 fn a_fault_that_begins_as_sessions_move_ends_none() {
