@@ -134,7 +134,7 @@ fn so_it_does_if_the_peer_is_closed_for_what_it_costs() {
 /// Has the shards evict a peer, for too many paths to one route.
 fn crowd(worker: &mut Worker, host: u8) {
     let crowding = Source {
-        session: SessionId(100 + u64::from(host)),
+        session: SessionId(1000 + u64::from(host)),
         address: peer(host),
         router_id: [10, 0, 0, 1].into(),
         asn: 65000,
@@ -248,7 +248,7 @@ fn so_it_does_if_the_shards_evict_one_in_every_question_for_seconds() {
     let mut now = Instant::now();
     let worker = &mut after_a_withdrawal(now);
     for host in 2..20 {
-        session(worker, host).replica.apply(churn(128));
+        session(worker, host).replica.apply(churn(600));
         session(worker, host).replica.apply(announcement());
         crowd(worker, host);
         now += SECOND;
