@@ -443,6 +443,47 @@ fn a_trial_between_two_nodes_is_quick_enough_for_a_hold_time_of_3_s() {
     });
 }
 
+/// The pretender comes in by the sound node, and falls silent every 4 s.
+#[test]
+#[should_panic(expected = "P1")]
+fn so_it_is_while_another_peer_pretends() {
+    let hasty = |plan: &mut Plan| {
+        many_doors(plan);
+        for (number, peer) in plan.peers.iter_mut().enumerate() {
+            peer.hold_time = if number < 2 { 3 } else { 90 };
+        }
+    };
+    let holder = |script: &Script, peer| {
+        let mac = script.world.router.door_holder(peer);
+        (script.world.machines.iter()).position(|it| Some(it.mac) == mac)
+    };
+    for (victim, lead) in (0..2).flat_map(|peer| (0..8).map(move |it| (peer, millis(500) * it))) {
+        tell(2, hasty, |script| {
+            script.world.run_for(seconds(2))?;
+            let is_apart = |&peer: &usize| holder(script, peer) != holder(script, victim);
+            let pretender = Vec::from_iter((2..6).find(is_apart));
+            script.world.muted = pretender.clone();
+            script.world.run_for(lead)?;
+            script.world.defect = Some(Defect {
+                nodes: Vec::from_iter(holder(script, victim)),
+                outward: false,
+                inward: true,
+                scope: Scope::FlowToDoor(script.world.peers[victim].profile.end()),
+                over: 0,
+                percent: 100,
+            });
+            for _ in 0..6 {
+                script.world.muted = pretender.clone();
+                script.world.run_for(millis(2750))?;
+                script.world.muted.clear();
+                script.world.run_for(millis(1250))?;
+            }
+            script.world.defect = None;
+            Ok(())
+        });
+    }
+}
+
 /// A node returns, and takes doors and sessions over. The new owner never hears the peer.
 #[test]
 fn a_fault_that_begins_as_sessions_move_ends_none() {
