@@ -22,6 +22,6 @@ The longer patience lost no session that was kept before. Three cases lose sessi
 
 - One door, large packets lost and `wake_peers` off, for a peer that never sends smaller ones: with two nodes, or with three and a hold time of 3 s. P8 assumes otherwise, and with `wake_peers` on none was lost.
 - The same loss with two nodes and the peer also unheard for 2.5 s. With `wake_peers` on none was lost.
-- Two nodes, six doors, a hold time of 3 s, a lost flow and a pretender, all at once: 5 of 30 timings. None at 9 s, with one door, or with more nodes. It was not traced.
+- Two nodes, six doors, a hold time of 3 s, a lost flow and a pretender, all at once: 5 of 30 timings. None at 9 s, with one door, or with more nodes. That is [bug 196](bug-196-all-nodes-accused-at-once.md).
 
 **Wrong guesses.** We suspected the leader, which gives such a node its role back with no hold-down; but the node had asked for that. A story that began the fault just as doors moved did not show the bug in 108 runs, and was not kept.
