@@ -36,6 +36,8 @@ pub(crate) struct Evidence {
     pub(crate) copy_sets: Arc<BTreeSet<BTreeSet<NodeId>>>,
     /// Two workers have lately been behind the log at the same time.
     pub(crate) is_overloaded: bool,
+    /// Under `routed` steering there are none.
+    pub(crate) has_doors: bool,
     /// Since a node was last taken out for anything but its death.
     pub(crate) since_removal: Duration,
 }

@@ -235,7 +235,7 @@ fn judge_paths(
     timing: Timing,
     verdict: &mut Verdict,
 ) {
-    let Some(peers::Finding { fault, overdue }) = peers::compare(evidence, node, timing) else {
+    let Some(peers::Finding { fault, overdue }) = peers::compare(evidence, id, timing) else {
         if node.role != Role::Full && node.healthy_for >= hold_down(node, timing) {
             verdict.remedies.push(Remedy::Restore(id));
         }
@@ -265,7 +265,7 @@ fn judge_return(
     unreachable.retain(|&other| is_colleague(other));
     // A node that has just started is given the time to connect, and to find its gateways.
     let is_undecided = links::has_new_fault(evidence, id, is_colleague, timing)
-        || peers::compare(evidence, node, timing).is_some_and(|it| it.overdue.is_none());
+        || peers::compare(evidence, id, timing).is_some_and(|it| it.overdue.is_none());
     let is_heard = !unreachable.contains(&evidence.leader) && !evidence.is_most(unreachable.len());
     if is_heard && node.is_responsive(timing) && node.is_working() {
         verdict.audible.insert(id);

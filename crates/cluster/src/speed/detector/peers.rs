@@ -5,6 +5,8 @@
 
 use std::time::Duration;
 
+use ids::NodeId;
+
 use super::evidence::{Evidence, NodeEvidence};
 use crate::health::{Fault, PeerPath, Role};
 use crate::timing::{RECENT, Timing};
@@ -16,36 +18,33 @@ pub(super) struct Finding {
 }
 
 /// The worst fault of a node's paths for which moving its doors or sessions would help.
-pub(super) fn compare(evidence: &Evidence, node: &NodeEvidence, timing: Timing) -> Option<Finding> {
-    let findings = (0..node.paths.len()).filter_map(|ip| compare_in(ip, evidence, node, timing));
+pub(super) fn compare(evidence: &Evidence, id: NodeId, timing: Timing) -> Option<Finding> {
+    let versions = 0..evidence.nodes[&id].paths.len();
+    let findings = versions.filter_map(|ip| compare_in(ip, evidence, id, timing));
     findings.max_by_key(|it| (it.overdue.is_some(), it.fault))
 }
 
-fn compare_in(
-    ip: usize,
-    evidence: &Evidence,
-    node: &NodeEvidence,
-    timing: Timing,
-) -> Option<Finding> {
+fn compare_in(ip: usize, evidence: &Evidence, id: NodeId, timing: Timing) -> Option<Finding> {
+    let node = &evidence.nodes[&id];
     let (path, lasted) = node.paths[ip];
     let fault = fault(path)?;
-    // Any peer can raise a suspicion, which must not keep packets where they are known to be lost.
-    let role = |node: &NodeEvidence, ip: usize| match fault {
-        Fault::Unheard => role_for(node.paths[ip].0),
-        _ => proven_role(node, ip),
-    };
-    let better = evidence.in_service().filter(|(_, other)| {
-        let is_no_worse = |ip: usize| {
-            role(other, ip) <= role(node, ip) && proven_role(other, ip) <= proven_role(node, ip)
-        };
+    let better = evidence.in_service().filter(|&(other_id, other)| {
+        // Any peer can raise a suspicion, which must not keep packets where they are known to be lost.
+        let is_no_worse = |ip: usize| proven_role(other, ip) <= proven_role(node, ip);
+        // Suspected doors are tried in turn, or some peers could prevent another's trial by accusing
+        // all other nodes. Racks give way by themselves.
+        let is_less_suspect = suspected_for(other).is_none_or(|it| {
+            evidence.has_doors && (Some(it), other_id) < (suspected_for(node), id)
+        });
         other.is_responsive(timing)
             && other.is_working()
-            && role(other, ip) < fault.role()
+            && proven_role(other, ip) < fault.role()
             && (0..node.paths.len()).all(is_no_worse)
+            && (fault != Fault::Unheard || is_less_suspect)
     });
     let lasted = lasted.min(better.map(|(_, other)| other.paths[ip].1).max()?);
 
-    let sharing = (evidence.in_service()).filter(|(_, other)| role(other, ip) >= fault.role());
+    let sharing = (evidence.in_service()).filter(|(_, it)| proven_role(it, ip) >= fault.role());
     let is_useful = |&(path, _): &(PeerPath, _)| {
         matches!(path, PeerPath::Up | PeerPath::NoIngress | PeerPath::Unheard)
     };
@@ -75,15 +74,14 @@ fn fault(path: PeerPath) -> Option<Fault> {
     }
 }
 
-/// What a node is fit for in the IP version of this path.
-fn role_for(path: PeerPath) -> Role {
-    fault(path).map_or(Role::Full, Fault::role)
+/// What a node is fit for in an IP version, on the nodes' own evidence alone.
+fn proven_role(node: &NodeEvidence, ip: usize) -> Role {
+    let proven = fault(node.paths[ip].0).filter(|&it| it != Fault::Unheard);
+    proven.map_or(Role::Full, Fault::role)
 }
 
-/// The same, on the nodes' own evidence alone.
-fn proven_role(node: &NodeEvidence, ip: usize) -> Role {
-    match node.paths[ip].0 {
-        PeerPath::Unheard => Role::Full,
-        path => role_for(path),
-    }
+/// For how long a peer's silence has accused it, in either IP version.
+fn suspected_for(node: &NodeEvidence) -> Option<Duration> {
+    let unheard = node.paths.iter().filter(|it| it.0 == PeerPath::Unheard);
+    unheard.map(|&(_, lasted)| lasted).max()
 }

@@ -445,7 +445,6 @@ fn a_trial_between_two_nodes_is_quick_enough_for_a_hold_time_of_3_s() {
 
 /// The pretender comes in by the sound node, and falls silent every 4 s.
 #[test]
-#[should_panic(expected = "P1")]
 fn so_it_is_while_another_peer_pretends() {
     let hasty = |plan: &mut Plan| {
         many_doors(plan);
@@ -474,6 +473,64 @@ fn so_it_is_while_another_peer_pretends() {
             });
             for _ in 0..6 {
                 script.world.muted = pretender.clone();
+                script.world.run_for(millis(2750))?;
+                script.world.muted.clear();
+                script.world.run_for(millis(1250))?;
+            }
+            script.world.defect = None;
+            Ok(())
+        });
+    }
+}
+
+/// The doors must rest after the pretenders' trials, and again after a wrong accusation.
+#[test]
+#[should_panic(expected = "P1")]
+fn so_it_is_among_three_nodes_while_several_peers_pretend() {
+    tell_of_pretenders(3, many_doors);
+}
+
+#[test]
+fn peers_that_pretend_in_two_racks_do_not_prevent_the_trial_of_the_third() {
+    tell_of_pretenders(9, |plan| {
+        many_doors(plan);
+        plan.doors.clear();
+        (plan.routed, plan.near_rack, plan.zones) = (true, None, Some(3));
+    });
+}
+
+/// One of three nodes loses a peer's flow. The peers that come in by the others fall silent every 4 s.
+fn tell_of_pretenders(hold_time: u16, adjust: fn(&mut Plan)) {
+    let adjust = |plan: &mut Plan| {
+        adjust(plan);
+        for (number, peer) in plan.peers.iter_mut().enumerate() {
+            peer.hold_time = if number < 2 { hold_time } else { 90 };
+        }
+    };
+    let entry = |Script { world, .. }: &Script, peer: usize| {
+        if world.plan.routed {
+            return (world.fabric).next_hop(peer, world.peers[peer].profile.family(), world.now);
+        }
+        let mac = world.router.door_holder(peer);
+        world.machines.iter().position(|it| Some(it.mac) == mac)
+    };
+    for (victim, calm, lead) in [(0, 2850, 3000), (1, 2165, 3500), (0, 2836, 3600)] {
+        tell(3, adjust, |script| {
+            script.world.run_for(millis(calm))?;
+            let is_apart = |&peer: &usize| entry(script, peer) != entry(script, victim);
+            let pretenders = Vec::from_iter((2..6).filter(is_apart));
+            script.world.muted = pretenders.clone();
+            script.world.run_for(millis(lead))?;
+            script.world.defect = Some(Defect {
+                nodes: Vec::from_iter(entry(script, victim)),
+                outward: false,
+                inward: true,
+                scope: Scope::FlowToDoor(script.world.peers[victim].profile.end()),
+                over: 0,
+                percent: 100,
+            });
+            for _ in 0..6 {
+                script.world.muted = pretenders.clone();
                 script.world.run_for(millis(2750))?;
                 script.world.muted.clear();
                 script.world.run_for(millis(1250))?;
