@@ -80,6 +80,18 @@ Whether an ADD-PATH id is kept under churn is not judged. The order of two paths
 loosely under P4, though exactly under P3. So is which of several paths should have been sent, and so is all that differs between
 versions of the rules while more than one may be in force. A withdrawal to a source is not judged for a prefix that it ever announced.
 
+## The latest result
+
+At `bee826f` a second reader ran all 55 parts, 160 cases and 18 scenarios, once each. [The list of promises](../docs/promises.md) has the result for each row.
+**All passed but five cases of the open bugs 47, 81, 118 and 149,** which are expected to fail. No new bug showed.
+
+- The parts, the cases and `half-broken` ran eight at a time on four cores each, with three quiet cases beside them at first. The other small scenarios had eight cores each.
+- `kestrel`, `kestrel-kill`, `kestrel-midtable`, `kestrel-flap` and `eighty-feeds` each had the whole machine. `kestrel` ran inside `slow_load`: it passed, but its load took 7.93 s, for a target of 6.
+- No client of `sleepers` had to call again, so its new excuse was not used.
+- The other open bugs are shown by unit tests and the simulator, so a pass here says nothing about them. The checks by hand (upgrades, the package, systemd and `make bench`) were not run.
+
+The sections below are older. Where they call a finding open, that was so at the time; [the list of bugs](bugs.md) says what is open now.
+
 ## The result
 
 All 55 parts were run once at commit `580cf2c`, with the mended `move` that is described below. Five labs ran side by side, at a load of 15 to 91 on 32 cores.
