@@ -1,6 +1,6 @@
 # What the fixes cost
 
-Each `bug-*.md` has its own cost. This is the sum, from `e0e26f4`, before the first of them, to `1111831`.
+Each `bug-*.md` has its own cost. This is the sum, from `e0e26f4`, before the first of them, to `1111831`, and again to `bee826f`, which lacks only the fix of bug 196.
 
 ## Speed
 
@@ -38,6 +38,30 @@ These costs also showed in two earlier comparisons of the same kind, with `21ecc
 
 On this machine the newer commit misses [the target](../docs/performance.md) of 6 s for `load`, which the older meets by its median. Both miss that of 120 ms for the fault p99.
 That is [bug 149](bug-149-missed-targets.md). On another machine `load` took about 7 s at both commits.
+
+### Again at `bee826f`
+
+The same comparison, on a far busier host: the processors waited for it for 396 to 582 s in the older commit's turns, and 409 to 628 s in the newer's. So these figures can be held against each other,
+but not against those above, and the percentiles say little. All twelve runs passed, no session was lost, and no healthy node was taken out.
+
+| median (range) | `e0e26f4` | `bee826f` |
+| --- | --- | --- |
+| `kestrel`: `load`, s | 7.47 (6.97 to 8.80) | 11.08 (10.04 to 11.37) |
+| `join`, s | 2.91 (2.66 to 3.02) | 3.42 (2.97 to 3.66) |
+| p99, skewed burst, ms | 375 (84 to 387) | 288 (250 to 522) |
+| p99, even burst, ms | 492 (130 to 2849) | 314 (273 to 349) |
+| `withdraw`, s | 11.66 (10.89 to 13.25) | 11.16 (11.11 to 11.82) |
+| `announce`, s | 9.65 (9.11 to 10.50) | 11.14 (10.61 to 11.64) |
+| peak memory of a node, MiB | 295 (292 to 303) | 333 (331 to 334) |
+| `kestrel-kill`: `load`, s | 6.42 (6.41 to 6.97) | 10.95 (9.69 to 11.09) |
+| `join`, s | 2.63 (2.51 to 2.87) | 3.02 (2.90 to 3.21) |
+| fault p99, a node dies, ms | 256 (185 to 388) | 224 (216 to 281) |
+| fault p99, the leader dies, ms | 412 (374 to 903) | 416 (358 to 416) |
+| longest takeover, s | 0.36 (0.36 to 0.37) | 0.35 (0.33 to 0.37) |
+| `peel`, s | 13.75 (11.46 to 15.67) | 10.04 (10.03 to 10.32) |
+| peak memory of a node, MiB | 296 (295 to 297) | 332 (331 to 332) |
+
+`load` again takes half as long again, `join` a sixth longer, and a node some 35 MiB more. So the fixes since `1111831` add no cost that this can show.
 
 ## Formats and the protocol
 
