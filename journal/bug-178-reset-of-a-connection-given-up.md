@@ -18,3 +18,5 @@ The old lab failed twice of twice, with 29 and 11 such lines and no other. The n
 288 power cuts of the phase `corrupt-disk` on an overloaded machine showed nothing of the kind.
 
 **The cost.** None: the program is unchanged.
+
+**A second reader** read the change, and [found the check as strict](changed-tests.md) as before.

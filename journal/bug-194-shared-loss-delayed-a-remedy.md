@@ -24,3 +24,5 @@ Five nodes at 5, 10 and 20% did as without it. Beside the faulty node a healthy 
 
 **Still open.** A single link, which looks just like chance; a whole node where all lose over an eighth; and 3 runs of about 330 with a whole node at 10% or among three, which took up to 3.2 s.
 The wait stays, because without it shared loss alone takes out healthy nodes, in 28 runs of 80 at 10%. `shared_loss_does_not_keep_one_link_that_loses_large_packets_for_over_3_s` is expected to fail.
+
+The fix has only been read by somebody else, who did not try to break it with a test.

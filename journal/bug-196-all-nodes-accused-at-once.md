@@ -25,3 +25,5 @@ A node that still holds a door does not end its trial early, so both stay accuse
 **What is open.** The three timings that are left have another cause. Pretenders have the doors moved just as the fault begins, and no accusation counts while the doors rest for 1.5 s. The victim, whose last frame is older than the move,
 then has another node tried than the one that loses its flow, and the second rest outlasts its hold time. None of 20 timings lost a session with a hold time of 9 s, or with four nodes.
 No fix was tried: the rest is what keeps a peer from having doors always on the move. `so_it_is_among_three_nodes_while_several_peers_pretend` is expected to fail.
+
+**A second reader** read the fix, and did not try to break it with a new test. The three changed rows are as strict: each still lists all remedies, and the faulty node's are the same.
