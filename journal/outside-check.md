@@ -90,6 +90,10 @@ At `bee826f` a second reader ran all 55 parts, 160 cases and 18 scenarios, once 
 - No client of `sleepers` had to call again, so its new excuse was not used.
 - The other open bugs are shown by unit tests and the simulator, so a pass here says nothing about them. The checks by hand (upgrades, the package, systemd and `make bench`) were not run.
 
+**After that only the fix of bug 196 changed the program,** at `d791e95`. The whole list has not run on it. These did, once each, and passed: the parts `door` and `half-dead`, all of `half-broken`, and the cases
+`door_deaf_to_peers`, `door_flow`, `door_from_start`, `routed_port_deaf_to_peers`, `short_hold` and both of `statements silent_peers`.
+The outside checker of Kestrel's size passed `maintenance-night` and `split-fabric` twice each, on 24 cores beside those runs. The slowest table took 17.0 s to converge. Only `split-fabric` lost sessions, as many as ever, where it cuts nodes off past the hold time.
+
 The sections below are older. Where they call a finding open, that was so at the time; [the list of bugs](bugs.md) says what is open now.
 
 ## The result
