@@ -98,10 +98,10 @@ Another, about a joiner that is dropped and named again within one snapshot of t
 ## The links, and the program's other threads
 
 Doubts about the start and the API gave bugs 184 to 186. The rest was only read, and nothing was found in: the keys, numbers and sockets of heartbeats, the hello and whose name it proves, a caller that is removed during its handshake,
-the framing of a connection, the order of a save's writes and syncs, a save that fails or is stuck, signals before and during a stop, the mailboxes, the log's queue, and the watchdog's main loop. Three things were not tried.
+the framing of a connection, the order of a save's writes and syncs, a save that fails or is stuck, signals before and during a stop, the mailboxes, the log's queue, and the watchdog's main loop. Of three doubts, the first and the last were not tried.
 
 - The kernel's limit on a silent connection probably also ends one whose reader has taken nothing for 5 s. Such a reader is out of service by then, and both ends send again.
-- A saved file that cannot be read for a passing reason counts as an empty disk, and is then replaced. Founding allows for one such disk, but a cluster of one has no other.
+- A saved file that could not be read for a passing reason counted as an empty disk, and was then replaced. That is [bug 197](bug-197-unread-disk-overwritten.md).
 - A summary asks the nodes at slightly different moments, so a session that moves just then may be counted twice.
 
 ## TCP and the frames

@@ -6,7 +6,7 @@
 use std::{
     fs::{self, File, TryLockError},
     io::{self, Write},
-    os::unix::fs::OpenOptionsExt,
+    os::unix::fs::{MetadataExt, OpenOptionsExt},
     path::{Path, PathBuf},
 };
 
@@ -38,9 +38,10 @@ impl DataDir {
         Ok(Self { path, folder })
     }
 
-    /// What was last saved. A file that the disk has lost counts as none: other nodes have copies.
-    /// But wrong permissions tend to be wrong on every node, and all copies would be overwritten.
-    pub(crate) fn load(&self) -> anyhow::Result<Option<Vec<u8>>> {
+    /// What was last saved. A node that starts without it will overwrite it, and most reasons why it cannot
+    /// be read pass, or strike all nodes alike. So only a damaged file counts as none, and only where
+    /// other nodes have copies, as a cluster must form although one disk is bad.
+    pub(crate) fn load(&self, has_fellows: bool) -> anyhow::Result<Option<Vec<u8>>> {
         let path = self.path.join(STATE);
         let name = path.display();
         match fs::read(&path) {
@@ -49,7 +50,20 @@ impl DataDir {
             Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
                 bail!("cannot read {name}: {error}; give it to the user that runs the node")
             }
-            Err(error) => warn!(%error, "cannot read {name}; starting without it"),
+            Err(error) if has_fellows && is_damage(&error) => {
+                warn!(%error, "cannot read {name}; starting without it");
+                match keep(&path) {
+                    Ok(kept) => warn!(
+                        "it is kept as {}, in case the disk recovers",
+                        kept.display()
+                    ),
+                    Err(error) => warn!(%error, "nor can it be kept"),
+                }
+            }
+            Err(error) => bail!(
+                "cannot read {name}: {error}; try again, or remove it to start without the saved \
+                 configuration"
+            ),
         }
         Ok(None)
     }
@@ -71,6 +85,23 @@ impl DataDir {
     }
 }
 
+/// A bad sector, or a checksum or structure of the file system that is wrong.
+fn is_damage(error: &io::Error) -> bool {
+    matches!(
+        error.raw_os_error(),
+        Some(libc::EIO | libc::EBADMSG | libc::EUCLEAN)
+    )
+}
+
+/// Gives a file a second name, which no save replaces and no other file gets.
+fn keep(path: &Path) -> io::Result<PathBuf> {
+    let kept = path.with_extension(format!("unread-{}", path.symlink_metadata()?.ino()));
+    match fs::hard_link(path, &kept) {
+        Err(error) if error.kind() != io::ErrorKind::AlreadyExists => Err(error),
+        _ => Ok(kept),
+    }
+}
+
 /// Closing is not enough while a child that is being started shares the descriptor.
 impl Drop for DataDir {
     fn drop(&mut self) {
@@ -86,12 +117,42 @@ mod tests {
     fn the_last_save_is_found_by_the_next_user_and_there_is_one_user_at_a_time() {
         let folder = tempfile::tempdir().unwrap();
         let first = DataDir::open(folder.path()).unwrap();
-        assert_eq!(first.load().unwrap(), None);
+        assert_eq!(first.load(false).unwrap(), None);
         first.save(b"a long first version").unwrap();
         first.save(b"second").unwrap();
         assert!(DataDir::open(folder.path()).is_err());
         drop(first);
         let second = DataDir::open(folder.path()).unwrap();
-        assert_eq!(second.load().unwrap().unwrap(), b"second");
+        assert_eq!(second.load(false).unwrap().unwrap(), b"second");
+    }
+
+    /// A folder whose file is a link to `target`.
+    fn linked_to(target: &str) -> (tempfile::TempDir, DataDir) {
+        let folder = tempfile::tempdir().unwrap();
+        std::os::unix::fs::symlink(target, folder.path().join(STATE)).unwrap();
+        let disk = DataDir::open(folder.path()).unwrap();
+        (folder, disk)
+    }
+
+    /// Nothing is mapped at its start, so reading it fails as a bad sector does.
+    const DAMAGED: &str = "/proc/self/mem";
+
+    #[test]
+    fn a_file_that_cannot_be_read_is_not_taken_for_an_empty_disk() {
+        let (_folder, in_a_loop) = linked_to(STATE);
+        assert!(in_a_loop.load(false).is_err() && in_a_loop.load(true).is_err());
+        let (_folder, damaged) = linked_to(DAMAGED);
+        assert!(damaged.load(false).is_err());
+    }
+
+    #[test]
+    fn a_damaged_file_keeps_no_node_from_its_fellows_and_outlasts_the_next_save() {
+        let (folder, disk) = linked_to(DAMAGED);
+        (0..2).for_each(|_| assert_eq!(disk.load(true).unwrap(), None));
+        disk.save(b"new").unwrap();
+        assert_eq!(disk.load(true).unwrap().unwrap(), b"new");
+        let files = fs::read_dir(folder.path()).unwrap();
+        let kept = files.filter_map(|it| it.unwrap().path().read_link().ok());
+        assert_eq!(Vec::from_iter(kept), [Path::new(DAMAGED)]);
     }
 }
