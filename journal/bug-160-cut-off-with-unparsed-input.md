@@ -24,10 +24,20 @@ and a barrier is void if any node leaves service.
 **Still open.** A gap remains if every question has a cut-off, two of them for `Cost` and over 2 s apart, and the prefix's only path passes from each of those sessions to the next unseen.
 `so_it_does_if_every_question_has_an_eviction_for_seconds` is expected to fail, and so is the test after it. Where a question takes over 2 s, two such sessions are enough.
 
-**No rule closes it for every configuration.** Let an import policy make 64 KB of a small attribute set. A peer withdraws so many prefixes that one such path for each is past the budget. Addresses of a range announce them all,
-with distinct sets, each before the last is evicted, and go on for ever. They have done nothing wrong until that input is acknowledged, so we cannot hold the ACK back without slowing honest peers (I11).
-Each prefix then always has an acknowledged path. To withdraw one breaks I8. To keep an old route breaks the promise that flapping peers cannot keep a withdrawn route alive. To replace them all breaks I9.
-So one of the three must give, and it is I8, after 2 s, for prefixes that only evicted peers announce.
+**No rule closes it within the invariants.** Let an import policy make 64 KB of a small attribute set, and a peer withdraw so many prefixes that one such path for each is past the budget. Addresses of a range announce them all,
+with distinct sets, each just before the last is ended, and go on for ever. Until a session's input is imported, nothing tells it from an honest one, so what is done to it before then is done to honest peers too.
+Either some moment comes at which no session has acknowledged paths for those prefixes, or none does. That leaves five ways, and each breaks something.
+
+| such a moment | how | what gives |
+| --- | --- | --- |
+| comes | The next session is ended together with the last, as when evictions are batched. | An honest peer loses its session for another's cost (P6, I11). |
+| comes | The next session's ACK is held back until the last has ended. | An honest peer's ACKs wait behind another's data (I11, I12). |
+| never comes | The old routes are replaced, as when evictions are deferred. | The budget (I9). |
+| never comes | The old routes stay. | Peers keep another's withdrawn route alive for ever (P2). |
+| never comes | The old routes are withdrawn. | I8. |
+
+We take the last, after 2 s, as it harms only prefixes that have just passed through evicted peers. The second is the only other that gives no wrong answer and ends no session by design: after 2 s, every node would stop acknowledging input until
+a question had no cut-off. It was not built. It needs a new message between nodes, and lets whoever can be evicted again and again stall every peer's input, KEEPALIVEs included, for as long as their own takes to drain.
 
 **Four attempts for input that would fit** were built, and tried on a lone worker. None was kept.
 
@@ -44,6 +54,9 @@ The first three cannot help a session that is quarantined or fails the parser, a
 **A script that clears peers** could hold all withdrawals up for over 30 s with no route changing, if in every question it hit a peer whose KEEPALIVE or OPEN was acknowledged and unparsed. Any message counted as lost input.
 Now only an UPDATE does, or a broken header. So `Order` needs no bound of its own: once the input is quiet, the next question drains it, and the one after that has no cut-off.
 `a_script_that_clears_peers_holds_no_withdrawal_up_once_the_input_is_quiet` failed before. It was not seen on real processes.
+
+A second reader tried to break that, and could not. `an_update_is_noticed_behind_any_other_messages_and_from_its_last_byte` hides UPDATEs of the least and the greatest length behind other messages, whole and cut short.
+`no_gap_comes_of_a_cleared_peer_whose_last_unparsed_input_is_no_update` clears a peer at each step of its path's way. The first fails if only one message is looked at, and the second if no UPDATE counts.
 
 **Tests.** In `node/src/sessions/slot/cut_off_tests.rs`, `a_barrier_waits_for_the_path_that_followed_that_of_a_cleared_peer` and the two after it show the gap if the barrier ignores the news. The next three
 (`…_sessions_that_began_later`, `…_new_configurations_end_them`, `…_they_are_evicted`) show it if the barrier asks only once more. `what_a_peer_sends_is_never_a_cause_to_ask_again_and_again`,

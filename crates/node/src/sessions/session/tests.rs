@@ -33,7 +33,7 @@ pub(crate) fn taken_over(input: Vec<u8>, now: Instant) -> Session {
     taken_over_in(dialect(), input, now)
 }
 
-fn taken_over_in(dialect: Dialect, input: Vec<u8>, now: Instant) -> Session {
+pub(crate) fn taken_over_in(dialect: Dialect, input: Vec<u8>, now: Instant) -> Session {
     let config = Config::parse(CONFIG).unwrap();
     let origin = Origin {
         password: None,

@@ -14,7 +14,7 @@ use crate::Worker;
 use crate::feed::{Cause, Feed};
 use crate::sessions::journal::{Phase, Record};
 use crate::sessions::session::Session;
-use crate::sessions::session::tests::{CONFIG, dialect, taken_over};
+use crate::sessions::session::tests::{CONFIG, dialect, taken_over, taken_over_in};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -283,6 +283,76 @@ fn a_script_that_clears_peers_holds_no_withdrawal_up_once_the_input_is_quiet() {
         });
         let is_prompt = steps.is_some_and(|it| (quiet_from..quiet_from + 10).contains(&it));
         assert!(is_prompt, "{steps:?}, quiet from {quiet_from}");
+    }
+}
+
+/// Whether clearing a peer costs a question, when all of `input` is acknowledged and none is parsed.
+fn is_cut_off_with(input: &[u8], max_message: usize) -> bool {
+    let now = Instant::now();
+    let dialect = bgp::Dialect {
+        max_message,
+        ..dialect()
+    };
+    let session = taken_over_in(dialect, input.to_vec(), now);
+    let end = Record::Phase(Box::new(Phase::Closing("cleared".into())));
+    session.cut_off_by(&end).is_some()
+}
+
+#[test]
+fn an_update_is_noticed_behind_any_other_messages_and_from_its_last_byte() {
+    let framed = |kind: u8, len: u16| {
+        let mut message = [&[0xff; 16][..], &len.to_be_bytes(), &[kind]].concat();
+        message.resize(len.into(), 0);
+        message
+    };
+    let [open, notification, keepalive] = [framed(1, 29), framed(3, 21), framed(4, 19)];
+    // Its body looks like the start of a KEEPALIVE that would hide what follows.
+    let mut refresh = framed(5, 60);
+    refresh[42..].copy_from_slice(&keepalive[..18]);
+    let others = [Vec::new(), open, notification, keepalive, refresh];
+    for max_message in [4096, u16::MAX] {
+        let pairs = (others.iter()).flat_map(|a| others.iter().map(move |b| [&a[..], b].concat()));
+        for ahead in pairs.chain([framed(5, max_message), framed(4, 19).repeat(10_000)]) {
+            for update in [framed(2, 23), framed(2, max_message)] {
+                let whole = ahead.len() + update.len();
+                let input = [&ahead[..], &update, &framed(4, 19)].concat();
+                let around = [ahead.len(), ahead.len() + 18, ahead.len() + 19, whole - 1];
+                for len in around.into_iter().chain([whole, whole + 1, input.len()]) {
+                    let is_noticed = is_cut_off_with(&input[..len], max_message.into());
+                    assert_eq!(is_noticed, len >= whole, "{len} of {whole} bytes");
+                }
+            }
+        }
+    }
+    // Before an OPEN has been parsed, nobody knows that so long a message is allowed.
+    let input = [framed(5, 5000), framed(2, 23)].concat();
+    assert!(is_cut_off_with(&input, 4096));
+}
+
+/// Peer 2's path is parsed, or about to be, in the very steps in which it is cleared, and only a KEEPALIVE
+/// follows. Peer 3's is acknowledged just before, and has to wait behind other routes.
+#[test]
+fn no_gap_comes_of_a_cleared_peer_whose_last_unparsed_input_is_no_update() {
+    for (steps, churned) in (0..12).flat_map(|steps| [0, 8, 100, 600].map(|it| (steps, it))) {
+        let mut now = Instant::now();
+        let worker = &mut after_a_withdrawal(now);
+        let mut run = |worker: &mut Worker, count| {
+            for _ in 0..count {
+                now += Duration::from_millis(1);
+                assert!(!withdraws(worker, now), "{steps} steps, {churned} UPDATEs");
+            }
+        };
+        session(worker, 2).replica.apply(churn(churned));
+        session(worker, 2).replica.apply(announcement());
+        run(worker, steps);
+        let keepalive = Record::Input(bgp::KEEPALIVE.to_vec().into());
+        session(worker, 2).replica.apply(keepalive);
+        session(worker, 3).replica.apply(churn(600));
+        session(worker, 3).replica.apply(announcement());
+        worker.slots().clear(peer(2), "cleared");
+        run(worker, 100);
+        let paths = worker.shards().explain(wanted(), LocationId::OWN);
+        assert_eq!(paths.len(), 1);
     }
 }
 
