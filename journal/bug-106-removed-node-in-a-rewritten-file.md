@@ -36,13 +36,19 @@ A node whose disk names no present member must have that disk emptied if the clu
 - If the disks filled up while the removed node left, the secret's record was not saved, and a rollback of the removal was refused. Now neither a change nor a new node waits for a record that differs only in its secrets (`a_secret_that_no_disk_takes_holds_nothing_up`).
 
 The record kept only 64 secrets, which 16 nodes use up by being replaced four times. And a node that disbelieved its guests did not say so.
+`a_disk_that_has_missed_a_thousand_removals_is_still_shown_its_secret` and `a_node_that_disbelieves_its_guests_says_so` fail without those two changes.
 By reading, no secret reaches the API, the history or a log, the file is its owner's alone, and removed nodes are out of the roster before one is drawn. No way was found for these entries to lose a confirmed configuration.
 Three real nodes read the disks that the program had written in format 3, kept their changed configuration and a drain, and did so again from format 4. Format 2 has only its unit test.
 The scenarios `power` and `maintenance`, and the tutorial, passed with the mends.
 
-**Still open.** If `cluster recover` starts from disks that lack the secret, a disk that has it and names no present member must be emptied (`nor_does_a_secret_that_a_recovery_lost`, expected to fail).
-The survivors then know no more than the removed node does, so nothing tells them from it. We hold that the lesser harm: the log says what to do, and nothing is lost.
+**A further reader** attacked the entry that says that a secret is saved, and found nothing. The leader restarted or the power failed in the moments after a removal, also with a disk lost or with all but one full.
+No member was kept out (`no_fault_while_a_secret_is_drawn_and_saved_keeps_a_node_out`), and the removed node was not believed afterwards (`nor_does_it_leave_the_removed_node_believed`).
+The first fails if a secret is demanded at once, and the second if it never is. By reading, the entry cannot vouch for the wrong secret, as a leader appends a command only once it has applied all earlier ones.
 
-**Also still open.** The promise that a removed node's certificate stops working (S17) is not kept by a node whose disk is empty, or was last written before the secret of that removal. `nor_does_an_empty_disk_believe_them` shows it, and is expected to fail.
+**Still open.** If `cluster recover` starts from disks that lack the secret, a disk that has it and names no present member must be emptied (`nor_does_a_secret_that_a_recovery_lost`, expected to fail).
+The survivors then know no more than the removed node does, so nothing tells them from it: a node that was removed, and whose name is given out again after the recovery, has the same certificate and the same secrets as one that stays removed and lies.
+To believe it would undo the second fix. A record that listed the removed names could spare all other names the secret, but that takes a new format on disk, and would not help where names are used again. We hold that the lesser harm: the log says what to do, and nothing is lost.
+
+**Also still open.** The promise that a removed node's certificate stops working (S17) is not kept by a node whose disk is empty, or was last written before a majority was known to have saved the secret of that removal. `nor_does_an_empty_disk_believe_them` shows it, and is expected to fail.
 No protocol can close that. Such a node has the same disk, file and authority as it would if the removal had never happened, and the removed nodes have all that they had then, so they can say just what they would have said.
 And in that case it must join them. Keep removed nodes out of the files, and replace the authority if their keys may be in other hands.

@@ -13,6 +13,7 @@ mod maintenance;
 mod narrow;
 mod operations;
 mod partial;
+mod said;
 mod storm;
 mod worker;
 mod world;

@@ -128,6 +128,7 @@ pub(crate) struct World {
 impl World {
     /// Machines for `nodes` nodes, all configured and none running.
     pub(crate) fn new(nodes: usize, seed: u64) -> World {
+        crate::said::listen();
         World {
             now: Instant::now(),
             rng: StdRng::seed_from_u64(seed),
