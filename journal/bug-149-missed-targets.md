@@ -17,6 +17,18 @@ The newer commit's runs there were all of the slow kind. We have not found which
 
 A node counts as dead after 160 ms of silence, and its sessions' changes wait for that. Whenever they are over a hundredth of those sampled, the second target is out of reach.
 
-**What was tried.** Only the comparisons above. We meant to bisect the fixes on the Xeon, but there the two commits do not differ.
+**What was tried.** We meant to bisect the fixes on the Xeon, but there the two commits do not differ. So we did it on the EPYC, with the `load` phase alone and each pair in turns.
+A run counts as fast if the peers were sent less than 1,290 MB. The two commits of a row can be held against each other, but the rows cannot, as the host was busier in some.
 
-**Wrong guess.** That the fixes had made each route a half dearer. In runs of the same kind, both commits take about the same processor time.
+| between them | runs of each | before: median, s, and fast runs | after |
+| --- | --- | --- | --- |
+| `306dcb1` and `34b41ef`: 30 commits | 4 | 7.4, 2 | 9.0, 0 |
+| `306dcb1` and `bc8885f`: the window | 7 | 5.8, 5 | 6.0, 5 |
+| `48c2016` and `8ec8062`: who pays for memory | 5 | 8.2, 3 | 7.2, 4 |
+| `eac13fc` and `68eec6f`: the hash of slots | 7 | 7.2, 3 | 6.5, 4 |
+| `65a2a26` and `bc58e3f`: a marker's trip | 5 | 7.8, 1 | 7.1, 0 |
+
+That found no culprit. One commit gives both kinds of run, from 5.5 to 9.6 s, and these runs are too few to tell how a fix changes the odds. No fix was built.
+
+**Wrong guesses.** That the fixes had made each route a half dearer. In runs of the same kind, both commits take about the same processor time.
+That the smaller window, or the new hash of slots, had changed the order in which the feeds come in.
