@@ -9,8 +9,8 @@ the feed's list of finished frames, and the keys whose dead paths have gone ahea
 **Fix.** The ranker returns the new ids, and they are stored outside the guard. The keys are discarded. The rest cannot be, so the watchdog lets those short changes finish (`guard::whole`), as it does the allocator's work.
 
 **Tests.** `a_false_alarm_anywhere_leaves_no_freed_block_in_use` and `a_false_alarm_anywhere_leaves_no_freed_block_in_use_and_changes_no_decision` fail without the fix.
-The first still passes if only the keys are not discarded, so that part rests on reading. Export had no such fault (`a_false_alarm_anywhere_in_export_changes_no_table`).
-No test interrupts a stage between two plain stores.
+If only the keys are not discarded, `a_false_alarm_while_input_overtakes_dead_paths_leaves_nothing_unsound` fails: alarms now also come where a stage asks for a block, as when their tree splits. Export had no such fault (`a_false_alarm_anywhere_in_export_changes_no_table`).
+No test that is kept interrupts a stage between two plain stores.
 
 **Cost.** A few stores for each record that a session proposes. A loop inside those changes would not be interrupted, but none of them reads a peer's bytes. No format changes.
 
@@ -27,3 +27,7 @@ No test interrupts a stage between two plain stores.
   (`a_false_alarm_before_a_turn_takes_its_first_message_quarantines_nobody`).
 
 No whole change has a loop that a peer's bytes could keep going. The longest copies the input that is left, a sixteenth of its buffer or one message. The scenario `planted` passed.
+
+**Another reader** took the five mendings out one by one. Each test failed, but that of the NOTIFICATION does not notice if only its `whole` goes, as nothing is allocated between the two steps now.
+A harness that was not kept then stepped through the stages one instruction at a time, and at each new address interrupted a forked copy, whose freed blocks were poisoned. Nothing failed in 33,000 interruptions of import and
+the decision process, or in 32,000 of export. The runs on the parser and on a standby ran out of time before their ends. They showed only that an alarm in the first use of the fixed hash blocks its next use; the program sets its secret before any stage runs.

@@ -43,7 +43,7 @@ fn a_false_alarm_anywhere_leaves_no_freed_block_in_use() {
     let map = View::lone(config.clone()).map;
     let (input, now) = (input(), Instant::now());
     for ending in [Vec::new(), Notification::cease(Cease::Collision).encode()] {
-        let alarms = false_alarms::at_each_free(|| {
+        let alarms = false_alarms::at_each_block(|| {
             let mut replica = taken_over([&input[..], &ending].concat(), now).replica;
             if let Phase::Established(agreed) = &mut replica.phase {
                 (agreed.dialect.enhanced_refresh, agreed.dialect.families) = (true, Families::ALL);
@@ -71,12 +71,39 @@ fn a_false_alarm_anywhere_leaves_no_freed_block_in_use() {
     }
 }
 
+/// The keys whose dead paths go ahead of the walk are noted in a tree, which is unsound while a node splits.
+#[test]
+fn a_false_alarm_while_input_overtakes_dead_paths_leaves_nothing_unsound() {
+    let config = Config::parse(CONFIG).unwrap();
+    let (map, now) = (View::lone(config.clone()).map, Instant::now());
+    let paths = |path_id| {
+        let prefixes = (0..20).map(|host| Prefix::from(IpAddr::from([192, 0, 2, host])));
+        let nlri = Vec::from_iter(prefixes.map(|prefix| Nlri { prefix, path_id }));
+        let (mut out, attrs) = (Vec::new(), Attributes::new([10, 0, 0, 1].into()));
+        bgp::write_announcements(&mut out, &attrs.to_bytes(), &nlri, &dialect()).unwrap();
+        out
+    };
+    let [begin, end] = [RefreshKind::Begin, RefreshKind::End].map(|it| it.encode(Family::Ipv4));
+    let input = [paths(1), begin, end, paths(2)].concat();
+    let alarms = false_alarms::at_each_block(|| {
+        let mut replica = taken_over(input.clone(), now).replica;
+        if let Phase::Established(agreed) = &mut replica.phase {
+            (agreed.dialect.enhanced_refresh, agreed.dialect.families) = (true, Families::ALL);
+        }
+        let mut feed = Changes::new();
+        feed.set_map(&map);
+        let mut session = Session::resume(replica, &config, 1500, now);
+        session.parse(&mut Parser::default(), Some(&mut feed), usize::MAX, now);
+    });
+    assert!(alarms > 0);
+}
+
 /// It frees the input that it has parsed, all of it or all but the last message.
 #[test]
 fn a_false_alarm_anywhere_on_a_standby_leaves_no_freed_block_in_use() {
     let (input, now) = (input(), Instant::now());
     for rest in [&[][..], bgp::KEEPALIVE] {
-        let alarms = false_alarms::at_each_free(|| {
+        let alarms = false_alarms::at_each_block(|| {
             let mut replica = taken_over([&input, rest].concat(), now).replica;
             replica.apply(Record::Fed(input.len() as u64));
             replica.follow_guarded(&mut Parser::default(), usize::MAX);

@@ -12,7 +12,7 @@ static ALLOCATOR: false_alarms::Allocator = false_alarms::Allocator;
 fn a_false_alarm_anywhere_leaves_no_freed_block_in_use_and_changes_no_decision() {
     let two_paths = "[group.two]\nrole = 'client'\nadd_path.send = 2\n[igp.location]\nfar = {}";
     for (more, chosen) in [("", &[6][..]), (two_paths, &[6, 5])] {
-        let alarms = false_alarms::at_each_free(|| {
+        let alarms = false_alarms::at_each_block(|| {
             let (mut owner, to) = (Owner::with(more), prefix("20.0.0.0/24"));
             let from = |host| source(Role::Ebgp, host);
             for host in 1..=7 {
