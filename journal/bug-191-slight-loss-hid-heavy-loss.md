@@ -20,3 +20,16 @@ The last column includes the second fixes of bugs 157 and 172, which without thi
 **Wrong guesses.** A quarter in place of a third left the second row at 25 s.
 
 **A second reader** read the fix, and ran it only as part of [the runs for bug 172](bug-172-most-went-out-a-few-at-a-time.md#the-second-fix), which took out fewer healthy nodes than before.
+
+**Another reader** saw the test fail without the fix, and found that it did harm. With 10% lost at two of five nodes and 5% at a third, the trouble is that of most (I15), but the two were taken out in 11 runs of 40, and in none before.
+The third's quiet links reach back to before the loss began, so its share seemed small. It now also counts as alike if its last few seconds say so, which can only spare nodes.
+`a_node_that_loses_half_as_much_as_two_others_shares_their_trouble` allows 6 runs of those 40, and 1 is left. On 100 other seeds each, for 20 s:
+
+| percent lost at the nodes of five | first fix | now |
+| --- | --- | --- |
+| 10, 10, 5: runs with a node out | 23 | 10 |
+| 15, 15, 6: the same | 44 | 10 |
+| 15, 15, 2: median and most seconds until both were out | 1.6, 2.6 | the same |
+| 15, 15, 4: the same | 2.5, 11 | 2.5, 18 |
+
+So that is only narrowed, and the rest is counted with bug 172. With 15, 15 and 4, the two also stayed in service in 2 of the first 40 runs. A margin of one standard deviation made that 4, and was not kept; it took no node out in the 40 runs at 10, 10 and 5.

@@ -315,6 +315,24 @@ fn a_node_that_loses_a_little_does_not_hide_two_that_lose_much() {
     }
 }
 
+/// Bug 191. Here the trouble is that of most nodes. What chance still does is left of bug 172.
+#[test]
+fn a_node_that_loses_half_as_much_as_two_others_shares_their_trouble() {
+    let takes_one_out = |&seed: &u64| {
+        let mut world = World::running(5, seed);
+        world.load = None;
+        world.run(ms(11_000));
+        let mut all = world.followers();
+        all.insert(seed as usize % 5, world.leader());
+        world.loss = all.into_iter().zip([0.1, 0.1, 0.05]).collect();
+        world.loss_towards = world.loss.clone();
+        world.run(ms(20_000));
+        world.checker.tenures_ended > 0
+    };
+    let failed = Vec::from_iter((0..40).filter(takes_one_out));
+    assert!(failed.len() <= 6, "a node was taken out: {failed:?}");
+}
+
 /// How many of seven nodes are taken out once four of them lose 5% both ways.
 fn removals_if_most_are_lossy(seed: u64) -> usize {
     let mut world = World::running(7, seed);

@@ -231,8 +231,11 @@ impl Comparison {
     }
 
     /// Whether it loses more than the others, if only by chance, and more than a share that is `alike`.
+    /// Quiet links reach back to before the loss began, so the last few seconds count too.
     fn is_doubtful(&self, alike: f64) -> bool {
-        self.share() > alike.max(self.healthy_loss * DOUBTFUL_FACTOR)
+        let (lost, samples) = lately(self.own.iter().flatten());
+        self.share() > self.healthy_loss * DOUBTFUL_FACTOR
+            && (self.share() > alike || lost > alike * samples)
     }
 
     /// Whether its links, one way or both, have lately lost more than all the rest.
