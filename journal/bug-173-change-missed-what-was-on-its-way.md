@@ -19,3 +19,5 @@ and `a_limit_that_falls_while_a_peer_takes_its_routes_back_ends_its_session`. Ea
 **A second reader** found new harm. If the peer had begun a graceful restart when its TTL committed, the session was ended, although `diff` judges no TTL of such a peer and had not named it.
 Now only a session with a connection is judged (`a_tighter_ttl_security_spares_a_peer_that_has_just_begun_to_restart`). The four tests above fail on the old code, and the audit's `diff`, `keys` and `limit` passed on real processes with the first fix.
 Only read: cookies across a new password, and routes that are inherited during a takeover.
+
+**Another reader** saw the test of that mending fail without it, and moved the slot at each step around a tighter `ttl_security`. No peer from afar got in (`nor_does_it_if_the_slot_moves_around_the_change`), and a restarting one was still spared.

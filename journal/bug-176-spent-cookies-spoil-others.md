@@ -15,3 +15,6 @@ A range that spends 4,096 from 3,072 addresses in one slot keeps its own other p
 
 **A second reader** found that the first fix kept honest peers out. From 4,096 on it allowed one cookie for each entry, so one range could hold every other range to one call in that slot for each key.
 Now each entry has 64 (`nor_does_it_keep_the_peers_of_another_range_out_of_its_slot`). A range with more callers than that in one slot still waits for the next key, 5 s at most. The first test fails on the old code.
+
+**Another reader** saw the second test fail under the first fix, and let a range spend 1,800 cookies a second for 12 s in the slot that makes the tags. Another range's cookies, each a second old, all opened,
+and no spent one did again (`a_range_that_keeps_spending_cookies_keeps_no_other_out_and_spends_none_twice`).

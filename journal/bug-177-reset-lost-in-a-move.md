@@ -16,3 +16,6 @@ Segments go to the older of the two sessions, so both would have waited for a ti
 
 **A second reader** broke the first fix, by which a new owner took a later session between the same ports as the reset of the earlier one. If the slot moved after our SYN-ACK and before that session was in the journal, the dead one stayed as before.
 The test now moves the slot at both points, and the rule is gone. `nothing_forged_between_its_ports_ends_a_session_at_a_move` passed under either fix.
+
+**Another reader** checked that the rewritten test is as strict. It demands the same end and has one case more, and it fails with no fix and under the first. It lost only the check that a second session had begun, which the fix forbids.
+`a_call_from_the_same_port_gets_through_whenever_the_slot_moves` tries 30 timings of the move and of a full feed, and fails in the same two ways. By reading, a door gives no cookie between the ports of a listed connection.

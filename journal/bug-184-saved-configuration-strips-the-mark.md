@@ -15,3 +15,5 @@ Its file was not held against the memory budget either. And a saved configuratio
 
 **A second reader** followed every caller of the two parsers, and found nothing. The text is kept as it was written, so edits and the history are untouched. Every node, and both sides of a diff, read it in the same way, and it first
 takes effect at a start, so no session ends for it. `prevails` agrees with what the member does with the disk. This was only read, apart from the tests.
+
+**Another reader** saw each test fail without its half of the fix, and tried saved terms that do nothing else, name 35 twice or among others, or are used on export. Each was read as the same text without 35, and refused as a new one.

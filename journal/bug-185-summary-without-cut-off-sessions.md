@@ -13,3 +13,5 @@
 **Wrong guess.** A slow takeover of a quiet session did not show it.
 
 **A second reader** looked at all who ask for `Stats` or read `silent_nodes`, ran the tests, and found nothing. The figures and the slots are taken in one call on each thread, so they belong together.
+
+**Another reader** saw the test fail without the fix, and asked every 10 ms through a drain and a slow takeover (`a_whole_summary_counts_a_session_once_while_it_moves`, which fails without it too). No answer that called itself whole missed the session or counted it twice.

@@ -13,3 +13,5 @@
 **Wrong guess.** The doubt had been about the time that one such answer takes. No promise limits that.
 
 **A second reader** only read the fix, and did not rerun the case. Nothing is awaited once the first text is made, and the paths keep their order.
+
+**Another reader** reran the case in a release build, also with 100 readers, with 17 accepted paths, and with 34, which are refused as too long. No node passed 103 MiB of its 256. It was not run without the fix again.

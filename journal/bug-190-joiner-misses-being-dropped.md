@@ -14,3 +14,5 @@ It has not been seen in the simulator or on real processes.
 **Wrong guess.** With a few hundred KB of routes to copy it did not show: the batch waited behind them for credit, and was thrown away at the next drop.
 
 **A second reader** only read the fix, and looked for a joiner that now waits for ever. It is set back only when its entry in the map is new, and the owner's start names that very entry, so none was found.
+
+**Another reader** saw the test fail without the fix, and let a joiner or a standby miss maps at random, with a part of a copy on its way (`a_copy_ends_whole_whichever_maps_its_node_misses`). That fails without the fix and passes with it.

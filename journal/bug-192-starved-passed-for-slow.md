@@ -15,3 +15,6 @@ after an outage that brought an election, and in 34 of 800 with pauses of up to 
 
 **A second reader** looked, by reading, for a slow node that the excuse keeps for good. It would have to pause for 0.4 s again and again, and among nodes that do not, it is then taken out as silent.
 The fix was part of that reader's [runs for bug 136](bug-136-dead-among-starved.md#the-second-fix).
+
+**Another reader** saw the table fail without either half, and made a node 100 ms late. It was out after 1.6 s, also across an election, and at once if it alone paused. If all five paused for 0.45 s it took 8.6 s,
+and while all did so every 1.5 to 3 s it stayed in service for the 20 s of the run. That was not compared with the old code.

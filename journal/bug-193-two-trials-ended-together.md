@@ -25,3 +25,6 @@ The longer patience lost no session that was kept before. Three cases lose sessi
 - Two nodes, six doors, a hold time of 3 s, a lost flow and a pretender, all at once: 5 of 30 timings. None at 9 s, with one door, or with more nodes. That is [bug 196](bug-196-all-nodes-accused-at-once.md).
 
 **Wrong guesses.** We suspected the leader, which gives such a node its role back with no hold-down; but the node had asked for that. A story that began the fault just as doors moved did not show the bug in 108 runs, and was not kept.
+
+**Another reader** saw that story fail without the mending, and lost one flow, or its large packets, for 12 s with two nodes, three, and three of which one was dead, at a hold time of 3 s.
+No session was lost, but none was without the mending either, so those runs show only that it did no harm.

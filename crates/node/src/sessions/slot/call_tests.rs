@@ -192,6 +192,30 @@ fn a_reset_that_was_put_off_outlasts_a_move_if_the_peer_has_called_from_the_same
     }
 }
 
+/// The feed stays full for so many rounds, and the slot moves in one of them, later, or never.
+#[test]
+fn a_call_from_the_same_port_gets_through_whenever_the_slot_moves() {
+    let cases = [0, 3, 30].map(|full| [0, 1, 2, 4, 19, 20, 21, 22, 31, 999].map(|at| (full, at)));
+    for (full, moves_at) in cases.concat() {
+        let (mut call, Record::Input(routes)) = (Call::new(), churn(8)) else {
+            unreachable!("churn is input");
+        };
+        let slots = call.worker.slots();
+        slots.insert(taken_over(routes.to_vec(), call.now));
+        call.deliver(call.bare(1 + routes.len() as u32, Flags::RST));
+        for round in 0..200 {
+            let slots = call.worker.slots();
+            slots.feeder.full = Vec::from_iter((round < full).then_some(slots.view.me));
+            slots.feeder.begin_step(0);
+            if round == moves_at {
+                call.move_slot();
+            }
+            call.converse(1);
+        }
+        assert_eq!(call.established(), [ISN], "{full}, {moves_at}");
+    }
+}
+
 #[test]
 fn nothing_forged_between_its_ports_ends_a_session_at_a_move() {
     for steps in 0..4 {
@@ -234,6 +258,30 @@ fn a_new_password_lets_in_no_call_that_came_without_it() {
 fn nor_does_a_tighter_ttl_security_let_in_one_from_afar() {
     for steps in 0..4 {
         assert!(!is_established_across("ttl_security = 1", steps), "{steps}");
+    }
+}
+
+/// The next owner has not seen the TTL commit, and must judge it all the same.
+#[test]
+fn nor_does_it_if_the_slot_moves_around_the_change() {
+    for (before, between) in (0..4).flat_map(|it| [(it, 0), (it, 1), (it, 2)]) {
+        for moves_first in [false, true] {
+            let mut call = Call::new();
+            call.speak();
+            call.listen();
+            call.speak();
+            (0..before).for_each(|_| _ = call.step());
+            for is_move in [moves_first, !moves_first] {
+                match is_move {
+                    true => call.move_slot(),
+                    false => change(call.worker.slots(), "ttl_security = 1", call.now),
+                }
+                (0..between).for_each(|_| _ = call.step());
+            }
+            call.converse(40);
+            let case = (before, between, moves_first);
+            assert!(call.established().is_empty(), "{case:?}");
+        }
     }
 }
 

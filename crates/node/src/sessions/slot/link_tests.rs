@@ -185,6 +185,50 @@ fn a_joiner_that_misses_being_dropped_takes_no_batch_until_it_is_started_off_aga
     assert_eq!(pair.copy(0).life.moves, 4);
 }
 
+/// The joiner may have been a standby, may hold a part of a copy, and sees only some of the maps.
+#[test]
+fn a_copy_ends_whole_whichever_maps_its_node_misses() {
+    use rand::{Rng, SeedableRng};
+    for seed in 0..40 {
+        let mut rng = rand::rngs::StdRng::seed_from_u64(seed);
+        let mut pair = Pair::new(|_, _| {});
+        let routes = rng.random_range(0..3) * 20;
+        pair.add(0, large_routes(routes));
+        pair.change(|map, b| map.slots[0].joiners.push(b));
+        pair.run(500);
+        if rng.random() {
+            pair.change(|map, _| map.slots[0].standbys = std::mem::take(&mut map.slots[0].joiners));
+        }
+        pair.byte_time = Duration::from_nanos(rng.random_range(0..100));
+        for moves in 1..=8 {
+            pair.map.version.0 += 1;
+            let (node, since) = (pair.b.me(), pair.map.version.index());
+            let slot = &mut pair.map.slots[0];
+            match rng.random_range(0..5) {
+                _ if !slot.involves(node) => slot.joiners.push(Holder { node, since }),
+                0 => {}
+                _ => slot.joiners.clear(),
+            }
+            slot.standbys.clear();
+            if moves == 8 && slot.joiners.is_empty() {
+                slot.joiners.push(Holder { node, since });
+            }
+            let map = Arc::new(pair.map.clone());
+            pair.a.handle_event(Event::Map(map.clone()));
+            for since_s in [None, Some(1)] {
+                (pair.session(0).fsm).propose(Record::Life(Life { since_s, moves }));
+                pair.run(rng.random_range(0..50));
+            }
+            if moves == 8 || rng.random_bool(0.2) {
+                pair.b.handle_event(Event::Map(map));
+            }
+        }
+        pair.run(2000);
+        let copy = pair.copy(0);
+        assert_eq!((copy.life.moves, copy.routes.len()), (8, routes), "{seed}");
+    }
+}
+
 /// An UPDATE on which the parser fails, where there is a guard.
 fn unparsable() -> Vec<u8> {
     let (address, mut input) = (IpAddr::from([192, 0, 2, 1]), Vec::new());

@@ -375,6 +375,43 @@ fn nor_does_it_keep_the_peers_of_another_range_out_of_its_slot() {
     assert_eq!(Vec::from_iter(opens), [false, true, true, true]);
 }
 
+/// It goes on for several keys, in the slot that makes the tags. No cookie of its own is good twice.
+#[test]
+fn a_range_that_keeps_spending_cookies_keeps_no_other_out_and_spends_none_twice() {
+    let (bench, slot) = (&mut Bench::new(true), crate::directory::TAGGING_SLOT);
+    let at = |first: u32| (first..).map(|it| SocketAddr::from((it.to_be_bytes(), 5000)));
+    let in_slot = |it: &SocketAddr| slot_of(it.ip()) == slot;
+    let (mut hosts, mut others) = (
+        at(0x0a10_0000).filter(in_slot),
+        at(0x0a09_0000).filter(in_slot),
+    );
+    let spend = |bench: &mut Bench, acks: &[Transmit]| {
+        let opened = [Flags::ACK, Flags::RST].map(|flags| {
+            (acks.iter().cloned()).for_each(|ack| bench.send(Transmit { flags, ..ack }));
+            bench.pass(Duration::from_millis(25));
+            let flows = acks.iter().map(|ack| Flow::new(ack.dst, ack.src));
+            flows
+                .filter(|&it| bench.door().directory.trusts(it))
+                .count()
+        });
+        opened[0]
+    };
+    (0..2).for_each(|_| _ = bench.pass(Duration::from_millis(100)));
+    let mut spent = Vec::new();
+    for second in 0..12 {
+        let honest = [bench.cookie(others.next().unwrap())];
+        for _ in 0..18 {
+            let acks = Vec::from_iter(hosts.by_ref().take(100).map(|it| bench.cookie(it)));
+            if spend(bench, &acks) == acks.len() {
+                spent.push(acks[0].clone());
+            }
+        }
+        assert_eq!(spend(bench, &honest), 1, "{second}");
+        assert_eq!(spend(bench, &spent), 0, "{second}");
+    }
+    assert!((80..150).contains(&spent.len()), "{}", spent.len());
+}
+
 #[test]
 fn a_range_has_no_more_sessions_than_its_limit() {
     let mut bench = Bench::new(true);

@@ -1,6 +1,8 @@
 //! What is shown of a peer and its routes while they are on the move. An answer may be refused, or
 //! say that it is incomplete, but it must not be false.
 
+use std::collections::BTreeSet;
+
 use serde_json::{Value, to_value};
 
 use super::super::bench::PEER;
@@ -154,6 +156,28 @@ async fn a_summary_says_so_if_it_may_lack_a_session() {
     bench.run(15).await;
     let given_up = bench.serve(summary()).await.unwrap();
     assert_eq!((given_up.sessions, given_up.silent_nodes.len()), (0, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_whole_summary_counts_a_session_once_while_it_moves() {
+    for is_planned in [true, false] {
+        let mut bench = with_routes(5).await;
+        let (owner, mut api) = (bench.copies()[0], bench.api(bench.copies()[1]));
+        let mut meddle = (!is_planned).then(|| slow_takeover(&mut bench));
+        meddle.iter().for_each(|it| api = it.0.clone());
+        let moving = async {
+            if is_planned {
+                _ = drain(api.clone(), owner).await.unwrap();
+            }
+        };
+        let answers = every_moment(400, || super::super::cluster::summary(api.clone()));
+        let both = async { tokio::join!(answers, moving).0 };
+        let meddle = |bench: &mut Bench| meddle.iter_mut().for_each(|it| it.1(bench));
+        let answers = bench.serve_with(both, meddle).await;
+        let whole = (answers.iter().flatten()).filter(|it| it.silent_nodes.is_empty());
+        let counts = BTreeSet::from_iter(whole.map(|it| it.sessions));
+        assert_eq!(Vec::from_iter(counts), [1], "{is_planned}");
+    }
 }
 
 #[tokio::test(start_paused = true)]
