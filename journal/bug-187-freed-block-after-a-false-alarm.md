@@ -30,4 +30,4 @@ No whole change has a loop that a peer's bytes could keep going. The longest cop
 
 **Another reader** took the five mendings out one by one. Each test failed, but that of the NOTIFICATION does not notice if only its `whole` goes, as nothing is allocated between the two steps now.
 A harness that was not kept then stepped through the stages one instruction at a time, and at each new address interrupted a forked copy, whose freed blocks were poisoned. Nothing failed in 33,000 interruptions of import and
-the decision process, or in 32,000 of export. The runs on the parser and on a standby ran out of time before their ends. They showed only that an alarm in the first use of the fixed hash blocks its next use; the program sets its secret before any stage runs.
+the decision process, 32,000 of export, or 17,000 of the parser as it overtakes dead paths. Longer runs on the parser and on a standby ran out of time before their ends. They showed only that an alarm in the first use of the fixed hash blocks its next use; the program sets its secret before any stage runs.
