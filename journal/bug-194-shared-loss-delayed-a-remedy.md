@@ -22,7 +22,43 @@ Five nodes at 5, 10 and 20% did as without it. Beside the faulty node a healthy 
 
 **Tried and dropped.** To count a second link as soon as it has stalled took a node out in 33 runs of 60 at 20%, where it is 1. To do without the limit of an eighth did in 11.
 
-**Still open.** A single link, which looks just like chance; a whole node where all lose over an eighth; and 3 runs of about 330 with a whole node at 10% or among three, which took up to 3.2 s.
-The wait stays, because without it shared loss alone takes out healthy nodes, in 28 runs of 80 at 10%. `shared_loss_does_not_keep_one_link_that_loses_large_packets_for_over_3_s` is expected to fail.
+**What that left.** A single link, which looks just like chance; a whole node where all lose over an eighth; and 3 runs of about 330 with a whole node at 10% or among three, which took up to 3.2 s.
+The wait stays, because without it shared loss alone takes out healthy nodes, in 28 runs of 80 at 10%.
 
-The fix has only been read by somebody else, who did not try to break it with a test.
+**A second reader** tried to break it on other seeds, with the leader or a follower that loses the log's packets either way, and all losing 5%. Of 450 runs among five nodes none took over 2.8 s, and a healthy node went out too in 3.
+Of 96 among three, one took 3.05 s. The claims above hold.
+
+## The second fix
+
+**The cause.** The next leader gave a single link its second again. And where most links had lately lost a datagram, which among three nodes is nearly always, two seconds more were added for flaky links.
+
+**The fix.** It applies only while the links beside each end lose at least 1.5%, and all lose at most 7% on average. A stall that a leader finds on a link of one that has just stepped down then needs 0.16 s more, and no longer 1.32.
+And flaky links give a stall the one second for chance, and no more. Neither holds for 5 s after an outage, when connections wait out long timeouts. No message has changed.
+
+Seconds until a node was out, as median and most of 200 runs on virtual time, with 3 or 5% of shared loss. One link of the leader loses large packets, inwards or both ways:
+
+| | before | now | runs over 3 s |
+| --- | --- | --- | --- |
+| five nodes | 3.9, 5.4 | 2.7, 3.2 | 185, now 8 |
+| three nodes | 5.8, 7.7 | 2.7, 3.5 | 190, now 19 |
+
+**The cost.** These are the runs in which a healthy node went out, with the same seeds:
+
+| | runs | before | now |
+| --- | --- | --- | --- |
+| three or five nodes all lose 3, 5, 7 or 10% for 15 s | 2,800 | 6 | 6 |
+| five lose 5%, and one loses all large packets | 450 | 3 | 4 |
+| all lose 4%, and all links are out for 0.3 to 2.8 s | 240 | 1 | 1 |
+| the leader loses 15%, and the others up to 3% | 300 | 0 | 0 |
+| all lose 5%, and a segment can be lost six times in a row, not three | 400 | 2 | **11** |
+
+The last row is the price of the promised time: four losses in a row stall a connection for 3 s, and the two leaders together used to outwait that. It is harsher than TCP, as each loss there waits for a timeout.
+Shared loss was not run on real processes.
+
+**The tests.** `shared_loss_does_not_keep_one_link_that_loses_large_packets_for_over_3_s` now passes unchanged. `nor_does_it_among_three_nodes` fails without the fix too, and `a_stall_beside_shared_loss`, a table of the detector, has its limits.
+
+**Tried and dropped.** With no upper limit to the loss and no wait by the next leader, one of five nodes went out in 9, 42 and 82 runs of 300 at 10, 14 and 20%, where it is 2, 14 and 21.
+To excuse a link whose marks still come back left most of that. With the limit but without the 0.16 s, under 1 run of 50 took over 3 s, but three nodes at 5% lost one in 2 runs of 250, where it was none.
+
+**Still open.** The runs over 3 s in the table, since the election and the commit lose packets too. At 1 or 2%, and at 7%, the fix applies only part of the time: up to 4.3 and 5 s. And beyond that, where chance stalls links for nearly as long as is promised: 4 to 8 s.
+`nor_does_it_where_all_links_lose_a_tenth` is expected to fail.

@@ -53,6 +53,8 @@ pub(crate) struct Election {
     leader_tolerance: Duration,
     is_busy: bool,
     has_resigned: bool,
+    /// The last leader, if it has stepped down. Unlike `has_resigned`, this outlasts its term.
+    resigned: Option<NodeId>,
     /// The last leader found fault with this node's links.
     is_unfit: bool,
     stepped_down_at: Option<Moment>,
@@ -87,6 +89,10 @@ impl Election {
 
     pub(crate) fn last_leader(&self) -> Option<(NodeId, Duration)> {
         self.last_leader.map(|node| (node, self.leader_delay))
+    }
+
+    pub(crate) fn resigned(&self) -> Option<NodeId> {
+        self.resigned
     }
 
     pub(crate) fn cut_off_at(&self) -> Moment {
@@ -143,7 +149,9 @@ impl Election {
 
     /// Notes that `node` does not lead. If it did, there is no need to wait for its silence.
     pub(crate) fn hear_resignation(&mut self, node: Incarnation) {
-        self.has_resigned |= self.leader.take_if(|leader| leader.1 == node).is_some();
+        if let Some((leader, _)) = self.leader.take_if(|leader| leader.1 == node) {
+            (self.has_resigned, self.resigned) = (true, Some(leader));
+        }
     }
 
     pub(crate) fn step_down(&mut self, local: &Local) {

@@ -259,9 +259,8 @@ fn shared_loss_does_not_keep_a_node_that_loses_its_large_packets_for_over_3_s() 
     }
 }
 
-/// What is left of bug 194. One stalled link may be chance, and each of two leaders waits to see.
+/// Bug 194. One stalled link may be chance, and each of two leaders waited to see.
 #[test]
-#[should_panic = "waited 3s for a removal"]
 fn shared_loss_does_not_keep_one_link_that_loses_large_packets_for_over_3_s() {
     for seed in 0..5 {
         let mut world = with_shared_loss(seed);
@@ -270,6 +269,34 @@ fn shared_loss_does_not_keep_one_link_that_loses_large_packets_for_over_3_s() {
         world.small_mtu.extend([(leader, other), (other, leader)]);
         world.wait("a removal", ms(3000), |it| it.checker.tenures_ended > 0);
     }
+}
+
+/// How long a link of the leader that loses its large packets stays, where all lose such a share.
+fn remedy_of_one_link(nodes: usize, share: f64, seed: u64) -> Duration {
+    let mut world = World::running(nodes, seed);
+    world.run(ms(3000 + 43 * seed));
+    world.loss = (0..nodes).map(|node| (node, share)).collect();
+    world.run(ms(6000));
+    let (leader, other) = (world.leader(), world.followers()[0]);
+    world.load = Some(1200);
+    world.small_mtu.extend([(leader, other), (other, leader)]);
+    world.wait("a removal", ms(10_000), |it| it.checker.tenures_ended > 0)
+}
+
+/// Bug 194. Among three nodes, one lost datagram between the followers makes most links flaky.
+#[test]
+fn nor_does_it_among_three_nodes() {
+    for seed in 0..10 {
+        assert!(remedy_of_one_link(3, 0.03, seed) <= ms(3000), "seed {seed}");
+    }
+}
+
+/// What is left of bug 194. Chance itself now stalls links for nearly as long.
+#[test]
+#[should_panic = "it took too long"]
+fn nor_does_it_where_all_links_lose_a_tenth() {
+    let slowest = (0..5).map(|seed| remedy_of_one_link(5, 0.1, seed)).max();
+    assert!(slowest <= Some(ms(3000)), "it took too long");
 }
 
 /// Bug 171. Each is an end of many of the links that the others are compared with.

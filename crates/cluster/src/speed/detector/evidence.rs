@@ -22,6 +22,8 @@ pub(crate) struct Evidence {
     pub(crate) quorum_silence: Duration,
     /// A quorum was silent so lately that not every link can have shown that it works again.
     pub(crate) was_cut_off: bool,
+    /// The leader was elected after an outage, from which connections may still be recovering.
+    pub(crate) is_after_outage: bool,
     /// For how long a quorum's answers have come too late for leases to be granted.
     pub(crate) quorum_lateness: Duration,
     /// For how long stalled links have kept the leader's log from a quorum, in service or not.
@@ -99,6 +101,8 @@ pub(crate) struct LinkEvidence {
     pub(crate) fault: LinkFault,
     /// None if it is over.
     pub(crate) lasted: Option<Duration>,
+    /// It is a link of the last leader, and has been faulty ever since that stepped down.
+    pub(crate) is_inherited: bool,
 }
 
 /// What one node has measured of the datagrams from another.

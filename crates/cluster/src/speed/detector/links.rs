@@ -20,6 +20,10 @@ use crate::timing::{GIVE_UP_AFTER, STUCK_AFTER, Timing};
 const STALLS_ONE: f64 = 0.02;
 /// and beyond this, several links of one node do so at once.
 const STALLS_SEVERAL: f64 = 0.125;
+/// From this share on, some datagram has always just been lost.
+const LOOKS_FLAKY: f64 = 0.015;
+/// Up to this share, chance hardly ever keeps a link stalled for [`STUCK_AFTER`] beyond the usual wait.
+const STALLS_BRIEFLY: f64 = 0.07;
 
 /// Each node that is blamed, with its links.
 type Blamed = BTreeMap<NodeId, Vec<LinkEvidence>>;
@@ -138,6 +142,7 @@ pub(super) fn overdue(
     evidence: &Evidence,
     link: &LinkEvidence,
     blamed: NodeId,
+    are_most_flaky: bool,
     timing: Timing,
 ) -> Option<Duration> {
     let lasted = lasted(evidence, link)?;
@@ -153,7 +158,28 @@ pub(super) fn overdue(
     };
     let may_be_chance =
         link.fault == LinkFault::Stalled && may_stall_by_chance(evidence, blamed, wait, timing);
-    lasted.checked_sub(wait + STUCK_AFTER * u32::from(may_be_chance))
+    let is_light = is_stall_in_light_loss(evidence, link, timing);
+    lasted.checked_sub(match may_be_chance || is_light && are_most_flaky {
+        // The last leader has given chance its time.
+        true if is_light && link.is_inherited => wait / 2,
+        true => wait + STUCK_AFTER,
+        false => wait,
+    })
+}
+
+/// Whether a link has stalled while all lose enough to look flaky, but too little to stall for long.
+pub(super) fn is_stall_in_light_loss(
+    evidence: &Evidence,
+    link: &LinkEvidence,
+    timing: Timing,
+) -> bool {
+    let losses = evidence.measurements.iter().map(|it| it.quality.loss());
+    let is_shared = |end| quality::others_loss(evidence, end, timing) >= LOOKS_FLAKY;
+    link.fault == LinkFault::Stalled
+        && !evidence.is_after_outage
+        && losses.sum::<f64>() <= STALLS_BRIEFLY * evidence.measurements.len() as f64
+        && is_shared(link.by)
+        && is_shared(link.of)
 }
 
 /// Whether the loss that all share explains as many stalls of this `length` as the node has.

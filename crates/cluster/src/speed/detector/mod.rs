@@ -158,12 +158,19 @@ fn find_the_sick(
     // One fault may have struck all that are proven, so they count as one.
     let proven = blamed.values().filter(|own| is_proven(own)).count();
     let are_most_links_flaky = evidence.is_most(blamed.len() - proven.saturating_sub(1));
-    let wait = RECENT * u32::from(are_most_links_flaky || are_most_starved);
+    // Where light loss is what makes links flaky, a stall has a shorter wait of its own.
+    let is_excused = |link: &_| {
+        are_most_starved
+            || are_most_links_flaky && !links::is_stall_in_light_loss(evidence, link, timing)
+    };
     for (id, own) in blamed {
-        let overdue = (own.iter()).map(|it| links::overdue(evidence, it, id, timing));
+        let overdue = own.iter().filter_map(|it| {
+            let overdue = links::overdue(evidence, it, id, are_most_links_flaky, timing)?;
+            overdue.checked_sub(RECENT * u32::from(is_excused(it)))
+        });
         let sickness = Sickness {
             fault: Fault::BadLinks,
-            overdue: overdue.max().flatten().and_then(|it| it.checked_sub(wait)),
+            overdue: overdue.max(),
             is_proven: is_proven(&own),
         };
         let is_lasting = own.iter().any(|it| links::is_lasting(evidence, it, timing));

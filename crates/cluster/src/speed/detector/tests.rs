@@ -46,6 +46,7 @@ fn of(count: u64) -> Evidence {
         distance: ms(0),
         quorum_silence: ms(0),
         was_cut_off: false,
+        is_after_outage: false,
         quorum_lateness: ms(0),
         quorum_stall: ms(0),
         nodes: (0..count).map(|it| (NodeId(it), node.clone())).collect(),
@@ -84,6 +85,7 @@ impl Evidence {
                 of,
                 fault,
                 lasted,
+                is_inherited: false,
             }));
         }
         self
@@ -281,6 +283,27 @@ fn links_between_nodes() {
         ("all links between followers are bad", of(5).bad(&all[1..], &all[1..], Stalled, LONG), &[]),
         ("slow answers under load", of(5).with(|it| it.is_overloaded = true).bad(&[C], &[B], Unanswered, 9999), &[]),
         ("the links of a dead node", of(5).out(B, 1, 0).silent(&[B], LONG), &[]),
+    ]);
+}
+
+#[test]
+#[rustfmt::skip]
+fn a_stall_beside_shared_loss() {
+    let all = [A, B, C, D, E];
+    let stall = |lost, millis| of(5).measured(move |_, _| (lost, 1)).bad(&[C], &[B], LinkFault::Stalled, millis);
+    let flaky = |it: Evidence| it.bad(&all, &all, LinkFault::Silent, None);
+    let inherited = |it: Evidence| it.with(|it| it.links[0].is_inherited = true);
+    let after_outage = |it: Evidence| it.with(|it| it.is_after_outage = true);
+    check(vec![
+        ("it may be chance", stall(5, 1319), &[]),
+        ("not for so long", stall(5, 1320), &[TakeOut(B, BadLinks)]),
+        ("the loss makes all links flaky", flaky(stall(5, 1320)), &[TakeOut(B, BadLinks)]),
+        ("something else does", flaky(stall(0, 2319)), &[]),
+        ("or an outage did", after_outage(flaky(stall(5, 3319))), &[]),
+        ("the last leader has waited", inherited(stall(5, 160)), &[TakeOut(B, BadLinks)]),
+        ("the stall may be about to end", inherited(stall(5, 159)), &[]),
+        ("it stepped down for an outage", after_outage(inherited(stall(5, 1319))), &[]),
+        ("heavy loss stalls for longer", inherited(stall(13, 1319)), &[]),
     ]);
 }
 
