@@ -22,3 +22,21 @@ In the one that was traced, the smaller zone that remained counted as slow, by P
 **A second reader** checked the sum on paper, and ran nothing. This page said that half a second cannot hold at 100 ms, which the sum does not prove. It has the vote begin after the 160 ms, but only a removal must wait for those:
 a busy leader is already replaced after 48 ms. And the expected failure cuts another way. There one zone is deaf to the leader's, and could be taken out with no election, after 410 ms by the same reckoning.
 So a fix may be possible, and none was tried. That the default timers are for 16 ms is so in the documents.
+
+## An attempt, which failed
+
+Both of that reader's ways were built. The first blames the far end of a cut between two zones, so that no election is needed, and gives it the leader's head start.
+The second lets a successor that has heard the leader step down ask for votes with no pre-vote. These are the longest times in ms of 12 runs each, with 3 to 9 nodes on virtual time, at a round trip of 60 ms and of 100:
+
+| what is cut | as it is | no election | no pre-vote | both |
+| --- | --- | --- | --- | --- |
+| from the leader's zone to another | 534, 754 | 514, 736 | 490, 654 | 450, 636 |
+| the other way | 482, 684 | 482, 684 | 520, 622 | 442, 584 |
+| all ways into the leader's zone | 488, 688 | 488, 688 | 488, 688 | 488, 688 |
+| all ways out of it | 436, 618 | 436, 618 | 436, 618 | 436, 618 |
+| between the other two | 482, 572 | 436, 562 | 482, 572 | 436, 562 |
+
+Together they keep the half second at 60 ms, and for no cut at 100. Where the leader's whole zone is at fault they change nothing. The first may also take out the larger side, and the second gives up what keeps a vote from being split.
+That is too much to pay for 10 ms more of distance, so neither was kept.
+
+In the last row, 3 runs of 12 ended with other nodes out than just one side, at either distance and with the code as it is. They were not traced. The rule for slow nodes, as above, would explain them.

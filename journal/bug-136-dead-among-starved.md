@@ -105,3 +105,19 @@ but for 114 runs of 800 against 113 on one set of seeds, where two of three node
 It has one more cost. Where all pause for up to 0.55 s, and one pause in fifty is up to 2.5 s longer, a live node went out in 9 runs of 40 among three and in 7 among five, where none did before.
 Such a pause looks like a death, and among nodes that pause half as long the old code took it for one too: both did in 11 runs of 40.
 On real processes `starved`, `pause` and `half-dead` passed, once each.
+
+## A third attempt, which failed
+
+The margin of three times the longest pause was lowered, and taken away. Three or five nodes were all throttled for 20 s, and then a follower died. These are the seconds until its removal, as median and most of 200 runs on virtual time:
+
+| margin | pauses up to 0.55 s | up to 1 s | a live node went out |
+| --- | --- | --- | --- |
+| three times, as it is | 2.4, 3.3 | 4.4, 7.7 | never |
+| twice | 2.0, 3.0 | 3.6, 7.1 | never |
+| one and a half times | 1.8, 3.0 | 3.3, 7.1 | never |
+| none | 1.8, 3.0 | 3.0, 7.1 | in 1 run, at 1 s |
+
+So even with no margin a hold time of 3 s is not safe: the witnesses must each run once before the verdict, and a majority again to commit it. These pauses have a fixed limit, which flatters a small margin.
+With exponential ones, having none took out more live nodes, as is said under the first fix's wrong guesses. The gain is a third at best, and the margin stays.
+
+No rule can keep the 800 ms here. Until a pause of 1 s is over, the others see just what they would see of a death. Whatever takes the dead node out by then takes that one out too, for trouble that most nodes share (I15).
