@@ -16,6 +16,9 @@ No limit has changed, so no route is blamed sooner. The case failed in three run
 
 - The watchdog was given its lower limit of 20 ms as soon as a step had lasted 250 ms. The node was then taken out in one run of two. It would also let a starved machine blame a sound route sooner, which is worse.
 - Export ended its step at the first interruption, and left the search to the next. The node was taken out in two runs of four: the first interruption alone took 1.0 to 1.3 s. So spreading the search cannot be enough.
+- A worker that the watchdog saw starved, but running in a guarded unit, counted as stuck after 2 s and not one. With an eighth of a core and no right to raise a priority, the node then stayed in six runs of six, against none of five.
+  With a twelfth it was still taken out in three of four, and with three more seconds it was taken out for its lag instead. We did not keep it: a node that got stuck for good just then went after 2.1 s, where G32 promises 1.2,
+  and every session that it has a copy of waited as long. That trades a removal that ends no session for a broken bound.
 
 **What is left.** A priority wins nothing under a quota, against another control group, or from a virtual machine's host. Nor does it without the right to raise it, which the packaged unit has.
 `NICE=-10 loop_on_a_starved_node` stands in for those, and failed in both runs. With fifteen busy loops one run of three failed too.
