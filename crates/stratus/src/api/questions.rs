@@ -142,7 +142,7 @@ pub(super) async fn answer(api: &Api, question: &[u8]) -> Bytes {
         }
         Question::Prepare(text) => {
             let parse = move || config::Config::parse(&text).map_err(|error| error.to_string());
-            let Ok(parsed) = tokio::task::spawn_blocking(parse).await else {
+            let Some(parsed) = crate::run::aside(parse).await else {
                 return Bytes::new();
             };
             let parsed = parsed.map(std::sync::Arc::new);
