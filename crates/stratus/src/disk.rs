@@ -61,8 +61,8 @@ impl DataDir {
                 }
             }
             Err(error) => bail!(
-                "cannot read {name}: {error}; try again, or remove it to start without the saved \
-                 configuration"
+                "cannot read {name}: {error}; try again, or move it aside to start without it, but \
+                 keep it, as it may be the last copy of the configuration"
             ),
         }
         Ok(None)
@@ -85,11 +85,11 @@ impl DataDir {
     }
 }
 
-/// A bad sector, or a checksum or structure of the file system that is wrong.
+/// A bad sector, a checksum or structure of the file system that is wrong, or a folder in the file's place.
 fn is_damage(error: &io::Error) -> bool {
     matches!(
         error.raw_os_error(),
-        Some(libc::EIO | libc::EBADMSG | libc::EUCLEAN)
+        Some(libc::EIO | libc::EBADMSG | libc::EUCLEAN | libc::EISDIR)
     )
 }
 
@@ -154,5 +154,15 @@ mod tests {
         let files = fs::read_dir(folder.path()).unwrap();
         let kept = files.filter_map(|it| it.unwrap().path().read_link().ok());
         assert_eq!(Vec::from_iter(kept), [Path::new(DAMAGED)]);
+    }
+
+    /// It holds nothing that could be lost, and no save replaces it.
+    #[test]
+    fn nor_does_a_folder_in_the_place_of_the_file() {
+        let folder = tempfile::tempdir().unwrap();
+        fs::create_dir(folder.path().join(STATE)).unwrap();
+        let disk = DataDir::open(folder.path()).unwrap();
+        assert_eq!(disk.load(true).unwrap(), None);
+        assert!(disk.save(b"new").is_err());
     }
 }
