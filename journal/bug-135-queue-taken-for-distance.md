@@ -19,3 +19,18 @@ At 30 Mbit/s one was taken out as silent, in one of about 60 runs with a near jo
 | the true distance, and a detour of at most 50 ms | 67 to 75 ms | passes, all 12 runs |
 
 The last was not kept. No link knows its true distance, and one whose way has really grown by over 50 ms would take that for a queue and stay slow. A fix has to tell the two apart, perhaps by letting a node's links run dry together now and then.
+
+## Telling them apart by jitter
+
+A queue comes and goes, where distance is steady. So `span` took some multiple of the jitter off a link's detour, and never went below its shortest round trip.
+
+| taken off | the story |
+| --- | --- |
+| the longest round trip's excess over the least, once | fails |
+| twice, or eight times | passes, all 12 runs |
+| the mean's excess, twice | fails |
+| four times | passes, all 12 runs |
+| either twice, but the first 50 ms of a detour are always believed | fails |
+
+With the mean's excess four times, a modelled link of 100 Mbit/s whose way had grown by 40 to 180 ms, with up to 40 ms of jitter, still carried 94 Mbit/s or more, as before.
+That is the best lead so far. It is not in the code, as it was not run with real processes: a node that waits for a processor has jitter too, and its links might lose credit just when it is overloaded.

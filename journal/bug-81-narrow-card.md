@@ -25,3 +25,20 @@ Those tests stay, for whoever tries again. A sound fix must compare like with li
 
 **A second reader** of the undoing compared the cluster's code with that before the first fix, and searched code and documents for what is left. That was one comment in a test.
 The change to elections that came in one commit with the trains is still there. Nothing was run for this but the cluster's tests, which pass.
+
+## A third attempt: filling each card in turn
+
+Every 2 s each node sent padding on one of the log's links, within its credit, for 400 ms or 2 MiB, and timed the echoes. That outlasts a shaper's bucket, and needs no new message.
+Only the measuring was built. In the simulator, with five nodes and twelve timings each, in Mbit/s:
+
+| the cards | that node's readings | the others' median |
+| --- | --- | --- |
+| one of 30 among 10,000 | 28 to 29 | 1,300 to 4,100 |
+| all 99, and 30 peers flood through that node's door | 3.4 to 95, mostly under 25 | 53 to 86 |
+| all 30, the same | 1.0 to 25, mostly under 6 | 4 to 24 |
+| all 99, and other traffic takes 90% of that one | 18 to 22 | 96 |
+
+The table leaves out the readings that began before the cards were narrowed. A trial measures a link's share of the card, and peers decide that. They made an equal card read up to twenty times narrower than the others,
+and a card of 30 Mbit/s among cards of 1 Gbit/s is only 33 times narrower. More nodes make the share smaller still. So no threshold keeps P6, and it was not kept.
+
+What is left to try is to read the interface's own count of bytes during such a trial, and to report it to the leader. That changes a message, and fills every node's card now and then.

@@ -85,3 +85,19 @@ with the rule for slow queues or without it. `a_blind_client_keeps_no_heartbeat_
 
 **A liar can still hide among honest clients,** also in a wider card. The tests had 3 or 59 of them. Beside 20 the queue is 992 ms at 30 Mbit/s, 537 ms at 100 and 189 ms at 200, where it is 77 ms at most if nobody lies.
 The likely cause is that their bytes in flight keep the count under twice what the ACKs leave. `nor_does_a_blind_client_that_hides_among_twenty` is expected to fail. No fix was tried, and no real process.
+
+## An attempt at the liar among twenty
+
+The liar hides the delay, and the honest clients then fill the card. So while the card's queue was over 32 ms long, a connection whose own frames were that late had to wait until none was on its way.
+Its turn was then as usual, or 8 KiB, or two segments. On virtual time:
+
+| | today | the usual turn | 8 KiB | two segments |
+| --- | --- | --- | --- | --- |
+| longest queue at 100 Mbit/s, a liar and 20 honest clients, ms | 537 | 354 | 99 | 97 |
+| at 30 Mbit/s | 992 | 388 | 371 | 293 |
+| at 30 Mbit/s, with 40 | 166 | 166 | 327 | 395 |
+| at 20 Mbit/s, with 59 | 205 | 205 | 381 | 728 |
+| at 10 Mbit/s, 59 and no liar ([bug 121](bug-121-narrow-beyond-the-card.md)) | 1,296 | 761 | 761 | 771 |
+
+It was not kept. Short turns only move the trouble to other crowds. And it starves a bystander: a client whose path had grown by 59 ms, beside two peers with queues of 8 kbit/s in our machine, needed 63 s for 3 MB with two segments, in place of 0.6.
+With the usual turn and a threshold of 16 ms it needed 25 s. Its lateness and their queue together look like one queue that all share.
