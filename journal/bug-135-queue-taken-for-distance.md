@@ -34,3 +34,6 @@ A queue comes and goes, where distance is steady. So `span` took some multiple o
 
 With the mean's excess four times, a modelled link of 100 Mbit/s whose way had grown by 40 to 180 ms, with up to 40 ms of jitter, still carried 94 Mbit/s or more, as before.
 That is the best lead so far. It is not in the code, as it was not run with real processes: a node that waits for a processor has jitter too, and its links might lose credit just when it is overloaded.
+
+**It needs no restart, nor so narrow a card.** Among five nodes with cards of 99 Mbit/s that serve the peers too, the same 30 peers had a healthy node taken out for slow links after 6 s, at the first timing.
+That was in the simulator, while measuring for [bug 81](bug-81-narrow-card.md). The cause is probably the same, but was not traced.
