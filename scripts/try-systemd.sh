@@ -18,9 +18,10 @@ if [ "$1" = --remove-cgroups ]; then
     [ ! -d "$cgroups" ] || find "$cgroups" -depth -type d -delete
     exit
 elif [ "$1" != --inside ]; then
-    folder=$(mktemp -d)
-    trap 'unshare --mount "$0" --remove-cgroups "$folder"; rm -rf "$folder"' EXIT
-    root=${2:-$folder/debian}
+    # A mount will hide all that is in the first.
+    folder=$(mktemp -d) trees=$(mktemp -d)
+    trap 'unshare --mount "$0" --remove-cgroups "$folder"; rm -rf "$folder" "$trees"' EXIT
+    root=${2:-$trees/debian}
     [ $# = 2 ] || debootstrap --variant=minbase --include=systemd,dbus,adduser stable "$root" >/dev/null
     timeout -s KILL 300 unshare --mount --net --pid --fork --kill-child --mount-proc \
         "$(realpath "$0")" --inside "$(realpath "$1")" "$(realpath "$root")" "$folder"
