@@ -124,7 +124,7 @@ It cannot: the list follows the replay, which waits for that Cease to commit (`a
 
 ## Seeds that had never been run
 
-The simulator ran seeds 100000 to 109999 on ee09c2a, which is 63 hours of its time. None failed.
+The simulator ran seeds 100000 to 109999 on ee09c2a, which is 63 hours of its time. None failed. Nor did any of 200000 to 209999 on bc80388.
 
 ## Long runs, and what had not run since the fixes
 
@@ -133,7 +133,7 @@ All of this ran at ee09c2a, on a busy machine. `chaos` and `soak` had four cores
 | | |
 | --- | --- |
 | `chaos`, seed 2, for 15 of its 60 minutes | Passed, with 286 million advertisements checked and no session lost. Memory peaked at 104 MiB half-way, 107 after the faults and 119 after the last `peel`. |
-| `soak`, 18 of its 40 rounds | Passed, and the latest route took 0.30 s. Memory peaked at 112 MiB half-way, 118 after the churn and 132 after the last `peel`. It was still rising by about 1 MiB a round, as in [earlier runs](chaos.md) of that age. That is close to the limit of 1.2 times, and the whole half hour has not been run. |
+| `soak`, 18 of its 40 rounds | Passed, and the latest route took 0.30 s. Memory peaked at 112 MiB half-way, 118 after the churn and 132 after the last `peel`. It was still rising by about 1 MiB a round, as in [earlier runs](chaos.md) of that age. That is close to the limit of 1.2 times, but the whole of it [passed later](outside-check.md#long-runs-and-variants-at-bc80388). |
 | `starved`, `switch-reboot`, `partition-sixteen`, `apart` on one machine, `try-package.sh`, `try-systemd.sh` | Passed. |
 | `far-clients` | Passed. On four cores the far peer's table took 3.2 s to come in, as [before](far-peers.md), where the target is 2.5 s. |
 | `try-upgrade.sh` | Passed, but only between two builds of the same commit, as no earlier release links with this one. |

@@ -94,6 +94,37 @@ At `bee826f` a second reader ran all 55 parts, 160 cases and 18 scenarios, once 
 `door_deaf_to_peers`, `door_flow`, `door_from_start`, `routed_port_deaf_to_peers`, `short_hold` and both of `statements silent_peers`.
 The outside checker of Kestrel's size passed `maintenance-night` and `split-fabric` twice each, on 24 cores beside those runs. The slowest table took 17.0 s to converge. Only `split-fabric` lost sessions, as many as ever, where it cuts nodes off past the hold time.
 
+## Long runs and variants, at `bc80388`
+
+A second reader ran what had not run on this program, once each. **No promise was broken.** `soak` and `chaos` had four cores to themselves, and the rest shared four, up to three at a time.
+
+| | |
+| --- | --- |
+| `soak`, whole and unchanged | Passed, with 105 million advertisements checked, and the latest route took under 0.3 s. Memory peaked at 143 MiB and kept to its limit of growth. That is above the 132 after [18 rounds](doubts.md), so it is not shown to have stopped rising. |
+| `chaos`, seed 3, for 25 of its 60 minutes | Passed, with 411 million advertisements checked. The latest route took 0.9 s, and memory peaked at 125 MiB. |
+| `make demo` in a fresh clone, `try-package.sh` | Passed. |
+| `try-systemd.sh` | Without ROOT it could not run, as its own mount hid the tree that it had made. With that mended, and no check changed, it passed. |
+| `try-upgrade.sh` | Passed from `bee826f` to this program, from this to `d175e22`, and back in both. |
+| 39 variants of the cases of bugs 1 to 68 | Passed. Most had another number of nodes, from 3 to 9, and some another fault or victim. |
+| The audit, with other seeds and 4 to 7 nodes | Passed: `paths` and `hidden`; `rules` and `flaps` under `routed`; `gap` and `half-dead` over IPv6; `storm` over IPv6 with a hold time of 3 s. |
+| `meetings`, `overlaps` and `sleepers`, with other seeds and 4 to 7 nodes | Seven runs passed, and one is explained below. |
+| `reimport`; with other seeds `roles` and `places`, and with TCP-MD5 `vpn`, `add-path`, `takeover` and `maintenance` | Passed. |
+| The simulator's seeds 200000 to 209999 | Passed. |
+
+Three random checks were written for this, and not kept. Each used the cases' `Load`, which holds the peers' record against P1 to P4. All passed, and so did 55 more rounds of them at `d175e22`.
+
+- **Two faults at once,** on the leader and a source's owner, of 17 kinds, whole or partial: 220 rounds on 5 to 9 nodes, with three families and ADD-PATH, and 28 of them with a hold time of 3 s.
+  The longest pause was 3.35 s, when the leader lost its large packets and another node died. P8 gives 3 s for the first of those alone.
+- **A loss of power amid changes of configuration,** mostly after another fault and with one disk empty, old or corrupt: 57 rounds on 3 to 7 nodes. No confirmed change was lost.
+- **`node add` and `node remove`** while the leader, the node that was asked, its subject or the power failed: 85 rounds on 3 to 7 nodes. What had succeeded stayed in force.
+
+Four runs failed for reasons of their own.
+
+- `BLOCKS=100 overlaps.py 7002 5 12` drew a change that changes nothing, and then a rollback, which rightly undid the change before. The check expects otherwise. A copy that never draws such a change passed with that seed.
+- `paths` over IPv6 lost 43 sessions to Cease 6/3 at its first `apply`, as the files that it writes have no IPv6 ranges.
+- `export_leak_by_med` under `routed` applies what `config show` printed, which is refused for the uplink's hidden password (S19).
+- The lab refuses to run `vpn` under `routed`.
+
 The sections below are older. Where they call a finding open, that was so at the time; [the list of bugs](bugs.md) says what is open now.
 
 ## The result
