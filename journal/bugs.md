@@ -204,5 +204,6 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 196 | [when all nodes were accused at once, no door was tried](bug-196-all-nodes-accused-at-once.md) | **open in part** |
 | 197 | [a saved file that could not be read for a moment was overwritten](bug-197-unread-disk-overwritten.md) | mended |
 | 204 | [a change ended every node that could start no thread](bug-204-no-thread-for-a-change.md) | mended |
+| 198 | [clients' output had a feed closed](bug-198-output-closed-a-feed.md) | mended |
 
 [Doubts that were tried](doubts.md) have a page of their own.

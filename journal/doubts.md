@@ -185,7 +185,8 @@ and which laggards are given up. No rule for the budget names anybody while half
 Output for peers that keep up has no payer. Beyond export's share, only a session with next to nothing to send gets one more chunk. We tried it at 1a380d6 on three nodes of 256 MiB,
 with 400 clients that each had an export policy of their own and read 250 KB/s. With 6,000 and 18,000 routes of 850 bytes, `show cluster` put routes at up to 111% and 134% of their share, as a node's own chunks count there and in export's.
 No session ended, and no node passed 213 MiB. With 480 clients and 36,000 routes the feed was closed for its growth, and no node passed 223 MiB.
-Such a table nearly fills the share by itself, but we did not try it without the clients. Nor did we try a table just small enough to stay.
+A table that fits without the clients was closed too, which is [bug 198](bug-198-output-closed-a-feed.md).
+
 ## Steering and BFD
 
 Reading these gave bugs [179](bug-179-gateways-in-another-order.md) and [180](bug-180-patience-by-the-wrong-hold-time.md). Only read, with nothing found: BFD's states, polls and timers, and forged packets before and after it is up;

@@ -7,7 +7,8 @@
 //! have most of them pay. Ordinary routes are judged as if there were none.
 //!
 //! **Unread output** may take an eighth of the room, and half of what is then left. Beyond that, the
-//! slow readers with most of it pay. So none pays for what other peers announce.
+//! slow readers with most of it pay. So none pays for what other peers announce. Routes are judged as if
+//! there were no output, which has the eighth that they must leave.
 //!
 //! **Growth** of ordinary routes counts from when they filled half of the room. A peer pays if it goes
 //! on growing when it has already added more than is left. So the first to flood leaves a quarter of
@@ -131,13 +132,15 @@ impl Payers {
         let charges = census.charges.iter();
         let oversized = Vec::from_iter(charges.map(|(&peer, it)| (it.oversized_bytes(), peer)));
         let oversized_bytes: usize = oversized.iter().map(|&(bytes, _)| bytes).sum();
-        let unread_bytes = census.output_bytes.saturating_sub(census.room_bytes / 8);
-        let ordinary_bytes = census
-            .used_bytes
-            .saturating_sub(oversized_bytes + unread_bytes);
-        let allowed_bytes = census.room_bytes.saturating_sub(ordinary_bytes) / 2;
-        let oversized = census.largest(oversized, oversized_bytes.saturating_sub(allowed_bytes));
+        let ordinary_bytes =
+            (census.used_bytes).saturating_sub(oversized_bytes + census.output_bytes);
+        let free_bytes = census.room_bytes.saturating_sub(ordinary_bytes);
+        let staying_bytes = oversized_bytes.min(free_bytes / 2);
+        let oversized = census.largest(oversized, oversized_bytes - staying_bytes);
         let mut named = Vec::from_iter(oversized.map(|peer| (peer, Excess::OversizedAttributes)));
+        let unread_bytes = census.output_bytes.saturating_sub(census.room_bytes / 8);
+        let left_bytes = free_bytes.saturating_sub(census.room_bytes / 8);
+        let allowed_bytes = (left_bytes / 2).min(left_bytes.saturating_sub(staying_bytes));
         // Many that keep up, or have only just stopped, can hold as much between them.
         let is_their_doing = census.slow_output_bytes >= census.output_bytes / 8;
         let wanted_bytes = usize::from(is_their_doing) * unread_bytes.saturating_sub(allowed_bytes);

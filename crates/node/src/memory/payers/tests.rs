@@ -545,3 +545,58 @@ fn a_feed_may_load_again_after_a_reset_just_as_work_left() {
     node.add(&[1], 30 * MIB, MIB, false);
     assert_eq!(node.closed, []);
 }
+
+impl Node {
+    /// Its clients hold a tenth of the room, and have either stopped reading or keep up.
+    fn with_output(is_slow: bool) -> Node {
+        let mut node = Node::default();
+        node.hold_output(is_slow);
+        node
+    }
+
+    fn hold_output(&mut self, is_slow: bool) {
+        match is_slow {
+            true => self.unread = Vec::from_iter((10..20).map(|it| (MIB, [10, 0, 0, it].into()))),
+            false => self.passing_bytes = 10 * MIB,
+        }
+    }
+}
+
+#[test]
+fn a_feed_may_load_as_much_beside_clients_output_as_without_it() {
+    let loaded = |mut node: Node, is_oversized| {
+        node.add(&[2], 40 * MIB, MIB, false);
+        node.add(&[1], 60 * MIB, MIB / 8, is_oversized);
+        assert!(matches!(node.closed[..], [(1, _)]), "{:?}", node.closed);
+        node.used_bytes() / MIB
+    };
+    for is_oversized in [false, true] {
+        let alone = loaded(Node::default(), is_oversized);
+        let beside = [false, true].map(|is_slow| loaded(Node::with_output(is_slow), is_oversized));
+        assert_eq!(beside, [alone; 2]);
+    }
+}
+
+#[test]
+fn a_feed_that_has_loaded_is_not_closed_when_output_comes() {
+    for is_slow in [false, true] {
+        let mut node = with_a_feed_that_loaded_late();
+        node.hold_output(is_slow);
+        node.review();
+        assert_eq!(node.closed, []);
+    }
+}
+
+#[test]
+fn slow_readers_cannot_take_the_room_that_oversized_attributes_have() {
+    let mut node = Node::default();
+    node.add(&[2], 40 * MIB, MIB, false);
+    node.add(&[1], 30 * MIB, MIB, true);
+    while node.closed.is_empty() {
+        let client = [10, 0, 0, 10 + node.unread.len() as u8];
+        node.unread.push((MIB, client.into()));
+        node.review();
+    }
+    assert_eq!(node.unread.len(), 31);
+    assert!(matches!(node.closed[..], [(_, Excess::UnreadOutput)]));
+}
