@@ -15,4 +15,7 @@ before it was closed (I9). No run on real processes has shown it.
 Now a census says when the node holds fewer slots or shards, and what a peer's routes then fall by is taken off what it was excused. `a_peer_cannot_fill_the_room_of_work_that_has_left_time_after_time` fails without this.
 No more is taken off than was given, which `a_feed_may_load_again_after_a_reset_just_as_work_left` checks. It costs a count of slots and of shards at each review.
 
+**A third reader** tested how a census learns of that. Slots leave the count together with their routes. But a shard's paths are freed over many steps, and all that were freed after the first census stayed excused.
+Now shards count as leaving until their last path is freed (`shards_count_as_given_up_until_their_last_path_is_freed`, which fails without this). Those that are only read again must not, or a change of import rules would take back what a feed was given.
+
 **Not covered.** Work that was there when the count began still excuses its size once after it has left. Work that leaves in the very census in which more arrives is set off against that.

@@ -205,5 +205,6 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 197 | [a saved file that could not be read for a moment was overwritten](bug-197-unread-disk-overwritten.md) | mended |
 | 204 | [a change ended every node that could start no thread](bug-204-no-thread-for-a-change.md) | mended |
 | 198 | [clients' output had a feed closed](bug-198-output-closed-a-feed.md) | mended |
+| 199 | [a copy of any slot excused every peer's flood](bug-199-flood-during-a-copy.md) | mended |
 
 [Doubts that were tried](doubts.md) have a page of their own.

@@ -186,6 +186,7 @@ Output for peers that keep up has no payer. Beyond export's share, only a sessio
 with 400 clients that each had an export policy of their own and read 250 KB/s. With 6,000 and 18,000 routes of 850 bytes, `show cluster` put routes at up to 111% and 134% of their share, as a node's own chunks count there and in export's.
 No session ended, and no node passed 213 MiB. With 480 clients and 36,000 routes the feed was closed for its growth, and no node passed 223 MiB.
 A table that fits without the clients was closed too, which is [bug 198](bug-198-output-closed-a-feed.md).
+Tests of what a census takes for work gave [bug 199](bug-199-flood-during-a-copy.md), and a further hole in bug 182. The last mends of bugs 181 and 183 were read again, and nothing was found but bug 198.
 
 ## Steering and BFD
 

@@ -11,8 +11,10 @@ mod ranges;
 #[cfg(test)]
 mod tests;
 mod tombstones;
+#[cfg(test)]
+mod work_tests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::time::Instant;
 
@@ -51,10 +53,12 @@ pub(crate) struct Memory {
     evictions: BTreeMap<IpAddr, Eviction>,
     /// What paths and decisions took at the last review.
     reviewed_bytes: usize,
-    /// Some group has reported copies of slots since the last review. Its next report may come before that.
-    has_joined: bool,
+    /// The slots of which a group has reported copies since the last review. Its next report may come before that.
+    joined: BTreeSet<SlotId>,
     /// How many slots and shards it held at the last review.
     work: [usize; 2],
+    /// It had yet to free some paths of the shards that it had given up.
+    is_freeing: bool,
     has_warned: bool,
 }
 
@@ -87,14 +91,15 @@ impl Memory {
             pinned: 0,
             evictions: BTreeMap::new(),
             reviewed_bytes: 0,
-            has_joined: false,
+            joined: BTreeSet::new(),
             work: [0; 2],
+            is_freeing: false,
             has_warned: false,
         }
     }
 
     pub(crate) fn handle_usage(&mut self, group: usize, usage: Usage) {
-        self.has_joined |= usage.has_joined;
+        self.joined.extend(&usage.joined);
         self.usages[group] = usage;
     }
 
@@ -214,6 +219,9 @@ impl Memory {
         let pinned_bytes = least_bytes.min(self.pinned * rib::ENTRY_BYTES);
         let work = [usages().map(|it| it.slots).sum(), holders.shards.held()];
         let had = std::mem::replace(&mut self.work, work);
+        let has_lost_shards = work[1] < had[1] || self.is_freeing;
+        self.is_freeing = has_lost_shards && holders.shards.is_freeing();
+        let joined = std::mem::take(&mut self.joined);
         let mut census = Census {
             room_bytes: view.budget.routes_bytes,
             used_bytes: (self.stats.routes_bytes() as usize).saturating_sub(pinned_bytes),
@@ -223,13 +231,13 @@ impl Memory {
             unread: Vec::new(),
             announced: holders.shards.take_announced(),
             undecided: holders.shards.backlog(),
-            is_taking_on_work: std::mem::take(&mut self.has_joined) || holders.has_read,
-            has_given_up_work: work[0] < had[0] || work[1] < had[1],
+            is_taking_on_work: !joined.is_empty() || holders.has_read,
+            has_given_up_work: work[0] < had[0] || has_lost_shards,
             is_copying: !table.is_ready(),
         };
         if census.used_bytes > census.room_bytes / 2 {
             census.unread = usages().flat_map(|it| &it.unread).copied().collect();
-            census.charges = charges(holders, &self.usages, &view.config);
+            census.charges = charges(holders, &self.usages, &joined, &view.config);
         }
         census
     }
@@ -251,15 +259,25 @@ fn quick_bytes(shards: &Shards, table: &LocRib) -> usize {
     shards.charged_bytes() + table.decision_bytes()
 }
 
-fn charges(holders: &Holders<'_>, usages: &[Usage], config: &Config) -> BTreeMap<IpAddr, Charge> {
+fn charges(
+    holders: &Holders<'_>,
+    usages: &[Usage],
+    joined: &BTreeSet<SlotId>,
+    config: &Config,
+) -> BTreeMap<IpAddr, Charge> {
     let mut charges = BTreeMap::<IpAddr, Charge>::new();
     for (peer, account) in holders.table.accounts() {
         let charge = charges.entry(peer).or_default();
         (charge.everywhere, charge.tombstone_bytes) = (account.weight(), account.tombstone_bytes());
         (charge.joint_bytes, charge.effects) = (account.joint_bytes, account.effects);
     }
-    let received = usages.iter().flat_map(|usage| &usage.routes).copied();
-    for (peer, weight) in received.chain(holders.shards.charges()) {
+    for &(peer, weight) in usages.iter().flat_map(|usage| &usage.routes) {
+        let charge = charges.entry(peer).or_default();
+        charge.placed += weight;
+        charge.received += weight;
+        charge.is_being_copied = joined.contains(&slot_of(peer));
+    }
+    for (peer, weight) in holders.shards.charges() {
         charges.entry(peer).or_default().placed += weight;
     }
     for (&peer, charge) in &mut charges {

@@ -17,23 +17,23 @@ use crate::sessions::session::tests::{CONFIG, dialect, taken_over};
 use crate::sessions::usage::Windows;
 use crate::{Setup, Worker};
 
-const PEER: IpAddr = IpAddr::V4(std::net::Ipv4Addr::new(10, 0, 0, 1));
+pub(super) const PEER: IpAddr = IpAddr::V4(std::net::Ipv4Addr::new(10, 0, 0, 1));
 const TICK: Duration = Duration::from_millis(50);
 
 /// Node `a` owns every slot at first, and `b` every shard.
-struct Pair {
-    workers: [Worker; 2],
+pub(super) struct Pair {
+    pub(super) workers: [Worker; 2],
     map: Map,
     index: LogIndex,
-    now: Instant,
+    pub(super) now: Instant,
     /// All that the peer has written.
-    stream: Vec<u8>,
+    pub(super) stream: Vec<u8>,
     most_paths_in_a_step: usize,
 }
 
 impl Pair {
     /// The peer's group has these `keys`, and the configuration `more` at its end.
-    fn new(keys: &str, more: &str) -> Pair {
+    pub(super) fn new(keys: &str, more: &str) -> Pair {
         let text = CONFIG.replace("max_prefixes = 2000", keys);
         let config = Config::parse(&format!("{text}\n{more}")).unwrap();
         let mut map = Map::clone(&View::lone(config.clone()).map);
@@ -71,7 +71,7 @@ impl Pair {
         (self.workers.iter_mut()).for_each(|it| it.handle_event(event.clone()));
     }
 
-    fn change(&mut self, change: impl FnOnce(&mut Map, LogIndex)) {
+    pub(super) fn change(&mut self, change: impl FnOnce(&mut Map, LogIndex)) {
         self.commit(change);
         self.run(Duration::from_secs(1));
     }
@@ -83,7 +83,7 @@ impl Pair {
         self.tell(Event::Map(Arc::new(self.map.clone())));
     }
 
-    fn copy_the_slot_to_b(&mut self) {
+    pub(super) fn copy_the_slot_to_b(&mut self) {
         let node = NodeId::of("b");
         self.change(|map, since| slot(map).joiners.push(Holder { node, since }));
         self.change(|map, _| slot(map).standbys = std::mem::take(&mut slot(map).joiners));
@@ -96,7 +96,7 @@ impl Pair {
         });
     }
 
-    fn run(&mut self, time: Duration) {
+    pub(super) fn run(&mut self, time: Duration) {
         for _ in 0..time.as_millis() / TICK.as_millis() {
             self.now += TICK;
             let until = self.now + 2 * TICK;
@@ -154,7 +154,7 @@ impl Pair {
         is_busy
     }
 
-    fn session(&mut self) -> Option<&mut Session> {
+    pub(super) fn session(&mut self) -> Option<&mut Session> {
         let slots = self.workers[0].slots();
         slots.sessions_mut().find(|it| !it.fsm.has_ended())
     }
@@ -174,7 +174,7 @@ impl Pair {
     }
 
     /// Leaves tombstones at the cost of `source`, in the Loc-RIB of `b`.
-    fn come_and_go_on_b(&mut self, source: IpAddr, numbers: std::ops::Range<u32>) {
+    pub(super) fn come_and_go_on_b(&mut self, source: IpAddr, numbers: std::ops::Range<u32>) {
         let prefix = |n| Prefix::from_bits(Family::Ipv4, u128::from(n + (30 << 24)) << 96, 32);
         let (role, attrs) = (config::Role::Client, &Attributes::new(source).to_bytes());
         let mut decision = rib::DecisionWriter::default();
@@ -744,9 +744,9 @@ fn a_copy_that_comes_between_two_reviews_is_nobodys_growth() {
         table: &LocRib::default(),
     };
     let mut memory = Memory::new(1);
-    for has_joined in [true, false] {
+    for joined in [BTreeSet::from([SlotId(0)]), BTreeSet::new()] {
         let usage = Usage {
-            has_joined,
+            joined,
             ..Usage::default()
         };
         memory.handle_usage(0, usage);

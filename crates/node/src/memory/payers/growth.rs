@@ -60,6 +60,8 @@ pub(super) struct Baseline {
 struct Bytes {
     everywhere: usize,
     placed: usize,
+    /// The part of that which is in Adj-RIBs-In.
+    received: usize,
     tombstones: usize,
     joint: usize,
     effects: Effects,
@@ -67,13 +69,14 @@ struct Bytes {
 
 impl Bytes {
     fn of(charge: &Charge) -> Bytes {
-        let everywhere = match charge.oversized_bytes() {
-            0 => charge.everywhere.bytes,
-            _ => charge.everywhere.ordinary_bytes(),
+        let [everywhere, received] = match charge.oversized_bytes() {
+            0 => [charge.everywhere, charge.received].map(|it| it.bytes),
+            _ => [charge.everywhere, charge.received].map(|it| it.ordinary_bytes()),
         };
         Bytes {
             everywhere,
             placed: charge.ordinary_bytes() - everywhere,
+            received,
             tombstones: charge.tombstone_bytes,
             joint: charge.joint_bytes,
             effects: charge.effects,
@@ -86,6 +89,7 @@ impl Bytes {
         Bytes {
             everywhere: beyond(self.everywhere, start.everywhere),
             placed: beyond(self.placed, start.placed),
+            received: 0,
             tombstones: self
                 .tombstones
                 .saturating_sub(start.tombstones + start.everywhere),
@@ -164,16 +168,22 @@ impl Baseline {
 
     /// Moves the size from which each peer's growth counts by the work that has come or gone.
     fn follow_work(&mut self, census: &Census, last: &Baseline) {
-        for (peer, now) in charged(census) {
-            let before = last.peers.get(&peer).map_or(0, |it| it.placed);
+        for (&peer, charge) in &census.charges {
+            let (now, before) = (Bytes::of(charge), last.peers.get(&peer));
+            let before = before.copied().unwrap_or_default();
             let start = &mut self.peers.entry(peer).or_default().placed;
             let given = self.given.entry(peer).or_default();
-            if now.placed >= before && census.is_taking_on_work {
-                // Work that has been here before, and has gone again, is not excused twice.
-                let come = (now.placed - before).saturating_sub(start.saturating_sub(before));
-                (*start, *given) = (*start + come, *given + come);
-            } else if census.has_given_up_work {
-                let gone = before.saturating_sub(now.placed).min(*given);
+            // Unless its own slot is being copied, only the peer makes its Adj-RIB-In grow.
+            let work = |it: Bytes| it.placed - usize::from(!charge.is_being_copied) * it.received;
+            let come =
+                usize::from(census.is_taking_on_work) * work(now).saturating_sub(work(before));
+            // Work that has been here before, and has gone again, is not excused twice.
+            let new = come.saturating_sub(start.saturating_sub(before.placed));
+            (*start, *given) = (*start + new, *given + new);
+            if census.has_given_up_work {
+                let gone = (before.placed + come)
+                    .saturating_sub(now.placed)
+                    .min(*given);
                 (*start, *given) = (*start - gone, *given - gone);
             }
         }

@@ -50,6 +50,10 @@ pub(super) struct Charge {
     pub(super) effects: Effects,
     /// In the slots and shards that happen to be placed here.
     pub(super) placed: Weight,
+    /// The part of that which is in Adj-RIBs-In.
+    pub(super) received: Weight,
+    /// This node has been getting a copy of its slot since the last census.
+    pub(super) is_being_copied: bool,
     /// Its `[[peer]]` entry, if it still has one.
     pub(super) entry: Option<Entry>,
 }
@@ -120,7 +124,7 @@ pub(super) struct Census {
     pub(super) undecided: usize,
     /// The node has been given slots or shards since the last census, which is no peer's doing.
     pub(super) is_taking_on_work: bool,
-    /// It holds fewer of them than at the last census.
+    /// It holds fewer of them than at the last census, or was then still freeing their routes.
     pub(super) has_given_up_work: bool,
     /// The Loc-RIB is being copied from other nodes, so its growth is no peer's doing either.
     pub(super) is_copying: bool,

@@ -600,3 +600,18 @@ fn slow_readers_cannot_take_the_room_that_oversized_attributes_have() {
     assert_eq!(node.unread.len(), 31);
     assert!(matches!(node.closed[..], [(_, Excess::UnreadOutput)]));
 }
+
+#[test]
+fn new_shards_are_excused_in_full_while_their_peer_churns() {
+    let mut node = Node::default();
+    node.add(&[1], 51 * MIB, MIB, false);
+    node.is_taking_on_work = true;
+    let mut shards_mib = 11;
+    for received_mib in [39, 40].repeat(22) {
+        shards_mib += 1;
+        node.charge(1).received = Weight::ordinary(received_mib * MIB);
+        node.charge(1).placed = Weight::ordinary((received_mib + shards_mib) * MIB);
+        node.review();
+    }
+    assert_eq!((node.used_bytes(), node.closed), (95 * MIB, vec![]));
+}

@@ -1,0 +1,14 @@
+# Bug 199: a copy of any slot excused every peer's flood
+
+**How it showed.** By reading, and then with two real workers. While one was getting a copy of some slot, a peer of another slot sent it routes that import rejects. It took 140 MiB of a share of 96, where the test stops, and was not closed (I9).
+After a node's death all survivors take on work at once, so none would have closed it. No run on real processes has shown it.
+
+**Cause.** While a node took on any work, all that any peer's Adj-RIB-In and paths grew by was taken for that work.
+
+**Fix.** An Adj-RIB-In's growth is excused only while its own slot is being copied. So the owner of the peer's session always counts it.
+
+**Tests.** `a_copy_of_another_slot_does_not_excuse_a_peers_flood` fails without it. `a_copy_of_its_own_slot_is_not_its_growth` and `new_shards_are_excused_in_full_while_their_peer_churns` hold the other side.
+
+**Cost.** A feed that loads during a takeover is judged as it would be a moment later. Each group of sessions reports a set of slots in place of a flag, and nothing changes between nodes.
+
+**Not covered.** What a peer adds to a node's shards in that time is still excused there, as nothing tells it from what a new shard brings. By reading, a peer that announces and withdraws by turns can so have more of its growth excused.
