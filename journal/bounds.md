@@ -18,7 +18,7 @@ is slowed or closed when the bound is reached.
 | Checking a tunnel, Prefix-SID or ATTR_SET attribute | `bgp/src/update/nested.rs` | Linear in its length, with no recursion | The sender, as part of its parsing. |
 | The quarantine | `guard/src/quarantine.rs` | 128 digests of 8 bytes and 300 characters for a peer, and 4,096 peers: 7 MB | A peer with more is quarantined as a whole. With more peers the oldest is released. |
 | The time for one route in one stage | `guard/src/watchdog` | 100 ms of processor time, or 400 ms for a change to a large Adj-RIB-In or among over 1,024 paths; for 5 s after a hang the first is 20 ms | The route is quarantined, and with its fourth the peer. After a hang the stages leave the rest to the next step. |
-| Memory that an interrupted stage had allocated | `guard/src/watchdog/appetite.rs` | 32 to 64 MiB once, then 2 to 4 MiB and the stage's buffers each time, for four routes of a peer between two releases. In parsing 32 to 64 MiB, which quarantines the peer. It comes out of the share for routes | The peer, as above. The memory returns with a restart. |
+| Memory that an interrupted stage had allocated | `guard/src/watchdog/appetite.rs` | 32 to 64 MiB once, then 2 to 4 MiB and the stage's buffers each time, for four routes of a peer between two releases. In parsing 32 to 64 MiB, which quarantines the peer. It comes out of the share for routes | The peer, as above. The memory returns with a restart, which a node that needs it makes by itself when the others can do without it. |
 | Bugs that wait to be logged or made events | `guard/src/suspects.rs`, `node/src/sessions/recorder.rs` | 16 for each stage in a step; one event a second for a peer and stage | The others are only counted. |
 | Changes held back behind a path that has not been weighed | `rib/src/select/held_back.rs` | One announcement for each path that the shard holds, and 64 for one source and prefix | The source: its later changes merge |
 | The wait of a session that has been reset | `node/src/sessions/session/fsm.rs` | The input that it had acknowledged and not parsed. The rest is dropped | The peer: its next OPEN waits |

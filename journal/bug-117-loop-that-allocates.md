@@ -28,7 +28,7 @@ No quick unit counted over 704 KiB, until 100 paths of 64 KB came within 64 KiB 
 After them the same ran with 4,000 AS-path terms, 16 locations and 3,200 paths to a prefix, and with a tenth of the routes also 64 paths of 65 KB. None counted over 704 KiB, and nothing was lost.
 
 **Still open.** The Adj-RIB-In of a session whose parser was interrupted is lost and not counted, and so are a stage's buffers from earlier units. Enough offending peers can lose more than half of the share, and only a restart gives it back.
-With 256 MiB and a full share, one peer can be enough. `so_has_the_least_if_a_loop_that_allocates_is_met_again_and_again` shows that by the budget's sums, and is expected to fail. No test has such a loop in a real node.
+With 256 MiB and a full share, one peer can be enough. `so_has_the_least_if_a_loop_that_allocates_is_met_again_and_again` shows that by the budget's sums, and is expected to fail.
 
 **A second reader** of the fourth's changes saw both tests fail without them, and only read the rest. Nothing was found in them.
 
@@ -41,3 +41,20 @@ With 256 MiB and a full share, one peer can be enough. `so_has_the_least_if_a_lo
 | Lower the limits with the budget. | Sound units take up to 12 MB and 704 KiB whatever the budget, so sound routes would be blamed. |
 
 Each only moves the point at which the budget is passed. A bound needs the memory back: a heap for each unit, or a node that hands over and restarts by itself.
+
+**A node now does that.** When it has lost over a sixteenth of its budget, and that and its routes fill half of their share, it asks the log to let it leave, as on SIGTERM. Once the others have its work, the process replaces itself, so it needs no supervisor.
+Unlike SIGTERM this never gives up: a lone node, one that is needed and one without a majority serve on. `a_node_restarts_before_it_lacks_that_room_and_not_while_it_has_plenty` holds the rule against the budget's sums.
+A planted loop now keeps what it allocates, and `hoarding_loop` has peers trigger it on three nodes of 256 MiB, beside twelve clients and a feed. These are single runs on a busy machine, and in none did a bystander lose a session or a route.
+
+| offenders | restarts | most MiB | MiB in the end |
+| --- | --- | --- | --- |
+| 24 in parsing, 3 s apart, before this | 0 | 407 | 333 to 407 |
+| the same now | 24 | 114 | 36 to 45 |
+| 30 in export, which all nodes meet, 1 s apart | 22 | 106 | 37 to 89 |
+| 24 in parsing, at once | 3 | **514** | 36 to 44 |
+| 4 in parsing, on a lone node | 0 | 228 | 228 |
+
+**Its cost.** After such a bug, peers can have nodes restart in turn, and the cluster has a node less meanwhile. With the least budget one peer is enough for one restart. A new process has the higher limit again.
+
+**What remains.** Losses that come faster than the hand-overs, or while a node cannot be spared, still pass the budget (`PAUSE=0 hoarding_loop`), and until the restart the smaller share can close a peer that grows.
+An offender is known only once it has been tried, and to refuse all input meanwhile would stop the bystanders' routes. To restart without waiting would end every session when all nodes meet the loop in export.

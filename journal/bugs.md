@@ -122,7 +122,7 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 114 | [a crowded shard was packed in one step](bug-114-packing-a-crowded-shard.md) | mended |
 | 115 | [asking about one prefix took nodes past their budget](bug-115-one-prefix-with-long-paths.md) | mended |
 | 116 | [the budget refused configurations that fit, and let others pass it](bug-116-configuration-and-budget.md) | mended |
-| 117 | [a loop that allocated lost all that it had taken](bug-117-loop-that-allocates.md) | **open** |
+| 117 | [a loop that allocated lost all that it had taken](bug-117-loop-that-allocates.md) | **open in part** |
 | 118 | [an endless loop has a starved node taken out](bug-118-loop-on-a-starved-node.md) | **open** |
 | 119 | [after a move, a peer that reopened its window was sent nothing](bug-119-window-reopened-after-a-move.md) | mended |
 | 120 | [a flood with the right sequence numbers stopped other flooded sessions' packets](bug-120-flood-with-known-numbers.md) | mended |

@@ -48,17 +48,20 @@ pub enum Kind {
     Overflow,
     /// It is interrupted only the first time on a thread, as a sound stage is when its machine stalls.
     FalseAlarm,
+    /// It loops, and keeps what it allocates.
+    Hoard,
 }
 
 impl Kind {
     /// Every one.
-    pub const ALL: [Kind; 6] = [
+    pub const ALL: [Kind; 7] = [
         Kind::Panic,
         Kind::Loop,
         Kind::Sleep,
         Kind::Abort,
         Kind::Overflow,
         Kind::FalseAlarm,
+        Kind::Hoard,
     ];
 }
 
@@ -93,6 +96,9 @@ fn fail(kind: Kind) {
         Kind::Overflow => _ = recurse(),
         Kind::FalseAlarm if HAS_ALARMED.replace(true) => {}
         Kind::FalseAlarm => fail(Kind::Sleep),
+        Kind::Hoard => loop {
+            std::mem::forget(std::hint::black_box(vec![1u8; 4096]));
+        },
     }
 }
 

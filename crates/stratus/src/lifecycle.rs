@@ -5,6 +5,9 @@
 
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram};
+use std::os::unix::process::CommandExt;
+use std::path::Path;
+use std::process::Command;
 use std::time::Duration;
 
 use cluster::{Change, NodeId, Refusal, Status};
@@ -13,7 +16,7 @@ use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tracing::{info, warn};
 
-use crate::handle::Handle;
+use crate::{handle::Handle, heap};
 
 /// Time for a takeover, and for the NOTIFICATIONs to be committed and sent, before the standbys stop too.
 pub(crate) const CEASE_TIME: Duration = Duration::from_secs(1);
@@ -21,6 +24,8 @@ pub(crate) const CEASE_TIME: Duration = Duration::from_secs(1);
 const TAKEN_OVER_AFTER: Duration = Duration::from_secs(3);
 /// Each round of a stop waits a second for silent nodes.
 const ORDER_REPEATED_WITHIN: Duration = Duration::from_secs(3);
+/// How often a node looks at what interrupted stages have lost.
+const LOSS_POLL: Duration = Duration::from_millis(250);
 
 /// Tells systemd that the node is ready once it has joined and is a standby for its share of the sessions.
 ///
@@ -61,15 +66,23 @@ impl Signals {
     }
 }
 
-/// Returns when the process should exit.
+/// What the process is to do in the end.
+pub(crate) enum End {
+    Exit,
+    Restart,
+}
+
+/// Returns when the process should end.
 ///
 /// Tools repeat SIGTERM when they lose limit, so a second one changes nothing. A second SIGINT
 /// comes from somebody at a keyboard, and stops the node at once.
-pub(crate) async fn run_until_stopped(handle: &Handle, mut signals: Signals) {
+pub(crate) async fn run_until_stopped(handle: &Handle, mut signals: Signals) -> End {
     let signalled = async {
         tokio::select! {
+            biased;
             _ = signals.terminate.recv() => {}
             _ = signals.interrupt.recv() => {}
+            () = hand_over_for_lost_memory(handle) => return End::Restart,
         }
         info!("asked to stop, which this node does as soon as the others can do without it");
         tell_systemd("STOPPING=1");
@@ -77,15 +90,70 @@ pub(crate) async fn run_until_stopped(handle: &Handle, mut signals: Signals) {
             () = leave(handle) => {}
             _ = signals.interrupt.recv() => warn!("interrupted, so stopping at once"),
         }
+        End::Exit
     };
     tokio::select! {
-        () = signalled => {}
+        end = signalled => end,
         () = handle.stop.notified() => {
             warn!("an operator is stopping the whole cluster");
             tell_systemd("STOPPING=1");
             end_or_reset_sessions(handle, false).await;
+            End::Exit
         }
     }
+}
+
+/// Returns when the node needs the memory that interrupted stages have lost, and the others have all
+/// its work. Nobody has asked for that, so unlike [`leave`] it never gives up a session.
+async fn hand_over_for_lost_memory(handle: &Handle) {
+    while !needs_restart(handle).await {
+        sleep(LOSS_POLL).await;
+    }
+    warn!(
+        "contained bugs have lost {} MiB, so this node restarts as soon as the others can do without it",
+        guard::watchdog::lost_bytes() >> 20
+    );
+    let me = NodeId::of(&handle.name);
+    loop {
+        sleep(crate::handle::STATUS_POLL).await;
+        let status = handle.status().await.ok();
+        let Some(status) = status.filter(|it| it.settings.nodes.len() > 1) else {
+            continue;
+        };
+        if status.drained && stays_drained(handle).await {
+            return;
+        }
+        let redundancy = &status.redundancy;
+        let is_spare = status.has_majority && !redundancy.needed.contains_key(&me);
+        if is_spare && !redundancy.leaving.contains(&me) {
+            ask_to_leave(handle.clone()).await;
+        }
+    }
+}
+
+async fn needs_restart(handle: &Handle) -> bool {
+    let (budget_bytes, lost_bytes) = (heap::budget_bytes(), guard::watchdog::lost_bytes());
+    // The workers are not asked unless the answer matters.
+    node::needs_restart(budget_bytes, budget_bytes / 2, lost_bytes)
+        && handle.stats().await.is_ok_and(|(stats, _)| {
+            let routes_bytes = stats.memory.routes_bytes() as usize;
+            node::needs_restart(budget_bytes, routes_bytes, lost_bytes)
+        })
+}
+
+/// Replaces the process with a new one, which needs no supervisor. Returns only if that fails.
+pub(crate) fn restart() -> anyhow::Error {
+    info!("drained, and starting again");
+    crate::logs::flush();
+    let mut arguments = std::env::args_os();
+    let (name, arguments) = (
+        arguments.next().unwrap_or_default(),
+        Vec::from_iter(arguments),
+    );
+    let exec = |program: &Path| Command::new(program).arg0(&name).args(&arguments).exec();
+    // The link gives the process another name, but still leads to a program that an upgrade has replaced.
+    _ = std::env::current_exe().map(|program| exec(&program));
+    anyhow::Error::new(exec(Path::new("/proc/self/exe"))).context("cannot start again")
 }
 
 /// Serves on, for however long it takes, until leaving costs no session.
