@@ -12,6 +12,18 @@ SITE, PAUSE, NODES = (int(os.environ.get(*it)) for it in [("SITE", 1), ("PAUSE",
 OFFENDERS = int(os.environ.get("OFFENDERS", 4 if NODES == 1 else 24))
 
 
+def unexcused_depositions(lab):
+    """A node that has handed over is taken out when its process ends, as after SIGTERM: once, and before it is ready again."""
+    gone, complaints = set(), []
+    for line in lab.log("starting again|ready: this node|taking a node out of service"):
+        node = re.search(r'node="(\w+)"|\[(\w+)\.log\]', line)
+        node = node[1] or node[2]
+        if "out of service" in line and node not in gone:
+            complaints.append(f"a node was taken out that had not handed over: {line}")
+        (gone.add if "starting again" in line else gone.discard)(node)
+    return complaints
+
+
 def check(lab):
     assert lab.log("planted bugs")
     clients, feed = [Peer(f"198.19.0.{n}") for n in range(1, 13)], Peer("198.18.1.1")
@@ -38,8 +50,7 @@ def check(lab):
     complaints += ["a node has ended"] * (len(lab.pids()) < NODES)
     complaints += ["a lone node restarted"] * (NODES == 1 and restarts > 0)
     complaints += ["routes are missing"] * (not wait_for(lambda: all(it.has(p) for it in clients for p in sent), 5))
-    # A node that has handed over is taken out when its process ends, as after SIGTERM.
-    complaints += ["a node was taken out that had not handed over"] * (len(lab.depositions()) > restarts)
+    complaints += unexcused_depositions(lab)
     return complaints + [f"{it.address}: {it.ended}" for it in clients + [feed] if it.ended]
 
 
