@@ -58,3 +58,16 @@ A planted loop now keeps what it allocates, and `hoarding_loop` has peers trigge
 
 **What remains.** Losses that come faster than the hand-overs, or while a node cannot be spared, still pass the budget (`PAUSE=0 hoarding_loop`), and until the restart the smaller share can close a peer that grows.
 An offender is known only once it has been tried, and to refuse all input meanwhile would stop the bystanders' routes. To restart without waiting would end every session when all nodes meet the loop in export.
+
+**A second reader** ran the restart on real processes, and found two faults. Both are mended, and `restart_for_memory` failed for each before.
+
+| fault | now |
+| --- | --- |
+| A SIGTERM in the last moment was caught by the old process and forgotten, so `systemctl stop` would have waited for ever. | It ends the process (`term`). |
+| With a mistake in its configuration file, the node handed over and then could not start. So a peer ended a node. | It first reads the file, its certificates and its tokens, and serves on until they are sound (`file`). A file that breaks during the hand-over still ends it. |
+
+The new process had the same capabilities (also with an ambient CAP_NET_RAW alone), signal masks, affinity, priorities, limits and number of descriptors. It was not run under systemd or in a container.
+Two nodes, and three with one down or drained, served on. Five with one down restarted in turn, and a drained node came back drained. Sixty offenders with the six other planted bugs caused no restart, also with routes at 65% of their share.
+`hoarding_loop` let any restart excuse any node's being taken out. Now it excuses only that node, once, and until it is ready.
+
+**One cost is dearer than it sounded.** When one of three nodes was killed just as another restarted, every session ended, as it would in any restart. That lasts about a second with small tables, but here peers choose the moment. Five nodes can spare both.

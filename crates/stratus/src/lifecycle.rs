@@ -26,6 +26,8 @@ const TAKEN_OVER_AFTER: Duration = Duration::from_secs(3);
 const ORDER_REPEATED_WITHIN: Duration = Duration::from_secs(3);
 /// How often a node looks at what interrupted stages have lost.
 const LOSS_POLL: Duration = Duration::from_millis(250);
+/// How often it looks again at files from which it could not start.
+const FILES_POLL: Duration = Duration::from_secs(10);
 
 /// Tells systemd that the node is ready once it has joined and is a standby for its share of the sessions.
 ///
@@ -64,6 +66,23 @@ impl Signals {
             interrupt: signal(SignalKind::interrupt())?,
         })
     }
+
+    async fn next(&mut self) {
+        tokio::select! {
+            _ = self.terminate.recv() => {}
+            _ = self.interrupt.recv() => {}
+        }
+    }
+
+    /// A new process knows nothing of the signals that this one has caught. So from now on they end
+    /// it, and one that has come already is heeded.
+    async fn restart_unless_caught(&mut self) -> End {
+        crate::sys::exit_on_stop_signals();
+        match timeout(crate::handle::STATUS_POLL, self.next()).await {
+            Ok(()) => End::Exit,
+            Err(_) => End::Restart,
+        }
+    }
 }
 
 /// What the process is to do in the end.
@@ -76,13 +95,18 @@ pub(crate) enum End {
 ///
 /// Tools repeat SIGTERM when they lose limit, so a second one changes nothing. A second SIGINT
 /// comes from somebody at a keyboard, and stops the node at once.
-pub(crate) async fn run_until_stopped(handle: &Handle, mut signals: Signals) -> End {
+pub(crate) async fn run_until_stopped(
+    handle: &Handle,
+    mut signals: Signals,
+    check_files: impl Fn() -> anyhow::Result<()>,
+) -> End {
     let signalled = async {
         tokio::select! {
             biased;
-            _ = signals.terminate.recv() => {}
-            _ = signals.interrupt.recv() => {}
-            () = hand_over_for_lost_memory(handle) => return End::Restart,
+            () = signals.next() => {}
+            () = hand_over_for_lost_memory(handle, check_files) => {
+                return signals.restart_unless_caught().await;
+            }
         }
         info!("asked to stop, which this node does as soon as the others can do without it");
         tell_systemd("STOPPING=1");
@@ -104,8 +128,9 @@ pub(crate) async fn run_until_stopped(handle: &Handle, mut signals: Signals) -> 
 }
 
 /// Returns when the node needs the memory that interrupted stages have lost, and the others have all
-/// its work. Nobody has asked for that, so unlike [`leave`] it never gives up a session.
-async fn hand_over_for_lost_memory(handle: &Handle) {
+/// its work. Nobody has asked for that, so unlike [`leave`] it never gives up a session,
+/// and does not begin while a new process would refuse the node's files.
+async fn hand_over_for_lost_memory(handle: &Handle, check_files: impl Fn() -> anyhow::Result<()>) {
     while !needs_restart(handle).await {
         sleep(LOSS_POLL).await;
     }
@@ -126,7 +151,13 @@ async fn hand_over_for_lost_memory(handle: &Handle) {
         let redundancy = &status.redundancy;
         let is_spare = status.has_majority && !redundancy.needed.contains_key(&me);
         if is_spare && !redundancy.leaving.contains(&me) {
-            ask_to_leave(handle.clone()).await;
+            match check_files() {
+                Ok(()) => ask_to_leave(handle.clone()).await,
+                Err(error) => {
+                    warn!("not restarting, as this node might not start again: {error:#}");
+                    sleep(FILES_POLL).await;
+                }
+            }
         }
     }
 }

@@ -38,6 +38,19 @@ pub(crate) fn set_thread_niceness(niceness: i32) -> io::Result<()> {
     check(unsafe { libc::setpriority(libc::PRIO_PROCESS, 0, niceness) }).map(drop)
 }
 
+/// Makes SIGTERM and SIGINT end the process at once. Their default would not end a container's first process.
+pub(crate) fn exit_on_stop_signals() {
+    extern "C" fn exit(_: libc::c_int) {
+        // SAFETY: this call is allowed in a handler.
+        unsafe { libc::_exit(0) }
+    }
+    let handler: extern "C" fn(libc::c_int) = exit;
+    for signal in [libc::SIGTERM, libc::SIGINT] {
+        // SAFETY: the handler has the type that the kernel calls, and touches no memory.
+        unsafe { libc::signal(signal, handler as usize) };
+    }
+}
+
 /// How much memory the machine has.
 pub(crate) fn memory_bytes() -> io::Result<usize> {
     // SAFETY: the structure is plain numbers, for which zero is valid.

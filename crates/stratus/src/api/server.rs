@@ -66,7 +66,30 @@ impl Standing {
     }
 }
 
+fn credentials(
+    address: SocketAddr,
+    certificates: &Path,
+    node: &str,
+) -> anyhow::Result<(Option<TlsAcceptor>, Access)> {
+    Ok(match address.ip().is_loopback() {
+        true => (None, Access::Loopback),
+        false => (
+            Some(tls(certificates, node)?),
+            Access::tokens(certificates)?,
+        ),
+    })
+}
+
 impl Server {
+    /// Whether [`Server::bind`] would find its certificate and tokens.
+    pub(crate) fn check_files(
+        address: SocketAddr,
+        certificates: &Path,
+        node: &str,
+    ) -> anyhow::Result<()> {
+        credentials(address, certificates, node).map(drop)
+    }
+
     /// It listens on the first of `sockets` that can be made.
     /// Off loopback this takes the node's certificate and the tokens from `certificates`.
     pub(crate) fn bind(
@@ -75,13 +98,7 @@ impl Server {
         certificates: &Path,
         node: &str,
     ) -> anyhow::Result<Self> {
-        let (tls, access) = match address.ip().is_loopback() {
-            true => (None, Access::Loopback),
-            false => (
-                Some(tls(certificates, node)?),
-                Access::tokens(certificates)?,
-            ),
-        };
+        let (tls, access) = credentials(address, certificates, node)?;
         let listener = std::net::TcpListener::bind(address)
             .with_context(|| format!("cannot listen on {address}, this node's `api`"))?;
         let listen = |path| Ok((std::path::absolute(path)?, socket::listen(path)?));
