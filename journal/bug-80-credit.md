@@ -43,3 +43,15 @@ To let only input that changes a route earn credit does not help, as cheap chang
 The guarantees give no such time, and no route is lost or wrong. The argument shows that no credit in bytes can keep that sentence and also keep the cluster busy, as the queue is at least a trip times the rise in cost.
 It does not show that 913 ms is the least: a cap that followed the unloaded trip could do better on a near, small cluster. That was not built, as the 64 KiB that a session starts with already fail the test.
 The cap is for each session, so peers that turn costly together add up. With real processes, others' withdrawals waited 9 s behind eight customers with 200 terms and long paths, and 16 s behind sixteen with 8,000 terms.
+
+**A cap that follows the unloaded trip** was then built, and taken out again. A flood's trip might take only so many times the quickest that it had seen. The loads are of 1.2 million paths, by three nodes on four cores,
+in three runs each and six without the cap:
+
+| times the quickest trip | 1.25 | 2 | 4 | 8 | no cap |
+| --- | --- | --- | --- | --- | --- |
+| the queue in the model | 43 ms | 78 ms | 146 ms | not run | 913 ms |
+| pacing's other tests | four fail | pass | pass | not run | pass |
+| a load | 5.0 to 5.6 s | 3.7 to 5.8 s | 4.5 to 5.7 s | 2.9 to 4.7 s | 2.4 to 3.5 s |
+
+So twice the trip passes every test of the model, and makes a real load take 1.7 times as long, with as much more processor time. The model's stage costs the same for each byte however little comes at once.
+A real pass costs a packet for every session, and is cheap only if much has queued for it. Nor would that cap help where trips are long, or where the cost rises more than twentyfold.
