@@ -108,8 +108,26 @@ The time to build the index, in single runs:
 `FORM=unnamed` and `FORM=optional` passed again. Such nesting still takes up to seven times as long as it did. Sixteen rests that each repeat something 3,000 times took 4 MB, some 12 MB more once used, and 12 ms for a path of 950 ASes.
 That is about what 16 of their terms take, and is spent again in each slice, whose count leaves it out.
 
-## Open: terms that the index cannot rule out
+## One path in many shards
 
-Terms that have a rest of their own, or one beyond a policy's first 16, are still tried on every path. With 8,000 of those the restart took 82 s (`FORM=unlike long_path_filter_restart`, which is expected to fail).
-A path that contains the words of thousands of terms, and matches none, costs as much. Terms on communities and prefixes have no index either, so by the times above they would pass 30 s with some 650,000 routes or more.
+**How it showed.** Terms that have a rest of their own, or one beyond a policy's first 16, are tried on every path. With 8,000 of those the restart took 82 s (`FORM=unlike long_path_filter_restart`).
+
+**Cause.** The peer had sent only 1,200 paths. But a shard that moves reads its routes by itself, so each path was held against all the terms once more in each shard.
+
+**Fix.** A node remembers for each path the longest stretch of terms whose expressions it has missed, and the next run skips that (`policy/misses.rs`, `rib/known_misses.rs`). This holds whatever the expressions are like.
+It is no verdict, and depends only on the path and the policy, whose keyed hash names it. A term that prepends ends the skipping. Nothing has changed in the order of input, or in when a shard may decide (I7, I8).
+In single runs another peer's slowest change then took under 0.1 s after the restart, as much after a kill, and 3.7 s after a change of the policy.
+
+**Tests.** `a_path_that_comes_again_is_not_held_against_the_terms_that_it_missed` fails without it. `to_skip_what_a_path_has_missed_changes_no_result` fails if the skipping goes on after a prepend.
+
+**Cost.** Under a policy with 64 expressions or more, each set's path is hashed. The table takes up to 1.1 MB on a node, and is emptied when it has 57,344 paths. No format changes.
+On four cores, 500,000 routes with paths of their own took 1.1 to 1.2 s under 400 terms before, and 0.8 to 1.1 s now. An ordinary load of 1.2 million paths took 2.1 to 2.5 s, and now 2.0 to 2.3 s. Those are four runs each.
+
+**What was weighed, and not built.** The case's rests are letters, which no path has. To drop those would pass it, and help no real policy. One automaton for all rests would help only that kind of term.
+
+## Open: many paths, and terms that the index cannot rule out
+
+A node must still try such terms once on each path that is new to it. With 8,000 of them and 40,000 paths the restart took 51 s (`FORM=unlike PREFIXES=1 UPDATES=40000 long_path_filter_restart`, which is expected to fail).
+A path that contains the words of thousands of terms, and matches none, costs as much. A stretch ends at any term that is not missed for its expression, and only the longest is kept.
+Terms on communities and prefixes have no index either, so by the times above they would pass 30 s with some 650,000 routes or more.
 Only `max_prefixes` bounds that work. A fix for any policy needs copies that know what import made of a route.

@@ -53,7 +53,7 @@ fn an_interruption_frees_nothing_of_an_expressions_cache() {
     assert!(guard::run(hoard).is_err());
     let (mut cached, before) = (0, BYTES.load(Relaxed));
     let stage = guard::run(|| {
-        policy.match_ahead(&path, &mut Vec::new(), 1);
+        policy.match_ahead(&path, Default::default(), &mut Vec::new(), 1);
         *std::hint::black_box(&mut cached) = BYTES.load(Relaxed) - before;
         std::process::abort()
     });

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bgp::{AsPath, Attributes, Family, Key, Prefix, Segment, SegmentKind, Vpnv4};
 use proptest::prelude::*;
 use stratus_config::Verdict::{Accept, Reject};
-use stratus_config::{Config, Destination, Policy, Verdict};
+use stratus_config::{Config, Destination, Misses, Policy, Verdict};
 
 fn ip(text: &str) -> IpAddr {
     text.parse().unwrap()
@@ -326,11 +326,80 @@ fn a_long_policy_keeps_its_order_and_sees_what_is_prepended() {
         terms.push((conditions.into(), then));
     }
     let (policy, mut found) = (policy(&terms), Vec::new());
-    while !policy.match_ahead(&route().as_path, &mut found, 1) {}
+    while !policy.match_ahead(&route().as_path, Misses::default(), &mut found, 1) {}
     for found in [&[][..], &found] {
         let mut attrs = route();
-        let verdict = policy.run_knowing(found, prefix.into(), ip("10.0.0.1"), &mut attrs, 65000);
+        let verdict = policy.run_knowing(
+            found,
+            &mut Misses::default(),
+            prefix.into(),
+            ip("10.0.0.1"),
+            &mut attrs,
+            65000,
+        );
         let expected = (Accept, Some(3), Some(2));
         assert_eq!((verdict.0, attrs.med, attrs.local_pref), expected);
     }
+}
+
+/// Long runs of terms that miss, between terms that tell prefixes and attributes apart or change the path.
+#[test]
+fn to_skip_what_a_path_has_missed_changes_no_result() {
+    const BETWEEN: [(&str, &str); 8] = [
+        ("as_path = '^65000_'", "action = 'accept'"),
+        ("as_path = '_174_'", "add_community = ['1:1']"),
+        ("as_path = '_174_', prefix = ['16.0.0.0/8']", "med = 1"),
+        ("as_path = '_174_', community = ['1:0']", "local_pref = 2"),
+        ("as_path = '_1_'", "action = 'reject'"),
+        ("prefix = ['16.0.0.0/8']", "prepend = 1"),
+        ("prefix = ['17.0.0.0/8']", "action = 'accept'"),
+        ("community = ['1:0']", "prepend = 2"),
+    ];
+    let mut has_skipped = false;
+    for (first, second) in (0..8).map(|n| (BETWEEN[n], BETWEEN[(n + 3) % 8])) {
+        let mut terms = Vec::new();
+        for (length, (conditions, then)) in [
+            (65, first),
+            (70, second),
+            (40, BETWEEN[0]),
+            (40, BETWEEN[4]),
+        ] {
+            // The index leaves every other one out.
+            let miss = |n: usize| {
+                format!(
+                    "as_path = '_9{n}_{}'",
+                    ["|^x$", ""][n % 2].replace('x', &"x".repeat(n))
+                )
+            };
+            terms.extend((0..2 * length).map(|n| (miss(n), "action = 'reject'")));
+            terms.push((conditions.into(), then));
+        }
+        let policy = policy(&terms);
+        let routes = [16, 17, 18]
+            .map(|block| [(block, 0), (block, 1 << 16)])
+            .concat();
+        for earliest in 0..routes.len() {
+            let mut misses = Misses::default();
+            for (block, community) in routes.iter().cycle().skip(earliest).take(routes.len()) {
+                let to = format!("{block}.0.0.0/8").parse::<Prefix>().unwrap().into();
+                let (mut plain, mut found) = (route(), Vec::new());
+                plain.communities.push(*community);
+                while earliest % 2 == 0
+                    && !policy.match_ahead(&plain.as_path, misses, &mut found, 999)
+                {
+                }
+                let (mut attrs, peer) = (plain.clone(), ip("10.0.0.1"));
+                let (verdict, _) =
+                    policy.run_knowing(&found, &mut misses, to, peer, &mut attrs, 65000);
+                let expected = policy.run(to, peer, &mut plain, 65000);
+                assert_eq!(
+                    (verdict, attrs),
+                    (expected, plain),
+                    "{first:?} and {second:?}"
+                );
+                has_skipped |= misses != Misses::default();
+            }
+        }
+    }
+    assert!(has_skipped);
 }

@@ -9,6 +9,7 @@ mod as_path;
 mod community;
 mod compile;
 mod filter;
+mod misses;
 mod path_index;
 mod prefix_set;
 
@@ -23,6 +24,8 @@ use as_path::{Expression, Text};
 use community::Pattern;
 pub(crate) use compile::compile;
 pub(crate) use filter::{Filter, check_matchable, check_roles, protect_roles};
+pub use misses::Misses;
+use misses::{LEAST_MISSES, Streak};
 use path_index::{Candidates, PathIndex};
 use prefix_set::PrefixSet;
 
@@ -88,6 +91,7 @@ pub struct Policy {
     default: Verdict,
     constant: Option<Verdict>,
     is_selective: bool,
+    has_many_expressions: bool,
     /// How often its conditions go through a route's attributes, at worst.
     readings: usize,
     fingerprint: u64,
@@ -140,6 +144,7 @@ impl Policy {
             index: PathIndex::new(&expressions).map(Arc::new),
             constant: uniform.then_some(default),
             is_selective: terms.iter().any(Term::is_selective),
+            has_many_expressions: expressions.iter().flatten().count() >= LEAST_MISSES,
             readings: terms
                 .iter()
                 .flat_map(|it| &it.conditions)
@@ -214,15 +219,25 @@ impl Policy {
         attrs: &mut Attributes,
         own_asn: u32,
     ) -> (Verdict, HasSet) {
-        self.run_knowing(&[], to, peer, attrs, own_asn)
+        self.run_knowing(&[], &mut Misses::default(), to, peer, attrs, own_asn)
     }
 
     /// Holds `path` against the expressions of further terms, until it has read `most_bytes`, and
     /// notes the result for each term. Returns whether `found` then has them all.
-    pub fn match_ahead(&self, path: &AsPath, found: &mut Vec<bool>, most_bytes: usize) -> bool {
+    pub fn match_ahead(
+        &self,
+        path: &AsPath,
+        misses: Misses,
+        found: &mut Vec<bool>,
+        most_bytes: usize,
+    ) -> bool {
         let (mut text, mut read_bytes) = (Text::new(), 0);
         let candidates = self.candidates(path, &mut text);
         while let Some((number, term)) = self.next_term(found.len(), candidates.as_ref()) {
+            if let Some(end) = misses.skip(number) {
+                found.resize(end, false);
+                continue;
+            }
             if read_bytes >= most_bytes {
                 return false;
             }
@@ -250,10 +265,12 @@ impl Policy {
     }
 
     /// Like [`Policy::run_noting_edits`], with what [`Policy::match_ahead`] has found for this route's path.
+    /// It skips the `misses` of earlier runs with that path, and leaves longer ones there if it finds them.
     #[inline]
     pub fn run_knowing(
         &self,
         mut found: &[bool],
+        misses: &mut Misses,
         to: Destination,
         peer: IpAddr,
         attrs: &mut Attributes,
@@ -262,13 +279,25 @@ impl Policy {
         let (family, mut has_set) = (to.family, HasSet::default());
         let mut path = Text::new();
         let (mut next, mut candidates) = (0, self.candidates(&attrs.as_path, &mut path));
+        let (mut misses, mut streak) = (Some(misses), Streak::default());
         while let Some((number, term)) = self.next_term(next, candidates.as_ref()) {
+            if let Some(end) = misses.as_ref().and_then(|it| it.skip(number)) {
+                next = end;
+                continue;
+            }
             next = number + 1;
-            let holds = |it: &Condition| match (it, found.get(number)) {
-                (Condition::AsPath(_), Some(&matches)) => matches,
-                _ => it.holds(peer, attrs, &mut path),
+            let fails = |it: &&Condition| match (it, found.get(number)) {
+                (Condition::AsPath(_), Some(&matches)) => !matches,
+                _ => !it.holds(peer, attrs, &mut path),
             };
-            if !term.covers(to) || !term.conditions.iter().all(holds) {
+            let is_covered = term.covers(to);
+            let failed = is_covered
+                .then(|| term.conditions.iter().find(fails))
+                .flatten();
+            if let Some(misses) = &mut misses {
+                streak.note(number, matches!(failed, Some(Condition::AsPath(_))), misses);
+            }
+            if !is_covered || failed.is_some() {
                 continue;
             }
             for edits in (term.edits).chunk_by(|a, b| a.added().and(b.added()).is_some()) {
@@ -287,7 +316,7 @@ impl Policy {
                 return (verdict, has_set);
             }
             if term.edits.iter().any(|it| matches!(it, Edit::Prepend(_))) {
-                (path, found) = Default::default();
+                (path, found, misses) = Default::default();
                 candidates = self.candidates(&attrs.as_path, &mut path);
             }
         }
@@ -331,6 +360,12 @@ impl Policy {
                 way.map(accept)
             },
         )
+    }
+
+    /// False if no run finds any [`Misses`].
+    #[inline]
+    pub fn has_many_expressions(&self) -> bool {
+        self.has_many_expressions
     }
 
     /// How many terms a route may have to be held against.

@@ -199,6 +199,7 @@ impl Classes {
                 let lent = &mut *buffers;
                 let imported = guard::run(move || import.run(to(), bytes, lent));
                 let set = imported.map(|it| it.map(|imported| store.hold_set(imported)));
+                buffers.misses.keep_if(set.is_ok());
                 set.inspect_err(|bug| buffers.renew(bug))
             });
             let set = set.map_err(|bug| refuse(bug, key, attrs, import, store));

@@ -189,6 +189,35 @@ fn nor_do_they_if_all_match_the_empty_path_too() {
     assert_eq!(steps_of_a_long_path("$|^$"), Some(1));
 }
 
+/// Its session sends a set once for all its prefixes, but each shard that moves reads it again.
+#[test]
+fn a_path_that_comes_again_is_not_held_against_the_terms_that_it_missed() {
+    let term = |n| {
+        let own = "x".repeat(n);
+        format!("{{ match.as_path = '_{n}$|^{own}$', then = {{ med = {n}, action = 'accept' }} }},")
+    };
+    let (mut owner, from) = with_group("", &String::from_iter((1..=200).map(term)));
+    owner.shards.add_source(from.clone());
+    let mut import = |block: u32, origin: u32| {
+        let (to, mut routes) = (prefix(&format!("{block}.0.0.0/24")), RouteWriter::default());
+        let mut attrs = through(&[vec![64500; 250], vec![origin]].concat());
+        attrs.communities.push(block);
+        names::write(&mut routes, Some(&attrs.to_bytes()), to, 0);
+        let routes = routes.take();
+        let steps = (1..100).find(|_| {
+            let rest = (owner.shards).apply_some(from.session, &routes, |_| true, &mut 100_000);
+            rest.unwrap().is_empty()
+        });
+        owner.settle();
+        (steps.unwrap(), owner.best(to).and_then(|it| it.1.med))
+    };
+    for (block, origin, med) in [(20, 999, None), (30, 190, Some(190)), (40, 195, Some(195))] {
+        let (steps, first_med) = import(block, origin);
+        assert!(steps > 4 && first_med == med, "{steps} and {first_med:?}");
+        assert_eq!(import(block + 1, origin), (1, med));
+    }
+}
+
 /// The tables' hash takes some sets for those that have two words inverted, whatever its secret.
 /// This pair is one for the secret of the tests.
 #[test]
