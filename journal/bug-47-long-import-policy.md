@@ -119,6 +119,7 @@ It is no verdict, and depends only on the path and the policy, whose keyed hash 
 In single runs another peer's slowest change then took under 0.1 s after the restart, as much after a kill, and 3.7 s after a change of the policy.
 
 **Tests.** `a_path_that_comes_again_is_not_held_against_the_terms_that_it_missed` fails without it. `to_skip_what_a_path_has_missed_changes_no_result` fails if the skipping goes on after a prepend.
+A second reader added `what_import_remembers_of_paths_changes_no_result`, which holds random policies, their versions, AS sets and torn notes against an import that remembers nothing. It found no difference in 406 seeds, of which it keeps six, and it caught each of eight planted mistakes.
 
 **Cost.** Under a policy with 64 expressions or more, each set's path is hashed. The table takes up to 1.1 MB on a node, and is emptied when it has 57,344 paths. No format changes.
 On four cores, 500,000 routes with paths of their own took 1.1 to 1.2 s under 400 terms before, and 0.8 to 1.1 s now. An ordinary load of 1.2 million paths took 2.1 to 2.5 s, and now 2.0 to 2.3 s. Those are four runs each.
