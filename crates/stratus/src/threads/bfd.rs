@@ -5,14 +5,14 @@ use std::{
     io::{self, ErrorKind},
     net::{IpAddr, SocketAddr, UdpSocket},
     os::fd::AsRawFd,
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use libc::{BPF_ABS, BPF_B, BPF_JEQ, BPF_JMP, BPF_LD, BPF_RET, SKF_NET_OFF};
 use mio::{Interest, Registry, Token, unix::SourceFd};
 use node::{BfdOrder, BfdOutput, Liveness, UplinkNews};
 use socket2::{SockFilter, Socket, Type};
-use tracing::warn;
+use tracing::{info, warn};
 
 use super::worker;
 use crate::{
@@ -23,6 +23,8 @@ use crate::{
 };
 
 const DATAGRAMS_PER_TURN: usize = 64;
+/// An uplink may last for months, so sockets that could not be opened are tried again.
+const REOPEN_AFTER: Duration = Duration::from_secs(1);
 
 /// An order, and the router that it is about.
 pub(crate) type Letter = (IpAddr, BfdOrder);
@@ -33,7 +35,7 @@ pub(crate) fn start(steering: Mailbox<worker::Letter>) -> io::Result<Mailbox<Let
     let mailbox = reactor.mailbox();
     spawn("bfd", move || {
         let mut liveness = Liveness::new(rand::random());
-        let mut sockets = BTreeMap::<IpAddr, Sockets>::new();
+        let mut routers = Routers::default();
         let (mut inbox, mut deadline) = (Vec::new(), None);
         loop {
             reactor.wait(pulse::BFD.beat(deadline), &mut inbox)?;
@@ -42,19 +44,17 @@ pub(crate) fn start(steering: Mailbox<worker::Letter>) -> io::Result<Mailbox<Let
                 match order {
                     BfdOrder::Start => {
                         stopped.retain(|&it| it != router);
-                        sockets.remove(&router);
-                        match Sockets::open(router, reactor.registry()) {
-                            Ok(opened) => drop(sockets.insert(router, opened)),
-                            Err(error) => warn!(%router, "the uplink has no BFD: {error}"),
+                        if let Err(error) = routers.open(router, reactor.registry(), now) {
+                            warn!(%router, "the uplink has no BFD: {error}");
                         }
                     }
                     BfdOrder::Stop => stopped.push(router),
-                    BfdOrder::Renew => {}
+                    BfdOrder::Renew => routers.retry(router, reactor.registry(), now),
                 }
                 liveness.handle_order(router, order, now);
             }
             let mut has_more = false;
-            for (&router, sockets) in &sockets {
+            for (&router, sockets) in &routers.sockets {
                 has_more |= sockets.receive(|bytes| liveness.handle_datagram(router, bytes, now));
             }
             deadline = has_more
@@ -66,7 +66,7 @@ pub(crate) fn start(steering: Mailbox<worker::Letter>) -> io::Result<Mailbox<Let
                 match output {
                     BfdOutput::Send(packet) => {
                         // A packet that cannot be sent is lost, which is what BFD is there to notice.
-                        let _ = sockets.get(&router).map(|it| it.send(router, &packet));
+                        let _ = (routers.sockets.get(&router)).map(|it| it.send(router, &packet));
                     }
                     BfdOutput::Failed(reason) => {
                         steering.send(worker::Letter::Call(Box::new(move |worker, now| {
@@ -75,10 +75,40 @@ pub(crate) fn start(steering: Mailbox<worker::Letter>) -> io::Result<Mailbox<Let
                     }
                 }
             }
-            sockets.retain(|router, _| !stopped.contains(router));
+            stopped.into_iter().for_each(|router| routers.close(router));
         }
     })?;
     Ok(mailbox)
+}
+
+/// The routers that have a session.
+#[derive(Default)]
+struct Routers {
+    sockets: BTreeMap<IpAddr, Sockets>,
+    /// For those that have no sockets.
+    failed_at: BTreeMap<IpAddr, Instant>,
+}
+
+impl Routers {
+    fn open(&mut self, router: IpAddr, registry: &Registry, now: Instant) -> io::Result<()> {
+        self.close(router);
+        let opened = Sockets::open(router, registry);
+        let opened = opened.inspect_err(|_| _ = self.failed_at.insert(router, now))?;
+        self.sockets.insert(router, opened);
+        Ok(())
+    }
+
+    fn retry(&mut self, router: IpAddr, registry: &Registry, now: Instant) {
+        let is_due = (self.failed_at.get(&router)).is_some_and(|&at| now >= at + REOPEN_AFTER);
+        if is_due && self.open(router, registry, now).is_ok() {
+            info!(%router, "the uplink has BFD after all");
+        }
+    }
+
+    fn close(&mut self, router: IpAddr) {
+        self.sockets.remove(&router);
+        self.failed_at.remove(&router);
+    }
 }
 
 /// Packets are sent from one port and received at another.
@@ -155,6 +185,28 @@ mod tests {
         links::tests::forge_port_unreachable,
         packets::tests::{ip, run_in_namespace},
     };
+
+    #[test]
+    fn sockets_that_could_not_be_opened_are_tried_again_while_the_session_lasts() {
+        if run_in_namespace("could_not_be_opened_are_tried_again") {
+            return;
+        }
+        let (reactor, now) = (Reactor::<()>::new("test").unwrap(), Instant::now());
+        let [kept, stopped] = [1, 2].map(|last| IpAddr::from([127, 0, 0, last]));
+        let mut routers = Routers::default();
+        for router in [kept, stopped] {
+            assert!(routers.open(router, reactor.registry(), now).is_err());
+        }
+        routers.close(stopped);
+        ip("link set lo up");
+        for (after, open) in [(REOPEN_AFTER / 2, &[][..]), (REOPEN_AFTER, &[kept])] {
+            for router in [kept, stopped] {
+                routers.retry(router, reactor.registry(), now + after);
+            }
+            assert!(routers.sockets.keys().eq(open));
+        }
+        assert!(routers.failed_at.is_empty());
+    }
 
     #[test]
     fn a_forged_icmp_error_hides_no_bfd_packet() {

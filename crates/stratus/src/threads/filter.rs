@@ -26,6 +26,7 @@ pub(crate) fn start(trusted: Vec<Socket>, groups: usize) -> io::Result<Mailbox<F
     let mailbox = reactor.mailbox();
     spawn("filter", move || {
         let (mut inbox, mut rules) = (Vec::new(), Rules::default());
+        let mut renewal = Renewal::default();
         loop {
             let deadline = pulse::FILTER.beat(Instant::now() + OVERFLOW_CHECK_INTERVAL);
             reactor.wait(deadline, &mut inbox)?;
@@ -39,13 +40,44 @@ pub(crate) fn start(trusted: Vec<Socket>, groups: usize) -> io::Result<Mailbox<F
             if let Some(spec) = inbox.drain(..).next_back() {
                 (rules, is_due) = (Rules::of(&spec, groups), true);
             }
-            if is_due
-                && let Err(error) =
-                    sys::set_fanout_program(&trusted[0], &rules.program(rand::random()))
-            {
-                tracing::warn!(%error, "cannot renew the packet filter, so new peers may not get through");
-            }
+            renewal.run(is_due, || {
+                sys::set_fanout_program(&trusted[0], &rules.program(rand::random()))
+            });
         }
     })?;
     Ok(mailbox)
+}
+
+/// The kernel may lack memory for a moment, and the next spec may be days away.
+#[derive(Default)]
+struct Renewal {
+    has_failed: bool,
+}
+
+impl Renewal {
+    fn run(&mut self, is_due: bool, install: impl FnOnce() -> io::Result<()>) {
+        if !is_due && !self.has_failed {
+            return;
+        }
+        let failure = install().err();
+        self.has_failed = failure.is_some();
+        if let Some(error) = failure.filter(|_| is_due) {
+            tracing::warn!(%error, "cannot renew the packet filter, so new peers may not get through");
+        }
+    }
+}
+
+#[test]
+fn a_program_that_the_kernel_refused_is_offered_until_it_is_taken() {
+    let (mut renewal, mut offers) = (Renewal::default(), 0);
+    for turn in 0..9 {
+        renewal.run(turn == 1, || {
+            offers += 1;
+            match offers {
+                ..3 => Err(io::ErrorKind::OutOfMemory.into()),
+                _ => Ok(()),
+            }
+        });
+    }
+    assert_eq!(offers, 3);
 }

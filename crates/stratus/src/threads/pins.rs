@@ -56,7 +56,9 @@ pub(crate) fn start(interface: i32) -> io::Result<Mailbox<Pins>> {
                 reactor.wait(next, &mut inbox)?;
             }
             pins = inbox.drain(..).next_back().unwrap_or(pins);
-            let failure = set(interface, &pins).err().filter(|_| !pins.is_empty());
+            let outcome = set(interface, &pins);
+            next = needs_check(&pins, &outcome).then(|| Instant::now() + CHECK_INTERVAL);
+            let failure = outcome.err().filter(|_| !pins.is_empty());
             let had_failed = HAS_FAILED.swap(failure.is_some(), Ordering::Relaxed);
             if let Some(error) = failure.filter(|_| !had_failed) {
                 error!(
@@ -64,10 +66,14 @@ pub(crate) fn start(interface: i32) -> io::Result<Mailbox<Pins>> {
                      give the node CAP_NET_ADMIN as docs/routed.md shows, or add them with `ip neighbour replace ... nud permanent`"
                 );
             }
-            next = (!pins.is_empty()).then(|| Instant::now() + CHECK_INTERVAL);
         }
     })?;
     Ok(mailbox)
+}
+
+/// A pin that could not be removed may be a wrong one, and the kernel would keep it for ever.
+fn needs_check(pins: &Pins, outcome: &io::Result<()>) -> bool {
+    !pins.is_empty() || outcome.is_err()
 }
 
 /// Makes these, and no others, our entries on an interface.
@@ -226,6 +232,13 @@ mod tests {
         assert_eq!(table(), ["02", "08"]);
         set(node.index(), &[]).unwrap();
         assert_eq!(table(), ["08"]);
+    }
+
+    #[test]
+    fn a_failure_to_remove_the_last_pin_is_not_the_last_attempt() {
+        let failure = Err(io::ErrorKind::OutOfMemory.into());
+        assert!(needs_check(&Pins::new(), &failure));
+        assert!(!needs_check(&Pins::new(), &Ok(())));
     }
 
     #[test]
