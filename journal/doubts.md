@@ -210,3 +210,12 @@ Three doubts became bugs [187](bug-187-freed-block-after-a-false-alarm.md) to [1
 Only read, with nothing found: changes that are held back across a false alarm and a first review, the wait of a slot without a session's routes against its barrier, and a filter by community during a quarantine.
 
 The repeats that `overlaps` found for clients that stall in their first table need no fault. They are [bug 195](bug-195-given-up-pass-is-sent-again.md).
+
+## Errors that pass, in the program around the core
+
+Five became bugs [201](bug-201-failed-call-not-made-again.md) and [202](bug-202-success-after-a-failed-write.md).
+
+- A node that cannot start a thread to parse a new configuration exits, as it would without memory. We saw that with EAGAIN injected. One change would end all nodes that are at their limit of tasks.
+- Only read: a limit of the control group that cannot be read at the start counts as none, and the heap thread ends with a warning at its first failed read. READY is sent to systemd once.
+  `config diff` notes the version before it prints, so also if that fails.
+- Only read, with nothing found: a failed `accept` on any listener, a link that cannot be registered, errors on packet sockets and uplinks, each step of a save, and a `FILE.version` that cannot be read or written, which counts as a missing or older one.

@@ -119,7 +119,9 @@ fn create(path: &Path, text: &str, mode: u32) -> anyhow::Result<()> {
         path.parent().map_or(Ok(()), fs::create_dir_all)?;
         let mut options = File::options();
         let mut file = options.write(true).create_new(true).mode(mode).open(path)?;
-        file.write_all(text.as_bytes())
+        // The next run would take what is there for whole.
+        let written = file.write_all(text.as_bytes());
+        written.inspect_err(|_| _ = fs::remove_file(path))
     };
     write().with_context(|| format!("cannot write {}", path.display()))?;
     println!("Wrote {}", path.display());

@@ -69,11 +69,16 @@ pub(crate) fn main() -> anyhow::Result<()> {
         }
         Command::Manual { folder } => Ok(clap_mangen::generate_to(Arguments::command(), folder)?),
     };
-    // A reader such as `head` may stop when it has had enough.
-    outcome.or_else(|error| match error.downcast_ref::<std::io::Error>() {
-        Some(cause) if cause.kind() == ErrorKind::BrokenPipe => Ok(()),
+    outcome.or_else(forgive_reader)
+}
+
+/// A reader such as `head` may stop when it has had enough. Only output fails with a bare error:
+/// one with a context comes from the way to the node, and then the command has not been carried out.
+fn forgive_reader(error: anyhow::Error) -> anyhow::Result<()> {
+    match error.chain().next().and_then(|it| it.downcast_ref()) {
+        Some(cause) if std::io::Error::kind(cause) == ErrorKind::BrokenPipe => Ok(()),
         _ => Err(error),
-    })
+    }
 }
 
 fn wait(work: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
@@ -207,6 +212,13 @@ async fn dump(api: &Connection, path: &Path) -> anyhow::Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_broken_pipe_to_the_node_is_no_success() {
+        let broken = || anyhow::Error::from(std::io::Error::from(ErrorKind::BrokenPipe));
+        assert!(forgive_reader(broken()).is_ok());
+        assert!(forgive_reader(broken().context("cannot set up TLS")).is_err());
+    }
 
     #[test]
     fn the_grammar_is_consistent() {
