@@ -16,3 +16,5 @@ The last two were found by reading, and are shown only by their tests.
 `a_failure_to_remove_the_last_pin_is_not_the_last_attempt`. They test the decision to try again, not the threads' loops. On the real process, the refused renewal is now followed by one that succeeds.
 
 **Cost.** An error that lasts costs a few system calls a second, and no further lines in the log.
+
+**A second reader** made the calls fail lastingly on a real process. The filter was offered twice a second, with one line in the log, and the pins were tried once a second, with none. Both stopped at the first success. BFD was only read.

@@ -32,7 +32,7 @@ pub(crate) fn init(path: &Path) -> anyhow::Result<()> {
     if !path.exists() {
         create(path, FIRST_CONFIGURATION, SECRET)?;
         // A certificate made now would name the example's addresses, and never be replaced.
-        println!("Edit it, then run this again to make the certificates.");
+        say("Edit it, then run this again to make the certificates.");
         return Ok(());
     }
     let config = Config::load(path)?;
@@ -124,8 +124,13 @@ fn create(path: &Path, text: &str, mode: u32) -> anyhow::Result<()> {
         written.inspect_err(|_| _ = fs::remove_file(path))
     };
     write().with_context(|| format!("cannot write {}", path.display()))?;
-    println!("Wrote {}", path.display());
+    say(&format!("Wrote {}", path.display()));
     Ok(())
+}
+
+/// A reader that has left must not stop us between a key and its certificate.
+fn say(line: &str) {
+    let _ = writeln!(std::io::stdout(), "{line}");
 }
 
 #[cfg(test)]

@@ -65,7 +65,7 @@ pub(crate) fn main() -> anyhow::Result<()> {
         Command::Completions { shell } => {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut Arguments::command(), "stratus", &mut script);
-            Ok(std::io::stdout().write_all(&script)?)
+            std::io::stdout().write_all(&script).map_err(Into::into)
         }
         Command::Manual { folder } => Ok(clap_mangen::generate_to(Arguments::command(), folder)?),
     };
