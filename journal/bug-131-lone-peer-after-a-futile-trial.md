@@ -40,3 +40,16 @@ It stays, as the bug ended sessions. Two doubts were only read:
 
 - The last rack withdraws as soon as the map has the others back. A fabric that passes announcements on more slowly than withdrawals would have no route for that long. Two peers could bring that about before.
 - The limits count by address, so a router with a session in each IP version has them twice.
+
+## A third rack
+
+**It takes no pretence.** If a rack begins to drop a peer's flow within a second of two others coming back, those two are tried, and the peer may hash to the third throughout.
+`so_is_one_whose_fault_begins_as_two_racks_come_back` is expected to fail. Under `link` the limit of two nodes in a minute does the same: a peer that had been silent itself just before
+lost its session to a real fault in 58 of 160 runs, with three or four nodes and a hold time of 9 s.
+
+**What we built.** A peer whose session was about to end got a third rack tried: at once, or only after 4 s without a frame. Both saved the peer of `a_peer_that_has_had_two_racks_tried_is_helped_at_the_third`.
+Both failed `a_peer_that_pretends_leaves_one_rack_a_steady_route`: one pretender had the racks withdraw 1, 3 and 4 times, or 1, 2 and 4 times, in 70 s. With silences of 5 s it was 3, 2 and 4 times. We took it out again.
+
+**Why no rule can keep both promises.** We see only which of a peer's packets arrive. A peer that stays silent until the third rack withdraws sends us just what it would if that rack dropped its flow.
+So a rule that saves the one withdraws the third rack for the other. Bringing the first two back early helps only a peer that then hashes to one of them, so it would not save the second story, and it would let a pretender
+cut its own trials short. We did not build that. One of the two promises has to give, and we keep the one that protects all other peers' routes.

@@ -13,3 +13,5 @@ With four nodes in three racks, the rack of two then went deaf. Both healthy rac
 
 **A second reader** found that the order of the nodes still mattered. If one named the first router, the next both and a third only the second, the rack was split again.
 Now a node that names both joins the others (`a_node_that_names_both_routers_joins_those_that_name_one_each`, which failed before).
+
+Another tried all 1,296 ways for four nodes to name one of six lists of routers, each in three orders, and found nothing (`neither_the_order_of_the_nodes_nor_that_of_their_routers_changes_the_racks`).

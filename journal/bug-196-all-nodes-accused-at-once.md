@@ -22,8 +22,22 @@ A node that still holds a door does not end its trial early, so both stay accuse
 **A wrong guess.** At first the rule held under `routed` too. Two racks then stayed withdrawn although the third was accused, and 4 of 12 timings lost a session, where none had before.
 `peers_that_pretend_in_two_racks_do_not_prevent_the_trial_of_the_third` shows that.
 
-**What is open.** The three timings that are left have another cause. Pretenders have the doors moved just as the fault begins, and no accusation counts while the doors rest for 1.5 s. The victim, whose last frame is older than the move,
-then has another node tried than the one that loses its flow, and the second rest outlasts its hold time. None of 20 timings lost a session with a hold time of 9 s, or with four nodes.
-No fix was tried: the rest is what keeps a peer from having doors always on the move. `so_it_is_among_three_nodes_while_several_peers_pretend` is expected to fail.
-
 **A second reader** read the fix, and did not try to break it with a new test. The three changed rows are as strict: each still lists all remedies, and the faulty node's are the same.
+
+## The wrong node was tried first
+
+**How it showed.** In the three timings that were left, and when another reader tried 2 to 5 nodes, 1 to 12 doors and hold times of 3, 6 and 9 s against the fix. With pretenders and a fault at a random moment,
+1 of 2,304 runs lost a session, and none of those with two nodes. Under `routed` none of 480 did.
+
+**The cause.** While the victim waited for the doors to rest, some of the faulty node's other doors were shared out. A door that had moved since the peer's last frame was suspected first, however long the peer had been silent by then.
+
+**The fix.** Such a door comes first only if it moved before the peer's next message was due, a third of the hold time after that frame. The limits and the rests are the same, so no peer can move more doors than before.
+With three to five nodes, six or twelve doors, a hold time of 3 s, and a fault aimed at the second before a move, 16 of 1,200 runs lost a session before, and NEW after.
+
+**The tests** are `so_it_is_among_three_nodes_while_several_peers_pretend`, which was expected to fail, and `a_peer_accuses_the_node_that_its_door_has_gone_to`.
+
+**A wrong guess.** That the rest was the cause. We also first took the time at which the silence was reported, which can come 1.7 s after the fault.
+
+**What is open.** A fault that meets the peer just as doors move. A frame does not say which door it was sent to, so any node that has or got one of those doors may be the faulty one.
+With three such nodes both accusations can be wrong, and a hold time of 9 s does not help. With 3 s, one wrong accusation is enough if pretenders then have the doors rest again.
+`a_peer_is_heard_although_its_nodes_doors_go_to_two_others_at_once` is expected to fail. A third accusation would let one peer keep doors on the move. Learning each peer's door from several moves might do, and was not tried.

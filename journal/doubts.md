@@ -193,10 +193,9 @@ Tests of what a census takes for work gave [bug 199](bug-199-flood-during-a-copy
 Reading these gave bugs [179](bug-179-gateways-in-another-order.md) and [180](bug-180-patience-by-the-wrong-hold-time.md). Only read, with nothing found: BFD's states, polls and timers, and forged packets before and after it is up;
 the uplink's timers and its changes of configuration; the carrier's marks across lost messages and restarts; the policers; keys, replays and dismissals of probes; and the trials of doors.
 
-Two doubts were not tried, and each takes a second fault or a coincidence.
+Two more doubts ended a session in the simulator. A rack that had lost IPv6 could not be accused over IPv4, which is [bug 200](bug-200-rack-without-one-ip-version.md).
+A fault that begins just as two other racks come back is part of [bug 131](bug-131-lone-peer-after-a-futile-trial.md#a-third-rack).
 
-- A rack that has lost IPv6 still announces IPv4, but counts as withdrawn, so no silent peer can accuse it.
-- One silence has two racks tried. If a third begins to drop a peer's flow within a second of those two coming back, it is not among them.
 ## The fixes of bugs 139 to 171 together
 
 Three doubts became bugs [187](bug-187-freed-block-after-a-false-alarm.md) to [189](bug-189-pass-outlives-its-rules.md).

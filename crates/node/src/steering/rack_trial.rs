@@ -81,6 +81,11 @@ pub(super) struct Accuser {
     peers: BTreeMap<IpAddr, Accusations>,
 }
 
+/// Without BFD, the fabric may take a third of the hold time to give a dead rack up.
+fn patience(silence: &Silence) -> Duration {
+    LONGEST_CONVERGENCE.max(silence.hold_time / 3)
+}
+
 impl Accuser {
     fn open_racks(&self) -> BTreeSet<Rack> {
         let racks = self.announcing.keys().filter_map(|it| self.racks.get(it));
@@ -155,9 +160,9 @@ impl Accuser {
         let Silence { peer, last, .. } = *silence;
         let with = |mac: &Mac| view.map.nodes.iter().find(|(_, it)| it.mac == mac.0);
         let entry = last.and_then(|(macs, at)| Some((*macs.iter().find_map(with)?.0, at)));
-        // Without BFD, the fabric may take a third of the hold time to give a dead rack up.
-        let patience = LONGEST_CONVERGENCE.max(silence.hold_time / 3);
-        let is_explained = self.failed_at.is_some_and(|at| now < at + patience)
+        let is_explained = self
+            .failed_at
+            .is_some_and(|at| now < at + patience(silence))
             && entry.is_none_or(|(node, _)| !self.announcing.contains_key(&node));
         if let Some(known) = self.peers.get_mut(&peer) {
             known.reported_at = now;
@@ -179,6 +184,24 @@ impl Accuser {
         let rack = suspects.iter().copied().rfind(is_allowed);
         known.accused = rack.or(known.accused);
         self.nodes_of(rack)
+    }
+
+    /// The nodes of the peer's rack that a fault keeps from announcing one IP version. They still
+    /// announce the other, and take no part in trials.
+    pub(super) fn limited(&self, silence: &Silence, view: &View, now: Instant) -> Vec<NodeId> {
+        let with = |mac: &Mac| view.map.nodes.iter().find(|(_, it)| it.mac == mac.0);
+        let entry = (silence.last).and_then(|(macs, _)| macs.iter().find_map(with));
+        if self
+            .failed_at
+            .is_some_and(|at| now < at + patience(silence))
+        {
+            return Vec::new();
+        }
+        let fault = |id: &NodeId| view.map.nodes.get(id).and_then(|it| it.fault);
+        let mut nodes = self.nodes_of(entry.and_then(|(id, _)| self.racks.get(id).copied()));
+        nodes.retain(|id| !self.announcing.contains_key(id));
+        nodes.retain(|id| fault(id).is_some_and(|it| it != Fault::Unheard));
+        nodes
     }
 
     /// Whether `peer` alone may have the rack of these `nodes` tried. The last rack's trial cuts the others'

@@ -88,11 +88,13 @@ impl Trials {
     }
 
     /// Who now holds the doors through which a frame with these `macs` may have come `at` that time.
-    /// The door that has rested longest is first. With each, whether it has moved since the frame.
+    /// The door that has rested longest is first. With each, whether its move may have caused the silence:
+    /// it came after the frame, and before the peer's next message was due.
     fn suspects(
         &self,
         doors: &[(usize, NodeId)],
         (macs, at): ([Mac; 2], Instant),
+        hold_time: Duration,
         view: &View,
     ) -> Vec<(NodeId, bool)> {
         let with = |mac: &Mac| view.map.nodes.iter().find(|(_, it)| it.mac == mac.0);
@@ -103,11 +105,16 @@ impl Trials {
             |door| (self.left.get(&(door, entry))).is_some_and(|&it| at < it + IN_FLIGHT);
         let mut doors = Vec::from(doors);
         doors.retain(|&(door, holder)| holder == entry || has_left(door));
-        doors.sort_by_key(|&(door, _)| {
+        let moved_at = |door| {
             let moves = self.left.range((door, NodeId(0))..(door + 1, NodeId(0)));
             moves.map(|(_, &at)| at).max()
-        });
-        Vec::from_iter(doors.into_iter().map(|(_, it)| (it, it != entry)))
+        };
+        doors.sort_by_key(|&(door, _)| moved_at(door));
+        let due_at = at + hold_time / 3 + IN_FLIGHT;
+        let may_be_cause = |door, holder| {
+            holder != entry && (hold_time.is_zero() || moved_at(door) < Some(due_at))
+        };
+        Vec::from_iter((doors.into_iter()).map(|(door, it)| (it, may_be_cause(door, it))))
     }
 
     /// The node to be told that `peer` is silent, given the MACs and the time of its `last` frame.
@@ -115,6 +122,7 @@ impl Trials {
         &mut self,
         peer: IpAddr,
         last: Option<([Mac; 2], Instant)>,
+        hold_time: Duration,
         view: &View,
         now: Instant,
     ) -> Option<NodeId> {
@@ -122,7 +130,9 @@ impl Trials {
             return None;
         }
         let doors = used_doors(version(peer), view);
-        let mut suspects = last.map_or_else(Vec::new, |last| self.suspects(&doors, last, view));
+        let mut suspects = last.map_or_else(Vec::new, |last| {
+            self.suspects(&doors, last, hold_time, view)
+        });
         let accused = self.accused.entry(peer).or_insert(Accusations {
             nodes: Vec::new(),
             pending: None,
@@ -137,7 +147,7 @@ impl Trials {
             suspects.sort_by_key(|(holder, _)| accused.nodes.contains(holder));
         } else if accused.moves == 0 {
             // A door may have gone back to where it failed, while its last holder keeps another.
-            suspects.sort_by_key(|&(_, has_moved)| !has_moved);
+            suspects.sort_by_key(|&(_, may_be_cause)| !may_be_cause);
         }
         let is_allowed =
             |it: &NodeId| accused.nodes.len() < MOST_ACCUSED || accused.nodes.contains(it);
@@ -215,7 +225,7 @@ mod tests {
             Arc::make_mut(&mut view.map).doors = vec![NodeId(holder)];
             trials.follow(&view, now);
             now += REST;
-            trials.accuse(peer, None, &view, now) == Some(NodeId(holder))
+            trials.accuse(peer, None, Duration::ZERO, &view, now) == Some(NodeId(holder))
         };
         let counted = [1, 1, 2, 1, 2].map(|holder| is_accused(&mut trials, holder));
         assert_eq!(counted, [true, true, true, false, false]);
@@ -263,11 +273,20 @@ mod tests {
         trials.follow(&view, start);
         Arc::make_mut(&mut view.map).doors[3] = deaf;
         trials.follow(&view, start + REST);
-        let mut accuse = |peer, heard_at| {
+        let mut accuse = |peer, heard_at, hold_time| {
             let last = Some(([Mac([2; 6]), Mac([4; 6])], heard_at));
-            trials.accuse([10, 0, 0, peer].into(), last, &view, start + REST * 4)
+            trials.accuse(
+                [10, 0, 0, peer].into(),
+                last,
+                Duration::from_secs(hold_time),
+                &view,
+                start + REST * 4,
+            )
         };
-        assert_eq!(accuse(1, start), Some(deaf));
-        assert_eq!(accuse(2, start + REST * 2), Some(sound));
+        assert_eq!(accuse(1, start, 9), Some(deaf));
+        assert_eq!(accuse(2, start + REST * 2, 9), Some(sound));
+        assert_eq!(accuse(3, start, 0), Some(deaf));
+        // This one was overdue before the door moved.
+        assert_eq!(accuse(4, start, 3), Some(sound));
     }
 }

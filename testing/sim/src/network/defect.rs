@@ -22,6 +22,9 @@ pub(crate) enum Scope {
     /// Every peer's, as under a wrong ACL. Probes pass.
     #[cfg(test)]
     Peers,
+    /// All of IPv6, and this peer's on their way to a door.
+    #[cfg(test)]
+    Ipv6And(IpAddr),
 }
 
 #[derive(Clone, Debug)]
@@ -64,6 +67,8 @@ impl Defect {
             Scope::FlowToDoor(peer) => ends.is_some_and(|it| it.contains(&peer)),
             #[cfg(test)]
             Scope::Peers => matches!(frame::parse(frame), Some(frame::Contents::Tcp(_))),
+            #[cfg(test)]
+            Scope::Ipv6And(peer) => ends.is_some_and(|it| it[0].is_ipv6() || it.contains(&peer)),
             Scope::Flow(peer) => {
                 macs[1] != super::router::MAC && ends.is_some_and(|it| it.contains(&peer))
             }

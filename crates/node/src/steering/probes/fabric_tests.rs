@@ -186,3 +186,31 @@ fn a_node_that_names_both_routers_joins_those_that_name_one_each() {
         assert_eq!(firsts, [0, 0, 0, 3].map(id), "{rack:?}");
     }
 }
+
+#[test]
+fn neither_the_order_of_the_nodes_nor_that_of_their_routers_changes_the_racks() {
+    let lists: [&[u8]; 6] = [&[0], &[1], &[2], &[0, 1], &[2, 1], &[3]];
+    let pairs = |choice: [usize; 4], order: [usize; 4], is_reversed: bool| {
+        let mut text = String::from(
+            "router = { asn = 1, router_id = '192.0.2.1', addresses = ['192.0.2.1'] }
+             steering = { mode = 'routed', interface = 'eth0' }\n",
+        );
+        for n in order {
+            let mut all = Vec::from_iter(lists[choice[n]].iter().map(|it| format!("10.0.1.{it}")));
+            if is_reversed && n % 2 == 0 {
+                all.reverse();
+            }
+            text += &format!("[[node]]\nname = 'n{n}'\naddress = '10.9.0.{n}:1'\n");
+            text += &format!("gateways = {all:?}\n");
+        }
+        let racks = super::racks(&View::lone(Config::parse(&text).unwrap()));
+        [0, 1, 2, 3].map(|a| [0, 1, 2, 3].map(|b| racks[&id(a)] == racks[&id(b)]))
+    };
+    for number in 0..6 * 6 * 6 * 6 {
+        let choice = [1, 6, 36, 216].map(|it| number / it % 6);
+        let expected = pairs(choice, [0, 1, 2, 3], false);
+        for order in [[3, 2, 1, 0], [2, 0, 3, 1]] {
+            assert_eq!(pairs(choice, order, true), expected, "{choice:?}");
+        }
+    }
+}

@@ -483,11 +483,41 @@ fn so_it_is_while_another_peer_pretends() {
     }
 }
 
-/// The doors must rest after the pretenders' trials, and again after a wrong accusation.
+/// Doors leave the faulty node while the victim waits for them to rest. Its own is not among them.
 #[test]
-#[should_panic(expected = "P1")]
 fn so_it_is_among_three_nodes_while_several_peers_pretend() {
     tell_of_pretenders(3, many_doors);
+}
+
+/// A frame does not say which door it was sent to, so any of three nodes may be the faulty one.
+#[test]
+#[should_panic(expected = "lost its session")]
+fn a_peer_is_heard_although_its_nodes_doors_go_to_two_others_at_once() {
+    let with_twelve = |plan: &mut Plan| {
+        many_doors(plan);
+        plan.doors = Vec::from_iter((2..14).map(|it| [198, 18, 0, 100 + it].into()));
+        plan.peers.iter_mut().for_each(|peer| peer.hold_time = 9);
+    };
+    for (victim, faulty) in (0..6).flat_map(|peer| [(peer, 0), (peer, 1)]) {
+        tell(3, with_twelve, |script| {
+            script.world.run_for(seconds(2))?;
+            for has_carrier in [false, true] {
+                (0..2).try_for_each(|node| script.set_carrier(node, has_carrier))?;
+                script.world.run_for(seconds(3) * u32::from(!has_carrier))?;
+            }
+            script.world.defect = Some(Defect {
+                nodes: vec![faulty],
+                outward: false,
+                inward: true,
+                scope: Scope::FlowToDoor(script.world.peers[victim].profile.end()),
+                over: 0,
+                percent: 100,
+            });
+            script.world.run_for(seconds(20))?;
+            script.world.defect = None;
+            Ok(())
+        });
+    }
 }
 
 #[test]

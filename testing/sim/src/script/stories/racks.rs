@@ -467,6 +467,48 @@ fn a_peer_that_has_had_two_racks_tried_is_helped_at_the_third() {
     });
 }
 
+/// The rack goes on announcing IPv4.
+#[test]
+fn a_rack_that_has_lost_ipv6_is_tried_for_a_peer_over_ipv4() {
+    tell(3, routed, |script| {
+        script.world.run_for(seconds(2))?;
+        let node = script.entry(0).expect("a route");
+        script.world.defect = Some(deaf(vec![node], Scope::Ipv6, 0));
+        script.world.run_for(seconds(6))?;
+        let both = Scope::Ipv6And(script.world.peers[0].profile.end());
+        script.world.defect = Some(deaf(vec![node], both, 0));
+        script.world.run_for(seconds(15))?;
+        script.world.defect = None;
+        script.world.run_for(seconds(20))
+    });
+}
+
+/// Any of the three may be the faulty one, and those that have just come back are tried first.
+#[test]
+#[should_panic(expected = "lost its session")]
+fn so_is_one_whose_fault_begins_as_two_racks_come_back() {
+    let patient = |plan: &mut Plan| {
+        routed(plan);
+        (plan.peers[2..].iter_mut()).for_each(|peer| peer.hold_time = 30);
+    };
+    tell(3, patient, |script| {
+        script.world.run_for(seconds(2))?;
+        for (has_carrier, racks) in [(false, 1), (true, RACKS)] {
+            script.world.run_for(seconds(5))?;
+            (0..2).try_for_each(|node| script.set_carrier(node, has_carrier))?;
+            script.run_until("the routes' change", |it| {
+                it.fabric.open_racks(Family::Ipv4, it.now).len() == racks
+            })?;
+        }
+        script.world.run_for(millis(500))?;
+        let flow = Scope::FlowToDoor(script.world.peers[5].profile.end());
+        script.world.defect = Some(deaf(vec![2], flow, 0));
+        script.world.run_for(seconds(40))?;
+        script.world.defect = None;
+        Ok(())
+    });
+}
+
 #[test]
 fn the_last_rack_drains_while_the_others_are_on_trial() {
     tell(3, routed, |script| {
