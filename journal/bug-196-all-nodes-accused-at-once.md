@@ -32,7 +32,7 @@ A node that still holds a door does not end its trial early, so both stay accuse
 **The cause.** While the victim waited for the doors to rest, some of the faulty node's other doors were shared out. A door that had moved since the peer's last frame was suspected first, however long the peer had been silent by then.
 
 **The fix.** Such a door comes first only if it moved before the peer's next message was due, a third of the hold time after that frame. The limits and the rests are the same, so no peer can move more doors than before.
-With three to five nodes, six or twelve doors, a hold time of 3 s, and a fault aimed at the second before a move, 16 of 1,200 runs lost a session before, and NEW after.
+With three to five nodes, six or twelve doors, a hold time of 3 s, and a fault aimed at the second before a move, 16 of 1,200 runs lost a session before, and 4 after, with as many moves.
 
 **The tests** are `so_it_is_among_three_nodes_while_several_peers_pretend`, which was expected to fail, and `a_peer_accuses_the_node_that_its_door_has_gone_to`.
 
@@ -40,4 +40,4 @@ With three to five nodes, six or twelve doors, a hold time of 3 s, and a fault a
 
 **What is open.** A fault that meets the peer just as doors move. A frame does not say which door it was sent to, so any node that has or got one of those doors may be the faulty one.
 With three such nodes both accusations can be wrong, and a hold time of 9 s does not help. With 3 s, one wrong accusation is enough if pretenders then have the doors rest again.
-`a_peer_is_heard_although_its_nodes_doors_go_to_two_others_at_once` is expected to fail. A third accusation would let one peer keep doors on the move. Learning each peer's door from several moves might do, and was not tried.
+`a_peer_is_heard_although_its_nodes_doors_go_to_two_others_at_once` is expected to fail: 12 of its 144 runs lose a session, with this fix and without it, and no peer pretends. A third accusation would let one peer keep doors on the move. Learning each peer's door from several moves might do, and was not tried.
