@@ -41,3 +41,5 @@ With three to five nodes, six or twelve doors, a hold time of 3 s, and a fault a
 **What is open.** A fault that meets the peer just as doors move. A frame does not say which door it was sent to, so any node that has or got one of those doors may be the faulty one.
 With three such nodes both accusations can be wrong, and a hold time of 9 s does not help. With 3 s, one wrong accusation is enough if pretenders then have the doors rest again.
 `a_peer_is_heard_although_its_nodes_doors_go_to_two_others_at_once` is expected to fail: 12 of its 144 runs lose a session, with this fix and without it, and no peer pretends. A third accusation would let one peer keep doors on the move. Learning each peer's door from several moves might do, and was not tried.
+
+**A second reader** saw `so_it_is_among_three_nodes_while_several_peers_pretend` fail without this second fix. By reading, it changes only the order of a peer's suspects, and neither who they are nor any limit. No new story was tried against it.

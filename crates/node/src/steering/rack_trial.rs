@@ -59,6 +59,8 @@ pub(super) enum Plea {
 struct Accusations {
     /// The racks that are still to be tried in this silence, the next one last.
     suspects: Option<Vec<Rack>>,
+    /// Until then they are spared, as the withdrawal of a limited rack may be enough.
+    waits_until: Option<Instant>,
     reported_at: Instant,
     /// The last one that was told.
     accused: Option<Rack>,
@@ -122,6 +124,16 @@ impl Accuser {
         }
     }
 
+    /// Whether two racks have no proven fault, so that each can be tried while the other announces.
+    pub(super) fn has_two_sound_racks(&self, view: &View) -> bool {
+        let is_sound = |id: &NodeId| {
+            let node = &view.map.nodes[id];
+            !node.draining && matches!(node.fault, None | Some(Fault::Unheard))
+        };
+        let sound = view.map.in_service().filter(is_sound);
+        BTreeSet::from_iter(sound.filter_map(|it| self.racks.get(&it))).len() >= 2
+    }
+
     /// Whether every other rack has withdrawn.
     pub(super) fn is_last_rack(&self, node: NodeId) -> bool {
         (self.open_racks().iter()).all(|it| Some(it) == self.racks.get(&node))
@@ -170,9 +182,16 @@ impl Accuser {
         if is_explained || self.changed_at.is_some_and(|at| now < at + REST) {
             return Vec::new();
         }
-        let suspects = self.suspects(entry, view.me);
+        let mut suspects = self.suspects(entry, view.me);
+        // The map does not show whether a limited rack has withdrawn, for this peer or for another.
+        // If the peer stays silent, its packets may be going to any rack.
+        let is_adrift = suspects.is_empty() && !self.limited(silence, view, now).is_empty();
+        if is_adrift {
+            suspects = self.suspects(None, view.me);
+        }
         let known = self.peers.entry(peer).or_insert(Accusations {
             suspects: None,
+            waits_until: None,
             reported_at: now,
             accused: None,
             tried: BTreeMap::new(),
@@ -180,28 +199,36 @@ impl Accuser {
         });
         let is_allowed =
             |it: &Rack| known.tried.len() < MOST_ACCUSED || known.tried.contains_key(it);
+        if known.suspects.is_none() {
+            known.waits_until = is_adrift.then_some(now + REST);
+        }
         let suspects = known.suspects.get_or_insert(suspects);
+        if known.waits_until > Some(now) {
+            return Vec::new();
+        }
         let rack = suspects.iter().copied().rfind(is_allowed);
         known.accused = rack.or(known.accused);
         self.nodes_of(rack)
     }
 
-    /// The nodes of the peer's rack that a fault keeps from announcing one IP version. They still
-    /// announce the other, and take no part in trials.
+    /// The nodes that a fault keeps from announcing one IP version, and that the peer's packets may be
+    /// going to. They still announce the other, and take no part in trials.
     pub(super) fn limited(&self, silence: &Silence, view: &View, now: Instant) -> Vec<NodeId> {
-        let with = |mac: &Mac| view.map.nodes.iter().find(|(_, it)| it.mac == mac.0);
-        let entry = (silence.last).and_then(|(macs, _)| macs.iter().find_map(with));
-        if self
-            .failed_at
-            .is_some_and(|at| now < at + patience(silence))
-        {
+        let is_explained = (self.failed_at).is_some_and(|at| now < at + patience(silence));
+        if is_explained || !self.has_two_sound_racks(view) {
             return Vec::new();
         }
-        let fault = |id: &NodeId| view.map.nodes.get(id).and_then(|it| it.fault);
-        let mut nodes = self.nodes_of(entry.and_then(|(id, _)| self.racks.get(id).copied()));
-        nodes.retain(|id| !self.announcing.contains_key(id));
-        nodes.retain(|id| fault(id).is_some_and(|it| it != Fault::Unheard));
-        nodes
+        let with = |mac: &Mac| view.map.nodes.iter().find(|(_, it)| it.mac == mac.0);
+        let entry = (silence.last).and_then(|(macs, _)| macs.iter().find_map(with));
+        let entry = entry.and_then(|(id, _)| self.racks.get(id));
+        let is_since = |it| silence.last.is_none_or(|(_, at)| at < it + CONVERGENCE);
+        let may_have_moved = self.changed_at.is_some_and(is_since);
+        let is_limited = |id: &NodeId| {
+            let is_proven = (view.map.nodes[id].fault).is_some_and(|it| it != Fault::Unheard);
+            is_proven && !self.announcing.contains_key(id)
+        };
+        let nodes = view.map.in_service().filter(is_limited);
+        Vec::from_iter(nodes.filter(|id| may_have_moved || self.racks.get(id) == entry))
     }
 
     /// Whether `peer` alone may have the rack of these `nodes` tried. The last rack's trial cuts the others'

@@ -483,6 +483,94 @@ fn a_rack_that_has_lost_ipv6_is_tried_for_a_peer_over_ipv4() {
     });
 }
 
+/// Rack 0 is the nearest, and loses IPv6. Other racks may be `deaf_racks`, which nobody has noticed.
+fn tell_without_ipv6(deaf_racks: &[usize], story: impl Fn(&mut Script) -> Verdict) {
+    let near = |plan: &mut Plan| {
+        routed(plan);
+        (plan.near_rack, plan.peers[4].extras.over_ipv6) = (Some(0), false);
+        plan.peers.iter_mut().for_each(|peer| peer.hold_time = 9);
+        plan.peers[3].hold_time = 60;
+    };
+    tell(3, near, |script| {
+        script.world.run_for(seconds(2))?;
+        script.world.defect = Some(deaf(vec![0], Scope::Ipv6, 0));
+        script.world.run_for(seconds(8))?;
+        script.world.second_defect = Some(deaf(deaf_racks.to_vec(), Scope::Peers, 0));
+        story(script)?;
+        script.world.muted.clear();
+        (script.world.defect, script.world.second_defect) = (None, None);
+        script.world.run_for(seconds(45))?;
+        let open = script.open_racks();
+        require!(open.len() == RACKS, "I15", "only {open:?} announce");
+        Ok(())
+    });
+}
+
+/// The others were last heard through the rack that has withdrawn.
+#[test]
+fn a_silent_peer_that_has_it_withdraw_leaves_no_other_at_a_deaf_rack() {
+    for rack in [1, 2] {
+        tell_without_ipv6(&[rack], |script| {
+            script.world.muted.push(3);
+            script.world.run_for(seconds(35))
+        });
+    }
+}
+
+/// The only rack that works stays withdrawn.
+#[test]
+#[should_panic(expected = "lost its session")]
+fn nor_at_two_deaf_racks() {
+    tell_without_ipv6(&[1, 2], |script| {
+        script.world.muted.push(3);
+        script.world.run_for(seconds(45))
+    });
+}
+
+/// A lone rack cannot be tried.
+#[test]
+fn a_rack_without_ipv6_comes_back_when_only_one_other_is_left() {
+    tell_without_ipv6(&[], |script| {
+        script.world.muted.push(3);
+        script.world.run_for(seconds(25))?;
+        script.world.muted.clear();
+        require!(script.entry(0) != Some(0), "the story", "it announces");
+        script.kill(1);
+        script.world.run_for(seconds(2))?;
+        require!(script.entry(0) == Some(0), "I15", "it stays withdrawn");
+        script.start_all()
+    });
+}
+
+/// It has forgotten the accusation, and the peer was last heard elsewhere.
+#[test]
+fn a_rack_without_ipv6_is_tried_again_after_a_restart() {
+    tell_without_ipv6(&[], |script| {
+        let flow = Scope::FlowToDoor(script.world.peers[0].profile.end());
+        script.world.second_defect = Some(deaf(vec![0], flow, 0));
+        script.world.run_for(seconds(12))?;
+        script.kill(0);
+        script.world.run_for(seconds(12))?;
+        script.start_all()?;
+        script.world.run_for(seconds(25))
+    });
+}
+
+#[test]
+fn a_rack_that_loses_ipv6_on_trial_does_not_announce_ipv4_again() {
+    for lead in [1, 4] {
+        tell(3, routed, |script| {
+            script.world.run_for(seconds(2))?;
+            script.world.second_defect = Some(deaf(vec![0], Scope::Peers, 0));
+            script.world.run_for(seconds(lead))?;
+            script.world.defect = Some(deaf(vec![0], Scope::Ipv6, 0));
+            script.world.run_for(seconds(30))?;
+            (script.world.defect, script.world.second_defect) = (None, None);
+            script.world.run_for(seconds(20))
+        });
+    }
+}
+
 /// Any of the three may be the faulty one, and those that have just come back are tried first.
 #[test]
 #[should_panic(expected = "lost its session")]
