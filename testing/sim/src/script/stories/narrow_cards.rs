@@ -71,3 +71,35 @@ fn cards_that_all_change_their_speed_together_cost_no_node_its_service() {
         Ok(())
     });
 }
+
+/// All cards are alike, and no node has a fault.
+#[test]
+#[should_panic(expected = "was taken out of service")]
+fn a_lasting_flood_on_equal_cards_that_serve_the_peers_too_takes_no_node_out() {
+    const CROWD: usize = 30;
+    let crowded = |plan: &mut Plan| {
+        plan.prefixes = (0..1500).map(prefix).collect();
+        for number in (20..).take(CROWD) {
+            plan.peers.push(Profile {
+                address: Ipv4Addr::new(198, 19, number, 1),
+                flight_segments: 400,
+                ..plan.peers[0]
+            });
+        }
+    };
+    tell(5, crowded, |script| {
+        let (world, flood) = (&mut script.world, bgp::KEEPALIVE.repeat(10_000));
+        world.cap_cards(Some(99), true);
+        for _ in 0..6000 {
+            for flooder in world.peers.len() - CROWD..world.peers.len() {
+                let tcp = world.peers[flooder].tcp().expect("a session");
+                if tcp.has_delivered(tcp.length().saturating_sub(100 << 10)) {
+                    world.act(flooder, |peer, _| _ = peer.write(&flood))?;
+                }
+            }
+            world.run_for(millis(1))?;
+        }
+        world.cap_cards(None, false);
+        Ok(())
+    });
+}
