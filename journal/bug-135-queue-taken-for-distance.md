@@ -1,4 +1,4 @@
-# Open: bug 135, a restart during a flood on narrow cards takes a second node out
+# Open: bug 135, a lasting flood on narrow cards takes a healthy node out
 
 **How it shows.** In the simulator, 30 peers keep the journal's links full on cards of 12 Mbit/s, and one of three nodes is restarted. Some 15 s later a healthy node was taken out for slow links.
 At 30 Mbit/s one was taken out as silent, in one of about 60 runs with a near joiner.
@@ -33,7 +33,37 @@ A queue comes and goes, where distance is steady. So `span` took some multiple o
 | either twice, but the first 50 ms of a detour are always believed | fails |
 
 With the mean's excess four times, a modelled link of 100 Mbit/s whose way had grown by 40 to 180 ms, with up to 40 ms of jitter, still carried 94 Mbit/s or more, as before.
-That is the best lead so far. It is not in the code, as it was not run with real processes: a node that waits for a processor has jitter too, and its links might lose credit just when it is overloaded.
 
-**It needs no restart, nor so narrow a card.** Among five nodes with cards of 99 Mbit/s that serve the peers too, the same 30 peers had a healthy node taken out for slow links after 6 s, at the first timing.
-That was in the simulator, while measuring for [bug 81](bug-81-narrow-card.md). The cause is probably the same, but was not traced.
+**A second reader broke it,** so it is not in the code. A way can be both longer and unsteady. The link then takes its whole distance for a queue, and stays at its least credit.
+These are a modelled link's Mbit/s of 100, the mean of five runs of 16 s. Its jitter was drawn anew each millisecond, and nothing overtook.
+
+| the round trip | as it is | with the mean's excess four times |
+| --- | --- | --- |
+| grows from 0 to between 40 and 50 ms | 100 | 64 |
+| grows from 0 to between 40 and 80 ms | 42 | 2.1 |
+| grows from 0 to between 100 and 140 ms | 31 | 2.2 |
+| grows from 20 to between 150 and 230 ms | 10 | 1.1 |
+| begins at 40, and stays between 40 and 80 ms | 84 | 84 |
+
+`a_link_that_has_grown_longer_and_jitters_keeps_a_useful_rate` holds the third row against the next attempt. We had feared for nodes that wait for a processor, and for lossy links, but
+turns of up to 200 ms and stalls of 200 ms cost next to nothing more in the model. Nothing was run with real processes.
+
+## It needs no restart, nor so narrow a card
+
+Among five nodes with cards of 99 Mbit/s that serve the peers too, the same 30 peers have a healthy node taken out for slow links after 6 s.
+`a_lasting_flood_on_equal_cards_that_serve_the_peers_too_takes_no_node_out` shows that, and is expected to fail.
+
+The cause is the same, and the queue is the node's own doing. That node is the door. Once its card is full, some 70% of what it sends are peers' packets that it carries to their owners, within each link's credit.
+The shortest queue in each half second climbed from 14 to 79 ms in 5 s, while no other card's passed 21 ms. It had become steady too, so the failure detector took it for a slow link.
+
+| | the highest that the shortest queue of a half second got | the story |
+| --- | --- | --- |
+| as it is | 79 ms | fails |
+| cards of 30 Mbit/s | 88 ms | fails |
+| cards of 300 Mbit/s | 32 ms | passes, all 12 runs |
+| cards that do not serve the peers | 0 | passes, all 12 runs |
+| no detour is believed | 33 ms | passes, all 12 runs |
+| a detour of at most 50 ms | 63 ms | passes, all 12 runs |
+| the mean's excess four times | 33 ms | passes, all 12 runs |
+
+Each of the last three slows a link whose way has really grown. Using one for carried packets alone was not tried.

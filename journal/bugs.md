@@ -140,7 +140,7 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 132 | [a takeover after a change of policy can still repeat routes](bug-132-no-copy-saw-the-change.md) | **open** |
 | 133 | [a stalled client with a deferred withdrawal was closed when it read on](bug-133-deferred-across-a-gap.md) | mended |
 | 134 | [a slow copy was begun again for as long as a flood lasted](bug-134-slow-copy-begun-again.md) | mended |
-| 135 | [a restart during a flood on narrow cards takes a second node out](bug-135-queue-taken-for-distance.md) | **open** |
+| 135 | [a lasting flood on narrow cards takes a healthy node out](bug-135-queue-taken-for-distance.md) | **open** |
 | 136 | [among starved nodes a dead one stayed in service for seconds](bug-136-dead-among-starved.md) | **open in part** |
 | 137 | [a shard's new owner withdrew a route one barrier too early](bug-137-new-owner-withdraws-early.md) | mended |
 | 138 | [under a long policy, a route could get another route's verdict](bug-138-two-routes-of-one-class.md) | mended |

@@ -218,3 +218,7 @@ Five became bugs [201](bug-201-failed-call-not-made-again.md) and [202](bug-202-
 - Only read: a limit of the control group that cannot be read at the start counts as none, and the heap thread ends with a warning at its first failed read. READY is sent to systemd once.
   `config diff` notes the version before it prints, so also if that fails.
 - Only read, with nothing found: a failed `accept` on any listener, a link that cannot be registered, errors on packet sockets and uplinks, each step of a save, and a `FILE.version` that cannot be read or written, which counts as a missing or older one.
+## A fast link whose way grows
+
+In the model of [bug 135](bug-135-queue-taken-for-distance.md), a full link of 1 Gbit/s whose round trip grew from 0 to 100 ms stayed at 15 Mbit/s. Its echoes each covered a burst, so its flight probably never got small enough to tell the new distance.
+That may come only from the model's turns of 1 ms. It was not tried in the simulator or with real processes.

@@ -178,13 +178,13 @@ mod tests {
     /// Keeps a link full for four seconds. Both ends run every `turn_ms`. Returns the Mbit/s and
     /// the longest queue in ms of the last two.
     fn saturate(mbit_s: u64, round_trip_ms: u64, turn_ms: u64) -> (u64, u64) {
-        saturate_with(Credit::default(), mbit_s, round_trip_ms, turn_ms)
+        saturate_with(Credit::default(), mbit_s, || round_trip_ms, turn_ms)
     }
 
     fn saturate_with(
         mut credit: Credit,
         mbit_s: u64,
-        round_trip_ms: u64,
+        mut round_trip_ms: impl FnMut() -> u64,
         turn_ms: u64,
     ) -> (u64, u64) {
         let (start, ms) = (Instant::now(), Duration::from_millis);
@@ -199,6 +199,7 @@ mod tests {
                 credit.handle_ack(back * FRAME, sent, now);
                 frames += back as u64 * u64::from(counts);
             }
+            let round_trip = ms(round_trip_ms());
             while flight.len() * FRAME < credit.bytes() {
                 free_at = free_at.max(now) + on_wire;
                 longest = longest.max((free_at - now) * u32::from(counts));
@@ -207,7 +208,7 @@ mod tests {
                     at: now,
                     flight_bytes,
                 };
-                flight.push_back((sent, free_at + ms(round_trip_ms)));
+                flight.push_back((sent, free_at + round_trip));
             }
         }
         let rate = frames * FRAME as u64 * 8 / 2_000_000;
@@ -229,9 +230,24 @@ mod tests {
             let (mut credit, at) = (Credit::default(), Instant::now());
             let flight_bytes = FRAME;
             credit.handle_ack(FRAME, Sent { at, flight_bytes }, at);
-            let (rate, _) = saturate_with(credit, 100, round_trip_ms, 1);
+            let (rate, _) = saturate_with(credit, 100, || round_trip_ms, 1);
             assert!(rate >= 90, "{rate} Mbit/s at {round_trip_ms} ms");
         }
+    }
+
+    /// Jitter does not prove that a detour is a queue.
+    #[test]
+    fn a_link_that_has_grown_longer_and_jitters_keeps_a_useful_rate() {
+        let (mut credit, at) = (Credit::default(), Instant::now());
+        let flight_bytes = FRAME;
+        credit.handle_ack(FRAME, Sent { at, flight_bytes }, at);
+        let mut dice = 1u64;
+        let round_trip_ms = || {
+            dice = dice * 48_271 % 0x7fff_ffff;
+            100 + dice % 41
+        };
+        let (rate, _) = saturate_with(credit, 100, round_trip_ms, 1);
+        assert!(rate >= 10, "{rate} Mbit/s");
     }
 
     #[test]

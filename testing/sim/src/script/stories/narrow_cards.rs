@@ -72,7 +72,7 @@ fn cards_that_all_change_their_speed_together_cost_no_node_its_service() {
     });
 }
 
-/// All cards are alike, and no node has a fault.
+/// The door's links carry the flood, and take each other's queue for distance.
 #[test]
 #[should_panic(expected = "was taken out of service")]
 fn a_lasting_flood_on_equal_cards_that_serve_the_peers_too_takes_no_node_out() {
