@@ -20,3 +20,5 @@ In the two cases above the nodes now exit, and the next start has the change. Wi
 **A second reader** found that a folder in the file's place now kept a node down, and with it a cluster of three. It holds nothing and no save replaces it, so it is passed over again: `nor_does_a_folder_in_the_place_of_the_file`.
 The message advised removing the file, which on all nodes would lose what the fix saves. It now says to move it aside. The rest was only read. The secrets are in the same file, and a node saves no other. The unit retries each second without a limit,
 and the first read comes before any socket. A data folder that cannot be opened stops its node, as it always did. So does now any lasting error but the four that are passed over, although it is only one bad disk.
+
+The folder was then tried on real processes, on each node of three in turn, after all were killed. Each time the cluster formed with the last change, took a session and a further change, and the node saved again once the folder was gone.

@@ -11,3 +11,7 @@
 **Cost.** Such a node's worker is held up for the parsing, and the node cannot refuse the change beforehand.
 
 **Wrong guess.** That one thread could be kept for this. It would also keep the pages of each old configuration.
+
+**A second reader** repeated it on real processes, with two sessions. With the fault on one node of three, and on all, each such node ended at the first `apply` before the fix. Now none did, nor a cluster of one with ENOMEM:
+seven changes, a rollback and an unconfirmed change with its own rollback all reached the client, and so did later ones once threads could be had. With the fault on all, changes of 1 MB took no node out,
+and no session ended when each node was paused in turn during a change. That the history's thread may fail was only read: its sessions are then sent their tables again.
