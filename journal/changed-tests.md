@@ -96,3 +96,11 @@ Since e1cbdaa each term ends in a way of its own. The path, the budget, the limi
 
 **A second reader** found it **as strict.** The old terms take six steps if no rest is shared, and the new ones take six. Without slices the test fails.
 The old terms are kept in `nor_do_they_if_all_match_the_empty_path_too`, which fails if no rest is shared.
+
+## `meetings` and `overlaps` roll back only what was a change
+
+About one draw in a hundred changes nothing. Such an `apply` makes no version, so the `rollback` after it rightly undoes the change before, and the check failed for that: `BLOCKS=100 overlaps.py 7002 5 12`.
+Now the mark is renamed in just that case. It takes no random number, and no expectation or limit has changed. `make test` runs neither script, and list.txt names neither.
+
+Over 5,000 seeds for each command, old and new left the generator in the same state, and differed only in the 51 empty changes before a rollback. The other commands still draw theirs. The run above now passes.
+The renaming comes from the outside check's copy, which did it for every command. A second reader checked that and narrowed it to rollbacks.

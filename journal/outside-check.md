@@ -120,7 +120,7 @@ Three random checks were written for this, and not kept. Each used the cases' `L
 
 Four runs failed for reasons of their own.
 
-- `BLOCKS=100 overlaps.py 7002 5 12` drew a change that changes nothing, and then a rollback, which rightly undid the change before. The check expects otherwise. A copy that never draws such a change passed with that seed.
+- `BLOCKS=100 overlaps.py 7002 5 12` drew a change that changes nothing, and then a rollback, which rightly undid the change before. The check expects otherwise. A copy that never draws such a change passed with that seed. [The check is mended](changed-tests.md).
 - `paths` over IPv6 lost 43 sessions to Cease 6/3 at its first `apply`, as the files that it writes have no IPv6 ranges.
 - `export_leak_by_med` under `routed` applies what `config show` printed, which is refused for the uplink's hidden password (S19).
 - The lab refuses to run `vpn` under `routed`.

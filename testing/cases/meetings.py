@@ -255,6 +255,8 @@ def operate(world, kind, node):
     flips = {"paths": draw.choice([n for n in (1, 2, 3) if n != old["paths"]]), "mark": old["mark"] + 1}
     changes = {it: flips.get(it, not old[it]) for it in draw.sample(list(FIRST), draw.randint(1, 4))}
     changes["mark"] = old["mark"] + draw.randrange(2)
+    # An apply that changes nothing makes no version, so a rollback would undo the change before it.
+    changes["mark"] += kind == "rollback" and {**old, **changes} == old
     say("  to", changes)
     done = world.apply(node, changes, *["--confirm-within", "1s"] * (kind == "unconfirmed"))
     due, new = [old], {**old, **changes}
