@@ -95,3 +95,5 @@ Without shared loss it takes as long as before, and so does a death with it.
 
 **A second reader** confirmed the gain on other seeds: of 60 loaded runs at 10 and 20%, five nodes lost one in 0 and 1, where it was 12 and 60, and three nodes in none, where it was 1 and 31.
 The cost was larger for the leader's links than is said above. Bug 194 has that, and what its fix changes here.
+
+**On real processes** heavy load makes it likelier than on virtual time. Five nodes lost one for bad links in 5 of 115 runs of 30 s, all at 5 to 7%, and in none of 80 under light load. [Bug 194](bug-194-shared-loss-delayed-a-remedy.md) has the runs.

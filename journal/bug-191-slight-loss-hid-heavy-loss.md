@@ -33,3 +33,6 @@ The third's quiet links reach back to before the loss began, so its share seemed
 | 15, 15, 4: the same | 2.5, 11 | 2.5, 18 |
 
 So that is only narrowed, and the rest is counted with bug 172. With 15, 15 and 4, the two also stayed in service in 2 of the first 40 runs. A margin of one standard deviation made that 4, and was not kept; it took no node out in the 40 runs at 10, 10 and 5.
+
+**A third reader** looked for lossy nodes that this hides, with 30 other seeds for each of seven cases: two of five or three of seven lose 5 to 15%, and the others up to 2%. All went out, and no healthy one.
+The median moved by 0.1 s at most. With 10, 10 and 2 the longest was 7.1 s, where it had been 5.8.

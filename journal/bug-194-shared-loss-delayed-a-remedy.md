@@ -53,7 +53,6 @@ Seconds until a node was out, as median and most of 200 runs on virtual time, wi
 | all lose 5%, and a segment can be lost six times in a row, not three | 400 | 2 | **11** |
 
 The last row is the price of the promised time: four losses in a row stall a connection for 3 s, and the two leaders together used to outwait that. It is harsher than TCP, as each loss there waits for a timeout.
-Shared loss was not run on real processes.
 
 **The tests.** `shared_loss_does_not_keep_one_link_that_loses_large_packets_for_over_3_s` now passes unchanged. `nor_does_it_among_three_nodes` fails without the fix too, and `a_stall_beside_shared_loss`, a table of the detector, has its limits.
 
@@ -62,3 +61,17 @@ To excuse a link whose marks still come back left most of that. With the limit b
 
 **Still open.** The runs over 3 s in the table, since the election and the commit lose packets too. At 1 or 2%, and at 7%, the fix applies only part of the time: up to 4.3 and 5 s. And beyond that, where chance stalls links for nearly as long as is promised: 4 to 8 s.
 `nor_does_it_where_all_links_lose_a_tenth` is expected to fail.
+
+**A second reader** ran the second fix on real processes with CUBIC, before and after side by side on the same four cores. All links lost 2 to 7%, mostly 5 to 7, for 30 s a run. No session ended, and no table was wrong.
+
+| | before | now |
+| --- | --- | --- |
+| 6 or 60 updates of 1 KB a second, three or five nodes: runs with a node out | 0 of 110 | 0 of 110 |
+| up to 1,500 or 4,000 a second, three nodes | 0 of 44 | 0 of 44 |
+| the same, five nodes | 2 of 57 | 3 of 58 |
+| those two rows: a leader stepped down, and no node went out | 1 | 2 |
+| all lose 3 or 5%, and a link of the leader all large packets: remedies over 3 s | 20 of 41, up to 6.4 s | 0 of 41, up to 2.99 s |
+
+No healthy node went out after a leader had stepped down, which is where the wait was cut most. So the fix stays, though so few events cannot rule out that it doubles them.
+The name of the leader that stepped down is forgotten as soon as any leader is heard, and it counts only for stalls that the next finds in its first 160 ms. It does not say why that leader stepped down.
+On virtual time a slow leader went out while all lost 6%, and in half of the runs was then restarted. No other node went out in 250 runs, before or now.

@@ -85,6 +85,7 @@ Now each has one thread, and its dialers and deadlines go by a clock that counts
 No count, size or limit has changed, and on an idle machine that clock is nearly the wall's. Two tests that deafen a connection now turn the kernel's timeouts off on it, so that the kernel can neither fail nor rescue them.
 `an_idle_link_outlives_a_lost_probe` is about the kernel's own clock and keeps it, so a stall of over 3 s at the wrong moment could still fail it. Now it makes its fault anew, up to 20 times, if the deafness that should end after 1.5 s
 has not by 2.5 s. That is decided before the outcome is looked at, and the times and the assertion are the same.
+A second reader found that **as strict:** the first try that counts decides, and twenty that do not count fail the test. With the kernel told to give up after one lost probe, it fails.
 
 **A second reader** compared each changed line, and found the tests as strict: the same assertions, sizes and limits. With the redialling taken out, `one_dead_connection_is_replaced_by_the_end_that_notices` failed after 3.06 s
 by the wall, for its limit of 3. It is stricter in that the kernel can no longer rescue it. One thing differs: a single call that blocked the thread now counts as 2 ms, so a deadline would not notice it. Those of 20 s only ever guarded against a hang.

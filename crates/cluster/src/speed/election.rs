@@ -53,7 +53,7 @@ pub(crate) struct Election {
     leader_tolerance: Duration,
     is_busy: bool,
     has_resigned: bool,
-    /// The last leader, if it has stepped down. Unlike `has_resigned`, this outlasts its term.
+    /// The last leader, if it has stepped down. Unlike `has_resigned`, this lasts until the next is heard.
     resigned: Option<NodeId>,
     /// The last leader found fault with this node's links.
     is_unfit: bool,
