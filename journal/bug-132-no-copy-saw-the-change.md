@@ -22,6 +22,8 @@ has stated, which a copy of the table already carries. They were dropped as soon
 
 **What is left.** The table is still sent again if no copy kept the group, and its configuration has left the history (20 versions, 4 MiB), does not fit the budget, or is not parsed in time.
 `nor_does_one_that_cannot_read_the_old_configuration` is expected to fail. Without the old rules nobody can tell what the peer holds, so they would have to move with the session. That was not built.
+No fix is possible within protocol 6. All that such a node has of the old rules is a hash, and for any route there are old rules under which the peer holds it and others under which it does not.
+To leave it out could lose it. No message between nodes has room for the rules, and a new one takes [two releases](../docs/protocol.md). To wait for the history without a limit would trade repeats for stale routes.
 
 By reading only: a pass that changes group does not recall what the peer holds of entries that were decided again since its last. That is so without a takeover too.
 

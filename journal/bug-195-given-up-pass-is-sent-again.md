@@ -20,7 +20,16 @@ The fix of [bug 189](bug-189-pass-outlives-its-rules.md) gives up passes that we
 **Tests.** `a_new_location_repeats_nothing_of_a_first_table` and `a_pass_that_has_outlived_its_rules_is_not_sent_again` are expected to fail. Each sees the 10 routes again that were sent before the stall,
 and the second sees none without the fix of bug 189. Two more pass: `a_change_of_costs_repeats_no_route_and_nor_does_a_new_group_between_passes` and `a_takeover_adds_no_repeats_to_those_of_a_pass_that_is_given_up`.
 
-**Why it is open.** No fix was written, and these were only thought through.
+**A fix that was built and not kept.** The pass went on under what the two update groups have in common: it dealt with the entries of which both are sent the same, skipped the others, and had no End-of-RIB.
+The next pass sent the others. The cursor named that pair like any other group, so no format changed. A second change, a closing pass, a refresh and a pass of changes with ADD-PATH were still given up.
+Both tests passed with it, and so did `overlaps` with seeds 2 and 3, which failed without it. So did 500 seeds of the simulator, and the random models with `STRATUS_SEEDS=1000`.
+But a new model, which keeps changing rules inside passes under a quarantine, left a peer with a stale route at its seed 4008. That was one of about 22,500 seeds, against none of about 26,300 with the fix turned off. A stale route is worse than repeats.
+
+The cause was not found, and may be older than the fix. In that seed the common pass encoded nothing for the peer, and was given up as any pass is now. The peer held a route as of index 2, which was withdrawn at 4,
+announced at 36 and withdrawn at 44. A pass from 2 to 10 left it out, and the pass from 10 on did not withdraw it. A guess, not tested: a node whose horizon had passed 4 took the entry as born at 36,
+and swept its tombstone. `blurred_since` is compared with what a table has abandoned, but not with its horizon.
+
+These were only thought through.
 
 - To finish the pass under the old rules is bug 189. An old location may not even be ranked any more.
 - The cursor could keep the group, the end and the position of each pass that it gave up, and the encoder take what lies before that position as held under that group. That changes the cursor's format,
