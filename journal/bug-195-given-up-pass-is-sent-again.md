@@ -25,9 +25,9 @@ The next pass sent the others. The cursor named that pair like any other group, 
 Both tests passed with it, and so did `overlaps` with seeds 2 and 3, which failed without it. So did 500 seeds of the simulator, and the random models with `STRATUS_SEEDS=1000`.
 But a new model, which keeps changing rules inside passes under a quarantine, left a peer with a stale route at its seed 4008. That was one of about 22,500 seeds, against none of about 26,300 with the fix turned off. A stale route is worse than repeats.
 
-The cause was not found, and may be older than the fix. In that seed the common pass encoded nothing for the peer, and was given up as any pass is now. The peer held a route as of index 2, which was withdrawn at 4,
-announced at 36 and withdrawn at 44. A pass from 2 to 10 left it out, and the pass from 10 on did not withdraw it. A guess, not tested: a node whose horizon had passed 4 took the entry as born at 36,
-and swept its tombstone. `blurred_since` is compared with what a table has abandoned, but not with its horizon.
+That seed was the model's fault, and not the fix's. One node swept up to index 8 while the other stood at 2, and the other then began a first table as of 2, inside the first one's gap.
+A real sweep goes no further than every node has reported, or notes that it has left peers out. But a cached pass could take a real cursor into such a gap: [bug 203](bug-203-cached-pass-in-a-gap.md).
+The fix is still left out. It changes what a cursor claims that a peer holds, where a mistake loses routes, and no second reader has been through all of it.
 
 These were only thought through.
 

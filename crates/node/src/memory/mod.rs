@@ -47,6 +47,8 @@ pub(crate) struct Memory {
     pub(crate) capped_ranges: ClosedRanges,
     /// What export has moved on to, in passes that have had nothing for their sessions so far.
     pub(crate) unreported: Vec<Laggard>,
+    /// Where the passes end that export has cached, and that any session may still join.
+    pub(crate) cached_ends: Vec<LogIndex>,
     past: Past,
     /// The old tombstones that the last whole sweep kept.
     pinned: usize,
@@ -87,6 +89,7 @@ impl Memory {
             closed_ranges: ClosedRanges::default(),
             capped_ranges: ClosedRanges::default(),
             unreported: Vec::new(),
+            cached_ends: Vec::new(),
             past: Past::default(),
             pinned: 0,
             evictions: BTreeMap::new(),
@@ -148,7 +151,8 @@ impl Memory {
         }
         let held = self.usages.iter().flat_map(|it| &it.held);
         let seen = (self.usages.iter().map(|it| it.seen)).fold(LogIndex(0), Ord::max);
-        let told = tombstones::laggards(held.chain(&self.unreported), seen, &self.past);
+        let held = held.chain(&self.unreported);
+        let told = tombstones::laggards(held, &self.cached_ends, seen, &self.past);
         let message = Feed::Laggards(told);
         (view.map.in_service()).for_each(|node| _ = mesh.send(node, &message));
     }

@@ -26,6 +26,8 @@ const OLD_IN_HASTE_S: usize = 2 * BEHIND_S;
 const TOLD_FOR: Duration = Duration::from_secs(3);
 /// Beyond so many in one message, neighbours are told of as one.
 const MOST_LAGGARDS: usize = 400;
+/// Only the oldest cached passes are told of. To join them as neighbours would pin all that lies between.
+const MOST_CACHED_ENDS: usize = 100;
 
 /// The entries that peers may have in one shard, without the old tombstones.
 const FULL_SHARD: usize = 2 * CROWDED_SHARD;
@@ -59,9 +61,10 @@ pub(super) fn least_for_laggards(room_bytes: usize) -> usize {
     room_bytes / 16
 }
 
-/// Those of a node's sessions that the others must know of.
+/// Those of a node's sessions that the others must know of, and the cached passes that could make more such.
 pub(super) fn laggards<'a>(
     all: impl Iterator<Item = &'a Laggard>,
+    cached_ends: &[LogIndex],
     seen: LogIndex,
     past: &Past,
 ) -> Laggards {
@@ -74,7 +77,14 @@ pub(super) fn laggards<'a>(
         last: run.iter().map(|it| it.last).fold(run[0].last, Ord::max),
         is_slow: run.iter().any(|it| it.is_slow),
     };
-    let all = runs.map(as_one).collect();
+    let mut all = Vec::from_iter(runs.map(as_one));
+    // One that a session holds is left to that, or its own pass would keep a slow reader from being given up.
+    let is_held = |end| all.iter().any(|it| (it.first..=it.last).contains(end));
+    let ends = (cached_ends.iter()).filter(|&end| *end < others_from && !is_held(end));
+    let ends = ends.take(MOST_CACHED_ENDS);
+    all.extend(Vec::from_iter(
+        ends.map(|&end| Laggard::new(end..=end, false)),
+    ));
     Laggards {
         all,
         others_from,
@@ -223,4 +233,21 @@ fn spans(all: &BTreeSet<Laggard>) -> Vec<Held> {
         }
     }
     spans
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_old_cached_pass_is_told_of_unless_a_session_holds_its_end() {
+        let past = Past {
+            changes: [LogIndex(50); OLD_S].into(),
+            next: None,
+        };
+        let at = |index, is_slow| Laggard::new(LogIndex(index)..=LogIndex(index), is_slow);
+        let ends = [10, 20, 50].map(LogIndex);
+        let told = laggards([at(20, true)].iter(), &ends, LogIndex(50), &past);
+        assert_eq!(told.all, [at(20, true), at(10, false)]);
+    }
 }

@@ -73,6 +73,14 @@ impl<F: TableFormat> Cache<F> {
         (pass.to == wanted.to || !begun.is_stale(pass, table)).then_some(*pass)
     }
 
+    /// Where the passes end that [`Cache::find`] may give in place of one to the end of the table.
+    pub(super) fn earlier_ends(&self, table: &Table<F>) -> impl Iterator<Item = LogIndex> {
+        let may_join = |(pass, begun): &(&Pass, &Begun<F>)| {
+            (table.whole_from()..table.changed()).contains(&pass.to) && !begun.is_stale(pass, table)
+        };
+        self.passes.iter().filter(may_join).map(|(pass, _)| pass.to)
+    }
+
     /// Lets sessions find a pass whose first parcel has to wait.
     pub(super) fn reserve(&mut self, pass: &Pass, table: &Table<F>) {
         self.begin(pass, table);

@@ -1,0 +1,22 @@
+# Bug 203: a peer could join a cached pass that another node had swept away
+
+**How it showed.** Only a unit test has shown it. A model built for [bug 195](bug-195-given-up-pass-is-sent-again.md) left a stale route after a cursor had come to lie in a gap that another node had made before.
+It got there by a way that real nodes do not have, so we looked for one that they do.
+
+**Cause.** A [report](bug-100-unheard-laggards.md) says that a node's other sessions need no tombstone up to some index. But a session may join a cached pass that ends before that index, and that nobody was in when the report was made.
+It is then sent a route whose tombstone another node has swept, with no note that it left anybody out. That node refuses the cursor while it lies in the gap, which ends a session at a takeover.
+And if the route flaps during the next pass, which so leaves it out, that node takes it for a new one and sweeps it again. After a takeover the client keeps it for good.
+
+All of that is rare. The other node must be short of memory, and the owner must not have swept as far. The chunk must have been asked for every 4 s since before the withdrawal, which is 36 s old, or 8 s in a crowded shard.
+
+**Fix.** A report also names the ends of the old cached passes that can still be joined, unless a session in it holds them. No message has a new form, and export serves the same passes.
+
+**Tests.** `a_peer_that_joins_a_cached_pass_after_another_nodes_sweep_keeps_no_stale_route` in export, which ends with the stale route if the sweep is not told of those ends, and
+`an_old_cached_pass_is_told_of_unless_a_session_holds_its_end` in `node/src/memory`. The few lines that carry the ends from the one to the other have no test of their own.
+
+**Cost.** Such a pass pins the tombstones of its routes until 4 s after its last use. A report has up to 100 more entries. Only the oldest 100 ends of a node are named, so one with more is not wholly covered, nor is a node of an earlier release.
+
+**Not taken.** To join no pass that is over 4 s old would keep clients from sharing a big table. To refuse at a takeover every cursor that has been blurred across a gap would end the sessions of slow clients.
+To hold the report's index back would let a peer that keeps reconnecting stop all sweeps.
+
+**Wrong guess.** That the horizon had a part in it. It was zero throughout that seed.
