@@ -171,10 +171,15 @@ impl Baseline {
         for (&peer, charge) in &census.charges {
             let (now, before) = (Bytes::of(charge), last.peers.get(&peer));
             let before = before.copied().unwrap_or_default();
-            let start = &mut self.peers.entry(peer).or_default().placed;
+            let start = self.peers.entry(peer).or_default();
+            if charge.is_being_copied {
+                start.received = start.received.max(now.received).max(before.received);
+            }
+            let (excused, start) = (start.received, &mut start.placed);
             let given = self.given.entry(peer).or_default();
-            // Unless its own slot is being copied, only the peer makes its Adj-RIB-In grow.
-            let work = |it: Bytes| it.placed - usize::from(!charge.is_being_copied) * it.received;
+            // Unless its own slot is being copied, only the peer makes its Adj-RIB-In larger than it was.
+            // But a return from a dip is excused, as work may have been set off against the dip.
+            let work = |it: Bytes| it.placed - it.received.saturating_sub(excused);
             let come =
                 usize::from(census.is_taking_on_work) * work(now).saturating_sub(work(before));
             // Work that has been here before, and has gone again, is not excused twice.

@@ -615,3 +615,42 @@ fn new_shards_are_excused_in_full_while_their_peer_churns() {
     }
     assert_eq!((node.used_bytes(), node.closed), (95 * MIB, vec![]));
 }
+
+impl Node {
+    /// The first peer has so many MiB in its Adj-RIB-In and in shards from now on.
+    fn set_placed(&mut self, received_mib: usize, shards_mib: usize) {
+        self.charge(1).received = Weight::ordinary(received_mib * MIB);
+        self.charge(1).placed = Weight::ordinary((received_mib + shards_mib) * MIB);
+        self.review();
+    }
+}
+
+#[test]
+fn a_feed_whose_routes_flap_while_new_shards_come_may_have_them_back() {
+    for is_copied_late in [false, true] {
+        let mut node = Node::default();
+        node.charge(2).placed = Weight::ordinary(51 * MIB);
+        is_copied_late.then(|| node.review());
+        (node.is_taking_on_work, node.charge(1).is_being_copied) = (true, true);
+        node.set_placed(24, 4);
+        node.charge(1).is_being_copied = false;
+        for (received_mib, shards_mib) in [(12, 2), (12, 10), (24, 20)] {
+            node.set_placed(received_mib, shards_mib);
+        }
+        assert_eq!((node.used_bytes(), node.closed), (95 * MIB, vec![]));
+    }
+}
+
+#[test]
+fn flaps_while_work_comes_let_no_adj_rib_in_grow_past_the_budget() {
+    let mut node = Node::default();
+    node.charge(2).placed = Weight::ordinary(51 * MIB);
+    node.set_placed(20, 0);
+    node.is_taking_on_work = true;
+    let is_closed_at = |&mib: &usize| {
+        node.set_placed(1, 0);
+        node.set_placed(mib, 0);
+        !node.closed.is_empty()
+    };
+    assert_eq!((21..100).find(is_closed_at), Some(37));
+}
