@@ -18,4 +18,6 @@ No more is taken off than was given, which `a_feed_may_load_again_after_a_reset_
 **A third reader** tested how a census learns of that. Slots leave the count together with their routes. But a shard's paths are freed over many steps, and all that were freed after the first census stayed excused.
 Now shards count as leaving until their last path is freed (`shards_count_as_given_up_until_their_last_path_is_freed`, which fails without this). Those that are only read again must not, or a change of import rules would take back what a feed was given.
 
+A further reader saw that test fail without this, and found no harm in it.
+
 **Not covered.** Work that was there when the count began still excuses its size once after it has left. Work that leaves in the very census in which more arrives is set off against that.

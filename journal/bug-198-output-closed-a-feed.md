@@ -13,3 +13,6 @@ Without the clients it loaded 74% and stayed (`output_closes_feed`). In the test
 which the budget's slack carries. Slow readers beside many oversized attributes are closed up to a sixteenth sooner.
 
 **Wrong guess.** That only output beyond the eighth could do harm, as it has no payer while its peers keep up. That part had always been left out.
+
+**A second reader** saw the three tests fail without the fix, and found no harm. On three nodes of 256 MiB, 250 clients stopped reading while eight feeds loaded in turn, one with oversized attributes, until four were closed.
+Routes and buffers together reached 105% of the share, and no node passed 167 MiB.

@@ -12,3 +12,7 @@ After a node's death all survivors take on work at once, so none would have clos
 **Cost.** A feed that loads during a takeover is judged as it would be a moment later. Each group of sessions reports a set of slots in place of a flag, and nothing changes between nodes.
 
 **Not covered.** What a peer adds to a node's shards in that time is still excused there, as nothing tells it from what a new shard brings. By reading, a peer that announces and withdraws by turns can so have more of its growth excused.
+
+**A second reader** saw the test fail without the fix, and found a new harm. New shards are set off against a dip in their peer's routes (bug 182), and the Adj-RIB-In's return from that dip was no longer excused.
+So on a nearly full node a feed that only flapped during a takeover was closed. Now, while work comes, an Adj-RIB-In may return to its size when the count began, or when its slot was copied.
+`a_feed_whose_routes_flap_while_new_shards_come_may_have_them_back` fails without this, and `flaps_while_work_comes_let_no_adj_rib_in_grow_past_the_budget` holds the other side.
