@@ -16,3 +16,6 @@ After a node's death all survivors take on work at once, so none would have clos
 **A second reader** saw the test fail without the fix, and found a new harm. New shards are set off against a dip in their peer's routes (bug 182), and the Adj-RIB-In's return from that dip was no longer excused.
 So on a nearly full node a feed that only flapped during a takeover was closed. Now, while work comes, an Adj-RIB-In may return to its size when the count began, or when its slot was copied.
 `a_feed_whose_routes_flap_while_new_shards_come_may_have_them_back` fails without this, and `flaps_while_work_comes_let_no_adj_rib_in_grow_past_the_budget` holds the other side.
+
+On five real nodes of 256 MiB, ten feeds each flapped a thirtieth of their routes while a death took one node from 76% to over 90% of its share. With the fixes one run of 11 closed a feed, and before them none of 8.
+With a third flapping, one run of each closed feeds. We did not find out why. At 66%, ten deaths, restarts, drains and returns closed nobody.
