@@ -654,3 +654,14 @@ fn flaps_while_work_comes_let_no_adj_rib_in_grow_past_the_budget() {
     };
     assert_eq!((21..100).find(is_closed_at), Some(37));
 }
+
+#[test]
+#[should_panic = "bug 205"]
+fn a_small_peer_does_not_pay_when_new_work_passes_seven_eighths() {
+    let mut node = Node::default();
+    node.add(&[1], 77 * MIB, 77 * MIB, false);
+    node.add(&[2], 200 << 10, 200 << 10, false);
+    node.is_taking_on_work = true;
+    node.add(&[1], 16 * MIB, MIB / 8, false);
+    assert_eq!(node.closed, [], "bug 205");
+}
