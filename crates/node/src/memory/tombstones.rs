@@ -250,4 +250,18 @@ mod tests {
         let told = laggards([at(20, true)].iter(), &ends, LogIndex(50), &past);
         assert_eq!(told.all, [at(20, true), at(10, false)]);
     }
+
+    #[test]
+    fn cached_passes_take_no_room_from_sessions() {
+        let past = Past {
+            changes: [LogIndex(5000); OLD_S].into(),
+            next: None,
+        };
+        let at = |index| Laggard::new(LogIndex(index)..=LogIndex(index), index > 999);
+        let slow = Vec::from_iter((1000..).take(MOST_LAGGARDS).map(at));
+        let ends = Vec::from_iter((0..1000).map(LogIndex));
+        let told = laggards(slow.iter(), &ends, LogIndex(5000), &past);
+        let oldest = Vec::from_iter((0..).take(MOST_CACHED_ENDS).map(at));
+        assert_eq!(told.all, [slow, oldest].concat());
+    }
 }
