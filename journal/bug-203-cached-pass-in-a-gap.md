@@ -12,7 +12,7 @@ All of that is rare. The other node must be short of memory, and the owner must 
 **Fix.** A report also names the ends of the old cached passes that can still be joined, unless a session in it holds them. No message has a new form, and export serves the same passes.
 
 **Tests.** `a_peer_that_joins_a_cached_pass_after_another_nodes_sweep_keeps_no_stale_route` in export, which ends with the stale route if the sweep is not told of those ends, and
-`an_old_cached_pass_is_told_of_unless_a_session_holds_its_end` in `node/src/memory`. The few lines that carry the ends from the one to the other have no test of their own.
+`an_old_cached_pass_is_told_of_unless_a_session_holds_its_end` in `node/src/memory`. `cached_passes_take_no_room_from_sessions` is beside it, and `the_end_of_a_cached_pass_that_nobody_is_in_reaches_the_report_until_the_pass_expires` in `node/src/exporting` covers the way from the one to the other.
 
 **Cost.** Such a pass pins the tombstones of its routes until 4 s after its last use. A report has up to 100 more entries. Only the oldest 100 ends of a node are named, so one with more is not wholly covered, nor is a node of an earlier release.
 
@@ -20,3 +20,7 @@ All of that is rare. The other node must be short of memory, and the owner must 
 To hold the report's index back would let a peer that keeps reconnecting stop all sweeps.
 
 **Wrong guess.** That the horizon had a part in it. It was zero throughout that seed.
+
+**A second reader** saw the test in export keep the stale route without the fix, and showed no new fault. The rest is by reading.
+An end is never slow and is added after the sessions, so it can only lower what a slow reader is charged. A peer that reconnects cannot keep a pass alive, as the end of its session raises its slot's floor.
+Beyond 100 ends, the old bug remains. It also does if a pass goes stale just after a session has joined it, and a report is made before that session's cursor is counted, as neither is named then. Neither case has a test.
