@@ -14,7 +14,7 @@ All of that is rare. The other node must be short of memory, and the owner must 
 **Tests.** `a_peer_that_joins_a_cached_pass_after_another_nodes_sweep_keeps_no_stale_route` in export, which ends with the stale route if the sweep is not told of those ends, and
 `an_old_cached_pass_is_told_of_unless_a_session_holds_its_end` in `node/src/memory`. `cached_passes_take_no_room_from_sessions` is beside it, and `the_end_of_a_cached_pass_that_nobody_is_in_reaches_the_report_until_the_pass_expires` in `node/src/exporting` covers the way from the one to the other.
 
-**Cost.** Such a pass pins the tombstones of its routes until 4 s after its last use. A report has up to 100 more entries. Only the oldest 100 ends of a node are named, so one with more is not wholly covered, nor is a node of an earlier release.
+**Cost.** Such a pass pins the tombstones of its routes until 6 s after its last use. A report has up to 101 more entries: ends beyond the oldest 100 are named as one span, which pins all that lies between. A node of an earlier commit names none.
 
 **Not taken.** To join no pass that is over 4 s old would keep clients from sharing a big table. To refuse at a takeover every cursor that has been blurred across a gap would end the sessions of slow clients.
 To hold the report's index back would let a peer that keeps reconnecting stop all sweeps.
@@ -23,4 +23,5 @@ To hold the report's index back would let a peer that keeps reconnecting stop al
 
 **A second reader** saw the test in export keep the stale route without the fix, and showed no new fault. The rest is by reading.
 An end is never slow and is added after the sessions, so it can only lower what a slow reader is charged. A peer that reconnects cannot keep a pass alive, as the end of its session raises its slot's floor.
-Beyond 100 ends, the old bug remains. It also does if a pass goes stale just after a session has joined it, and a report is made before that session's cursor is counted, as neither is named then. Neither case has a test.
+Two holes were left, and then mended. Ends beyond the oldest 100 went unnamed (`cached_passes_take_no_room_from_sessions`). And a pass could go stale just after a session had joined it, before that session's cursor was counted,
+so an end now outlasts its pass by 2 s (`an_end_outlasts_its_pass_by_two_seconds`). Both tests look at the report, not at a client's table.

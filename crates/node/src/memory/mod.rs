@@ -47,8 +47,7 @@ pub(crate) struct Memory {
     pub(crate) capped_ranges: ClosedRanges,
     /// What export has moved on to, in passes that have had nothing for their sessions so far.
     pub(crate) unreported: Vec<Laggard>,
-    /// Where the passes end that export has cached, and that any session may still join.
-    pub(crate) cached_ends: Vec<LogIndex>,
+    pub(crate) cached_ends: tombstones::CachedEnds,
     past: Past,
     /// The old tombstones that the last whole sweep kept.
     pinned: usize,
@@ -89,7 +88,7 @@ impl Memory {
             closed_ranges: ClosedRanges::default(),
             capped_ranges: ClosedRanges::default(),
             unreported: Vec::new(),
-            cached_ends: Vec::new(),
+            cached_ends: Default::default(),
             past: Past::default(),
             pinned: 0,
             evictions: BTreeMap::new(),
@@ -152,7 +151,7 @@ impl Memory {
         let held = self.usages.iter().flat_map(|it| &it.held);
         let seen = (self.usages.iter().map(|it| it.seen)).fold(LogIndex(0), Ord::max);
         let held = held.chain(&self.unreported);
-        let told = tombstones::laggards(held, &self.cached_ends, seen, &self.past);
+        let told = tombstones::laggards(held, &self.cached_ends.all(), seen, &self.past);
         let message = Feed::Laggards(told);
         (view.map.in_service()).for_each(|node| _ = mesh.send(node, &message));
     }

@@ -26,8 +26,10 @@ const OLD_IN_HASTE_S: usize = 2 * BEHIND_S;
 const TOLD_FOR: Duration = Duration::from_secs(3);
 /// Beyond so many in one message, neighbours are told of as one.
 const MOST_LAGGARDS: usize = 400;
-/// Only the oldest cached passes are told of. To join them as neighbours would pin all that lies between.
+/// The oldest cached passes are told of singly, and the rest as one, which pins all that lies between.
 const MOST_CACHED_ENDS: usize = 100;
+/// Export lists its cached passes four times a second. One counts for 2 s, twice as long as a thread may be stuck.
+const LISTS_OF_ENDS: usize = 8;
 
 /// The entries that peers may have in one shard, without the old tombstones.
 const FULL_SHARD: usize = 2 * CROWDED_SHARD;
@@ -56,6 +58,23 @@ impl Past {
     }
 }
 
+/// Where the passes end that export has cached, and that a session may join. One may just have joined a
+/// pass that is no longer open, so an end outlasts it until that session's group has reported.
+#[derive(Default)]
+pub(crate) struct CachedEnds(VecDeque<Vec<LogIndex>>);
+
+impl CachedEnds {
+    pub(crate) fn note(&mut self, ends: Vec<LogIndex>) {
+        self.0.push_front(ends);
+        self.0.truncate(LISTS_OF_ENDS);
+    }
+
+    /// In rising order.
+    pub(super) fn all(&self) -> Vec<LogIndex> {
+        Vec::from_iter(BTreeSet::from_iter(self.0.iter().flatten().copied()))
+    }
+}
+
 /// The room for their tombstones that slow readers keep however much others' routes take.
 pub(super) fn least_for_laggards(room_bytes: usize) -> usize {
     room_bytes / 16
@@ -81,10 +100,10 @@ pub(super) fn laggards<'a>(
     // One that a session holds is left to that, or its own pass would keep a slow reader from being given up.
     let is_held = |end| all.iter().any(|it| (it.first..=it.last).contains(end));
     let ends = (cached_ends.iter()).filter(|&end| *end < others_from && !is_held(end));
-    let ends = ends.take(MOST_CACHED_ENDS);
-    all.extend(Vec::from_iter(
-        ends.map(|&end| Laggard::new(end..=end, false)),
-    ));
+    let ends = Vec::from_iter(ends.map(|&end| Laggard::new(end..=end, false)));
+    let (oldest, rest) = ends.split_at(ends.len().min(MOST_CACHED_ENDS));
+    all.extend(oldest);
+    all.extend((!rest.is_empty()).then(|| as_one(rest)));
     Laggards {
         all,
         others_from,
@@ -262,6 +281,19 @@ mod tests {
         let ends = Vec::from_iter((0..1000).map(LogIndex));
         let told = laggards(slow.iter(), &ends, LogIndex(5000), &past);
         let oldest = Vec::from_iter((0..).take(MOST_CACHED_ENDS).map(at));
-        assert_eq!(told.all, [slow, oldest].concat());
+        let rest = Laggard::new(LogIndex(100)..=LogIndex(999), false);
+        assert_eq!(told.all, [slow, oldest, vec![rest]].concat());
+    }
+
+    #[test]
+    fn an_end_outlasts_its_pass_by_two_seconds() {
+        let mut ends = CachedEnds::default();
+        ends.note(vec![LogIndex(7), LogIndex(9)]);
+        for _ in 0..7 {
+            ends.note(vec![LogIndex(9)]);
+            assert_eq!(ends.all(), [7, 9].map(LogIndex));
+        }
+        ends.note(vec![LogIndex(9)]);
+        assert_eq!(ends.all(), [LogIndex(9)]);
     }
 }
