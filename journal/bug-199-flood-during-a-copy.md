@@ -18,4 +18,7 @@ So on a nearly full node a feed that only flapped during a takeover was closed. 
 `a_feed_whose_routes_flap_while_new_shards_come_may_have_them_back` fails without this, and `flaps_while_work_comes_let_no_adj_rib_in_grow_past_the_budget` holds the other side.
 
 On five real nodes of 256 MiB, ten feeds each flapped a thirtieth of their routes while a death took one node from 76% to over 90% of its share. With the fixes one run of 11 closed a feed, and before them none of 8.
-With a third flapping, one run of each closed feeds. We did not find out why, but see [bug 205](bug-205-work-passes-seven-eighths.md). At 66%, ten deaths, restarts, drains and returns closed nobody.
+With a third flapping, one run of each closed feeds. Later runs showed both to be [bug 205](bug-205-work-passes-seven-eighths.md). At 66%, ten deaths, restarts, drains and returns closed nobody.
+
+**A further reader** found that the size to return to outlived its slot. If the slot left and came back empty, its peer could fill that size again during other work, although the room had gone: 107% of the share in the tests of the blame.
+Now that size falls when the slot leaves. `a_slot_that_has_left_and_come_back_empty_excuses_no_flood` fails without this. It was not tried on real processes.

@@ -175,11 +175,11 @@ impl Baseline {
             if charge.is_being_copied {
                 start.received = start.received.max(now.received).max(before.received);
             }
-            let (excused, start) = (start.received, &mut start.placed);
+            let (excused, start) = (&mut start.received, &mut start.placed);
             let given = self.given.entry(peer).or_default();
             // Unless its own slot is being copied, only the peer makes its Adj-RIB-In larger than it was.
             // But a return from a dip is excused, as work may have been set off against the dip.
-            let work = |it: Bytes| it.placed - it.received.saturating_sub(excused);
+            let work = |it: Bytes| it.placed - it.received.saturating_sub(*excused);
             let come =
                 usize::from(census.is_taking_on_work) * work(now).saturating_sub(work(before));
             // Work that has been here before, and has gone again, is not excused twice.
@@ -190,6 +190,10 @@ impl Baseline {
                     .saturating_sub(now.placed)
                     .min(*given);
                 (*start, *given) = (*start - gone, *given - gone);
+                // A slot that has left has no size to return to.
+                if now.received == 0 {
+                    *excused = excused.saturating_sub(gone.min(before.received));
+                }
             }
         }
     }

@@ -181,12 +181,14 @@ impl Payers {
         let late_bytes: usize = late.iter().map(|&(bytes, _)| bytes).sum();
         let missing_bytes = ordinary_bytes.saturating_sub(census.room_bytes / 8 * 7);
         // A budget that has been lowered, or a node's new work, is not mended by closing all who churn.
-        let is_their_doing = missing_bytes <= 2 * late_bytes;
+        // Work that comes by degrees at first leaves little missing, so they must also have added much.
+        let much_bytes = CHURN_BYTES.max(census.room_bytes / 32);
+        let is_their_doing = missing_bytes <= 2 * late_bytes && late_bytes > much_bytes;
         let wanted_bytes = usize::from(is_their_doing) * missing_bytes.min(late_bytes / 4 * 3);
         let mut named = BTreeSet::from_iter(census.largest(late, wanted_bytes));
         // One who hides a feed behind small paths of its own must not keep the room that it has so won.
         // But a few best paths always change hands, and must not cost a feed that has loaded long ago.
-        if inherited_bytes > late_bytes.max(missing_bytes / 2).max(CHURN_BYTES) {
+        if inherited_bytes > late_bytes.max(missing_bytes / 2).max(much_bytes) {
             named.extend(census.largest(all.clone(), missing_bytes.min(inherited_bytes)));
         }
 

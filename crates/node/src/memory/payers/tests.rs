@@ -656,7 +656,6 @@ fn flaps_while_work_comes_let_no_adj_rib_in_grow_past_the_budget() {
 }
 
 #[test]
-#[should_panic = "bug 205"]
 fn a_small_peer_does_not_pay_when_new_work_passes_seven_eighths() {
     let mut node = Node::default();
     node.add(&[1], 77 * MIB, 77 * MIB, false);
@@ -664,4 +663,95 @@ fn a_small_peer_does_not_pay_when_new_work_passes_seven_eighths() {
     node.is_taking_on_work = true;
     node.add(&[1], 16 * MIB, MIB / 8, false);
     assert_eq!(node.closed, [], "bug 205");
+}
+
+#[test]
+fn nor_does_a_feed_that_has_loaded_if_a_few_best_paths_change_hands_meanwhile() {
+    let mut node = Node::default();
+    node.add(&[1], 51 * MIB, 51 * MIB, false);
+    node.add(&[3], 5 * MIB, MIB, false);
+    node.is_taking_on_work = true;
+    node.add(&[1], 21 * MIB, MIB, false);
+    node.charge(2).everywhere += Weight::ordinary(MIB / 2);
+    node.charge(2).effects.inherited_bytes += MIB as i64 / 2;
+    node.add(&[1], 16 * MIB, MIB / 8, false);
+    assert_eq!(node.closed, []);
+}
+
+#[test]
+fn nor_does_anybody_if_the_work_pauses_just_beyond_them() {
+    let mut node = Node::default();
+    node.add(&[1], 77 * MIB, 77 * MIB, false);
+    node.add(&[2], 2 * MIB, MIB, false);
+    for _ in 0..16 * 8 {
+        node.is_taking_on_work = true;
+        node.add(&[1], MIB / 8, MIB / 8, false);
+        node.is_taking_on_work = false;
+        node.review();
+    }
+    assert_eq!(node.closed, []);
+}
+
+/// The most that is used while so many peers flood, and those that are closed are freed at once or in their turn.
+fn peak_of_flood_during_work(peers: u8, work_mib: usize, is_freed_at_once: bool) -> usize {
+    let mut node = Node::default();
+    node.add(&[1], 77 * MIB, 77 * MIB, false);
+    node.is_taking_on_work = true;
+    node.add(&[1], work_mib * MIB, MIB / 8, false);
+    let (step, mut peak) = (Weight::ordinary(MIB / 64), 0);
+    for number in (10..10 + peers).cycle().take(100 * 64) {
+        node.charge(number).placed += step;
+        node.charge(number).received += step;
+        for &(closed, _) in &node.closed {
+            if is_freed_at_once || closed == number {
+                node.charges.remove(&[10, 0, 0, closed].into());
+            }
+        }
+        node.review();
+        peak = peak.max(node.used_bytes());
+    }
+    assert!(node.closed.iter().all(|&(peer, _)| peer >= 10));
+    peak
+}
+
+#[test]
+fn floods_are_stopped_while_work_comes_however_small_their_peers() {
+    for (peers, work_mib) in [1, 10, 240].into_iter().flat_map(|it| [(it, 6), (it, 11)]) {
+        let peaks = [true, false].map(|it| peak_of_flood_during_work(peers, work_mib, it));
+        assert!(peaks[0] <= 92 * MIB && peaks[1] <= 100 * MIB, "{peaks:?}");
+    }
+}
+
+/// A known issue: see journal/bug-205-work-passes-seven-eighths.md.
+#[test]
+#[should_panic = "bug 205"]
+fn a_feed_does_not_pay_for_its_return_from_a_deep_dip_in_which_work_came() {
+    let mut node = Node::default();
+    node.set_placed(24, 0);
+    node.add(&[2], 46 * MIB, 46 * MIB, false);
+    node.set_placed(16, 0);
+    node.is_taking_on_work = true;
+    node.add(&[2], 19 * MIB, MIB, false);
+    node.is_taking_on_work = false;
+    node.set_placed(24, 0);
+    assert_eq!(node.closed, [], "bug 205");
+}
+
+#[test]
+fn a_slot_that_has_left_and_come_back_empty_excuses_no_flood() {
+    let mut node = Node::default();
+    node.add(&[2], 76 * MIB, 76 * MIB, false);
+    (node.is_taking_on_work, node.charge(1).is_being_copied) = (true, true);
+    node.set_placed(18, 0);
+    (node.is_taking_on_work, node.charge(1).is_being_copied) = (false, false);
+    node.has_given_up_work = true;
+    node.set_placed(0, 0);
+    (node.is_taking_on_work, node.charge(1).is_being_copied) = (true, true);
+    node.add(&[2], 10 * MIB, MIB, false);
+    node.charge(1).is_being_copied = false;
+    for mib in 1..100 {
+        node.closed.is_empty().then(|| node.set_placed(mib, 0));
+    }
+    assert_eq!(node.closed, [(1, Excess::Growth)]);
+    assert!(node.used_bytes() <= 94 * MIB, "{}", node.used_bytes() / MIB);
 }
