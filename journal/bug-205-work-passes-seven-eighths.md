@@ -12,7 +12,7 @@ The rule for best paths that have changed hands (bug 112) had the same fault: 25
 **A wrong guess** was to wait only while work comes. In all six real runs that closed a feed for so little, the census that did it had seen no work: it comes in bursts, and the excess stays when it has ended.
 
 **On real processes.** Five nodes of 256 MiB, and ten feeds that each flap a thirtieth of their routes, while a death takes one node from 76% to between 92 and 95% of its share.
-Before, 6 runs of 13 closed a feed: five for less than 200 KiB that all had added together, and one for 264 KiB of best paths. With the first rule mended none of 13 did.
+Before, 6 runs of 13 closed a feed: five for less than 200 KiB that all had added together, and one for 264 KiB of best paths. With the first rule mended none of 13 did, and with both none of 12.
 
 **Cost.** A flood that begins when work has filled about seven eighths may add a thirty-second of the share before it is stopped. From 88%, floods of 1, 10 and 240 peers peak at 91.1% in the tests of the blame, and before at 88.5%.
 If the 240 are slow to be freed it is 92.5%, and before 91.9%. Beyond fifteen sixteenths both rules are as they were, as they already asked for half of the excess.
@@ -20,5 +20,5 @@ If the 240 are slow to be freed it is 92.5%, and before 91.9%. Beyond fifteen si
 **Tests.** `a_small_peer_does_not_pay_when_new_work_passes_seven_eighths` and the two after it fail without the fix. `floods_are_stopped_while_work_comes_however_small_their_peers` holds the other side.
 
 **Still open.** Peers that have added more than a thirty-second since three quarters still pay when work passes seven eighths. And if the node passes three quarters while routes are withdrawn, their return counts as added, beyond an eighth.
-With a third of the routes flapping, a real run closed feeds both before and after the fix, with 9% of the share counted so. To excuse every return would undo what stops a peer that returns to room which others have taken ([bug 181](bug-181-room-lost-in-a-dip.md)), so we did not try it.
+With a third of the routes flapping, a real run closed feeds both before and after the first rule was mended, with 9% of the share counted so. To excuse every return would undo what stops a peer that returns to room which others have taken ([bug 181](bug-181-room-lost-in-a-dip.md)), so we did not try it.
 `a_feed_does_not_pay_for_its_return_from_a_deep_dip_in_which_work_came` is expected to fail.
