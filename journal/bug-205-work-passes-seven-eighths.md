@@ -22,3 +22,8 @@ If the 240 are slow to be freed it is 92.5%, and before 91.9%. Beyond fifteen si
 **Still open.** Peers that have added more than a thirty-second since three quarters still pay when work passes seven eighths. And if the node passes three quarters while routes are withdrawn, their return counts as added, beyond an eighth.
 With a third of the routes flapping, a real run closed feeds both before and after the first rule was mended, with 9% of the share counted so. To excuse every return would undo what stops a peer that returns to room which others have taken ([bug 181](bug-181-room-lost-in-a-dip.md)), so we did not try it.
 `a_feed_does_not_pay_for_its_return_from_a_deep_dip_in_which_work_came` is expected to fail.
+
+**A second reader** tried floods of 1, 10 and 60 peers in steps of 2.8% of the share, in the tests of the blame, before and after the fix. While the count since three quarters stands they peak at 94.5% or less, and no bystander pays that did not before.
+But the thirty-second is granted anew whenever that count starts again: when the Loc-RIB is copied, or when work leaves and comes back so that the node passes three quarters.
+With twelve such steps from 83%, each followed by a new start, many peers reach 103 to 117% of the share, where they were held at 88% before; one peer stays below 100%. From 91% they reached 105 to 125% both before and after.
+So the fix widens an older hole. It takes a copy or a move of work for each step, and was not tried on real processes. `small_floods_do_not_add_up_between_copies_of_the_loc_rib` is expected to fail.
