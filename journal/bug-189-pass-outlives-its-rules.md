@@ -19,4 +19,4 @@ What a session had been given before, about 512 KB and what TCP holds, still goe
 A first table that is given up, or a pass from one set of rules to another, is followed by the whole table again. With changes back to back that can also happen to a client that reads on.
 No fault causes those repeats, so P1 holds. No scenario of the lab changes export rules. `overlaps` allows repeats after two changes but not after one, so a slow client's could fail it.
 `meetings`, `overlaps` and the cases of bugs 6, 63, 123 and 124 passed. `sleepers` failed at [the same handshake as before](../docs/promises.md).
-Aimed at clients that stall in their first table, `overlaps` [found repeats](bug-195-given-up-pass-is-sent-again.md), but also without this fix.
+Aimed at clients that stall in their first table, `overlaps` [found repeats](bug-195-given-up-pass-is-sent-again.md), but also without this fix. Since the fix of that bug, most such passes go on with what the old and the new rules have in common.

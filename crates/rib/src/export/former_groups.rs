@@ -11,7 +11,7 @@ use bgp::{Dialect, Family};
 use config::Config;
 
 use super::{
-    Cursor, Exporter, UpdateGroups,
+    Cursor, Exporter, UpdateGroups, common,
     table_cursor::TableCursor,
     table_exporter::{GroupState, TableExporter},
     update_group::{Transition, UpdateGroup},
@@ -83,13 +83,18 @@ impl<F: TableFormat> TableExporter<F> {
         let Some((cursor, present)) = holder.zip(groups.of::<F>()) else {
             return Vec::new();
         };
-        let named = [cursor.group(), cursor.underway().map(|it| it.0.group)];
-        let is_unknown = |it: &u64| *it != present.fingerprint() && !self.groups.contains_key(it);
-        named.into_iter().flatten().filter(is_unknown).collect()
+        let known = (self.groups.values().map(|it| &it.group)).chain([present]);
+        let is_unknown = |&it: &u64| {
+            it != present.fingerprint()
+                && !self.groups.contains_key(&it)
+                && common::find(it, known.clone()).is_none()
+        };
+        cursor.named_groups().filter(is_unknown).collect()
     }
 }
 
-/// Tries each configuration alone, and as the newest of a transition from each earlier version.
+/// Tries each configuration alone, and as the newest of a transition from each earlier version. Then it
+/// tries what two of those have in common.
 fn find(
     name: u64,
     (peer, dialect, family): (IpAddr, &Dialect, Family),
@@ -100,6 +105,7 @@ fn find(
         Some((*version, UpdateGroup::new(config, group, dialect, family)))
     };
     let all: Vec<(PolicyVersion, _)> = lineage.iter().map_while(own).collect();
+    let mut tried = Vec::from_iter(all.iter().map(|(_, it)| Arc::clone(it)));
     for (n, (_, newest)) in all.iter().enumerate() {
         if newest.fingerprint() == name {
             return Some(Arc::clone(newest));
@@ -118,17 +124,17 @@ fn find(
             if made.fingerprint() == name {
                 return Some(made);
             }
+            tried.push(made);
         }
     }
-    None
+    common::find(name, tried.iter())
 }
 
 fn names(cursor: &Cursor, groups: &UpdateGroups) -> bool {
     let each = each_family!(F => {
         let both = cursor.tables.of::<F>().as_deref().zip(groups.of::<F>());
         both.is_some_and(|(cursor, group)| {
-            let named = [cursor.group(), cursor.underway().map(|(pass, _)| pass.group)];
-            named.contains(&Some(group.fingerprint()))
+            (cursor.named_groups()).any(|it| common::may_stem_from(it, group.fingerprint()))
         })
     });
     each.contains(&true)

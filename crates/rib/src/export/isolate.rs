@@ -80,8 +80,12 @@ pub(super) fn screen<F: TableFormat>(
         if !group.may_send::<F>(&row.entry.key) {
             return true;
         }
-        let group = group.for_decision(&row.entry.key, new.id, table);
-        let is_withheld = (group.select(table.choice(new))).any(|(_, path, _)| is_held(path));
+        let takes_one = |group: &UpdateGroup| {
+            let group = group.for_decision(&row.entry.key, new.id, table);
+            (group.select(table.choice(new))).any(|(_, path, _)| is_held(path))
+        };
+        let is_withheld =
+            takes_one(group) || group.pair().is_some_and(|[former, _]| takes_one(former));
         if is_withheld {
             let (after, releases) = (LogIndex(row.entry.index.0 - 1), suspects.releases());
             withheld = Some(Withheld { after, releases }.with(withheld));

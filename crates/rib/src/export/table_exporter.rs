@@ -228,9 +228,13 @@ impl<F: TableFormat> Turn<'_, F> {
             moved.start_no_earlier_than(request.floor.min(table.changed()), group);
         }
         moved.enter_transition(group);
-        let unfinished = self.unfinished_transition(&moved, group);
+        self.recall_common(&moved, group);
+        let unfinished = self.unfinished(&moved, group);
         let group = unfinished.as_ref().unwrap_or(group);
-        moved.adopt(group);
+        if self.leave_rules(&mut moved, group) {
+            *cursor = Some(Arc::new(moved));
+            return Pulled::Slices;
+        }
         if moved
             .oldest_needed()
             .is_some_and(|index| index < table.forgotten())
@@ -341,7 +345,7 @@ impl<F: TableFormat> Turn<'_, F> {
             }
         }
         if parcel.is_some_and(|it| it.has_outlived_its_rules(newest)) {
-            cursor.adopt(newest);
+            self.leave_rules(cursor, newest);
         } else {
             if start == Position::START {
                 push_markers(cursor.begin(&pass, group), out);
@@ -363,16 +367,20 @@ impl<F: TableFormat> Turn<'_, F> {
 
     /// The update group of the pass that a cursor is in, if that leads to the same rules as `newest`.
     /// Giving such a pass up would leave nothing known about what the peer holds. A closing pass
-    /// cannot go on, as it may meet decisions that are too new for its update group. Any other is given up
+    /// cannot go on, as it may meet decisions that are too new for its update group. A transition is left
     /// only at a parcel that has outlived its rules.
-    fn unfinished_transition(
+    fn unfinished(
         &self,
         cursor: &TableCursor<F>,
         newest: &UpdateGroup,
     ) -> Option<Arc<UpdateGroup>> {
         let (pass, _) = cursor.underway().filter(|(pass, _)| !pass.is_closing)?;
         let begun = &self.groups.get(&pass.group)?.group;
-        (begun.transition()?.leads_to(newest)).then(|| Arc::clone(begun))
+        let leads_there = match begun.pair() {
+            Some([_, newer]) => newer.fingerprint() == newest.fingerprint(),
+            None => begun.transition()?.leads_to(newest),
+        };
+        leads_there.then(|| Arc::clone(begun))
     }
 
     /// The pass that a cursor takes next, and where in it.

@@ -3,6 +3,8 @@
 //! Each id is compared by itself. A large decision is gone through twice, first for the announcements
 //! and then for the withdrawals, so that a chunk can end anywhere and leave no peer without a path.
 
+use std::collections::BTreeMap;
+
 use super::{Encoder, Held, Writing};
 use crate::{
     export::{
@@ -49,6 +51,25 @@ impl<F: TableFormat> Encoder<'_, F> {
             self.compare_path(key, id, before, after);
         }
         None
+    }
+
+    /// Whether two update groups are sent anything different of a decision.
+    pub(super) fn differs_by_id(
+        &mut self,
+        pair: [&UpdateGroup; 2],
+        held: ChoiceId<F::Payload>,
+        key: &F::Key,
+    ) -> bool {
+        let choice = self.table.choice(held);
+        let [former, newer] = pair.map(|group| {
+            let sent = group.select(choice).filter_map(|(id, path, payload)| {
+                guard::progress();
+                Some((id, self.render_path(group, (path, payload), key)?))
+            });
+            BTreeMap::from_iter(sent)
+        });
+        former.len() != newer.len()
+            || (former.iter()).any(|(id, &it)| !self.are_same(Some(it), newer.get(id).copied()))
     }
 
     /// Fills `by_id`, and returns the update group under which the old paths were sent, if any were.

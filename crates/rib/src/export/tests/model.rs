@@ -6,7 +6,11 @@ mod quarantine;
 use std::collections::BTreeMap;
 
 use bgp::Family;
-use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+use rand::{
+    Rng, SeedableRng,
+    rngs::StdRng,
+    seq::{IndexedRandom, IteratorRandom},
+};
 
 use super::world::{
     FIRST_VPN_ROUTE, Flavour, LOCATIONS, Log, Node, Outlook, Peer, Route, Rule, State, prefix,
@@ -137,6 +141,23 @@ impl Model {
         let local = self.peers.iter().filter(|(_, owner)| *owner == n);
         let Node { table, exporter } = &mut self.nodes[n];
         exporter.shed(table, local.map(|(peer, _)| &peer.cursor));
+    }
+
+    fn change_rules_inside_passes(&mut self) {
+        for (n, (peer, _)) in (0..).zip(&mut self.peers) {
+            let (rng, groups) = (&mut self.rng, peer.groups.clone());
+            if !peer.cursor.is_inside_a_pass() || rng.random_bool(0.8) {
+                continue;
+            }
+            match self.ranked && rng.random() {
+                true => peer.set_outlook(Outlook {
+                    location: rng.random_range(0..LOCATIONS.len()),
+                    send: rng.random_range(1..4),
+                }),
+                false => peer.set_rule(*RULES.iter().chain(&[Rule::Sieve]).choose(rng).unwrap()),
+            }
+            self.former.entry(n).or_default().add(groups, &peer.cursor);
+        }
     }
 
     fn decide(&mut self) {
@@ -526,6 +547,24 @@ fn vpn_routes_keep_their_labels_and_their_table_whatever_happens() {
             (0..model.peers.len()).for_each(|peer| model.pull(peer as u8));
         }
         model.settle();
+    }
+}
+
+#[test]
+fn rules_that_keep_changing_inside_passes_lose_no_route_whatever_happens() {
+    for seed in 0..seeds() {
+        println!("seed {seed}");
+        let mut model = Model::new(seed, seed % 2 > 0);
+        model.log.marks = (seed % 4 > 1).then(Vec::new);
+        for round in 0..100 {
+            (0..20).for_each(|_| model.step());
+            model.change_rules_inside_passes();
+            (0..model.peers.len()).for_each(|peer| model.pull(peer as u8));
+            if seed % 3 == 0 && model.has_seen_all(round % 2) {
+                model.sweep(round % 2, model.peers.len());
+            }
+        }
+        model.settle_among_gaps();
     }
 }
 

@@ -566,7 +566,9 @@ impl Peer {
         group: &UpdateGroup,
         table: &Table<F>,
     ) -> Thrift {
-        cursor.adopt(group);
+        if (cursor.underway()).is_some_and(|(pass, _)| pass.group != group.fingerprint()) {
+            cursor.give_up_pass();
+        }
         let next = cursor.next_pass(table.changed(), group);
         let pass = cursor.underway().map_or(next, |(pass, _)| pass);
         let was_closing = &mut self.was_closing[F::FAMILY as usize];

@@ -203,3 +203,16 @@ fn peers_come_to_rest_and_end_right_whatever_is_quarantined() {
         run.settle();
     }
 }
+
+#[test]
+fn so_they_do_if_their_rules_keep_changing_inside_passes() {
+    for seed in 0..10 * seeds() {
+        println!("seed {seed}");
+        let mut run = Run::new(seed);
+        for _ in 0..20 + seed % 10 * 15 {
+            run.step();
+            run.model.change_rules_inside_passes();
+        }
+        run.settle();
+    }
+}
