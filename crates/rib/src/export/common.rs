@@ -61,18 +61,19 @@ impl<F: TableFormat> Turn<'_, F> {
         let Some(pass) = underway.filter(|pass| pass.group != newest.fingerprint()) else {
             return false;
         };
-        // A refresh and a closing pass must skip nothing. An entry that is skipped is sent under all its
-        // path ids, which could be far more repeats than a pass of changes has entries.
-        let may_skip =
-            !(pass.is_refresh || pass.is_closing) && (pass.is_full() || !newest.has_path_ids());
+        // A refresh and a closing pass must skip nothing. Nor is it worth it for a pass of changes, if each skipped
+        // entry would be sent under all its path ids, or the end of a transition would cost the whole table.
+        let is_worth_it = pass.is_full() || !newest.has_path_ids() && newest.transition().is_none();
+        let may_skip = is_worth_it && !pass.is_refresh && !pass.is_closing;
         let former = (self.groups.get(&pass.group)).filter(|state| {
             may_skip && state.group.pair().is_none() && matches!(state.health, Health::Sound)
         });
-        let Some(former) = former else {
+        let common = former.map(|former| UpdateGroup::common_to(&former.group, newest));
+        // From a common group to itself would be a pass of changes, which takes what was skipped as sent.
+        let Some(common) = common.filter(|it| pass.before != Some(it.fingerprint())) else {
             cursor.give_up_pass();
             return false;
         };
-        let common = UpdateGroup::common_to(&former.group, newest);
         GroupState::of(self.groups, &common);
         cursor.continue_under(&common);
         true

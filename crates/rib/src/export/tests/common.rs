@@ -123,6 +123,25 @@ fn what_was_skipped_is_sent_after_a_rollback_or_by_a_node_that_knows_nothing() {
     }
 }
 
+/// The peer checks its table. A pass from a common group to the same one would take what was skipped as sent.
+#[test]
+fn a_change_that_is_rolled_back_and_made_again_leaves_no_stale_route() {
+    let (mut log, mut node) = table();
+    let mut peer = joined(PLAIN, Rule::All, &mut node, &log);
+    change_all(&mut log, &mut node, 100);
+    read_some(&mut peer, &mut node, &log);
+    peer.set_rule(Rule::Odd);
+    while peer.cursor.is_inside_a_pass() {
+        pull_one_chunk(&mut peer, &mut node, &log);
+    }
+    peer.set_rule(Rule::All);
+    log.append((0..PREFIXES).step_by(5).map(|n| (n, None)));
+    node.follow(&log, 1);
+    read_some(&mut peer, &mut node, &log);
+    peer.set_rule(Rule::Odd);
+    peer.drain(&mut node, &log);
+}
+
 #[test]
 #[should_panic = "bug 195"]
 fn a_second_change_in_the_same_pass_repeats_nothing() {

@@ -48,6 +48,8 @@ struct Model {
     former: BTreeMap<u8, FormerGroups>,
     /// How often a peer has been behind the horizon.
     refusals: usize,
+    /// A sweep goes no further than both nodes have come, and spares their cached passes, as by their reports.
+    has_reports: bool,
 }
 
 impl Model {
@@ -70,6 +72,7 @@ impl Model {
             copy: None,
             former: BTreeMap::new(),
             refusals: 0,
+            has_reports: false,
         }
     }
 
@@ -155,6 +158,23 @@ impl Model {
                     send: rng.random_range(1..4),
                 }),
                 false => peer.set_rule(*RULES.iter().chain(&[Rule::Sieve]).choose(rng).unwrap()),
+            }
+            self.former.entry(n).or_default().add(groups, &peer.cursor);
+        }
+    }
+
+    fn go_back_or_forth(&mut self, n: u8) {
+        let (peer, rng) = (&mut self.peers[usize::from(n)].0, &mut self.rng);
+        let (groups, is_inside) = (peer.groups.clone(), peer.cursor.is_inside_a_pass());
+        if rng.random_bool(if is_inside { 0.2 } else { 0.5 }) {
+            let side = rng.random_range(0..2);
+            match n % 3 {
+                0 if self.ranked => peer.set_outlook(Outlook {
+                    location: side,
+                    send: 2,
+                }),
+                1 => peer.set_rule([Rule::All, Rule::Sieve][side]),
+                _ => peer.set_rule([Rule::All, Rule::Odd][side]),
             }
             self.former.entry(n).or_default().add(groups, &peer.cursor);
         }
@@ -313,6 +333,11 @@ impl Model {
     fn sweep(&mut self, n: usize, considered: usize) {
         let peers = self.peers[..considered].iter();
         let mut all = Vec::from_iter(peers.flat_map(|(peer, _)| peer.cursor.held()));
+        let mut up_to = self.nodes[n].table.applied();
+        for Node { table, exporter } in self.nodes.iter().filter(|_| self.has_reports) {
+            up_to = up_to.min(table.applied());
+            all.extend(exporter.cached_ends(table).into_iter().map(|it| it..=it));
+        }
         all.sort_by_key(|span| *span.start());
         all.dedup_by(|next, last| {
             let overlaps = next.start() <= last.end();
@@ -323,7 +348,7 @@ impl Model {
         });
         let is_informed = considered == self.peers.len() && self.has_seen_all(n);
         let table = &mut self.nodes[n].table;
-        table.begin_sweep(&all, table.applied());
+        table.begin_sweep(&all, up_to);
         if !is_informed {
             table.abandon_up_to(table.applied());
         }
@@ -556,6 +581,7 @@ fn rules_that_keep_changing_inside_passes_lose_no_route_whatever_happens() {
         println!("seed {seed}");
         let mut model = Model::new(seed, seed % 2 > 0);
         model.log.marks = (seed % 4 > 1).then(Vec::new);
+        model.has_reports = true;
         for round in 0..100 {
             (0..20).for_each(|_| model.step());
             model.change_rules_inside_passes();
@@ -565,6 +591,24 @@ fn rules_that_keep_changing_inside_passes_lose_no_route_whatever_happens() {
             }
         }
         model.settle_among_gaps();
+    }
+}
+
+/// The same two update groups then meet again and again, also between passes.
+#[test]
+fn nor_do_rules_that_go_back_and_forth() {
+    for seed in 0..seeds() {
+        println!("seed {seed}");
+        let mut model = Model::new(seed, seed % 2 > 0);
+        model.log.marks = (seed % 4 > 1).then(Vec::new);
+        for _ in 0..400 {
+            (0..5).for_each(|_| model.step());
+            for n in 0..model.peers.len() as u8 {
+                model.go_back_or_forth(n);
+                model.pull(n);
+            }
+        }
+        model.settle();
     }
 }
 

@@ -206,9 +206,10 @@ fn peers_come_to_rest_and_end_right_whatever_is_quarantined() {
 
 #[test]
 fn so_they_do_if_their_rules_keep_changing_inside_passes() {
-    for seed in 0..10 * seeds() {
+    for seed in (0..10 * seeds()).chain([4008]) {
         println!("seed {seed}");
         let mut run = Run::new(seed);
+        run.model.has_reports = true;
         for _ in 0..20 + seed % 10 * 15 {
             run.step();
             run.model.change_rules_inside_passes();
