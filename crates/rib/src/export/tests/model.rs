@@ -1,6 +1,7 @@
 //! Everything at once, at random: churn, peers of all speeds that move between two nodes, copied
 //! tables, horizons, refreshes and changes of policy, location and number of paths. The peers do the checking.
 
+mod back_and_forth;
 mod quarantine;
 
 use std::collections::BTreeMap;
@@ -158,23 +159,6 @@ impl Model {
                     send: rng.random_range(1..4),
                 }),
                 false => peer.set_rule(*RULES.iter().chain(&[Rule::Sieve]).choose(rng).unwrap()),
-            }
-            self.former.entry(n).or_default().add(groups, &peer.cursor);
-        }
-    }
-
-    fn go_back_or_forth(&mut self, n: u8) {
-        let (peer, rng) = (&mut self.peers[usize::from(n)].0, &mut self.rng);
-        let (groups, is_inside) = (peer.groups.clone(), peer.cursor.is_inside_a_pass());
-        if rng.random_bool(if is_inside { 0.2 } else { 0.5 }) {
-            let side = rng.random_range(0..2);
-            match n % 3 {
-                0 if self.ranked => peer.set_outlook(Outlook {
-                    location: side,
-                    send: 2,
-                }),
-                1 => peer.set_rule([Rule::All, Rule::Sieve][side]),
-                _ => peer.set_rule([Rule::All, Rule::Odd][side]),
             }
             self.former.entry(n).or_default().add(groups, &peer.cursor);
         }
@@ -591,24 +575,6 @@ fn rules_that_keep_changing_inside_passes_lose_no_route_whatever_happens() {
             }
         }
         model.settle_among_gaps();
-    }
-}
-
-/// The same two update groups then meet again and again, also between passes.
-#[test]
-fn nor_do_rules_that_go_back_and_forth() {
-    for seed in 0..seeds() {
-        println!("seed {seed}");
-        let mut model = Model::new(seed, seed % 2 > 0);
-        model.log.marks = (seed % 4 > 1).then(Vec::new);
-        for _ in 0..400 {
-            (0..5).for_each(|_| model.step());
-            for n in 0..model.peers.len() as u8 {
-                model.go_back_or_forth(n);
-                model.pull(n);
-            }
-        }
-        model.settle();
     }
 }
 
