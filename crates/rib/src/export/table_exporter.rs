@@ -231,16 +231,17 @@ impl<F: TableFormat> Turn<'_, F> {
         self.recall_common(&moved, group);
         let unfinished = self.unfinished(&moved, group);
         let group = unfinished.as_ref().unwrap_or(group);
-        if self.leave_rules(&mut moved, group) {
-            *cursor = Some(Arc::new(moved));
-            return Pulled::Slices;
-        }
+        let goes_on_in_common = self.leave_rules(&mut moved, group);
         if moved
             .oldest_needed()
             .is_some_and(|index| index < table.forgotten())
             || moved.held().any(|span| table.has_gap_in(&span))
         {
             return Pulled::BehindHorizon;
+        }
+        if goes_on_in_common {
+            *cursor = Some(Arc::new(moved));
+            return Pulled::Slices;
         }
         match self
             .admit(group, request.peer)
