@@ -200,7 +200,7 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 192 | [a starved node passed for slow](bug-192-starved-passed-for-slow.md) | mended |
 | 193 | [two trials of doors ended together](bug-193-two-trials-ended-together.md) | mended |
 | 194 | [shared loss delayed the remedy for lost large packets](bug-194-shared-loss-delayed-a-remedy.md) | **open in part** |
-| 195 | [a pass that is given up is sent again](bug-195-given-up-pass-is-sent-again.md) | **open** |
+| 195 | [a pass that is given up is sent again](bug-195-given-up-pass-is-sent-again.md) | **open in part** |
 | 196 | [when all nodes were accused at once, no door was tried](bug-196-all-nodes-accused-at-once.md) | **open in part** |
 | 197 | [a saved file that could not be read for a moment was overwritten](bug-197-unread-disk-overwritten.md) | mended |
 | 204 | [a change ended every node that could start no thread](bug-204-no-thread-for-a-change.md) | mended |
