@@ -211,5 +211,6 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 200 | [a rack that had lost one IP version was never tried in the other](bug-200-rack-without-one-ip-version.md) | **open in part** |
 | 203 | [a peer could join a cached pass that another node had swept away](bug-203-cached-pass-in-a-gap.md) | mended |
 | 205 | [a small peer pays when new work passes seven eighths](bug-205-work-passes-seven-eighths.md) | **open in part** |
+| 206 | [after a release in mid-pass, a client with ADD-PATH lost its last path](bug-206-last-path-after-a-release.md) | mended |
 
 [Doubts that were tried](doubts.md) have a page of their own.

@@ -218,6 +218,10 @@ impl<F: TableFormat> Turn<'_, F> {
         let mut moved = before.clone();
         if let Some(releases) = released {
             moved.follow_release(releases);
+            // Or the peer is taken to hold a path that was withheld, and loses its only other one (I8).
+            if group.has_path_ids() {
+                moved.doubt_rest_of_pass();
+            }
             notes.deferred = Deferred::default();
         }
         if moved.oldest_needed().is_none() {

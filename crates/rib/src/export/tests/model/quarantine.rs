@@ -9,10 +9,23 @@ use rand::{Rng, seq::IndexedRandom};
 use super::{Model, PEERS, seeds};
 use crate::{
     Pulled,
-    export::tests::world::{Flavour, Route, State, address},
+    export::tests::{
+        PREFIXES, joined, load, pull_one_chunk,
+        world::{Flavour, Log, Node, Route, Rule, State, address},
+    },
 };
 
 const MOST_HELD: usize = 3;
+
+fn incident(source: u8) -> Incident {
+    Incident {
+        peer: address(source),
+        prefix: None,
+        stage: Stage::Parse,
+        bug: Bug::Panic(String::new()),
+        cost: Cost::QuarantinedPeer,
+    }
+}
 
 struct Run {
     model: Model,
@@ -95,13 +108,7 @@ impl Run {
 
     fn hold(&mut self) {
         let source = self.model.rng.random_range(0..PEERS);
-        self.quarantine.add(&Incident {
-            peer: address(source),
-            prefix: None,
-            stage: Stage::Parse,
-            bug: Bug::Panic(String::new()),
-            cost: Cost::QuarantinedPeer,
-        });
+        self.quarantine.add(&incident(source));
         self.held.retain(|&it| it != source);
         self.held.push(source);
     }
@@ -216,4 +223,33 @@ fn so_they_do_if_their_rules_keep_changing_inside_passes() {
         }
         run.settle();
     }
+}
+
+/// The peer checks that it keeps a path. The rest of the pass would take it to have the one that was withheld.
+#[test]
+fn a_release_in_the_middle_of_a_pass_takes_no_last_path_from_a_peer_with_path_ids() {
+    let (mut log, mut node) = load(Log::of_one_table(), 20);
+    let mut peer = joined(12, Rule::All, &mut node, &log);
+    log.has_quarantine = true;
+    let decide = |node: &mut Node, log: &mut Log, paths: &[(u8, u8)]| {
+        let path = |n, &(id, source): &_| (id, Route::plain(source, n as u32 % 20));
+        let ranking = |n| Vec::from_iter(paths.iter().map(|it| path(n, it)));
+        log.append_ranked((0..PREFIXES).map(|n| (n, [(); 3].map(|()| ranking(n)))));
+        node.follow(log, 1);
+    };
+    decide(&mut node, &mut log, &[(1, 2)]);
+    peer.drain(&mut node, &log);
+    let mut quarantine = Quarantine::default();
+    quarantine.add(&incident(7));
+    (node.exporter.suspects()).follow(&Arc::new(quarantine.clone()), false);
+    decide(&mut node, &mut log, &[(2, 3), (1, 7)]);
+    while peer.cursor.reached() < log.last() {
+        pull_one_chunk(&mut peer, &mut node, &log);
+    }
+    decide(&mut node, &mut log, &[(2, 3)]);
+    pull_one_chunk(&mut peer, &mut node, &log);
+    assert!(peer.cursor.is_inside_a_pass());
+    quarantine.release(address(7));
+    (node.exporter.suspects()).follow(&Arc::new(quarantine), false);
+    peer.drain(&mut node, &log);
 }
