@@ -21,6 +21,7 @@ a takeover at each step, a rollback, and a new owner that knows neither group. T
 That is a pass of changes, which took what had been skipped as sent: a route that the new policy forbids stayed for good. Such a pass is now given up (`a_change_that_is_rolled_back_and_made_again_leaves_no_stale_route`).
 No model had found that, so `back_and_forth` was added, which does. It also showed a cursor behind the horizon being refused one pull late. Run under a quarantine, it found [bug 206](bug-206-last-path-after-a-release.md), which is older.
 With the stale route mended, 6,000 seeds of `back_and_forth` passed, and 4,200 and 25,000 of the other two. With all three mended, so did 200 seeds of the simulator, `overlaps` and `sleepers`.
+A third reader found nothing more. `export/tests/sequences.rs` enumerates four changes: all 65,536 sequences passed on a quiet table, and over 100,000 of the far more with churn, a refresh, a takeover or a quarantine. So did 5,650 of the 34,992 that change import and export together (`tests/rules.rs`). Without the guard above, its third case fails.
 
 **Cost.** One more look at the table for such a client, in a pass that shares no encoder and runs both policies. What the change alters, withdrawals too, comes after the rest of the interrupted pass, and no longer mixed with it.
 A route that differs is sent as if nothing were known of it, which can be a needless withdrawal, or a repeat if only its source differs. With ADD-PATH all its paths are sent, and so are those of any large decision.

@@ -9,7 +9,8 @@ Without path ids that only delays an announcement.
 
 **Fix.** A cursor with path ids that follows a release inside a pass takes nothing as known for the rest of that pass. It keeps its position, so releases cannot keep a slow client from the end.
 
-**Test.** `a_release_in_the_middle_of_a_pass_takes_no_last_path_from_a_peer_with_path_ids`, in `rib/src/export/tests/model/quarantine.rs`. With the fix, 5,600 seeds of that model passed, and 10,500 of the two others with a quarantine. No second reader has tried to break this fix.
+**Test.** `a_release_in_the_middle_of_a_pass_takes_no_last_path_from_a_peer_with_path_ids`, in `rib/src/export/tests/model/quarantine.rs`. With the fix, 5,600 seeds of that model passed, and 10,500 of the two others with a quarantine.
+A second reader could not break it: 29,000 of the 196,608 sequences of changes around a release in `export/tests/sequences.rs` were run, and passed. That test fails without the fix, and also if the cursor keeps its former group.
 
 **Cost.** The rest of that pass names every path id of its entries, and may repeat routes. No format changes.
 
