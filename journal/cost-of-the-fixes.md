@@ -1,6 +1,6 @@
 # What the fixes cost
 
-Each `bug-*.md` has its own cost. This is the sum, from `e0e26f4`, before the first of them, to `1111831`, and again to `bee826f`, which lacks only the fix of bug 196.
+Each `bug-*.md` has its own cost. This is the sum, from `e0e26f4`, before the first of them, to `1111831`, to `bee826f`, and to `74597fd`, which has them all.
 
 ## Speed
 
@@ -63,6 +63,25 @@ but not against those above, and the percentiles say little. All twelve runs pas
 
 `load` again takes half as long again, `join` a sixth longer, and a node some 35 MiB more. So the fixes since `1111831` add no cost that this can show.
 
+### With all fixes, at `74597fd`
+
+The same comparison on a quiet host: the processors waited for it for 5 to 58 s in the older commit's turns, and 5 to 16 s in the newer's. All twelve runs passed, and no death had a healthy node taken out.
+We kept only the figures of `kestrel-kill`.
+
+| median (range) | `e0e26f4` | `74597fd` |
+| --- | --- | --- |
+| `load`, s | 5.33 (5.05 to 5.49) | 7.89 (7.52 to 8.46) |
+| `join`, s | 1.98 (1.85 to 2.02) | 2.24 (2.22 to 2.27) |
+| p99, a node dies, ms | 120 (117 to 141) | 167 (156 to 171) |
+| fault p99 there, ms | 168 (165 to 198) | 204 (188 to 221) |
+| p99, the leader dies, ms | 140 (134 to 155) | 183 (174 to 192) |
+| fault p99 there, ms | 188 (184 to 205) | 223 (214 to 224) |
+| longest takeover, s | 0.28 (0.27 to 0.28) | 0.28 (0.21 to 0.28) |
+| `peel`, s | 6.82 (6.72 to 7.37) | 6.91 (6.79 to 7.81) |
+| peak memory of a node, MiB | 297 (295 to 301) | 333 (332 to 333) |
+
+`load`, `join` and memory cost what they did. The p99 of a burst with a death is a third higher than at `e0e26f4`, where at `1111831` it was an eighth; the newer commit's own figures are much as they were then.
+
 ## Formats and the protocol
 
 **A running cluster cannot be upgraded across these fixes.** The protocol went from version 4 to 5 and then to 6, and `oldest` is 6 too, so old and new nodes do not link.
@@ -101,3 +120,5 @@ Version 6 reads the disks of version 5.
 | the API's JSON | `silent_nodes` in an explanation (153); `time_s` and `if_time_s`, and a second number in `FILE.version` (162) |
 | the configuration | refused if it takes ONLY_TO_CUSTOMER off while a group has a role (148), and a saved one is read as if it did not (184) |
 | the record, the state and `Members` | the secrets that follow removals, with format 4 on disk (106) |
+
+The fixes after `bc80388` change no message and no format.
