@@ -22,6 +22,6 @@ To hold the report's index back would let a peer that keeps reconnecting stop al
 **Wrong guess.** That the horizon had a part in it. It was zero throughout that seed.
 
 **A second reader** saw the test in export keep the stale route without the fix, and showed no new fault. The rest is by reading.
-An end is never slow and is added after the sessions, so it can only lower what a slow reader is charged. A peer that reconnects cannot keep a pass alive, as the end of its session raises its slot's floor.
+An end is never slow and is added after the sessions, so a single end can only lower what a slow reader is charged. The one span for ends beyond the oldest 100 can raise it: a slow reader within it is charged for all that it pins, and may be given up sooner. A peer that reconnects cannot keep a pass alive, as the end of its session raises its slot's floor.
 Two holes were left, and then mended. Ends beyond the oldest 100 went unnamed (`cached_passes_take_no_room_from_sessions`). And a pass could go stale just after a session had joined it, before that session's cursor was counted,
 so an end now outlasts its pass by 2 s (`an_end_outlasts_its_pass_by_two_seconds`). Both tests look at the report, not at a client's table.

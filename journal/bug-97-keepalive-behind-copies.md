@@ -47,3 +47,5 @@ Two of the patches that put old bugs back no longer applied, and were rewritten.
 A dead or stuck joiner was only thought through: the pause ends when the log drops it, as before. A copy did miss its 120 s in the simulator, also to a near joiner ([bug 134](bug-134-slow-copy-begun-again.md)).
 Those runs also found [bug 135](bug-135-queue-taken-for-distance.md).
 Both rewritten patches are caught by the tests that they name. `a_flood_of_input_holds_…` still passes with `input-without-credit`.
+
+`narrowing_paced_takeover` has since failed once more, which is [bug 207](bug-207-restart-on-fallen-cards.md).

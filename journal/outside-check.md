@@ -82,7 +82,31 @@ versions of the rules while more than one may be in force. A withdrawal to a sou
 
 ## The latest result
 
-At `bee826f` a second reader ran all 55 parts, 160 cases and 18 scenarios, once each. [The list of promises](../docs/promises.md) has the result for each row.
+At `74597fd` a second reader ran all 55 parts, 168 cases and 17 scenarios, once each. [The list of promises](../docs/promises.md) has the result for each row.
+**All parts and scenarios passed. Seven cases failed, and one of them was not expected to.**
+
+| case | bug | what it showed |
+| --- | --- | --- |
+| `narrowing_paced_takeover` | **[207](bug-207-restart-on-fallen-cards.md), new and open** | 53 sessions with a hold time of 3 s ended after a restart. The cause is not known. Further runs, to compare this program with `bc80388`, did not show it on either, and do not undo this result. |
+| `FORM=unlike PREFIXES=1 UPDATES=40000 long_path_filter_restart` | 47 | Another peer's changes took over 30 s. The plain `FORM=unlike`, which failed before, passed. |
+| `narrow_card`, also with `NODE=leader` | 81 | The node was not taken out. |
+| `PAUSE=0 hoarding_loop` | 117 | A node held 509 MiB of its 256. The five other new cases of that bug passed. |
+| `NICE=-10 loop_on_a_starved_node` | 118 | The node was taken out. |
+| `slow_load` | 149 | The load took 8.08 s, for a target of 6. `kestrel`, which runs inside it, passed. |
+
+The parts, the cases and all of `half-broken` ran eight at a time on four cores each, and twelve small scenarios on eight cores each. For some minutes the comparison for bug 207 shared those cores.
+`kestrel`, `kestrel-kill`, `kestrel-midtable` and `kestrel-flap` each had the whole machine.
+
+**Not checked at this commit:**
+
+- `eighty-feeds`, for lack of time, and the long runs and variants below.
+- The checks by hand: upgrades, the package, systemd and `make bench`. The tutorial is left to `make test`.
+- The fixes of bugs 197, 199 and 201 to 206 have no case of their own here, nor have the latest changes for 191, 194, 196 and 200. This check shows only that the other checks pass with them.
+- The open bugs that only unit tests and the simulator show. A pass here says nothing about them.
+
+## The result at `bee826f`
+
+At `bee826f` a second reader ran all 55 parts, 160 cases and 18 scenarios, once each.
 **All passed but five cases of the open bugs 47, 81, 118 and 149,** which are expected to fail. No new bug showed.
 
 - The parts, the cases and `half-broken` ran eight at a time on four cores each, with three quiet cases beside them at first. The other small scenarios had eight cores each.
