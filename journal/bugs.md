@@ -203,13 +203,13 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 195 | [a pass that is given up is sent again](bug-195-given-up-pass-is-sent-again.md) | **open in part** |
 | 196 | [when all nodes were accused at once, no door was tried](bug-196-all-nodes-accused-at-once.md) | **open in part** |
 | 197 | [a saved file that could not be read for a moment was overwritten](bug-197-unread-disk-overwritten.md) | mended |
-| 204 | [a change ended every node that could start no thread](bug-204-no-thread-for-a-change.md) | mended |
 | 198 | [clients' output had a feed closed](bug-198-output-closed-a-feed.md) | mended |
 | 199 | [a copy of any slot excused every peer's flood](bug-199-flood-during-a-copy.md) | mended |
+| 200 | [a rack that had lost one IP version was never tried in the other](bug-200-rack-without-one-ip-version.md) | **open in part** |
 | 201 | [a call to the kernel that failed once was not made again](bug-201-failed-call-not-made-again.md) | mended |
 | 202 | [two commands reported success after a failed write](bug-202-success-after-a-failed-write.md) | mended |
-| 200 | [a rack that had lost one IP version was never tried in the other](bug-200-rack-without-one-ip-version.md) | **open in part** |
 | 203 | [a peer could join a cached pass that another node had swept away](bug-203-cached-pass-in-a-gap.md) | mended |
+| 204 | [a change ended every node that could start no thread](bug-204-no-thread-for-a-change.md) | mended |
 | 205 | [a small peer pays when new work passes seven eighths](bug-205-work-passes-seven-eighths.md) | **open in part** |
 | 206 | [after a release in mid-pass, a client with ADD-PATH lost its last path](bug-206-last-path-after-a-release.md) | mended |
 | 207 | [a restart on cards that had just fallen to 8 Mbit/s ended sessions, once](bug-207-restart-on-fallen-cards.md) | **open** |

@@ -212,9 +212,8 @@ The repeats that `overlaps` found for clients that stall in their first table ne
 
 ## Errors that pass, in the program around the core
 
-Five became bugs [201](bug-201-failed-call-not-made-again.md) and [202](bug-202-success-after-a-failed-write.md).
+Five became bugs [201](bug-201-failed-call-not-made-again.md) and [202](bug-202-success-after-a-failed-write.md), and a sixth became [204](bug-204-no-thread-for-a-change.md).
 
-- A node that cannot start a thread to parse a new configuration exits, as it would without memory. We saw that with EAGAIN injected. One change would end all nodes that are at their limit of tasks.
 - Only read: a limit of the control group that cannot be read at the start counts as none, and the heap thread ends with a warning at its first failed read. READY is sent to systemd once.
   `config diff` notes the version before it prints, so also if that fails.
 - Only read, with nothing found: a failed `accept` on any listener, a link that cannot be registered, errors on packet sockets and uplinks, each step of a save, and a `FILE.version` that cannot be read or written, which counts as a missing or older one.
