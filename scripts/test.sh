@@ -115,9 +115,12 @@ fi
 find "$logs" -name '*.failed' -exec tail -q -n 30 {} +
 
 # The tests count one by one. Their step counts only if it failed with no test to blame.
+# Whether it failed is for cargo's status to say, as anything can write into its output.
+failed_tests=0
+[ -e "$logs/tests.passed" ] || failed_tests=$(cargo_tests 6)
 rm -f "$logs/tests.passed"
-[ "$(cargo_tests 6)" = 0 ] || rm -f "$logs/tests.failed"
+[ "$failed_tests" = 0 ] || rm -f "$logs/tests.failed"
 passed=$(($(find "$logs" -name '*.passed' | wc -l) + $(cargo_tests 4)))
-failed=$(($(find "$logs" -name '*.failed' | wc -l) + $(cargo_tests 6)))
+failed=$(($(find "$logs" -name '*.failed' | wc -l) + failed_tests))
 echo "$passed passed, $failed failed"
 [ "$failed" = 0 ]
