@@ -4,7 +4,13 @@
 160 peers with a hold time of 3 s flood three nodes, whose cards fall from 30 to 8 Mbit/s, and one node is restarted. The hold timers of 53 of them expired, which is about one node's share (P1).
 None of the 20 clients lost its session, and only the restarted node was taken out. Seven other checks ran beside it, on other cores.
 
-**Cause.** Not known, and no fix was tried. The nodes' logs of that run were not kept. We suspect what is left of bug 97: a flooding peer's KEEPALIVE waits for its commit while the restarted node's copies share the card.
+**Cause.** A flooding peer's KEEPALIVE waits in the journal's outbox for its slot's turn, and a round of turns is bounded in bytes, not in time. The nodes' logs of the failed run were not kept,
+so we traced each link and each slow commit in other runs, most of them at 5 Mbit/s.
+
+- The shares of some 80 slots add up to about three times the link's credit. That is 45 to 70 KB at the least credit, and up to 150 KB while a queue passes for distance ([bug 135](bug-135-queue-taken-for-distance.md)).
+- The restarted node's links took up to some 400 of a survivor's 625 KB/s, first for some seconds before it was in service, and then for its slots. The cards' queues were full, and the survivors' frames waited 200 to 480 ms for their acknowledgements.
+- Their journal fell from about 300 to 30 KB/s, and a round took up to 1.8 s. Of the slowest commit's 2.2 s, 1.8 passed before its order left the outbox. The takeover itself was long over, and commits did not wait for a joiner.
+- A client's KEEPALIVE needs no turn, as its slot has nothing waiting. That fits the failed run, in which only flooding peers lost their sessions.
 
 **What was measured.** To tell whether it is new, the case then ran a fixed number of times on this program and on that of `bc80388`. In the last two rows it also noted the longest silence at any peer.
 
@@ -17,4 +23,28 @@ None of the 20 clients lost its session, and only the restarted node was taken o
 Those silences were all at flooding peers, and ended 5 to 13 s after the restart. So both programs come within a second of the hold time, and the code that paces input and links did not change between them.
 It is probably older than these commits, but so few runs do not prove that. A hold time of 9 s was not tried.
 
-**Test.** `narrowing_paced_takeover`, unchanged, is now listed as open. It shows the bug only rarely: in 1 of 13 runs at this commit. Bug 97 keeps its other case and its unit tests.
+**Tests.** `a_small_record_commits_soon_when_a_congested_link_falls_to_an_eighth`, in `slot/link_tests.rs`, sees a wait of 3.4 s on virtual time, and is expected to fail.
+`narrowing_paced_takeover`, unchanged, is listed as open. It shows the bug only rarely: in 1 of 13 runs at `74597fd`. Bug 97 keeps its other case and its unit tests.
+
+## Smaller shares on a congested link
+
+A link counted as congested while its credit was at most 128 KiB, and queues had lately added over 50 ms to its round trip. Input was then shared out as if the credit were 8 KiB, with one order waiting for each slot,
+and a flood counted in the link's demand until its order had arrived. The unit test's wait fell to 2.2 s. These are real processes on a busy machine, with the longest silence at a flooding peer in each run, in seconds:
+
+| | as it is | with smaller shares |
+| --- | --- | --- |
+| the case, 8 Mbit/s | 1.3, 1.5, 1.7, 1.9 | 0.8, 1.0, 2.6 |
+| 5 Mbit/s | 1.6, 1.8, 2.6, 3.0 | 0.9, 1.1, 2.1 |
+| 8 Mbit/s, from 20 s before the restart | 1.4, 1.4 | 0.9, 1.0 |
+| 5 Mbit/s, the same | 2.2; and 4 peers' hold timers expired | 1.2, 2.1 |
+| 8 Mbit/s, and a second node is restarted too | 1.3 to 1.7 in six runs | 0.7 to 1.1 in six runs |
+| the peers' median retransmission timeout after the first restart, in the first and fifth rows | 3.3 to 5.9 | 5.0 to 8.7 |
+
+**It was not kept.** The usual silence is a third shorter, but one run of the case still came within 0.4 s of the hold time, and that run was not traced.
+And the peers' timeouts grow past the 7.5 s that a moved session is given, which is what ends sessions in [bug 209](bug-209-second-move-on-narrow-cards.md). So it may only trade one loss for another.
+In these runs each program lost one session that way. A healthy node was taken out once as it is, and twice with the change. The scenarios and the simulator were not run on it.
+
+**Wrong guesses.** Shrinking the shares in proportion to the queue's delay still left 1.7 to 2.4 s at 5 Mbit/s. The rate falls faster than a round trip can tell, and shares that were taken before then still have to leave.
+And when one acknowledgement empties the outbox, the demand looks like nothing, so the next slots each take a large share.
+
+What is left to try is to keep the card's queue short, as for bug 135, or to have all that a returning node fetches yield to the standbys' journals, as only its slots' routes do now.

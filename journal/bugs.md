@@ -214,5 +214,6 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 206 | [after a release in mid-pass, a client with ADD-PATH lost its last path](bug-206-last-path-after-a-release.md) | mended |
 | 207 | [a restart on cards that had just fallen to 8 Mbit/s ended sessions, once](bug-207-restart-on-fallen-cards.md) | **open** |
 | 208 | [`make test` counted a failure although every test had passed](bug-208-garbled-count.md) | mended |
+| 209 | [a move after a long flood on narrow cards ends a session with our hold timer](bug-209-second-move-on-narrow-cards.md) | **open** |
 
 [Doubts that were tried](doubts.md) have a page of their own.

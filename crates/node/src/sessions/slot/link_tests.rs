@@ -488,6 +488,45 @@ fn a_small_record_commits_soon_however_many_slots_flood_a_narrow_link() {
     assert!(committed.iter().all(|&it| it > 5000), "{committed:?}");
 }
 
+/// A node that returns takes most of a narrow card for its copies, and packets are then lost too.
+#[test]
+#[should_panic = "bug 207"]
+fn a_small_record_commits_soon_when_a_congested_link_falls_to_an_eighth() {
+    const SLOTS: u16 = 80;
+    let mut pair = Pair::new(|_, _| {});
+    (0..SLOTS).for_each(|slot| pair.add(slot, Vec::new()));
+    pair.change(|map, b| map.slots.iter_mut().for_each(|it| it.joiners.push(b)));
+    pair.run(100);
+    pair.step = Duration::from_millis(10);
+    let stream = bgp::KEEPALIVE.repeat(10_000);
+    let (mut proposed, mut longest) = ([(0, pair.now); SLOTS as usize], Duration::ZERO);
+    for step in 0..1400 {
+        let is_fallen = step >= 800 && step % 400 < 300;
+        pair.byte_time = Duration::from_micros(if is_fallen { 40 } else { 5 });
+        let now = pair.now;
+        for (slot, (moves, at)) in (0..).zip(&mut proposed) {
+            let session = pair.session(slot);
+            session.receive(&stream, now);
+            if session.replica.life.moves < *moves {
+                longest = longest.max((now - *at) * u32::from(step >= 800));
+            } else if now >= *at + Duration::from_millis(333) {
+                (*moves, *at) = (session.replica.life.moves + 1, now);
+                let (since_s, moves) = (None, *moves);
+                session.fsm.propose(Record::Life(Life { since_s, moves }));
+            }
+        }
+        pair.run(1);
+    }
+    let committed = Vec::from_iter((0..SLOTS).map(|slot| pair.session(slot).replica.parsed));
+    println!(
+        "{longest:?} {} {committed:?}",
+        committed.iter().sum::<u64>()
+    );
+    assert!(committed.iter().all(|&it| it > 5000), "{committed:?}");
+    // The shortest hold time, less the time between its KEEPALIVEs.
+    assert!(longest.as_millis() <= 3000 - 333, "bug 207: {longest:?}");
+}
+
 #[test]
 fn a_copy_keeps_little_in_the_card_while_a_standbys_link_is_short_of_it() {
     let mut pair = Pair::new(|_, _| {});
