@@ -105,3 +105,11 @@ Now the mark is renamed in just that case. It takes no random number, and no exp
 
 Over 5,000 seeds for each command, old and new left the generator in the same state, and differed only in the 51 empty changes before a rollback. The other commands still draw theirs. The run above now passes.
 The renaming comes from the outside check's copy, which did it for every command. A second reader checked that and narrowed it to rollbacks.
+
+## The verdict of `make test`, for bug 208
+
+Cargo's status now says whether the tests failed, and no longer a sum over its output. **A second reader** found that **as strict.** With the other steps stubbed, each of these failed the run and was printed at its end:
+a failing test, one that fails in its namespace, a test program that aborts, a compile error, and 13 other steps in turn. So did a second run that aborts, exits early or matches no test. By reading, the last two used to pass.
+All that is newly let off is a counted failure while cargo succeeds. No test can cause one, as each that starts another checks its status or keeps its output.
+
+In 1,000 runs of the four quick tests, all of which passed, the old count was wrong 137 times, and 19 times just as in CI. The new one never was.
