@@ -49,6 +49,7 @@ is slowed or closed when the bound is reached.
 | What AS-path expressions have matched ahead | `rib/src/import.rs` | A byte for each term, for 128 sets | The peer: its set is matched again |
 | Silent peers that have accused a door | `node/src/steering/trial.rs` | Two nodes for each peer with a session here, for a minute | That peer, whose further accusations do not count |
 | Silent peers that have had the last rack tried | `node/src/steering/rack_trial.rs` | Each such peer that had a session, for 20 minutes | That peer, which cannot do so again until it is heard |
+| Silent peers that a node without one IP version is told of | `node/src/steering/half_rack.rs` | Each peer with a session, for 3 s after the last report | Nobody |
 | Hold-downs | `node/src/sessions/slot/hold_down.rs` | 256 in each slot | The one that would end first is dropped. |
 | frames in the kernel | `stratus/src/queues.rs` | 32 MiB for each of the two queues of trusted connections, 15 MiB for all others together; 64 to 1,024 frames of each in a step | frames of the same kind are dropped |
 | the kernel's program | `stratus/src/filter` | 4,096 instructions for any number of peers | more outsiders are left for the worker to drop |

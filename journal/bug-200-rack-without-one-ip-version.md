@@ -18,7 +18,7 @@ The test fails without the fix. No story withdrew all racks: not with IPv6 lost 
 | timings of 6 that lose a session | before the fix | with it | now |
 | --- | --- | --- | --- |
 | A silent peer has the rack withdraw, and others' packets go on to a rack that drops them. | 0 | 6 | 0 |
-| The same, and both other racks drop them. | 0 | 6 | **6** |
+| The same, and both other racks drop them. | 0 | 6 | 6, and [0 later](#the-rack-comes-back) |
 | The rack with both faults is restarted. | 6 | 6 | 0 |
 | It drops the peers' packets first, and IPv6 1 to 4 s later. | 6 | 5 or 6 | 0 |
 
@@ -34,6 +34,39 @@ The tests are the stories that follow the first in `racks.rs`. No message has ch
 **The cost.** One silent death can now have the faulty rack withdraw wherever that peer came in, and two sound racks tried as well. So one pretender can have all three withdraw, though never together, and the faulty one only once.
 The other two then behave as if it were dead: with a pretender and a real fault in one of them, they took turns eight times in 75 s, and the last trial had grown past 16 minutes. No session ended.
 
-**What is open.** The second row: `nor_at_two_deaf_racks` is expected to fail. It takes a fault in every rack, while the old bug took one wrong ACL, so the fix stays.
-Bringing the rack back whenever another is on trial would let any silent peer send packets back to its fault, and was not built. With only one other sound rack, the old bug remains.
+Bringing the rack back whenever another is on trial would let any silent peer send packets back to its fault, and was not built.
+
+## The rack comes back
+
+That left the second row, which the fix had caused: nothing but a repair brought the rack back, though it was the only one that worked.
+
+**The fix** is `steering/half_rack.rs`. The rack comes back if two peers are silent when it has been away for 2.5 s. One silence counts towards that only once. After 1.5 s any silent peer can have it withdraw again,
+but one that has outlasted a withdrawal must first have been silent twice as long. As the map shows none of this, owners now tell such a rack of every silence, and of its end. No message has changed.
+
+**The tests.** `nor_at_two_deaf_racks` now passes unchanged. `nor_when_both_go_deaf_later` and `a_rack_without_ipv6_withdraws_again_each_time_that_two_pretenders_bring_it_back` are new, as are the bounds in `half_rack.rs`.
+
+We also drew stories at random, and did not keep them: three or six nodes, with and without `wake_peers`, and rack 0 without IPv6.
+
+| runs that lose a session, with a hold time of 6 s | before | after |
+| --- | --- | --- |
+| Rack 0 is the nearest. Both others are deaf, from the start or later, and a peer dies or pretends. | 50 of 50 | 2 |
+| Rack 0 drops one flow or all, and up to two peers die or pretend. Or one other rack is deaf. | 2 of 260 | 0 |
+| Rack 0 and another go deaf together. | 8 of 20 | 8 |
+| All racks are equally near, and both others are deaf. | 50 of 50 | 50 |
+
+The last row lost every run before this bug's first fix too, with a hold time of 9 s. The two losses in the first had `wake_peers` off and pretenders that kept having the rack withdraw.
+With 9 s, 210 runs of the first three rows lost two sessions, both a pretender's own, without `wake_peers`. They are the two that the second row lost before. The return itself has run only in the simulator.
+
+**The cost.** Two peers that die together bring the rack back to its fault once, and the peers that it hits are cut off again until they have it withdraw. Two that pretend can repeat that every few seconds, and nothing damps it:
+a limit would let them use up the return that others need. One peer alone still has it withdraw only once.
+
+**A wrong guess.** At first a silence could have the rack withdraw only twice. By reading, a peer that no rack reached for a while could then have been left at the faulty one for good.
+
+**What is open.**
+
+- A lone peer whose flow every other rack drops does not bring the rack back: `nor_a_lone_peer_whose_flow_both_others_lose` is expected to fail. It looks like one pretender, who could then keep sending all packets to the fault.
+  It takes a fault in every rack and another silent peer, while the old bug took one wrong ACL, so the fix stays. So does the exception to G40.
+- With a hold time of 6 s or less, the 2.5 s can be too long.
+- With only one other sound rack, the old bug remains.
+
 A node whose fault is proven during its trial can stay `Unheard` in the map, and then counts as sound.

@@ -34,7 +34,7 @@ const MOST_DOUBLINGS: u32 = 6;
 /// A rest as long as the longest futile trial takes one doubling back.
 const AMENDS: Duration = TRIAL.saturating_mul(1 << MOST_DOUBLINGS);
 /// A session reports its peer's silence more often than this.
-const REPORT_LASTS: Duration = Duration::from_secs(3);
+pub(super) const REPORT_LASTS: Duration = Duration::from_secs(3);
 
 /// A rack that has had to come back stays unaccused until the others have had time to withdraw.
 const TURN: Duration = Duration::from_secs(3);
@@ -86,6 +86,12 @@ pub(super) struct Accuser {
 /// Without BFD, the fabric may take a third of the hold time to give a dead rack up.
 fn patience(silence: &Silence) -> Duration {
     LONGEST_CONVERGENCE.max(silence.hold_time / 3)
+}
+
+/// Whether a proven fault keeps a node from announcing, though perhaps in only one IP version.
+pub(super) fn is_limited(id: NodeId, view: &View) -> bool {
+    let fault = view.map.nodes.get(&id).and_then(|it| it.fault);
+    fault.is_some_and(|it| it != Fault::Unheard) && !view.map.attracts_traffic(id)
 }
 
 impl Accuser {
@@ -211,24 +217,14 @@ impl Accuser {
         self.nodes_of(rack)
     }
 
-    /// The nodes that a fault keeps from announcing one IP version, and that the peer's packets may be
-    /// going to. They still announce the other, and take no part in trials.
+    /// The [limited](is_limited) nodes to be told of a peer's silence. The map does not show whether
+    /// they have withdrawn or come back, so any peer's packets may be going to them.
     pub(super) fn limited(&self, silence: &Silence, view: &View, now: Instant) -> Vec<NodeId> {
         let is_explained = (self.failed_at).is_some_and(|at| now < at + patience(silence));
         if is_explained || !self.has_two_sound_racks(view) {
             return Vec::new();
         }
-        let with = |mac: &Mac| view.map.nodes.iter().find(|(_, it)| it.mac == mac.0);
-        let entry = (silence.last).and_then(|(macs, _)| macs.iter().find_map(with));
-        let entry = entry.and_then(|(id, _)| self.racks.get(id));
-        let is_since = |it| silence.last.is_none_or(|(_, at)| at < it + CONVERGENCE);
-        let may_have_moved = self.changed_at.is_some_and(is_since);
-        let is_limited = |id: &NodeId| {
-            let is_proven = (view.map.nodes[id].fault).is_some_and(|it| it != Fault::Unheard);
-            is_proven && !self.announcing.contains_key(id)
-        };
-        let nodes = view.map.in_service().filter(is_limited);
-        Vec::from_iter(nodes.filter(|id| may_have_moved || self.racks.get(id) == entry))
+        Vec::from_iter(view.map.in_service().filter(|&it| is_limited(it, view)))
     }
 
     /// Whether `peer` alone may have the rack of these `nodes` tried. The last rack's trial cuts the others'

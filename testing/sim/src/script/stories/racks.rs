@@ -517,13 +517,60 @@ fn a_silent_peer_that_has_it_withdraw_leaves_no_other_at_a_deaf_rack() {
     }
 }
 
-/// The only rack that works stays withdrawn.
+/// The only rack that works has to come back.
 #[test]
-#[should_panic(expected = "lost its session")]
 fn nor_at_two_deaf_racks() {
     tell_without_ipv6(&[1, 2], |script| {
         script.world.muted.push(3);
         script.world.run_for(seconds(45))
+    });
+}
+
+/// The silent peer has been heard through them, as if the withdrawal had helped it.
+#[test]
+fn nor_when_both_go_deaf_later() {
+    tell_without_ipv6(&[], |script| {
+        script.world.muted.push(3);
+        script.world.run_for(seconds(25))?;
+        script.world.muted.clear();
+        script.world.run_for(seconds(25))?;
+        require!(script.entry(0) != Some(0), "the story", "it announces");
+        script.world.second_defect = Some(deaf(vec![1, 2], Scope::Peers, 0));
+        script.world.run_for(seconds(25))
+    });
+}
+
+/// If one peer could bring it back, one pretender could keep sending the others' packets to its fault.
+#[test]
+#[should_panic(expected = "lost its session")]
+fn nor_a_lone_peer_whose_flow_both_others_lose() {
+    tell_without_ipv6(&[], |script| {
+        script.world.muted.push(3);
+        script.world.run_for(seconds(25))?;
+        script.world.muted.clear();
+        script.world.run_for(seconds(25))?;
+        let flow = Scope::FlowToDoor(script.world.peers[0].profile.end());
+        script.world.second_defect = Some(deaf(vec![1, 2], flow, 0));
+        script.world.run_for(seconds(25))
+    });
+}
+
+/// Its fault is real, and the peer that it hits was last heard elsewhere.
+#[test]
+fn a_rack_without_ipv6_withdraws_again_each_time_that_two_pretenders_bring_it_back() {
+    tell_without_ipv6(&[], |script| {
+        let flow = Scope::FlowToDoor(script.world.peers[0].profile.end());
+        script.world.second_defect = Some(deaf(vec![0], flow, 0));
+        for _ in 0..3 {
+            script.world.run_for(seconds(12))?;
+            require!(script.entry(0) != Some(0), "I15", "it announces");
+            script.world.muted = vec![1, 2];
+            script.run_until("its return", |it| {
+                it.fabric.open_racks(Family::Ipv4, it.now).contains(&0)
+            })?;
+            script.world.muted.clear();
+        }
+        script.world.run_for(seconds(12))
     });
 }
 
