@@ -42,4 +42,22 @@ With three to five nodes, six or twelve doors, a hold time of 3 s, and a fault a
 With three such nodes both accusations can be wrong, and a hold time of 9 s does not help. With 3 s, one wrong accusation is enough if pretenders then have the doors rest again.
 `a_peer_is_heard_although_its_nodes_doors_go_to_two_others_at_once` is expected to fail: 12 of its 144 runs lose a session, with this fix and without it, and no peer pretends. A third accusation would let one peer keep doors on the move. Learning each peer's door from several moves might do, and was not tried.
 
-**A second reader** saw `so_it_is_among_three_nodes_while_several_peers_pretend` fail without this second fix. By reading, it changes only the order of a peer's suspects, and neither who they are nor any limit. No new story was tried against it.
+**A second reader** saw `so_it_is_among_three_nodes_while_several_peers_pretend` fail without this second fix. By reading, it changes only the order of a peer's suspects, and neither who they are nor any limit.
+
+## An attack on the second fix
+
+Another reader drew 3,300 stories, which we did not keep, and ran each with the second fix and without it. They had 2 to 7 nodes, 2 to 16 doors and hold times of 3 to 15 s.
+
+| runs that lose a session | without it | with it |
+| --- | --- | --- |
+| Peers pretend for 20 or 60 s, and a node loses one flow or all at a random moment. | 3 of 600 | 3 |
+| A node comes back from a death, a drain or a loss of carrier, and it or another has such a fault, or loses large packets. | 20 of 1,500 | 19 |
+| A node dies or loses its carrier, and one that may get its doors has the fault. With two nodes nothing happens. | 4 of 300 | 4 |
+| The peer is silent for a third of its hold time, and its door goes to the faulty node meanwhile. | 15 of 300 | 15 |
+| Its door goes there, and then its owner or another node fails. | 10 of 600 | 10 |
+
+The last two rows aim at the fix: the move is the cause, yet may seem to have come too late. No run lost a session with the fix that had kept it without, so nothing was changed.
+
+The losses themselves are older than the fix, and were not all explained. In the first three rows, 19 of the 26 had `wake_peers` off, which a quarter of the runs had. Six more had two nodes and a hold time of 3 s, and the fault could begin while one was away.
+In the one that is left, with three nodes, 16 doors, pretenders and a hold time of 9 s, both sound nodes were tried while the peer was silent, and the faulty one was not. That looks like the limit of two nodes, which is open above.
+The 15 of the fourth row all had a hold time of 9 s, like those of [a peer that had been silent itself](bug-131-lone-peer-after-a-futile-trial.md#a-third-rack).
