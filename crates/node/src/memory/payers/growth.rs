@@ -263,7 +263,7 @@ impl Baseline {
 }
 
 /// So many parts of `all` of an amount.
-fn part(amount: usize, parts: usize, all: usize) -> usize {
+pub(super) fn part(amount: usize, parts: usize, all: usize) -> usize {
     (amount as u128 * parts as u128 / all.max(1) as u128) as usize
 }
 

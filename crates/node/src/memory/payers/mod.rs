@@ -16,6 +16,7 @@
 //! the same, those pay that have added most since three quarters, in the group and the `[[peer]]` entry that have.
 //! Before that, an entry whose addresses have together added more than is left takes no further ones.
 
+mod arrears;
 mod growth;
 
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
@@ -29,6 +30,7 @@ use rib::{Effects, Weight};
 
 use crate::feed::Excess;
 
+use arrears::Arrears;
 use growth::{Baseline, Speakers};
 
 /// A real table has a few oversized sets. Less than this of them counts as ordinary.
@@ -92,6 +94,7 @@ pub(super) struct Payers {
     /// As of the last census.
     last: Baseline,
     speakers: Speakers,
+    arrears: Arrears,
     allowances: BTreeMap<IpAddr, Allowance>,
     /// The entries that are to take no further addresses.
     pub(super) grown_ranges: Vec<IpNet>,
@@ -169,13 +172,15 @@ impl Payers {
                 None => *baseline = Some(Baseline::at(census)),
             }
         }
+        self.arrears.follow(census, self.baselines[1].is_some());
         self.last = Baseline::at(census);
     }
 
     fn name_growing(&mut self, census: &Census, ordinary_bytes: usize) -> BTreeSet<IpAddr> {
         let growths = |it: &Option<Baseline>| it.as_ref().map(|it| it.growths(census));
-        let [(all, _), (late, inherited_bytes)] =
+        let [(all, _), (counted, inherited_bytes)] =
             (self.baselines.each_ref()).map(|it| growths(it).unwrap_or_default());
+        let late = self.arrears.added_to(&counted);
         let left_bytes = (census.room_bytes / 8 * 7).saturating_sub(ordinary_bytes);
         self.grown_ranges = census.ranges_beyond(&all, left_bytes.max(census.room_bytes / 16));
         let late_bytes: usize = late.iter().map(|&(bytes, _)| bytes).sum();
@@ -184,6 +189,9 @@ impl Payers {
         // Work that comes by degrees at first leaves little missing, so they must also have added much.
         let much_bytes = CHURN_BYTES.max(census.room_bytes / 32);
         let is_their_doing = missing_bytes <= 2 * late_bytes && late_bytes > much_bytes;
+        if !is_their_doing {
+            self.arrears.let_pass(census, &counted, missing_bytes);
+        }
         let wanted_bytes = usize::from(is_their_doing) * missing_bytes.min(late_bytes / 4 * 3);
         let mut named = BTreeSet::from_iter(census.largest(late, wanted_bytes));
         // One who hides a feed behind small paths of its own must not keep the room that it has so won.

@@ -1,5 +1,7 @@
 //! Whom a node names, as peers come and grow.
 
+mod restarts;
+
 use super::*;
 
 const MIB: usize = 1 << 20;
@@ -756,9 +758,7 @@ fn a_slot_that_has_left_and_come_back_empty_excuses_no_flood() {
     assert!(node.used_bytes() <= 94 * MIB, "{}", node.used_bytes() / MIB);
 }
 
-/// A known issue: see journal/bug-205-work-passes-seven-eighths.md.
 #[test]
-#[should_panic = "bug 205"]
 fn small_floods_do_not_add_up_between_copies_of_the_loc_rib() {
     let mut node = Node::default();
     node.add(&[1], 83 * MIB, 83 * MIB, false);

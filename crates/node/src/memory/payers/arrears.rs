@@ -1,0 +1,68 @@
+//! Growth beyond seven eighths that was too little to close anybody for.
+//!
+//! The count since three quarters starts again when the Loc-RIB is copied, and when work leaves and
+//! comes back. What it had let pass is carried into the next, or that would be allowed time after time.
+//! A feed that flaps seems to have grown a little in many a count, so what a peer withdraws is taken off.
+//! But while a count runs, that pays no debt of an earlier one, as the peer's return would not be counted.
+
+use std::collections::BTreeMap;
+use std::net::IpAddr;
+
+use super::growth::part;
+use super::{Census, Charge};
+
+#[derive(Default)]
+pub(super) struct Arrears(BTreeMap<IpAddr, Debt>);
+
+#[derive(Default)]
+struct Debt {
+    /// From the counts that have ended.
+    earlier_bytes: usize,
+    /// What the present count has let pass. It stays when work leaves.
+    present_bytes: usize,
+    /// The peer's charge at the last census.
+    held_bytes: usize,
+}
+
+impl Arrears {
+    pub(super) fn follow(&mut self, census: &Census, is_counting: bool) {
+        let is_own = !census.is_copying && !census.has_given_up_work;
+        self.0.retain(|peer, debt| {
+            let held_bytes = census.charges.get(peer).map_or(0, Charge::ordinary_bytes);
+            let withdrawn = usize::from(is_own) * debt.held_bytes.saturating_sub(held_bytes);
+            debt.held_bytes = held_bytes;
+            if is_counting {
+                debt.present_bytes = debt.present_bytes.saturating_sub(withdrawn);
+            } else {
+                let all = debt.earlier_bytes + std::mem::take(&mut debt.present_bytes);
+                debt.earlier_bytes = all.saturating_sub(withdrawn);
+            }
+            held_bytes > 0 || census.is_copying
+        });
+    }
+
+    /// The present count's growths, with what is carried.
+    pub(super) fn added_to(&self, growths: &[(usize, IpAddr)]) -> Vec<(usize, IpAddr)> {
+        let carried =
+            |peer| (self.0.get(&peer)).map_or(0, |it| it.earlier_bytes.min(it.held_bytes));
+        Vec::from_iter((growths.iter()).map(|&(bytes, peer)| (bytes + carried(peer), peer)))
+    }
+
+    /// Notes the part of the present count's growths that lies beyond seven eighths.
+    pub(super) fn let_pass(
+        &mut self,
+        census: &Census,
+        growths: &[(usize, IpAddr)],
+        missing_bytes: usize,
+    ) {
+        let all = growths.iter().map(|&(bytes, _)| bytes).sum();
+        for &(bytes, peer) in growths {
+            let bytes = part(missing_bytes.min(all), bytes, all);
+            if bytes > 0 {
+                let debt = self.0.entry(peer).or_default();
+                debt.present_bytes = debt.present_bytes.max(bytes);
+                debt.held_bytes = census.charges[&peer].ordinary_bytes();
+            }
+        }
+    }
+}

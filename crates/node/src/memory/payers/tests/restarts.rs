@@ -1,0 +1,115 @@
+//! What is left of the count since three quarters when it starts again.
+
+use super::*;
+
+const KIB: usize = 1 << 10;
+
+impl Node {
+    /// Its Loc-RIB is emptied and copied again.
+    fn copy_loc_rib(&mut self) {
+        let charges = std::mem::take(&mut self.charges);
+        self.is_copying = true;
+        self.review();
+        self.charges = charges;
+        self.review();
+        self.is_copying = false;
+        self.review();
+    }
+
+    /// So much of peer 1's routes leaves by degrees.
+    fn give_up_work(&mut self, mib: usize) {
+        for _ in 0..mib {
+            self.has_given_up_work = true;
+            self.charge(1).placed -= Weight::ordinary(MIB);
+            self.review();
+        }
+    }
+
+    fn take_on_work(&mut self, mib: usize) {
+        self.is_taking_on_work = true;
+        self.add(&[1], mib * MIB, MIB / 8, false);
+        self.is_taking_on_work = false;
+    }
+
+    fn move_work(&mut self) {
+        self.give_up_work(30);
+        self.take_on_work(30);
+    }
+
+    /// Frees the peers that have been closed, none of which may be a bystander.
+    fn free_the_closed(&mut self) {
+        for &(closed, _) in &self.closed {
+            assert!(closed >= 10, "{closed}");
+            self.charges.remove(&[10, 0, 0, closed].into());
+        }
+    }
+}
+
+/// The most that is used while new peers add so much after each restart.
+fn peak_of_floods(start_mib: usize, peers: u8, kib: usize, restart: fn(&mut Node)) -> usize {
+    let (mut node, mut peak) = (Node::default(), 0);
+    node.add(&[1], start_mib * MIB, start_mib * MIB, false);
+    for number in 10..250 {
+        for _ in 0..8 {
+            node.add(&[number], kib * KIB / 8, kib * KIB / 8, false);
+            peak = peak.max(node.used_bytes());
+            node.free_the_closed();
+        }
+        (number % peers == 0).then(|| restart(&mut node));
+    }
+    peak
+}
+
+#[test]
+fn small_floods_are_stopped_where_one_would_be_however_the_count_restarts() {
+    for restart in [Node::copy_loc_rib, Node::move_work] {
+        for (peers, kib) in [(1, 2800), (10, 280), (10, 100), (2, 100)] {
+            let peaks = [83, 91].map(|start_mib| peak_of_floods(start_mib, peers, kib, restart));
+            assert!(peaks[0] <= 92 * MIB && peaks[1] <= 96 * MIB, "{peaks:?}");
+        }
+    }
+}
+
+#[test]
+fn a_peer_that_flaps_does_not_pay_for_returning_in_one_takeover_after_another() {
+    let mut node = Node::default();
+    node.add(&[1], 70 * MIB, 70 * MIB, false);
+    for _ in 0..20 {
+        node.take_on_work(10);
+        node.add(&[2], MIB, MIB, false);
+        node.take_on_work(10);
+        node.give_up_work(20);
+        node.charge(2).placed -= Weight::ordinary(MIB / 2);
+        node.review();
+        node.charge(2).placed = Weight::ordinary(1);
+        node.review();
+    }
+    assert_eq!(node.closed, []);
+}
+
+#[test]
+fn nor_does_a_small_peer_pay_for_a_flood_that_is_gone() {
+    let mut node = Node::default();
+    node.add(&[1], 88 * MIB, 88 * MIB, false);
+    node.add(&[10], 10 * MIB, MIB / 8, false);
+    node.free_the_closed();
+    node.give_up_work(11);
+    node.copy_loc_rib();
+    node.add(&[2], 200 * KIB, 200 * KIB, false);
+    node.take_on_work(16);
+    assert_eq!(node.closed, [(10, Excess::Growth)]);
+}
+
+#[test]
+fn a_peer_that_withdraws_before_another_ends_the_count_owes_nothing() {
+    let mut node = Node::default();
+    node.charge(2).placed = Weight::ordinary(17 * MIB);
+    node.add(&[1], 70 * MIB, 70 * MIB, false);
+    for sizes in [[4, 0], [17, 0], [17, 2], [17, 0]].repeat(10) {
+        for (number, mib) in (2..).zip(sizes) {
+            node.charge(number).placed = Weight::ordinary(mib * MIB + 1);
+        }
+        node.review();
+    }
+    assert_eq!(node.closed, []);
+}
