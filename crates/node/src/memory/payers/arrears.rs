@@ -24,7 +24,17 @@ struct Debt {
     held_bytes: usize,
 }
 
+impl Debt {
+    fn carried_bytes(&self) -> usize {
+        self.earlier_bytes.min(self.held_bytes)
+    }
+}
+
 impl Arrears {
+    pub(super) fn bytes(&self) -> usize {
+        self.0.values().map(Debt::carried_bytes).sum()
+    }
+
     pub(super) fn follow(&mut self, census: &Census, is_counting: bool) {
         let is_own = !census.is_copying && !census.has_given_up_work;
         self.0.retain(|peer, debt| {
@@ -43,8 +53,7 @@ impl Arrears {
 
     /// The present count's growths, with what is carried.
     pub(super) fn added_to(&self, growths: &[(usize, IpAddr)]) -> Vec<(usize, IpAddr)> {
-        let carried =
-            |peer| (self.0.get(&peer)).map_or(0, |it| it.earlier_bytes.min(it.held_bytes));
+        let carried = |peer| (self.0.get(&peer)).map_or(0, Debt::carried_bytes);
         Vec::from_iter((growths.iter()).map(|&(bytes, peer)| (bytes + carried(peer), peer)))
     }
 

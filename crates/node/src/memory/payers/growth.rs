@@ -57,11 +57,11 @@ pub(super) struct Baseline {
 
 /// The ordinary part of a charge.
 #[derive(Clone, Copy, Default)]
-struct Bytes {
-    everywhere: usize,
-    placed: usize,
+pub(super) struct Bytes {
+    pub(super) everywhere: usize,
+    pub(super) placed: usize,
     /// The part of that which is in Adj-RIBs-In.
-    received: usize,
+    pub(super) received: usize,
     tombstones: usize,
     joint: usize,
     effects: Effects,
@@ -276,6 +276,6 @@ fn shrink_to(amounts: &mut BTreeMap<IpAddr, usize>, most: usize) {
     });
 }
 
-fn charged(census: &Census) -> impl Iterator<Item = (IpAddr, Bytes)> {
+pub(super) fn charged(census: &Census) -> impl Iterator<Item = (IpAddr, Bytes)> {
     (census.charges.iter()).map(|(&peer, charge)| (peer, Bytes::of(charge)))
 }

@@ -14,10 +14,12 @@
 //! on growing when it has already added more than is left. So the first to flood leaves a quarter of
 //! the room to the others, also while its tombstones stay. If many small peers fill seven eighths all
 //! the same, those pay that have added most since three quarters, in the group and the `[[peer]]` entry that have.
-//! Before that, an entry whose addresses have together added more than is left takes no further ones.
+//! That count goes on from the `arrears` of earlier ones, and a return to the `peak` before a dip closes nobody.
+//! Before seven eighths, an entry whose addresses have together added more than is left takes no further ones.
 
 mod arrears;
 mod growth;
+mod peak;
 
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use std::hash::BuildHasher;
@@ -32,6 +34,7 @@ use crate::feed::Excess;
 
 use arrears::Arrears;
 use growth::{Baseline, Speakers};
+use peak::Peak;
 
 /// A real table has a few oversized sets. Less than this of them counts as ordinary.
 const FEW_OVERSIZED_BYTES: usize = 1 << 20;
@@ -95,6 +98,7 @@ pub(super) struct Payers {
     last: Baseline,
     speakers: Speakers,
     arrears: Arrears,
+    peak: Peak,
     allowances: BTreeMap<IpAddr, Allowance>,
     /// The entries that are to take no further addresses.
     pub(super) grown_ranges: Vec<IpNet>,
@@ -172,7 +176,9 @@ impl Payers {
                 None => *baseline = Some(Baseline::at(census)),
             }
         }
-        self.arrears.follow(census, self.baselines[1].is_some());
+        let is_counting = self.baselines[1].is_some();
+        self.arrears.follow(census, is_counting);
+        self.peak.follow(census, is_counting);
         self.last = Baseline::at(census);
     }
 
@@ -188,9 +194,14 @@ impl Payers {
         // A budget that has been lowered, or a node's new work, is not mended by closing all who churn.
         // Work that comes by degrees at first leaves little missing, so they must also have added much.
         let much_bytes = CHURN_BYTES.max(census.room_bytes / 32);
-        let is_their_doing = missing_bytes <= 2 * late_bytes && late_bytes > much_bytes;
+        // A return from a dip is not that, as long as it leaves a sixteenth free.
+        let new_bytes = match missing_bytes <= census.room_bytes / 16 {
+            true => late_bytes.min(self.peak.excess_bytes(census) + self.arrears.bytes()),
+            false => late_bytes,
+        };
+        let is_their_doing = missing_bytes <= 2 * late_bytes && new_bytes > much_bytes;
         if !is_their_doing {
-            self.arrears.let_pass(census, &counted, missing_bytes);
+            (self.arrears).let_pass(census, &counted, missing_bytes.min(new_bytes));
         }
         let wanted_bytes = usize::from(is_their_doing) * missing_bytes.min(late_bytes / 4 * 3);
         let mut named = BTreeSet::from_iter(census.largest(late, wanted_bytes));

@@ -1,6 +1,7 @@
 //! Whom a node names, as peers come and grow.
 
 mod restarts;
+mod returns;
 
 use super::*;
 
@@ -724,9 +725,7 @@ fn floods_are_stopped_while_work_comes_however_small_their_peers() {
     }
 }
 
-/// A known issue: see journal/bug-205-work-passes-seven-eighths.md.
 #[test]
-#[should_panic = "bug 205"]
 fn a_feed_does_not_pay_for_its_return_from_a_deep_dip_in_which_work_came() {
     let mut node = Node::default();
     node.set_placed(24, 0);

@@ -17,7 +17,7 @@ impl Node {
     }
 
     /// So much of peer 1's routes leaves by degrees.
-    fn give_up_work(&mut self, mib: usize) {
+    pub(super) fn give_up_work(&mut self, mib: usize) {
         for _ in 0..mib {
             self.has_given_up_work = true;
             self.charge(1).placed -= Weight::ordinary(MIB);
@@ -25,7 +25,7 @@ impl Node {
         }
     }
 
-    fn take_on_work(&mut self, mib: usize) {
+    pub(super) fn take_on_work(&mut self, mib: usize) {
         self.is_taking_on_work = true;
         self.add(&[1], mib * MIB, MIB / 8, false);
         self.is_taking_on_work = false;
@@ -37,7 +37,7 @@ impl Node {
     }
 
     /// Frees the peers that have been closed, none of which may be a bystander.
-    fn free_the_closed(&mut self) {
+    pub(super) fn free_the_closed(&mut self) {
         for &(closed, _) in &self.closed {
             assert!(closed >= 10, "{closed}");
             self.charges.remove(&[10, 0, 0, closed].into());

@@ -1,0 +1,97 @@
+//! Peers that come back from a dip in which the count since three quarters began.
+
+use super::*;
+
+/// Who is closed if peer 1 has a third of its routes withdrawn while so much work comes, and flaps on.
+fn closed_for_returns(other_mib: usize, work_mib: usize) -> Vec<(u8, Excess)> {
+    let mut node = Node::default();
+    node.set_placed(24, 0);
+    node.add(&[2], other_mib * MIB, other_mib * MIB, false);
+    node.set_placed(16, 0);
+    node.is_taking_on_work = true;
+    node.add(&[2], work_mib * MIB, MIB, false);
+    node.is_taking_on_work = false;
+    for mib in (16..=24).chain([8]).cycle().take(30) {
+        node.set_placed(mib, 0);
+    }
+    node.closed
+}
+
+#[test]
+fn a_feed_may_return_time_after_time_while_a_sixteenth_stays_free() {
+    (18..=23).for_each(|work_mib| assert_eq!(closed_for_returns(46, work_mib), []));
+}
+
+/// A known issue: see journal/bug-205-work-passes-seven-eighths.md.
+#[test]
+#[should_panic = "bug 205"]
+fn a_feed_may_return_to_a_node_that_is_fuller_still() {
+    assert_eq!(closed_for_returns(46, 26), [], "bug 205");
+}
+
+#[test]
+fn so_may_one_whose_slot_was_copied_in_the_dip() {
+    let mut node = Node::default();
+    node.set_placed(0, 6);
+    node.add(&[2], 60 * MIB, 60 * MIB, false);
+    node.set_placed(0, 4);
+    (node.is_taking_on_work, node.charge(1).is_being_copied) = (true, true);
+    node.set_placed(16, 4);
+    (node.is_taking_on_work, node.charge(1).is_being_copied) = (false, false);
+    node.set_placed(24, 6);
+    assert_eq!(node.closed, []);
+}
+
+impl Node {
+    /// The most that is used while the peers flood.
+    fn peak_of_flood(&mut self, peers: std::ops::Range<u8>) -> usize {
+        let mut peak = 0;
+        for number in peers.cycle().take(50 * 16) {
+            self.add(&[number], MIB / 16, MIB / 16, false);
+            peak = peak.max(self.used_bytes());
+            self.free_the_closed();
+        }
+        peak
+    }
+
+    fn shrink(&mut self, peers: std::ops::Range<u8>) {
+        peers.for_each(|number| self.charge(number).placed = Weight::ordinary(1));
+        self.review();
+    }
+}
+
+#[test]
+fn peers_that_have_had_the_same_room_in_turn_cannot_all_return_to_it() {
+    let mut node = Node::default();
+    node.add(&[1], 51 * MIB, 51 * MIB, false);
+    for first in [10, 20, 30, 40] {
+        node.add(&Vec::from_iter(first..first + 10), 2 * MIB, MIB, false);
+        node.shrink(first..first + 10);
+    }
+    assert!(node.peak_of_flood(10..50) <= 88 * MIB);
+}
+
+#[test]
+fn nor_can_peers_return_to_the_last_sixteenth_when_work_has_taken_their_room() {
+    for work_mib in 15..36 {
+        let mut node = Node::default();
+        node.add(&[1], 51 * MIB, 51 * MIB, false);
+        node.add(&Vec::from_iter(10..50), MIB / 2, MIB / 2, false);
+        node.shrink(10..50);
+        node.take_on_work(work_mib);
+        assert!(node.peak_of_flood(10..50) <= 94 * MIB, "{work_mib}");
+    }
+}
+
+#[test]
+fn nor_to_the_room_of_work_that_has_left() {
+    let mut node = Node::default();
+    node.add(&[1], 60 * MIB, 60 * MIB, false);
+    let peers = Vec::from_iter(10..50);
+    node.add(&peers, MIB / 4, MIB / 4, false);
+    node.is_taking_on_work = true;
+    node.add(&peers, MIB / 2, MIB / 2, false);
+    (node.is_taking_on_work, node.has_given_up_work) = (false, true);
+    node.shrink(10..50);
+    assert!(node.peak_of_flood(10..50) <= 88 * MIB);
+}
