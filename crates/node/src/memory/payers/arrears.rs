@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 use std::net::IpAddr;
 
-use super::growth::part;
+use super::growth::{CHURN_PARTS, part};
 use super::{Census, Charge};
 
 #[derive(Default)]
@@ -66,11 +66,14 @@ impl Arrears {
     ) {
         let all = growths.iter().map(|&(bytes, _)| bytes).sum();
         for &(bytes, peer) in growths {
+            let held_bytes = census.charges[&peer].ordinary_bytes();
+            // Less may be a flap, and in two counts it could have been added as churn.
+            let is_much = bytes > held_bytes / CHURN_PARTS;
             let bytes = part(missing_bytes.min(all), bytes, all);
-            if bytes > 0 {
+            if is_much && bytes > 0 {
                 let debt = self.0.entry(peer).or_default();
                 debt.present_bytes = debt.present_bytes.max(bytes);
-                debt.held_bytes = census.charges[&peer].ordinary_bytes();
+                debt.held_bytes = held_bytes;
             }
         }
     }

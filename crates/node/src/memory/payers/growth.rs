@@ -12,7 +12,7 @@ use rib::Effects;
 use super::{Census, Charge};
 
 /// A table that churns grows and shrinks by one part in so many.
-const CHURN_PARTS: usize = 8;
+pub(super) const CHURN_PARTS: usize = 8;
 
 /// A best path can take so many times as much in the Loc-RIB as in its Adj-RIB-In.
 const MOST_BEST_FACTOR: usize = 8;

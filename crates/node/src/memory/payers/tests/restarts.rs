@@ -113,3 +113,30 @@ fn a_peer_that_withdraws_before_another_ends_the_count_owes_nothing() {
     }
     assert_eq!(node.closed, []);
 }
+
+#[test]
+fn nor_does_a_feed_that_flaps_a_little_more_than_an_eighth_between_copies() {
+    let mut node = Node::default();
+    node.set_placed(35, 0);
+    node.add(&[2], 55 * MIB, 55 * MIB, false);
+    for _ in 0..10 {
+        node.set_placed(30, 0);
+        node.copy_loc_rib();
+        node.set_placed(35, 0);
+        node.copy_loc_rib();
+    }
+    assert_eq!(node.closed, []);
+}
+
+/// A known issue: see journal/bug-205-work-passes-seven-eighths.md.
+#[test]
+#[should_panic = "bug 205"]
+fn growth_that_passes_for_churn_does_not_add_up_between_copies() {
+    let mut node = Node::default();
+    node.add(&[1], 83 * MIB, 83 * MIB, false);
+    for _ in 0..4 {
+        node.add(&[1], 8 * MIB, MIB, false);
+        node.copy_loc_rib();
+    }
+    assert!(node.used_bytes() <= 100 * MIB, "bug 205");
+}
