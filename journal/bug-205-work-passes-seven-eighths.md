@@ -19,11 +19,46 @@ If the 240 are slow to be freed it is 92.5%, and before 91.9%. Beyond fifteen si
 
 **Tests.** `a_small_peer_does_not_pay_when_new_work_passes_seven_eighths` and the two after it fail without the fix. `floods_are_stopped_while_work_comes_however_small_their_peers` holds the other side.
 
-**Still open.** Peers that have added more than a thirty-second since three quarters still pay when work passes seven eighths. And if the node passes three quarters while routes are withdrawn, their return counts as added, beyond an eighth.
-With a third of the routes flapping, a real run closed feeds both before and after the first rule was mended, with 9% of the share counted so. To excuse every return would undo what stops a peer that returns to room which others have taken ([bug 181](bug-181-room-lost-in-a-dip.md)), so we did not try it.
-`a_feed_does_not_pay_for_its_return_from_a_deep_dip_in_which_work_came` is expected to fail.
-
 **A second reader** tried floods of 1, 10 and 60 peers in steps of 2.8% of the share, in the tests of the blame, before and after the fix. While the count since three quarters stands they peak at 94.5% or less, and no bystander pays that did not before.
-But the thirty-second is granted anew whenever that count starts again: when the Loc-RIB is copied, or when work leaves and comes back so that the node passes three quarters.
-With twelve such steps from 83%, each followed by a new start, many peers reach 103 to 117% of the share, where they were held at 88% before; one peer stays below 100%. From 91% they reached 105 to 125% both before and after.
-So the fix widens an older hole. It takes a copy or a move of work for each step, and was not tried on real processes. `small_floods_do_not_add_up_between_copies_of_the_loc_rib` is expected to fail.
+But the thirty-second was granted anew whenever that count started again: when the Loc-RIB is copied, or when work leaves and comes back so that the node passes three quarters.
+With twelve such steps from 83%, each followed by a new start, many peers reached 103 to 117% of the share, where they were held at 88% before; one peer stayed below 100%. From 91% they reached 105 to 125% both before and after.
+So the fix had widened an older hole.
+
+## Floods that added up
+
+**Fix.** Growth beyond seven eighths that closes nobody is carried into the next count, for each peer (`arrears.rs`). What the peer withdraws is taken off, and all is forgotten when it is gone or half of the share is free.
+
+**Tests.** `small_floods_do_not_add_up_between_copies_of_the_loc_rib` and `small_floods_are_stopped_where_one_would_be_however_the_count_restarts` fail without it. In the second, floods from 83% peak at 90.8% or less, and from 91% at 94.7%.
+Before it was 98 to 114%. The other tests in `restarts.rs` hold the other side. It takes a copy or a move of work for each step, and was not tried on real processes.
+
+**Cost.** Three numbers for each such peer. One that really grew during a takeover, and withdraws nothing, still answers for that in the next.
+
+**Wrong guesses.** To take off only what is withdrawn between counts: a peer that is the first to withdraw then owed more with every flap. And to carry all growth: in a model of honest feeds, with 20 takeovers in a run,
+that closed a feed in 14 more of 500 runs in which they flapped a sixth of their routes. Now a peer's growth is carried only if it is over an eighth of what it holds, and none of 3,000 runs closes a feed that did not before.
+Best paths that change hands are not carried. A copy also ends the count that says who pays for them, and between moves of work they can be handed back uncounted anyway.
+
+## The return from a deep dip
+
+**Cause.** We recorded every census of real nodes, with closing turned off, and replayed them. With a third of the routes flapping, each dip takes a node below three quarters, so the count begins anew in each return.
+Once work has raised the top of that swing past seven eighths, the next return closes a feed.
+
+**Fix.** A node remembers what each peer held when it was fullest below three quarters, and adds the work that comes (`peak.rs`). While a sixteenth stays free, the rule waits until peers hold a thirty-second more than that.
+A slot that is copied in a dip is scaled up by the dip of its peer's paths in the shards, to twice its size at most. The rule only ever closes later for this, and chooses as before.
+
+**Tests.** `a_feed_does_not_pay_for_its_return_from_a_deep_dip_in_which_work_came` and two in `returns.rs` fail without it. Three more there hold the other side.
+
+**On real processes,** with the cluster above: REAL
+
+**Cost.** Three numbers for each peer, and two more walks over the peers at each census. Peers that withdraw before work comes, or flood and withdraw while it does, can take a node to fifteen sixteenths before this rule stops them.
+
+**Wrong guesses.** To remember the most that each peer has ever held: groups that had used the same room in turn then filled fifteen sixteenths together, with no work at all.
+And to move that bound. At 31 parts of 32, three of seven replays still closed a feed. With no bound none did, but those groups reached 101% of the share, which is [bug 181](bug-181-room-lost-in-a-dip.md) again.
+
+## Still open
+
+Peers that have really added more than a thirty-second since three quarters still pay when work passes seven eighths.
+
+A return still counts beyond fifteen sixteenths (`a_feed_may_return_to_a_node_that_is_fuller_still` is expected to fail). So it can if the node was over three quarters before the work came, if work has left or the Loc-RIB was copied since
+the peak, or if the feeds were never at their peaks together. So this is a narrowing: in the model, with feeds that flap a sixth to a third out of step and takeovers from 75% or less to 93% or less, the first closed a feed in 119 runs of 1,000, and before in 184. Over 20 takeovers it was 541 and 556.
+
+The eighth that a peer may add as churn is granted anew with each count, as it was before any of these fixes. `growth_that_passes_for_churn_does_not_add_up_between_copies` is expected to fail.
