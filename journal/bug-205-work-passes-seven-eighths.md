@@ -43,16 +43,18 @@ Best paths that change hands are not carried. A copy also ends the count that sa
 Once work has raised the top of that swing past seven eighths, the next return closes a feed.
 
 **Fix.** A node remembers what each peer held when it was fullest below three quarters, and adds the work that comes (`peak.rs`). While a sixteenth stays free, the rule waits until peers hold a thirty-second more than that.
-A slot that is copied in a dip is scaled up by the dip of its peer's paths in the shards, to twice its size at most. The rule only ever closes later for this, and chooses as before.
+A slot that is copied in a dip is scaled up by the dip of its peer's paths in the shards, to twice its size at most. Beyond fifteen sixteenths a return costs only the peers that bring the node back to that, chosen as before.
 
-**Tests.** `a_feed_does_not_pay_for_its_return_from_a_deep_dip_in_which_work_came` and two in `returns.rs` fail without it. Three more there hold the other side.
+**Tests.** `a_feed_does_not_pay_for_its_return_from_a_deep_dip_in_which_work_came` and three in `returns.rs` fail without it. Three more there hold the other side.
 
-**On real processes,** with the cluster above: REAL
+**On real processes,** with the cluster above: when a third flaps and the death takes a node from 72% to about 93%, 6 runs of 6 closed a feed before, and none of 10 after.
+From 76% the node peaks at 96 to 97%, and every run still closes one or two feeds, as before. With a thirtieth flapping, as at first, none of 12 did.
 
 **Cost.** Three numbers for each peer, and two more walks over the peers at each census. Peers that withdraw before work comes, or flood and withdraw while it does, can take a node to fifteen sixteenths before this rule stops them.
 
 **Wrong guesses.** To remember the most that each peer has ever held: groups that had used the same room in turn then filled fifteen sixteenths together, with no work at all.
 And to move that bound. At 31 parts of 32, three of seven replays still closed a feed. With no bound none did, but those groups reached 101% of the share, which is [bug 181](bug-181-room-lost-in-a-dip.md) again.
+At first a return beyond the bound was cut back to seven eighths, which closed three feeds in a real run.
 
 ## Still open
 

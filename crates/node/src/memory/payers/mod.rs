@@ -194,16 +194,15 @@ impl Payers {
         // A budget that has been lowered, or a node's new work, is not mended by closing all who churn.
         // Work that comes by degrees at first leaves little missing, so they must also have added much.
         let much_bytes = CHURN_BYTES.max(census.room_bytes / 32);
-        // A return from a dip is not that, as long as it leaves a sixteenth free.
-        let new_bytes = match missing_bytes <= census.room_bytes / 16 {
-            true => late_bytes.min(self.peak.excess_bytes(census) + self.arrears.bytes()),
-            false => late_bytes,
-        };
-        let is_their_doing = missing_bytes <= 2 * late_bytes && new_bytes > much_bytes;
-        if !is_their_doing {
+        let new_bytes = late_bytes.min(self.peak.excess_bytes(census) + self.arrears.bytes());
+        // If it is only a return from a dip, they need leave no more than a sixteenth free.
+        let spared_bytes = usize::from(new_bytes <= much_bytes) * (census.room_bytes / 16);
+        let owed_bytes = missing_bytes.saturating_sub(spared_bytes);
+        let is_their_doing = missing_bytes <= 2 * late_bytes && late_bytes > much_bytes;
+        let wanted_bytes = usize::from(is_their_doing) * owed_bytes.min(late_bytes / 4 * 3);
+        if wanted_bytes == 0 {
             (self.arrears).let_pass(census, &counted, missing_bytes.min(new_bytes));
         }
-        let wanted_bytes = usize::from(is_their_doing) * missing_bytes.min(late_bytes / 4 * 3);
         let mut named = BTreeSet::from_iter(census.largest(late, wanted_bytes));
         // One who hides a feed behind small paths of its own must not keep the room that it has so won.
         // But a few best paths always change hands, and must not cost a feed that has loaded long ago.

@@ -95,3 +95,18 @@ fn nor_to_the_room_of_work_that_has_left() {
     node.shrink(10..50);
     assert!(node.peak_of_flood(10..50) <= 88 * MIB);
 }
+
+#[test]
+fn a_return_costs_no_more_peers_than_it_takes_to_leave_a_sixteenth() {
+    let mut node = Node::default();
+    node.add(&[1], 51 * MIB, 51 * MIB, false);
+    let peers = Vec::from_iter(10..20);
+    node.add(&peers, 2 * MIB, MIB, false);
+    node.shrink(10..20);
+    node.take_on_work(23);
+    for number in peers {
+        node.add(&[number], 2 * MIB, 2 * MIB, false);
+        node.free_the_closed();
+    }
+    assert_eq!(node.closed.len(), 1);
+}
