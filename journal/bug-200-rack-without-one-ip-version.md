@@ -55,14 +55,28 @@ We also drew stories at random, and did not keep them: three or six nodes, with 
 | All racks are equally near, and both others are deaf. | 50 of 50 | 50 |
 
 The last row lost every run before this bug's first fix too, with a hold time of 9 s. The two losses in the first had `wake_peers` off and pretenders that kept having the rack withdraw.
-With 9 s, 210 runs of the first three rows lost two sessions, both a pretender's own, without `wake_peers`. They are the two that the second row lost before. The return itself has run only in the simulator.
+With 9 s, 210 runs of the first three rows lost two sessions, both a pretender's own, without `wake_peers`. They are the two that the second row lost before.
 
-**The cost.** Two peers that die together bring the rack back to its fault once, and the peers that it hits are cut off again until they have it withdraw. Two that pretend can repeat that every few seconds, and nothing damps it:
-a limit would let them use up the return that others need. One peer alone still has it withdraw only once.
+**The cost.** Two peers that die together bring the rack back to its fault once, and the peers that it hits are cut off again until they have it withdraw. Two that pretend could repeat that every few seconds, until it was [damped](#an-attack-on-the-return).
+One peer alone still has it withdraw only once.
 
 **A wrong guess.** At first a silence could have the rack withdraw only twice. By reading, a peer that no rack reached for a while could then have been left at the faulty one for good.
 
-**What is open.**
+## An attack on the return
+
+A second reader drew stories with pretenders that aim at each withdrawal, peers that die together, and restarts of an owner or of one of the rack's two nodes.
+With hold times of 6, 9 and 30 s, none of 240 runs lost a session, before or after. With 3 s, which `routed` does not support, 11 of 80 did, and 4 before: a return to a real fault can outlast that hold time.
+With old and new behaviour mixed in one cluster, no kind of story lost more often than with the old alone. A rack whose node is old does not come back.
+
+On real processes, with rack 0 nearest and without IPv6, both others dropped the clients' packets, and rack 0 those of one eBGP peer, for 22 s. No session ended, and the longest pause was 3.1 s. Without the return, 26 ended.
+
+**Two pretenders had the route flap** 13 times in 70 s, though every other trial is damped. Now after every three returns the next takes twice as many peers, and every 320 s one is forgotten: 3 flaps in those 70 s, and 14 in an hour.
+A majority of the peers always suffices, so pretenders cannot use up the return that all need. Doubling without that end lost 6 of 8 runs in which both other racks were deaf and pretenders kept having the rack withdraw; now none is lost.
+The tests are `two_pretenders_bring_a_rack_without_ipv6_back_only_three_times` and the last two in `half_rack.rs`.
+
+**The cost.** After three returns, two or three peers that every other rack drops no longer suffice. And pretenders that are a majority are still not damped.
+
+## What is open
 
 - A lone peer whose flow every other rack drops does not bring the rack back: `nor_a_lone_peer_whose_flow_both_others_lose` is expected to fail. It looks like one pretender, who could then keep sending all packets to the fault.
   It takes a fault in every rack and another silent peer, while the old bug took one wrong ACL, so the fix stays. So does the exception to G40.

@@ -130,6 +130,12 @@ impl Directory {
         }
     }
 
+    /// How many addresses of one IP version have a connection.
+    pub(crate) fn peers_over(&self, is_ipv4: bool) -> usize {
+        let ranges = (self.connected.iter()).filter(|(it, _)| it.addr().is_ipv4() == is_ipv4);
+        ranges.map(|(_, &count)| count as usize).sum()
+    }
+
     pub(crate) fn replace(&mut self, slot: SlotId, listing: Arc<Listing>) {
         let old = std::mem::replace(&mut self.listings[usize::from(slot.0)], listing.clone());
         if let Some(key) = old.cookie_key.filter(|&it| Some(it) != listing.cookie_key) {

@@ -32,7 +32,7 @@ const SHORT_TRIALS: u32 = 3;
 /// but only so often.
 const MOST_DOUBLINGS: u32 = 6;
 /// A rest as long as the longest futile trial takes one doubling back.
-const AMENDS: Duration = TRIAL.saturating_mul(1 << MOST_DOUBLINGS);
+pub(super) const AMENDS: Duration = TRIAL.saturating_mul(1 << MOST_DOUBLINGS);
 /// A session reports its peer's silence more often than this.
 pub(super) const REPORT_LASTS: Duration = Duration::from_secs(3);
 

@@ -574,6 +574,28 @@ fn a_rack_without_ipv6_withdraws_again_each_time_that_two_pretenders_bring_it_ba
     });
 }
 
+/// The others still get it back when they need it.
+#[test]
+fn two_pretenders_bring_a_rack_without_ipv6_back_only_three_times() {
+    tell_without_ipv6(&[], |script| {
+        let mut flaps = [0; RACKS];
+        for _ in 0..8 {
+            script.world.muted = vec![1, 2];
+            script.world.flap(8)?;
+            script.count_flaps(seconds(5), &mut flaps)?;
+            script.world.muted.clear();
+            script.count_flaps(seconds(3), &mut flaps)?;
+        }
+        require!(flaps[0] == 4, "I15", "the racks withdrew {flaps:?} times");
+        script.world.run_for(seconds(45))?;
+        script.world.second_defect = Some(deaf(vec![1, 2], Scope::Peers, 0));
+        script.world.run_for(seconds(15))?;
+        script.world.second_defect = None;
+        // The other racks' trials have grown long meanwhile.
+        script.world.run_for(seconds(160))
+    });
+}
+
 /// A lone rack cannot be tried.
 #[test]
 fn a_rack_without_ipv6_comes_back_when_only_one_other_is_left() {
