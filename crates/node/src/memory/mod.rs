@@ -169,7 +169,7 @@ impl Memory {
         self.warn(&census);
         let crowding = holders.shards.take_crowding_peers();
         let crowding = crowding.map(|peer| (peer, Excess::Paths));
-        for (peer, excess) in crowding.chain(self.payers.name(&census)) {
+        for (peer, excess) in crowding.chain(self.payers.name(&census, now)) {
             let eviction = self.evictions.entry(peer).or_insert(Eviction {
                 excess,
                 sessions: Vec::new(),

@@ -4,15 +4,26 @@
 //! comes back. What it had let pass is carried into the next, or that would be allowed time after time.
 //! A feed that flaps seems to have grown a little in many a count, so what a peer withdraws is taken off.
 //! But while a count runs, that pays no debt of an earlier one, as the peer's return would not be counted.
+//! It does if the count ends first.
+//!
+//! A node that rests below three quarters forgets all, as peers could there have added as much uncounted.
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
+use std::time::{Duration, Instant};
 
 use super::growth::{CHURN_PARTS, part};
 use super::{Census, Charge};
 
+/// Work that stays away for so long was not just passing.
+const REST: Duration = Duration::from_secs(60);
+
 #[derive(Default)]
-pub(super) struct Arrears(BTreeMap<IpAddr, Debt>);
+pub(super) struct Arrears {
+    debts: BTreeMap<IpAddr, Debt>,
+    /// Since when the node has been below three quarters, with a whole Loc-RIB.
+    resting_since: Option<Instant>,
+}
 
 #[derive(Default)]
 struct Debt {
@@ -20,6 +31,8 @@ struct Debt {
     earlier_bytes: usize,
     /// What the present count has let pass. It stays when work leaves.
     present_bytes: usize,
+    /// What the peer has withdrawn besides in the present count, and has not brought back.
+    dip_bytes: usize,
     /// The peer's charge at the last census.
     held_bytes: usize,
 }
@@ -32,20 +45,27 @@ impl Debt {
 
 impl Arrears {
     pub(super) fn bytes(&self) -> usize {
-        self.0.values().map(Debt::carried_bytes).sum()
+        self.debts.values().map(Debt::carried_bytes).sum()
     }
 
-    pub(super) fn follow(&mut self, census: &Census, is_counting: bool) {
+    pub(super) fn follow(&mut self, census: &Census, is_counting: bool, now: Instant) {
+        let is_resting = !is_counting && !census.is_copying;
+        self.resting_since = is_resting.then(|| self.resting_since.unwrap_or(now));
+        if self.resting_since.is_some_and(|since| now >= since + REST) {
+            self.debts.clear();
+        }
         let is_own = !census.is_copying && !census.has_given_up_work;
-        self.0.retain(|peer, debt| {
+        self.debts.retain(|peer, debt| {
             let held_bytes = census.charges.get(peer).map_or(0, Charge::ordinary_bytes);
             let withdrawn = usize::from(is_own) * debt.held_bytes.saturating_sub(held_bytes);
+            let added = held_bytes.saturating_sub(debt.held_bytes);
             debt.held_bytes = held_bytes;
-            if is_counting {
-                debt.present_bytes = debt.present_bytes.saturating_sub(withdrawn);
-            } else {
+            let repaid = withdrawn.min(debt.present_bytes);
+            debt.present_bytes -= repaid;
+            debt.dip_bytes = debt.dip_bytes.saturating_sub(added) + (withdrawn - repaid);
+            if !is_counting {
                 let all = debt.earlier_bytes + std::mem::take(&mut debt.present_bytes);
-                debt.earlier_bytes = all.saturating_sub(withdrawn);
+                debt.earlier_bytes = all.saturating_sub(std::mem::take(&mut debt.dip_bytes));
             }
             held_bytes > 0 || census.is_copying
         });
@@ -53,7 +73,7 @@ impl Arrears {
 
     /// The present count's growths, with what is carried.
     pub(super) fn added_to(&self, growths: &[(usize, IpAddr)]) -> Vec<(usize, IpAddr)> {
-        let carried = |peer| (self.0.get(&peer)).map_or(0, Debt::carried_bytes);
+        let carried = |peer| (self.debts.get(&peer)).map_or(0, Debt::carried_bytes);
         Vec::from_iter((growths.iter()).map(|&(bytes, peer)| (bytes + carried(peer), peer)))
     }
 
@@ -71,7 +91,7 @@ impl Arrears {
             let is_much = bytes > held_bytes / CHURN_PARTS;
             let bytes = part(missing_bytes.min(all), bytes, all);
             if is_much && bytes > 0 {
-                let debt = self.0.entry(peer).or_default();
+                let debt = self.debts.entry(peer).or_default();
                 debt.present_bytes = debt.present_bytes.max(bytes);
                 debt.held_bytes = held_bytes;
             }

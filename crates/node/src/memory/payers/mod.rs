@@ -24,6 +24,7 @@ mod peak;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use std::hash::BuildHasher;
 use std::net::IpAddr;
+use std::time::Instant;
 
 use config::Config;
 use foldhash::fast::FixedState;
@@ -139,7 +140,7 @@ pub(super) struct Census {
 
 impl Payers {
     /// The peers to close. Those that have been are named again until their memory is free.
-    pub(super) fn name(&mut self, census: &Census) -> Vec<(IpAddr, Excess)> {
+    pub(super) fn name(&mut self, census: &Census, now: Instant) -> Vec<(IpAddr, Excess)> {
         let charges = census.charges.iter();
         let oversized = Vec::from_iter(charges.map(|(&peer, it)| (it.oversized_bytes(), peer)));
         let oversized_bytes: usize = oversized.iter().map(|&(bytes, _)| bytes).sum();
@@ -160,13 +161,13 @@ impl Payers {
         let wanted_bytes = wanted_bytes.min(slow_bytes - slow_bytes / 8);
         let slow = census.largest(census.unread.clone(), wanted_bytes);
         named.extend(slow.map(|peer| (peer, Excess::UnreadOutput)));
-        self.note_growth(census, ordinary_bytes);
+        self.note_growth(census, ordinary_bytes, now);
         let growing = self.name_growing(census, ordinary_bytes).into_iter();
         named.extend(growing.map(|peer| (peer, Excess::Growth)));
         named
     }
 
-    fn note_growth(&mut self, census: &Census, ordinary_bytes: usize) {
+    fn note_growth(&mut self, census: &Census, ordinary_bytes: usize, now: Instant) {
         self.speakers.follow(census);
         let levels = [census.room_bytes / 2, census.room_bytes / 4 * 3];
         for (baseline, level) in self.baselines.iter_mut().zip(levels) {
@@ -177,7 +178,7 @@ impl Payers {
             }
         }
         let is_counting = self.baselines[1].is_some();
-        self.arrears.follow(census, is_counting);
+        self.arrears.follow(census, is_counting, now);
         self.peak.follow(census, is_counting);
         self.last = Baseline::at(census);
     }

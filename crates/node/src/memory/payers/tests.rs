@@ -21,6 +21,7 @@ struct Node {
     has_given_up_work: bool,
     is_copying: bool,
     entry_of: Option<fn(u8) -> Entry>,
+    now: Option<Instant>,
 }
 
 impl Node {
@@ -77,7 +78,8 @@ impl Node {
             has_given_up_work: std::mem::take(&mut self.has_given_up_work),
             is_copying: self.is_copying,
         };
-        for (peer, excess) in self.payers.name(&census) {
+        let now = *self.now.get_or_insert_with(Instant::now);
+        for (peer, excess) in self.payers.name(&census, now) {
             let IpAddr::V4(address) = peer else { continue };
             let named = (address.octets()[3], excess);
             if !self.closed.contains(&named) {

@@ -1,5 +1,7 @@
 //! What is left of the count since three quarters when it starts again.
 
+use std::time::Duration;
+
 use super::*;
 
 const KIB: usize = 1 << 10;
@@ -34,6 +36,11 @@ impl Node {
     fn move_work(&mut self) {
         self.give_up_work(30);
         self.take_on_work(30);
+    }
+
+    fn rest(&mut self) {
+        self.now = self.now.map(|now| now + Duration::from_secs(60));
+        self.review();
     }
 
     /// Frees the peers that have been closed, none of which may be a bystander.
@@ -126,6 +133,82 @@ fn nor_does_a_feed_that_flaps_a_little_more_than_an_eighth_between_copies() {
         node.copy_loc_rib();
     }
     assert_eq!(node.closed, []);
+}
+
+#[test]
+fn nor_does_a_small_peer_that_is_away_in_every_other_copy() {
+    let mut node = Node::default();
+    node.add(&[1], 88 * MIB, 88 * MIB, false);
+    for bytes in [2 * MIB, KIB].repeat(10) {
+        node.charge(2).placed = Weight::ordinary(bytes);
+        node.review();
+        node.copy_loc_rib();
+    }
+    assert_eq!(node.closed, []);
+}
+
+#[test]
+fn a_dip_that_is_over_before_the_copy_pays_no_debt() {
+    let peak = peak_of_floods(83, 1, 2800, |node| {
+        let charges = node.charges.clone();
+        let flooders = node.charges.values_mut().skip(1);
+        flooders.for_each(|it| it.placed = Weight::ordinary(1));
+        node.review();
+        node.charges = charges;
+        node.review();
+        node.free_the_closed();
+        node.copy_loc_rib();
+    });
+    assert!(peak <= 92 * MIB, "{peak}");
+}
+
+#[test]
+fn a_silent_peer_does_not_pay_for_a_takeover_that_is_long_over() {
+    let mut node = Node::default();
+    node.add(&[1], 65 * MIB, 65 * MIB, false);
+    node.take_on_work(27);
+    node.add(&[2], 3500 * KIB, 3500 * KIB, false);
+    node.charge(1).placed -= Weight::ordinary(26 * MIB);
+    node.give_up_work(1);
+    node.rest();
+    node.take_on_work(20);
+    assert_eq!(node.closed, []);
+}
+
+#[test]
+fn nor_do_clients_that_each_happened_to_come_during_one() {
+    let mut node = Node::default();
+    node.add(&[1], 60 * MIB, 60 * MIB, false);
+    for number in 2..10 {
+        node.take_on_work(28);
+        node.add(&[number], MIB / 2, MIB / 2, false);
+        node.give_up_work(28);
+        node.rest();
+    }
+    assert_eq!(node.closed, []);
+}
+
+#[test]
+fn a_long_copy_is_no_rest() {
+    let peak = peak_of_floods(83, 1, 2800, |node| {
+        node.is_copying = true;
+        node.review();
+        node.rest();
+        node.copy_loc_rib();
+    });
+    assert!(peak <= 92 * MIB, "{peak}");
+}
+
+/// A known issue: see journal/bug-205-work-passes-seven-eighths.md.
+#[test]
+#[should_panic = "bug 205"]
+fn small_floods_do_not_add_up_between_rests() {
+    let peak = peak_of_floods(83, 10, 280, |node| {
+        node.give_up_work(30);
+        node.rest();
+        node.take_on_work(30);
+    });
+    assert!(peak <= 100 * MIB, "bug 205");
 }
 
 /// A known issue: see journal/bug-205-work-passes-seven-eighths.md.
