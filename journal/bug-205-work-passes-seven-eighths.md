@@ -26,12 +26,12 @@ So the fix had widened an older hole.
 
 ## Floods that added up
 
-**Fix.** Growth beyond seven eighths that closes nobody is carried into the next count, for each peer (`arrears.rs`). What the peer withdraws is taken off, and all is forgotten when it is gone or half of the share is free.
+**Fix.** Growth beyond seven eighths that closes nobody is carried into the next count, for each peer (`arrears.rs`). What the peer withdraws is taken off, and all is forgotten when it is gone, half of the share is free, or the node has been below three quarters for a minute.
 
 **Tests.** `small_floods_do_not_add_up_between_copies_of_the_loc_rib` and `small_floods_are_stopped_where_one_would_be_however_the_count_restarts` fail without it. In the second, floods from 83% peak at 90.8% or less, and from 91% at 94.7%.
 Before it was 98 to 114%. The other tests in `restarts.rs` hold the other side. It takes a copy or a move of work for each step, and was not tried on real processes.
 
-**Cost.** Three numbers for each such peer. One that really grew during a takeover, and withdraws nothing, still answers for that in the next.
+**Cost.** Three numbers for each such peer. One that really grew during a takeover, and withdraws nothing, still answers for that in the next, unless the node has had that minute.
 
 **Wrong guesses.** To take off only what is withdrawn between counts: a peer that is the first to withdraw then owed more with every flap. And to carry all growth: in a model of honest feeds, with 20 takeovers in a run,
 that closed a feed in 14 more of 500 runs in which they flapped a sixth of their routes. Now a peer's growth is carried only if it is over an eighth of what it holds, and none of 3,000 runs closes a feed that did not before.
@@ -56,11 +56,21 @@ From 76% the node peaks at 96 to 97%, and every run still closes one or two feed
 And to move that bound. At 31 parts of 32, three of seven replays still closed a feed. With no bound none did, but those groups reached 101% of the share, which is [bug 181](bug-181-room-lost-in-a-dip.md) again.
 At first a return beyond the bound was cut back to seven eighths, which closed three feeds in a real run.
 
+## A second reader of these two
+
+The carried growth closed honest peers in three ways that were new. One that had grown in a takeover was closed in the next, however much later, though nobody had added a byte. Clients that each came during another takeover added up for ever.
+And a small peer that was away at every other copy counted twice. Now a minute below three quarters forgets all, as peers could there have added as much uncounted, and a dip that lasts until the count ends is taken off.
+`a_silent_peer_does_not_pay_for_a_takeover_that_is_long_over`, the test after it and `nor_does_a_small_peer_that_is_away_in_every_other_copy` fail without that. The cost is that floods again add up if the node rests between them.
+
+Another cost stays: a copy no longer forgives by chance. We added twelve small clients that reconnect, come or grow to the model, and changes of the budget, with 20 takeovers and some 28 copies in a run.
+Of 2,804 runs, 42 closed a peer that did not before, 5 the reverse, and 363 both. Without the copies, 39 of those 42 did before too. Nothing was found against the return from a dip. All this was in the tests of the blame.
+
 ## Still open
 
-Peers that have really added more than a thirty-second since three quarters still pay when work passes seven eighths.
+Peers that have really added more than a thirty-second since three quarters still pay when work passes seven eighths. What a peer sends again after its routes were gone can count as added.
 
 A return still counts beyond fifteen sixteenths (`a_feed_may_return_to_a_node_that_is_fuller_still` is expected to fail). So it can if the node was over three quarters before the work came, if work has left or the Loc-RIB was copied since
 the peak, or if the feeds were never at their peaks together. So this is a narrowing: in the model, with feeds that flap a sixth to a third out of step and takeovers from 75% or less to 93% or less, the first closed a feed in 119 runs of 1,000, and before in 184. Over 20 takeovers it was 541 and 556.
 
 The eighth that a peer may add as churn is granted anew with each count, as it was before any of these fixes. `growth_that_passes_for_churn_does_not_add_up_between_copies` is expected to fail.
+So is `small_floods_do_not_add_up_between_rests`: the thirty-second is granted anew after a minute below three quarters.
