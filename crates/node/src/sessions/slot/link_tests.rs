@@ -518,10 +518,6 @@ fn a_small_record_commits_soon_when_a_congested_link_falls_to_an_eighth() {
         pair.run(1);
     }
     let committed = Vec::from_iter((0..SLOTS).map(|slot| pair.session(slot).replica.parsed));
-    println!(
-        "{longest:?} {} {committed:?}",
-        committed.iter().sum::<u64>()
-    );
     assert!(committed.iter().all(|&it| it > 5000), "{committed:?}");
     // The shortest hold time, less the time between its KEEPALIVEs.
     assert!(longest.as_millis() <= 3000 - 333, "bug 207: {longest:?}");
