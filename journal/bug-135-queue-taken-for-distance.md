@@ -6,7 +6,8 @@ At 30 Mbit/s one was taken out as silent, in one of about 60 runs with a near jo
 **Cause.** That node's card had a standing queue of 160 to 190 ms, where a link's credit aims at 25. Links that share a card take each other's queue for distance, and add their own to it.
 `MOST_DETOUR` in `links/credit.rs` allows 200 ms of that. At 50 Mbit/s the queue also reached 170 ms in bursts of one link, which this does not explain.
 
-**Test.** `a_restart_during_a_lasting_flood_on_narrow_cards_takes_no_other_node_out` is expected to fail. It was not run with real processes.
+**Test.** `a_restart_during_a_lasting_flood_on_narrow_cards_takes_no_other_node_out` was expected to fail, and passes since what a returning node fetches yields ([bug 207](bug-207-restart-on-fallen-cards.md)).
+The cause remains, and the last section has the test that still shows it. Neither was run with real processes.
 
 **What was tried,** on that story:
 

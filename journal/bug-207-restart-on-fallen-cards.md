@@ -47,4 +47,36 @@ In these runs each program lost one session that way. A healthy node was taken o
 **Wrong guesses.** Shrinking the shares in proportion to the queue's delay still left 1.7 to 2.4 s at 5 Mbit/s. The rate falls faster than a round trip can tell, and shares that were taken before then still have to leave.
 And when one acknowledgement empties the outbox, the demand looks like nothing, so the next slots each take a large share.
 
-What is left to try is to keep the card's queue short, as for bug 135, or to have all that a returning node fetches yield to the standbys' journals, as only its slots' routes do now.
+## What a returning node fetches yields
+
+**This was kept. It narrows the bug, and does not close it:** the unit test above still fails, as its link falls for no reason that we control.
+
+At each tick, replication looks for links to standbys for which slots wait, and whose credit a queue has cut. While there is one, the feed to a node that is getting copies has only half the least such credit in flight,
+and the pieces of a Loc-RIB are cut to match. That is never under 8 KiB, so the node is not starved, and with no such link nothing changes. No message between nodes changes.
+
+These are real processes on a busy machine, old and new side by side. Times are in seconds.
+
+| | before | now |
+| --- | --- | --- |
+| **the case, watched for 53 s,** ten runs each: sessions ended | 0 | 0 |
+| the longest silence | 1.3 to 2.2 | 1.2 to 1.7 |
+| the peers' median retransmission timeout, at its highest | 3.7 to 5.8 | 2.9 to 3.8 |
+| runs in which some peer's was seen above 7.5, of eight | 4 | 1 |
+| until the node is in service | 3.5 to 8.3 | 4.9 to 5.7 |
+| 60 new routes, sent 13 s after the restart, in eight runs: until a client has 42 | 2.6 to 5.3 | 1.1 to 1.8 |
+| until it has all | 9 to 16 | 25 to 32 |
+| **`narrowed_second_takeover`,** four runs each: sessions ended | 0 | 0 |
+| the longest silence | 1.3 to 1.9 | 1.4 to 1.6 |
+| **the same at 5 Mbit/s, with 20 s more before each restart,** six runs each: the longest silence | 2.5 to 3.0 | 1.4 to 2.1 |
+| the median timeout, 13 s after the first restart | 7.0 to 10.8 | 3.4 to 6.5 |
+| runs in which peers' hold timers expired | 4 | 0 |
+| runs in which ours did (bug 209) | 1 | 3 |
+| sessions ended | 76, 38, 21, 13, 0, 0 | 4, 2, 1, 0, 0, 0 |
+
+**Cost.** On such cards the returning node takes about twice as long to read its shards, and their routes wait that long. Neither program had restored all copies within the 53 s, so the time until settled is not known.
+The feed is what matters: four runs with each half alone showed the gain with the feed's limit, and none with that of the Loc-RIB.
+
+**Tests.** The story `a_restart_during_a_lasting_flood_on_narrow_cards_takes_no_other_node_out` failed before. `a_returning_node_must_yield_only_while_…`, in `replication/tests.rs`, says when the limit holds,
+and `a_channel_that_is_held_back_…`, in `mesh/tests.rs`, that all still arrives. The smaller pieces have no test of their own, and no second reader has tried to break the change.
+
+What is left to try is to keep the card's queue short, as for bug 135.

@@ -27,6 +27,8 @@ pub(crate) struct Decisions {
     pub(crate) applied: LogIndex,
     pub(crate) snapshot: LogIndex,
     copying: Option<Copying>,
+    /// What a newcomer may have on its way from us, if not all that it asks for.
+    pub(crate) spare_bytes: Option<usize>,
     outbox: VecDeque<(NodeId, Bytes)>,
 }
 
@@ -153,7 +155,8 @@ impl Decisions {
 
     pub(crate) fn handle_copy(&mut self, from: NodeId, message: &[u8], view: &View, now: Instant) {
         let (table, copying) = ((&self.table, self.applied), self.copying.as_mut());
-        let answer = copy::handle_message((from, message), table, copying, view, now);
+        let answer =
+            copy::handle_message((from, message), table, copying, self.spare_bytes, view, now);
         self.outbox.extend(answer.map(|answer| (from, answer)));
     }
 

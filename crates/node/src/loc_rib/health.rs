@@ -53,7 +53,10 @@ impl Health {
             } => {
                 self.sessions.insert(group, (cursors, longest_hold_time));
             }
-            ToApplying::LocRibCopy(..) | ToApplying::RoutesBytes(_) | ToApplying::Laggards(..) => {}
+            ToApplying::Spare(_)
+            | ToApplying::LocRibCopy(..)
+            | ToApplying::RoutesBytes(_)
+            | ToApplying::Laggards(..) => {}
         }
     }
 

@@ -221,6 +221,7 @@ impl Applying {
                     self.decisions.handle_copy(from, &bytes, view, now);
                     any = true;
                 }
+                (ToApplying::Spare(bytes), _) => self.decisions.spare_bytes = bytes,
                 (ToApplying::RoutesBytes(bytes), _) => self.tombstones.routes_bytes = bytes,
                 (ToApplying::Laggards(node, all), _) => self.tombstones.note(node, all, now),
                 (report, _) => self.health.note(report, now),

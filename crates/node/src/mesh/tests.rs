@@ -118,3 +118,22 @@ fn a_node_that_is_busy_with_a_frame_is_no_faulty_link_from_either_end() {
     (0..200).for_each(|_| assert_eq!(step(false), (0, 0)));
     assert_eq!((0..60).map(|_| step(true).0).max(), Some(1));
 }
+
+#[test]
+fn a_channel_that_is_held_back_has_less_in_flight_and_still_delivers_all() {
+    for (limit, at_once) in [(None, 8), (Some(FRAME_BYTES), 1), (Some(0), 1)] {
+        let (mut a, mut b) = pair();
+        a.hold_back(|_| limit);
+        (0..16 * 2048).for_each(|_| _ = a.send(B, &(1u32 << 21)));
+        let mut arrived = 0;
+        while arrived < 16 * 2048 {
+            let count = carry(&mut a, &mut b).len();
+            assert!(count > 0, "{limit:?}");
+            if arrived == 0 {
+                assert_eq!(count.div_ceil(2048), at_once, "{limit:?}");
+            }
+            arrived += count;
+            carry(&mut b, &mut a);
+        }
+    }
+}

@@ -138,3 +138,47 @@ fn a_standby_keeps_only_its_share_of_the_chunks_in_an_owners_cache() {
     }
     assert!(b.bus.handovers[0].envelopes.len() >= 22);
 }
+
+#[test]
+fn a_returning_node_must_yield_only_while_slots_wait_for_a_standbys_link_that_has_a_queue() {
+    let spare_bytes = |queue_ms, bytes: usize, is_joining: bool| {
+        let (mut a, mut b) = (End::new("a"), End::new("b"));
+        for (bytes, round_trip_ms) in [(100, 1), (64 << 10, queue_ms), (bytes, queue_ms)] {
+            let order = EncodedOrder {
+                slot: SLOT,
+                epoch: a.view.slot(SLOT).epoch,
+                body: vec![0; bytes].into(),
+                chunks: Default::default(),
+            };
+            a.handle(ToReplication::Ship(Shipment {
+                to: b.view.me,
+                seen: a.view.map.version,
+                order,
+                ticket: None,
+                left_bytes: 0,
+            }));
+            a.stage.flush(a.now);
+            a.now += Duration::from_millis(round_trip_ms);
+            while let Some((_, frame)) = a.stage.mesh.poll_frame() {
+                b.stage.mesh.handle_frame(a.view.me, frame);
+                b.send_to(&mut a);
+                a.stage.step(&mut a.bus, a.now);
+            }
+        }
+        if is_joining {
+            let slots = &mut std::sync::Arc::make_mut(&mut a.view.map).slots;
+            let holder = slots[0].standbys[0];
+            slots[1].joiners.push(holder);
+            a.stage.follow(&a.view, &mut a.bus, a.now);
+        }
+        a.stage.spare_bytes()
+    };
+    assert_eq!(spare_bytes(300, 4 << 20, false), Some(8 << 10));
+    assert_eq!(spare_bytes(1, 4 << 20, false), None, "no queue");
+    assert_eq!(spare_bytes(300, 100, false), None, "nothing waits");
+    assert_eq!(
+        spare_bytes(300, 4 << 20, true),
+        None,
+        "it is the returning node's"
+    );
+}

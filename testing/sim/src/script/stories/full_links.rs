@@ -135,9 +135,8 @@ fn a_far_node_gets_its_copies_during_a_flood() {
     });
 }
 
-/// The links of one card take each other's queue for distance.
+/// The links of one card take each other's queue for distance, so the restarted node's must yield.
 #[test]
-#[should_panic(expected = "was taken out of service")]
 fn a_restart_during_a_lasting_flood_on_narrow_cards_takes_no_other_node_out() {
     const CROWD: usize = 30;
     let crowded = |plan: &mut Plan| {
