@@ -77,6 +77,13 @@ These are real processes on a busy machine, old and new side by side. Times are 
 The feed is what matters: four runs with each half alone showed the gain with the feed's limit, and none with that of the Loc-RIB.
 
 **Tests.** The story `a_restart_during_a_lasting_flood_on_narrow_cards_takes_no_other_node_out` failed before. `a_returning_node_must_yield_only_while_…`, in `replication/tests.rs`, says when the limit holds,
-and `a_channel_that_is_held_back_…`, in `mesh/tests.rs`, that all still arrives. The smaller pieces have no test of their own, and no second reader has tried to break the change.
+and `a_channel_that_is_held_back_…`, in `mesh/tests.rs`, that all still arrives. The smaller pieces have no test of their own.
+
+**A second reader** compared old and new in the simulator, with 2 to 30 peers that flood without a pause. Each figure but the first is from one run.
+On other seeds of that story, at 12, 16 and 20 Mbit/s, a healthy node was taken out in 18 runs of 38 before, in 5 of 37 with the change, and in 4 of 37 with the feed's limit alone.
+So the gain is real, but the story passes by luck: with the feed's limit alone, one of its own timings fails. After a death with no restart, old and new gave the same times.
+After a restart, the limit costs also on wider cards. Where links had just grown to a round trip of 50 ms, another peer's routes waited 8.4 s for 3.6 at 100 Mbit/s, 9.3 for 4.0 at 50, and 14.7 for 6.9 at 30.
+On links that were that long from the start, they waited 3.9 s for 4.5 at 50 Mbit/s, and 9.0 for 7.5 at 30. One narrow standby holds the feed back also to a node whose own link is wide:
+with links of 10 Mbit/s to one node of three, the copies were restored after 35 s for 16, and in another such run a healthy node was taken out, which the old program kept.
 
 What is left to try is to keep the card's queue short, as for bug 135.
