@@ -7,7 +7,7 @@ At 30 Mbit/s one was taken out as silent, in one of about 60 runs with a near jo
 `MOST_DETOUR` in `links/credit.rs` allows 200 ms of that. At 50 Mbit/s the queue also reached 170 ms in bursts of one link, which this does not explain.
 
 **Test.** `a_restart_during_a_lasting_flood_on_narrow_cards_takes_no_other_node_out` was expected to fail, and passes since what a returning node fetches yields ([bug 207](bug-207-restart-on-fallen-cards.md)).
-The cause remains, and the last section has the test that still shows it. Neither was run with real processes.
+That is partly luck: on other seeds a healthy node still goes out in 5 runs of 37, where it was 18 of 38. The cause remains, and the last section has the test that still shows it. Neither was run with real processes.
 
 **What was tried,** on that story:
 

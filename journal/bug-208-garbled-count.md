@@ -4,7 +4,7 @@
 
 **The cause** is in the count. Fifteen tests run themselves again in a network namespace, and those processes all wrote to the same output. Rust's test harness writes its last line in three pieces.
 So two that end together can leave `test result: test result: okok. 1 passed; 0 failed`. `scripts/test.sh` added up the fourth and sixth words of such lines, which there makes no pass and one failure, in place of two passes.
-The tests for bugs 201 and 204 made that likely: there were now four such tests, close in order, that end at once. Run 1,500 times, those four always passed, and 22 times a failure was counted. In 20 of them exactly two passes were missing, as in CI.
+The newest of them made that likely: there were now four such tests, close in order, that end at once. Run 1,500 times, those four always passed, and 22 times a failure was counted. In 20 of them exactly two passes were missing, as in CI.
 
 **The fix.** A test now keeps the output of its second run, and shows it if it fails. It also checks that the second run was of exactly one test, which it did not before.
 And whether the tests failed is now decided by cargo's status alone, so no stray line can do that again. In 1,500 runs the count was then always the same. The total is fifteen lower, as those tests had counted twice.

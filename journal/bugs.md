@@ -212,7 +212,7 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 204 | [a change ended every node that could start no thread](bug-204-no-thread-for-a-change.md) | mended |
 | 205 | [a small peer pays when new work passes seven eighths](bug-205-work-passes-seven-eighths.md) | **open in part** |
 | 206 | [after a release in mid-pass, a client with ADD-PATH lost its last path](bug-206-last-path-after-a-release.md) | mended |
-| 207 | [a restart on cards that had just fallen to 8 Mbit/s ended sessions, once](bug-207-restart-on-fallen-cards.md) | **open** |
+| 207 | [a restart on cards that had just fallen to 8 Mbit/s ended sessions, once](bug-207-restart-on-fallen-cards.md) | **open in part** |
 | 208 | [`make test` counted a failure although every test had passed](bug-208-garbled-count.md) | mended |
 | 209 | [a move after a long flood on narrow cards ends a session with our hold timer](bug-209-second-move-on-narrow-cards.md) | **open** |
 
