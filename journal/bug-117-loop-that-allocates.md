@@ -66,7 +66,7 @@ An offender is known only once it has been tried, and to refuse all input meanwh
 | A SIGTERM in the last moment was caught by the old process and forgotten, so `systemctl stop` would have waited for ever. | It ends the process (`term`). |
 | With a mistake in its configuration file, the node handed over and then could not start. So a peer ended a node. | It first reads the file, its certificates and its tokens, and serves on until they are sound (`file`). A file that breaks during the hand-over still ends it. |
 
-The new process had the same capabilities (also with an ambient CAP_NET_RAW alone), signal masks, affinity, priorities, limits and number of descriptors. It was not run under systemd or in a container.
+The new process had the same capabilities (also with an ambient CAP_NET_RAW alone), signal masks, affinity, priorities, limits and number of descriptors. It has since [run under systemd](outside-check.md#long-runs-and-checks-by-hand-at-a45dbd7), on machines of `systemd-nspawn`.
 Two nodes, and three with one down or drained, served on. Five with one down restarted in turn, and a drained node came back drained. Sixty offenders with the six other planted bugs caused no restart, also with routes at 65% of their share.
 `hoarding_loop` let any restart excuse any node's being taken out. Now it excuses only that node, once, and until it is ready.
 

@@ -82,7 +82,51 @@ versions of the rules while more than one may be in force. A withdrawal to a sou
 
 ## The latest result
 
-At `74597fd` a second reader ran all 55 parts, 168 cases and 17 scenarios, once each. [The list of promises](../docs/promises.md) has the result for each row.
+At `3fb0f75` a second reader ran all 55 parts, 169 cases and 18 scenarios, once each. [The list of promises](../docs/promises.md) has the result for each row.
+**All parts and scenarios passed. Six cases failed, all of open bugs and all as expected.** No new bug showed.
+
+| case | bug | what it showed |
+| --- | --- | --- |
+| `FORM=unlike PREFIXES=1 UPDATES=40000 long_path_filter_restart` | 47 | Another peer's changes took over 30 s. |
+| `narrow_card`, also with `NODE=leader` | 81 | The node was not taken out. |
+| `PAUSE=0 hoarding_loop` | 117 | A node held 509 MiB of its 256. |
+| `NICE=-10 loop_on_a_starved_node` | 118 | The node was taken out. |
+| `slow_load` | 149 | The load took 7.99 s, for a target of 6. `kestrel`, which runs inside it, passed. |
+
+`narrowing_paced_takeover` (207) and `narrowed_second_takeover` (209) passed. They show their bugs only now and then, so both bugs stay open.
+`try-package.sh` and `try-systemd.sh` passed, and so did `try-upgrade.sh`, from `bc80388` to this program and back.
+
+The parts, the cases and all of `half-broken` ran eight at a time on four cores each, with three quiet cases beside them at first, and twelve small scenarios on eight cores each.
+`kestrel`, `kestrel-kill`, `kestrel-midtable`, `kestrel-flap` and `eighty-feeds` each had the whole machine.
+
+**Not checked at this commit:**
+
+- `make bench`, and the runs of the next section but for those three scripts. The tutorial is left to `make test`.
+- The latest changes for bugs 200 and 205, which have no case of their own. This check shows only that the other checks pass with them.
+- The open bugs that only unit tests and the simulator show. A pass here says nothing about them.
+
+## Long runs and checks by hand, at `a45dbd7`
+
+These ran just before the latest changes for bugs 200, 205 and 207, on four cores each of a busy machine. **No promise was broken.**
+
+| | |
+| --- | --- |
+| `chaos`, seed 4, the whole hour | Passed, with 835 million advertisements checked and no session lost. The latest route took 1.54 s, and memory peaked at 130 MiB. The longest takeovers were 1.67 and 1.61 s, which is over the 1.5 s that `kestrel-kill` must meet. Both those minutes had a cut link to the peers, but we did not find which fault it was. |
+| `soak`, whole | Passed, with 105 million advertisements checked. **Its memory rises ever more slowly, but had not stopped.** The fullest node had peaked at 115 MiB after 6 minutes, 123 after 15, 128 after 27 and 130 after 35, and at 145 in the last `peel`s. |
+| With seed 5: `reimport`, `partition-sixteen`, `far-clients`, `deaths`, `restart`, `pause`, `sites`, `poison`, `full-links`, `narrow`, `hostile`, `interop`, `half-dead`, `maintenance` | Passed. |
+| `make demo`, `try-package.sh`, `try-systemd.sh`, and `try-upgrade.sh` from `bc80388` and back | Passed. |
+| The restart of [bug 117](bug-117-loop-that-allocates.md) under systemd | A copy of `try-systemd.sh`, not kept, had the planted bugs, 256 MiB and four offenders. In two runs of two, each node replaced itself and became ready again. Its unit stayed active with the same process id, and both BIRDs kept their sessions and routes. |
+| The last two mends of [bug 203](bug-203-cached-pass-in-a-gap.md) | Each was undone by itself. Its own test then failed, and the other's passed. |
+
+The first run of that copy then failed by its own mistake. It sent four more offenders and wanted every node to restart again, but one node met only three loops, and stayed at 91 MiB.
+The second run left that step out, and passed all the script's own steps after the restarts.
+
+In the plain `try-systemd.sh`, `cluster stop` said that not every peer could be sent a Cease, though all nodes were well. The likely reason is that its BIRDs call again after about 0.8 s, just when the command looks for open connections.
+In a run whose logs we read, both got a Cease, called again and got another, and the command did not say so. Nor did it in four runs with peers that do not call again.
+
+## The result at `74597fd`
+
+At `74597fd` a second reader ran all 55 parts, 168 cases and 17 scenarios, once each.
 **All parts and scenarios passed. Seven cases failed, and one of them was not expected to.**
 
 | case | bug | what it showed |
