@@ -82,6 +82,9 @@ We kept only the figures of `kestrel-kill`.
 
 `load`, `join` and memory cost what they did. The p99 of a burst with a death is a third higher than at `e0e26f4`, where at `1111831` it was an eighth; the newer commit's own figures are much as they were then.
 
+Later changes were not measured in this way. The files of bugs [200](bug-200-rack-without-one-ip-version.md), [205](bug-205-work-passes-seven-eighths.md) and [207](bug-207-restart-on-fallen-cards.md) have their costs.
+The largest is that of 207: while a flood fills a link between nodes, a returning node can take twice as long to read its shards.
+
 ## Formats and the protocol
 
 **A running cluster cannot be upgraded across these fixes.** The protocol went from version 4 to 5 and then to 6, and `oldest` is 6 too, so old and new nodes do not link.

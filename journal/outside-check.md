@@ -99,6 +99,10 @@ At `3fb0f75` a second reader ran all 55 parts, 169 cases and 18 scenarios, once 
 The parts, the cases and all of `half-broken` ran eight at a time on four cores each, with three quiet cases beside them at first, and twelve small scenarios on eight cores each.
 `kestrel`, `kestrel-kill`, `kestrel-midtable`, `kestrel-flap` and `eighty-feeds` each had the whole machine.
 
+The outside checker of Kestrel's size passed `maintenance-night` once and `split-fabric` twice on this program, on 24 cores. In two of those runs the slowest phase converged in 18.0 s or less.
+The first `split-fabric` shared its cores with a build and with the checks above. There the return of all 1,260 peers took 29.8 s, against 12.5 s in the second.
+At `a45dbd7` it had passed them four and three times, within 18.1 s.
+
 **Not checked at this commit:**
 
 - `make bench`, and the runs of the next section but for those three scripts. The tutorial is left to `make test`.
