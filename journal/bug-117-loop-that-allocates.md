@@ -8,7 +8,7 @@
 No call counts for more than a quarter of a limit, so a sound unit may grow a few tables of any size. Sessions' parsing and regular expressions keep the higher limit (`guard::roomy`).
 What is lost comes out of the share for routes, up to half of it.
 
-**Tests.** `a_loop_that_allocates_loses_little_and_a_stage_that_grows_tables_is_left_alone`, `an_interruption_frees_nothing_of_an_expressions_cache` and `what_interruptions_have_lost_comes_out_of_the_share_for_routes`.
+**Tests.** `a_loop_that_allocates_loses_little_and_a_stage_that_grows_tables_is_left_alone` and `what_interruptions_have_lost_comes_out_of_the_share_for_routes`.
 
 **Cost.** A few loads for each allocation. The first such loop loses 32 MiB, or 64 with a vector that doubles, and each later one 2 or 4. A loop in parsing, or in a choice among over 1,024 paths, loses the larger amount each time.
 After such a loop, peers that grow are closed sooner. And a sound route that needs over 2 MiB in one quick unit would then be blamed.

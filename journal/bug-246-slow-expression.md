@@ -15,7 +15,7 @@ With over 2,048 states it is refused, with a remedy. A saved one still starts, a
 **The tests** are `a_long_list_of_ases_is_one_lookup_for_each_character_however_it_is_written` and `an_expression_without_a_bound_is_refused_and_a_saved_one_has_its_cost`, and the case `slow_expression_quarantines_upstream`.
 `a_table_agrees_with_a_general_engine` holds the tables against the `regex` crate.
 
-**The cost.** Some valid expressions are refused, such as a hundred alternatives like `_A_.*_B_`, which need a term each. Many terms that each have dozens are still accepted and too costly: that is bug 334. A filter of 20,000 lines of `bgpq4` keeps 135 MiB in use instead of 410, which narrows bug 275.
+**The cost.** Some valid expressions are refused, such as a hundred alternatives like `_A_.*_B_`, which need a term each. Many terms that each have dozens were still too costly, until [bug 334](bug-334-general-search-takes-nodes-out.md) did away with the general engine. A filter of 20,000 lines of `bgpq4` keeps 135 MiB in use instead of 410, which narrows bug 275.
 
 **Wrong guesses.** At first every expression could have 4,096 rows, any other was refused, and a saved one was searched with no cache. A tester of the fix showed that 3,000 short terms that count hops
 then took so long to read that all sessions ended (`short_filter_ends_sessions`, `short_filter_is_slow_to_read`), that `(_A)+$|...` was refused, and that a saved one took minutes over a plain table.

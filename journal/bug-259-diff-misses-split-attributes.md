@@ -1,24 +1,13 @@
-# Bug 259: `diff` says "No session is reset" for an import policy that splits shared attributes, and the feed is closed
+# Bug 259: `diff` said "No session is reset" for an import policy that splits shared attributes, and the feed was closed
 
 **Who found it.** A tester of the commands and the API.
 
-**Promise.** docs/configuration.md, "Changing it": "`diff` and `apply` name every session that the change ends", and in its table: "Import policy, locations or the number
-of paths sent change, and at worst routes could then fill half of their share of a node's memory. | `May end`". docs/guarantees.md, P7: "No `stratus` command and no SIGTERM ends a session that it did not name beforehand".
+**How it showed.** A feed had 200,000 prefixes, twenty to a set of attributes. A new policy set a MED for each of twenty /8s. Routes went from 29% of their share to over 70%, and the feed was closed.
 
-**Trigger.** Budget 256 MiB. One silent feed has 200,000 prefixes, twenty to a set of attributes of about 280 bytes. Routes take 29% of their share.
-A new import policy has twenty terms, each of which sets a MED for one /8. It lets in nothing new and adds no community.
+**The cause.** The forecast counted only the bytes that a policy adds, and not that one which edits by prefix can give each prefix a set of its own.
 
-**Seen.** `diff` and `apply` both print "No session is reset." Within a few seconds routes pass 70%, the feed gets Cease 6/8 and is held down for 300 s
-("its routes went on growing when n1 was short of memory"), and the client loses all 200,000 routes. 3 of 3 runs. `CONTROL=1` (all terms set the same MED): 30%, no session ends.
+**The fix.** If any import policy both tells prefixes apart and edits, every route is reckoned at its unshared size (`api/forecast.rs`).
 
-**Cause.** crates/stratus/src/api/forecast.rs, `may_outgrow`. Its growth is `refused * average + routes * most_added_bytes`, which is zero here. But a policy that edits by prefix
-makes one imported set for each class of destination (`Classes::set_for`), in the shards and again in every node's Loc-RIB. `unshared_route_bytes`, which bug 48 added, is counted only if `is_ranked`.
-It is needed also when some import policy is selective and edits. Read, and borne out by the control; no fix was tried.
+**The test** is `it_is_foreseen_that_edits_by_prefix_split_the_attributes_that_routes_share`, and the case `diff_misses_split_attributes`.
 
-**The same elsewhere.** diff_misses_long_refused_routes: the same function's other term. A policy that adds a community by prefix has the same hole, as only the 12 added bytes count.
-
-**How ordinary.** Plain use: LOCAL_PREF, MED or a tag by prefix list. It needs a share that such unsharing can fill, so long attributes, many classes or a modest budget.
-
-**The fix.** None has been tried yet.
-
-**The test** is the case `diff_misses_split_attributes`, which is expected to fail.
+**The cost.** With such a policy in force, `May end` comes at every change of import once the unshared routes would pass about a fifth of the share, even if that policy stays as it is.

@@ -1,18 +1,15 @@
-# Bug 276: With 60,000 AS-path terms, `peer disable` of an idle address has healthy nodes taken out
+# Bug 276: with 60,000 AS-path terms, `peer disable` had healthy nodes taken out
 
 **Who found it.** A tester of faults and limits.
 
-**Promise.** docs/configuration.md: "A configuration may be tens of megabytes long. Routes keep flowing while it is sent to the nodes ... allow about a second for every 3 MB". No sentence says outright that a command takes no node out, and no session ended, so P7 held.
+**How it showed.** With an import policy of 60,000 terms, each `peer disable` of an idle address took 20 to 28 s, and had a node taken out because its worker was stuck.
 
-**Trigger.** No fault. An import policy of 60,000 terms like `_100000_` (5 MB). `peer disable` or `peer enable`.
+**The cause.** As far as it was traced: each node is asked to read a change before it goes into the log, but one that had not answered in time was passed over, and its worker then compiled the text itself. The node's API, dialer and reader were all compiling copies side by side, which made it late.
 
-**Seen.** "taking a node out of service: its worker is stuck", 6 times in 6 commands, in 3 runs of 3. Each command took 20 to 28 s. Peers heard nothing for up to 2.5 s with a hold time of 3 s, and 2.9 s with 9 s. The nodes took 2.4 to 4.6 GB each (see path_filters_pass_the_budget).
-Control (the same policy, no command): none in 36 s. The three nodes had four cores to themselves, on a shared machine.
+**The fix.** A process compiles a text once ([bug 275](bug-275-path-filters-pass-the-budget.md)), and a worker takes that copy. A large change goes into the log only when every node in service has read it. A slow node is asked three times, and then the change is refused. A rollback or a forced removal does not wait so. Other questions no longer wait behind that one, and the API answers meanwhile.
 
-**Cause.** Not found. One guess, that the old configuration is freed on the worker's thread, fits: the first `apply`, which replaces a short one, took no node out.
+**The test** is the case `disable_takes_a_node_out`, in which a command now takes 5 s, and peers hear nothing for 0.4 s at most. `a_text_is_compiled_once_while_anybody_holds_it` checks the sharing.
 
-**How ordinary.** Plain use, with a very long policy. The script needs up to 11 GB.
+**The cost.** A large change is refused while a node in service does not answer.
 
-**The fix.** None has been tried yet.
-
-**The test** is the case `disable_takes_a_node_out`, which is expected to fail.
+**Wrong guesses.** The first guess was that the old configuration was freed on the worker's thread.

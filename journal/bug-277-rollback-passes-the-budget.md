@@ -1,18 +1,13 @@
-# Bug 277: `config rollback` takes a node past its memory budget with a configuration that `apply` refuses
+# Bug 277: `config rollback` took a configuration for which `apply` found no room
 
 **Who found it.** A tester of faults and limits.
 
-**Promise.** docs/configuration.md: `budget_mib` is "the most that a node takes". The refusal for want of room is promised for "`diff`, `apply` and the commands below", which leaves rollback out.
+**How it showed.** Routes filled 87% of their share of 256 MiB. A rollback to a file of 5.7 MiB took nodes to 272 MiB, in two runs of four. `apply` refused the same text.
 
-**Trigger.** A budget of 256 MiB. A file of 5.7 MiB was in force while the nodes were idle. Routes now fill 87% of their share (the documents advise under half). `config rollback`.
+**The cause.** Only a text was held against the nodes' room, and not an earlier version.
 
-**Seen.** It says "No session is reset". The highest peak of a node was 262, 272, 256 and 254 MiB, so 2 runs of 4 failed, and narrowly. Routes then filled 126% of their share. No session ended, also when a feed added 500 prefixes. At 62% and 74% the peaks were 210 and 239 MiB.
-Control (`apply` of the same text): refused, "takes 205 MiB on each node ... a budget of 256 MiB has 56 for that"; peak 179 MiB.
+**The fix.** Both go through `read_if_it_fits` ([bug 275](bug-275-path-filters-pass-the-budget.md)). Only the way back from a trial is exempt, as the timer would take it anyway. `config show` no longer compiles the earlier version that it prints.
 
-**Cause** (read). `settings::propose` (crates/stratus/src/api/settings.rs) calls `parse_if_it_fits` only for a text, not for `Source::Version`. SIGTERM, was not tried.
+**The test** is `so_is_a_rollback_to_one`, and the case `rollback_passes_the_budget`. That case's feeds now come in smaller steps at the end, since a whole step could pass seven eighths and have feeds closed before the rollback. Its limits are the same.
 
-**How ordinary.** Rare: a nearly full cluster, and a long earlier version.
-
-**The fix.** None has been tried yet.
-
-**The test** is the case `rollback_passes_the_budget`, which is expected to fail.
+**The cost.** A rollback can be refused until the budget is raised.

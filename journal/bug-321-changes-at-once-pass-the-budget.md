@@ -1,18 +1,13 @@
-# Bug 321: Commands side by side take a node past its budget, if the configuration is long
+# Bug 321: commands side by side took a node past its budget, if the configuration was long
 
 **Who found it.** A tester of the operator's tools.
 
-**Promise.** docs/configuration.md, O20: `budget_mib` is "the most that a node takes". "`diff`, `apply` and the commands below refuse a change for which some node has no room ... An idle node with 256 MiB has room for 6 MiB."
+**How it showed.** With a configuration of 5 MB, thirty `peer disable` at once took a node to 329 MiB of its 256. All but one were then refused for the conflict.
 
-**Trigger.** Three idle nodes with 256 MiB, and a configuration of 5 MB. A script runs `peer disable` for thirty peers side by side, through one node.
+**The cause.** The room was checked for one change, and each request compiled its own before it waited for its turn.
 
-**Seen.** That node's peak is 312 to 329 MiB. 3 of 3 runs. With twelve commands it was 238. All but the first to finish are refused for the conflict, but only after each has been parsed on every node.
-Control (one after another): 210 MiB.
+**The fix.** A command takes its turn first, and only then looks at the configuration, so all thirty succeed. Long requests are read one at a time. And a node holds only one large configuration for the log, whichever nodes the commands came through.
 
-**Cause (read).** `Api::edit_on` and `propose` (stratus/src/api/settings.rs) check the room for one change, and parse the new configuration, before `replace` takes the lock `changing`. So each waiting request holds a `Config` of its own. It is not held against the version in force when its turn comes, either.
+**The test** is `commands_side_by_side_take_turns_and_each_builds_on_the_last`, with `a_node_holds_one_large_change_for_the_log_at_a_time` and the case `changes_at_once_pass_the_budget`.
 
-**How ordinary.** Plain use by a parallel script, with a configuration that is long for the budget.
-
-**The fix.** None has been tried yet.
-
-**The test** is the case `changes_at_once_pass_the_budget`, which is expected to fail.
+**The cost.** `diff` waits for a change through the same node. Of two large changes through different nodes both may be refused, and a large one that fails bars any other for 10 s.

@@ -1,28 +1,19 @@
-# Bug 334: An accepted AS-path filter lets one peer end every session, and takes nodes past their budget
+# Bug 334: an accepted AS-path filter let one peer end every session, and took nodes past their budget
 
 **Who found it.** A tester of the fix of bug 246.
 
-**Promise.** G19: "nothing that a peer sends or fails to read costs another its session or routes, takes a node out, or takes it past its memory". O20: "A node takes no more memory than `budget_mib`".
+**How it showed.** A filter had 200 terms, each with fifty alternatives like `_A_.*_B_`. A peer sent 40 routes with 900 of the As. On export all twelve bystanders' hold timers expired, and on import nodes were taken out. With plain paths the nodes took 348 MiB of 256.
 
-**Trigger.** 200 terms, each with fifty alternatives `_A_.*_B_`, which is the form that the refusal now advises. They are accepted. An eBGP peer sends 40 routes with paths of 900 of the As.
+**The cause.** An expression without a table went to the `regex` crate's engine, and was reckoned as if its cache always hit. A peer can make it miss at every character. No budget counted the caches.
 
-**Seen,** on 1ebbe7dd, three nodes with a budget of 256 MiB:
+**The fix.** No search has a cache any more, and each is reckoned at its worst.
 
-| | |
-| --- | --- |
-| `SIDE=export` | all 12 bystanders' hold timers expire, 335 to 439 MiB |
-| on import | nodes are taken out 9 times in 20 s ("its worker is stuck"), 353 to 404 MiB in 2 runs of 2, no route arrives. With 100 terms, 5 times, and others' routes wait 6.6 s |
-| `LENGTH=5 ROUTES=50000`, plain paths | 342 to 348 MiB, and 16,000 routes in 20 s |
-| `CONTROL=1` | passes, 2 of 2, 61 MiB |
+- Up to 64 alternatives that have no table together get one each. The filter of the case is now such.
+- Sixteen expressions of a configuration may have a table of 4,096 rows however short they are, so that the usual `.{200,}` has one. Equal expressions are compiled once.
+- Any other is searched by following its states, and a character is reckoned at all of them. Those of over 128 states may have 16,384 between them in a new policy.
 
-**Cause.** b57fc0d6 gives an expression without a table back to the general engine (`Automaton::General`), and bounds only each single one (2,048 states), not their sum.
-`cost_of_character` reckons `1 + states / 256`, as the engine "hardly ever repeats a step". With `_A_.*_B_` the peer chooses the subset of As seen, so nearly every step is new and costs all the states.
-Each expression also keeps a cache of its own (about 1.7 MiB here), which no budget counts. Reckon the true cost, or bound the sum of the states of general expressions in a new configuration, and bound their caches.
+**The test** is the case `general_search_takes_nodes_out`, with `alternatives_that_skip_ases_get_a_table_each`, `no_path_takes_more_steps_than_are_reckoned` and `a_search_keeps_no_memory_whatever_the_path`. `a_table_agrees_with_a_general_engine` now holds all three ways of searching against the `regex` crate.
 
-**Old or new.** b57fc0d6 reopens the class of 246 and 274: ccc9f07b refuses this file, and c5913ee fails in the same way (on import).
+Two tests asserted the false figure, that an expression without a table costs about as much as one with it, and now ask for its states. `an_interruption_frees_nothing_of_an_expressions_cache` went with the cache.
 
-**How ordinary.** The filter is unusual, but documented and advised. The memory needs only plain routes; the rest needs a peer with long paths.
-
-**The fix.** None has been tried yet.
-
-**The test** is the case `general_search_takes_nodes_out`, which is expected to fail.
+**The cost.** An expression without a table is slower on plain paths, and thousands of them lessen their peers' credit. A saved one with thousands of states is slow on the paths that keep those busy. What the index cannot rule out still adds up: that is [bug 47](bug-47-long-import-policy.md).

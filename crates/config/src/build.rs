@@ -14,10 +14,10 @@ use crate::error::Mistake;
 use crate::file::{self, At, File};
 use crate::location::{self, LocationId};
 use crate::longest::Longest;
-use crate::policy::{Age, Filter};
+use crate::policy::{Age, Compiler, Filter};
 use crate::secret::{HIDDEN, Secret};
 use crate::{Config, Group, Mode, NextHop, Node, Peer, Policy, Role, Router, Steering, Verdict};
-use crate::{memory, timing};
+use crate::{Footprint, memory, timing};
 
 pub(crate) const DEFAULT_CERTIFICATES: &str = "certs";
 
@@ -31,7 +31,14 @@ const AS_TRANS: u32 = 23456;
 
 pub(crate) type Checked<T> = Result<T, Mistake>;
 
-pub(crate) fn config(file: &File, text: &str, age: Age) -> Checked<Config> {
+/// Where the passwords stand in the text.
+pub(crate) fn secrets(file: &File) -> Vec<std::ops::Range<usize>> {
+    let passwords = file.group.values().flat_map(|group| &group.password);
+    Vec::from_iter(passwords.chain(&file.steering.password).map(At::span))
+}
+
+/// `most_bytes` is what its policies may take once compiled.
+pub(crate) fn config(file: &File, text: &str, age: Age, most_bytes: usize) -> Checked<Config> {
     let router = router(&file.router)?;
     require(
         router.addresses.iter().all(|&it| bgp::is_host(it)) || age == Age::Saved,
@@ -39,15 +46,14 @@ pub(crate) fn config(file: &File, text: &str, age: Age) -> Checked<Config> {
         "a service address is sent as a next hop, and no router can forward to one of these",
         "use unicast addresses that are not reserved, loopback or link-local",
     )?;
-    let policies = crate::policy::compile(file, age)?;
+    let mut compiler = Compiler::new(age, most_bytes);
+    let policies = compiler.policies(file)?;
     let locations = location::ids(&file.igp)?;
     let mut groups = BTreeMap::new();
     for (name, written) in &file.group {
         let group = group(name, written, &policies, &locations)?;
         groups.insert(name.as_str(), Arc::new(group));
     }
-    let passwords = file.group.values().flat_map(|group| &group.password);
-    let passwords = passwords.chain(&file.steering.password);
     let certificates = file
         .cluster
         .certificates
@@ -62,8 +68,9 @@ pub(crate) fn config(file: &File, text: &str, age: Age) -> Checked<Config> {
         memory_budget_bytes: memory::budget_bytes(&file.memory)?,
         peers: peers(&file.peer, &groups, &router)?,
         router,
+        footprint: Footprint::of_text(text).with(file, compiler.bytes),
         text: text.to_owned(),
-        secrets: passwords.map(At::span).collect(),
+        secrets: secrets(file),
     })
 }
 

@@ -120,14 +120,16 @@ impl Config {
     }
 
     fn edit(&self, change: impl FnOnce(&mut DocumentMut) -> Option<()>) -> Result<Config, Error> {
+        let turn = crate::shared::turn();
         let edited = self.text.parse().ok().and_then(|mut document| {
             change(&mut document)?;
             Some(document.to_string())
         });
-        Config::parse(&edited.ok_or_else(|| {
+        let edited = edited.ok_or_else(|| {
             let problem = "the configuration is laid out in a way that this command cannot edit";
             Error::new(problem, "edit the file, and use `stratus config apply`")
-        })?)
+        })?;
+        Config::parse_in(&turn, &edited, usize::MAX)
     }
 }
 

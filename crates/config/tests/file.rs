@@ -609,9 +609,18 @@ fn an_expression_without_a_bound_is_refused_and_a_saved_one_has_its_cost() {
         assert!(refusal.contains("bounded time"), "{refusal}");
         assert!(cost(Config::parse(&with(costly)).unwrap()) > 5 * cost(base()));
     }
+    // These have no table, and a character can take a step for each of their states.
+    for (counting, most) in [("1.{30}$", 40), ("_3356(_[0-9]+){0,10}$", 100)] {
+        let own = cost(Config::parse_new(&with(counting)).unwrap());
+        assert!((4 * 30..=most * cost(base())).contains(&own), "{counting}");
+    }
+    let many = |terms| {
+        let term = |n| format!("{{ match.as_path = '{n}(.{{30}}){{9}}$', then.med = 1 }}");
+        let terms = Vec::from_iter((0..terms).map(term)).join(",");
+        Config::parse_new(&format!("{BASE}\n[policy.many]\nterm = [{terms}]"))
+    };
+    assert!(many(50).is_ok() && many(70).unwrap_err().to_string().contains("bounded time"));
     for usual in [
-        "1.{30}$",
-        "_3356(_[0-9]+){0,10}$",
         "^.{255,}$",
         ".{200,}",
         "^[0-9]+(_[0-9]+){63,}$",

@@ -3,6 +3,8 @@
 //! An expression is matched against the path as text, `64500 64501 {64502,64503}`, and `_` stands
 //! for the edge of a number.
 
+use std::sync::Arc;
+
 use bgp::{AsPath, SegmentKind};
 use regex_syntax::{ParserBuilder, hir::Hir};
 use serde::{Serialize, Serializer};
@@ -14,20 +16,33 @@ const EDGE: &str = "(?:^|[ ,{}]|$)";
 
 pub(crate) type Text = SmallVec<[u8; 256]>;
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Expression {
-    written: Box<str>,
-    automaton: Automaton,
+    written: Arc<str>,
+    automaton: Arc<Automaton>,
 }
 
 impl Expression {
-    /// The error is a few words that say what is wrong.
-    pub(crate) fn new(written: &str) -> Result<Expression, String> {
+    /// The error is a few words that say what is wrong. For `spares`, see [`Automaton::new`].
+    pub(super) fn with_spares(written: &str, spares: &mut usize) -> Result<Expression, String> {
         let syntax = parse(&written.replace('_', EDGE))?;
         Ok(Expression {
-            automaton: Automaton::new(&syntax, written.len())?,
+            automaton: Automaton::new(&syntax, written.len(), spares)?.into(),
             written: written.into(),
         })
+    }
+
+    #[cfg(test)]
+    pub(super) fn new(written: &str) -> Result<Expression, String> {
+        Expression::with_spares(written, &mut 0)
+    }
+
+    /// The memory that it points to.
+    pub(super) fn bytes(&self) -> usize {
+        self.written.len()
+            + size_of::<Automaton>()
+            + self.automaton.bytes()
+            + 4 * size_of::<usize>()
     }
 
     /// As a plain regular expression.
@@ -52,10 +67,7 @@ impl Expression {
     }
 
     pub(crate) fn matches(&self, path: &AsPath, text: &mut Text) -> bool {
-        let text = Expression::spelt(path, text);
-        // A policy may have thousands of these, which together must not pass for an endless loop.
-        guard::progress();
-        self.automaton.matches(text)
+        self.automaton.matches(Expression::spelt(path, text))
     }
 
     /// `Display` gives the same text, but allocates and formats slowly.

@@ -4,13 +4,12 @@
 //! the configuration is read, and a search is then one lookup for each character, however long the
 //! expression is. It allocates nothing, and keeps no cache that a peer could thrash.
 //!
-//! A table may take time and memory only in proportion to its expression's length. One that would take
-//! more is left to a general engine, whose search can cost as much as the expression has states for each
-//! character. A new configuration may have no such expression with many states.
+//! A table may take time and memory only in proportion to its expression's length. If it would take
+//! more, each alternative gets a table of its own. Failing that too, a search follows the expression's
+//! states, and each character is reckoned at all of them, as a peer can keep most of them busy.
 
 use foldhash::fast::FixedState;
 use hashbrown::HashMap;
-use regex_automata::meta::Regex;
 use regex_automata::nfa::thompson::{self, NFA, State, WhichCaptures};
 use regex_automata::util::primitives::StateID;
 use regex_syntax::hir::{Class, Hir, HirKind, Look, Repetition};
@@ -33,10 +32,11 @@ const ROWS_PER_BYTE: usize = 2;
 /// To make it may take so many steps for each row that it may have.
 const STEPS_PER_ROW: usize = 256;
 const MOST_NFA_BYTES: usize = 64 << 20;
-/// With so many states, a general search of the longest path takes a second at worst.
+/// A few expressions of each configuration may have so many rows, however short they are.
+const SPARE_ROWS: usize = 4096;
+/// No search takes more lookups than these for a character, or follows more states.
+const MOST_TABLES: usize = 64;
 const MOST_GENERAL_STATES: usize = 2048;
-/// A general engine remembers its steps, and with fewer states than these it hardly ever repeats one.
-const STATES_PER_LOOKUP: usize = 256;
 /// Branches share their beginnings down to so many forks, which bounds the stack.
 const MOST_FORKS: usize = 48;
 
@@ -44,14 +44,14 @@ const MOST_FORKS: usize = 48;
 const MATCHED: u32 = u32::MAX;
 const FAILED: u32 = u32::MAX - 1;
 
+/// A search begins in the first row.
+type Table = Box<[Row]>;
+
 #[derive(Debug)]
 pub(super) enum Automaton {
-    /// A search begins in the first row.
-    Table(Box<[Row]>),
-    General {
-        regex: Regex,
-        states: usize,
-    },
+    /// A text matches if it does so in any of them.
+    Tables(Box<[Table]>),
+    General(NFA),
 }
 
 #[derive(Debug)]
@@ -79,59 +79,110 @@ struct Stepper<'a> {
 }
 
 impl Automaton {
-    /// `written_bytes` is the length of the expression, by which its table is limited.
-    pub(super) fn new(syntax: &Hir, written_bytes: usize) -> Result<Automaton, String> {
-        let options = (thompson::Config::new().utf8(false))
-            .which_captures(WhichCaptures::None)
-            .nfa_size_limit(Some(MOST_NFA_BYTES));
-        let nfa = (NFA::compiler().configure(options))
-            .build_from_hir(&factored(&trimmed(syntax), MOST_FORKS))
-            .map_err(|error| error.to_string())?;
-        if let Some(rows) = Stepper::new(&nfa).table(FREE_ROWS + ROWS_PER_BYTE * written_bytes) {
-            return Ok(Automaton::Table(rows));
-        }
-        let mut general = Regex::builder();
-        general.configure(Regex::config().utf8_empty(false));
-        Ok(Automaton::General {
-            regex: (general.build_from_hir(syntax)).map_err(|error| error.to_string())?,
-            states: nfa.states().len(),
-        })
+    /// `written_bytes` is the length of the expression, by which its tables are limited. To try a larger
+    /// one takes one of the `spares`.
+    pub(super) fn new(
+        syntax: &Hir,
+        written_bytes: usize,
+        spares: &mut usize,
+    ) -> Result<Automaton, String> {
+        let (syntax, most_rows) = (trimmed(syntax), FREE_ROWS + ROWS_PER_BYTE * written_bytes);
+        let nfa = nfa_of(&syntax)?;
+        let whole = |most_rows| Some(vec![Stepper::new(&nfa).table(most_rows)?]);
+        let tables = whole(most_rows)
+            .or_else(|| tables_of(&alternatives(&syntax)?, most_rows))
+            .or_else(|| {
+                *spares = spares.checked_sub(1)?;
+                whole(SPARE_ROWS)
+            });
+        Ok(tables.map_or(Automaton::General(nfa), |it| Automaton::Tables(it.into())))
     }
 
     /// Whether a new configuration may have it.
     pub(super) fn is_bounded(&self) -> bool {
-        !matches!(*self, Automaton::General { states, .. } if states > MOST_GENERAL_STATES)
+        self.cost_of_character() <= MOST_GENERAL_STATES
     }
 
-    /// How many lookups a character of the text is reckoned at.
+    /// How many lookups or steps a character of the text takes at worst.
     pub(super) fn cost_of_character(&self) -> usize {
-        match *self {
-            Automaton::Table(_) => 1,
-            Automaton::General { states, .. } => 1 + states / STATES_PER_LOOKUP,
+        match self {
+            Automaton::Tables(tables) => tables.len(),
+            Automaton::General(nfa) => nfa.states().len(),
+        }
+    }
+
+    /// The memory that it points to.
+    pub(super) fn bytes(&self) -> usize {
+        match self {
+            Automaton::Tables(tables) => (tables.iter())
+                .map(|rows| size_of::<Table>() + size_of_val(&**rows))
+                .sum(),
+            // Its list of states has room to grow.
+            Automaton::General(nfa) => 2 * nfa.memory_usage(),
         }
     }
 
     /// `text` has only the characters of a path.
     pub(super) fn matches(&self, text: &[u8]) -> bool {
-        let rows = match self {
-            Automaton::Table(rows) => rows,
-            Automaton::General { regex, .. } => {
-                // However long it takes, it is no endless loop. Its cache can take many megabytes.
-                let _whole = guard::whole();
-                let is_match = guard::roomy(|| regex.is_match(text));
-                guard::progress();
-                return is_match;
-            }
-        };
-        let mut row = &rows[0];
-        for &character in text {
-            let next = row.next[usize::from(COLUMNS[usize::from(character)])];
-            match rows.get(next as usize) {
-                Some(next) => row = next,
-                None => return next == MATCHED,
-            }
+        match self {
+            Automaton::Tables(tables) => tables.iter().any(|rows| is_in_table(rows, text)),
+            Automaton::General(nfa) => guard::roomy(|| Stepper::new(nfa).search(text)),
         }
-        row.matches_at_end
+    }
+}
+
+fn is_in_table(rows: &[Row], text: &[u8]) -> bool {
+    // A policy may have thousands of these, which together must not pass for an endless loop.
+    guard::progress();
+    let mut row = &rows[0];
+    for &character in text {
+        let next = row.next[usize::from(COLUMNS[usize::from(character)])];
+        match rows.get(next as usize) {
+            Some(next) => row = next,
+            None => return next == MATCHED,
+        }
+    }
+    row.matches_at_end
+}
+
+fn nfa_of(syntax: &Hir) -> Result<NFA, String> {
+    let options = (thompson::Config::new().utf8(false))
+        .which_captures(WhichCaptures::None)
+        .nfa_size_limit(Some(MOST_NFA_BYTES));
+    (NFA::compiler().configure(options))
+        .build_from_hir(&factored(syntax, MOST_FORKS))
+        .map_err(|error| error.to_string())
+}
+
+/// A table for each, with `most_rows` between them.
+fn tables_of(alternatives: &[Hir], most_rows: usize) -> Option<Vec<Table>> {
+    let (mut rows, mut steps) = (0, 0);
+    let table = |syntax| {
+        let nfa = nfa_of(syntax).ok()?;
+        let mut stepper = Stepper::new(&nfa);
+        let table = stepper.table(most_rows.checked_sub(rows.max(steps / STEPS_PER_ROW))?)?;
+        (rows, steps) = (rows + table.len(), steps + stepper.steps);
+        Some(table)
+    };
+    alternatives.iter().map(table).collect()
+}
+
+/// A few expressions, of which one matches whatever `syntax` does. One table for `_1_.*_2_|_3_.*_4_|...` needs
+/// rows for each subset of the first ASes that it may have passed.
+fn alternatives(syntax: &Hir) -> Option<Vec<Hir>> {
+    match syntax.kind() {
+        HirKind::Capture(group) => alternatives(&group.sub),
+        HirKind::Alternation(branches) => (branches.len() <= MOST_TABLES).then(|| branches.clone()),
+        HirKind::Concat(parts) => {
+            // The edge of a number has branches too, but may be empty.
+            let filled =
+                (0..parts.len()).filter(|&at| parts[at].properties().minimum_len() > Some(0));
+            let choices = filled.filter_map(|at| Some((at, alternatives(&parts[at])?)));
+            let (at, branches) = choices.max_by_key(|(_, branches)| branches.len())?;
+            let with = |branch| Hir::concat([&parts[..at], &[branch], &parts[at + 1..]].concat());
+            Some(branches.into_iter().map(with).collect())
+        }
+        _ => None,
     }
 }
 
@@ -147,7 +198,23 @@ impl<'a> Stepper<'a> {
         }
     }
 
-    fn table(&mut self, most_rows: usize) -> Option<Box<[Row]>> {
+    /// Matches without a table.
+    fn search(&mut self, text: &[u8]) -> bool {
+        let mut at = Position::default();
+        for &character in text {
+            guard::progress();
+            if self.close(&at, Some(character)) {
+                return true;
+            }
+            self.read(character, &mut at);
+            if self.has_failed(&at) {
+                return false;
+            }
+        }
+        self.close(&at, None)
+    }
+
+    fn table(&mut self, most_rows: usize) -> Option<Table> {
         let mut numbers = HashMap::<Position, u32, FixedState>::default();
         let (mut positions, mut rows) = (vec![Position::default()], Vec::new());
         let mut to = Position::default();
@@ -164,6 +231,8 @@ impl<'a> Stepper<'a> {
                 }
                 for column in columns {
                     self.read(ALPHABET[column], &mut to);
+                    to.states.sort_unstable();
+                    to.states.dedup();
                     next[column] = match numbers.get(&to) {
                         Some(&known) => known,
                         None if self.has_failed(&to) => FAILED,
@@ -232,8 +301,6 @@ impl<'a> Stepper<'a> {
         };
         to.states.clear();
         to.states.extend(self.reading.iter().filter_map(step));
-        to.states.sort_unstable();
-        to.states.dedup();
         to.last = Some(match character.is_ascii_digit() {
             true => b'0',
             false => b' ',
@@ -419,14 +486,19 @@ pub(super) mod tests {
             let written = form.replace("FEW", &few.join("|")).replace("MANY", &many.join("|"));
             let ours = Expression::new(&written).unwrap();
             // With room for any of these.
-            let table = Automaton::new(&ours.syntax().unwrap(), 1 << 16).unwrap();
-            prop_assert!(matches!(table, Automaton::Table(_)));
+            let syntax = ours.syntax().unwrap();
+            let table = Automaton::new(&syntax, 1 << 16, &mut 0).unwrap();
+            prop_assert_eq!(table.cost_of_character(), 1);
+            let stepped = Automaton::General(nfa_of(&trimmed(&syntax)).unwrap());
+            let apart = alternatives(&trimmed(&syntax)).unwrap_or_else(|| vec![syntax]);
+            let apart = Automaton::Tables(tables_of(&apart, 1 << 20).unwrap().into());
             let general = regex::bytes::RegexBuilder::new(&ours.pattern()).unicode(false).build().unwrap();
             for path in paths {
                 let mut text = Text::new();
                 let found = ours.matches(&path, &mut text);
                 let expected = general.is_match(&text);
-                prop_assert_eq!([found, table.matches(&text)], [expected; 2], "{} and {}", written, path);
+                let others = [&table, &stepped, &apart].map(|it| it.matches(&text));
+                prop_assert_eq!((found, others), (expected, [expected; 3]), "{} and {}", written, path);
             }
         }
     }
@@ -447,10 +519,7 @@ pub(super) mod tests {
         ] {
             let all = Vec::from_iter(ases().map(|it| form.replace('N', &it.to_string())));
             let expression = Expression::new(&whole.replace("ALL", &all.join("|"))).unwrap();
-            assert!(
-                matches!(expression.automaton(), Automaton::Table(_)),
-                "{form}"
-            );
+            assert_eq!(expression.automaton().cost_of_character(), 1, "{form}");
             for (last, is_listed) in [(1000 + 7919, true), (999, false)] {
                 let path = AsPath::sequence([64066, 174, last]);
                 assert_eq!(
@@ -466,8 +535,35 @@ pub(super) mod tests {
     fn a_short_expression_never_gets_a_large_table() {
         let short = Expression::new("_64500(_[0-9]+){0,8}$").unwrap();
         assert!(matches!(short.automaton(), Automaton::General { .. }));
-        assert!(short.automaton().is_bounded() && short.automaton().cost_of_character() == 1);
+        assert!(short.automaton().is_bounded());
         let usual = Expression::new("^64066(_[0-9]+)*_(4200000001|3356|201234|64999)$").unwrap();
-        assert!(matches!(usual.automaton(), Automaton::Table(_)));
+        assert_eq!(usual.automaton().cost_of_character(), 1);
+    }
+
+    #[test]
+    fn alternatives_that_skip_ases_get_a_table_each() {
+        for (form, whole) in [("_N_.*_7N_", "ALL"), ("N_.*_7N", "_(ALL)_")] {
+            let all = Vec::from_iter((1000..1050).map(|it| form.replace('N', &it.to_string())));
+            let expression = Expression::new(&whole.replace("ALL", &all.join("|"))).unwrap();
+            assert_eq!(expression.automaton().cost_of_character(), 50, "{form}");
+        }
+    }
+
+    #[test]
+    fn no_path_takes_more_steps_than_are_reckoned() {
+        let pairs = Vec::from_iter((1000..1080).map(|n| format!("_{n}_.*_7{n}_"))).join("|");
+        let path = AsPath::sequence((0..900).map(|n| 1000 + n * 37 % 80));
+        let mut text = Text::new();
+        for written in [&pairs, "1.{30}x", "_1[0-9]+(_[0-9]+){0,20}x"] {
+            let expression = Expression::new(written).unwrap();
+            let Automaton::General(nfa) = expression.automaton() else {
+                panic!("{written} has a table");
+            };
+            let mut stepper = Stepper::new(nfa);
+            assert!(!stepper.search(Expression::spelt(&path, &mut text)));
+            // A state is entered, and then reads.
+            let reckoned = 2 * text.len() * expression.automaton().cost_of_character();
+            assert!(stepper.steps <= reckoned, "{written}");
+        }
     }
 }

@@ -1,6 +1,6 @@
 //! From policies as written to policies that run.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, btree_map};
 use std::sync::Arc;
 
 use bgp::{Families, Prefix};
@@ -21,17 +21,139 @@ pub(crate) enum Age {
     Saved,
 }
 
-/// Every policy of the file, by name.
-pub(crate) fn compile(file: &File, age: Age) -> Checked<BTreeMap<&str, Arc<Policy>>> {
-    let mut sets = Sets::new();
-    for (name, written) in &file.prefix_set {
-        sets.insert(name, Arc::new(named_set(name, written)?));
+/// So many expressions of a configuration may try for a large table.
+const SPARE_TABLES: usize = 16;
+/// A policy's expressions that take more steps than these for a character may take only so many together.
+/// The index does not help, as one path can have an AS for each of them.
+const FEW_STEPS: usize = 128;
+const MOST_STEPS: usize = 16_384;
+
+/// Compiles the policies of one file, and counts the memory that they keep.
+pub(crate) struct Compiler<'a> {
+    pub(crate) age: Age,
+    pub(crate) bytes: usize,
+    /// It gives up once it has made more.
+    most_bytes: usize,
+    spare_tables: usize,
+    sets: Sets<'a>,
+    expressions: BTreeMap<&'a str, Expression>,
+}
+
+impl<'a> Compiler<'a> {
+    pub(crate) fn new(age: Age, most_bytes: usize) -> Compiler<'a> {
+        Compiler {
+            age,
+            bytes: 0,
+            most_bytes,
+            spare_tables: SPARE_TABLES,
+            sets: Sets::new(),
+            expressions: BTreeMap::new(),
+        }
     }
-    let mut policies = BTreeMap::new();
-    for (name, written) in &file.policy {
-        policies.insert(name.as_str(), Arc::new(policy(written, &sets, age)?));
+
+    /// Every policy of the file, by name.
+    pub(crate) fn policies(&mut self, file: &'a File) -> Checked<BTreeMap<&'a str, Arc<Policy>>> {
+        for (name, written) in &file.prefix_set {
+            let set = named_set(name, written)?;
+            self.bytes += set.bytes();
+            self.sets.insert(name, Arc::new(set));
+        }
+        let mut policies = BTreeMap::new();
+        for (name, written) in &file.policy {
+            policies.insert(name.as_str(), Arc::new(self.policy(written)?));
+        }
+        Ok(policies)
     }
-    Ok(policies)
+
+    fn policy(&mut self, written: &'a file::Policy) -> Checked<Policy> {
+        let mut terms: Vec<Term> = Vec::with_capacity(written.term.len());
+        let (mut names, mut steps) = (BTreeSet::new(), 0);
+        for term in &written.term {
+            if let Some(name) = &term.name {
+                let problem = "two terms of this policy have this name";
+                require(
+                    names.insert(name.as_str()),
+                    name,
+                    problem,
+                    "rename one of them",
+                )?;
+            }
+            require(
+                !terms.last().is_some_and(decides_everything),
+                &term.then,
+                "no route reaches this term, because the one before it decides every route",
+                "move this term up, or give that one a `match`",
+            )?;
+            let mut compiled = Term {
+                families: families(&term.conditions)?,
+                prefixes: prefixes(&term.conditions, &self.sets)?,
+                conditions: conditions(&term.conditions)?,
+                edits: edits(&term.then, self.age)?,
+                verdict: term.then.action,
+            };
+            if let Some(text) = &term.conditions.as_path {
+                let expression = self.expression(text, &mut steps)?;
+                compiled.conditions.push(Condition::AsPath(expression));
+            }
+            compiled.conditions.shrink_to_fit();
+            self.bytes += compiled.bytes();
+            require(
+                self.bytes <= self.most_bytes,
+                &term.then,
+                "by this term the policies take more memory than some node's budget has for them",
+                "raise `memory.budget_mib` by itself first, or shorten the filters",
+            )?;
+            terms.push(compiled);
+        }
+        let policy = Policy::new(terms, written.default.unwrap_or(Verdict::Reject));
+        self.bytes += size_of::<Policy>() + policy.index.as_ref().map_or(0, |it| it.bytes());
+        Ok(policy)
+    }
+
+    /// `steps` is what the policy's costly expressions take so far.
+    fn expression(&mut self, text: &'a At<String>, steps: &mut usize) -> Checked<Expression> {
+        let expression = match self.expressions.entry(text) {
+            btree_map::Entry::Occupied(known) => known.into_mut(),
+            btree_map::Entry::Vacant(place) => {
+                let new = Expression::with_spares(text, &mut self.spare_tables).map_err(|why| {
+                    let remedy =
+                        "write a regular expression such as \"^64500_\" or \"_6450[0-9]$\"";
+                    text.mistake(format!("this AS-path expression is wrong: {why}"), remedy)
+                })?;
+                self.bytes += new.bytes();
+                place.insert(new)
+            }
+        };
+        let own = expression.automaton().cost_of_character();
+        *steps += if own > FEW_STEPS { own } else { 0 };
+        require(
+            (expression.automaton().is_bounded() && *steps <= MOST_STEPS) || self.age == Age::Saved,
+            text,
+            "this AS-path expression, alone or with those before it, has too many cases to be \
+             matched in bounded time",
+            "give each alternative a term of its own, or count fewer repeats with `{}`",
+        )?;
+        Ok(expression.clone())
+    }
+}
+
+impl Term {
+    /// Without its expression and its named set, which others may share.
+    fn bytes(&self) -> usize {
+        let own_sets = self.prefixes.iter().filter(|it| Arc::strong_count(it) == 1);
+        let of_condition = |condition: &Condition| match condition {
+            Condition::Peer(set) | Condition::NextHop(set) => set.bytes(),
+            Condition::Community(patterns) => patterns.capacity() * size_of::<Pattern>(),
+            Condition::Attribute { codes, .. } => codes.capacity(),
+            Condition::Origin(_) | Condition::AsPath(_) => 0,
+        };
+        size_of::<Term>()
+            + size_of_val(&self.conditions[..])
+            + self.edits.capacity() * size_of::<Edit>()
+            + self.prefixes.capacity() * size_of::<usize>()
+            + own_sets.map(|it| it.bytes()).sum::<usize>()
+            + self.conditions.iter().map(of_condition).sum::<usize>()
+    }
 }
 
 fn named_set(name: &At<String>, written: &file::PrefixSet) -> Checked<PrefixSet> {
@@ -93,35 +215,6 @@ fn hosts(text: &At<String>) -> Checked<Entry> {
     })
 }
 
-fn policy(written: &file::Policy, sets: &Sets, age: Age) -> Checked<Policy> {
-    let mut terms: Vec<Term> = Vec::new();
-    let mut names = Vec::new();
-    for term in &written.term {
-        if let Some(name) = &term.name {
-            let problem = "two terms of this policy have this name";
-            require(!names.contains(&name), name, problem, "rename one of them")?;
-            names.push(name);
-        }
-        require(
-            !terms.last().is_some_and(decides_everything),
-            &term.then,
-            "no route reaches this term, because the one before it decides every route",
-            "move this term up, or give that one a `match`",
-        )?;
-        terms.push(Term {
-            families: families(&term.conditions)?,
-            prefixes: prefixes(&term.conditions, sets)?,
-            conditions: conditions(&term.conditions, age)?,
-            edits: edits(&term.then, age)?,
-            verdict: term.then.action,
-        });
-    }
-    Ok(Policy::new(
-        terms,
-        written.default.unwrap_or(Verdict::Reject),
-    ))
-}
-
 fn decides_everything(term: &Term) -> bool {
     !term.is_selective() && term.conditions.is_empty() && term.verdict.is_some()
 }
@@ -150,7 +243,8 @@ fn prefixes(written: &file::Match, sets: &Sets) -> Checked<Vec<Arc<PrefixSet>>> 
     Ok(all)
 }
 
-fn conditions(written: &file::Match, age: Age) -> Checked<Vec<Condition>> {
+/// All but that on the AS path.
+fn conditions(written: &file::Match) -> Checked<Vec<Condition>> {
     let mut all = Vec::from_iter(written.origin.map(Condition::Origin));
     if let Some(list) = &written.peer {
         all.push(Condition::Peer(set_of(items(list)?, hosts)?));
@@ -174,22 +268,6 @@ fn conditions(written: &file::Match, age: Age) -> Checked<Vec<Condition>> {
             codes: codes.into_iter().flatten().map(|code| **code).collect(),
             least_bytes: longest.map_or(0, |bytes| bytes + 1),
         });
-    }
-    if let Some(text) = &written.as_path {
-        let expression = Expression::new(text).map_err(|reason| {
-            let remedy = "write a regular expression such as \"^64500_\" or \"_6450[0-9]$\"";
-            text.mistake(
-                format!("this AS-path expression is wrong: {reason}"),
-                remedy,
-            )
-        })?;
-        require(
-            expression.automaton().is_bounded() || age == Age::Saved,
-            text,
-            "this AS-path expression has too many cases to be matched in bounded time",
-            "give each alternative a term of its own, or count fewer repeats with `{}`",
-        )?;
-        all.push(Condition::AsPath(expression));
     }
     Ok(all)
 }

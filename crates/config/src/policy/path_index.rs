@@ -91,6 +91,15 @@ impl PathIndex {
         })
     }
 
+    /// The memory that it points to.
+    pub(super) fn bytes(&self) -> usize {
+        let list = |terms: &Vec<usize>| size_of_val(terms) + terms.capacity() * size_of::<usize>();
+        let rest = |it: &Rest| it.automaton.bytes() + list(&it.terms);
+        self.words.memory_usage()
+            + self.listed.iter().map(list).sum::<usize>()
+            + self.rests.iter().map(rest).sum::<usize>()
+    }
+
     /// No other term has an expression that matches this text of a path.
     pub(super) fn candidates(&self, text: &[u8]) -> Candidates {
         let mut marked = Text::from_slice(b"^ ");
@@ -102,10 +111,7 @@ impl PathIndex {
         found.dedup();
         let mut candidates = self.unlisted.clone();
         let numbers = found.into_iter().flat_map(|word| &self.listed[word]);
-        let rests = self.rests.iter().filter(|rest| {
-            guard::progress();
-            rest.automaton.matches(text)
-        });
+        let rests = self.rests.iter().filter(|it| it.automaton.matches(text));
         let numbers = numbers.chain(rests.flat_map(|rest| &rest.terms));
         numbers.for_each(|&number| candidates.insert(number));
         candidates
@@ -126,7 +132,7 @@ impl Rests {
         if *count != LEAST_EXPRESSIONS || self.shared.len() == MOST_RESTS {
             return false;
         }
-        let automaton = Automaton::new(&syntax, written.len()).ok();
+        let automaton = Automaton::new(&syntax, written.len(), &mut 0).ok();
         let Some(automaton) = automaton.filter(Automaton::is_bounded) else {
             return false;
         };

@@ -38,6 +38,12 @@ impl PrefixSet {
         PrefixSet { ipv4, ipv6, digest }
     }
 
+    /// The memory that it takes.
+    pub(super) fn bytes(&self) -> usize {
+        let bytes = |it: &Stretches| size_of_val(&it.list[..]) + size_of_val(&it.index[..]);
+        size_of::<PrefixSet>() + bytes(&self.ipv4) + bytes(&self.ipv6)
+    }
+
     pub(crate) fn contains(&self, prefix: Prefix) -> bool {
         let stretches = match prefix.family() == Family::Ipv4 {
             true => &self.ipv4,
@@ -81,6 +87,7 @@ impl Stretches {
             this.default_route |= entry.shortest == 0;
         }
         this.close(&mut open, u128::MAX);
+        this.list.shrink_to_fit();
         this.build_index();
         this
     }

@@ -9,7 +9,6 @@ use cluster::Map;
 use config::Config;
 use rib::Lineage;
 
-use crate::budget::CONFIGURATION_FACTOR;
 use crate::view::View;
 
 /// After this, sessions go on without them, and are sent their tables again.
@@ -17,7 +16,7 @@ pub(super) const LONGEST_WAIT: Duration = Duration::from_secs(2);
 /// The sessions of one takeover all ask within this.
 const KEPT_FOR: Duration = Duration::from_secs(5);
 
-/// Begins to read the history of a map, whose own configuration is given, up to so many bytes of text.
+/// Begins to read the history of a map, whose own configuration is given, within so many bytes of memory.
 pub type ReadEarlier = fn(Arc<Map>, Arc<Config>, usize) -> Receiver<Lineage>;
 
 #[derive(Default)]
@@ -55,7 +54,7 @@ impl Earlier {
             && self.reading.is_none()
             && self.asked.is_none_or(|(asked, _)| asked != version)
         {
-            let most_bytes = view.budget.left_at(resident_bytes) / CONFIGURATION_FACTOR;
+            let most_bytes = view.budget.left_at(resident_bytes);
             self.reading = Some(read(view.map.clone(), view.config.clone(), most_bytes));
             (self.lineage, self.asked) = (Vec::new(), Some((version, now)));
         }

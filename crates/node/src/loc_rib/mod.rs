@@ -132,6 +132,10 @@ impl Applying {
         self.prepared.push(config);
     }
 
+    pub(crate) fn forget_prepared(&mut self) {
+        self.prepared.clear();
+    }
+
     pub(crate) fn unapplied_bytes(&self) -> usize {
         self.decisions.queued_bytes
     }
@@ -174,7 +178,7 @@ impl Applying {
         let prepared = found.map(|at| self.prepared.remove(at));
         // The others have lost to it. But if this node is behind, the last may be for the next change.
         self.prepared.drain(..self.prepared.len().saturating_sub(1));
-        prepared.map_or_else(|| Config::parse(&map.settings.text).map(Arc::new), Ok)
+        prepared.map_or_else(|| Config::shared(&map.settings.text), Ok)
     }
 
     /// Running under another configuration than the cluster's would give peers wrong routes, and

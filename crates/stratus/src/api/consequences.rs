@@ -4,6 +4,7 @@
 //! it, and only their owners know which those are.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Instant;
 
 use cluster::{NodeId, NodeState, SLOTS, SlotId, slot_of};
@@ -13,12 +14,14 @@ use node::observe::{PeerInfo, Stats};
 
 use super::questions::DEAD_NODE_TIMEOUT;
 use super::questions::Question;
+use super::reading::aside;
 use super::{Api, Failure, forecast};
 
 impl Api {
     /// The difference, with the running sessions that `new` does not allow.
-    pub(super) async fn diff(&self, old: &Config, new: &Config) -> Result<Diff, Failure> {
-        let mut diff = Config::diff(old, new);
+    pub(super) async fn diff(&self, old: &Arc<Config>, new: &Arc<Config>) -> Result<Diff, Failure> {
+        let both = (old.clone(), new.clone());
+        let mut diff = aside(move || Config::diff(&both.0, &both.1)).await?;
         if old.import_fingerprint() != new.import_fingerprint() {
             let (_, nodes): (Vec<_>, Vec<_>) = self.all_stats().await?.into_iter().unzip();
             if forecast::may_outgrow(new, &nodes) {
@@ -35,36 +38,6 @@ impl Api {
         (diff.resets).extend(peers.iter().filter_map(|peer| unfit(old, new, peer)));
         diff.resets.sort_by_key(|reset| reset.peers);
         Ok(diff)
-    }
-
-    /// All nodes parse a change at once, so one that is too long for their memory would end them all.
-    pub(super) async fn parse_if_it_fits(
-        &self,
-        old: &Config,
-        text: &str,
-    ) -> Result<Config, Failure> {
-        // One that is hardly longer must be read first, to see whether it raises the budget.
-        if text.len() > old.text().len() + forecast::SHORT_CONFIGURATION_BYTES / 64 {
-            self.require_room_for_change(text.len(), None).await?;
-        }
-        let new = Config::parse_new(text)?;
-        if text != old.text() {
-            (self.require_room_for_change(text.len(), Some(&new))).await?;
-        }
-        Ok(new)
-    }
-
-    pub(super) async fn require_room_for_change(
-        &self,
-        bytes: usize,
-        new: Option<&Config>,
-    ) -> Result<(), Failure> {
-        if bytes <= forecast::SHORT_CONFIGURATION_BYTES {
-            return Ok(());
-        }
-        let (_, nodes): (Vec<_>, Vec<_>) = self.all_stats().await?.into_iter().unzip();
-        let why = forecast::why_too_long(bytes, new, &nodes);
-        why.map_or(Ok(()), |why| Err(Failure::conflict(why)))
     }
 
     /// Refuses to move the work of the nodes that `go` to others that have no room for it.
@@ -84,7 +57,7 @@ impl Api {
     }
 
     /// Of the nodes that answer, which is near enough for a forecast.
-    async fn all_stats(&self) -> Result<Vec<(NodeId, Stats)>, Failure> {
+    pub(super) async fn all_stats(&self) -> Result<Vec<(NodeId, Stats)>, Failure> {
         let map = self.view().await?.map;
         let poll = self.ask_all::<(_, Vec<cluster::SlotId>)>(&map, Question::Stats);
         let answers = poll.await.answers.into_iter();

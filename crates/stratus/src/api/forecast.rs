@@ -2,15 +2,17 @@
 //!
 //! Nothing can be tried beforehand, so both answers are estimates from what the nodes hold now.
 
-use config::Config;
+use config::{Config, Footprint};
 use node::observe::{MemoryStats, Stats};
 
 /// So many nodes hold each Adj-RIB-In, if there are as many.
 const COPIES: usize = 3;
 /// What a decision takes besides its paths.
 const DECISION_BYTES: u64 = 80;
-/// A configuration of this length fits any node, and can always be applied to raise the budget.
-pub(super) const SHORT_CONFIGURATION_BYTES: usize = 256 << 10;
+/// A change that takes no more fits any node.
+pub(super) const SMALL_CHANGE_BYTES: usize = 9 << 20;
+/// A route takes at least so much of an Adj-RIB-In, and at most so much.
+const ROUTE_BYTES: [u64; 2] = [16, 64 << 10];
 
 /// Whether a change of import to that of `new` could fill half of some node's share for routes. Below that
 /// nobody is closed.
@@ -20,13 +22,23 @@ pub(super) fn may_outgrow(new: &Config, nodes: &[Stats]) -> bool {
     let routes = sum(|it| it.received_routes) / copies;
     let table_bytes = sum(|it| it.memory.adj_ribs_in_bytes) / copies;
     let refused = routes.saturating_sub(sum(|it| it.paths));
-    let policies = new.peers().map(|(_, peer)| &peer.group.import);
-    let added_bytes = policies.map(|it| it.most_added_bytes()).max().unwrap_or(0);
+    let policies = || new.peers().map(|(_, peer)| &peer.group.import);
+    let added_bytes = policies()
+        .map(|it| it.most_added_bytes())
+        .max()
+        .unwrap_or(0);
+    let unshared_bytes = sum(|it| it.unshared_route_bytes) / copies;
+    // A filter may well refuse the heaviest routes, and nothing tells which it has.
+    let refused_bytes = table_bytes.saturating_sub((routes - refused) * ROUTE_BYTES[0]);
+    let new_bytes = match policies().any(|it| it.is_selective() && it.edits()) {
+        // Prefixes that shared their attributes may each get their own.
+        true => unshared_bytes.max(table_bytes),
+        false => refused_bytes.min(refused * ROUTE_BYTES[1]),
+    };
     // At worst every route is let in and edited, and a node has it in a shard and in the Loc-RIB.
-    let growth_bytes = 2 * (refused * (table_bytes / routes.max(1)) + routes * added_bytes as u64);
+    let growth_bytes = 2 * (new_bytes + routes * added_bytes as u64);
     // And where several paths are chosen, every prefix has a decision of its own, with a copy of each.
     let is_ranked = new.locations.len() > 1 || new.locations.iter().any(|it| it.depth > 1);
-    let unshared_bytes = sum(|it| it.unshared_route_bytes) / copies;
     let prefixes = nodes.iter().map(|it| it.prefixes).max().unwrap_or(0) + refused;
     let ranked_bytes = unshared_bytes / 8 * 9 + prefixes * DECISION_BYTES;
     let growth_bytes = growth_bytes + u64::from(is_ranked) * ranked_bytes;
@@ -58,33 +70,36 @@ pub(super) fn why_too_few(staying: &[Stats], going: &[Stats]) -> Option<String> 
     })
 }
 
-/// Why some of the `nodes` has no room to change to a configuration of `bytes`, with the budget of
-/// `new` if that is known. One that is raised passes, as it is the way out for a node that is short.
-pub(super) fn why_too_long(bytes: usize, new: Option<&Config>, nodes: &[Stats]) -> Option<String> {
+/// The least room that any of the `nodes` has for a change, and its budget, which is that of `new` if that is
+/// known. One that is raised is no limit, as it is the way out for a node that is short.
+pub(super) fn room_for_a_change(new: Option<&Config>, nodes: &[Stats]) -> Option<(usize, usize)> {
     // A node that has no configuration yet does not know its budget.
     let memories = nodes.iter().map(|it| &it.memory);
-    memories.filter(|it| it.budget_bytes > 0).find_map(|it| {
+    let rooms = memories.filter(|it| it.budget_bytes > 0).filter_map(|it| {
         let [old_bytes, default_bytes] =
             [it.budget_bytes, it.default_budget_bytes].map(|it| it as usize);
         let budget_bytes = new.map_or(old_bytes, |new| {
             new.memory_budget_bytes.unwrap_or(default_bytes)
         });
-        why_too_long_for(bytes, budget_bytes, it.routes_bytes() as usize)
-            .filter(|_| budget_bytes <= old_bytes)
-    })
+        let room = node::room_for_a_change(budget_bytes, it.routes_bytes() as usize);
+        (budget_bytes <= old_bytes).then_some((room, budget_bytes))
+    });
+    rooms.min()
 }
 
-/// The same for one node.
-fn why_too_long_for(bytes: usize, budget_bytes: usize, routes_bytes: usize) -> Option<String> {
-    let room = node::room_for_a_change(budget_bytes, routes_bytes);
-    let needed = node::CONFIGURATION_FACTOR * bytes;
-    (needed > room).then(|| {
+/// Why a configuration does not fit that room, if it does not.
+pub(crate) fn why_too_large(
+    new: Footprint,
+    (room, budget_bytes): (usize, usize),
+) -> Option<String> {
+    (new.change_bytes() > room.max(SMALL_CHANGE_BYTES)).then(|| {
         format!(
-            "a configuration of {} KiB takes {} MiB on each node while it changes, and a budget of \
-             {} MiB has {} for that; nothing was changed, so raise `memory.budget_mib` by itself \
-             first, or aggregate prefix lists with `bgpq4 -A`",
-            bytes >> 10,
-            needed >> 20,
+            "a configuration of {} KiB takes {} MiB or more on each node while it changes, and a \
+             budget of {} MiB has {} for that; nothing was changed, so raise `memory.budget_mib` by \
+             itself first, or aggregate prefix lists with `bgpq4 -A` and put more ASes in each \
+             term with `bgpq4 -W`",
+            new.text_bytes >> 10,
+            new.change_bytes() >> 20,
             budget_bytes >> 20,
             room >> 20
         )
@@ -121,6 +136,39 @@ mod tests {
     fn budget(mib: Option<usize>) -> Config {
         let line = mib.map_or(String::new(), |mib| format!("memory.budget_mib = {mib}"));
         Config::parse(&format!("{}\n{line}", config("", 0).text())).unwrap()
+    }
+
+    fn of_length(text_bytes: usize) -> Footprint {
+        let mut footprint = Footprint::default();
+        footprint.text_bytes = text_bytes;
+        footprint
+    }
+
+    fn why_too_long(bytes: usize, new: Option<&Config>, nodes: &[Stats]) -> Option<String> {
+        why_too_large(of_length(bytes), room_for_a_change(new, nodes)?)
+    }
+
+    fn why_too_long_for(bytes: usize, budget_bytes: usize, routes_bytes: usize) -> Option<String> {
+        let room = node::room_for_a_change(budget_bytes, routes_bytes);
+        why_too_large(of_length(bytes), (room, budget_bytes))
+    }
+
+    #[test]
+    fn it_is_foreseen_that_edits_by_prefix_split_the_attributes_that_routes_share() {
+        let all = config("", 1);
+        let some = all
+            .text()
+            .replace("{ then", "{ match.prefix = ['10.0.0.0/8 le 24'], then");
+        let mut nodes = cluster(3, 1_000_000, 1000);
+        nodes.iter_mut().for_each(|it| it.unshared_route_bytes *= 4);
+        assert!(may_outgrow(&Config::parse(&some).unwrap(), &nodes));
+        assert!(!may_outgrow(&all, &nodes));
+    }
+
+    #[test]
+    fn the_routes_that_are_refused_may_be_the_heavy_ones() {
+        assert!(may_outgrow(&config("", 0), &cluster(3, 990_000, 480)));
+        assert!(!may_outgrow(&config("", 0), &cluster(3, 999_990, 480)));
     }
 
     #[test]

@@ -9,7 +9,7 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use cluster::{Map, Settings};
-use config::Config;
+use config::{Config, Footprint};
 use rib::{Lineage, PolicyVersion};
 use serde::{Deserialize, Serialize};
 
@@ -135,7 +135,7 @@ impl History {
             .find_map(|(version, text)| (pending || text != in_force).then_some(version))
     }
 
-    /// The configuration in force and those before it, as far as they can be read within `most_bytes` of text.
+    /// The configuration in force and those before it, as far as they can be read within `most_bytes` of memory.
     fn lineage(&self, mut last: (PolicyVersion, Arc<Config>), mut most_bytes: usize) -> Lineage {
         let mut all = vec![last.clone()];
         let in_force = last.1.clone();
@@ -143,13 +143,15 @@ impl History {
             if text == last.1.text() {
                 continue;
             }
-            let fitting = most_bytes.checked_sub(text.len());
-            let Some((left, Ok(config))) = fitting.map(|left| (left, Config::parse(text))) else {
+            let known = Footprint::of_text(text);
+            let read = || Config::shared_within(text, known.most_compiled_bytes(most_bytes)).ok();
+            let Some(config) = (known.change_bytes() <= most_bytes).then(read).flatten() else {
                 break;
             };
+            let left = most_bytes.saturating_sub(config.footprint.change_bytes());
             let is_older = Config::begins_policy_version(&config, &last.1);
             let version = PolicyVersion((last.0.0).saturating_sub(is_older.into()));
-            (last, most_bytes) = ((version, Arc::new(config)), left);
+            (last, most_bytes) = ((version, config), left);
             all.push(last.clone());
         }
         all
@@ -237,7 +239,10 @@ mod tests {
             Vec::from_iter(all.iter().map(|it| it.0.0))
         };
         assert_eq!(versions(usize::MAX), [7, 6, 5, 4]);
-        assert_eq!(versions(2 * in_force.text().len() + 1), [7, 6, 5]);
+        assert_eq!(
+            versions(2 * in_force.footprint.change_bytes() + 1),
+            [7, 6, 5]
+        );
     }
 
     #[test]

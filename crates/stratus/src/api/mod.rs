@@ -22,6 +22,7 @@ mod peers;
 mod quarantine;
 mod questions;
 mod reach;
+mod reading;
 mod routes;
 mod server;
 mod settings;
@@ -41,6 +42,7 @@ use tokio::sync::mpsc;
 use tokio::time::Instant;
 
 pub(crate) use access::{ADMIN_TOKEN, READER_TOKEN};
+pub(crate) use forecast::why_too_large;
 pub(crate) use history::{confirmed_text, former_nodes, has_had, read_earlier};
 pub(crate) use reach::LONGEST_CHANGE;
 pub(crate) use server::{LARGEST_REQUEST_BYTES, Server, too_long};
@@ -60,8 +62,7 @@ struct Api {
     events: Arc<Mutex<event_log::EventLog>>,
     /// Held while a shard is read, so that many listings cost a worker no more than one does.
     listing: Arc<tokio::sync::Mutex<()>>,
-    /// Held during a change of the configuration, as the nodes keep only so many parsed for the log.
-    changing: Arc<tokio::sync::Mutex<()>>,
+    reading: Arc<reading::Reading>,
 }
 
 /// The cluster, as a node that is in touch with a majority sees it.
@@ -87,8 +88,15 @@ pub(crate) async fn serve(
 
 async fn answer_others(api: Api, mut questions: mpsc::Receiver<Question>) {
     while let Some(question) = questions.recv().await {
-        let body = questions::answer(&api, &question.body).await;
-        question.answer(&body);
+        let (api, is_slow) = (api.clone(), questions::Question::is_slow(&question.body));
+        let answer = async move {
+            let body = questions::answer(&api, &question.body).await;
+            question.answer(&body);
+        };
+        match is_slow {
+            true => drop(tokio::spawn(answer)),
+            false => answer.await,
+        }
     }
 }
 
@@ -113,7 +121,7 @@ impl Api {
             running: Arc::default(),
             events: Arc::default(),
             listing: Arc::default(),
-            changing: Arc::default(),
+            reading: Arc::default(),
         }
     }
 

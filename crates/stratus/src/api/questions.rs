@@ -12,8 +12,8 @@ use bytes::Bytes;
 use cluster::{Map, NodeId, SlotId};
 use config::LocationId;
 use futures_util::future::join_all;
+use node::Worker;
 use node::observe::{KeyRoom, RawRoute, Selection};
-use node::{Threads, Worker};
 use rib::Source;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
@@ -66,6 +66,11 @@ pub(super) enum Question {
 }
 
 impl Question {
+    /// Whether to answer this takes so long that other questions must not wait behind it.
+    pub(super) fn is_slow(encoded: &[u8]) -> bool {
+        encoded.first() == encode(&Question::Prepare(String::new())).first()
+    }
+
     /// With the time that its answer may take.
     fn into_encoded(self) -> (Bytes, Duration) {
         let timeout = match self {
@@ -143,17 +148,7 @@ pub(super) async fn answer(api: &Api, question: &[u8]) -> Bytes {
             let thread = handle.thread_of(clearing.peer);
             call(handle, thread, move |w, _| w.is_cleared(&clearing)).await
         }
-        Question::Prepare(text) => {
-            let parse = move || config::Config::parse(&text).map_err(|error| error.to_string());
-            let Some(parsed) = crate::run::aside(parse).await else {
-                return Bytes::new();
-            };
-            let parsed = parsed.map(std::sync::Arc::new);
-            call(handle, Threads::LOG, |worker, _| {
-                parsed.map(|c| worker.prepare(c)).err()
-            })
-            .await
-        }
+        Question::Prepare(text) => encode_answer(api.prepare(text).await),
         Question::Stop => {
             handle.stop.notify_one();
             encode(&!crate::lifecycle::awaits_resets(handle).await)

@@ -207,6 +207,10 @@ pub(crate) fn too_long(bytes: usize) -> String {
     format!("this takes {mib} MiB, and the most is {most}; aggregate prefix lists with `bgpq4 -A`")
 }
 
+/// Of the requests that are longer than this, one is read at a time. The others wait in their sockets.
+const SHORT_BODY_BYTES: usize = 256 << 10;
+static LONG_BODY: tokio::sync::Mutex<()> = tokio::sync::Mutex::const_new(());
+
 async fn refuse_long_body(request: Request, next: Next) -> Response {
     let length = request.headers().get(header::CONTENT_LENGTH);
     match length.and_then(|length| length.to_str().ok()?.parse().ok()) {
@@ -217,6 +221,10 @@ async fn refuse_long_body(request: Request, next: Next) -> Response {
         Some(bytes) if bytes > crate::heap::budget_bytes() / 8 => {
             let error = "this is too long for the node's memory; raise `memory.budget_mib` first";
             Failure(StatusCode::PAYLOAD_TOO_LARGE, error.to_owned()).into_response()
+        }
+        Some(bytes) if bytes > SHORT_BODY_BYTES => {
+            let _only = LONG_BODY.lock().await;
+            next.run(request).await
         }
         _ => next.run(request).await,
     }

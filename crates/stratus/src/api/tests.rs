@@ -1,5 +1,6 @@
 //! Commands against whole nodes, while those fail.
 
+mod room;
 mod showing;
 mod stories;
 mod waiting;

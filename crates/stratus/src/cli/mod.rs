@@ -136,6 +136,11 @@ async fn configure(api: &Connection, what: Configure) -> anyhow::Result<()> {
     match what {
         Configure::Check { file } => {
             let config = Config::load(&file)?;
+            let idle = |budget_bytes| (node::room_for_a_change(budget_bytes, 0), budget_bytes);
+            let room = config.memory_budget_bytes.map(idle);
+            if let Some(why) = room.and_then(|it| crate::api::why_too_large(config.footprint, it)) {
+                anyhow::bail!("{}: {why}", file.display());
+            }
             let (nodes, peers) = (config.nodes.len(), config.peers().count());
             let file = file.display();
             let mut text = format!("{file} is valid. Nodes: {nodes}. Peers and ranges: {peers}.\n");
