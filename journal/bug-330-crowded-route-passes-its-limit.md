@@ -12,8 +12,8 @@
 
 **How ordinary.** Rare, and harmless. The sentence could be mended instead.
 
+**The fix.** It looks at the first path beyond the limit, and at every 512th after that.
 
+**The test.** The test of crowded routes in `select/tests/floods.rs` now also asks for that path, and the case `crowded_route_passes_its_limit`.
 
-**The fix.** None has been tried yet.
-
-**The test** is the case `crowded_route_passes_its_limit`, which is expected to fail.
+**The cost.** None.

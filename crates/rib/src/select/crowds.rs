@@ -18,7 +18,7 @@ impl Store {
     /// Notes that a path has been added to `paths`.
     #[inline]
     pub(super) fn note_added<P: bgp::Payload>(&mut self, paths: &[Candidate<P>]) {
-        if paths.len() > CROWDED_ROUTE && paths.len().is_multiple_of(CROWDED_ROUTE / 8) {
+        if paths.len() > CROWDED_ROUTE && (paths.len() - 1).is_multiple_of(CROWDED_ROUTE / 8) {
             self.name_crowding(paths);
         }
     }

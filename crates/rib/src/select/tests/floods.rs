@@ -86,7 +86,9 @@ fn the_peers_with_most_paths_to_a_crowded_route_are_named_and_its_changes_cost_m
     for host in 1..=40 {
         assert!(add(host, 0..100).is_empty());
     }
-    assert_eq!(add(41, 0..1000), [source(Role::Client, 41).address]);
+    assert!(add(41, 0..96).is_empty());
+    assert_eq!(add(1, 100..101), [source(Role::Client, 1).address]);
+    assert_eq!(add(41, 96..1000), [source(Role::Client, 41).address]);
 
     let (mut routes, mut budget_bytes) = (RouteWriter::default(), usize::MAX);
     names::write(&mut routes, None, prefix, 0);
