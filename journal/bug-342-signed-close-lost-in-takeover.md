@@ -18,8 +18,8 @@ neither the FIN nor a reset, and Linux answers nothing more of a signed connecti
 
 **How ordinary.** Rare, as 250 is: a signed peer that is sending and being sent crashes as its owner dies.
 
+**The fix.** The replay buffer keeps a bare FIN, at the door and on the owner.
 
+**The test.** `a_bare_fin_is_kept_and_a_bare_ack_is_not`, and the case `signed_close_lost_in_takeover`.
 
-**The fix.** None has been tried yet.
-
-**The test** is the case `signed_close_lost_in_takeover`, which is expected to fail.
+**The cost.** A FIN takes one of a peer's three places in that buffer.

@@ -4,7 +4,8 @@
 //! the new one cannot yet. If it was the peer's only one in flight, nothing tells the peer so for
 //! 200 ms. So each node that saw a segment sends it to the slot's new owner, which reads those first.
 //! To TCP that is a duplicate at worst. The last segment is enough: if earlier ones are missing, our
-//! SACK of it tells the peer so. A reset is kept too, as a peer that signs its segments sends no second one.
+//! SACK of it tells the peer so. A reset is kept too, and a FIN, as a closed socket that signs its segments
+//! answers ours only once.
 
 use std::collections::VecDeque;
 use std::net::IpAddr;
@@ -37,7 +38,8 @@ impl ReplayBuffer {
     }
 
     pub(crate) fn keeps(segment: &tcp::Segment<'_>) -> bool {
-        !segment.payload.is_empty() || segment.flags.contains(tcp::Flags::RST)
+        let has = |flag| segment.flags.contains(flag);
+        !segment.payload.is_empty() || has(tcp::Flags::FIN) || has(tcp::Flags::RST)
     }
 
     /// Keeps a frame in which `peer` sends data from `sequence` on, or resets there. Other nodes' replay buffer come
@@ -121,6 +123,23 @@ mod tests {
             replay_buffer.note(peer(1), 7, is_reset, &[byte], now);
         }
         assert_eq!(replay_buffer.take(slot_of(peer(1)), now).concat(), [2, 3]);
+    }
+
+    #[test]
+    fn a_bare_fin_is_kept_and_a_bare_ack_is_not() {
+        let is_kept = |flags| {
+            ReplayBuffer::keeps(&tcp::Segment {
+                src: (peer(1), 50_000).into(),
+                dst: (peer(2), 179).into(),
+                seq: 1,
+                ack: 1,
+                flags,
+                window: 1000,
+                options: Default::default(),
+                payload: &[],
+            })
+        };
+        assert!(is_kept(tcp::Flags::ACK | tcp::Flags::FIN) && !is_kept(tcp::Flags::ACK));
     }
 
     #[test]

@@ -105,7 +105,7 @@ pub struct Glance {
     pub src: IpAddr,
     /// Whom it is for.
     pub dst: IpAddr,
-    /// Its sequence number, if anything follows its header or it is a reset.
+    /// Its sequence number, if anything follows its header, or it is a FIN or a reset.
     pub news_at: Option<u32>,
     /// Whether it is one.
     pub is_reset: bool,
@@ -124,7 +124,7 @@ pub fn glance(frame: &[u8], mac: Mac) -> Option<Glance> {
         is_reset: tcp.as_ref().is_ok_and(|it| it.rst()),
         news_at: (tcp
             .ok()
-            .filter(|tcp| !tcp.payload().is_empty() || tcp.rst()))
+            .filter(|tcp| !tcp.payload().is_empty() || tcp.fin() || tcp.rst()))
         .map(|it| it.sequence_number()),
     })
 }
