@@ -10,7 +10,7 @@ A minute later the share reaches about 60%, and X is given up, as documented. Th
 
 **Seen.** Within 2 s, both of the readers that the node owned get Cease 6/8 from their new owners. Kill: 3 runs of 3. `FAULT=drain`: 1 of 1. `CONTROL=1` (X reads, the node is killed): passes. `FAULT=none` (X is given up, no fault): passes.
 
-**Cause** (read; the controls agree; no fix tried). `Tombstones::sweep` (crates/node/src/memory/tombstones.rs) calls `table.abandon_up_to(old)` as soon as any reader is given up. That is one index for the whole table, and does not say whose spans were left out.
+**Cause** (read; the controls agree). `Tombstones::sweep` (crates/node/src/memory/tombstones.rs) calls `table.abandon_up_to(old)` as soon as any reader is given up. That is one index for the whole table, and does not say whose spans were left out.
 `Turn::pull` (crates/rib/src/export/table_exporter.rs) refuses every cursor that is new to the node and `is_blurred_since_before(table.abandoned())`. A client that stays slower than the churn never has a pass that leaves nothing out,
 so its `blurred_since` stays old for good. It is refused at its next move, however much later, although the sweep kept all that its spans needed. Copies of the table inherit the index.
 journal/bug-22 says that this "may end a session needlessly", but the bug is listed as mended, and neither the README nor the guarantees have it.
@@ -19,6 +19,13 @@ journal/bug-22 says that this "may end a session needlessly", but the bug is lis
 
 **How ordinary.** An ordinary fault or a drain, after a documented give-up (so memory was short once), with clients that have been slower than the churn since 36 s before it.
 
-**The fix.** None has been tried yet.
+**The fix.** A table remembers the spans that it has abandoned, and refuses only a cursor that may hold a route of one. And a closing pass with nothing deferred ends `blurred_since`, as it has dealt with every entry.
+The first spares readers that came after the stalled client, and the second those that were there before it.
 
-**The test** is the case `takeover_closes_slow_bystanders`, which is expected to fail.
+**The test.** `a_peer_that_is_slower_than_the_churn_is_not_refused_for_another_that_was_given_up`, and the case `takeover_closes_slow_bystanders`.
+The model of sweeps now notes only the spans that it leaves out, as a node does. That is stricter: it accepts fewer refusals, and fewer can hide a stale route.
+
+**The cost.** Up to 64 spans in a table, and in each piece of its copy (version 8 of the protocol).
+
+**What is left.** A reader that has ended no closing pass since before the other stalled, which is over 36 s, is still refused at a move. So is one that has ended none since a sweep by a node that heard no reports.
+Only a name for each session in the reports would tell those apart.

@@ -10,13 +10,19 @@ P3: "Withdrawn prefixes are remembered for it meanwhile, and no other peer is cl
 **Seen.** The new feed gets Cease 6/8 ("its routes went on growing when n2 was short of memory") and is held down for 300 s. The stalled client stays established. 4 runs of 4 (in one of them the client was closed too).
 It is a race with a timer of one second on each node. So the script first restarts two idle nodes, to put those timers out of step. Without that it was 3 runs of 6; in the others the client was given up in time. `CONTROL=1` (the client reads): the feed loads and stays.
 
-**Cause** (read; the log agrees; no fix tried). `Memory::count` (crates/node/src/memory/mod.rs) takes only a sixteenth of the share off `used_bytes` for pinned tombstones. The rest lessens `free_bytes` in `Payers::name_growing`, which runs at every few MB (`Memory::is_due`), and closes at once.
+**Cause** (read; the log agrees). `Memory::count` (crates/node/src/memory/mod.rs) takes only a sixteenth of the share off `used_bytes` for pinned tombstones. The rest lessens `free_bytes` in `Payers::name_growing`, which runs at every few MB (`Memory::is_due`), and closes at once.
 The rule that should make room first, `Tombstones::give_up`, runs once a second (`Tombstones::review`), and then needs a sweep and a packing. The feed had filled the rest by then.
 
 **Elsewhere** (read). Pinned tombstones also stay in their announcer's own charge (`charges`, `Account::weight`), so they count as its growth.
 
 **How ordinary.** Plain use with a stalled client, on a tight budget. The window is one second, so the feed must be able to add about a quarter of the share in that time.
 
-**The fix.** None has been tried yet.
+**The fix.** A tombstone that a sweep keeps is marked, and leaves both its announcer's charge and the census that judges growth. So only giving clients up can make that room.
+A sweep begins whenever routes have taken another 32nd of the share, is judged at the tick after its end, and the next follows at once if somebody was given up.
+Clients that are behind and not slow used to be paid for by growing peers. They are now given up when the share is full. Sessions' output no longer counts against clients that are behind.
 
-**The test** is the case `stalled_client_closes_loading_feed`, which is expected to fail.
+**The test.** `what_is_kept_for_a_client_counts_neither_as_used_nor_against_its_announcer`, `a_stalled_client_is_given_up_as_fast_as_a_feed_takes_the_room` and the test after it, and the case `stalled_client_closes_loading_feed`.
+
+**The cost.** Up to 32 more sweeps while the share fills. For the three ticks that giving up takes, routes may pass their share by what is kept.
+
+**Wrong guesses.** To excuse only what slow readers pin. A client that reads on is no longer slow, and the announcer's charge would jump by a whole table.

@@ -11,12 +11,17 @@ across its reconnections", and "A peer whose table only churns is never closed f
 Withdrawing and announcing the same table on one session passes too, and so does the reconnection at 75%.
 `FLAP=1`: at 83%, the first feed, loaded before the share was half full, withdraws its table and announces it again. It was closed in 2 runs of 3, and its control passed.
 
-**Cause** (read; no fix tried). A feed with no best path has no charge once its session is gone, so it drops out of `census.charges`. `Baseline::follow` (crates/node/src/memory/payers/growth.rs) then forgets its starting size (`retain`), and
+**Cause** (read). A feed with no best path has no charge once its session is gone, so it drops out of `census.charges`. `Baseline::follow` (crates/node/src/memory/payers/growth.rs) then forgets its starting size (`retain`), and
 `Payers::name_growing` (payers/mod.rs) rebuilds `allowances` only from peers that are charged, so `most_bytes` goes too. Its return counts from nothing, against the room that later feeds have left. Bug 181 is mended only for dips that leave some charge.
 For `FLAP=1` we did not find which rule fires. The dip takes the node below three quarters, so that count starts again, and the flap itself adds 3 to 4% (payers of tombstones, capacity).
 
 **How ordinary.** Plain use (an upstream's session flaps), on a node that is past the warning at 70%, but whose routes fit.
 
-**The fix.** None has been tried yet.
+**The fix.** A peer's allowance outlasts its routes and the count. It also remembers how much of the peer's charge did not count as growth, which is what the flap of the first feed lost when the count began again.
+Both parts shrink to what leaves a sixteenth free, and the rule for seven eighths is as it was.
 
-**The test** is the case `returning_feed_is_closed`, which is expected to fail.
+**The test.** `a_feed_may_come_back_with_the_table_that_it_had_and_with_little_more`, and the case `returning_feed_is_closed`, also with `FLAP=1`. `but_not_to_room_that_another_has_taken_meanwhile` holds the other side.
+
+**The cost.** Three numbers for each of at most 8,192 absent peers. A peer that once had a large table may return to it as far as seven eighths, where a newcomer is stopped sooner.
+
+**What is left.** A node that starts while the feed is away has never seen its table, and counts it as a newcomer's.

@@ -13,6 +13,8 @@ The later sentence "If those tables take more than is left" describes this, so t
 
 **How ordinary.** Plain use, but a narrow band on a tight budget. Minor.
 
-**The fix.** None has been tried yet.
+**The fix.** Nobody is given up while half of the share is free, unless a shard is about to overflow.
 
-**The test** is the case `given_up_with_half_free`, which is expected to fail.
+**The test.** `nobody_is_given_up_while_half_is_free`, and the case `given_up_with_half_free`.
+
+**The cost.** None.

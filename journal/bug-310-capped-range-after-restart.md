@@ -12,8 +12,8 @@
 
 **How ordinary.** A nearly full cluster, and a restart while some peer is away.
 
+**The fix.** `CapRange` says how many addresses its sender has seen, and each node goes by the most that any has.
 
+**The test.** `a_capped_range_may_have_as_many_addresses_as_any_node_has_seen`, and the case `capped_range_after_restart`.
 
-**The fix.** None has been tried yet.
-
-**The test** is the case `capped_range_after_restart`, which is expected to fail.
+**The cost.** One number in that message (version 8 of the protocol).

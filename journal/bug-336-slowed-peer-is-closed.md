@@ -16,6 +16,10 @@ The limit could allow for as many routes as one grant of credit can hold, which 
 
 **How ordinary.** Rare: it takes a small limit, and a peer that replaces its whole table some hundred times a second. Only that peer suffers.
 
-**The fix.** None has been tried yet.
+**The fix.** Once a peer has sent a marker on its connection, its credit is at most 4 KiB and two bytes for each prefix of its limit. The routes in so much input stay within the limit on dead ones, so the rest waits behind the window.
 
-**The test** is the case `slowed_peer_is_closed`, which is expected to fail.
+**The test.** `but_input_that_has_waited_for_a_takeover_is_not_taken_as_one_burst`, and the case `slowed_peer_is_closed`.
+
+**The cost.** A peer with a small `max_prefixes` is paced more tightly after a refresh or a graceful restart: with a limit of 1,000, to 6 KB in each trip of a marker.
+
+**What is left.** A burst before the first marker has taken effect is judged as before.

@@ -73,7 +73,10 @@ pub(crate) struct Allowance {
     pub(crate) sessions: usize,
     pub(crate) closed_ranges: BTreeSet<IpNet>,
     /// These may have as many addresses as they have had, so a peer that leaves can return.
-    pub(crate) capped_ranges: BTreeSet<IpNet>,
+    /// Each comes with the most that other nodes have seen.
+    pub(crate) capped_ranges: BTreeMap<IpNet, u32>,
+    /// This node cannot wait to find out whether peers that it does not hear are slow to read.
+    pub(crate) is_overfull: bool,
 }
 
 pub(crate) struct Directory {
@@ -102,7 +105,8 @@ impl Directory {
             allowance: Allowance {
                 sessions: usize::MAX,
                 closed_ranges: BTreeSet::new(),
-                capped_ranges: BTreeSet::new(),
+                capped_ranges: BTreeMap::new(),
+                is_overfull: false,
             },
             config,
             has_changed: false,
@@ -231,6 +235,40 @@ impl Directory {
         let is_small = own.is_none_or(|&own| own as usize <= allowed.sessions / 16);
         (is_small || self.all_connected < allowed.sessions)
             && !allowed.closed_ranges.contains(&range)
-            && (!allowed.capped_ranges.contains(&range) || own < self.most_connected.get(&range))
+            && (self.cap(range)).is_none_or(|most| own.copied().unwrap_or(0) < most)
+    }
+
+    fn cap(&self, range: IpNet) -> Option<u32> {
+        let told = self.allowance.capped_ranges.get(&range)?;
+        Some(
+            self.most_connected
+                .get(&range)
+                .map_or(*told, |own| *own.max(told)),
+        )
+    }
+
+    /// How many addresses each capped range has had.
+    pub(crate) fn caps(&self) -> BTreeMap<IpNet, u32> {
+        let ranges = self.allowance.capped_ranges.keys();
+        (ranges.filter_map(|&range| Some((range, self.cap(range)?)))).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_capped_range_may_have_as_many_addresses_as_any_node_has_seen() {
+        let text = "router = { asn = 1, router_id = '1.1.1.1', addresses = ['1.1.1.1'] }
+            group.all.role = 'client'
+            peer = [{ address = '10.0.0.0/24', group = 'all' }]";
+        let mut directory = Directory::new(Config::parse(text).unwrap().into());
+        directory.allowance.capped_ranges = [("10.0.0.0/24".parse().unwrap(), 3)].into();
+        for host in 1..=4 {
+            let remote = SocketAddr::from(([10, 0, 0, host], 50_000));
+            assert_eq!(directory.has_room_for(remote.ip()).is_ok(), host <= 3);
+            directory.add(Flow::new(remote, remote));
+        }
     }
 }

@@ -18,14 +18,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::time::Instant;
 
-use cluster::{LogIndex, SlotId, slot_of};
+use cluster::{LogIndex, SlotId, Tenure, slot_of};
 use config::Config;
 use rib::{LocRib, SessionId, Shards};
 
 use crate::bus::messages::Usage;
 use crate::clock::REPEAT_INTERVAL;
 use crate::directory::Allowance;
-use crate::feed::{Excess, Feed, Laggard};
+use crate::feed::{Excess, Feed, Laggard, Laggards};
 use crate::mesh::Mesh;
 use crate::observe::MemoryStats;
 use crate::view::View;
@@ -49,9 +49,11 @@ pub(crate) struct Memory {
     pub(crate) unreported: Vec<Laggard>,
     pub(crate) cached_ends: tombstones::CachedEnds,
     past: Past,
-    /// The old tombstones that the last whole sweep kept.
-    pinned: usize,
+    /// What the sessions' output took at the last review.
+    output_bytes: usize,
     evictions: BTreeMap<IpAddr, Eviction>,
+    /// The one in which they were decided.
+    tenure: Option<Tenure>,
     /// What paths and decisions took at the last review.
     reviewed_bytes: usize,
     /// The slots of which a group has reported copies since the last review. Its next report may come before that.
@@ -90,8 +92,9 @@ impl Memory {
             unreported: Vec::new(),
             cached_ends: Default::default(),
             past: Past::default(),
-            pinned: 0,
+            output_bytes: 0,
             evictions: BTreeMap::new(),
+            tenure: None,
             reviewed_bytes: 0,
             joined: BTreeSet::new(),
             work: [0; 2],
@@ -128,13 +131,25 @@ impl Memory {
             (view.map.in_service()).for_each(|node| _ = mesh.send(node, &Feed::CloseRange(range)));
         }
         for &range in &self.payers.grown_ranges {
-            (view.map.in_service()).for_each(|node| _ = mesh.send(node, &Feed::CapRange(range)));
+            let most = (self.usages.iter()).filter_map(|it| it.most_connected.get(&range));
+            let cap = Feed::CapRange(range, most.copied().max().unwrap_or(0));
+            (view.map.in_service()).for_each(|node| _ = mesh.send(node, &cap));
         }
         Allowance {
             sessions: ranges::most_sessions(room_bytes, view.map.in_service().count()),
-            closed_ranges: self.closed_ranges.at(now).collect(),
+            closed_ranges: self.closed_ranges.at(now).map(|it| it.0).collect(),
             capped_ranges: self.capped_ranges.at(now).collect(),
+            is_overfull: self.stats.routes_bytes() as usize > view.budget.most_routes_bytes(),
         }
+    }
+
+    /// What routes took at the last review, without the sessions' output.
+    pub(crate) fn held_bytes(&self) -> usize {
+        self.stats.routes_bytes() as usize - self.output_bytes
+    }
+
+    pub(crate) fn handle_laggards(&mut self, told: &Laggards) {
+        self.past.learn(&told.past);
     }
 
     /// Tells all nodes what the sessions hold that are behind, as any of them may come to serve one.
@@ -165,6 +180,10 @@ impl Memory {
         view: &View,
         now: Instant,
     ) -> bool {
+        // What an earlier tenure found may be long over, and the shards that had dropped those paths are gone.
+        if std::mem::replace(&mut self.tenure, view.tenure()) != view.tenure() {
+            self.evictions.clear();
+        }
         let (census, mut has_cut_off) = (self.count(&mut holders, view), false);
         self.warn(&census);
         let crowding = holders.shards.take_crowding_peers();
@@ -215,11 +234,9 @@ impl Memory {
             session_buffers_bytes: (input_bytes + output_bytes) as u64,
             ..MemoryStats::default()
         };
-        let pinned = table.kept_by_sweep().map(|kept| kept.iter().sum());
-        self.pinned = pinned.unwrap_or(self.pinned).min(table.tombstones());
-        // Clients that are behind may always have this much, and no growing peer is to pay for it.
-        let least_bytes = tombstones::least_for_laggards(view.budget.routes_bytes);
-        let pinned_bytes = least_bytes.min(self.pinned * rib::ENTRY_BYTES);
+        self.output_bytes = output_bytes;
+        // Clients that are behind are given up if this leaves too little, so no other peer pays for it.
+        let pinned_bytes = table.pinned_bytes();
         let work = [usages().map(|it| it.slots).sum(), holders.shards.held()];
         let had = std::mem::replace(&mut self.work, work);
         let has_lost_shards = work[1] < had[1] || self.is_freeing;
@@ -228,6 +245,7 @@ impl Memory {
         let mut census = Census {
             room_bytes: view.budget.routes_bytes,
             used_bytes: (self.stats.routes_bytes() as usize).saturating_sub(pinned_bytes),
+            pinned_bytes,
             output_bytes,
             slow_output_bytes: usages().map(|usage| usage.slow_output_bytes).sum(),
             charges: BTreeMap::new(),
@@ -238,7 +256,7 @@ impl Memory {
             has_given_up_work: work[0] < had[0] || has_lost_shards,
             is_copying: !table.is_ready(),
         };
-        if census.used_bytes > census.room_bytes / 2 {
+        if census.used_bytes + pinned_bytes > census.room_bytes / 2 {
             census.unread = usages().flat_map(|it| &it.unread).copied().collect();
             census.charges = charges(holders, &self.usages, &joined, &view.config);
         }

@@ -46,13 +46,14 @@ pub(super) fn indebted(table: &LocRib, config: &Config, free_bytes: usize) -> Ve
     debts.into_keys().collect()
 }
 
-/// The ranges that some node has lately complained of, each with when it opens, once the clock has been read.
+/// The ranges that some node has lately complained of, each with how many addresses it may have,
+/// and when it opens, once the clock has been read.
 #[derive(Default)]
-pub(crate) struct ClosedRanges(BTreeMap<IpNet, Option<Instant>>);
+pub(crate) struct ClosedRanges(BTreeMap<IpNet, (u32, Option<Instant>)>);
 
 impl ClosedRanges {
     pub(crate) fn close(&mut self, range: IpNet) {
-        if self.0.insert(range, None).is_none() {
+        if self.0.insert(range, (0, None)).is_none() {
             tracing::warn!(
                 "{range} takes no new address until its peers' withdrawn prefixes can be \
                  forgotten"
@@ -60,8 +61,9 @@ impl ClosedRanges {
         }
     }
 
-    pub(crate) fn cap(&mut self, range: IpNet) {
-        if self.0.insert(range, None).is_none() {
+    pub(crate) fn cap(&mut self, range: IpNet, most: u32) {
+        let most = self.0.get(&range).map_or(most, |it| it.0.max(most));
+        if self.0.insert(range, (most, None)).is_none() {
             tracing::warn!(
                 "{range} takes no new address beyond as many as it has had, as the memory that is \
                  left is kept for the routes of established sessions; raise `memory.budget_mib`"
@@ -69,8 +71,8 @@ impl ClosedRanges {
         }
     }
 
-    pub(super) fn at(&mut self, now: Instant) -> impl Iterator<Item = IpNet> {
-        (self.0).retain(|_, until| now < *until.get_or_insert(now + CLOSED_FOR));
-        self.0.keys().copied()
+    pub(super) fn at(&mut self, now: Instant) -> impl Iterator<Item = (IpNet, u32)> {
+        (self.0).retain(|_, (_, until)| now < *until.get_or_insert(now + CLOSED_FOR));
+        self.0.iter().map(|(&range, &(most, _))| (range, most))
     }
 }

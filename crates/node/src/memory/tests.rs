@@ -1,5 +1,7 @@
 //! Two workers and one session, with a log that commits at once.
 
+mod false_measurements;
+
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,7 +11,6 @@ use cluster::{Epoch, Event, Holder, LogIndex, Map, MapVersion, NodeId, Request};
 use config::Config;
 
 use super::*;
-use crate::feed::{Laggard, Laggards};
 use crate::observe::HoldDownInfo;
 use crate::sessions::journal::Phase;
 use crate::sessions::session::Session;
@@ -422,6 +423,7 @@ fn report(all: Vec<Laggard>, others_from: LogIndex) -> Laggards {
         all,
         others_from,
         seen,
+        past: Vec::new(),
     }
 }
 

@@ -4,6 +4,9 @@
 //! prefix. Beyond that it is kept for clients that are behind, and is never the announcer's to pay
 //! for. While there is room, all are kept. Then those are forgotten that no such client can have been
 //! sent. If the rest are still too many, the slow readers that need most of them are given up.
+//!
+//! Peers' growth is judged as if what a sweep has kept were not there. So sweeps alone must make
+//! that room, and they keep pace with a feed that fills it.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::IpAddr;
@@ -31,6 +34,9 @@ const MOST_CACHED_ENDS: usize = 100;
 /// Export lists its cached passes four times a second. One counts for 2 s, twice as long as a thread may be stuck.
 const LISTS_OF_ENDS: usize = 8;
 
+/// A sweep does not wait for the next second once routes have taken another such part of their room.
+const SWEEP_PARTS: usize = 32;
+
 /// The entries that peers may have in one shard, without the old tombstones.
 const FULL_SHARD: usize = 2 * CROWDED_SHARD;
 
@@ -51,6 +57,18 @@ impl Past {
             self.changes.push_front(changed);
         }
         is_due
+    }
+
+    /// Takes from another node the seconds that this process has not seen.
+    pub(super) fn learn(&mut self, theirs: &[LogIndex]) {
+        let changed = self.ago(0);
+        let len = self.changes.len().max(theirs.len());
+        self.changes.resize(len, LogIndex(0));
+        for (own, &index) in self.changes.iter_mut().zip(theirs) {
+            if *own == LogIndex(0) {
+                *own = index.min(changed);
+            }
+        }
     }
 
     fn ago(&self, seconds: usize) -> LogIndex {
@@ -76,7 +94,7 @@ impl CachedEnds {
 }
 
 /// The room for their tombstones that slow readers keep however much others' routes take.
-pub(super) fn least_for_laggards(room_bytes: usize) -> usize {
+fn least_for_laggards(room_bytes: usize) -> usize {
     room_bytes / 16
 }
 
@@ -108,13 +126,16 @@ pub(super) fn laggards<'a>(
         all,
         others_from,
         seen,
+        past: past.changes.iter().copied().collect(),
     }
 }
 
 #[derive(Default)]
 pub(crate) struct Tombstones {
-    /// What routes take of the node's memory.
+    /// What routes take of the node's memory, without the sessions' output.
     pub(crate) routes_bytes: usize,
+    /// The next sweep begins at once when they take this much.
+    due_at_bytes: usize,
     past: Past,
     laggards: BTreeMap<NodeId, (Laggards, Instant)>,
     /// A pass leaves a withdrawal out if its route has flapped since. A table that has yet to see that
@@ -141,39 +162,111 @@ impl Tombstones {
         self.laggards.extend(reached);
         if self.past.note(table.changed(), now) {
             (self.laggards).retain(|&node, (_, at)| may_hold(view, node) || now < *at + TOLD_FOR);
-            self.sweep(table, view);
+            self.due_at_bytes = 0;
+        }
+        if let Some(kept) = table.kept_by_sweep() {
+            self.judge(kept, table, view);
+            if self.routes_bytes >= self.due_at_bytes {
+                self.due_at_bytes = self.routes_bytes + view.budget.routes_bytes / SWEEP_PARTS;
+                self.sweep(table, view);
+            }
         }
         let payers = |crowd: &[(usize, IpAddr)]| {
             let entries: usize = crowd.iter().map(|&(entries, _)| entries).sum();
             let excess = entries.saturating_sub(FULL_SHARD);
             largest(crowd.to_vec(), excess, |peer| Entry::of(peer, &view.config))
         };
-        table
-            .crowds(self.past.ago(OLD_S))
-            .flat_map(payers)
-            .collect()
+        let old = self.ago(OLD_S, table);
+        table.crowds(old).flat_map(payers).collect()
     }
 
-    /// Judges the last sweep, and begins another if room is short.
-    fn sweep(&mut self, table: &mut LocRib, view: &View) {
-        let room_bytes = view.budget.routes_bytes;
-        let Some(kept) = table.kept_by_sweep() else {
-            return;
-        };
-        // Beyond seven eighths, peers are closed for their growth.
-        let left_bytes = (room_bytes / 8 * 7).saturating_sub(self.routes_bytes);
-        let in_a_shard = table.most_tombstones_in_a_shard();
-        let mut allowed = left_bytes.max(least_for_laggards(room_bytes)) / ENTRY_BYTES;
-        if in_a_shard > MOST_ENTRIES / 4 {
-            allowed = allowed.min(MOST_ENTRIES / 8);
+    /// The newest change that any node had so many seconds ago.
+    fn ago(&self, seconds: usize, table: &LocRib) -> LogIndex {
+        let theirs = (self.laggards.values()).filter_map(|(it, _)| it.past.get(seconds).copied());
+        (theirs.fold(self.past.ago(seconds), Ord::max)).min(table.changed())
+    }
+
+    /// How many tombstones laggards may have, while `left_bytes` are free for them.
+    fn allowed(left_bytes: usize, table: &LocRib, view: &View) -> usize {
+        let allowed = left_bytes.max(least_for_laggards(view.budget.routes_bytes)) / ENTRY_BYTES;
+        match table.most_tombstones_in_a_shard() > MOST_ENTRIES / 4 {
+            true => allowed.min(MOST_ENTRIES / 8),
+            false => allowed,
         }
+    }
+
+    /// Beyond seven eighths, peers are closed for their growth.
+    fn left_bytes(&self, view: &View) -> usize {
+        (view.budget.routes_bytes / 8 * 7).saturating_sub(self.routes_bytes)
+    }
+
+    /// Gives up those for which the last sweep has kept too much, unless it has been judged.
+    fn judge(&mut self, kept: Vec<usize>, table: &LocRib, view: &View) {
+        if self.swept.is_empty() {
+            return;
+        }
+        let (room_bytes, all) = (view.budget.routes_bytes, self.all_laggards(table.horizon()));
+        let mut costs = Vec::from_iter(kept.into_iter().zip(std::mem::take(&mut self.swept)));
+        costs.sort_by_key(|&(kept, _)| kept);
+        let left_bytes = match self.routes_bytes <= room_bytes / 2 {
+            true => room_bytes,
+            false => self.left_bytes(view),
+        };
+        let slow = Vec::from_iter(all.iter().copied().filter(|it| it.is_slow));
+        let has_slow = |(_, span): &mut (_, Held)| slow.iter().any(|it| span.contains(&it.first));
+        let of_slow = Vec::from_iter(costs.extract_if(.., has_slow));
+        if self.give_up(&slow, of_slow, Self::allowed(left_bytes, table, view)) {
+            return;
+        }
+        // The others' lag may be ours, so they go only when the share is full.
+        if self.routes_bytes > room_bytes {
+            let others = Vec::from_iter(all.difference(&self.given_up).copied());
+            self.give_up(&others, costs, least_for_laggards(room_bytes) / ENTRY_BYTES);
+        }
+    }
+
+    /// Gives up `laggards`, the costliest first, until their spans need no more than is `allowed`.
+    /// Returns whether it gave any up.
+    fn give_up(
+        &mut self,
+        laggards: &[Laggard],
+        mut costs: Vec<(usize, Held)>,
+        allowed: usize,
+    ) -> bool {
+        let all: usize = costs.iter().map(|&(kept, _)| kept).sum();
+        let mut needed = all;
+        while needed > allowed
+            && let Some((kept, span)) = costs.pop()
+        {
+            tracing::warn!(
+                "{kept} withdrawn prefixes are forgotten for want of memory, so the peers that have \
+                 not read of them lose their sessions when they read on; look for a slow peer"
+            );
+            let within = || laggards.iter().filter(|it| span.contains(&it.first));
+            // One that holds a stretch of the log makes one span of all within it, who may cost nothing.
+            let is_wide = |it: &Laggard| it.first < it.last;
+            let has_wide = within().any(is_wide);
+            let had = self.given_up.len();
+            (self.given_up).extend(within().filter(|it| is_wide(it) || !has_wide));
+            if self.given_up.len() > had {
+                self.due_at_bytes = 0;
+            }
+            needed -= kept;
+        }
+        needed < all
+    }
+
+    /// Begins a sweep if room is short.
+    fn sweep(&mut self, table: &mut LocRib, view: &View) {
+        let allowed = Self::allowed(self.left_bytes(view), table, view);
+        let in_a_shard = table.most_tombstones_in_a_shard();
         let mut all = self.all_laggards(table.horizon());
-        self.give_up(&all, kept, allowed);
+        self.given_up.retain(|it| all.contains(it));
         all.retain(|it| !self.given_up.contains(it));
-        let old = self.past.ago(match in_a_shard > MOST_ENTRIES / 4 {
-            true => OLD_IN_HASTE_S,
-            false => OLD_S,
-        });
+        let old = match in_a_shard > MOST_ENTRIES / 4 {
+            true => self.ago(OLD_IN_HASTE_S, table),
+            false => self.ago(OLD_S, table),
+        };
         // Reports do not reach a node that is out of service, or come from one. It waits while it can.
         let is_unheard = |&node: &NodeId| {
             view.map.tenure(node).is_none() && (node == view.me || may_hold(view, node))
@@ -185,7 +278,10 @@ impl Tombstones {
         if is_short && table.horizon() < old {
             self.swept = spans(&all);
             table.begin_sweep(&self.swept, old);
-            if !self.given_up.is_empty() || told < old {
+            for it in &self.given_up {
+                table.abandon(it.first..old.min(LogIndex(it.last.0.saturating_add(1))));
+            }
+            if told < old {
                 table.abandon_up_to(old);
             }
         }
@@ -210,32 +306,6 @@ impl Tombstones {
             });
         }
         all
-    }
-
-    /// Gives up slow readers, the costliest first, until the others need no more than is `allowed`.
-    fn give_up(&mut self, all: &BTreeSet<Laggard>, kept: Vec<usize>, allowed: usize) {
-        self.given_up.retain(|it| all.contains(it));
-        let mut costs = Vec::from_iter(kept.into_iter().zip(std::mem::take(&mut self.swept)));
-        let slow_in = |span: &Held| {
-            let slow = || (all.iter()).filter(|it| it.is_slow && span.contains(&it.first));
-            // One that holds a stretch of the log makes one span of all within it, who may cost nothing.
-            let is_wide = |it: &Laggard| it.first < it.last;
-            let has_wide = slow().any(is_wide);
-            Vec::from_iter(slow().filter(|it| is_wide(it) || !has_wide))
-        };
-        costs.retain(|(_, span)| !slow_in(span).is_empty());
-        costs.sort_by_key(|&(kept, _)| kept);
-        let mut needed: usize = costs.iter().map(|&(kept, _)| kept).sum();
-        while needed > allowed
-            && let Some((kept, span)) = costs.pop()
-        {
-            tracing::warn!(
-                "{kept} withdrawn prefixes are forgotten for want of memory, so the peers that have \
-                 not read of them lose their sessions when they read on; look for a slow peer"
-            );
-            self.given_up.extend(slow_in(&span));
-            needed -= kept;
-        }
     }
 }
 

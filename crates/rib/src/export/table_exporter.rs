@@ -206,7 +206,7 @@ impl<F: TableFormat> Turn<'_, F> {
             return Pulled::Later;
         }
         // Another node may have taken it out of one of this table's gaps, and left out a route that flapped.
-        if !notes.has_served && before.is_blurred_since_before(table.abandoned()) {
+        if !notes.has_served && before.is_abandoned_by(table) {
             return Pulled::BehindHorizon;
         }
         notes.has_served = true;

@@ -23,6 +23,26 @@ impl AccountId {
     }
 }
 
+/// Whose a tombstone is. The top bit says that a sweep has kept it.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Payer(u32);
+
+impl Payer {
+    const PINNED: u32 = 1 << 31;
+
+    pub(super) fn new(account: AccountId, is_pinned: bool) -> Payer {
+        Payer(account.0 | (u32::from(is_pinned) * Payer::PINNED))
+    }
+
+    pub(super) fn account(self) -> AccountId {
+        AccountId(self.0 & !Payer::PINNED)
+    }
+
+    pub(super) fn is_pinned(self) -> bool {
+        self.0 & Payer::PINNED != 0
+    }
+}
+
 /// One peer's share of the Loc-RIB.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Account {
@@ -30,6 +50,9 @@ pub struct Account {
     pub prefixes: usize,
     /// The withdrawn routes that are still remembered, and whose last best path was the peer's.
     pub tombstones: usize,
+    /// Those of them that a sweep has kept for clients that are behind, and what they take.
+    pub(super) pinned: usize,
+    pub(super) pinned_bytes: usize,
     /// Its part of the decisions in force.
     pub(super) decisions: Weight,
     /// The ordinary bytes of that which lie in decisions that have other peers' paths too.
@@ -59,16 +82,19 @@ pub struct Effects {
 }
 
 impl Account {
-    /// The memory that is charged to it. The history is left out, as it has a budget of its own.
+    /// The memory that is charged to it. The history is left out, as it has a budget of its own, and
+    /// so are the tombstones that are kept only for clients that are behind.
     pub fn weight(&self) -> Weight {
-        self.decisions
-            + Weight::ordinary((self.prefixes + self.tombstones) * ENTRY_BYTES + self.key_bytes)
+        let entries_bytes = (self.prefixes + self.tombstones) * ENTRY_BYTES + self.key_bytes;
+        self.decisions + Weight::ordinary(entries_bytes - self.pinned_bytes)
     }
 
     /// Adds the same peer's account in another table.
     pub(super) fn add(&mut self, other: &Account) {
         self.prefixes += other.prefixes;
         self.tombstones += other.tombstones;
+        self.pinned += other.pinned;
+        self.pinned_bytes += other.pinned_bytes;
         self.decisions += other.decisions;
         self.joint_bytes += other.joint_bytes;
         self.effects.made_bytes += other.effects.made_bytes;
@@ -81,7 +107,7 @@ impl Account {
 
     /// The part of that which its tombstones take.
     pub fn tombstone_bytes(&self) -> usize {
-        self.tombstones * ENTRY_BYTES
+        (self.tombstones - self.pinned) * ENTRY_BYTES
     }
 }
 

@@ -10,7 +10,7 @@ use foldhash::fast::FixedState;
 use hashbrown::HashMap;
 
 use super::{
-    accounts::{AccountId, Accounts},
+    accounts::{AccountId, Accounts, ENTRY_BYTES, Payer},
     offsets::Offsets,
     since::Since,
     store::{ChoiceId, DecisionId},
@@ -107,7 +107,7 @@ pub(crate) struct Slab<F: TableFormat> {
     pub(super) is_packing: bool,
     pub(super) tombstones: usize,
     /// Who is charged for the tombstone at each offset. The list ends at the last offset that has had one.
-    payers: Vec<AccountId>,
+    payers: Vec<Payer>,
     /// No tombstone of the shard is older than this index.
     oldest_tombstone: LogIndex,
     /// Forgetting goes on at this offset.
@@ -205,9 +205,9 @@ impl<F: TableFormat> Slab<F> {
         if self.payers.len() <= offset {
             let missing = self.entries.capacity() - self.payers.len();
             self.payers.reserve_exact(missing);
-            self.payers.resize(self.entries.len(), AccountId::default());
+            self.payers.resize(self.entries.len(), Payer::default());
         }
-        self.payers[offset] = payer;
+        self.payers[offset] = Payer::new(payer, false);
         let account = accounts.get_mut(payer);
         account.tombstones += 1;
         account.key_bytes += key_bytes::<F>(&self.entries[offset].key);
@@ -218,14 +218,29 @@ impl<F: TableFormat> Slab<F> {
     pub(super) fn refund(&self, offset: usize, accounts: &mut Accounts) {
         let account = accounts.get_mut(self.payer(offset));
         account.tombstones -= 1;
-        account.key_bytes -= key_bytes::<F>(&self.entries[offset].key);
+        let key_bytes = key_bytes::<F>(&self.entries[offset].key);
+        account.key_bytes -= key_bytes;
+        if self.payers[offset].is_pinned() {
+            account.pinned -= 1;
+            account.pinned_bytes -= ENTRY_BYTES + key_bytes;
+        }
         accounts.close_if_empty(self.payer(offset));
+    }
+
+    /// Notes that a tombstone is kept only for clients that are behind.
+    pub(super) fn pin(&mut self, offset: usize, accounts: &mut Accounts) {
+        let payer = self.payer(offset);
+        if !std::mem::replace(&mut self.payers[offset], Payer::new(payer, true)).is_pinned() {
+            let account = accounts.get_mut(payer);
+            account.pinned += 1;
+            account.pinned_bytes += ENTRY_BYTES + key_bytes::<F>(&self.entries[offset].key);
+        }
     }
 
     /// Who is charged for a tombstone.
     #[inline]
     pub(super) fn payer(&self, offset: usize) -> AccountId {
-        self.payers[offset]
+        self.payers[offset].account()
     }
 
     pub(super) fn vacancies(&self) -> usize {

@@ -6,8 +6,8 @@
 //!
 //! The spans need not be complete. The table remembers the *gaps* of the log in which it has
 //! forgotten something, and refuses to serve a cursor that lies in one. Another node may still take
-//! that cursor past the gap, so a table that has *abandoned* a peer also refuses those that come to
-//! it with routes left over from then.
+//! that cursor past the gap, so a table that has *abandoned* a span also refuses those that come to
+//! it with routes left over from that span.
 
 use std::ops::{Range, RangeInclusive};
 
@@ -20,7 +20,10 @@ use crate::{family::TableFormat, limits::SLICE};
 /// A peer may hold any route that the table had at one of these indexes.
 pub type Held = RangeInclusive<LogIndex>;
 
-/// The indexes at which the table had a route that it has forgotten. They are apart, and rising.
+/// Beyond so many abandoned spans, the oldest two are taken for one.
+const MOST_ABANDONED: usize = 64;
+
+/// Stretches of the log, which are apart and rising.
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Gaps(Vec<Range<LogIndex>>);
 
@@ -45,6 +48,11 @@ impl Gaps {
         last.map_or(LogIndex(0), |it| it.end)
     }
 
+    pub(super) fn overlaps(&self, span: &Held) -> bool {
+        let next = self.0.partition_point(|it| it.end <= *span.start());
+        self.0.get(next).is_some_and(|it| it.start <= *span.end())
+    }
+
     fn end(&self) -> LogIndex {
         self.0.last().map_or(LogIndex(0), |it| it.end)
     }
@@ -64,8 +72,15 @@ pub(super) struct Sweep {
 }
 
 impl<F: TableFormat> Table<F> {
-    pub(super) fn abandon_up_to(&mut self, index: LogIndex) {
-        self.abandoned = self.abandoned.max(index);
+    pub(super) fn abandon(&mut self, span: Range<LogIndex>) {
+        if !span.is_empty() {
+            self.abandoned.add(span);
+        }
+        while let all @ [first, second, ..] = &self.abandoned.0[..]
+            && all.len() > MOST_ABANDONED
+        {
+            self.abandoned.add(first.start..second.end);
+        }
     }
 
     pub(super) fn begin_sweep(&mut self, spans: &[Held], up_to: LogIndex) {
@@ -104,6 +119,7 @@ impl<F: TableFormat> Table<F> {
                 let next = (sweep.spans).partition_point(|it| *it.end() < slab.born[offset]);
                 if (sweep.spans.get(next)).is_some_and(|it| *it.start() < withdrawn) {
                     sweep.kept[next] += 1;
+                    slab.pin(offset, &mut self.store.accounts);
                 } else {
                     ends[next] = ends[next].max(Some(withdrawn));
                     slab.vacate(offset, &mut self.store.accounts);
@@ -128,12 +144,12 @@ impl<F: TableFormat> Table<F> {
 
     /// Whether it has forgotten the withdrawal of a route that it had at one of these indexes.
     pub(crate) fn has_gap_in(&self, span: &Held) -> bool {
-        let next = self.gaps.0.partition_point(|it| it.end <= *span.start());
-        (self.gaps.0.get(next)).is_some_and(|it| it.start <= *span.end())
+        self.gaps.overlaps(span)
     }
 
-    pub(crate) fn abandoned(&self) -> LogIndex {
-        self.abandoned
+    /// Whether a sweep may have left out a peer that held the table as of one of these indexes.
+    pub(crate) fn has_abandoned(&self, span: &Held) -> bool {
+        self.abandoned.overlaps(span)
     }
 
     /// A pass that ends here or later leaves its cursor in no gap.

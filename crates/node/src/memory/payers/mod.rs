@@ -44,6 +44,9 @@ const CHURN_BYTES: usize = 256 << 10;
 /// When none is left, address after address is adding what it can, and each may add only this.
 const FEW_ROUTES_BYTES: usize = 64 << 10;
 
+/// Of the peers that have no routes at present, the allowances of so many are kept, the largest first.
+const MOST_ABSENT: usize = 4096;
+
 /// What one peer makes this node hold.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Charge {
@@ -100,6 +103,7 @@ pub(super) struct Payers {
     speakers: Speakers,
     arrears: Arrears,
     peak: Peak,
+    /// They outlast both the count and their peers' routes.
     allowances: BTreeMap<IpAddr, Allowance>,
     /// The entries that are to take no further addresses.
     pub(super) grown_ranges: Vec<IpNet>,
@@ -112,11 +116,16 @@ struct Allowance {
     last_bytes: usize,
     /// The most that this has been. It may return to that after a dip, as far as there is room.
     most_bytes: usize,
+    /// The most of its charge that has not counted as growth. It may return to that likewise, also in a later count.
+    uncounted_bytes: usize,
 }
 
 /// A node's memory for routes, at one moment.
 pub(super) struct Census {
     pub(super) room_bytes: usize,
+    /// The tombstones that are kept only for clients that are behind.
+    pub(super) pinned_bytes: usize,
+    /// All the rest.
     pub(super) used_bytes: usize,
     /// The part of that which is the sessions' output.
     pub(super) output_bytes: usize,
@@ -151,7 +160,8 @@ impl Payers {
         let oversized = census.largest(oversized, oversized_bytes - staying_bytes);
         let mut named = Vec::from_iter(oversized.map(|peer| (peer, Excess::OversizedAttributes)));
         let unread_bytes = census.output_bytes.saturating_sub(census.room_bytes / 8);
-        let left_bytes = free_bytes.saturating_sub(census.room_bytes / 8);
+        let pinned_bytes = census.pinned_bytes.saturating_sub(census.room_bytes / 16);
+        let left_bytes = free_bytes.saturating_sub(census.room_bytes / 8 + pinned_bytes);
         let allowed_bytes = (left_bytes / 2).min(left_bytes.saturating_sub(staying_bytes));
         // Many that keep up, or have only just stopped, can hold as much between them.
         let is_their_doing = census.slow_output_bytes >= census.output_bytes / 8;
@@ -217,17 +227,32 @@ impl Payers {
             false => CHURN_BYTES.max(free_bytes / 8),
         };
         let spare_bytes = free_bytes.saturating_sub(census.room_bytes / 16);
-        let before = std::mem::take(&mut self.allowances);
+        self.forget_absent(census, all.len());
         for (grown_bytes, peer) in all {
-            let mut it = before.get(&peer).copied().unwrap_or_default();
+            let it = self.allowances.entry(peer).or_default();
+            let held_bytes = census.charges[&peer].ordinary_bytes();
+            it.uncounted_bytes = (it.uncounted_bytes.min(held_bytes + spare_bytes))
+                .max(held_bytes.saturating_sub(grown_bytes));
+            let grown_bytes = grown_bytes.min(held_bytes.saturating_sub(it.uncounted_bytes));
             if grown_bytes <= free_bytes {
                 it.last_bytes = grown_bytes;
             }
             it.most_bytes = (it.most_bytes.min(grown_bytes + spare_bytes)).max(it.last_bytes);
             named.extend((grown_bytes > it.most_bytes + tolerated_bytes).then_some(peer));
-            self.allowances.insert(peer, it);
         }
         named
+    }
+
+    fn forget_absent(&mut self, census: &Census, present: usize) {
+        if present == 0 || self.allowances.len() <= present + 2 * MOST_ABSENT {
+            return;
+        }
+        let absent = (self.allowances.iter()).filter(|(it, _)| !census.charges.contains_key(it));
+        let sized = absent.map(|(&peer, it)| (it.uncounted_bytes + it.most_bytes, peer));
+        let largest_last = BTreeSet::from_iter(sized);
+        for (_, peer) in largest_last.iter().rev().skip(MOST_ABSENT) {
+            self.allowances.remove(peer);
+        }
     }
 }
 

@@ -67,6 +67,7 @@ impl Node {
         let output_bytes = slow_output_bytes + self.passing_bytes;
         let census = Census {
             room_bytes: 100 * MIB,
+            pinned_bytes: 0,
             used_bytes: self.used_bytes() + output_bytes,
             output_bytes,
             slow_output_bytes,

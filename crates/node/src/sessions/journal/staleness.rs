@@ -62,6 +62,11 @@ impl Staleness {
         }
     }
 
+    /// Whether the peer has begun or ended any stale routes on this connection.
+    pub(crate) fn has_had_markers(&self) -> bool {
+        self.handled > self.base
+    }
+
     pub(crate) fn is_waiting(&self) -> bool {
         self.lost || self.awaited != [None; Family::COUNT]
     }

@@ -128,6 +128,15 @@ pub(super) fn outruns_purge(replica: &Replica, peer: Option<&Peer>) -> bool {
     is_routing && peer.is_some_and(|it| dead > it.group.max_prefixes as usize)
 }
 
+/// The most credit for a peer that ends routes by markers. Input that has waited is acknowledged in one
+/// piece, whose routes must not take the peer past the limit on dead ones, however short they are.
+pub(super) fn most_credit_bytes(replica: &Replica, peer: &Peer) -> u64 {
+    match replica.staleness.has_had_markers() {
+        true => 4096 + 2 * u64::from(peer.group.max_prefixes),
+        false => u64::MAX,
+    }
+}
+
 /// Ends the session and holds the peer down if it is past a limit.
 pub(super) fn enforce(at: &mut Core<'_>) {
     let Some(most) = max_prefixes(at).filter(|_| is_past(at)) else {

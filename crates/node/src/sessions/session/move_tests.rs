@@ -7,7 +7,7 @@ use tcp::{Flags, Segment};
 use super::tests::{CONFIG, taken_over};
 use super::*;
 use crate::clock::TICK;
-use crate::sessions::journal::Phase;
+use crate::sessions::journal::{Phase, Reading};
 
 const HOLD_TIME_S: f64 = 9.0;
 
@@ -505,4 +505,53 @@ fn input_that_waits_to_be_parsed_does_not_hold_up_the_stale_timer() {
         }
         assert!(cluster.age_s() >= 360.0 && cluster.owner.replica.has_message());
     });
+}
+
+/// Its session has been sent 2,000 bytes, and will acknowledge none of them.
+fn with_unread_output(answer: Answer) -> Cluster {
+    let mut cluster = Cluster::new(0, Answer::AllIsWell);
+    cluster.run(1.0);
+    cluster.owner.fsm.send(vec![0; 2000]);
+    cluster.answer = answer;
+    cluster
+}
+
+impl Cluster {
+    /// Runs as long, while TCP sends and times out. Returns what the standby then knows.
+    fn reading_after(&mut self, seconds: f64) -> Reading {
+        for _ in 0..(seconds / TICK.as_secs_f64()) as u32 {
+            self.run(0.01);
+            let tcp = &mut self.owner.transport.tcp;
+            while tcp.poll_transmit(self.now).is_some() {}
+        }
+        self.standby.reading
+    }
+}
+
+#[test]
+fn a_peer_that_answers_and_does_not_read_is_slow_on_every_copy_until_it_reads() {
+    let mut cluster = with_unread_output(Answer::Stuck);
+    assert_eq!(cluster.reading_after(1.5), Reading::Prompt);
+    assert_eq!(cluster.reading_after(1.0), Reading::Slow);
+    cluster.fail_over(0.2);
+    assert_eq!(cluster.reading_after(0.1), Reading::Slow);
+    cluster.answer = Answer::AllIsWell;
+    assert_eq!(cluster.reading_after(0.2), Reading::Prompt);
+}
+
+#[test]
+fn time_in_which_a_peer_is_not_heard_does_not_make_it_slow() {
+    let outages: [Fault; 3] = [
+        |it| _ = it.reading_after(5.0),
+        |it| miss_gateway(it, 5.0),
+        |it| it.fail_over(5.0),
+    ];
+    for outage in outages {
+        let mut cluster = with_unread_output(Answer::Nothing);
+        cluster.reading_after(0.1);
+        outage(&mut cluster);
+        cluster.answer = Answer::Stuck;
+        assert_ne!(cluster.reading_after(1.5), Reading::Slow);
+        assert_eq!(cluster.reading_after(1.5), Reading::Slow);
+    }
 }

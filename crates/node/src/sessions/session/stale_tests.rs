@@ -508,6 +508,19 @@ fn a_peer_that_ends_table_after_table_in_one_burst_is_closed() {
 }
 
 #[test]
+fn but_input_that_has_waited_for_a_takeover_is_not_taken_as_one_burst() {
+    let mut pair = Pair::new();
+    pair.max_prefixes = 200;
+    let markers = [RefreshKind::Begin, RefreshKind::End].map(marker).concat();
+    pair.receive(markers);
+    pair.commit();
+    let owner = pair.swap().owner;
+    let credit = owner.reader.progress.credited(&owner.replica) - owner.replica.input.end();
+    let shortest_routes = credit as usize / 3;
+    assert!(2 * 200 + shortest_routes < 4096 + 4 * 200, "{credit}");
+}
+
+#[test]
 fn a_peer_gains_no_room_by_reviving_its_dead_routes_after_a_takeover() {
     let mut pair = with_leftovers().swap();
     pair.receive([4, 2].map(announcement).concat());

@@ -11,6 +11,7 @@ use super::owner::Stage;
 use crate::directory::Flow;
 use crate::feed::Feed;
 use crate::segments::Outbound;
+use crate::sessions::journal::Reading;
 use crate::sessions::journal::Record;
 use crate::sessions::session::Session;
 use crate::sessions::session::tests::{CONFIG, dialect, refreshed, taken_over};
@@ -312,9 +313,16 @@ fn slow_readers_hold_each_of_their_chunks_whole_and_once() {
         cursor: rib::Cursor::default(),
     });
     worker.slots().insert(session);
-    let mut read = |after_s| meter.read(worker.slots(), start + Duration::from_secs(after_s));
-    assert_eq!([0, 1].map(|at| read(at).slow_output_bytes), [0; 2]);
-    let usage = read(2);
+    let mut read = |reading, is_overfull| {
+        let slots = worker.slots();
+        slots.directory.allowance.is_overfull = is_overfull;
+        (slots.sessions_mut()).for_each(|it| it.replica.apply(Record::Reading(reading)));
+        meter.read(slots)
+    };
+    assert_eq!(read(Reading::Prompt, true).slow_output_bytes, 0);
+    assert_eq!(read(Reading::Unheard, false).slow_output_bytes, 0);
+    assert_eq!(read(Reading::Unheard, true).unread.len(), 1);
+    let usage = read(Reading::Slow, false);
     assert_eq!(usage.slow_output_bytes, usage.output_bytes + 60_000);
     assert_eq!(usage.slots, cluster::SLOTS);
 }

@@ -335,9 +335,12 @@ impl Model {
             }
             overlaps
         });
-        let is_informed = considered == self.peers.len() && self.has_seen_all(n);
+        let is_informed = self.has_seen_all(n);
         let table = &mut self.nodes[n].table;
         table.begin_sweep(&all, up_to);
+        for span in (self.peers[considered..].iter()).flat_map(|(peer, _)| peer.cursor.held()) {
+            table.abandon(*span.start()..up_to.min(LogIndex(span.end().0.saturating_add(1))));
+        }
         if !is_informed {
             table.abandon_up_to(table.applied());
         }
@@ -468,8 +471,8 @@ fn whole_from(table: &LocRib) -> LogIndex {
 
 fn is_abandoned(cursor: &crate::Cursor, table: &LocRib) -> bool {
     let each = crate::family::each_family!(F => {
-        let abandoned = table.tables.of::<F>().abandoned();
-        (cursor.tables.of::<F>().as_deref()).is_some_and(|it| it.is_blurred_since_before(abandoned))
+        let table = table.tables.of::<F>();
+        (cursor.tables.of::<F>().as_deref()).is_some_and(|it| it.is_abandoned_by(table))
     });
     each.contains(&true)
 }

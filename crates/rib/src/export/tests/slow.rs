@@ -374,6 +374,39 @@ fn a_peer_that_stalls_or_crawls_in_a_closing_pass_keeps_no_route_that_comes_and_
     peer.drain(&mut node, &log);
 }
 
+/// Every pass that it gets leaves something out, or runs ahead.
+#[test]
+fn a_peer_that_is_slower_than_the_churn_is_not_refused_for_another_that_was_given_up() {
+    for has_come_first in [false, true] {
+        let (mut log, mut node) = load(Log::of_one_table(), 20);
+        let (mut peer, mut versions) = (
+            Peer::new(0, Rule::All).with_only_ipv4(),
+            (100..).step_by(20),
+        );
+        let mut step = |peer: &mut Peer, node: &mut Node, log: &mut Log| {
+            pull_one_chunk(peer, node, log);
+            change_all(log, node, versions.next().unwrap());
+        };
+        let mut stalled_at = LogIndex(log.last().0 - 1);
+        while peer.cursor.reached() == LogIndex(0) {
+            step(&mut peer, &mut node, &mut log);
+        }
+        if has_come_first {
+            stalled_at = log.last();
+            for is_closing in [false, true, false, true] {
+                while peer.is_in_closing_pass() == is_closing {
+                    peer.cursor.hasten();
+                    step(&mut peer, &mut node, &mut log);
+                }
+            }
+        }
+        node.table.abandon(stalled_at..LogIndex(stalled_at.0 + 1));
+        let mut successor = copy_of(&node);
+        peer.notes = Default::default();
+        assert_ne!(peer.pull(&mut successor, &log, true), Pulled::BehindHorizon);
+    }
+}
+
 #[test]
 fn a_barrier_that_stands_still_holds_up_no_announcement() {
     run_without_proof(false);

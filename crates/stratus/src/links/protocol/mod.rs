@@ -14,8 +14,8 @@ pub(super) struct Protocol {
 }
 
 pub(super) const PROTOCOL: Protocol = Protocol {
-    version: 7,
-    oldest: 7,
+    version: 8,
+    oldest: 8,
 };
 
 impl Protocol {

@@ -110,3 +110,35 @@ fn a_return_costs_no_more_peers_than_it_takes_to_leave_a_sixteenth() {
     }
     assert_eq!(node.closed.len(), 1);
 }
+
+/// Three feeds have filled 83 MiB in turn, and one then has no routes for a while.
+fn with_a_feed_that_has_gone(number: u8) -> (Node, usize) {
+    let (mut node, sizes) = (Node::default(), [45, 28, 10].map(|mib| mib * MIB));
+    for (number, bytes) in (1..).zip(sizes) {
+        node.add(&[number], bytes, MIB / 8, false);
+    }
+    node.charges.remove(&[10, 0, 0, number].into());
+    node.review();
+    (node, sizes[usize::from(number) - 1])
+}
+
+#[test]
+fn a_feed_may_come_back_with_the_table_that_it_had_and_with_little_more() {
+    for number in 1..=3 {
+        let (mut node, bytes) = with_a_feed_that_has_gone(number);
+        node.add(&[number], bytes, MIB / 8, false);
+        assert_eq!(node.closed, []);
+        node.add(&[number], 20 * MIB, MIB / 8, false);
+        assert_eq!(node.closed, [(number, Excess::Growth)]);
+        assert!(node.used_bytes() <= 88 * MIB);
+    }
+}
+
+#[test]
+fn but_not_to_room_that_another_has_taken_meanwhile() {
+    let (mut node, bytes) = with_a_feed_that_has_gone(1);
+    node.add(&[4], 30 * MIB, MIB / 8, false);
+    node.add(&[1], bytes, MIB / 8, false);
+    assert_eq!(node.closed, [(1, Excess::Growth)]);
+    assert!(node.used_bytes() <= 88 * MIB);
+}
