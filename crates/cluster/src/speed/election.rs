@@ -22,12 +22,13 @@ use std::time::Duration;
 
 use ids::{Incarnation, NodeId};
 
+use crate::health::Fault;
 use crate::local::Local;
 use crate::message::{Heartbeat, Message, PreVoteReply};
 use crate::safety::log::{Log, Position};
 use crate::safety::state::State;
 use crate::timing::clock::Moment;
-use crate::timing::{DAMPING_DECAY, LONGEST_ELECTION, MAX_TOLERANCE, stretch};
+use crate::timing::{DAMPING_DECAY, GIVE_UP_AFTER, LONGEST_ELECTION, MAX_TOLERANCE, stretch};
 
 /// A pre-vote is repeated after this fraction of the time that it has taken so far.
 const BACKOFF_DIVISOR: u32 = 8;
@@ -57,7 +58,7 @@ pub(crate) struct Election {
     resigned: Option<NodeId>,
     /// The last leader found fault with this node's links.
     is_unfit: bool,
-    stepped_down_at: Option<Moment>,
+    stepped_down: Option<(Moment, Fault)>,
     last_led: Moment,
     /// When a leader was last heard, or this term began.
     quiet_since: Moment,
@@ -118,7 +119,7 @@ impl Election {
             replaced_at: is_new.then_some(now).or(self.replaced_at),
             term,
             term_began,
-            stepped_down_at: self.stepped_down_at,
+            stepped_down: self.stepped_down,
             cut_off_at: self.cut_off_at,
             leader: Some(leader),
             last_leader: Some(leader.0),
@@ -154,16 +155,21 @@ impl Election {
         }
     }
 
-    pub(crate) fn step_down(&mut self, local: &Local) {
+    pub(crate) fn step_down(&mut self, fault: Fault, local: &Local) {
         self.hear_resignation(local.incarnation);
-        self.stepped_down_at = Some(local.now());
+        self.stepped_down = Some((local.now(), fault));
+    }
+
+    pub(crate) fn has_just_resigned_for_links(&self, now: Moment) -> bool {
+        (self.stepped_down)
+            .is_some_and(|(at, fault)| fault == Fault::BadLinks && now.since(at) < GIVE_UP_AFTER)
     }
 
     pub(crate) fn is_reluctant(&self, local: &Local) -> bool {
         let now = local.now();
-        let is_recent = |at| now.since(at) < DAMPING_DECAY;
+        let is_recent = |(at, _)| now.since(at) < DAMPING_DECAY;
         let wait = (self.term_lasts(local) * RELUCTANT_TERMS).min(LONGEST_ELECTION);
-        (self.is_unfit || self.stepped_down_at.is_some_and(is_recent))
+        (self.is_unfit || self.stepped_down.is_some_and(is_recent))
             && self.leaderless_for(now) < wait
     }
 

@@ -243,7 +243,7 @@ impl Membership {
             _ => tracing::warn!("this node no longer leads: {fault}"),
         }
         self.log.stand_down(self.log.term());
-        self.election.step_down(local);
+        self.election.step_down(fault, local);
         self.leader = None;
         // The others may lack even the first state, and could then elect nobody else.
         if fault == Fault::BadLinks && self.applied().0 == GENESIS.index {

@@ -2,7 +2,8 @@
 //!
 //! Their sessions and shards stand still until they are taken out, so this is the one verdict that
 //! is reached at once. But the leader's word alone is not enough, since the fault may be its own:
-//! a node that most of the others still hear is alive, and its link is left to `links`.
+//! a node that most of the others still hear is alive, and its link is left to `links`. So is one
+//! that may be in a connected majority, which may have no other copy of its sessions.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -10,6 +11,7 @@ use std::time::Duration;
 use ids::NodeId;
 
 use super::evidence::{Contact, Evidence, Worker};
+use super::majorities;
 use crate::health::{Fault, LinkFault};
 use crate::timing::{DELAY_FACTOR, MAX_TOLERANCE, Timing, stretch};
 
@@ -32,21 +34,21 @@ pub(super) fn missing(evidence: &Evidence, timing: Timing) -> BTreeSet<NodeId> {
             hears_nothing && link.lasted.is_some() && (link.by, link.of) == (by, of)
         })
     };
+    let is_outside = |id| !majorities::may_include(evidence, id, timing, |it| it.lasted.is_some());
     let mut missing: BTreeSet<NodeId> = (evidence.all())
         .filter(|&(id, it)| {
             it.contact == Contact::Replaced
-                || !it.is_responsive(timing) && do_most_say(&|witness| misses(witness, id))
+                || !it.is_responsive(timing)
+                    && do_most_say(&|witness| misses(witness, id))
+                    && is_outside(id)
         })
         .map(|(id, _)| id)
         .collect();
     // Among starved nodes `links` takes many times as long, and a deaf node's sessions stand still too.
     for (id, node) in evidence.in_service() {
-        let is_last_in = |copies: &BTreeSet<NodeId>| {
-            copies.contains(&id) && copies.iter().all(|it| *it == id || missing.contains(it))
-        };
         if node.silence >= MAX_TOLERANCE
             && do_most_say(&|witness| misses(id, witness))
-            && !evidence.copy_sets.iter().any(is_last_in)
+            && !evidence.is_last_copy(id, |it| missing.contains(&it))
         {
             missing.insert(id);
         }

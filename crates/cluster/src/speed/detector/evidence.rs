@@ -14,6 +14,8 @@ pub(crate) struct Evidence {
     pub(crate) leader: NodeId,
     /// The leader has changed twice lately, so a third change is unlikely to help.
     pub(crate) is_lead_unsteady: bool,
+    /// The leader has lately stepped down for its links, and was elected again.
+    pub(crate) has_resigned_in_vain: bool,
     /// The leader is new, and without the others' first reports its own links would look the worst.
     pub(crate) awaits_reports: bool,
     /// The leader's round trip to most nodes.
@@ -67,6 +69,8 @@ pub(crate) struct NodeEvidence {
     pub(crate) failures: u8,
     /// Since a verdict last named it as a suspect.
     pub(crate) healthy_for: Duration,
+    /// Since its role last changed, as far as this leader has seen.
+    pub(crate) in_role_for: Duration,
 }
 
 /// The state of the leader's heartbeat connection to a node.
@@ -163,6 +167,12 @@ impl Evidence {
     /// Whether some slot has no copy outside the nodes that `are_lost`.
     pub(super) fn holds_last_copies(&self, are_lost: impl Fn(NodeId) -> bool) -> bool {
         (self.copy_sets.iter()).any(|copies| copies.iter().all(|&copy| are_lost(copy)))
+    }
+
+    /// Whether some slot has no copy but that of `id`, and those of the nodes that `are_lost`.
+    pub(super) fn is_last_copy(&self, id: NodeId, are_lost: impl Fn(NodeId) -> bool) -> bool {
+        let mut own = self.copy_sets.iter().filter(|copies| copies.contains(&id));
+        own.any(|copies| copies.iter().all(|&copy| copy == id || are_lost(copy)))
     }
 
     /// How much sooner a remedy for `id` begins, for the round trips that it will take. One for the

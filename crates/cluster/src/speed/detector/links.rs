@@ -4,7 +4,8 @@
 //! the most faulty links is blamed for all of them, then the next for what is left. Links that
 //! have just recovered break ties, which finds a node whose links lose packets in turn.
 //!
-//! Where a zone is at fault, or the way between two, that names the nodes of one side.
+//! Where a zone is at fault, or the way between two, that names the nodes of one side. But the choice
+//! is only a guess at the cause, so it must leave one of the best [`majorities`] whole.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -12,6 +13,7 @@ use std::time::Duration;
 use ids::NodeId;
 
 use super::evidence::{Evidence, LinkEvidence};
+use super::majorities::{self, Majority};
 use super::quality;
 use crate::health::LinkFault;
 use crate::timing::{GIVE_UP_AFTER, STUCK_AFTER, Timing};
@@ -29,7 +31,12 @@ const STALLS_BRIEFLY: f64 = 0.07;
 type Blamed = BTreeMap<NodeId, Vec<LinkEvidence>>;
 
 /// Chooses an end for each link. Those of the `explained` nodes are nobody's fault.
-pub(super) fn blame(evidence: &Evidence, explained: &BTreeSet<NodeId>, timing: Timing) -> Blamed {
+/// Also returns the connected majority that this leaves, if there is one.
+pub(super) fn blame(
+    evidence: &Evidence,
+    explained: &BTreeSet<NodeId>,
+    timing: Timing,
+) -> (Blamed, Option<Majority>) {
     let mut links = evidence.links.clone();
     links.retain(|link| {
         // The leader's links are sampled most often, so on a busy machine they look worst.
@@ -41,13 +48,23 @@ pub(super) fn blame(evidence: &Evidence, explained: &BTreeSet<NodeId>, timing: T
         !is_noise && !is_moot && !explained.contains(&link.by) && !explained.contains(&link.of)
     });
     let (mut blamed, mut left) = (Blamed::new(), links.clone());
-    while let Some(worst) = worst(evidence, &left, &blamed) {
+    let mut best = Vec::new();
+    if links.iter().any(|link| is_lasting(evidence, link, timing)) {
+        let fit = evidence.nodes.keys().filter(|id| !explained.contains(id));
+        let faulty = links.iter().filter(|link| is_firm(link, timing));
+        best = majorities::connected(evidence, fit.copied().collect(), faulty);
+        majorities::keep_best(evidence, &mut best);
+    }
+    while let Some(worst) = worst(evidence, &left, &blamed, &best) {
+        if best.iter().any(|it| !it.contains(&worst)) {
+            best.retain(|it| !it.contains(&worst));
+        }
         let own = left.extract_if(.., |link| link.other_end(worst).is_some());
         blamed.insert(worst, own.collect());
     }
     links.retain(|link| is_lasting(evidence, link, timing));
     acquit(evidence, &mut blamed, &links, timing);
-    blamed
+    (blamed, best.pop())
 }
 
 /// Clears each node whose `lasting` faults all end at nodes that must go anyway. It was blamed
@@ -76,7 +93,12 @@ struct Tally {
     is_accused: bool,
 }
 
-fn worst(evidence: &Evidence, links: &[LinkEvidence], blamed: &Blamed) -> Option<NodeId> {
+fn worst(
+    evidence: &Evidence,
+    links: &[LinkEvidence],
+    blamed: &Blamed,
+    best: &[Majority],
+) -> Option<NodeId> {
     let mut tallies: BTreeMap<NodeId, Tally> = BTreeMap::new();
     for link in links {
         let ends = [(link.by, link.of), (link.of, link.by)].into_iter();
@@ -89,15 +111,18 @@ fn worst(evidence: &Evidence, links: &[LinkEvidence], blamed: &Blamed) -> Option
     }
     let is_lost = |id| (blamed.get(&id).into_iter().flatten()).any(|it| it.lasted.is_some());
     let worst = tallies.iter().max_by_key(|&(&id, tally)| {
-        let is_last_in = |set: &BTreeSet<NodeId>| {
-            set.contains(&id) && set.iter().all(|&copy| copy == id || is_lost(copy))
-        };
-        let is_spared =
-            !evidence.is_most(tally.faulty.len()) && evidence.copy_sets.iter().any(is_last_in);
+        let may_go = !tally.faulty.is_empty() && best.iter().any(|it| !it.contains(&id));
+        let is_spared = !evidence.is_most(tally.faulty.len()) && evidence.is_last_copy(id, is_lost);
         // If some of one side are out already, this finds the rest of that side.
         let serving = tally.faulty.iter().filter(|&&it| is_needed(evidence, it));
         let counts = (tally.faulty.len(), serving.count(), tally.recent.len());
-        (!is_spared, counts, tally.is_accused, id != evidence.leader)
+        (
+            may_go,
+            !is_spared,
+            counts,
+            tally.is_accused,
+            id != evidence.leader,
+        )
     });
     worst.map(|(&id, _)| id)
 }
@@ -113,8 +138,13 @@ fn lasted(evidence: &Evidence, link: &LinkEvidence) -> Option<Duration> {
 }
 
 /// Whether a fault is more than a datagram that was lost or late.
+fn is_firm(link: &LinkEvidence, timing: Timing) -> bool {
+    (link.lasted).is_some_and(|it| link.fault != LinkFault::Silent || it >= timing.hello())
+}
+
+/// The same, between two nodes that are needed.
 pub(super) fn is_lasting(evidence: &Evidence, link: &LinkEvidence, timing: Timing) -> bool {
-    lasted(evidence, link).is_some_and(|it| link.fault != LinkFault::Silent || it >= timing.hello())
+    lasted(evidence, link).is_some() && is_firm(link, timing)
 }
 
 /// Whether some link carries small packets, and perhaps no large ones.
@@ -194,17 +224,30 @@ fn may_stall_by_chance(evidence: &Evidence, id: NodeId, length: Duration, timing
     quality::others_loss(evidence, id, timing) > least
 }
 
+/// Whether the ends of a link could not work together, whether or not they are in service.
+pub(super) fn keeps_apart(evidence: &Evidence, link: &LinkEvidence, timing: Timing) -> bool {
+    !matches!(link.fault, LinkFault::Unanswered | LinkFault::Late)
+        && link.lasted >= Some(tolerance(evidence, link, timing) / 2)
+}
+
+/// Whether that has been so for long enough to cost one of them its tenure.
+pub(super) fn is_long_cut(evidence: &Evidence, a: NodeId, b: NodeId, timing: Timing) -> bool {
+    let mut between = (evidence.links.iter()).filter(|it| it.other_end(a) == Some(b));
+    !evidence.awaits_reports
+        && between.any(|link| {
+            keeps_apart(evidence, link, timing)
+                && link.lasted >= Some(tolerance(evidence, link, timing) * 2)
+        })
+}
+
 /// The nodes with which `id`, which is out of service, could not work if it returned.
 pub(super) fn unreachable_from(
     evidence: &Evidence,
     id: NodeId,
     timing: Timing,
 ) -> BTreeSet<NodeId> {
-    let links = evidence.links.iter().filter(|link| {
-        link.other_end(id).is_some()
-            && !matches!(link.fault, LinkFault::Unanswered | LinkFault::Late)
-            && link.lasted >= Some(tolerance(evidence, link, timing) / 2)
-    });
+    let links = (evidence.links.iter())
+        .filter(|link| link.other_end(id).is_some() && keeps_apart(evidence, link, timing));
     links.filter_map(|link| link.other_end(id)).collect()
 }
 

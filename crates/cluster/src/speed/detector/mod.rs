@@ -3,7 +3,10 @@
 //! It keeps the rules of I15:
 //!
 //! - A fault gets the least remedy that helps, as [`Fault::role`] says.
-//! - Trouble that most nodes share takes no node out.
+//! - Trouble that most nodes share takes no node out. Faulty links are never that while a majority
+//!   is connected each to each, and they never cost that majority a node ([`majorities`]).
+//! - A last copy holds up no other session. It goes like any other, and the rest make way for its
+//!   return ([`orphans`]).
 //! - The leader is judged like any other node. If its links are the faulty ones, it steps down, and
 //!   leaves the rest of the verdict to a leader that hears better.
 //! - Nodes whose links are proven faulty go together, since each of them holds up all the others.
@@ -15,8 +18,12 @@
 mod deaths;
 pub(crate) mod evidence;
 mod links;
+mod majorities;
+mod orphans;
 mod peers;
 mod quality;
+#[cfg(test)]
+mod search;
 #[cfg(test)]
 mod tests;
 
@@ -82,6 +89,10 @@ pub(crate) fn verdict(evidence: &Evidence, timing: Timing) -> Verdict {
     if verdict.remedies.is_empty() {
         verdict.remedies = judge_the_sick(evidence, sick);
     }
+    let awaited = orphans::next_to_return(evidence, timing);
+    if let Some(awaited) = awaited {
+        orphans::make_way(evidence, awaited, timing, &mut verdict);
+    }
     // A removal that cannot commit now would commit later, when it may no longer be right.
     if evidence.quorum_silence >= timing.hello() || evidence.was_cut_off {
         (verdict.remedies).retain(|remedy| matches!(remedy, Remedy::StepDown(_)));
@@ -89,7 +100,7 @@ pub(crate) fn verdict(evidence: &Evidence, timing: Timing) -> Verdict {
     for (id, node) in evidence.all() {
         match node.is_in_service() {
             true => judge_paths(evidence, id, node, timing, &mut verdict),
-            false => judge_return(evidence, id, node, timing, &mut verdict),
+            false => judge_return(evidence, id, awaited, timing, &mut verdict),
         }
     }
     verdict
@@ -129,6 +140,8 @@ struct Sickness {
     overdue: Option<Duration>,
     /// Its links are at fault, and load does not explain it.
     is_proven: bool,
+    /// A connected majority can do without it.
+    is_outvoted: bool,
 }
 
 fn find_the_sick(
@@ -145,10 +158,11 @@ fn find_the_sick(
             // The measurement has taken its time already.
             overdue: Some(RECENT),
             is_proven: fault == Fault::Lossy,
+            is_outvoted: false,
         });
     }
     let explained = missing.iter().chain(sick.keys()).copied().collect();
-    let blamed = links::blame(evidence, &explained, timing);
+    let (blamed, majority) = links::blame(evidence, &explained, timing);
     // Where most nodes wait this long for a processor, any link may look faulty.
     let starved = (evidence.in_service()).filter(|(_, it)| it.delay >= timing.dead_after());
     let are_most_starved = evidence.is_most(starved.count());
@@ -172,6 +186,7 @@ fn find_the_sick(
             fault: Fault::BadLinks,
             overdue: overdue.max(),
             is_proven: is_proven(&own),
+            is_outvoted: majority.as_ref().is_some_and(|it| !it.contains(&id)),
         };
         let is_lasting = own.iter().any(|it| links::is_lasting(evidence, it, timing));
         if is_lasting || sickness.overdue.is_some() {
@@ -198,10 +213,12 @@ fn judge_the_sick(evidence: &Evidence, mut sick: BTreeMap<NodeId, Sickness>) -> 
         if id == evidence.leader && it.fault.is_of_links() {
             return vec![Remedy::StepDown(it.fault)];
         }
-        let can_be_spared = overdue >= GIVE_UP_AFTER
-            || !evidence.holds_last_copies(|copy| copy == id || together.contains_key(&copy));
+        // A last copy is not lost by leaving, but it serves nobody then. So it may slow the others.
+        let can_be_spared = !matches!(it.fault, Fault::Lagging | Fault::Slow | Fault::Lossy)
+            || overdue >= GIVE_UP_AFTER
+            || !evidence.is_last_copy(id, |copy| together.contains_key(&copy));
         // A worker that has halted has lost its copies already, and cannot recover in service.
-        let helps = !is_shared || it.fault == Fault::WorkerHalted;
+        let helps = !is_shared || it.is_proven && it.is_outvoted || it.fault == Fault::WorkerHalted;
         let remedy = Remedy::TakeOut(id, it.fault);
         if helps && can_be_spared && it.is_proven {
             together.insert(id, remedy);
@@ -231,6 +248,7 @@ fn worker_sickness(evidence: &Evidence, node: &NodeEvidence, timing: Timing) -> 
         fault,
         overdue,
         is_proven: false,
+        is_outvoted: false,
     })
 }
 
@@ -257,31 +275,41 @@ fn judge_paths(
     }
 }
 
-/// Admits a node that is out of service, once it can work with all that are in it.
+/// Admits a node that is out of service, once it can work with all that are in it, and with
+/// the last copy that is `next` to return.
 fn judge_return(
     evidence: &Evidence,
     id: NodeId,
-    node: &NodeEvidence,
+    next: Option<NodeId>,
     timing: Timing,
     verdict: &mut Verdict,
 ) {
+    let node = &evidence.nodes[&id];
     let is_colleague = |other| {
-        links::is_needed(evidence, other) || verdict.remedies.contains(&Remedy::Admit(other))
+        links::is_needed(evidence, other)
+            || Some(other) == next
+            || verdict.remedies.contains(&Remedy::Admit(other))
     };
     let mut unreachable = links::unreachable_from(evidence, id, timing);
     unreachable.retain(|&other| is_colleague(other));
     // A node that has just started is given the time to connect, and to find its gateways.
     let is_undecided = links::has_new_fault(evidence, id, is_colleague, timing)
         || peers::compare(evidence, id, timing).is_some_and(|it| it.overdue.is_none());
-    let is_heard = !unreachable.contains(&evidence.leader) && !evidence.is_most(unreachable.len());
+    let is_heard =
+        !unreachable.contains(&evidence.leader) && orphans::is_within_reach(evidence, id, timing);
     if is_heard && node.is_responsive(timing) && node.is_working() {
         verdict.audible.insert(id);
     }
-    // Sessions that have no other copy wait for it, so it is the other end of a link that must go.
-    let is_awaited = evidence.copy_sets.iter().any(|copies| copies.contains(&id));
+    let is_awaited = orphans::is_awaited(evidence, id);
+    // Sessions wait for it, so it need not prove its health. But if it held the others up, they get their turn.
+    let has_waited = match node.fault {
+        _ if !is_awaited => !is_undecided && node.healthy_for >= hold_down(node, timing),
+        None | Some(Fault::Silent | Fault::Crashed) => true,
+        Some(_) => node.in_role_for >= damping(node, timing),
+    };
     let has_served = evidence.in_service().next().is_some() || node.failures > 0;
     let lacks_carrier = node.paths.iter().any(|it| it.0 == PeerPath::NoCarrier);
-    if !is_heard || !unreachable.is_empty() && !is_awaited {
+    if !unreachable.is_empty() {
         verdict.suspects.insert(id, Fault::BadLinks);
     } else if let Some(fault) = quality::lingering(evidence, id, timing).filter(|_| !is_awaited) {
         verdict.suspects.insert(id, fault);
@@ -291,17 +319,21 @@ fn judge_return(
     } else if lacks_carrier && !has_served {
         // A first start on the wrong interface should not look like a success.
         verdict.suspects.insert(id, Fault::NoCarrier);
-    } else if is_awaited || !is_undecided && node.healthy_for >= hold_down(node, timing) {
+    } else if has_waited {
         verdict.remedies.push(Remedy::Admit(id));
+    }
+}
+
+fn damping(node: &NodeEvidence, timing: Timing) -> Duration {
+    match node.failures {
+        0 => Duration::ZERO,
+        failures => (timing.dead_after() * (1 << failures.min(10))).min(GIVE_UP_AFTER * 2),
     }
 }
 
 /// How long a node must have been healthy before it gets its role back.
 fn hold_down(node: &NodeEvidence, timing: Timing) -> Duration {
-    let damping = match node.failures {
-        0 => Duration::ZERO,
-        failures => (timing.dead_after() * (1 << failures.min(10))).min(GIVE_UP_AFTER * 2),
-    };
+    let damping = damping(node, timing);
     match node.fault {
         // Any peer can bring that about, and the node damps it by itself.
         Some(Fault::Unheard) => Duration::ZERO,

@@ -24,7 +24,7 @@ fn ms(millis: u64) -> Duration {
 }
 
 /// A healthy cluster, in which each node's slots are copied to the next two.
-fn of(count: u64) -> Evidence {
+pub(super) fn of(count: u64) -> Evidence {
     let node = NodeEvidence {
         role: Role::Full,
         fault: None,
@@ -38,11 +38,13 @@ fn of(count: u64) -> Evidence {
         is_following: true,
         failures: 0,
         healthy_for: ms(LONG),
+        in_role_for: ms(LONG),
     };
     let copies = |owner| (owner..owner + 3).map(|it| NodeId(it % count)).collect();
     Evidence {
         leader: A,
         is_lead_unsteady: false,
+        has_resigned_in_vain: false,
         awaits_reports: false,
         distance: ms(0),
         quorum_silence: ms(0),
@@ -164,7 +166,8 @@ impl Evidence {
         let keeps_copies = |set: &BTreeSet<_>| role != Role::OutOfService || !set.contains(&id);
         Arc::make_mut(&mut self.copy_sets).retain(keeps_copies);
         self.each(&[id], |it| {
-            (it.role, it.failures, it.healthy_for) = (role, failures, ms(millis))
+            (it.role, it.failures, it.healthy_for) = (role, failures, ms(millis));
+            it.in_role_for = ms(millis);
         })
     }
 
@@ -247,8 +250,8 @@ fn workers() {
         ("three are given longer", of(16).stuck(&[B, C, E], 2000), &[]),
         ("most are stuck", of(5).stuck(&[B, C, D], LONG), &[]),
         ("most have halted", of(3).each(&[B, C], halt), &[TakeOut(C, Fault::WorkerHalted)]),
-        ("a last copy is stuck", of(5).last_copy(B).stuck(&[B], 10_000), &[]),
-        ("and stays so", of(5).last_copy(B).stuck(&[B], 10_080), &[TakeOut(B, WorkerStuck)]),
+        ("a last copy that is stuck holds up the others", of(5).last_copy(B).stuck(&[B], 80), &[TakeOut(B, WorkerStuck)]),
+        ("one that lags only slows them", of(5).last_copy(B).lagging(B, true), &[]),
         ("lagging", of(5).lagging(B, true), &[TakeOut(B, Lagging)]),
         ("only the slowest", of(5).with(overloaded).lagging(B, true), &[]),
         ("standing still", of(5).with(overloaded).lagging(B, false), &[TakeOut(B, Lagging)]),
@@ -331,7 +334,7 @@ fn links_between_zones() {
         ("one of which has begun to go", of(9).out(B, 1, 0).bad(&sick, &far, Stalled, 320).each(&[B], |it| it.is_caught_up = false), &all_of(sick)[1..]),
         ("one node has a further fault", of(9).bad(&sick, &far[..2], Stalled, 320).bad(&[B], &[A, D], LinkFault::Silent, 0), &all_of(far)[..2]),
         ("one side has all copies of a slot", of(9).with(one_slot_in(sick)).bad(&far, &sick, Stalled, 320), &all_of(far)),
-        ("a sick zone has", of(9).with(one_slot_in(sick)).bad(&rest, &sick, Stalled, 320), &all_of(sick)[..2]),
+        ("a sick zone has", of(9).with(one_slot_in(sick)).bad(&rest, &sick, Stalled, 320), &all_of(sick)),
     ]);
 }
 
@@ -456,6 +459,7 @@ fn paths_to_the_peers() {
 #[rustfmt::skip]
 fn returns_to_service() {
     let cut = |evidence: Evidence, by| evidence.bad(by, &[B], LinkFault::Silent, 80);
+    let awaited = || of(5).out(B, 9, 0).last_copy(B);
     let (is_new, all) = (|it: &mut NodeEvidence| it.role = Role::OutOfService, [A, B, C]);
     check(vec![
         ("a new process", of(5).out(B, 0, 0), &[Admit(B)]),
@@ -472,7 +476,15 @@ fn returns_to_service() {
             of(5).out(B, 0, 0).delayed(&all, 100).bad(&[C], &[B], LinkFault::Silent, 0), &[Admit(B)]),
         ("cut from a node in service", cut(of(5).out(B, 0, 0), &[C]), &[]),
         ("or from one that enters", cut(of(5).out(B, 0, 0).out(C, 0, 0), &[C]), &[Admit(B)]),
-        ("sessions wait for it", cut(of(5).out(B, 9, 0).last_copy(B), &[C]), &[Admit(B)]),
+        ("sessions wait for it", of(5).out(B, 9, 0).last_copy(B), &[Admit(B)]),
+        ("but it has held up the others", of(5).out(B, 2, 639).last_copy(B).each(&[B], |it| it.fault = Some(BadLinks)), &[]),
+        ("which have had their turn", of(5).out(B, 2, 640).last_copy(B).each(&[B], |it| it.fault = Some(BadLinks)), &[Admit(B)]),
+        ("the other end of its link makes way", awaited().bad(&[C], &[B], LinkFault::Silent, 320), &[TakeOut(C, BadLinks)]),
+        ("not for a few lost datagrams", awaited().bad(&[C], &[B], LinkFault::Silent, 319), &[]),
+        ("nor with a last copy of its own", awaited().last_copy(C).bad(&[C], &[B], LinkFault::Silent, LONG), &[]),
+        ("and then stays out", awaited().out(C, 1, LONG).bad(&[C], &[B], LinkFault::Silent, LONG), &[Admit(B)]),
+        ("the leader makes way too", awaited().unheard(&[B], 355), &[StepDown(BadLinks)]),
+        ("but only once", awaited().unheard(&[B], 355).with(|it| it.has_resigned_in_vain = true), &[]),
         ("also on a slow way", of(5).out(B, 9, 0).last_copy(B).each(&[B], |it| it.is_caught_up = false), &[Admit(B)]),
         ("but not without the table", of(5).out(B, 9, 0).last_copy(B).each(&[B], |it| (it.is_caught_up, it.is_following) = (false, false)), &[]),
         ("but most do not hear it", cut(of(5).out(B, 9, 0).last_copy(B), &[C, D, E]), &[]),

@@ -1,0 +1,79 @@
+//! The majorities of all nodes, in service or not, that are connected each to each.
+//!
+//! Whatever such a majority has a copy of must be served (P1, P8). So these bound every other
+//! choice: one of them is never blamed for its links, and beside it no trouble is that of most nodes.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ids::NodeId;
+
+use super::evidence::{Evidence, LinkEvidence, NodeEvidence, Worker};
+use crate::timing::Timing;
+
+/// Contrived faults among dozens of nodes leave more majorities than a heartbeat has time for.
+const MOST_STEPS: usize = 4096;
+
+pub(super) type Majority = BTreeSet<NodeId>;
+
+/// Those that have no `faulty` link inside, and that no further one of the `fit` nodes could join.
+pub(super) fn connected<'a>(
+    evidence: &Evidence,
+    fit: BTreeSet<NodeId>,
+    faulty: impl Iterator<Item = &'a LinkEvidence>,
+) -> Vec<Majority> {
+    let mut cut: BTreeMap<NodeId, BTreeSet<NodeId>> = BTreeMap::new();
+    for link in faulty {
+        cut.entry(link.by).or_default().insert(link.of);
+        cut.entry(link.of).or_default().insert(link.by);
+    }
+    let cuts_into = |id, nodes: &Majority| cut.get(&id).map_or(0, |it| (it & nodes).len());
+    let (mut found, mut open) = (Vec::new(), vec![fit.clone()]);
+    for _ in 0..MOST_STEPS {
+        let Some(mut nodes) = open.pop() else { break };
+        if nodes.len() * 2 <= evidence.nodes.len() {
+            continue;
+        }
+        match nodes.iter().map(|&id| (cuts_into(id, &nodes), id)).max() {
+            // Either this node is left out, or all that it is cut from are.
+            Some((1.., id)) => {
+                open.push(&nodes - &cut[&id]);
+                nodes.remove(&id);
+                open.push(nodes);
+            }
+            _ if fit.difference(&nodes).all(|&id| cuts_into(id, &nodes) > 0) => found.push(nodes),
+            _ => {}
+        }
+    }
+    found
+}
+
+/// Whether one may include `id`, for all that the leader knows.
+pub(super) fn may_include(
+    evidence: &Evidence,
+    id: NodeId,
+    timing: Timing,
+    is_faulty: impl Fn(&LinkEvidence) -> bool,
+) -> bool {
+    // A node that is about to make its first report may well miss it too.
+    let has_spoken = |it: &NodeEvidence| it.worker != Worker::Unknown || !it.is_responsive(timing);
+    let mut fit = BTreeSet::from_iter(evidence.all().filter(|it| has_spoken(it.1)).map(|it| it.0));
+    let faulty = evidence.links.iter().filter(|it| is_faulty(it));
+    for other in faulty.clone().filter_map(|it| it.other_end(id)) {
+        fit.remove(&other);
+    }
+    fit.contains(&id) && !connected(evidence, fit, faulty).is_empty()
+}
+
+/// Keeps those that can go on with most sessions, and of them the largest. Every leader ranks them
+/// alike, so the lead comes to rest in one. But links between nodes that a leader does not hear may be
+/// worse than it thinks, so one that has left the lead to others in vain keeps to its own.
+pub(super) fn keep_best(evidence: &Evidence, all: &mut Vec<Majority>) {
+    let rank = |nodes: &Majority| {
+        let serves = |id: &NodeId| nodes.contains(id) && evidence.is_in_service(*id);
+        let served = (evidence.copy_sets.iter()).filter(|copies| copies.iter().any(serves));
+        let is_own = evidence.has_resigned_in_vain && nodes.contains(&evidence.leader);
+        (is_own, served.count(), nodes.len())
+    };
+    let best = all.iter().map(rank).max();
+    all.retain(|it| Some(rank(it)) == best);
+}
