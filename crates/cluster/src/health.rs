@@ -128,7 +128,7 @@ impl Tally {
 
 /// What one node has lately measured of the datagrams from another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LinkQuality {
+pub(crate) struct LinkQuality {
     /// Of so many datagrams,
     pub(crate) samples: u8,
     /// so many were lost.
@@ -142,7 +142,7 @@ pub struct LinkQuality {
 
 impl LinkQuality {
     /// The share that was lost, from 0 to 1. Several in a row count as one.
-    pub fn loss(self) -> f64 {
+    pub(crate) fn loss(self) -> f64 {
         f64::from(self.lost) / f64::from(self.samples.max(1))
     }
 
@@ -154,9 +154,18 @@ impl LinkQuality {
     }
 
     /// The shortest round trip of the last second or two.
-    pub fn round_trip(self) -> Duration {
+    pub(crate) fn round_trip(self) -> Duration {
         Duration::from_micros(self.round_trip_us.into())
     }
+}
+
+/// What an operator is shown of the datagrams from another node.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct LinkStats {
+    /// The share of the last 128 that was lost, from 0 to 1.
+    pub loss: f64,
+    /// The shortest round trip of the last second or two.
+    pub round_trip: Duration,
 }
 
 /// What one end of a link between two nodes finds wrong with it.

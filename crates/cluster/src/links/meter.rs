@@ -10,7 +10,7 @@ use bytes::Bytes;
 use ids::NodeId;
 use serde::{Deserialize, Serialize};
 
-use crate::health::{LinkQuality, Tally};
+use crate::health::{LinkQuality, LinkStats, Tally};
 use crate::timing::{MAX_TOLERANCE, STUCK_AFTER};
 
 /// So many losses among the last datagrams are seldom chance, and not yet proof of a lossy link.
@@ -42,6 +42,9 @@ struct Meter {
     /// A bit for each of the last `samples` datagrams, which is set if it was lost.
     losses: u128,
     samples: u8,
+    /// The same for the last `all_samples`, with each loss of a run.
+    all_losses: u128,
+    all_samples: u32,
     /// The datagrams of `last_second` of the uptime, and of each one before it.
     seconds: [Tally; SECONDS],
     last_second: u64,
@@ -98,6 +101,8 @@ impl Meters {
             meter.lossless_since = uptime;
         }
         meter.count(false, uptime);
+        let last = meter.last_heard.as_ref().map(|(it, _)| it.number);
+        meter.count_all(last.map_or(0, |it| header.number.saturating_sub(it).saturating_sub(1)));
         if let Some(round_trip) = header.echo.and_then(|echo| uptime.checked_sub(echo)) {
             meter.time(round_trip, uptime);
         }
@@ -159,6 +164,14 @@ impl Meters {
         spans.into_iter().nth_back(nodes.checked_sub(1)?)
     }
 
+    pub(crate) fn stats(&self, of: NodeId) -> Option<LinkStats> {
+        let meter = self.0.get(&of)?;
+        Some(LinkStats {
+            round_trip: self.quality(of)?.round_trip(),
+            loss: f64::from(meter.all_losses.count_ones()) / f64::from(meter.all_samples),
+        })
+    }
+
     /// Nothing until a whole period has been measured.
     pub(crate) fn quality(&self, of: NodeId) -> Option<LinkQuality> {
         let meter = self.0.get(&of)?;
@@ -177,6 +190,13 @@ impl Meters {
 }
 
 impl Meter {
+    /// A datagram has come, after so many that were `lost`.
+    fn count_all(&mut self, lost: u64) {
+        let lost = lost.min(u128::BITS.into()) as u32;
+        self.all_losses = !(!self.all_losses).unbounded_shl(lost) << 1;
+        self.all_samples = (self.all_samples + lost + 1).min(u128::BITS);
+    }
+
     fn count(&mut self, is_lost: bool, uptime: Duration) {
         for _ in (self.last_second..uptime.as_secs()).take(SECONDS) {
             self.seconds.rotate_right(1);
@@ -226,6 +246,21 @@ mod tests {
         exchange(1000, None);
         exchange(1100, Some(1100));
         assert_eq!(exchange(1150, Some(1150)), [Some(ms(50)), None]);
+    }
+
+    #[test]
+    fn a_run_of_losses_is_shown_in_full_and_judged_as_one() {
+        let (mut a, mut b, node) = (Meters::default(), Meters::default(), NodeId(1));
+        for turn in 0..400 {
+            let now = Duration::from_millis(20 * turn);
+            b.open(node, &a.wrap(node, b"", now), now);
+            let back = b.wrap(node, b"", now);
+            if turn % 16 >= 4 {
+                a.open(node, &back, now);
+            }
+        }
+        assert_eq!(a.stats(node).unwrap().loss, 0.25);
+        assert!(a.quality(node).unwrap().loss() < 0.1);
     }
 
     #[test]

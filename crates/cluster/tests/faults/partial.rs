@@ -561,6 +561,21 @@ fn a_change_of_leader_does_not_shorten_the_damping() {
     );
 }
 
+/// Bug 326.
+#[test]
+fn a_node_that_keeps_crashing_is_damped() {
+    let mut world = World::running(3, 7);
+    let (node, leader) = (world.followers()[0], world.leader());
+    for failures in 1..=6 {
+        world.crash(node);
+        world.run(ms(100));
+        world.start(node);
+        let is_back = |world: &World| world.map(leader).tenure(id(node)).is_some();
+        let wait = world.wait("its return", ms(20_000), is_back);
+        assert!(wait >= ms(160 << failures), "{wait:?} after {failures}");
+    }
+}
+
 #[test]
 fn a_node_that_has_just_paused_is_found_dead_as_soon_as_any_other() {
     for (pause, is_leader) in [100, 400, 3000]

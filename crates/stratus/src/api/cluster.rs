@@ -75,8 +75,8 @@ fn describe(view: &View) -> Cluster {
     let (map, redundancy) = (&view.map, &view.status.redundancy);
     let with_plans = |&id: &NodeId| Node {
         link: (view.status.links.iter().find(|(from, _)| *from == id)).map(|(_, it)| Link {
-            loss_percent: it.loss() * 100.0,
-            round_trip_ms: it.round_trip().as_secs_f64() * 1000.0,
+            loss_percent: it.loss * 100.0,
+            round_trip_ms: it.round_trip.as_secs_f64() * 1000.0,
         }),
         leaving: redundancy.leaving.contains(&id) && map.tenure(id).is_some(),
         needed: redundancy.needed.get(&id).cloned(),

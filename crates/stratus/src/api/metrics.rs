@@ -83,13 +83,13 @@ fn links(text: &mut Text, status: &Status, map: &Map, me: NodeId) {
     let help = "The share of another node's last heartbeats that were lost";
     text.family("link_loss_ratio", "gauge", help);
     for (node, link) in named.clone() {
-        text.sample(&format!("link_loss_ratio{{from=\"{node}\"}}"), link.loss());
+        text.sample(&format!("link_loss_ratio{{from=\"{node}\"}}"), link.loss);
     }
     let help = "The shortest recent round trip to another node";
     text.family("link_round_trip_seconds", "gauge", help);
     for (node, link) in named {
         let name = format!("link_round_trip_seconds{{from=\"{node}\"}}");
-        text.sample(&name, link.round_trip().as_secs_f64());
+        text.sample(&name, link.round_trip.as_secs_f64());
     }
     let help = "Why this node is out of service or limited, if it is";
     text.family("fault", "gauge", help);
