@@ -56,11 +56,12 @@ pub(super) fn blame(
         majorities::keep_best(evidence, &mut best);
     }
     while let Some(worst) = worst(evidence, &left, &blamed, &best) {
-        if best.iter().any(|it| !it.contains(&worst)) {
-            best.retain(|it| !it.contains(&worst));
+        let own = Vec::from_iter(left.extract_if(.., |link| link.other_end(worst).is_some()));
+        let rest = Vec::from_iter(majorities::without(evidence, &best, worst));
+        if !rest.is_empty() && own.iter().any(|link| link.lasted.is_some()) {
+            best = rest;
         }
-        let own = left.extract_if(.., |link| link.other_end(worst).is_some());
-        blamed.insert(worst, own.collect());
+        blamed.insert(worst, own);
     }
     links.retain(|link| is_lasting(evidence, link, timing));
     acquit(evidence, &mut blamed, &links, timing);
@@ -111,7 +112,8 @@ fn worst(
     }
     let is_lost = |id| (blamed.get(&id).into_iter().flatten()).any(|it| it.lasted.is_some());
     let worst = tallies.iter().max_by_key(|&(&id, tally)| {
-        let may_go = !tally.faulty.is_empty() && best.iter().any(|it| !it.contains(&id));
+        let may_go =
+            !tally.faulty.is_empty() && majorities::without(evidence, best, id).next().is_some();
         let is_spared = !evidence.is_most(tally.faulty.len()) && evidence.is_last_copy(id, is_lost);
         // If some of one side are out already, this finds the rest of that side.
         let serving = tally.faulty.iter().filter(|&&it| is_needed(evidence, it));

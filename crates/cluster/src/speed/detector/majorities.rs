@@ -30,7 +30,7 @@ pub(super) fn connected<'a>(
     let (mut found, mut open) = (Vec::new(), vec![fit.clone()]);
     for _ in 0..MOST_STEPS {
         let Some(mut nodes) = open.pop() else { break };
-        if nodes.len() * 2 <= evidence.nodes.len() {
+        if !is_majority(evidence, &nodes) {
             continue;
         }
         match nodes.iter().map(|&id| (cuts_into(id, &nodes), id)).max() {
@@ -64,16 +64,34 @@ pub(super) fn may_include(
     fit.contains(&id) && !connected(evidence, fit, faulty).is_empty()
 }
 
-/// Keeps those that can go on with most sessions, and of them the largest. Every leader ranks them
-/// alike, so the lead comes to rest in one. But links between nodes that a leader does not hear may be
-/// worse than it thinks, so one that has left the lead to others in vain keeps to its own.
+/// Keeps those that can go on with most sessions. Links between nodes that a leader does not hear may
+/// be worse than it thinks, so one that has left the lead to others in vain keeps to its own.
 pub(super) fn keep_best(evidence: &Evidence, all: &mut Vec<Majority>) {
-    let rank = |nodes: &Majority| {
-        let serves = |id: &NodeId| nodes.contains(id) && evidence.is_in_service(*id);
-        let served = (evidence.copy_sets.iter()).filter(|copies| copies.iter().any(serves));
-        let is_own = evidence.has_resigned_in_vain && nodes.contains(&evidence.leader);
-        (is_own, served.count(), nodes.len())
-    };
-    let best = all.iter().map(rank).max();
-    all.retain(|it| Some(rank(it)) == best);
+    let best = all.iter().map(|it| rank(evidence, it)).max();
+    all.retain(|it| Some(rank(evidence, it)) == best);
+}
+
+/// Those of the `best` that are as good without `id`.
+pub(super) fn without<'a>(
+    evidence: &'a Evidence,
+    best: &'a [Majority],
+    id: NodeId,
+) -> impl Iterator<Item = Majority> + 'a {
+    best.iter().filter_map(move |nodes| {
+        let rest = nodes - &[id].into();
+        let is_as_good = rest.len() == nodes.len()
+            || is_majority(evidence, &rest) && rank(evidence, &rest) == rank(evidence, nodes);
+        is_as_good.then_some(rest)
+    })
+}
+
+fn is_majority(evidence: &Evidence, nodes: &BTreeSet<NodeId>) -> bool {
+    nodes.len() * 2 > evidence.nodes.len()
+}
+
+fn rank(evidence: &Evidence, nodes: &Majority) -> (bool, usize) {
+    let serves = |id: &NodeId| nodes.contains(id) && evidence.is_in_service(*id);
+    let served = (evidence.copy_sets.iter()).filter(|copies| copies.iter().any(serves));
+    let is_own = evidence.has_resigned_in_vain && nodes.contains(&evidence.leader);
+    (is_own, served.count())
 }
