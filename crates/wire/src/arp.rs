@@ -17,12 +17,20 @@ pub(crate) fn parse(body: &[u8]) -> Option<Discovery> {
         mac: Mac(field(body, 2)?),
         address: field::<4>(body, 8)?.into(),
         asks_for: body.starts_with(&REQUEST).then_some(target.into()),
+        answers_alias: body.starts_with(&REPLY) && Ipv4Addr::from(target).is_link_local(),
     })
 }
 
 /// Asks for `target` in the name of nobody, so that no cache learns anything from it.
 pub(crate) fn probe(from: Mac, target: Ipv4Addr) -> Frame {
     broadcast_request(from, Ipv4Addr::UNSPECIFIED, target)
+}
+
+/// The same in the name of a link-local *alias*. Not every router answers that. But a host that is
+/// checking its address takes a probe for a rival's, and gives the address up (RFC 5227 section 2.1.1).
+pub(crate) fn request_from_alias(from: Mac, target: Ipv4Addr) -> Frame {
+    let [.., a, b, c] = from.0;
+    broadcast_request(from, Ipv4Addr::new(169, 254, 1 + (a ^ b) % 127, c), target)
 }
 
 pub(crate) fn announcement(from: Mac, door: Ipv4Addr) -> Frame {

@@ -35,6 +35,7 @@ pub(crate) fn parse(datagram: &Datagram, sent_by: Mac) -> Option<Discovery> {
         mac,
         address,
         asks_for,
+        answers_alias: false,
     })
 }
 

@@ -5,6 +5,10 @@
 //! broadcasts, and asked for on first use. An entry never expires: an old answer is likelier to work
 //! than none, and is used while we ask again. Nothing is learned from TCP frames, whose source may be
 //! a node that forwarded them.
+//!
+//! An IPv4 gateway is asked with ARP probes, which every router answers. But one that stops answering
+//! may be checking its address, and a probe would take that from it. So it is then asked from an
+//! alias, if it has shown that it answers those.
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
@@ -22,6 +26,9 @@ const RETRY: Duration = Duration::from_millis(50);
 const BROADCAST_AFTER: u8 = 3;
 /// After this many it is silent. Questions are counted, not time, so our own pauses prove nothing.
 const SILENT_AFTER: u8 = 8;
+/// So many questions from the alias, a minute's worth, and a gateway gets a probe after all. It may have
+/// been replaced. The wait then doubles.
+const PROBED_AFTER: u32 = 512;
 /// The least time between two reports that a gateway's MAC has changed.
 const EVENT_GAP: Duration = Duration::from_secs(1);
 /// A peer whose MAC is known is asked for once `PEER_REFRESH` has passed, and then this often.
@@ -37,6 +44,8 @@ pub(crate) struct Discovery {
     pub(crate) mac: Mac,
     pub(crate) address: IpAddr,
     pub(crate) asks_for: Option<IpAddr>,
+    /// It answers a question that was no probe, but came from our alias.
+    pub(crate) answers_alias: bool,
 }
 
 /// Something about a gateway's MAC that an operator should hear of.
@@ -98,6 +107,9 @@ struct Gateway {
     address: IpAddr,
     entry: Entry,
     unanswered: u8,
+    /// The questions since it last fell silent, or came back.
+    asked: u32,
+    answers_alias: bool,
     is_avoided: bool,
     is_pinned: bool,
     /// The last, until it is polled, and when the next may be.
@@ -123,6 +135,8 @@ impl Neighbours {
                 address,
                 entry: Entry::default(),
                 unanswered: SILENT_AFTER,
+                asked: 0,
+                answers_alias: false,
                 is_avoided: false,
                 is_pinned: false,
                 event: None,
@@ -207,7 +221,11 @@ impl Neighbours {
             }
             gateway.entry.mac = Some(mac);
             // Its own questions do not show that it hears us.
+            let was_silent = gateway.unanswered >= SILENT_AFTER;
+            // One that speaks has its address, and may be another router.
+            gateway.answers_alias = heard.answers_alias || gateway.answers_alias && !was_silent;
             if heard.asks_for.is_none() {
+                gateway.asked *= u32::from(!was_silent);
                 (gateway.entry, gateway.unanswered) = (fresh(RETRY * 3), 0);
             }
         }
@@ -265,8 +283,9 @@ impl Neighbours {
         }
     }
 
-    /// A gateway that is due to be asked for, and its MAC if nobody else need be disturbed.
-    pub(crate) fn poll_question(&mut self, now: Instant) -> Option<(IpAddr, Option<Mac>)> {
+    /// A gateway that is due to be asked for, and its MAC if nobody else need be disturbed, and whether
+    /// to ask from the alias.
+    pub(crate) fn poll_question(&mut self, now: Instant) -> Option<(IpAddr, Option<Mac>, bool)> {
         let is_due = |gateway: &&mut Gateway| gateway.entry.ask_at.is_none_or(|at| now >= at);
         let gateway = self.gateways.iter_mut().find(is_due)?;
         let (gap, mac) = match gateway.unanswered {
@@ -275,8 +294,18 @@ impl Neighbours {
             SILENT_AFTER.. => (RETRY * 2, None),
         };
         gateway.entry.ask_at = Some(now + gap);
+        gateway.asked = gateway.asked.saturating_add(1);
+        let is_rare_turn = gateway.asked.is_power_of_two();
+        let is_from_alias = match (gateway.answers_alias, gateway.unanswered) {
+            (false, unanswered) => unanswered == 0 && is_rare_turn,
+            (true, ..BROADCAST_AFTER) => false,
+            (true, _) => !is_rare_turn || gateway.asked < PROBED_AFTER,
+        };
         gateway.unanswered = gateway.unanswered.saturating_add(1);
-        Some((gateway.address, mac))
+        if gateway.unanswered == BROADCAST_AFTER {
+            gateway.asked = 0;
+        }
+        Some((gateway.address, mac, is_from_alias))
     }
 
     pub(crate) fn is_gateway_silent(&self, address: IpAddr) -> bool {
@@ -304,6 +333,7 @@ mod tests {
             mac,
             address,
             asks_for: None,
+            answers_alias: false,
         }
     }
 
@@ -329,6 +359,37 @@ mod tests {
         assert_eq!((asked_at[0], asked_at[7]), (Some(mac), None));
         neighbours.learn(answer(gateway, mac), now);
         assert!(!neighbours.is_gateway_silent(gateway));
+    }
+
+    /// The times, after its last answer, at which a gateway is sent probes in a silence of 100 s.
+    fn probes_in_silence(answers_alias: bool) -> Vec<Duration> {
+        let (start, gateway) = (Instant::now(), IpAddr::from([10, 0, 0, 1]));
+        let (mut neighbours, mut probes) = (Neighbours::default(), Vec::new());
+        neighbours.configure(&[gateway], Vec::new());
+        let (mut now, mut answered) = (start, start);
+        while now < start + Duration::from_secs(103) {
+            let (.., is_from_alias) = neighbours.poll_question(now).unwrap();
+            if now >= start + Duration::from_secs(3) {
+                probes.extend((!is_from_alias).then(|| now - answered));
+            } else if answers_alias || !is_from_alias {
+                let heard = Discovery {
+                    answers_alias: is_from_alias,
+                    ..answer(gateway, Mac([2; 6]))
+                };
+                neighbours.learn(heard, now);
+                answered = now;
+            }
+            assert!(!probes.is_empty() || !neighbours.is_gateway_silent(gateway));
+            now = neighbours.deadline().unwrap();
+        }
+        probes
+    }
+
+    #[test]
+    fn a_gateway_that_may_be_checking_its_address_is_not_probed_for() {
+        let millis = probes_in_silence(true).into_iter().map(|it| it.as_millis());
+        assert_eq!(Vec::from_iter(millis), [150, 200, 250, 51_150]);
+        assert!(probes_in_silence(false).len() > 990);
     }
 
     #[test]

@@ -124,6 +124,7 @@ impl Port {
                 mac,
                 address,
                 asks_for,
+                answers_alias: false,
             },
             now,
         );
@@ -350,8 +351,11 @@ impl Port {
     /// Like [`Self::poll_frame`], for a node that must be silent: only questions for the gateways,
     /// which claim nothing.
     pub fn poll_question(&mut self, now: Instant) -> Option<Frame> {
-        let (gateway, mac) = self.neighbours.poll_question(now)?;
-        let probe = self.question(gateway);
+        let (gateway, mac, is_from_alias) = self.neighbours.poll_question(now)?;
+        let probe = match gateway {
+            IpAddr::V4(gateway) if is_from_alias => arp::request_from_alias(self.mac, gateway),
+            _ => self.question(gateway),
+        };
         Some(match mac {
             Some(mac) => Frame::readdressed(&probe.head, self.hop_to(mac)),
             None => probe,
