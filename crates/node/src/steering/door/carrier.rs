@@ -4,13 +4,16 @@
 //! lose messages, so nothing is numbered: a *mark* follows every few packets, and its echo says that
 //! all before it have left the link. What has no credit waits a while, and is then lost, as in a
 //! switch. A peer that has nothing waiting goes first, so ACKs and KEEPALIVEs pass another's flood.
+//!
+//! This may be the only lane with large packets on a link that loses those. So no packet stays unmarked
+//! for longer than a tick, and the failure detector is told of marks that get no echo.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::IpAddr;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use cluster::{Credit, NodeId, Sent};
+use cluster::{Credit, NodeId, STUCK_AFTER, Sent};
 
 use crate::steering::relay::Relayed;
 
@@ -54,6 +57,13 @@ impl Link {
         Some((since, message))
     }
 
+    fn add_mark(&mut self, now: Instant) {
+        let (at, flight_bytes) = (now, self.flight_bytes);
+        let bytes = std::mem::take(&mut self.unmarked_bytes);
+        self.marks.push_back((bytes, Sent { at, flight_bytes }));
+        self.last_mark += 1;
+    }
+
     fn release(&mut self, now: Instant, mut send: impl FnMut(Bytes)) {
         while self.flight_bytes < self.credit.bytes()
             && let Some((since, message)) = self.take(0).or_else(|| self.take(1))
@@ -65,10 +75,7 @@ impl Link {
             self.unmarked_bytes += message.len();
             send(message);
             if self.unmarked_bytes >= BYTES_PER_MARK {
-                let (at, flight_bytes) = (now, self.flight_bytes);
-                let bytes = std::mem::take(&mut self.unmarked_bytes);
-                self.marks.push_back((bytes, Sent { at, flight_bytes }));
-                self.last_mark += 1;
+                self.add_mark(now);
                 send(Relayed::Mark(self.last_mark).encode());
             }
         }
@@ -132,11 +139,21 @@ impl Carrier {
         for (&node, link) in &mut self.links {
             link.credit.fan_out(count, link.flight_bytes, now);
             link.credit.pass_time(link.flight_bytes, now);
+            if link.marks.is_empty() && link.unmarked_bytes > 0 {
+                link.add_mark(now);
+            }
             if !link.marks.is_empty() {
                 let mark = Relayed::Mark(link.last_mark).encode();
                 self.ready.push_back((node, mark));
             }
         }
+    }
+
+    /// The nodes that have long left a mark without its echo.
+    pub(crate) fn overdue(&self, now: Instant) -> impl Iterator<Item = NodeId> {
+        let is_late = move |(_, sent): &(_, Sent)| now >= sent.at + STUCK_AFTER;
+        let late = (self.links.iter()).filter(move |(_, it)| it.marks.front().is_some_and(is_late));
+        late.map(|(&node, _)| node)
     }
 
     pub(crate) fn poll(&mut self) -> Option<(NodeId, Bytes)> {
@@ -161,6 +178,19 @@ mod tests {
             }
         }
         (packets, last)
+    }
+
+    #[test]
+    fn one_packet_that_does_not_get_through_makes_its_link_overdue() {
+        let (mut carrier, now) = (Carrier::default(), Instant::now());
+        carrier.carry(OWNER, None, Relayed::Inbound(&[1; 1500]), now);
+        carrier.tick(|_| true, now);
+        assert_eq!(carrier.overdue(now + STUCK_AFTER / 2).count(), 0);
+        assert!(carrier.overdue(now + STUCK_AFTER).eq([OWNER]));
+        let (_, mark) = sent(&mut carrier);
+        carrier.handle_echo(OWNER, mark.unwrap(), now + STUCK_AFTER);
+        carrier.tick(|_| true, now + STUCK_AFTER);
+        assert_eq!(carrier.overdue(now + STUCK_AFTER * 3).count(), 0);
     }
 
     #[test]

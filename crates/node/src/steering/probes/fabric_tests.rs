@@ -90,7 +90,11 @@ impl Racks {
                 self.prober(to).unwrap().handle_report(me, report);
             }
         }
-        let paths = Vec::from_iter(self.nodes.iter().map(|(it, _)| it.path(0)));
+        let paths = Vec::from_iter(
+            self.nodes
+                .iter()
+                .map(|(it, _)| it.path(0, [Reach::Router; 2])),
+        );
         assert!(
             (0..paths.len()).all(|n| paths[n] == paths[n % 3]),
             "{paths:?}"

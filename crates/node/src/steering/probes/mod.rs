@@ -84,6 +84,8 @@ struct Findings {
     states: [State; WAYS],
     /// In each IP version: the router brings others' probes, and not yours.
     is_alone: [bool; 2],
+    /// In each IP version: no node's probes come across the segment.
+    is_deaf: [bool; 2],
 }
 
 /// A probe to be sent: to a node's or a router's MAC, or else through the gateway.
@@ -122,6 +124,8 @@ struct Other {
     /// Of our ways to it.
     findings: Findings,
     is_due: bool,
+    /// In each IP version, whether its last notice showed that it has a carrier, and its gateway if any.
+    is_probing: [bool; 2],
     /// Its ways to us.
     ways: [Way; WAYS],
     unjudged: VecDeque<(Instant, Notice)>,
@@ -259,6 +263,7 @@ impl Prober {
             if self.fabric.is_some() {
                 other.doors = notice.own_doors;
             }
+            other.is_probing = [0, 1].map(|ip| notice.sent[direct(ip)].is_some());
             other.unjudged.push_back((now, notice));
         }
     }
@@ -429,12 +434,20 @@ impl Prober {
             states[way].is_broken()
                 && (self.others.values()).any(|it| it.ways[way].state == State::Working)
         });
-        Findings { states, is_alone }
+        let is_deaf = [0, 1].map(|ip| {
+            states[direct(ip)].is_broken()
+                && (self.others.values()).all(|it| it.ways[direct(ip)].state != State::Working)
+        });
+        Findings {
+            states,
+            is_alone,
+            is_deaf,
+        }
     }
 
     /// What the probes say of this node. One broken way is always blamed on its receiver: that costs it
     /// only its doors, and sessions get by on either node.
-    pub(crate) fn path(&self, ip: usize) -> PeerPath {
+    pub(crate) fn path(&self, ip: usize, reach: [Reach; 2]) -> PeerPath {
         if let Some(fabric) = &self.fabric {
             return fabric.path(ip);
         }
@@ -445,8 +458,19 @@ impl Prober {
         let is_alone =
             |it: &&Other| it.findings.is_alone[ip] && it.findings.states[routed(ip)].is_broken();
         let inward = |way: usize| tally(others().map(|it| it.ways[way].state));
-        if outward.0 >= 2 && is_most(outward) || is_most((others().filter(is_alone).count(), doors))
-        {
+        // Nodes that hear nobody prove nothing against one that hears them.
+        let is_refused =
+            |it: &Other| it.findings.states[direct(ip)].is_broken() && !it.findings.is_deaf[ip];
+        let is_mute = outward.0 >= 2
+            && is_most(outward)
+            && (others().any(is_refused) || is_most(inward(direct(ip))));
+        // Without a gateway, probes cannot tell which side of a cut has the peers. The other version's can.
+        let is_beyond_cut =
+            |it: &Other| it.is_probing[1 - ip] && it.ways[direct(ip)].state.is_broken();
+        let is_on_far_side = reach[ip] == Reach::Segment
+            && reach[1 - ip] == Reach::Nothing
+            && others().any(is_beyond_cut);
+        if is_mute || is_on_far_side || is_most((others().filter(is_alone).count(), doors)) {
             PeerPath::Down
         } else if is_most(inward(direct(ip))) || is_most(inward(routed(ip))) {
             PeerPath::NoIngress
@@ -500,6 +524,7 @@ impl Other {
             doors: [None; 2],
             findings: Findings::default(),
             is_due: true,
+            is_probing: [false; 2],
             ways: Default::default(),
             unjudged: VecDeque::new(),
         }

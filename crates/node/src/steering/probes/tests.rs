@@ -15,6 +15,7 @@ const NOTHING: Loses = |_, _, _| false;
 
 struct Bench {
     nodes: Vec<(Prober, View)>,
+    reach: Vec<[Reach; 2]>,
     now: Instant,
     messages: usize,
 }
@@ -38,6 +39,7 @@ impl Bench {
             nodes: (0..count)
                 .map(|n| (Prober::new(n, 1500), view(n)))
                 .collect(),
+            reach: vec![[Reach::Router, Reach::Nothing]; count as usize],
             now: Instant::now(),
             messages: 0,
         };
@@ -59,7 +61,7 @@ impl Bench {
             self.now += TICK * u32::from(from == 0);
             let (prober, view) = &mut self.nodes[from];
             let (me, holder) = (view.me, view.map.doors[0].0);
-            let sending = prober.tick(view, [Reach::Router, Reach::Nothing], self.now);
+            let sending = prober.tick(view, self.reach[from], self.now);
             self.messages += sending.notices.len() + sending.reports.len();
             for probe in sending.probes {
                 let to = probe.to.map_or(holder, |mac| mac.0[0].into());
@@ -74,14 +76,17 @@ impl Bench {
                 self.nodes[to.0 as usize].0.handle_report(me, report);
             }
         }
-        self.nodes.iter().map(|(it, _)| it.path(0)).collect()
+        self.nodes
+            .iter()
+            .map(|(it, _)| it.path(0, [Reach::Router, Reach::Nothing]))
+            .collect()
     }
 }
 
 #[test]
 #[rustfmt::skip]
 fn each_fault_is_laid_at_the_right_node_within_a_second_and_forgotten_after_its_repair() {
-    let rows: [(&str, Loses, &[PeerPath]); 9] = [
+    let rows: [(&str, Loses, &[PeerPath]); 11] = [
         ("the door is deaf", |_, to, _| to == 0, &[NoIngress, Up, Up]),
         ("another node is", |_, to, _| to == 1, &[Up, NoIngress, Up]),
         ("a node is mute", |from, _, _| from == 1, &[Up, Down, Up]),
@@ -90,6 +95,8 @@ fn each_fault_is_laid_at_the_right_node_within_a_second_and_forgotten_after_its_
         ("from the router to the door", |_, _, is_routed| is_routed, &[NoIngress, Up, Up]),
         ("from one node to the router", |from, _, is_routed| from == 2 && is_routed, &[Up, Up, Down]),
         ("one of two is mute, or the other deaf", |from, _, _| from == 1, &[NoIngress, Up]),
+        ("two of three are deaf", |_, to, _| to != 0, &[Up, NoIngress, NoIngress]),
+        ("and one of them has the door", |_, to, _| to != 1, &[NoIngress, Up, NoIngress]),
         ("all are alike, so none is better", |_, _, _| true, &[Down, Down, Down]),
     ];
     for (row, loses, expected) in rows {
@@ -98,6 +105,27 @@ fn each_fault_is_laid_at_the_right_node_within_a_second_and_forgotten_after_its_
         assert_eq!(bench.run(20, loses), expected, "{row}");
         assert_eq!(bench.run(200, loses), expected, "{row}, later");
         assert!(bench.run(60, NOTHING).iter().all(|&it| it == Up), "{row}");
+    }
+}
+
+/// Bug 284. Node 2 is on the router's side of a cut, and only IPv4 has a gateway.
+#[test]
+fn a_version_without_a_gateway_follows_the_other_across_a_cut() {
+    let config = CONFIG.replace("['192.0.2.1']", "['192.0.2.1', '2001:db8::1']");
+    let config = Arc::new(Config::parse(&config).unwrap());
+    for (is_cut, has_router, expected) in [(true, true, Down), (false, true, Up), (true, false, Up)]
+    {
+        let mut bench = Bench::new(3);
+        (bench.nodes.iter_mut()).for_each(|(_, view)| view.config = config.clone());
+        bench.reach = vec![[Reach::Router, Reach::Segment]; 3];
+        bench.run(60, NOTHING);
+        (bench.reach.iter_mut().take(3 - usize::from(has_router)))
+            .for_each(|it| it[0] = Reach::Nothing);
+        bench.run(
+            20,
+            [NOTHING, |from, to, _| (from == 2) != (to == 2)][usize::from(is_cut)],
+        );
+        assert_eq!(bench.nodes[0].0.path(1, bench.reach[0]), expected);
     }
 }
 
