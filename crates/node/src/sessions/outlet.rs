@@ -62,22 +62,19 @@ impl Outlet {
         self.detoured_bytes = 0;
     }
 
-    /// The standby that is to send this, unless it is our own port's turn.
-    fn standby_for(&mut self, turn: usize, transmit: &Transmit, view: &View) -> Option<NodeId> {
-        let standbys = view.slot(slot_of(transmit.dst.ip())).standbys.iter();
-        let mut fit = standbys
-            .map(|it| it.node)
-            .filter(|&it| view.map.role(it) < Role::NoSessions);
-        let standby = fit.nth(turn % (fit.clone().count() + 1))?;
+    /// The node that is to send this, unless it is our own port's turn.
+    fn relay_for(&mut self, turn: usize, transmit: &Transmit, view: &View) -> Option<NodeId> {
+        let relays = relays(transmit.dst.ip(), view);
+        let relay = *relays.get(turn % (relays.len() + 1))?;
         let bytes = transmit.payload_len();
         self.detoured_bytes += bytes;
         (self.detoured_bytes <= DETOUR_BYTES_PER_TICK || bytes <= transmit.mss.into())
-            .then_some(standby)
+            .then_some(relay)
     }
 
     pub(super) fn send(&mut self, outbound: Outbound, view: &View, bus: &mut Bus, now: Instant) {
         let standby = match &outbound {
-            Outbound::Detour(turn, transmit, _) => self.standby_for(*turn, transmit, view),
+            Outbound::Detour(turn, transmit, _) => self.relay_for(*turn, transmit, view),
             _ => None,
         };
         let standby = standby.filter(|_| bus.has_room(Address::Steering));
@@ -116,5 +113,65 @@ impl Outlet {
             | Outbound::Silent(..)
             | Outbound::Answered(_) => {}
         }
+    }
+}
+
+/// The nodes that a stalled session is tried from, in turn: its standbys, and if those all name our own
+/// gateways, a node that names others. A router that has lost its uplink still answers every probe.
+fn relays(peer: IpAddr, view: &View) -> Vec<NodeId> {
+    let is_fit = |id: &NodeId| view.map.role(*id) < Role::NoSessions;
+    let standbys = view.slot(slot_of(peer)).standbys.iter().map(|it| it.node);
+    let mut relays = Vec::from_iter(standbys.filter(is_fit));
+    let nodes = view.config.nodes.iter().map(|node| {
+        let mut gateways = node.gateways.iter();
+        (
+            NodeId::of(&node.name),
+            gateways.find(|it| it.is_ipv4() == peer.is_ipv4()),
+        )
+    });
+    let own = nodes.clone().find(|it| it.0 == view.me).and_then(|it| it.1);
+    let others = nodes.filter(|(id, gateway)| gateway.is_some() && *gateway != own && is_fit(id));
+    let others = Vec::from_iter(others.map(|(id, _)| id));
+    if !others.is_empty() && !others.iter().any(|it| relays.contains(it)) {
+        // Second, as the first standby mends most stalls, and a third turn would come late.
+        let other = others[usize::from(slot_of(peer).0) % others.len()];
+        relays.insert(relays.len().min(1), other);
+    }
+    relays
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use cluster::{Holder, LogIndex};
+
+    use super::*;
+
+    #[test]
+    fn a_stalled_session_is_tried_behind_another_router_if_no_standby_is() {
+        let peer = IpAddr::from([10, 0, 0, 1]);
+        let id = |n| NodeId::of(&format!("n{n}"));
+        let tried = |routers: [u8; 5]| {
+            let mut text =
+                "router = { asn = 1, router_id = '1.1.1.1', addresses = ['1.1.1.1'] }".to_owned();
+            for (n, router) in routers.iter().enumerate() {
+                text += &format!(
+                    "\n[[node]]\nname = 'n{n}'\naddress = '1.1.2.1{n}:7179'\ngateways = ['1.1.1.{router}']"
+                );
+            }
+            let mut view = View::lone(config::Config::parse(&text).unwrap());
+            let (node, since) = (view.map.nodes[&view.me].clone(), LogIndex(1));
+            let map = Arc::make_mut(&mut view.map);
+            map.nodes = (0..5).map(|n| (id(n), node.clone())).collect();
+            (map.slots.iter_mut()).for_each(|it| {
+                it.standbys = vec![Holder { node: id(1), since }, Holder { node: id(2), since }]
+            });
+            view.me = id(0);
+            relays(peer, &view)
+        };
+        assert_eq!(tried([7, 7, 7, 7, 7]), [1, 2].map(id));
+        assert_eq!(tried([7, 7, 8, 8, 8]), [1, 2].map(id));
+        assert_eq!(tried([7, 7, 7, 7, 8]), [1, 4, 2].map(id));
     }
 }

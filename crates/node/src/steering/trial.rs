@@ -61,11 +61,12 @@ pub(super) fn version(peer: IpAddr) -> usize {
     usize::from(peer.is_ipv6())
 }
 
-/// The numbers and holders of the doors that the router uses in an IP version.
-fn used_doors(ip: usize, view: &View) -> Vec<(usize, NodeId)> {
-    let next_hops = &view.config.steering.doors;
-    let has_next_hops = next_hops.iter().any(|&it| version(it) == ip);
-    let is_used = |door| version(door) == ip && next_hops.contains(&door) == has_next_hops;
+/// The numbers and holders of the doors that a peer's packets may use. Only the router knows of next hops.
+fn used_doors(peer: IpAddr, view: &View) -> Vec<(usize, NodeId)> {
+    let (ip, steering) = (version(peer), &view.config.steering);
+    let uses_next_hops = steering.doors.iter().any(|&it| version(it) == ip)
+        && !steering.on_link.iter().any(|it| it.contains(&peer));
+    let is_used = |door| version(door) == ip && steering.doors.contains(&door) == uses_next_hops;
     let all = view.config.doors().into_iter().zip(&view.map.doors);
     (all.enumerate())
         .filter_map(|(number, (door, &holder))| is_used(door).then_some((number, holder)))
@@ -129,7 +130,7 @@ impl Trials {
         if self.rested_at > Some(now) {
             return None;
         }
-        let doors = used_doors(version(peer), view);
+        let doors = used_doors(peer, view);
         let mut suspects = last.map_or_else(Vec::new, |last| {
             self.suspects(&doors, last, hold_time, view)
         });
@@ -167,7 +168,7 @@ impl Trials {
 
     pub(super) fn handle_silent(&mut self, peer: IpAddr, view: &View, now: Instant) {
         let ip = version(peer);
-        if self.rested_at <= Some(now) && used_doors(ip, view).iter().any(|it| it.1 == view.me) {
+        if self.rested_at <= Some(now) && used_doors(peer, view).iter().any(|it| it.1 == view.me) {
             self.until[ip].get_or_insert(now + TRIAL);
         }
     }
@@ -231,6 +232,20 @@ mod tests {
         assert_eq!(counted, [true, true, true, false, false]);
         assert_eq!(trials.hear(peer), Some(NodeId(2)));
         assert!(is_accused(&mut trials, 1));
+    }
+
+    #[test]
+    fn a_peer_on_the_link_accuses_the_holder_of_the_service_address() {
+        let config = "router = { asn = 1, router_id = '1.1.1.1', addresses = ['1.1.1.1'] }
+            steering = { doors = ['1.1.1.2'], on_link = ['1.1.1.128/25'] }";
+        let mut view = View::lone(config::Config::parse(config).unwrap());
+        let (mut trials, now) = (Trials::default(), Instant::now());
+        let (near, far) = (IpAddr::from([1, 1, 1, 200]), IpAddr::from([10, 0, 0, 1]));
+        Arc::make_mut(&mut view.map).doors = vec![view.me, NodeId(1)];
+        let accused = [near, far].map(|it| trials.accuse(it, None, Duration::ZERO, &view, now));
+        assert_eq!(accused, [Some(view.me), Some(NodeId(1))]);
+        trials.handle_silent(near, &view, now);
+        assert!(trials.tick([false; 2], &view, now)[0]);
     }
 
     #[test]

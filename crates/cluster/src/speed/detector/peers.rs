@@ -38,13 +38,13 @@ fn compare_in(ip: usize, evidence: &Evidence, id: NodeId, timing: Timing) -> Opt
         });
         other.is_responsive(timing)
             && other.is_working()
-            && proven_role(other, ip) < fault.role()
+            && is_better(other, ip, fault)
             && (0..node.paths.len()).all(is_no_worse)
             && (fault != Fault::Unheard || is_less_suspect)
     });
     let lasted = lasted.min(better.map(|(_, other)| other.paths[ip].1).max()?);
 
-    let sharing = (evidence.in_service()).filter(|(_, it)| proven_role(it, ip) >= fault.role());
+    let sharing = (evidence.in_service()).filter(|(_, it)| !is_better(it, ip, fault));
     let is_useful = |&(path, _): &(PeerPath, _)| {
         matches!(path, PeerPath::Up | PeerPath::NoIngress | PeerPath::Unheard)
     };
@@ -72,6 +72,13 @@ fn fault(path: PeerPath) -> Option<Fault> {
         PeerPath::Down => Some(Fault::PeersUnreachable),
         PeerPath::NoCarrier => Some(Fault::NoCarrier),
     }
+}
+
+/// Whether a node does better than one with this fault. One that only misses its gateway may still
+/// reach peers on the link, and one without a carrier cannot.
+fn is_better(node: &NodeEvidence, ip: usize, fault: Fault) -> bool {
+    proven_role(node, ip) < fault.role()
+        || fault == Fault::NoCarrier && node.paths[ip].0 != PeerPath::NoCarrier
 }
 
 /// What a node is fit for in an IP version, on the nodes' own evidence alone.

@@ -423,6 +423,8 @@ fn paths_to_the_peers() {
         ("two are mute, so the third hears nothing",
             of(3).path(&[A, B], IPV4, Down, 2000).path(&[C], IPV4, NoIngress, 2000), &[Limit(A, PeersUnreachable), Limit(B, PeersUnreachable)]),
         ("the peers' switch reboots", of(5).path(&all, IPV4, NoCarrier, 30_000), &[]),
+        ("one port goes with the router", of(3).path(&[A, C], IPV4, Down, 80).path(&[B], IPV4, NoCarrier, 80), &[Limit(B, Fault::NoCarrier)]),
+        ("and gets nothing back", limited(1, LONG).path(&all, IPV4, Down, LONG).path(&[B], IPV4, NoCarrier, LONG), &[]),
         ("and its first port is back", of(5).path(&most, IPV4, NoCarrier, 30_000).path(&[E], IPV4, Up, 1999), &[]),
         ("only one of three has a port",
             of(3).path(&[A, B], IPV4, Down, 2000), &[Limit(A, PeersUnreachable), Limit(B, PeersUnreachable)]),
