@@ -8,19 +8,20 @@ them. ... five or more survive two at once." P3 assumes only "a connected majori
 **Trigger.** Five nodes. Two of them each lose two links within half a second, so that the cuts make a chain: n0 - n2 - n3 - n1 - n4, where n2 leads. n0, n3 and n4 are connected each to each, and hold a copy of every session.
 To take n1 and n2 out would mend everything.
 
-**Seen.** No node is taken out, the leader stays, and it logs no remedy. All 12 sessions end by their peers' hold timers after 9 to 9.6 s. 19 s after the cuts a new peer still gets no session.
+**How it showed.** No node is taken out, the leader stays, and it logs no remedy. All 12 sessions end by their peers' hold timers after 9 to 9.6 s. 19 s after the cuts a new peer still gets no session.
 5 runs of 5. `CONTROL=1` leaves one of the four cuts out: no session ends, 3 runs of 3. It was 1 of 12 random sets of simultaneous cuts with a connected majority.
 
-**Cause** (the `is_shared` part confirmed, the choice of ends read). `links::worst` in crates/cluster/src/speed/detector/links.rs chooses greedily. The three inner nodes of the chain have two faulty links each, and the tie goes against the leader's being blamed,
+**The cause.** `links::worst` in crates/cluster/src/speed/detector/links.rs chooses greedily. The three inner nodes of the chain have two faulty links each, and the tie goes against the leader's being blamed,
 so the middle one (n3, which is in the majority) is blamed first, and two more nodes for what is left. `judge_the_sick` in detector/mod.rs then finds 3 of 5 sick, so `is_shared`, and takes nobody out, for ever.
 No blamed node is the leader, so it does not step down, and it keeps its quorum (n1 and n4), so the majority cannot replace it. "Trouble that most nodes share" here is only the choice of ends: two nodes explain all of it.
 
-A trial build in which `is_shared` is false when all the sick are `is_proven` passed, 2 runs of 2. It is no fix: it took out n0, n3 and n4, the connected majority, and in one run then took n1 out and in some 50 times within 0.2 s. So the choice of ends needs mending too.
-
 **Elsewhere.** Any set of cuts for which the greedy cover is more than half of the nodes in service. Nothing ends the wait when the faults are proven.
 
-**How ordinary.** Rare: two half-broken nodes at once, in this shape. The cost is the whole cluster, until somebody mends a link.
+**The fix.** The greedy choice stays, but may only take a node that some connected majority can do without, and of those majorities only the ones that serve most sessions count. A silent node that may be in one is left to that choice too, and is not declared dead.
+A leader that has stepped down for its links, and is elected again, keeps to the majorities that it is in, so the lead comes to rest.
 
-**The fix.** None has been tried yet.
+**The test.** `a_chain_of_cuts_leaves_the_connected_majority_in_service` in `tests/faults/patterns.rs`, the searches of [bug 278](bug-278-spreading-zone-fault-stalls-all.md), and the case `chain_of_cuts_stalls_all`.
 
-**The test** is the case `chain_of_cuts_stalls_all`, which is expected to fail.
+**The cost.** None known.
+
+**Wrong guesses.** Insisting on the *largest* majority changed the choice under shared loss, and took a node out by chance where the old choice had not.

@@ -7,18 +7,20 @@ and its row "No carrier towards the peers, while another node has one | [Its ses
 
 **Trigger.** Three nodes, with a gateway and `on_link` peers. The switch that has the router and n0 loses power. The peers, n1 and n2 are on the other switch.
 
-**Seen.** The leader moves n0's work away after 0.1 s, and 0.6 s later logs "giving a node its full role back". n0 has no carrier, but gets its 84 slots and a door again. All 6 of its sessions end, most after 11 s.
+**How it showed.** The leader moves n0's work away after 0.1 s, and 0.6 s later logs "giving a node its full role back". n0 has no carrier, but gets its 84 slots and a door again. All 6 of its sessions end, most after 11 s.
 `show cluster` says "3 of 3 nodes up, settled, and can take 1 more failure", and names no fault.
 3 of 3 runs failed. It passed when n0 alone lost its carrier (`CONTROL=1`), and when the router alone did (`CONTROL=2`).
 
-**Cause** (read, and borne out by the log). `peer_paths` (node/src/steering/paths.rs) reports `Down` for a node whose gateway is silent, although it reaches every `on_link` peer. In `compare_in`
+**The cause.** `peer_paths` (node/src/steering/paths.rs) reports `Down` for a node whose gateway is silent, although it reaches every `on_link` peer. In `compare_in`
 (cluster/src/speed/detector/peers.rs) `Down` and `NoCarrier` have the same role, so once n1 and n2 are `Down` no node is better than n0, and `judge_paths` restores it. The detour does not help:
 `reach` has turned the probes off, and `Transport` sends no `Stalled` while `is_cut_off`, so the door goes on forwarding to n0's dead port.
 
 **Elsewhere.** The same follows if the faults come apart: a node's cable is out, and the router goes down later. That ended 7 of 18 sessions, in the one run that was made.
 
-**How ordinary.** One ordinary fault (a switch dies), in a deployment with `on_link` peers and two switches.
+**The fix.** No carrier is now worse than a silent gateway (`peers::is_better`), so such a node keeps no work while any other has a carrier.
 
-**The fix.** None has been tried yet.
+**The test.** Two rows of `paths_to_the_peers` in the detector's table, and the case `dead_switch_gets_work_back`.
 
-**The test** is the case `dead_switch_gets_work_back`, which is expected to fail.
+**The cost.** None known.
+
+**What is left.** The detector does not know where the peers are. If a cut leaves the router on one side and the `on_link` peers on the other, all work goes to the router's side.

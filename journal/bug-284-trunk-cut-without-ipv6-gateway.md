@@ -8,18 +8,20 @@
 **Trigger.** There is a service address in both IP versions, and a gateway for IPv4 alone, as docs/configuration.md allows ("Without one, only `on_link` peers are reached").
 n0 and n1 are on one switch, n2 and the router on another, and the nodes' own links on a third network. The cable between the switches is cut. No IPv6 peer is connected.
 
-**Seen.** Nothing moves, though all three nodes are connected and n2 reaches every peer. All 8 IPv4 sessions end, after 9 to 23 s. `show cluster` calls no node faulty, says "settled, and can take 1 more failure",
+**How it showed.** Nothing moves, though all three nodes are connected and n2 reaches every peer. All 8 IPv4 sessions end, after 9 to 23 s. `show cluster` calls no node faulty, says "settled, and can take 1 more failure",
 and lists only broken IPv6 ways.
 3 of 3 runs failed. With an IPv6 gateway too (`CONTROL=1`), all work moved to n2 and no session ended.
 
-**Cause** (read; the control differs only in the gateway). Without a gateway, the IPv6 path of n0 and n1 stays `Up`, since they reach each other, and n2's becomes `Down`, since it reaches neither (`Prober::path`).
+**The cause.** Without a gateway, the IPv6 path of n0 and n1 stays `Up`, since they reach each other, and n2's becomes `Down`, since it reaches neither (`Prober::path`).
 Then `compare_in` (cluster/src/speed/detector/peers.rs) refuses the move twice over: n2 is not `is_no_worse` in IPv6, and n0 and n1 count as `is_useful` for their IPv6.
 So an IP version in which no peer is connected outweighs the one that has all the sessions.
 
 **Elsewhere.** With no gateway at all, the probes alone decide. A cluster of two with `on_link` peers then cannot tell whose cable is cut silently: 9 of 18 sessions ended, in each of 3 runs (no control was run).
 
-**How ordinary.** One ordinary fault (a cut cable), in a somewhat unusual configuration, with the router on the side of the fewer nodes.
+**The fix.** In an IP version without a gateway, a node is `Down` if it has lost the other version's gateway and is cut from a node that still has it (`Prober::path`). So both versions agree on which side of a cut is lost.
 
-**The fix.** None has been tried yet.
+**The test.** `a_version_without_a_gateway_follows_the_other_across_a_cut` in `probes/tests.rs`, and the case `trunk_cut_without_ipv6_gateway`.
 
-**The test** is the case `trunk_cut_without_ipv6_gateway`, which is expected to fail.
+**The cost.** `on_link` peers on the side without the router lose their sessions, as they do where both versions have a gateway.
+
+**What is left.** With no gateway at all, a cluster of two still cannot tell whose cable is cut.

@@ -8,17 +8,21 @@ docs/standards.md lists RFC 5227. Its section 2.1.1 has a host that is checking 
 
 **Trigger.** The router does IPv4 address conflict detection. Here that is the stock systemd-networkd 252 with `DuplicateAddressDetection=ipv4`. Its cable is pulled for 1 s. The hold time is 24 s.
 
-**Seen.** The router logs "Dropping address 198.18.0.254, as an address conflict was detected", and stays without it. All 8 sessions end (NOTIFICATION 4/0 after 60 s), and there is no gateway for new ones.
+**How it showed.** The router logs "Dropping address 198.18.0.254, as an address conflict was detected", and stays without it. All 8 sessions end (NOTIFICATION 4/0 after 60 s), and there is no gateway for new ones.
 3 of 3 runs failed. Without conflict detection (`CONTROL=1`) it passed. So it did with conflict detection and the nodes paused meanwhile (`CONTROL=2`): the router took its address again, and no session ended.
 
-**Cause** (confirmed by the second control). `arp::probe` (wire/src/arp.rs), by way of `Port::question`, asks for every IPv4 neighbour with the sender address 0.0.0.0. That is an RFC 5227 *Probe*, which means
+**The cause.** `arp::probe` (wire/src/arp.rs), by way of `Port::question`, asks for every IPv4 neighbour with the sender address 0.0.0.0. That is an RFC 5227 *Probe*, which means
 "I am about to take this address". `Neighbours::poll_question` has each node broadcast one for a silent gateway every 100 ms, without end, so one always falls into the router's check.
 
 **Elsewhere** (only read). `Neighbours::route` asks for `on_link` peers in the same way, whenever one is dialled or its session stalls, so such a peer can lose its address as it reboots.
 Under `routed` the racks' routers are asked in the same way. IPv6 is not affected, as solicitations come from a link-local address.
 
-**How ordinary.** An ordinary fault (a link flap or reboot of the router), but only with a router or peer that does conflict detection, which is not Linux's or networkd's default.
+**The fix.** A node now and then asks an IPv4 gateway from an *alias* in 169.254.0.0/16, which is no probe and changes no entry that matters. If the gateway has answered that, it is asked only so from its fourth unanswered question on.
+It gets probes again once it has been heard, and one after 51 s, 102 s and so on, in case it was replaced.
 
-**The fix.** None has been tried yet.
+**The test.** `a_gateway_that_may_be_checking_its_address_is_not_probed_for` in `wire/src/neighbours.rs`, and the case `router_loses_its_address`.
 
-**The test** is the case `router_loses_its_address`, which is expected to fail.
+**The cost.** A router has one more ARP entry for each node. A replacement that ignores the alias, and says nothing itself, is found up to a minute late, or as late again as it was away.
+
+**What is left.** Probes still go to a gateway that ignores the alias or has never answered, in the first 250 ms of an outage, and to `on_link` peers. A node may have no address on the segment, and a service address as the sender would move a door.
+The deployment guide says so.

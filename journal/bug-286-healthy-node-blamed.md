@@ -7,13 +7,13 @@ docs/runbook.md (A node cannot reach the peers): "Another node reaches the peers
 
 **Trigger.** Three nodes. The peer-facing ports of n1 and n2 receive no IP, while ARP passes (`lose 100 1 2 port=peers way=in family=any`), as behind a wrong ACL on a switch that they share. At once, or 4 s apart.
 
-**Seen.** "Faulty: n0, because its packets do not reach the peers; its doors and sessions have moved", and "can take 1 more failure". n0 is the only sound node. Both doors and all slots go to the two deaf ones, and all 12 sessions end by hold timer.
+**How it showed.** "Faulty: n0, because its packets do not reach the peers; its doors and sessions have moved", and "can take 1 more failure". n0 is the only sound node. Both doors and all slots go to the two deaf ones, and all 12 sessions end by hold timer.
 It was still so after 22 s. 5 of 5 runs. Controls: with one deaf port, n1 is named and no session ends; with both links cut altogether (`cut-peer-link`), all moves to n0 and none ends.
 
-**Cause** (inferred from the output, not confirmed). Probes "from one node to most" are lost, so n0 is judged not to send. That n1 and n2 receive from nobody, and n0 from both, is not weighed (the verdicts on the ways, crates/node/src/steering/probes).
+**The cause.** Probes "from one node to most" are lost, so n0 is judged not to send. That n1 and n2 receive from nobody, and n0 from both, is not weighed (the verdicts on the ways, crates/node/src/steering/probes).
 
-**How ordinary.** Two ports with the same partial fault. P8's first sentence covers only one node, port, link or zone, so this rests on its line about most nodes.
+**The fix.** A report now says whether its sender gets any node's probes across the segment. Receivers that get none prove nothing against a node that gets theirs (`Prober::path`).
 
-**The fix.** None has been tried yet.
+**The test.** Two rows of the table in `probes/tests.rs`, and the case `healthy_node_blamed`.
 
-**The test** is the case `healthy_node_blamed`, which is expected to fail.
+**The cost.** Two more flags in `Report` and `Notice`, in version 8 of the protocol.

@@ -6,14 +6,12 @@
 
 **Trigger.** nftables drops three in a row of every twelve datagrams from one node.
 
-**Seen.** 25% were dropped, and LOSS said 9 to 10%. 3 runs of 3. The control, which drops one in four, said 25%.
+**How it showed.** 25% were dropped, and LOSS said 9 to 10%. 3 runs of 3. The control, which drops one in four, said 25%.
 
-**Cause (read).** `LinkQuality::loss` (crates/cluster/src/health.rs): "Several in a row count as one". That suits the detector, but the API and the metric show the same number.
+**The cause.** `LinkQuality::loss` (crates/cluster/src/health.rs): "Several in a row count as one". That suits the detector, but the API and the metric show the same number.
 
-**How ordinary.** Ordinary: real losses come in bursts. Only the figure is wrong.
+**The fix.** The meter also keeps the fate of each of the last 128 datagrams, and the API and the metric show that (`LinkStats`). The detector still counts a run as one.
 
+**The test.** `a_run_of_losses_is_shown_in_full_and_judged_as_one` in `links/meter.rs`, and the case `loss_in_bursts_is_understated`.
 
-
-**The fix.** None has been tried yet.
-
-**The test** is the case `loss_in_bursts_is_understated`, which is expected to fail.
+**The cost.** After an outage the figure is high until 128 more datagrams have come, as documented.

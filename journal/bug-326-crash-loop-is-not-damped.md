@@ -6,12 +6,12 @@
 
 **Trigger.** Three nodes. A follower is killed and started again six times, each time as soon as it has work again, as when it runs out of memory under `Restart=`.
 
-**Seen.** It has its shards back after 0.7 to 1.3 s every time, also after the sixth crash, so the cluster goes through a failover and a rebalancing every 2 s. 3 runs of 3. `CONTROL=1` (pauses instead of crashes): 1.7, 1.7, 1.7, 2.6, 5.3 and 10.3 s, 1 of 1. No session ended.
+**How it showed.** It has its shards back after 0.7 to 1.3 s every time, also after the sixth crash, so the cluster goes through a failover and a rebalancing every 2 s. 3 runs of 3. `CONTROL=1` (pauses instead of crashes): 1.7, 1.7, 1.7, 2.6, 5.3 and 10.3 s, 1 of 1. No session ended.
 
-**Cause** (read only). `State::admit` in crates/cluster/src/safety/state/mod.rs replaces the node's `NodeDetails` with the default for each new incarnation, and `failures` with it. Its comment ("How often its process has lately been demoted") suggests that this is meant, so that a repaired node returns at once. Then the document should say so.
+**The cause.** `State::admit` in crates/cluster/src/safety/state/mod.rs replaces the node's `NodeDetails` with the default for each new incarnation, and `failures` with it. Its comment ("How often its process has lately been demoted") suggests that this is meant, so that a repaired node returns at once. Then the document should say so.
 
-**How ordinary.** An ordinary fault, of small cost.
+**The fix.** A new process inherits its node's failures, unless the last one had asked to leave.
 
-**The fix.** None has been tried yet.
+**The test.** `a_node_that_keeps_crashing_is_damped` in `tests/faults/partial.rs`, and the case `crash_loop_is_not_damped`.
 
-**The test** is the case `crash_loop_is_not_damped`, which is expected to fail.
+**The cost.** A node that has crashed once gets its work back 0.3 s later. What `Admit` does to the state has changed, in version 8 of the protocol.

@@ -154,7 +154,7 @@ mod tests {
         let id = |n| NodeId::of(&format!("n{n}"));
         let tried = |routers: [u8; 5]| {
             let mut text =
-                "router = { asn = 1, router_id = '1.1.1.1', addresses = ['1.1.1.1'] }".to_owned();
+                "router = { asn = 1, router_id = '1.1.1.1', addresses = ['1.1.1.1'] }\nsteering = { interface = 'eth1' }".to_owned();
             for (n, router) in routers.iter().enumerate() {
                 text += &format!(
                     "\n[[node]]\nname = 'n{n}'\naddress = '1.1.2.1{n}:7179'\ngateways = ['1.1.1.{router}']"
