@@ -2,20 +2,19 @@
 
 **Who found it.** A tester of the commands and the API.
 
-**Promise.** docs/commands.md: "A node that is cut off from the majority, or a second behind its log, says so, with status 503." (O1; bug 16 is listed as mended.)
+**How it showed.** A node was paused, a route was withdrawn, and seconds later the node went on and listed that route. If it woke up cut off, it did so for 0.8 s (`woken_node_answers`).
 
-**Trigger.** A node is paused, a route is withdrawn and the client loses it, and seconds later the node goes on and is asked for that route.
+**The cause.** A node judged itself current by heartbeats, dated when they were read. After a pause it reads old ones. No timer can mend that.
 
-**Seen.** With a pause of 7 s and nothing else, a request that was waiting got 200 and the route, 7.1 s after the client had lost it: in 2 of 6 wakes in one trial, and 1 of 4 in another. `GET /v1/config` gave an old version once too.
-If the node wakes up cut off, it answers so for 0.8 s (about 1,000 answers, up to 2.9 s stale), in about half the wakes. The script failed in 4 of 4 runs. Control (a cut of the same length, no pause): 503, then right; no stale answer in 10 rounds.
+**The fix.** Every answer about the cluster begins with `Api::view`, and that now begins with a proof (`member/membership/proofs.rs`). After the request has come, the node asks the voters.
+The leader says how far it has applied the log, a quorum says that it knows no later term, and the node waits until it has applied as much. A listing of the Loc-RIB also waits until the worker has.
+The further pages of a long listing prove again once a second. `Lag`, `is_behind` and `has_stale_table` are gone. `/live`, `/metrics`, `/v1/socket`, `cluster stop` and `cluster recover` need no majority, as before.
 
-**Cause** (read only). crates/cluster/src/member/membership/heartbeat.rs, `note_progress` and `Lag::note`: a heartbeat is dated when it is *read*. The woken node reads those that waited in its socket. The oldest names an index that it has reached,
-so `current_at` becomes now, and it counts as in touch and current for up to a second, although the later ones tell it that it is behind. `has_stale_table` goes by the same measure.
+**The test.** `a_node_that_has_only_just_been_cut_off_answers_nothing` goes through the table of all operations, so a new one cannot be forgotten. `a_table_that_is_behind_the_log_is_not_shown` is beside it, and
+`faults/proofs.rs` pauses and cuts at random. Two older tests read the deleted flags. `a_node_that_gets_no_log_knows_that_it_is_behind` now asks for proofs at the same moments. That of the stale table
+is replaced by the second above, which also covers a node in service.
 
-**Elsewhere.** Everything behind `Api::view`: `show route`, `config show`, `show cluster`. For `peer clear`, see clear_on_a_woken_node.
+**The cost.** A round trip to the majority for each request, and at least 1 ms between two polls. A node that hears the leader, but not most of the voters, now answers 503. So does one whose Loc-RIB stays a second behind, also in service.
+Protocol 8: two new messages, and a field fewer in the heartbeat. The new ones do not count in a link's loss, or a reader of the API could dilute that.
 
-**How ordinary.** An ordinary fault, with a window of milliseconds, which any request that was made during the pause can hit. The long window takes a cut as well.
-
-**The fix.** None has been tried yet.
-
-**The test** is the case `woken_node_answers`, which is expected to fail.
+**Wrong guesses.** The heartbeats could have carried the proof, with no new message. But every request would then have taken two or three of them.

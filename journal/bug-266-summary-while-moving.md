@@ -2,18 +2,13 @@
 
 **Who found it.** A tester of the commands and the API.
 
-**Promise.** docs/commands.md: "While a node is silent or is taking sessions over, a peer's state may be `unknown`, and `show summary` and `explain` say that they are incomplete (`silent_nodes`)." (Bugs 154 and 185 are listed as mended.)
+**How it showed.** During drains, `show summary --json` listed 19 to 29 of 30 peers, or counted up to 39, with empty `silent_nodes`. `paths` was up to 3% off (`summary_while_moving`).
 
-**Trigger.** 30 sessions of a range stay up. `node drain` and `undrain`, while a program polls `stratus --json show summary`.
+**The cause.** The JSON dropped the `silent_nodes` of the second of its two requests. And the sums took any node's word, although nodes take up a map at different moments, so that two may claim a slot or a shard.
 
-**Seen.** Of about 2,000 answers with empty `silent_nodes`, 16 listed only 19 to 29 of the 30 peers, and 22 or 23 counted 31 to 39 sessions. 2 of 2 runs. Control (no drains): all 1,375 right.
-In another run, under kills and restarts, `paths` was up to 3% off in 149 of 5,496 unflagged answers, during a change of locations also with `settled: true`.
+**The fix.** Each node says of which slots and shards its figures are the whole. One whose share is not exactly what the proved map gives it is named in `silent_nodes`. The list of peers and `explain` take a slot only from its
+owner in that map. The JSON has the names of both answers.
 
-**Cause** (read only). crates/stratus/src/cli/mod.rs, `show`: the JSON takes `peers.peers` and drops that answer's `silent_nodes`. The flag that is left is from the earlier request. The text prints both.
-The double count is `cluster::summary` adding up figures of different moments, also when two nodes claim one slot; journal/doubts.md names that as untried.
+**The test.** `a_summary_says_so_if_a_node_counts_by_an_old_map` and `a_summary_is_incomplete_if_its_list_of_peers_is`.
 
-**How ordinary.** Plain use, for some milliseconds at each handover.
-
-**The fix.** None has been tried yet.
-
-**The test** is the case `summary_while_moving`, which is expected to fail.
+**The cost.** A summary now also calls itself incomplete while shards move, or are read again for a new import policy.

@@ -2,22 +2,16 @@
 
 **Who found it.** A tester of the commands and the API.
 
-**Promise.** docs/commands.md: "`events` begins with the last 100 events of the cluster and the last 100 of the sessions. Every node has them all"; "any node answers for the whole cluster".
+**How it showed.** After a pause of 4 s a node listed a session's end before its start, dated events at its waking, and lacked a version of the configuration for good (`events_after_a_pause`).
 
-**Trigger.** One node is paused for 4 s while sessions begin on the others. They end during the pause, and two changes are applied.
+**The cause.** An event was dated by its age when it arrived, and sent only once. And each node made its own events about the cluster, from whatever maps it happened to see.
 
-**Seen.** The woken node lists "session ended" at 22:56.744 and *then* "session established" at 22:59.642, for a peer that is down and whose session began at 22:54.846. So its last word on that peer is that it is up.
-"n0 is down" and the versions are dated at the wake-up, 5 s late, and in some runs "configuration version 2 is in force" is missing altogether. A node that restarts later copied this history in place of the right one.
-4 of 4 runs. Control (no pause): all agree.
+**The fix.** Each event has one author and is never changed: the owner for a session's, and the leader for the cluster's. The leader also leaves the facts that it has told of, so the next goes on from there.
+Nodes compare what they have by each author's last number, and copy the rest from whoever has it: in the background, and again before an answer. They order events by a clock that each puts forward to any other's,
+which a late message cannot spoil.
 
-**Cause** (read only). crates/stratus/src/api/event_log.rs, `EventLog::merge`: an event's time is the *receiver's* now less its age when it was sent, so a report that waited in a socket is late by the whole pause. The right copy from `catch_up` is then dropped, as its id is known.
-And cluster events of other nodes are taken only if older than the node's own first, so what happened during a pause or a cut is never filled in; `events::watch` sees only the net difference.
+**The test.** `every_node_has_the_same_events_after_a_cut_and_a_change_of_leader`, and the model `all_nodes_come_to_have_the_same_however_reports_travel`. `a_restarted_node_learns_the_past_once_whatever_the_clocks_say` was rewritten
+for the new types. It asks for the same order with clocks an hour apart, in both directions, and now on both nodes.
 
-**Elsewhere.** `EventLog::last_errors` goes by the same times, so a late "session ended" can displace a newer last error (not run).
-A report is also sent only once, and only a returning node asks for what it missed. So when a node was cut off for 12 s, two events of its last 80 ms never reached the others, though it did not die (seen once).
-
-**How ordinary.** An ordinary fault: one pause. Only events of the first 0.2 s or so get the wrong order; cluster events of the whole pause are affected.
-
-**The fix.** None has been tried yet.
-
-**The test** is the case `events_after_a_pause`, which is expected to fail.
+**The cost.** An event's time is now by its author's clock, as in that node's log, and no longer by the clock of the node that answers. `events`, `show peer` and `show summary` ask every node once more, and wait up to 0.2 s for a silent one.
+Idle nodes compare their events every 10 s. While the leader's API is stuck, the cluster's events wait. The questions about events have changed (protocol 8).

@@ -2,16 +2,13 @@
 
 **Who found it.** A tester of the commands and the API.
 
-**Promise.** docs/runbook.md, Sessions ending: "`stratus events` gives the reason for each, and `stratus show summary` the last error of each peer that is down." docs/commands.md: `events` is "what has happened to nodes and sessions".
+**How it showed.** Two of three nodes crashed, and the cluster started afresh. No event, last error or count told of the sessions' end (`lost_sessions_leave_no_trace`). Nor did one when a slot was given up.
 
-**Trigger.** Two of three nodes crash and are started again. All 12 peers get a reset.
+**The cause.** Only a session's owner noted its end, and these have none.
 
-**Seen.** On the node that ran throughout, no event names the end of any session, all 12 peers are `idle` with no last error, and `stratus_sessions_ended_total` is 0. 3 runs of 3. Control (`peer clear`): events and errors for all.
+**The fix.** The event that a session began or moved names the life of its slot. If that is a peer's last word, and the slot has begun another life, the leader writes the end and counts it.
+A peer that is back before the leader has noticed, which takes under half a second, gets no such event. Nor does any if all nodes have restarted.
 
-**Cause** (read). `Recorder::note_end` (crates/node/src/sessions/recorder.rs) is reached only by a session's own `Event::Ended`, and sessions that go with a generation are dropped without one.
+**The test.** `a_session_that_is_lost_with_its_copies_has_an_event_an_error_and_a_count`.
 
-**How ordinary.** Two faults at once, beyond what P1 covers. It costs the operator information only.
-
-**The fix.** None has been tried yet.
-
-**The test** is the case `lost_sessions_leave_no_trace`, which is expected to fail.
+**The cost.** None.

@@ -2,17 +2,12 @@
 
 **Who found it.** A tester of the commands and the API.
 
-**Promise.** docs/commands.md: "A peer's *lag* is the age of the oldest change of best path that has not yet been queued for it."
+**How it showed.** A client had read nothing for 10 s. Its owner was drained, and its lag was given as 1 s (`lag_after_a_move`).
 
-**Trigger.** A client has read nothing for 10 s, and lacks 3,000 routes. Its owner is drained (a kill or a restart does the same).
+**The cause.** The lag was cut off at the time since the move, as a first table is not owed from before its session. It was also cut off at ten minutes, and at the start of the owner's process.
 
-**Seen.** `show peer` and `stratus_peer_lag_seconds` go from 10.5 s to 1.0 s, while the client still has 0 of the 3,000 routes, the newest 11.1 s old. 4 of 4 runs. Control (no move): right.
-So each move ends *StratusSlowPeer* for at least 90 s, and the page's longest lag falls.
+**The fix.** It is cut off at the session's uptime instead. Old marks are thinned and not dropped, so a lag of any length is right to 1%. A node that joins, or returns to service, asks the others how old the decisions are.
 
-**Cause** (read only). crates/node/src/sessions/recorder.rs, `Recorder::lag_s`: `at.max(session.owned_since())`. It is meant, by its comment, but no document says so. The same function caps the lag at ten minutes of constant change, which no document says either.
+**The test.** `a_lag_outlasts_a_move_to_a_node_that_has_just_started_and_an_hour_of_churn` and `a_restarted_node_learns_how_old_the_decisions_are`.
 
-**How ordinary.** Plain use, with a slow client. The harm is small.
-
-**The fix.** None has been tried yet.
-
-**The test** is the case `lag_after_a_move`, which is expected to fail.
+**The cost.** One more question between nodes. Like the uptime, the lag of a first table that has moved trusts the nodes' time of day.

@@ -68,6 +68,18 @@ pub(crate) enum Message {
         offset: usize,
     },
     Part(Part),
+    /// From a node that must prove itself current, with the number of its poll.
+    Poll(u64),
+    ReadIndex(ReadIndex),
+}
+
+/// The answer to a [`Message::Poll`].
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct ReadIndex {
+    pub(crate) poll: u64,
+    pub(crate) term: u64,
+    /// Given by a leader that has applied all that earlier ones committed.
+    pub(crate) applied: Option<LogIndex>,
 }
 
 /// Goes before some bytes of an encoded [`Message::Record`].
@@ -84,8 +96,6 @@ pub(crate) struct Part {
 pub(crate) struct Heartbeat {
     pub(crate) term: u64,
     pub(crate) commit: LogIndex,
-    /// How far the leader has applied the log.
-    pub(crate) applied: LogIndex,
     /// The leader's uptime.
     pub(crate) sent: Duration,
     /// Its recent scheduling delay, however long.
@@ -160,11 +170,18 @@ impl Message {
             | Message::Part(_)
             | Message::Heartbeat(_)
             | Message::Ack(_)
+            | Message::Poll(_)
+            | Message::ReadIndex(_)
             | Message::PreVote
             | Message::PreVoteReply(_)
             | Message::Nominate { .. } => Lane::Heartbeat,
             _ => Lane::Log,
         }
+    }
+
+    /// Any reader of the API can cause these at any rate, so they must not count in a link's loss.
+    pub(crate) fn is_metered(&self) -> bool {
+        !matches!(self, Message::Poll(_) | Message::ReadIndex(_))
     }
 
     /// The configuration, in the messages that carry a whole one.

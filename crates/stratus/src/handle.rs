@@ -10,7 +10,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use cluster::{Change, Member, NodeId, Refusal, SlotId, Status};
+use cluster::{Change, Member, NodeId, Refusal, SlotId, Status, Ticket};
 use futures_util::future::try_join_all;
 use node::observe::{PeerInfo, RecentEvents, Stats};
 use node::{Threads, Worker};
@@ -72,10 +72,18 @@ impl Handle {
     }
 
     /// What has happened on a thread since the event numbered `after`. This is asked all the time, so
-    /// it waits for the thread's next tick instead of waking it.
-    pub(crate) async fn events(&self, thread: usize, after: u64) -> Result<RecentEvents, NoAnswer> {
+    /// unless it is urgent it waits for the thread's next tick instead of waking it.
+    pub(crate) async fn events(
+        &self,
+        thread: usize,
+        after: u64,
+        is_urgent: bool,
+    ) -> Result<RecentEvents, NoAnswer> {
+        if is_urgent {
+            return self.on_worker(thread, move |it, _| it.events(after)).await;
+        }
         let (reply, answer) = oneshot::channel();
-        let call = move |worker: &mut Worker, now| drop(reply.send(worker.events(after, now)));
+        let call = move |worker: &mut Worker, _| drop(reply.send(worker.events(after)));
         self.workers[thread].send_quietly(worker::Letter::Call(Box::new(call)));
         within(ANSWER_TIMEOUT, answer).await
     }
@@ -137,13 +145,27 @@ impl Handle {
         change: Change,
         forced: bool,
     ) -> Result<Result<(), Refusal>, NoAnswer> {
+        let submit = move |member: &mut Member, now| match forced {
+            true => member.force(change, now),
+            false => member.submit(change, now),
+        };
+        self.await_ticket(CHANGE_TIMEOUT, submit).await
+    }
+
+    /// Whether this node has [proved](Member::prove) itself current as of this call.
+    pub(crate) async fn prove(&self) -> Result<bool, NoAnswer> {
+        let proof = self.await_ticket(ANSWER_TIMEOUT, Member::prove);
+        Ok(proof.await?.is_ok())
+    }
+
+    async fn await_ticket(
+        &self,
+        limit: Duration,
+        submit: impl FnOnce(&mut Member, Instant) -> Ticket + Send + 'static,
+    ) -> Result<Result<(), Refusal>, NoAnswer> {
         let (reply, answer) = oneshot::channel();
-        self.control.send(control::Letter::Submit {
-            change,
-            forced,
-            reply,
-        });
-        within(CHANGE_TIMEOUT, answer).await
+        (self.control).send(control::Letter::Submit(Box::new(submit), reply));
+        within(limit, answer).await
     }
 
     /// Puts a question to another node's API. The caller sets the time limit, which depends on the question.

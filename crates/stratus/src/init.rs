@@ -88,9 +88,9 @@ pub(crate) fn make_certificates<'a>(
 
 fn make_authority(folder: &Path) -> anyhow::Result<()> {
     let mut params = CertificateParams::default();
-    params
-        .distinguished_name
-        .push(DnType::CommonName, "Stratus cluster");
+    // While one authority replaces another, OpenSSL tries only the first that has the issuer's name.
+    let name = format!("Stratus cluster {:016x}", rand::random::<u64>());
+    params.distinguished_name.push(DnType::CommonName, name);
     params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
     let key = KeyPair::generate()?;
@@ -135,7 +135,24 @@ fn say(line: &str) {
 
 #[cfg(test)]
 mod tests {
+    use rustls::pki_types::{CertificateDer, pem::PemObject};
+
     use super::*;
+
+    #[test]
+    fn no_two_authorities_have_one_name() {
+        let name = |_| {
+            let folder = tempfile::tempdir().unwrap();
+            make_authority(folder.path()).unwrap();
+            let pem = fs::read(folder.path().join("ca.pem")).unwrap();
+            let der = CertificateDer::from_pem_slice(&pem).unwrap();
+            let mut roots = rustls::RootCertStore::empty();
+            roots.add(der).unwrap();
+            roots.roots[0].subject.to_vec()
+        };
+        let [old, new] = [(); 2].map(name);
+        assert_ne!(old, new);
+    }
 
     #[test]
     fn the_first_configuration_is_valid_and_a_later_run_adds_only_what_is_missing() {

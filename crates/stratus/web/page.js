@@ -162,7 +162,7 @@ async function refreshSummary() {
       ...cluster.nodes.map((node) => node.stats?.has_unpinned_gateways &&
         `${node.name} cannot pin its gateways in the kernel, so forged ARP can end its uplinks. It needs CAP_NET_ADMIN.`),
       ...cluster.nodes.map((node) => node.leaving && node.needed && `${node.name} has been told to stop, but ${node.needed}.`),
-      silent.length && `Some sessions of ${silent.join(", ")} are not accounted for.`,
+      silent.length && `Some sessions or paths of ${silent.join(", ")} are not accounted for.`,
       rollback != null && `The configuration is rolled back in ${rollback} s unless it is confirmed.`,
     ];
     const state = cluster.degraded ? "degraded" : cluster.settled ? "settled" : "moving";

@@ -20,8 +20,9 @@ const SUSPECT_LOSSES: u32 = 5;
 /// [`LinkQuality::lately`] covers this second and those before it, so many in all.
 const SECONDS: usize = 6;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 struct Header {
+    /// 0 in a datagram that is left out of all measurements.
     number: u64,
     sent: Duration,
     /// The last `sent` that came the other way, plus the time since it came.
@@ -85,9 +86,17 @@ impl Meters {
         datagram.into()
     }
 
+    pub(crate) fn wrap_unmetered(message: &[u8]) -> Bytes {
+        let header = postcard::to_stdvec(&Header::default()).expect("a header is plain data");
+        [&header, message].concat().into()
+    }
+
     /// The message in a datagram.
     pub(crate) fn open(&mut self, from: NodeId, bytes: &Bytes, uptime: Duration) -> Option<Bytes> {
         let (header, message): (Header, _) = postcard::take_from_bytes(bytes).ok()?;
+        if header.number == 0 {
+            return Some(bytes.slice_ref(message));
+        }
         let meter = self.0.entry(from).or_default();
         // A run of losses counts once. It costs TCP one timeout, and an outage is not a lossy link.
         let is_after_gap = |(last, _): &(Header, _)| header.number.saturating_sub(last.number) > 1;

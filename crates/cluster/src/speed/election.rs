@@ -87,6 +87,11 @@ impl Election {
         self.leader.filter(|_| !self.is_lost(local, Duration::ZERO))
     }
 
+    /// The leader of this term, even if it is lost.
+    pub(crate) fn heard_leader(&self) -> Option<(NodeId, Incarnation)> {
+        self.leader
+    }
+
     pub(crate) fn last_leader(&self) -> Option<(NodeId, Duration)> {
         self.last_leader.map(|node| (node, self.leader_delay))
     }

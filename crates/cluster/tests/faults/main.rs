@@ -13,6 +13,7 @@ mod maintenance;
 mod narrow;
 mod operations;
 mod partial;
+mod proofs;
 mod rivals;
 mod said;
 mod storm;

@@ -351,6 +351,24 @@ impl World {
         process.member.submit(change, now)
     }
 
+    /// Has a node prove itself current, and waits for the answer.
+    pub(crate) fn proves(&mut self, node: usize) -> bool {
+        let ticket = self.begin_proof(node);
+        let done = |world: &World| {
+            let process = world.machines[node].process.as_ref().unwrap();
+            process.done.get(&ticket).map(Result::is_ok)
+        };
+        self.wait("an answer", ms(2200), |world| done(world).is_some());
+        done(self).unwrap()
+    }
+
+    pub(crate) fn begin_proof(&mut self, node: usize) -> Ticket {
+        let now = self.now;
+        let process = self.process(node);
+        process.wake = now;
+        process.member.prove(now)
+    }
+
     /// Submits a change and waits for the answer.
     pub(crate) fn change(&mut self, node: usize, change: Change) -> Result<(), Refusal> {
         let ticket = self.submit(node, change);

@@ -324,6 +324,11 @@ impl Applying {
         }));
     }
 
+    pub(crate) fn has_applied(&self, generation: u64, index: LogIndex) -> bool {
+        (self.view.as_ref()).is_some_and(|it| it.map.generation == generation)
+            && self.decisions.applied >= index
+    }
+
     pub(crate) fn has_view(&self) -> bool {
         self.view.is_some()
     }

@@ -313,7 +313,7 @@ fn a_peer_that_nears_its_limit_is_warned_of_once() {
     let mut warnings_after = |numbers, med| {
         pair.send(numbers, med);
         pair.run(4 * TICK);
-        let events = pair.workers[0].events(0, pair.now).events;
+        let events = pair.workers[0].events(0).events;
         let warnings = events.iter().filter(|it| it.text.starts_with("warning"));
         let shown = pair.workers[0].peer(PEER, pair.now).session.unwrap();
         (warnings.count(), shown.near_max_prefixes)

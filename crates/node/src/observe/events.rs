@@ -4,16 +4,17 @@ use std::collections::VecDeque;
 use std::net::IpAddr;
 use std::time::Instant;
 
-use super::reports::{RecentEvents, SessionEvent};
+use super::reports::{Effect, RecentEvents, SessionEvent};
 
-const EVENTS: usize = 2048;
+const EVENTS: usize = 8192;
 
 const INCIDENTS: usize = 256;
 
 #[derive(Default)]
 pub(crate) struct EventLog {
     pub(crate) contained_bugs: u64,
-    events: VecDeque<(Instant, SessionEvent)>,
+    pub(crate) lost_sessions: u64,
+    events: VecDeque<SessionEvent>,
     event_count: u64,
     /// The last bugs that were made events.
     incidents: VecDeque<(Instant, IpAddr, guard::Stage)>,
@@ -43,31 +44,27 @@ impl EventLog {
     pub(crate) fn note(&mut self, peer: IpAddr, text: String, now: Instant) -> &mut SessionEvent {
         self.event_count += 1;
         let event = SessionEvent {
-            age_ms: 0,
+            at: now,
             peer,
             text,
-            error: None,
+            effect: Effect::None,
         };
-        push(&mut self.events, (now, event), EVENTS);
-        &mut self.events.back_mut().expect("one was just added").1
+        push(&mut self.events, event, EVENTS);
+        self.events.back_mut().expect("one was just added")
     }
 
-    pub(crate) fn events_after(&self, after: u64, now: Instant) -> RecentEvents {
+    pub(crate) fn events_after(&self, after: u64) -> RecentEvents {
         let unread = self.event_count.saturating_sub(after);
         let read = (self.events.len() as u64).saturating_sub(unread) as usize;
-        let events = self.events.range(read..).map(|(at, event)| SessionEvent {
-            age_ms: now.saturating_duration_since(*at).as_millis() as u64,
-            ..event.clone()
-        });
         RecentEvents {
             last: self.event_count,
-            events: events.collect(),
+            events: self.events.range(read..).cloned().collect(),
         }
     }
 }
 
 /// Adds to a queue, whose oldest item makes room at the limit.
-pub(crate) fn push<T>(queue: &mut VecDeque<T>, item: T, limit: usize) {
+fn push<T>(queue: &mut VecDeque<T>, item: T, limit: usize) {
     if queue.len() == limit {
         queue.pop_front();
     }

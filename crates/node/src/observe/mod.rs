@@ -4,6 +4,6 @@ mod events;
 mod page;
 mod reports;
 
-pub(crate) use events::{EventLog, push};
+pub(crate) use events::EventLog;
 pub use page::{KeyRoom, Page, Selection};
 pub use reports::*;

@@ -1,9 +1,11 @@
 //! Plain copies of a worker's state, which can leave its thread and its node.
 
+use std::collections::BTreeSet;
 use std::net::{IpAddr, Ipv4Addr};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bgp::{Dialect, Key, WireRoute};
+use cluster::{Birth, Map, NodeId, SlotId};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
@@ -153,7 +155,7 @@ pub struct HoldDownInfo {
 pub struct Counters {
     /// Sessions that were established here.
     pub sessions_established: u64,
-    /// Established sessions that ended here.
+    /// Established sessions that ended here, or were lost with all their copies while it led.
     pub sessions_ended: u64,
     /// Established sessions that came here from another owner.
     pub sessions_taken_over: u64,
@@ -209,8 +211,6 @@ pub struct PeerInfo {
     pub session: Option<SessionInfo>,
     /// How its established session speaks.
     pub dialect: Option<Dialect>,
-    /// Why its last connection with this node ended.
-    pub last_error: Option<String>,
     /// Set while it is refused for having passed a limit.
     pub hold_down: Option<HoldDownInfo>,
 }
@@ -222,7 +222,6 @@ impl PeerInfo {
             address,
             session: None,
             dialect: None,
-            last_error: None,
             hold_down: None,
         }
     }
@@ -321,12 +320,88 @@ pub struct RecentEvents {
 /// A session began, moved or ended.
 #[derive(Clone, Debug)]
 pub struct SessionEvent {
-    /// How long ago.
-    pub age_ms: u64,
+    /// When.
+    pub at: Instant,
     /// Whose it is.
     pub peer: IpAddr,
     /// What happened.
     pub text: String,
-    /// Why the session ended, if it did.
-    pub error: Option<String>,
+    /// What that means for the peer.
+    pub effect: Effect,
+}
+
+/// What an event means for its peer.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Effect {
+    /// Nothing that lasts.
+    None,
+    /// It has a session, which cannot outlast this life of its slot.
+    Up(SlotLife),
+    /// Its session has ended, for this reason.
+    Down(String),
+    /// A connection has ended before it was established.
+    Failed(String),
+}
+
+impl Effect {
+    /// The peer's last error, if this is one.
+    pub fn error(&self) -> Option<&str> {
+        match self {
+            Effect::Down(reason) | Effect::Failed(reason) => Some(reason),
+            Effect::None | Effect::Up(_) => None,
+        }
+    }
+}
+
+/// Changes when a slot starts empty, without any of its sessions having been seen to end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SlotLife {
+    /// That of the cluster.
+    pub generation: u64,
+    born: Birth,
+}
+
+impl SlotLife {
+    /// That of the slot of `peer`.
+    pub fn of(peer: IpAddr, map: &Map) -> Option<SlotLife> {
+        let (generation, born) = (map.generation, map.slot(cluster::slot_of(peer))?.born);
+        Some(SlotLife { generation, born })
+    }
+}
+
+/// The slots and shards whose sessions and paths a node's [`Stats`] count.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Share {
+    pub(crate) slots: BTreeSet<SlotId>,
+    pub(crate) shards: BTreeSet<usize>,
+}
+
+impl Share {
+    /// What `map` gives to `node`.
+    pub fn of(node: NodeId, map: &Map) -> Share {
+        let slots = (0..).map(SlotId).zip(&map.slots);
+        let shards = map.shards.iter().enumerate();
+        Share {
+            slots: slots
+                .filter(|it| it.1.owner == node)
+                .map(|it| it.0)
+                .collect(),
+            shards: shards
+                .filter(|it| it.1.owner == node)
+                .map(|it| it.0)
+                .collect(),
+        }
+    }
+
+    /// A node's share, if each of its threads knows its own.
+    pub fn sum(parts: impl IntoIterator<Item = Option<Share>>) -> Option<Share> {
+        parts
+            .into_iter()
+            .try_fold(Share::default(), |mut sum, part| {
+                let Share { slots, shards } = part?;
+                sum.slots.extend(slots);
+                sum.shards.extend(shards);
+                Some(sum)
+            })
+    }
 }

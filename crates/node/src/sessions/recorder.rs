@@ -1,48 +1,60 @@
 //! What a group of sessions notes for operators as it goes. Routing never reads it, and all of it is bounded.
 
-use std::collections::{BTreeMap, VecDeque};
 use std::net::IpAddr;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
+use cluster::Map;
 use config::{Peer, Verdict};
 use rib::LogIndex;
 
 use super::session::{Event, LastState, Session};
 use super::slot::Output;
-use crate::observe::{Counters, EventLog, push};
+use crate::clock::WallClock;
+use crate::observe::{Counters, Effect, EventLog, SlotLife};
 
-const LAST_ERRORS: usize = 2048;
-
-/// Ten minutes of constant change, at one in every tick. A longer lag reads as that.
-const MARKS: usize = 12_000;
+/// With so many marks, those are dropped that make a lag no more exact than one part in [`PRECISION`].
+const MARKS: usize = 4096;
+const PRECISION: u32 = 100;
 
 #[derive(Default)]
 pub(crate) struct Recorder {
     pub(crate) counters: Counters,
-    pub(crate) last_errors: BTreeMap<IpAddr, String>,
     /// When the table's newest change was which. They turn a cursor into a lag.
-    marks: VecDeque<(LogIndex, Instant)>,
+    marks: Vec<(LogIndex, Instant)>,
 }
 
 impl Recorder {
-    pub(crate) fn note_output(&mut self, output: &mut Output, log: &mut EventLog, now: Instant) {
+    pub(crate) fn note_output(
+        &mut self,
+        output: &mut Output,
+        map: &Map,
+        log: &mut EventLog,
+        now: Instant,
+    ) {
         self.counters.received_bytes += std::mem::take(&mut output.received_bytes);
         self.counters.sent_bytes += std::mem::take(&mut output.sent_bytes);
-        (output.events.drain(..)).for_each(|(peer, event)| self.note_event(peer, event, log, now));
+        (output.events.drain(..))
+            .for_each(|(peer, event)| self.note_event(peer, event, map, log, now));
     }
 
-    fn note_event(&mut self, peer: IpAddr, event: Event, log: &mut EventLog, now: Instant) {
+    fn note_event(
+        &mut self,
+        peer: IpAddr,
+        event: Event,
+        map: &Map,
+        log: &mut EventLog,
+        now: Instant,
+    ) {
+        let up = || SlotLife::of(peer, map).map_or(Effect::None, Effect::Up);
         match event {
             Event::Established => {
                 tracing::info!(%peer, "session established");
                 self.counters.sessions_established += 1;
-                log.note(peer, "session established".to_owned(), now);
+                log.note(peer, "session established".to_owned(), now).effect = up();
             }
             Event::TakenOver => {
                 self.counters.sessions_taken_over += 1;
-                // Other owners may have seen a later one.
-                self.last_errors.remove(&peer);
-                log.note(peer, "session moved here".to_owned(), now);
+                log.note(peer, "session moved here".to_owned(), now).effect = up();
             }
             Event::ConnectionLost => {
                 tracing::warn!(%peer, "connection lost; its routes stay while it restarts");
@@ -82,40 +94,80 @@ impl Recorder {
     ) {
         // A restarting session was counted when it lost its connection.
         self.counters.sessions_ended += u64::from(last_state == LastState::Established);
-        let text = if last_state == LastState::Opening {
+        let (text, effect) = if last_state == LastState::Opening {
             tracing::info!(%peer, "session not established: {reason}");
-            format!("session not established: {reason}")
+            (
+                format!("session not established: {reason}"),
+                Effect::Failed(reason),
+            )
         } else {
             tracing::warn!(%peer, "session ended: {reason}");
-            format!("session ended: {reason}")
+            (format!("session ended: {reason}"), Effect::Down(reason))
         };
-        log.note(peer, text, now).error = Some(reason.clone());
-        if self.last_errors.len() >= LAST_ERRORS {
-            self.last_errors.pop_last();
-        }
-        self.last_errors.insert(peer, reason);
+        log.note(peer, text, now).effect = effect;
     }
 
     pub(crate) fn note_change(&mut self, changed: LogIndex, at: Instant) {
-        // Indexes start again in a new generation.
-        if self.marks.back().is_some_and(|&(index, _)| changed < index) {
-            self.marks.clear();
+        // A node that is catching up may know of later ones from the others.
+        if self.marks.last().is_none_or(|&(index, _)| index < changed) {
+            self.marks.push((changed, at));
         }
-        push(&mut self.marks, (changed, at), MARKS);
+        if self.marks.len() >= MARKS {
+            self.marks = thinned(&self.marks, at);
+        }
     }
 
-    pub(crate) fn lag_s(&self, session: &Session, now: Instant) -> f64 {
+    /// Indexes start again in a new generation.
+    pub(crate) fn forget_changes(&mut self) {
+        self.marks.clear();
+    }
+
+    pub(crate) fn ages(&self, now: Instant) -> Vec<(LogIndex, Duration)> {
+        let age = |(index, at)| (index, now.saturating_duration_since(at));
+        thinned(&self.marks, now).into_iter().map(age).collect()
+    }
+
+    /// A decision is as old as any node has known it, or a later one.
+    pub(crate) fn learn_ages(&mut self, ages: &[(LogIndex, Duration)], now: Instant) {
+        let mark = |&(index, age)| Some((index, now.checked_sub(age)?));
+        self.marks.extend(ages.iter().filter_map(mark));
+        self.marks.sort_unstable();
+        let mut earliest = now;
+        for (_, at) in self.marks.iter_mut().rev() {
+            earliest = earliest.min(*at);
+            *at = earliest;
+        }
+        self.marks.dedup_by_key(|(index, _)| *index);
+        self.marks = thinned(&self.marks, now);
+    }
+
+    pub(crate) fn lag_s(&self, session: &Session, clock: WallClock, now: Instant) -> f64 {
         let held = session.cursor().reached();
         let missed = self.marks.partition_point(|&(index, _)| index <= held);
         let mark = self.marks.get(missed);
         let is_served = session.replica.phase.established().is_some() && !is_sent_nothing(session);
-        let since = mark.filter(|_| is_served);
-        // What was decided before the session came here is not yet its lag.
-        since.map_or(0.0, |&(_, at)| {
-            let at = at.max(session.owned_since());
-            now.saturating_duration_since(at).as_secs_f64()
-        })
+        let age = (mark.filter(|_| is_served)).map(|&(_, at)| now.saturating_duration_since(at));
+        // A first table is owed only since the session began, which is known in whole seconds.
+        let times = clock.unix_time_s(now).zip(session.replica.life.since_s);
+        let uptime_s = times.map_or(0, |(now_s, since_s)| now_s.saturating_sub(since_s + 1));
+        let owned_for = now.saturating_duration_since(session.owned_since());
+        let longest = owned_for.max(Duration::from_secs(uptime_s));
+        age.map_or(0.0, |age| age.min(longest).as_secs_f64())
     }
+}
+
+/// A mark stands for all indexes since the one before, so a run of close ones becomes its last index and its first time.
+fn thinned(marks: &[(LogIndex, Instant)], now: Instant) -> Vec<(LogIndex, Instant)> {
+    let mut kept: Vec<(LogIndex, Instant)> = Vec::new();
+    for &(index, at) in marks {
+        match kept.last_mut() {
+            Some((last, began)) if at - *began <= now.saturating_duration_since(at) / PRECISION => {
+                *last = index
+            }
+            _ => kept.push((index, at)),
+        }
+    }
+    kept
 }
 
 /// Whether the peer holds no route and may have none. Its cursor then rests at the start.
@@ -126,8 +178,6 @@ fn is_sent_nothing(session: &Session) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use config::Config;
 
     use super::*;
@@ -137,13 +187,30 @@ mod tests {
     fn a_peer_that_is_sent_nothing_does_not_lag() {
         let now = Instant::now();
         let (mut recorder, mut session) = (Recorder::default(), taken_over(Vec::new(), now));
-        recorder.marks.push_back((LogIndex(5), now));
+        recorder.marks.push((LogIndex(5), now));
         let later = now + Duration::from_secs(60);
-        assert_eq!(recorder.lag_s(&session, later), 60.0);
+        assert_eq!(recorder.lag_s(&session, WallClock::default(), later), 60.0);
 
         let text = CONFIG.replace("role = 'client'", "role = 'client', export = 'shut'");
         let config = Config::parse(&format!("{text}\npolicy.shut.default = 'reject'")).unwrap();
         session.handle_config(&config);
-        assert_eq!(recorder.lag_s(&session, later), 0.0);
+        assert_eq!(recorder.lag_s(&session, WallClock::default(), later), 0.0);
+    }
+
+    #[test]
+    fn a_lag_outlasts_a_move_to_a_node_that_has_just_started_and_an_hour_of_churn() {
+        let (began, hour) = (Instant::now(), Duration::from_secs(3600));
+        let (mut old, mut new, now) = (Recorder::default(), Recorder::default(), began + hour);
+        (1..72_000).for_each(|it| old.note_change(LogIndex(it.into()), began + hour / 72_000 * it));
+        new.note_change(LogIndex(72_000), now);
+        new.learn_ages(&old.ages(now), now);
+        let (mut session, clock) = (taken_over(Vec::new(), now), WallClock::new(hour * 9, now));
+        for (uptime_s, lag_s) in [(7200, 3600.0), (61, 60.0)] {
+            session.replica.life.since_s = Some(9 * 3600 - uptime_s);
+            for recorder in [&old, &new] {
+                assert_eq!(recorder.lag_s(&session, clock, now).round(), lag_s);
+                assert!(recorder.marks.len() < MARKS);
+            }
+        }
     }
 }

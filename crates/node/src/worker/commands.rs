@@ -4,6 +4,7 @@ use std::net::IpAddr;
 use std::time::{Duration, Instant};
 
 use bgp::Notification;
+use rib::LogIndex;
 
 use super::Worker;
 use crate::clock::WallClock;
@@ -15,6 +16,28 @@ impl Worker {
         if let Some(group) = &mut self.sessions {
             group.stage.wall_clock = WallClock::new(unix_time, now);
         }
+    }
+
+    /// Takes the [ages](Self::ages) that other nodes know. Returns false if it is not in that generation yet.
+    pub fn learn_ages(
+        &mut self,
+        generation: u64,
+        ages: &[(LogIndex, Duration)],
+        now: Instant,
+    ) -> bool {
+        let Some(group) = self.sessions.as_mut().map(|it| &mut it.stage) else {
+            return true;
+        };
+        let is_in_it = (group.slots()).is_some_and(|it| it.view.map.generation == generation);
+        if is_in_it {
+            group.recorder.learn_ages(ages, now);
+        }
+        is_in_it
+    }
+
+    /// Counts sessions that have ended with no owner left to see it.
+    pub fn count_lost_sessions(&mut self, count: u64) {
+        self.bus.events.lost_sessions += count;
     }
 
     /// Proposes to end every connection with `peer` with a Cease and a `message`, and to lift its

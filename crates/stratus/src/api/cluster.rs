@@ -1,12 +1,14 @@
 //! The nodes: their health, their share of the work, and draining them.
 
+use std::collections::BTreeSet;
+
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use cluster::{Change, Map, NodeId, Role};
-use node::observe::Stats;
+use node::observe::{Share, Stats};
 
 use super::model::{Cluster, Force, KeptFile, Link, Node, Summary};
-use super::questions::Question;
+use super::questions::{Poll, Question};
 use super::{Api, Failure, Reply, View, name_of};
 
 /// Both threads answer. A restart helps when this fails, which is not so for `ready`.
@@ -38,7 +40,7 @@ pub(super) async fn summary(State(api): State<Api>) -> Reply<Summary> {
     let view = api.view().await?;
     let running = api.running(&view.map)?;
     let (poll, kept) = tokio::join!(
-        api.ask_all::<(Stats, _)>(&view.map, Question::Stats),
+        api.ask_all::<(Stats, Option<Share>)>(&view.map, Question::Figures),
         api.ask_all::<Vec<String>>(&view.map, Question::Kept)
     );
     let map = &view.map;
@@ -64,11 +66,27 @@ pub(super) async fn summary(State(api): State<Api>) -> Reply<Summary> {
         prefixes: all().map(|stats| stats.prefixes).max().unwrap_or(0),
         paths: all().map(|stats| stats.paths).sum(),
         rollback_in_s: running.time_left(&view.status).map(|left| left.as_secs()),
-        silent_nodes: poll.lacking(&view.map),
+        silent_nodes: unaccounted(&poll, map),
         quarantined_peers: view.map.quarantine.cases().count(),
         kept_files: kept_files.collect(),
         cluster,
     }))
+}
+
+/// The nodes that have not counted exactly the slots and shards that `map` gives them. With any
+/// such, the sums may lack something, or have it twice.
+fn unaccounted(poll: &Poll<(Stats, Option<Share>)>, map: &Map) -> Vec<String> {
+    let is_off = |&&node: &&NodeId| {
+        let due = Share::of(node, map);
+        match poll.answers.iter().find(|(from, _)| *from == node) {
+            Some((_, (_, counted))) => counted.as_ref() != Some(&due),
+            None => map.tenure(node).is_some() || due != Share::default(),
+        }
+    };
+    let owners = map.slots.iter().map(|it| &it.owner);
+    let nodes = BTreeSet::from_iter(map.nodes.keys().chain(owners));
+    let names = nodes.into_iter().filter(is_off).map(|&it| name_of(map, it));
+    Vec::from_iter(BTreeSet::from_iter(names))
 }
 
 fn describe(view: &View) -> Cluster {
@@ -142,9 +160,11 @@ pub(super) async fn undrain(State(api): State<Api>, Path(name): Path<String>) ->
 }
 
 async fn change(api: &Api, change: Change, forced: bool) -> Reply<Cluster> {
-    let before = api.view().await?;
+    api.view().await?;
     api.handle.submit(Change::CheckDisks).await??;
     api.handle.order(change, forced).await??;
-    // The change is made, even if it has caused an election.
-    Ok(Json(describe(&api.view().await.unwrap_or(before))))
+    // The change is made, and this node has applied it, whatever has become of the majority since.
+    let status = api.handle.status_after_election().await?;
+    let map = status.map.clone().ok_or(cluster::Refusal::NoMajority)?;
+    Ok(Json(describe(&View { status, map })))
 }

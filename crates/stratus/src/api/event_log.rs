@@ -1,163 +1,389 @@
 //! The events that a node remembers: the cluster's, and those of every node's sessions.
 //!
-//! Between nodes an event has its age, not a time, so that their clocks need not agree.
+//! Each event has one author, and is never changed. Nodes copy what they lack from each other, and
+//! keep the newest of each kind. So the order of arrival does not matter, and all come to have the same.
+//!
+//! Events are ordered by a clock of their own, which each node puts forward to any other's that it
+//! hears of. Unlike an age, its reading is not spoiled by a message that has waited in a socket.
 
-use std::collections::{BTreeMap, HashSet, VecDeque};
+use std::cell::OnceCell;
+use std::collections::BTreeMap;
 use std::net::IpAddr;
+use std::sync::Arc;
+use std::time::Duration;
 
+use node::observe::{Effect, SlotLife};
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
+use super::facts::Facts;
 use super::model::Event;
+use super::unix_time;
 
 const CLUSTER_EVENTS: usize = 100;
 const SESSION_EVENTS: usize = 8192;
-const LAST_ERRORS: usize = 8192;
+const PEERS: usize = 8192;
+const RECORDS_PER_REPORT: usize = 1024;
 
-#[derive(Default)]
+/// The number of the newest record of each author. Whoever has that has all earlier ones that are still kept.
+pub(super) type Versions = BTreeMap<u64, u64>;
+
 pub(super) struct EventLog {
+    /// Random, so that a restarted process is a new author.
+    author: u64,
+    written: u64,
+    /// What the events' clock read at some moment.
+    clock: (Duration, Instant),
     /// Two lists, so that a takeover's many moves cannot push out the death that caused them.
-    cluster: VecDeque<Entry>,
-    sessions: VecDeque<Entry>,
-    last_errors: BTreeMap<IpAddr, (u64, String)>,
-    count: u64,
+    /// Each record has its number in the order of arrival here.
+    cluster: BTreeMap<Stamp, (u64, Arc<Record>)>,
+    sessions: BTreeMap<Stamp, (u64, Arc<Record>)>,
+    arrivals: u64,
+    last_errors: Newest,
+    /// Whether each peer has a session.
+    last_states: Newest,
+    facts: Option<Arc<Record>>,
+    versions: OnceCell<Versions>,
 }
 
-struct Entry {
-    /// Counts in the order of arrival here.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct Stamp {
+    at: Duration,
+    author: u64,
     number: u64,
-    record: Record,
 }
 
-/// An event, and what it takes to pass it on.
-#[derive(Clone, Serialize, Deserialize)]
-pub(super) struct Record {
-    /// Random, so that an event that comes by two ways is kept once.
-    id: u64,
-    event: Event,
-    /// Why the session ended, if it did.
-    error: Option<String>,
+#[derive(Serialize, Deserialize)]
+struct Record {
+    stamp: Stamp,
+    body: Body,
 }
 
-/// Events on their way to another node.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
+enum Body {
+    Event(Event, Effect),
+    /// How far the cluster's events have been told, for the next leader to go on from.
+    Facts(Arc<Facts>),
+}
+
+/// The records that another node lacks, or the first of them.
+#[derive(Serialize, Deserialize)]
 pub(super) struct Report {
-    /// The sender's clock.
-    pub(super) now_ms: u64,
-    pub(super) records: Vec<Record>,
+    clock: Duration,
+    records: Vec<Arc<Record>>,
+    /// All that the sender has.
+    pub(super) versions: Versions,
+    pub(super) is_last: bool,
+}
+
+/// One record for each of the peers that had one last.
+#[derive(Default)]
+struct Newest(BTreeMap<IpAddr, Arc<Record>>);
+
+impl Newest {
+    fn offer(&mut self, peer: IpAddr, record: &Arc<Record>) {
+        if self.0.get(&peer).is_none_or(|it| it.stamp < record.stamp) {
+            self.0.insert(peer, record.clone());
+        }
+    }
+
+    fn trim(&mut self) {
+        if let Some(surplus) = self.0.len().checked_sub(PEERS + 1) {
+            let mut stamps = Vec::from_iter(self.0.values().map(|it| it.stamp));
+            let dropped = *stamps.select_nth_unstable(surplus).1;
+            self.0.retain(|_, it| it.stamp > dropped);
+        }
+    }
+
+    fn effects(&self) -> impl Iterator<Item = (IpAddr, &Effect)> {
+        (self.0.iter()).filter_map(|(&peer, it)| Some((peer, it.event()?.1)))
+    }
 }
 
 impl Record {
-    pub(super) fn new(event: Event, error: Option<String>) -> Record {
-        let id = rand::random();
-        Record { id, event, error }
+    fn event(&self) -> Option<(&Event, &Effect)> {
+        match &self.body {
+            Body::Event(event, effect) => Some((event, effect)),
+            Body::Facts(_) => None,
+        }
+    }
+
+    fn is_beyond(&self, versions: &Versions) -> bool {
+        versions.get(&self.stamp.author) < Some(&self.stamp.number)
+    }
+}
+
+impl Report {
+    /// Adds its records to `versions`, in order to ask for the next.
+    pub(super) fn count_in(&self, versions: &mut Versions) {
+        self.records.iter().for_each(|it| count_in(versions, it));
+    }
+}
+
+fn count_in(versions: &mut Versions, record: &Record) {
+    let newest = versions.entry(record.stamp.author).or_default();
+    *newest = record.stamp.number.max(*newest);
+}
+
+impl Default for EventLog {
+    fn default() -> EventLog {
+        EventLog {
+            author: rand::random(),
+            written: 0,
+            clock: (unix_time(), Instant::now()),
+            cluster: BTreeMap::new(),
+            sessions: BTreeMap::new(),
+            arrivals: 0,
+            last_errors: Newest::default(),
+            last_states: Newest::default(),
+            facts: None,
+            versions: OnceCell::new(),
+        }
     }
 }
 
 impl EventLog {
-    pub(super) fn add(&mut self, record: Record) {
-        let time_ms = record.event.time_ms;
-        if let Some((peer, error)) = record.event.peer.zip(record.error.clone()) {
-            if self.last_errors.len() >= LAST_ERRORS {
-                self.last_errors.pop_last();
-            }
-            let last = self.last_errors.entry(peer).or_default();
-            *last = (time_ms, error).max(std::mem::take(last));
+    fn clock_at(&self, at: Instant) -> Duration {
+        let (reading, then) = self.clock;
+        let later = reading.saturating_add(at.saturating_duration_since(then));
+        later.saturating_sub(then.saturating_duration_since(at))
+    }
+
+    /// Notes events of this node's own, each with when it happened.
+    pub(super) fn write(&mut self, events: impl IntoIterator<Item = (Instant, Event, Effect)>) {
+        for (at, event, effect) in events {
+            self.write_one(self.clock_at(at), Body::Event(event, effect));
         }
-        let (entries, limit) = match record.event.peer {
-            Some(_) => (&mut self.sessions, SESSION_EVENTS),
-            None => (&mut self.cluster, CLUSTER_EVENTS),
+        self.trim();
+    }
+
+    pub(super) fn write_facts(&mut self, facts: Facts) {
+        // They must replace those that they were compared with, whatever the clocks say.
+        let last = self.facts.as_ref().map_or(Duration::ZERO, |it| it.stamp.at);
+        let at = (self.clock_at(Instant::now())).max(last.saturating_add(Duration::from_nanos(1)));
+        self.write_one(at, Body::Facts(Arc::new(facts)));
+    }
+
+    fn write_one(&mut self, at: Duration, body: Body) {
+        self.written += 1;
+        let (author, number) = (self.author, self.written);
+        let stamp = Stamp { at, author, number };
+        self.add(Arc::new(Record { stamp, body }));
+    }
+
+    pub(super) fn merge(&mut self, report: Report) {
+        let now = Instant::now();
+        self.clock = (self.clock_at(now).max(report.clock), now);
+        report.records.into_iter().for_each(|it| self.add(it));
+        self.trim();
+    }
+
+    fn add(&mut self, record: Arc<Record>) {
+        self.versions.take();
+        let Some((event, effect)) = record.event() else {
+            if self.facts.as_ref().is_none_or(|it| it.stamp < record.stamp) {
+                self.facts = Some(record);
+            }
+            return;
         };
-        self.count += 1;
-        let (number, at) = (
-            self.count,
-            entries.partition_point(|e| e.time_ms() <= time_ms),
-        );
-        entries.insert(at, Entry { number, record });
-        entries.drain(..entries.len().saturating_sub(limit));
-    }
-
-    /// Takes what is new of another node's events. Every node makes its own events about the
-    /// cluster, so of those it takes only the ones that are older than its first.
-    pub(super) fn merge(&mut self, report: Report, now_ms: u64) {
-        let known: HashSet<u64> = self.entries().map(|entry| entry.record.id).collect();
-        let began_ms = self.cluster.front().map_or(now_ms, Entry::time_ms);
-        for mut record in report.records {
-            let event = &mut record.event;
-            event.time_ms = now_ms.saturating_sub(report.now_ms.saturating_sub(event.time_ms));
-            if !known.contains(&record.id) && (event.peer.is_some() || event.time_ms < began_ms) {
-                self.add(record);
+        if let Some(peer) = event.peer {
+            if effect.error().is_some() {
+                self.last_errors.offer(peer, &record);
+            }
+            if matches!(effect, Effect::Up(_) | Effect::Down(_)) {
+                self.last_states.offer(peer, &record);
             }
         }
+        let list = match event.peer {
+            Some(_) => &mut self.sessions,
+            None => &mut self.cluster,
+        };
+        self.arrivals += 1;
+        list.entry(record.stamp).or_insert((self.arrivals, record));
     }
 
-    pub(super) fn report(&self, now_ms: u64) -> Report {
-        let records = self.entries().map(|entry| entry.record.clone()).collect();
-        Report { now_ms, records }
+    fn trim(&mut self) {
+        let lists = [
+            (&mut self.cluster, CLUSTER_EVENTS),
+            (&mut self.sessions, SESSION_EVENTS),
+        ];
+        for (list, limit) in lists {
+            (limit..list.len()).for_each(|_| _ = list.pop_first());
+        }
+        self.last_errors.trim();
+        self.last_states.trim();
+    }
+
+    /// Some of them more than once.
+    fn records(&self) -> impl Iterator<Item = &Arc<Record>> {
+        let lists = self.cluster.values().chain(self.sessions.values());
+        let last = self
+            .last_errors
+            .0
+            .values()
+            .chain(self.last_states.0.values());
+        lists.map(|(_, it)| it).chain(last).chain(&self.facts)
+    }
+
+    pub(super) fn versions(&self) -> &Versions {
+        self.versions.get_or_init(|| {
+            let mut versions = Versions::new();
+            self.records().for_each(|it| count_in(&mut versions, it));
+            versions
+        })
+    }
+
+    /// For a node that has those versions.
+    pub(super) fn report(&self, has: &Versions) -> Report {
+        let mut lacking = Vec::new();
+        if has != self.versions() {
+            lacking.extend(self.records().filter(|it| it.is_beyond(has)));
+        }
+        lacking.sort_unstable_by_key(|it| (it.stamp.author, it.stamp.number));
+        lacking.dedup_by_key(|it| it.stamp);
+        Report {
+            clock: self.clock_at(Instant::now()),
+            is_last: lacking.len() <= RECORDS_PER_REPORT,
+            records: Vec::from_iter(lacking.into_iter().take(RECORDS_PER_REPORT).cloned()),
+            versions: self.versions().clone(),
+        }
     }
 
     /// The events that have come since `position`, the oldest first, with at most `limit` from
     /// sessions. It moves `position` on.
     pub(super) fn read(&self, position: &mut u64, limit: usize) -> Vec<Event> {
-        let after = std::mem::replace(position, self.count);
-        let unread = |entry: &&Entry| entry.number > after;
-        let sessions = self.sessions.iter().rev().filter(unread).take(limit);
-        let mut entries: Vec<&Entry> = self.cluster.iter().filter(unread).chain(sessions).collect();
-        entries.sort_by_key(|entry| (entry.time_ms(), entry.number));
-        entries.iter().map(|e| e.record.event.clone()).collect()
+        let after = std::mem::replace(position, self.arrivals);
+        let unread = |(arrival, _): &&(u64, _)| *arrival > after;
+        let sessions = self.sessions.values().rev().filter(unread).take(limit);
+        let mut records = Vec::from_iter(self.cluster.values().filter(unread).chain(sessions));
+        records.sort_by_key(|(_, it)| it.stamp);
+        let events = records.iter().filter_map(|(_, it)| it.event());
+        events.map(|(event, _)| event.clone()).collect()
     }
 
     /// Why the peer's last session ended, on whichever node.
     pub(super) fn last_error(&self, peer: IpAddr) -> Option<String> {
-        self.last_errors.get(&peer).map(|(_, error)| error.clone())
+        let (_, effect) = self.last_errors.0.get(&peer)?.event()?;
+        effect.error().map(str::to_owned)
     }
 
-    fn entries(&self) -> impl Iterator<Item = &Entry> {
-        self.cluster.iter().chain(&self.sessions)
+    pub(super) fn peers_with_errors(&self) -> Vec<IpAddr> {
+        self.last_errors.0.keys().copied().collect()
     }
-}
 
-impl Entry {
-    fn time_ms(&self) -> u64 {
-        self.record.event.time_ms
+    /// The sessions whose end nobody has noted.
+    pub(super) fn open_sessions(&self) -> impl Iterator<Item = (IpAddr, SlotLife)> {
+        (self.last_states.effects()).filter_map(|(peer, effect)| match effect {
+            Effect::Up(life) => Some((peer, *life)),
+            _ => None,
+        })
+    }
+
+    pub(super) fn facts(&self) -> Option<Arc<Facts>> {
+        match &self.facts.as_ref()?.body {
+            Body::Facts(facts) => Some(facts.clone()),
+            Body::Event(..) => None,
+        }
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use rand::rngs::StdRng;
+    use rand::{Rng, SeedableRng};
+    use tokio::time::advance;
+
     use super::*;
 
-    const PEER: IpAddr = IpAddr::V4(std::net::Ipv4Addr::new(192, 0, 2, 1));
-
-    fn record(time_ms: u64, peer: Option<IpAddr>, text: &str) -> Record {
-        let event = Event {
-            time_ms,
-            node: "n0".into(),
-            peer,
-            text: text.into(),
-        };
-        Record::new(event, peer.map(|_| text.into()))
+    fn peer(number: u32) -> IpAddr {
+        IpAddr::V4(number.into())
     }
 
-    #[test]
-    fn a_restarted_node_learns_the_past_once_whatever_the_clocks_say() {
-        let (mut old, mut restarted) = (EventLog::default(), EventLog::default());
-        old.add(record(9_100, None, "n1 is down"));
-        old.add(record(9_200, Some(PEER), "first"));
-        old.add(record(9_900, None, "n1 is up"));
-        restarted.add(record(800, None, "n1 is in touch"));
-        restarted.add(record(950, Some(PEER), "second"));
-        restarted.merge(old.report(10_000), 1_000);
-        restarted.merge(old.report(10_000), 990);
+    fn write(log: &mut EventLog, peers: impl IntoIterator<Item = Option<IpAddr>>, text: &str) {
+        let event = |peer| {
+            let event = Event {
+                time_ms: 0,
+                node: "n0".into(),
+                peer,
+                text: text.into(),
+            };
+            (Instant::now(), event, Effect::Down(text.into()))
+        };
+        log.write(peers.into_iter().map(event));
+    }
 
-        let mut position = 0;
-        let events = restarted.read(&mut position, 9);
-        let texts: Vec<_> = events.iter().map(|e| (e.time_ms, &*e.text)).collect();
-        let past = [(100, "n1 is down"), (200, "first")];
-        assert_eq!(
-            texts,
-            [past, [(800, "n1 is in touch"), (950, "second")]].concat()
-        );
-        assert_eq!(restarted.last_error(PEER).as_deref(), Some("second"));
-        assert!(restarted.read(&mut position, 9).is_empty());
+    fn texts(log: &EventLog) -> Vec<String> {
+        let events = log.read(&mut 0, usize::MAX).into_iter();
+        Vec::from_iter(events.map(|it| it.text))
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_restarted_node_learns_the_past_once_whatever_the_clocks_say() {
+        for skew_s in [0, 7200] {
+            let (mut old, mut restarted) = (EventLog::default(), EventLog::default());
+            old.clock.0 += Duration::from_secs(3600);
+            restarted.clock.0 += Duration::from_secs(skew_s);
+            write(&mut old, [None], "n1 is down");
+            write(&mut old, [Some(peer(1))], "first");
+            advance(Duration::from_millis(100)).await;
+            let reports = [(); 2].map(|()| old.report(&Versions::new()));
+            reports.into_iter().for_each(|it| restarted.merge(it));
+            write(&mut restarted, [Some(peer(1))], "second");
+            old.merge(restarted.report(old.versions()));
+            advance(Duration::from_millis(100)).await;
+            write(&mut old, [None], "n1 is up");
+            restarted.merge(old.report(restarted.versions()));
+            for log in [&old, &restarted] {
+                assert_eq!(texts(log), ["n1 is down", "first", "second", "n1 is up"]);
+                assert_eq!(log.last_error(peer(1)).as_deref(), Some("second"));
+                let mut position = 0;
+                log.read(&mut position, 9);
+                assert!(log.read(&mut position, 9).is_empty());
+            }
+        }
+    }
+
+    /// Reports are lost, late and out of order, nodes restart, and every list overflows.
+    #[tokio::test(start_paused = true)]
+    async fn all_nodes_come_to_have_the_same_however_reports_travel() {
+        for seed in 0..12 {
+            let mut rng = StdRng::seed_from_u64(seed);
+            let mut logs = [(); 3].map(|()| EventLog::default());
+            let mut on_the_way: Vec<(usize, Report)> = Vec::new();
+            let burst = [3, 1500][usize::from(seed % 4 == 0)];
+            for step in 0..150 {
+                advance(Duration::from_millis(rng.random_range(0..50))).await;
+                let [here, there] = [(); 2].map(|()| rng.random_range(0..logs.len()));
+                match rng.random_range(0..40) {
+                    0 => {
+                        logs[here] = EventLog::default();
+                        on_the_way.retain(|&(to, _)| to != here);
+                    }
+                    1..8 => write(&mut logs[here], [None; 9], &step.to_string()),
+                    8..16 => {
+                        let peers = (0..burst).map(|_| Some(peer(rng.random_range(0..burst * 9))));
+                        write(&mut logs[here], peers, &step.to_string());
+                    }
+                    16..30 => on_the_way.push((here, logs[there].report(logs[here].versions()))),
+                    _ if on_the_way.is_empty() => {}
+                    _ => {
+                        let (to, report) =
+                            on_the_way.swap_remove(rng.random_range(0..on_the_way.len()));
+                        logs[to].merge(report);
+                    }
+                }
+            }
+            for (here, there) in [(0, 1), (0, 2), (1, 0), (2, 0)] {
+                let (mut has, mut is_last) = (logs[here].versions().clone(), false);
+                while !is_last {
+                    let report = logs[there].report(&has);
+                    report.count_in(&mut has);
+                    is_last = report.is_last;
+                    logs[here].merge(report);
+                }
+            }
+            let all = |log: &EventLog| Vec::from_iter(log.records().map(|it| it.stamp));
+            assert!(logs.iter().all(|it| all(it) == all(&logs[0])), "{seed}");
+        }
     }
 }

@@ -1,203 +1,269 @@
 //! What has happened lately, to nodes and to sessions.
 //!
-//! Every node sees the map, so each works out the cluster's events for itself by watching it.
-//! A session's events are seen by its owner alone, which passes them on to all. An idle cluster
-//! sends nothing.
+//! A session's events are written by its owner. The leader writes the cluster's, and the end of sessions
+//! that were lost with all their copies. Each node copies what it lacks from any other, in the
+//! background and again before it answers.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::extract::{Query, State};
 use axum::response::Response;
-use cluster::{Map, NodeId, Redundancy, Role};
+use cluster::{Map, NodeId};
 use futures_util::{StreamExt, future::join_all, stream};
-use node::observe::SessionEvent;
-use tokio::time::sleep;
+use node::observe::{Effect, RecentEvents, SlotLife};
+use tokio::time::{Instant, sleep, timeout};
 
-use super::event_log::{Record, Report};
-use super::model::tolerance;
+use super::event_log::{EventLog, Report, Versions};
+use super::facts::Facts;
 use super::model::{Event, EventQuery};
-use super::questions::Question;
+use super::questions::{DEAD_NODE_TIMEOUT, Question};
 use super::routes::{json_lines, streamed};
-use super::{Api, Failure, POLL_INTERVAL, lock, name_of, unix_time};
+use super::{Api, Failure, POLL_INTERVAL, lock, unix_time};
 
 /// How many of the sessions' events are listed at first.
 const RECENT: usize = 100;
+/// Nodes that agree compare their events so often all the same, lest their clocks drift apart.
+const COMPARE_INTERVAL: Duration = Duration::from_secs(10);
 
-/// What events are made from. There is none without a majority.
-struct Snapshot {
-    map: Arc<Map>,
-    leader: Option<NodeId>,
-    settled: bool,
-    redundancy: Arc<Redundancy>,
+#[derive(Default)]
+pub(super) struct Events {
+    pub(super) log: EventLog,
+    /// The last event that was taken from each thread.
+    taken: BTreeMap<usize, u64>,
+    others: BTreeMap<NodeId, Other>,
+}
+
+#[derive(Default)]
+struct Other {
+    /// What it had when it last answered, and when that was. None if it has changed since.
+    had: Option<(Versions, Instant)>,
+    /// Held while it is asked in the background.
+    turn: Arc<tokio::sync::Mutex<()>>,
+}
+
+/// Writes this node's events, and compares them with those of every node that may have others.
+pub(super) async fn spread(api: Api) {
+    loop {
+        sleep(POLL_INTERVAL).await;
+        api.take_events(false).await;
+        let Ok(status) = api.handle.status().await else {
+            continue;
+        };
+        let members = status.map.iter().flat_map(|it| it.nodes.keys().copied());
+        let mut nodes = BTreeSet::from_iter(status.settings.node_ids().chain(members));
+        nodes.remove(&api.me());
+        let Events { log, others, .. } = &mut *lock(&api.events);
+        others.retain(|node, _| nodes.contains(node));
+        for node in nodes {
+            let other = others.entry(node).or_default();
+            let agrees = (other.had.as_ref())
+                .is_some_and(|(had, at)| had == log.versions() && at.elapsed() < COMPARE_INTERVAL);
+            if !agrees && let Ok(turn) = other.turn.clone().try_lock_owned() {
+                let api = api.clone();
+                tokio::spawn(async move {
+                    api.copy_events(node, false, DEAD_NODE_TIMEOUT).await;
+                    drop(turn);
+                });
+            }
+        }
+    }
+}
+
+/// Answers a node that `has` some events. If it has others than this one, it is asked in turn.
+pub(super) async fn report(api: &Api, to: NodeId, has: Versions, is_urgent: bool) -> Report {
+    if is_urgent {
+        api.take_events(true).await;
+    }
+    let Events { log, others, .. } = &mut *lock(&api.events);
+    if let Some(other) = others.get_mut(&to) {
+        other.had.take_if(|(had, _)| *had != has);
+    }
+    log.report(&has)
 }
 
 pub(super) async fn watch(api: Api) {
-    let mut before: Option<Snapshot> = None;
-    let (mut in_touch, mut serving) = (false, None);
+    let mut was_in_touch = false;
     loop {
         sleep(POLL_INTERVAL).await;
-        let mut now = api.view().await.ok().map(|view| Snapshot {
-            map: view.map,
-            leader: view.status.leader,
-            settled: view.status.settled,
-            redundancy: view.status.redundancy,
-        });
-        let me = &api.handle.name;
-        let mut news = Vec::new();
-        match (std::mem::replace(&mut in_touch, now.is_some()), &now) {
-            (true, None) => news.push(format!("{me} has lost touch with the majority")),
-            (false, Some(_)) => news.push(format!("{me} is in touch with a majority")),
-            _ => {}
-        }
-        if let (Some(before), Some(now)) = (&before, &mut now) {
-            // A doubt that passes without any change is no news.
-            now.settled |= before.settled && before.map.version == now.map.version;
-            news.extend(differences(before, now));
-        }
-        let tenure = now.as_ref().and_then(|now| now.map.tenure(NodeId::of(me)));
-        if std::mem::replace(&mut serving, tenure) != tenure
-            && let Some(now) = &now
-        {
-            tokio::spawn(catch_up(api.clone(), now.map.clone()));
-        }
-        before = now.or(before);
-        for text in news {
-            let event = Event {
-                time_ms: now_ms(),
-                node: me.to_string(),
-                peer: None,
-                text,
+        let (view, me) = (api.glance().await, &api.handle.name);
+        if std::mem::replace(&mut was_in_touch, view.is_some()) != was_in_touch {
+            let text = match was_in_touch {
+                true => format!("{me} is in touch with a majority"),
+                false => format!("{me} has lost touch with the majority"),
             };
-            lock(&api.events).add(Record::new(event, None));
+            let event = api.event(Instant::now(), None, text, Effect::None);
+            lock(&api.events).log.write([event]);
         }
-    }
-}
-
-fn differences(before: &Snapshot, now: &Snapshot) -> Vec<String> {
-    let (old, new) = (&before.map, &now.map);
-    let mut news = Vec::new();
-    if let Some(leader) = now.leader.filter(|_| now.leader != before.leader) {
-        news.push(format!("{} leads", name_of(new, leader)));
-    }
-    if old.settings_version != new.settings_version {
-        let version = new.settings_version;
-        news.push(format!("configuration version {version} is in force"));
-    }
-    for &id in old.nodes.keys().filter(|id| !new.nodes.contains_key(id)) {
-        news.push(format!("{} has left the cluster", name_of(old, id)));
-    }
-    for &id in new
-        .nodes
-        .keys()
-        .filter(|&&id| old.state(id) != new.state(id))
-    {
-        let node = super::cluster::node(new, id);
-        news.push(format!("{} is {}", node.name, node.state));
-    }
-    for (&id, node) in &new.nodes {
-        let name = &node.name;
-        match (old.role(id), new.role(id), node.fault) {
-            (was, is, _) if was == is => {}
-            (_, Role::NoDoors, Some(why)) => news.push(format!("{name} loses its doors: {why}")),
-            (_, Role::NoSessions, Some(why)) => {
-                news.push(format!("{name} loses its sessions: {why}"))
-            }
-            (Role::NoDoors | Role::NoSessions, Role::Full, _) => {
-                news.push(format!("{name} reaches the peers again"))
-            }
-            _ => {}
-        }
-    }
-    news.extend(super::quarantine::differences(old, new));
-    let mut taken_over = BTreeMap::<NodeId, usize>::new();
-    for (was, is) in old.slots.iter().zip(&new.slots) {
-        if was.owner != is.owner && new.tenure(was.owner).is_none() {
-            *taken_over.entry(was.owner).or_default() += 1;
-        }
-    }
-    for (from, slots) in taken_over {
-        let from = name_of(old, from);
-        news.push(format!("standbys took over {slots} slots from {from}"));
-    }
-    let (was, is) = (&before.redundancy, &now.redundancy);
-    if is.degraded && (!was.degraded || was.failures_tolerated != is.failures_tolerated) {
-        let tolerance = tolerance(is.failures_tolerated);
-        news.push(format!("the cluster is degraded, and {tolerance}"));
-    }
-    if now.settled && !is.degraded && (!before.settled || was.degraded) {
-        news.push("the cluster is settled: all copies are restored".to_owned());
-    }
-    news
-}
-
-/// Tells every node what happens to this one's sessions, so that it outlives this one.
-pub(super) async fn spread(api: Api) {
-    let mut told = vec![0; api.handle.workers.len()];
-    loop {
-        sleep(POLL_INTERVAL).await;
-        let ask = |(thread, &told)| api.handle.events(thread, told);
-        // A thread that is stuck has nothing to tell.
-        let answers = join_all(told.iter().enumerate().map(ask)).await;
-        if answers.iter().flatten().all(|it| it.events.is_empty()) {
+        let Some(view) = view.filter(|it| it.status.leader == Some(api.me())) else {
             continue;
-        }
-        let now_ms = now_ms();
-        let Ok(view) = api.view().await else { continue };
-        let mut recent = Vec::new();
-        for (told, answer) in told.iter_mut().zip(answers) {
-            if let Ok(answer) = answer {
-                *told = answer.last;
-                recent.extend(answer.events);
-            }
-        }
-        recent.sort_by_key(|seen| std::cmp::Reverse(seen.age_ms));
-        let record = |seen: SessionEvent| {
-            let event = Event {
-                time_ms: now_ms.saturating_sub(seen.age_ms),
-                node: api.handle.name.to_string(),
-                peer: Some(seen.peer),
-                text: seen.text,
-            };
-            Record::new(event, seen.error)
         };
-        let records = recent.into_iter().map(record).collect();
-        let report = Report { now_ms, records };
-        lock(&api.events).merge(report.clone(), now_ms);
-        // A dead node would hold the next report up for a second.
-        let api = api.clone();
-        tokio::spawn(async move {
-            let tell = Question::Tell(report);
-            api.ask_all::<bool>(&view.map, tell).await
-        });
+        let has_news = {
+            let log = &lock(&api.events).log;
+            let told = log.facts();
+            told.as_deref() != Some(&Facts::of(&view, told.as_deref()))
+                || lost_sessions(log, &view.map).next().is_some()
+        };
+        if has_news {
+            _ = api.tell_news(&view.map).await;
+        }
     }
 }
 
-/// Nobody tells a node that is out of service, so on its return it asks.
-async fn catch_up(api: Api, map: Arc<Map>) {
-    let ask = async |node| {
-        if let Ok(report) = api.ask(&map, node, Question::Events).await {
-            lock(&api.events).merge(report, now_ms());
-        }
-    };
-    join_all(map.in_service().map(ask)).await;
+/// Those that began in another life of their slot, each with why it ended.
+fn lost_sessions(log: &EventLog, map: &Map) -> impl Iterator<Item = (IpAddr, &'static str)> {
+    log.open_sessions().filter_map(|(peer, then)| {
+        let now = SlotLife::of(peer, map)?;
+        let reason = match now.generation == then.generation {
+            true => "all its copies were lost",
+            false => "the cluster started afresh",
+        };
+        (now != then).then_some((peer, reason))
+    })
 }
 
-pub(super) fn now_ms() -> u64 {
-    unix_time().as_millis() as u64
+impl Api {
+    fn me(&self) -> NodeId {
+        NodeId::of(&self.handle.name)
+    }
+
+    fn event(
+        &self,
+        at: Instant,
+        peer: Option<IpAddr>,
+        text: String,
+        effect: Effect,
+    ) -> (Instant, Event, Effect) {
+        let event = Event {
+            time_ms: unix_time().saturating_sub(at.elapsed()).as_millis() as u64,
+            node: self.handle.name.to_string(),
+            peer,
+            text,
+        };
+        (at, event, effect)
+    }
+
+    /// Goes on from where any leader has got to.
+    async fn tell_news(&self, map: &Map) -> Result<(), Failure> {
+        let noticed = Instant::now();
+        self.catch_up_on_events(map).await?;
+        // A session that began later than the map would look lost in it.
+        let open = BTreeMap::from_iter(lock(&self.events).log.open_sessions());
+        let view = self.view().await?;
+        if view.status.leader != Some(self.me()) {
+            return Ok(());
+        }
+        let count = {
+            let log = &mut lock(&self.events).log;
+            let told = log.facts();
+            let facts = Facts::of(&view, told.as_deref());
+            let news = told.iter().flat_map(|told| facts.news_since(told));
+            log.write(news.map(|text| self.event(noticed, None, text, Effect::None)));
+            log.write_facts(facts);
+            let older = log
+                .open_sessions()
+                .filter(|(peer, life)| open.get(peer) == Some(life));
+            let older = BTreeSet::from_iter(older.map(|(peer, _)| peer));
+            let lost = lost_sessions(log, &view.map).filter(|(peer, _)| older.contains(peer));
+            let lost = Vec::from_iter(lost.map(|(peer, reason)| {
+                tracing::warn!(%peer, "session ended: {reason}");
+                let text = format!("session ended: {reason}");
+                // After the event that it follows, which may be from after `noticed`.
+                self.event(
+                    Instant::now(),
+                    Some(peer),
+                    text,
+                    Effect::Down(reason.to_owned()),
+                )
+            }));
+            let count = lost.len() as u64;
+            log.write(lost);
+            count
+        };
+        let count = move |worker: &mut node::Worker, _| worker.count_lost_sessions(count);
+        Ok(self.handle.on_worker(node::Threads::LOG, count).await?)
+    }
+
+    /// Writes what has happened on this node's threads. One that is stuck has nothing to tell.
+    async fn take_events(&self, is_urgent: bool) {
+        let take = async |thread| {
+            let after = lock(&self.events).taken.get(&thread).copied().unwrap_or(0);
+            let asked = timeout(POLL_INTERVAL, self.handle.events(thread, after, is_urgent));
+            let Ok(Ok(RecentEvents { last, events })) = asked.await else {
+                return;
+            };
+            let Events { log, taken, .. } = &mut *lock(&self.events);
+            // Another request may have taken some meanwhile.
+            let taken = taken.entry(thread).or_default();
+            let known = (events.len() as u64).saturating_sub(last.saturating_sub(*taken));
+            *taken = last.max(*taken);
+            let events = events.into_iter().skip(known as usize);
+            log.write(events.map(|it| self.event(it.at.into(), Some(it.peer), it.text, it.effect)));
+        };
+        join_all((0..self.handle.workers.len()).map(take)).await;
+    }
+
+    /// Copies all that `node` has. Returns false if it has begun to answer, and has not finished.
+    async fn copy_events(&self, node: NodeId, is_urgent: bool, mut patience: Duration) -> bool {
+        let (mut has, mut has_begun) = (Versions::new(), false);
+        loop {
+            for (&author, &number) in lock(&self.events).log.versions() {
+                has.entry(author)
+                    .and_modify(|it| *it = number.max(*it))
+                    .or_insert(number);
+            }
+            let question = Question::Events {
+                from: self.me(),
+                has: has.clone(),
+                is_urgent,
+            };
+            let answer = timeout(patience, self.try_to_ask::<Report>(node, question));
+            let Ok(Some(report)) = answer.await else {
+                return !has_begun;
+            };
+            report.count_in(&mut has);
+            let had = (report.is_last).then(|| (report.versions.clone(), Instant::now()));
+            let Events { log, others, .. } = &mut *lock(&self.events);
+            log.merge(report);
+            if had.is_some() {
+                others.entry(node).or_default().had = had;
+                return true;
+            }
+            (has_begun, patience) = (true, DEAD_NODE_TIMEOUT);
+        }
+    }
+
+    /// Fetches all that has happened until now, but for the last moments of a node that does not answer.
+    pub(super) async fn catch_up_on_events(&self, map: &Map) -> Result<(), Failure> {
+        let copy = async |node| match node == self.me() {
+            true => {
+                self.take_events(true).await;
+                true
+            }
+            false => self.copy_events(node, true, POLL_INTERVAL).await,
+        };
+        match join_all(map.in_service().map(copy)).await.contains(&false) {
+            true => Err(Failure::unavailable(
+                "this node is still copying the events; try again",
+            )),
+            false => Ok(()),
+        }
+    }
 }
 
 pub(super) async fn list(
     State(api): State<Api>,
     Query(query): Query<EventQuery>,
 ) -> Result<Response, Failure> {
-    api.view().await?;
+    api.catch_up_on_events(&api.view().await?.map).await?;
     let mut position = 0;
-    let recent = lock(&api.events).read(&mut position, RECENT);
+    let recent = lock(&api.events).log.read(&mut position, RECENT);
     let following = stream::unfold((api, position), move |(api, mut position)| async move {
         query.follow.then_some(())?;
         sleep(POLL_INTERVAL).await;
-        let events = lock(&api.events).read(&mut position, usize::MAX);
+        let events = lock(&api.events).log.read(&mut position, usize::MAX);
         Some((events, (api, position)))
     });
     let batches = stream::iter([recent]).chain(following);

@@ -11,8 +11,10 @@ mod cluster;
 mod consequences;
 mod event_log;
 mod events;
+mod facts;
 mod forecast;
 mod history;
+mod lags;
 mod last_resort;
 mod metrics;
 pub(crate) mod model;
@@ -52,17 +54,24 @@ use crate::threads::admin::Question;
 
 /// How often the API and the command line look again at whatever they wait for, or watch.
 pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// A long listing proves again, so often, that its node is still current.
+const PROOF_LASTS: Duration = Duration::from_secs(1);
+const TABLE_POLL: Duration = Duration::from_millis(1);
 const HOUSEKEEPING_INTERVAL: Duration = Duration::from_secs(10);
 
 /// What every request can reach.
 #[derive(Clone)]
 struct Api {
     handle: Handle,
+    /// When the last [view](Self::view) was asked for that was given.
+    proved_at: Arc<Mutex<Option<Instant>>>,
     running: Arc<Mutex<Option<Arc<settings::Running>>>>,
-    events: Arc<Mutex<event_log::EventLog>>,
+    events: Arc<Mutex<events::Events>>,
     /// Held while a shard is read, so that many listings cost a worker no more than one does.
     listing: Arc<tokio::sync::Mutex<()>>,
     reading: Arc<reading::Reading>,
+    /// Held while an earlier version is parsed for a reader.
+    showing: Arc<tokio::sync::Mutex<()>>,
 }
 
 /// The cluster, as a node that is in touch with a majority sees it.
@@ -82,6 +91,7 @@ pub(crate) async fn serve(
     tokio::spawn(keep_house(api.clone()));
     tokio::spawn(events::watch(api.clone()));
     tokio::spawn(events::spread(api.clone()));
+    tokio::spawn(lags::learn_on_return(api.clone()));
     tokio::spawn(settings::roll_back_when_due(api.clone()));
     server.serve(operations::router().with_state(api)).await
 }
@@ -118,28 +128,68 @@ impl Api {
     fn new(handle: Handle) -> Api {
         Api {
             handle,
+            proved_at: Arc::default(),
             running: Arc::default(),
             events: Arc::default(),
             listing: Arc::default(),
             reading: Arc::default(),
+            showing: Arc::default(),
         }
     }
 
+    /// The cluster with all that was committed before this call, or else an error. Every answer
+    /// about the cluster begins here.
     async fn view(&self) -> Result<View, Failure> {
-        let mut status = self.handle.status_after_election().await?;
-        // A node that has just joined, or woken, catches up in a moment.
-        let deadline = Instant::now() + ::cluster::STUCK_AFTER;
-        while status.has_majority && status.is_behind && Instant::now() < deadline {
-            tokio::time::sleep(crate::handle::STATUS_POLL).await;
-            status = self.handle.status_after_election().await?;
+        let asked = Instant::now();
+        loop {
+            let is_proved = self.handle.prove().await?;
+            let status = self.handle.status().await?;
+            match status.map.clone() {
+                Some(map) if is_proved && status.has_majority => {
+                    *lock(&self.proved_at) = Some(asked);
+                    return Ok(View { status, map });
+                }
+                // The leader was lost just after the proof.
+                _ if is_proved && asked.elapsed() < ::cluster::LONGEST_ELECTION => {}
+                _ => {
+                    let why = why_out_of_touch(&self.handle.name, &status);
+                    return Err(Failure::unavailable(why));
+                }
+            }
         }
-        match status.map.clone() {
-            Some(map) if status.has_majority && !status.is_behind => Ok(View { status, map }),
-            _ => Err(Failure::unavailable(why_out_of_touch(
-                &self.handle.name,
-                &status,
-            ))),
+    }
+
+    /// For the further pages of an answer that has had its [view](Self::view), which would be slow
+    /// with a round trip for each.
+    async fn view_again(&self) -> Result<View, Failure> {
+        let is_recent = lock(&self.proved_at).is_some_and(|at| at.elapsed() < PROOF_LASTS);
+        match self.glance().await {
+            Some(view) if is_recent => Ok(view),
+            _ => self.view().await,
         }
+    }
+
+    /// What this node takes to be so, without asking anybody. It only tells whether there is anything to do.
+    async fn glance(&self) -> Option<View> {
+        let status = self.handle.status_after_election().await.ok()?;
+        let map = status.map.clone().filter(|_| status.has_majority)?;
+        Some(View { status, map })
+    }
+
+    /// Waits until this node's Loc-RIB is as new as `view`.
+    async fn await_table(&self, view: &View) -> Result<(), Failure> {
+        let (generation, index) = (view.map.generation, view.status.last_decision);
+        let has_it = move |worker: &mut node::Worker, _| worker.has_applied(generation, index);
+        let (deadline, mut pause) = (Instant::now() + ::cluster::STUCK_AFTER, TABLE_POLL);
+        while !self.handle.on_worker(node::Threads::LOG, has_it).await? {
+            if Instant::now() >= deadline {
+                let error = "this node's Loc-RIB is behind; ask another";
+                return Err(Failure::unavailable(error));
+            }
+            tokio::time::sleep(pause).await;
+            pause = crate::handle::STATUS_POLL.min(pause * 2);
+        }
+        Ok(())
     }
 }
 
@@ -152,7 +202,10 @@ fn why_out_of_touch(me: &str, status: &Status) -> String {
              must run, and the configuration in force must name it"
         )
     } else if status.has_majority {
-        format!("{me} is behind the cluster's log; ask another node, and check its links")
+        format!(
+            "{me} is behind the cluster's log, or most nodes do not answer it; ask another node, and \
+             check its links"
+        )
     } else {
         format!("{me} is not in touch with a majority of the nodes; ask another node")
     }

@@ -151,7 +151,7 @@ pub(crate) struct Summary {
     pub(crate) prefixes: u64,
     /// Paths that passed import, on the nodes that answered.
     pub(crate) paths: u64,
-    /// Nodes that did not answer, or are still taking sessions over. Those may not be counted.
+    /// Nodes that did not answer, or whose sessions or prefixes are on the move. Those may not be counted, or twice.
     pub(crate) silent_nodes: Vec<String>,
     /// Seconds until an unconfirmed configuration is rolled back.
     pub(crate) rollback_in_s: Option<u64>,
@@ -350,7 +350,7 @@ pub(crate) struct Candidate {
 /// Something that happened.
 #[derive(Clone, Serialize, Deserialize, JsonSchema)]
 pub(crate) struct Event {
-    /// Milliseconds since 1970, by the clock of the node that answered.
+    /// Milliseconds since 1970, by the clock of `node`.
     pub(crate) time_ms: u64,
     /// The node that saw it.
     pub(crate) node: String,

@@ -109,6 +109,12 @@ async fn socket(Extension(path): Extension<SocketPath>) -> Json<SocketPath> {
     Json(path)
 }
 
+/// The method and the path of each.
+#[cfg(test)]
+pub(super) fn requests() -> impl Iterator<Item = (&'static str, &'static str)> {
+    operations().into_iter().map(|it| (it.method, it.path))
+}
+
 pub(super) fn router() -> Router<Api> {
     let mut router = Router::new().route("/v1/openapi.json", get(async || Json(openapi())));
     for operation in operations() {

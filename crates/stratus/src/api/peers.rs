@@ -12,7 +12,7 @@ use node::Clearing;
 use node::observe::PeerInfo;
 
 use super::model::{Peer, PeerQuery, Peers, ShutdownMessage};
-use super::questions::Question;
+use super::questions::{Question, owns};
 use super::{Api, Failure, Reply, lock, name_of};
 use crate::handle::{ANSWER_TIMEOUT, STATUS_POLL};
 
@@ -22,19 +22,27 @@ pub(super) async fn list(State(api): State<Api>, Query(query): Query<PeerQuery>)
     let poll = api
         .ask_all::<(Vec<PeerInfo>, _)>(&map, Question::PeersOfSlots)
         .await;
-    let (slots, silent_nodes) = (poll.known_slots(), poll.lacking(&map));
+    let (slots, silent_nodes) = (poll.known_slots(&map), poll.lacking(&map));
+    api.catch_up_on_events(&map).await?;
     let is_known = |address| slots.contains(&cluster::slot_of(address));
 
     let mut known = BTreeMap::new();
     let entries = config.peers().map(|(range, _)| range);
     let single = entries.filter(|range| range.prefix_len() == range.max_prefix_len());
     let disabled = config.router.disabled_peers.keys().copied();
-    for address in single.map(|range| range.addr()).chain(disabled) {
+    let mut gone = lock(&api.events).log.peers_with_errors();
+    gone.retain(|&address| config.peer(address).is_some());
+    for address in single.map(|range| range.addr()).chain(disabled).chain(gone) {
         known.insert(address, is_known(address).then(|| PeerInfo::idle(address)));
     }
-    let reported = poll.answers.into_iter().flat_map(|(_, (peers, _))| peers);
-    let reported = reported.filter(|info| info.session.is_some() || is_known(info.address));
-    known.extend(reported.map(|info| (info.address, Some(info))));
+    for (node, (peers, _)) in poll.answers {
+        let counts = |info: &PeerInfo| match is_known(info.address) {
+            true => owns(&map, node, cluster::slot_of(info.address)),
+            false => info.session.is_some(),
+        };
+        let reported = peers.into_iter().filter(counts);
+        known.extend(reported.map(|info| (info.address, Some(info))));
+    }
 
     let search = query.search.unwrap_or_default().to_lowercase();
     let mut peers = Vec::new();
@@ -67,6 +75,7 @@ pub(super) async fn one(State(api): State<Api>, Path(address): Path<IpAddr>) -> 
     let map = api.view().await?.map;
     let info = api.ask(&map, owner(&map, address)?, Question::Peer(address));
     let info = info.await.ok();
+    api.catch_up_on_events(&map).await?;
     describe(&api, &map, &api.running(&map)?.config, address, info).map(Json)
 }
 
@@ -105,6 +114,7 @@ pub(super) async fn clear(
     committed.map_err(|_| unconfirmed())?;
     // It is done, whatever has become of the majority since.
     let info = api.try_to_ask(owner, Question::Peer(address)).await;
+    _ = api.catch_up_on_events(&map).await;
     describe(&api, &map, &api.running(&map)?.config, address, info).map(Json)
 }
 
@@ -147,8 +157,6 @@ fn describe(
         standbys: slot.standbys.iter().map(|s| name_of(map, s.node)).collect(),
         session: info.session,
         hold_down: info.hold_down,
-        last_error: info
-            .last_error
-            .or_else(|| lock(&api.events).last_error(address)),
+        last_error: lock(&api.events).log.last_error(address),
     })
 }

@@ -6,7 +6,7 @@ use std::sync::{LazyLock, Mutex};
 use axum::Json;
 use axum::extract::{Path, State};
 use bgp::Key;
-use cluster::{Change, Map};
+use cluster::Change;
 use guard::planted::{self, Site};
 use guard::{Case, Cost, Incident, Quarantine, Stage};
 
@@ -41,29 +41,6 @@ fn describe(case: &Case) -> Quarantined {
         stage: case.first.stage.to_string(),
         cause: case.first.bug.to_string(),
     }
-}
-
-/// The events that two maps' quarantines make.
-pub(super) fn differences(old: &Map, new: &Map) -> Vec<String> {
-    let (old, new) = (&old.quarantine, &new.quarantine);
-    let released = old
-        .cases()
-        .filter(|case| new.case(case.first.peer).is_none());
-    let released = released.map(|case| format!("{} is released from quarantine", case.first.peer));
-    let added = new.cases().filter_map(|case| {
-        let peer = case.first.peer;
-        match (
-            old.case(peer).map(|was| was.is_whole_peer),
-            case.is_whole_peer,
-        ) {
-            (None | Some(false), true) => {
-                Some(format!("{peer} is quarantined, and gets no session"))
-            }
-            (None, false) => Some(format!("routes from {peer} are quarantined")),
-            (Some(_), _) => None,
-        }
-    });
-    released.chain(added).collect()
 }
 
 /// Runs `show`, which reads a route and changes nothing. The error says what bug it has met.

@@ -13,12 +13,11 @@ use cluster::{Map, NodeId, SlotId};
 use config::LocationId;
 use futures_util::future::join_all;
 use node::Worker;
-use node::observe::{KeyRoom, RawRoute, Selection};
+use node::observe::{KeyRoom, RawRoute, Selection, Share, Stats};
 use rib::Source;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use super::event_log::Report;
-use super::events::now_ms;
+use super::event_log::Versions;
 use super::{Api, Failure, lock, name_of};
 use crate::handle::{Handle, NoAnswer};
 use crate::heap::with_resident;
@@ -46,8 +45,12 @@ pub(super) enum Question {
     Offers(Key),
     Explain(Key, LocationId),
     Paths(Selection),
-    Events,
-    Tell(Report),
+    /// The events that the asker lacks. If it is urgent, those that the threads have yet to hand over too.
+    Events {
+        from: NodeId,
+        has: Versions,
+        is_urgent: bool,
+    },
     Clear(IpAddr, String),
     /// Answered with the reason, if the node cannot use this configuration.
     Prepare(String),
@@ -63,6 +66,10 @@ pub(super) enum Question {
     WithdrawAbandon,
     /// The files in the node's data folder that await the operator.
     Kept,
+    /// The node's figures, and of what they are the whole, unless some of its work is half-way moved.
+    Figures,
+    /// How long ago the Loc-RIB of that generation had come to some indexes.
+    DecisionAges(u64),
 }
 
 impl Question {
@@ -133,10 +140,22 @@ pub(super) async fn answer(api: &Api, question: &[u8]) -> Bytes {
             call(handle, deciding, move |w, _| w.paths(&selection, room)).await
         }
         Question::Kept => encode(&*lock(&handle.kept)),
-        Question::Events => encode(&lock(&api.events).report(now_ms())),
-        Question::Tell(report) => {
-            lock(&api.events).merge(report, now_ms());
-            encode(&true)
+        Question::Events {
+            from,
+            has,
+            is_urgent,
+        } => encode(&super::events::report(api, from, has, is_urgent).await),
+        Question::DecisionAges(generation) => {
+            let thread = handle.threads.of_group(0);
+            call(handle, thread, move |w, now| w.ages(generation, now)).await
+        }
+        Question::Figures => {
+            let parts = handle.on_workers(|worker, now| (worker.stats(now), worker.share()));
+            encode_answer(parts.await.map(|parts| {
+                let (stats, shares): (Vec<_>, Vec<_>) = parts.into_iter().unzip();
+                let stats = pins::with_failure(with_resident(Stats::sum(stats)));
+                (stats, Share::sum(shares))
+            }))
         }
         Question::Clear(peer, text) => {
             call(handle, handle.thread_of(peer), move |worker, _| {
@@ -190,16 +209,23 @@ pub(super) struct Poll<T> {
     pub(super) silent: Vec<String>,
 }
 
+/// Nodes take a map up at different moments, so two may claim a slot. Only its owner's word counts.
+pub(super) fn owns(map: &Map, node: NodeId, slot: SlotId) -> bool {
+    map.slot(slot).is_some_and(|it| it.owner == node)
+}
+
 impl<T> Poll<(T, Vec<SlotId>)> {
-    /// The slots of which some node has given a full account.
-    pub(super) fn known_slots(&self) -> BTreeSet<SlotId> {
-        let slots = self.answers.iter().flat_map(|(_, (_, slots))| slots);
-        slots.copied().collect()
+    /// The slots of which their owners have given a full account.
+    pub(super) fn known_slots(&self, map: &Map) -> BTreeSet<SlotId> {
+        let claims = (self.answers.iter())
+            .flat_map(|(node, (_, slots))| slots.iter().map(move |&slot| (*node, slot)));
+        let owned = claims.filter(|&(node, slot)| owns(map, node, slot));
+        owned.map(|(_, slot)| slot).collect()
     }
 
     /// The names of the nodes that said nothing, and of the owners of all other slots than those.
     pub(super) fn lacking(&self, map: &Map) -> Vec<String> {
-        let known = self.known_slots();
+        let known = self.known_slots(map);
         let slots = (0..).map(SlotId).zip(&map.slots);
         let unknown = slots.filter(|(id, _)| !known.contains(id));
         let owners = unknown.map(|(_, slot)| name_of(map, slot.owner));

@@ -28,7 +28,7 @@ use super::model::{
     RouteQuery,
 };
 use super::quarantine::show_guarded;
-use super::questions::{Offer, Question};
+use super::questions::{Offer, Question, owns};
 use super::{Api, Failure, Reply, name_of, peers};
 use crate::heap;
 
@@ -40,7 +40,6 @@ const PERHAPS_REFUSED: &str = "refused on import, or still on its way to the nod
 const PERHAPS_QUARANTINED: &str = "refused on import, quarantined, or still on its way";
 const ON_ITS_WAY: &str = "passes import, but is still on its way to the node that decides";
 const COPYING: &str = "this node is still copying the Loc-RIB; ask another";
-const STALE: &str = "this node's Loc-RIB is behind; ask another";
 
 #[derive(Clone, Copy)]
 enum Listing {
@@ -55,7 +54,7 @@ impl Api {
         listing: Listing,
         selection: Selection,
     ) -> Result<Page<RawRoute>, Failure> {
-        let map = self.view().await?.map;
+        let map = self.view_again().await?.map;
         let (decisions, mut page) = match listing {
             Listing::From(peer) => {
                 let question = Question::Received(peer, selection);
@@ -86,7 +85,7 @@ impl Api {
 
     /// Accepted paths, in order of prefix and then the best first.
     pub(super) async fn paths(&self, selection: Selection) -> Result<Page<RankedPath>, Failure> {
-        let (map, shard) = (self.view().await?.map, selection.shard());
+        let (map, shard) = (self.view_again().await?.map, selection.shard());
         Ok(self
             .ask_decider(&map, shard, Question::Paths(selection))
             .await?
@@ -136,10 +135,11 @@ impl Api {
     }
 
     async fn listing(&self, query: &RouteQuery) -> Result<Listing, Failure> {
-        let super::View { status, map } = self.view().await?;
-        if status.has_stale_table && query.from.is_none() {
-            return Err(Failure::unavailable(STALE));
+        let view = self.view().await?;
+        if query.from.is_none() {
+            self.await_table(&view).await?;
         }
+        let map = view.map;
         let Some(peer) = query.from.or(query.to) else {
             return Ok(Listing::Best);
         };
@@ -253,12 +253,11 @@ pub(super) async fn explain(
     State(api): State<Api>,
     Query(query): Query<ExplainQuery>,
 ) -> Reply<Explanation> {
-    let super::View { status, map } = api.view().await?;
+    let view = api.view().await?;
+    let map = view.map.clone();
     let (mut key, matching) = parse(&query.prefix)?;
     if matching == Match::Longest {
-        if status.has_stale_table {
-            return Err(Failure::unavailable(STALE));
-        }
+        api.await_table(&view).await?;
         let asked = key.clone();
         let longest = (api.handle).on_worker(Threads::LOG, move |w, _| w.longest_match(&asked));
         key = (longest.await?).ok_or_else(|| Failure::unavailable(COPYING))?;
@@ -272,7 +271,11 @@ pub(super) async fn explain(
     let question = Question::Offers(key.clone());
     let poll = api.ask_all::<(Vec<Offer>, _)>(&map, question).await;
     let silent_nodes = poll.lacking(&map);
-    let offers = Vec::from_iter(poll.answers.into_iter().flat_map(|(_, (all, _))| all));
+    let mut offers = Vec::new();
+    for (node, (all, _)) in poll.answers {
+        let is_own = |(.., it): &Offer| owns(&map, node, cluster::slot_of(it.from));
+        offers.extend(all.into_iter().filter(is_own));
+    }
     let all = ranked_paths.iter().map(|it| &it.route);
     require_room_for(
         all.chain(offers.iter().map(|(.., it)| it)),

@@ -14,7 +14,7 @@ use std::path::Path;
 use anyhow::Context;
 use clap::{CommandFactory, Parser};
 use config::Config;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::api::model::{
     self, ConfigQuery, ConfigText, EventQuery, ExplainQuery, PeerQuery, Peers, RouteQuery, Summary,
@@ -94,8 +94,7 @@ async fn show(api: &Connection, what: Show) -> anyhow::Result<()> {
             };
             let summary: Summary = api.get("/v1/summary").fetch().await?;
             let peers: Peers = api.get("/v1/peers").query(query)?.fetch().await?;
-            let both = json!({ "summary": summary, "peers": peers.peers });
-            api.print(&both, |_| {
+            api.print(&summary_with_peers(json!(summary), &peers), |_| {
                 text::summary(&summary) + "\n" + &text::peers(&peers)
             })
         }
@@ -130,6 +129,15 @@ async fn show(api: &Connection, what: Show) -> anyhow::Result<()> {
         }
         Show::Cluster => api.get("/v1/summary").show(text::cluster).await,
     }
+}
+
+/// These are two answers, and the whole is incomplete if either is.
+fn summary_with_peers(mut summary: Value, peers: &Peers) -> Value {
+    if let Some(silent) = summary["silent_nodes"].as_array_mut() {
+        let more = peers.silent_nodes.iter().map(|it| json!(it));
+        silent.extend(Vec::from_iter(more.filter(|it| !silent.contains(it))));
+    }
+    json!({ "summary": summary, "peers": peers.peers })
 }
 
 async fn configure(api: &Connection, what: Configure) -> anyhow::Result<()> {
@@ -236,6 +244,14 @@ mod tests {
         let broken = || anyhow::Error::from(std::io::Error::from(ErrorKind::BrokenPipe));
         assert!(forgive_reader(broken()).is_ok());
         assert!(forgive_reader(broken().context("cannot set up TLS")).is_err());
+    }
+
+    #[test]
+    fn a_summary_is_incomplete_if_its_list_of_peers_is() {
+        let peers = json!({"total": 0, "silent_nodes": ["n1", "n2"], "peers": []});
+        let peers = serde_json::from_value(peers).unwrap();
+        let both = summary_with_peers(json!({"silent_nodes": ["n1"]}), &peers);
+        assert_eq!(both["summary"]["silent_nodes"], json!(["n1", "n2"]));
     }
 
     #[test]

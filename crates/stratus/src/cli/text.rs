@@ -249,7 +249,7 @@ pub(super) fn peers(all: &Peers) -> String {
 fn incomplete(silent_nodes: &[String]) -> String {
     match silent_nodes.join(", ") {
         none if none.is_empty() => none,
-        names => format!("Incomplete: some sessions of {names} are not accounted for\n"),
+        names => format!("Incomplete: some sessions or paths of {names} are not accounted for\n"),
     }
 }
 

@@ -3,7 +3,7 @@
 //! Its answer carries evidence for the failure detector, and asks for a lease. The next heartbeat
 //! brings that lease, and says whether the leader suspects any node.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use ids::{Incarnation, LogIndex, MapVersion, NodeId};
 
@@ -15,30 +15,6 @@ use crate::message::{Ack, Heartbeat, Message};
 use crate::safety::lease::{Grant, LEASE_STEP};
 use crate::safety::log::GENESIS;
 use crate::timing::{STUCK_AFTER, stretch};
-
-/// How old the leader's log may be that something has caught up with.
-#[derive(Default)]
-pub(super) struct Lag {
-    /// How far the leader had applied it at some heartbeat, and when, until that is reached.
-    owed: Option<(LogIndex, Instant)>,
-    current_at: Option<Instant>,
-}
-
-impl Lag {
-    fn note(&mut self, reached: LogIndex, newest: (LogIndex, Instant)) {
-        for (index, at) in self.owed.take().into_iter().chain([newest]) {
-            if reached >= index {
-                self.current_at = Some(at);
-            } else {
-                self.owed.get_or_insert((index, at));
-            }
-        }
-    }
-
-    pub(super) fn is_long(&self, now: Instant) -> bool {
-        self.current_at.is_none_or(|at| now >= at + STUCK_AFTER)
-    }
-}
 
 impl Membership {
     pub(super) fn handle_heartbeat(
@@ -53,7 +29,6 @@ impl Membership {
                 .hear_leader((node, from), heartbeat.term, local.now());
             self.election.expect(heartbeat);
             self.apply(local);
-            self.note_progress(heartbeat.applied, local);
             self.is_let_go = heartbeat.may_exit;
             self.take_lease(heartbeat.grant, local);
             if heartbeat.is_out {
@@ -66,13 +41,6 @@ impl Membership {
         }
         // A deposed leader learns the new term from this.
         local.send(from, Message::Ack(self.ack(heartbeat.sent, local)), &[]);
-    }
-
-    /// Heartbeats may arrive although the log does not.
-    fn note_progress(&mut self, leaders: LogIndex, local: &Local) {
-        let newest = (leaders, local.real_time());
-        self.log_lag.note(self.applied(), newest);
-        self.table_lag.note(self.taken(), newest);
     }
 
     /// How far the worker has dealt with the log.
@@ -232,7 +200,6 @@ impl Membership {
         if leader.wants_probes() {
             self.probe_all_links(local);
         }
-        self.note_progress(self.applied(), local);
         self.take_lease(grant, local);
         self.take_trust(trusted_map, local);
     }

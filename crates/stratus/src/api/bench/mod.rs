@@ -61,13 +61,15 @@ pub(super) struct Machine {
     process: Option<Process>,
     pub(super) disk: Option<Bytes>,
     pub(super) is_disk_full: bool,
+    /// While there is a list, the log waits in it for the worker.
+    pub(super) backlog: Option<Vec<::cluster::Event>>,
     /// It saves there too.
     pub(super) folder: Option<crate::disk::DataDir>,
 }
 
 pub(super) struct Bench {
     pub(super) machines: Vec<Machine>,
-    /// What nodes have been asked by others, and which were.
+    /// What nodes have been asked by others, and which were, but for what goes on in the background.
     pub(super) questions: Vec<(usize, questions::Question)>,
     cuts: BTreeSet<(usize, usize)>,
     starts: u64,
@@ -126,6 +128,9 @@ impl Bench {
         };
         let mut tasks = JoinSet::new();
         tasks.spawn(settings::roll_back_when_due(api.clone()));
+        tasks.spawn(events::watch(api.clone()));
+        tasks.spawn(events::spread(api.clone()));
+        tasks.spawn(lags::learn_on_return(api.clone()));
         self.machines[n].process = Some(Process {
             member: Member::new(member, now()),
             worker: Worker::new(worker, now()),
@@ -142,6 +147,14 @@ impl Bench {
     /// Ends what its API does by itself, as if that thread hung.
     pub(super) fn stop_tasks(&mut self, n: usize) {
         self.machines[n].process.as_mut().unwrap().tasks.abort_all();
+    }
+
+    pub(super) fn end_backlog(&mut self, n: usize) {
+        let Machine {
+            process, backlog, ..
+        } = &mut self.machines[n];
+        let worker = &mut process.as_mut().unwrap().worker;
+        (backlog.take().into_iter().flatten()).for_each(|it| worker.handle_event(it));
     }
 
     pub(super) fn kill(&mut self, n: usize) {
@@ -255,16 +268,8 @@ impl Bench {
         for letter in letters(&mut process.control_letters) {
             match letter {
                 control::Letter::Call(call) => call(member, now()),
-                control::Letter::Submit {
-                    change,
-                    forced,
-                    reply,
-                } => {
-                    let ticket = match forced {
-                        true => member.force(change, now()),
-                        false => member.submit(change, now()),
-                    };
-                    process.outcomes.insert(ticket, reply);
+                control::Letter::Submit(submit, reply) => {
+                    process.outcomes.insert(submit(member, now()), reply);
                 }
                 _ => {}
             }
@@ -291,7 +296,10 @@ impl Bench {
                 Output::Done { ticket, result } => {
                     _ = (process.outcomes.remove(&ticket)).map(|reply| reply.send(result))
                 }
-                Output::Event(event) => process.worker.handle_event(event),
+                Output::Event(event) => match &mut self.machines[n].backlog {
+                    Some(backlog) => backlog.push(event),
+                    None => process.worker.handle_event(event),
+                },
             }
         }
     }
@@ -331,7 +339,10 @@ impl Bench {
                 let answer =
                     async move { _ = reply.send(questions::answer(&api, &question).await) };
                 other.tasks.spawn(answer);
-                self.questions.push((to, asked));
+                use questions::Question::{DecisionAges, Events};
+                if !matches!(asked, Events { .. } | DecisionAges(_)) {
+                    self.questions.push((to, asked));
+                }
             }
         }
     }

@@ -46,6 +46,10 @@ impl Bench {
         let applied = settings::propose(self.api(0), Json(asked.unwrap()));
         _ = self.serve(applied).await.unwrap();
         self.settle().await;
+        self.open_session().await;
+    }
+
+    pub(in crate::api) async fn open_session(&mut self) {
         let mut port = Port::new(Layout {
             mac: Mac([2, 0, 0, 0, 1, 0]),
             addresses: vec![PEER],

@@ -11,7 +11,7 @@ use super::*;
 const ACCEPTED: &str = "203.0.113.0/24";
 const REFUSED: &str = "198.18.0.0/24";
 
-async fn with_routes(nodes: usize) -> Bench {
+pub(super) async fn with_routes(nodes: usize) -> Bench {
     let mut bench = Bench::running(nodes).await;
     bench.connect_peer().await;
     bench.announce(ACCEPTED);

@@ -13,7 +13,7 @@ use super::PROTOCOL;
 use crate::api::model::Event;
 
 /// Below `crates`: all that can define a message.
-const SOURCES: [&str; 10] = [
+const SOURCES: [&str; 11] = [
     "bgp/src",
     "cluster/src",
     "ids/src",
@@ -22,6 +22,7 @@ const SOURCES: [&str; 10] = [
     "tcp/src",
     "wire/src",
     "stratus/src/api/event_log.rs",
+    "stratus/src/api/facts.rs",
     "stratus/src/api/questions.rs",
     "stratus/src/links/hello.rs",
 ];

@@ -1,0 +1,154 @@
+//! Proving that this node has applied all that was committed before a given moment.
+//!
+//! No timer can show that: a node that wakes from a pause reads old heartbeats as if they were new.
+//! So the node asks the voters, after that moment. The leader says how far it has applied the log,
+//! and a quorum says that it knows of no later term, in which more could have been committed.
+//! This is Raft's read index, with the quorum asked by the reader.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use ids::{Incarnation, LogIndex};
+
+use super::Membership;
+use crate::api::Output;
+use crate::change::{Refusal, Ticket};
+use crate::local::Local;
+use crate::message::{Message, ReadIndex};
+use crate::timing::{LONGEST_ELECTION, STUCK_AFTER};
+
+/// Time for a change of leader, and for a node that has just joined or woken to catch up.
+const PROOF_TIMEOUT: Duration = LONGEST_ELECTION.saturating_add(STUCK_AFTER);
+/// However many ask for proofs, the other nodes are asked no more often than this.
+const POLL_SPACING: Duration = Duration::from_millis(1);
+
+/// Times are uptimes, as whoever waits does so in real time.
+#[derive(Default)]
+pub(super) struct Proofs {
+    waiting: Vec<Proof>,
+    poll: Option<Poll>,
+    polls: u64,
+    next_send: Duration,
+}
+
+struct Proof {
+    ticket: Ticket,
+    expires: Duration,
+    /// The first poll that begins after it was asked for.
+    poll: u64,
+    /// What that poll has found.
+    index: Option<LogIndex>,
+}
+
+#[derive(Default)]
+struct Poll {
+    terms: BTreeMap<Incarnation, u64>,
+    /// The term and the index of the newest leader that has answered.
+    leader: Option<(u64, LogIndex)>,
+    sent: Option<Duration>,
+}
+
+impl Proofs {
+    pub(super) fn hear(&mut self, from: Incarnation, answer: ReadIndex) {
+        if let Some(poll) = self.poll.as_mut().filter(|_| answer.poll == self.polls) {
+            poll.terms.insert(from, answer.term);
+            poll.leader = poll.leader.max(answer.applied.map(|it| (answer.term, it)));
+        }
+    }
+
+    /// Answers those that `result` has an answer for.
+    fn conclude(
+        &mut self,
+        local: &mut Local,
+        result: impl Fn(&Proof) -> Option<Result<(), Refusal>>,
+    ) {
+        self.waiting.retain(|proof| {
+            let ticket = proof.ticket;
+            let done = result(proof).map(|result| Output::Done { ticket, result });
+            done.map(|it| local.output.push_back(it)).is_none()
+        });
+    }
+
+    pub(super) fn abandon(mut self, local: &mut Local) {
+        self.conclude(local, |_| Some(Err(Refusal::NoMajority)));
+    }
+}
+
+impl Membership {
+    pub(crate) fn prove(&mut self, ticket: Ticket, local: &Local) {
+        self.proofs.waiting.push(Proof {
+            ticket,
+            expires: local.clock.uptime() + PROOF_TIMEOUT,
+            poll: self.proofs.polls + 1,
+            index: None,
+        });
+    }
+
+    pub(super) fn read_index(&self, poll: u64) -> ReadIndex {
+        ReadIndex {
+            poll,
+            term: self.log.term(),
+            applied: self.log.is_established().then(|| self.applied()),
+        }
+    }
+
+    /// Says in how long it is to be called again, if anybody waits.
+    pub(super) fn advance_proofs(&mut self, local: &mut Local) -> Option<Duration> {
+        if self.proofs.waiting.is_empty() {
+            self.proofs.poll = None;
+            return None;
+        }
+        let wait = self.poll_voters(local);
+        let (uptime, applied) = (local.clock.uptime(), self.applied());
+        let (is_led, is_electing) = (self.is_led(local), self.is_electing(local));
+        self.proofs.conclude(local, |proof| {
+            if is_led && proof.index.is_some_and(|index| index <= applied) {
+                return Some(Ok(()));
+            }
+            let is_hopeless = !is_led && !is_electing || uptime >= proof.expires;
+            is_hopeless.then_some(Err(Refusal::NoMajority))
+        });
+        wait
+    }
+
+    fn poll_voters(&mut self, local: &mut Local) -> Option<Duration> {
+        let uptime = local.clock.uptime();
+        if self.proofs.poll.is_none() {
+            self.proofs.waiting.iter().find(|it| it.index.is_none())?;
+            if uptime < self.proofs.next_send {
+                return Some(self.proofs.next_send - uptime);
+            }
+            (self.proofs.poll, self.proofs.next_send) =
+                (Some(Poll::default()), uptime + POLL_SPACING);
+            self.proofs.polls += 1;
+        }
+        let (number, roster) = (self.proofs.polls, &self.state.as_ref()?.roster);
+        self.proofs.hear(local.incarnation, self.read_index(number));
+        let poll = self.proofs.poll.as_mut()?;
+        let is_newest = |&(term, _): &(u64, _)| {
+            roster.has_quorum(|_, voter| poll.terms.get(&voter).is_some_and(|&it| it <= term))
+        };
+        if let Some((_, index)) = poll.leader.filter(is_newest) {
+            let served = self
+                .proofs
+                .waiting
+                .iter_mut()
+                .filter(|it| it.poll <= number);
+            served.for_each(|it| _ = it.index.get_or_insert(index));
+            self.proofs.poll = None;
+            return self.poll_voters(local);
+        }
+        // Datagrams get lost, and a new leader has nothing to say until its first entry commits.
+        let repeat = local.clock.sending().heartbeat();
+        if poll.sent.is_none_or(|sent| uptime >= sent + repeat) {
+            poll.sent = Some(uptime);
+            // A node that is behind may not know that the leader has a vote.
+            let leader = self.election.leader(local).map(|(_, it)| it);
+            let mut asked = Vec::from_iter(roster.all().map(|(_, it)| it).chain(leader));
+            asked.sort_unstable();
+            asked.dedup();
+            (asked.into_iter()).for_each(|it| local.send(it, Message::Poll(number), &[]));
+        }
+        Some(repeat)
+    }
+}

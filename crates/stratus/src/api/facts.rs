@@ -1,0 +1,156 @@
+//! What the cluster's events are made from: each tells how these facts have changed.
+
+use std::collections::BTreeMap;
+use std::net::IpAddr;
+
+use cluster::{MapVersion, NodeId, NodeState, Role};
+use serde::{Deserialize, Serialize};
+
+use super::model::tolerance;
+use super::{View, name_of};
+
+/// Of the versions that have come between two looks, so many are told.
+const MOST_VERSIONS: usize = 10;
+
+#[derive(PartialEq, Serialize, Deserialize)]
+pub(super) struct Facts {
+    map_version: MapVersion,
+    leader: Option<String>,
+    config_version: u64,
+    nodes: BTreeMap<NodeId, NodeFacts>,
+    /// Whether it is the whole peer, and not only some routes.
+    quarantined: BTreeMap<IpAddr, bool>,
+    /// By slot.
+    owners: Vec<NodeId>,
+    settled: bool,
+    degraded: bool,
+    failures_tolerated: usize,
+}
+
+#[derive(PartialEq, Serialize, Deserialize)]
+struct NodeFacts {
+    name: String,
+    state: NodeState,
+    role: Role,
+    fault: Option<String>,
+}
+
+impl Facts {
+    pub(super) fn of(View { status, map }: &View, before: Option<&Facts>) -> Facts {
+        let node = |(&id, node): (&NodeId, &cluster::Node)| {
+            let facts = NodeFacts {
+                name: node.name.clone(),
+                state: map.state(id),
+                role: map.role(id),
+                fault: node.fault.map(|it| it.to_string()),
+            };
+            (id, facts)
+        };
+        let cases = map.quarantine.cases();
+        Facts {
+            map_version: map.version,
+            leader: status.leader.map(|it| name_of(map, it)),
+            config_version: map.settings_version,
+            nodes: map.nodes.iter().map(node).collect(),
+            quarantined: cases.map(|it| (it.first.peer, it.is_whole_peer)).collect(),
+            owners: map.slots.iter().map(|it| it.owner).collect(),
+            // A doubt that passes without any change is no news.
+            settled: status.settled
+                || before.is_some_and(|it| it.settled && it.map_version == map.version),
+            degraded: status.redundancy.degraded,
+            failures_tolerated: status.redundancy.failures_tolerated,
+        }
+    }
+
+    pub(super) fn news_since(&self, old: &Facts) -> Vec<String> {
+        let mut news = Vec::new();
+        if let Some(leader) = self.leader.as_ref().filter(|_| self.leader != old.leader) {
+            news.push(format!("{leader} leads"));
+        }
+        if old.config_version != self.config_version {
+            // Several may have come since the last look, and a recovery may have gone back.
+            let first = (old.config_version + 1).min(self.config_version);
+            let tell = |version| format!("configuration version {version} is in force");
+            let mut versions =
+                Vec::from_iter((first..=self.config_version).rev().take(MOST_VERSIONS));
+            versions.reverse();
+            news.extend(versions.into_iter().map(tell));
+        }
+        self.tell_of_nodes(old, &mut news);
+        self.tell_of_quarantine(old, &mut news);
+        self.tell_of_takeovers(old, &mut news);
+        if self.degraded && (!old.degraded || old.failures_tolerated != self.failures_tolerated) {
+            let tolerance = tolerance(self.failures_tolerated);
+            news.push(format!("the cluster is degraded, and {tolerance}"));
+        }
+        if self.settled && !self.degraded && (!old.settled || old.degraded) {
+            news.push("the cluster is settled: all copies are restored".to_owned());
+        }
+        news
+    }
+
+    fn state(&self, node: NodeId) -> NodeState {
+        self.nodes.get(&node).map_or(NodeState::Down, |it| it.state)
+    }
+
+    fn role(&self, node: NodeId) -> Role {
+        (self.nodes.get(&node)).map_or(Role::OutOfService, |it| it.role)
+    }
+
+    fn tell_of_nodes(&self, old: &Facts, news: &mut Vec<String>) {
+        for (_, node) in old.nodes.iter().filter(|it| !self.nodes.contains_key(it.0)) {
+            news.push(format!("{} has left the cluster", node.name));
+        }
+        for (_, node) in self
+            .nodes
+            .iter()
+            .filter(|it| old.state(*it.0) != it.1.state)
+        {
+            let state = format!("{:?}", node.state).to_lowercase();
+            news.push(format!("{} is {state}", node.name));
+        }
+        for (&id, node) in &self.nodes {
+            let name = &node.name;
+            match (old.role(id), node.role, &node.fault) {
+                (was, is, _) if was == is => {}
+                (_, Role::NoDoors, Some(why)) => {
+                    news.push(format!("{name} loses its doors: {why}"))
+                }
+                (_, Role::NoSessions, Some(why)) => {
+                    news.push(format!("{name} loses its sessions: {why}"))
+                }
+                (Role::NoDoors | Role::NoSessions, Role::Full, _) => {
+                    news.push(format!("{name} reaches the peers again"))
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn tell_of_quarantine(&self, old: &Facts, news: &mut Vec<String>) {
+        let released = (old.quarantined.keys()).filter(|it| !self.quarantined.contains_key(it));
+        news.extend(released.map(|peer| format!("{peer} is released from quarantine")));
+        for (peer, is_whole) in &self.quarantined {
+            match (old.quarantined.get(peer), is_whole) {
+                (None | Some(false), true) => {
+                    news.push(format!("{peer} is quarantined, and gets no session"))
+                }
+                (None, false) => news.push(format!("routes from {peer} are quarantined")),
+                (Some(_), _) => {}
+            }
+        }
+    }
+
+    fn tell_of_takeovers(&self, old: &Facts, news: &mut Vec<String>) {
+        for (&id, node) in &old.nodes {
+            let moves = old.owners.iter().zip(&self.owners);
+            let slots = moves.filter(|&(&was, &is)| was == id && is != id).count();
+            if slots > 0 && matches!(self.state(id), NodeState::Down | NodeState::Joining) {
+                news.push(format!(
+                    "standbys took over {slots} slots from {}",
+                    node.name
+                ));
+            }
+        }
+    }
+}

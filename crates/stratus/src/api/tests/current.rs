@@ -1,0 +1,219 @@
+//! An answer has all that had happened when it was asked for, on whichever node, or it is an error.
+
+use axum::body::{Body, to_bytes};
+use axum::extract::Request;
+use hyper::service::Service;
+use hyper_util::service::TowerToHyperService;
+use serde_json::Value;
+
+use super::super::bench::PEER;
+use super::showing::with_routes;
+use super::*;
+
+/// They tell only of the node itself, or are for when there is no majority.
+const WITHOUT_A_MAJORITY: [&str; 5] = [
+    "/live",
+    "/metrics",
+    "/v1/socket",
+    "/v1/cluster/stop",
+    "/v1/cluster/recover",
+];
+
+async fn call(bench: &mut Bench, node: usize, method: &str, path: &str) -> (StatusCode, String) {
+    let body = match path {
+        "/v1/config" => {
+            json!({"source": {"text": bench.status(node).settings.text}, "dry_run": true})
+        }
+        _ => json!({"name": "n9", "address": "10.0.0.9:7179"}),
+    };
+    let request = (Request::builder().method(&*method.to_uppercase()).uri(path))
+        .header("content-type", "application/json")
+        .body(Body::from(body.to_string()));
+    let service = TowerToHyperService::new(operations::router().with_state(bench.api(node).0));
+    let answer = async {
+        let (head, body) = service.call(request.unwrap()).await.unwrap().into_parts();
+        let body = to_bytes(body, usize::MAX).await.unwrap();
+        (head.status, String::from_utf8_lossy(&body).into_owned())
+    };
+    bench.serve(answer).await
+}
+
+async fn get(bench: &mut Bench, node: usize, path: &str) -> String {
+    let (status, body) = call(bench, node, "get", path).await;
+    assert_eq!(status, StatusCode::OK, "{body}");
+    body
+}
+
+async fn field(bench: &mut Bench, node: usize, path: &str, name: &str) -> Value {
+    serde_json::from_str::<Value>(&get(bench, node, path).await).unwrap()[name].clone()
+}
+
+async fn last_error(bench: &mut Bench, node: usize) -> String {
+    let path = format!("/v1/peers/{PEER}");
+    field(bench, node, &path, "last_error").await.to_string()
+}
+
+/// It takes itself for a member of the majority, as one does that wakes from a pause.
+#[tokio::test(start_paused = true)]
+async fn a_node_that_has_only_just_been_cut_off_answers_nothing() {
+    let mut bench = with_routes(3).await;
+    let requests = operations::requests().filter(|it| !WITHOUT_A_MAJORITY.contains(&it.1));
+    for (turn, (method, path)) in requests.enumerate() {
+        let path = (path
+            .replace("{address}", "192.0.2.8")
+            .replace("{name}", "n2"))
+        .replace("/explain", "/explain?prefix=10.0.0.0/8");
+        let node = turn % 3;
+        bench.isolate(node);
+        assert!(bench.status(node).has_majority);
+        let (status, body) = call(&mut bench, node, method, &path).await;
+        assert_eq!(status, StatusCode::SERVICE_UNAVAILABLE, "{path}: {body}");
+        assert!(
+            get(&mut bench, node, "/metrics")
+                .await
+                .contains("stratus_has_majority 0")
+        );
+        get(&mut bench, node, "/live").await;
+        bench.heal();
+        bench.settle().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_table_that_is_behind_the_log_is_not_shown() {
+    let mut bench = with_routes(5).await;
+    let map = bench.status(0).map.unwrap();
+    let decider =
+        map.shards[rib::shard_of("192.168.0.0/24".parse::<bgp::Key>().unwrap()).index()].owner;
+    let node = (0..5).find(|&n| !bench.copies().contains(&n) && id(n) != decider);
+    let (node, path) = (node.unwrap(), "/v1/routes?prefix=192.168.0.0/24");
+    bench.machines[node].backlog = Some(Vec::new());
+    bench.announce("192.168.0.0/24");
+    while get(&mut bench, (node + 1) % 5, path).await.is_empty() {}
+    for path in [path, "/v1/routes", "/v1/explain?prefix=192.168.0.1"] {
+        let (status, body) = call(&mut bench, node, "get", path).await;
+        assert_eq!(status, StatusCode::SERVICE_UNAVAILABLE, "{path}: {body}");
+    }
+    bench.end_backlog(node);
+    bench.settle().await;
+    assert!(!get(&mut bench, node, path).await.is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_summary_says_so_if_a_node_counts_by_an_old_map() {
+    let mut bench = with_routes(5).await;
+    let owner = bench.copies()[0];
+    let (api, other) = (bench.api((owner + 1) % 5), (owner + 1) % 5);
+    bench.machines[owner].backlog = Some(Vec::new());
+    _ = bench.serve(drain(api, owner)).await.unwrap();
+    for _ in 0..20 {
+        let summary = cluster::summary(bench.api(other));
+        let summary = bench.serve(summary).await.unwrap();
+        let is_right = (summary.sessions, summary.paths) == (1, 1);
+        assert!(is_right || !summary.silent_nodes.is_empty());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_node_has_the_same_events_after_a_cut_and_a_change_of_leader() {
+    let mut bench = with_routes(3).await;
+    let leader = (0..3)
+        .find(|&n| bench.status(n).leader == Some(id(n)))
+        .unwrap();
+    let other = (leader + 1) % 3;
+    bench.isolate(leader);
+    bench.run(2).await;
+    for verb in ["disable", "enable"] {
+        let path = format!("/v1/peers/{PEER}/{verb}");
+        assert_eq!(
+            call(&mut bench, other, "post", &path).await.0,
+            StatusCode::OK
+        );
+    }
+    bench.heal();
+    bench.settle().await;
+    bench.start(other);
+    bench.settle().await;
+    bench.run(1).await;
+    let events = get(&mut bench, 0, "/v1/events").await;
+    for node in 1..3 {
+        assert_eq!(get(&mut bench, node, "/v1/events").await, events);
+    }
+    let lost = format!("n{leader} has lost touch");
+    let down = format!("n{leader} is down");
+    for text in [
+        "version 3 is",
+        "version 4 is",
+        "session ended",
+        &lost,
+        &down,
+    ] {
+        assert_eq!(events.matches(text).count(), 1, "{text} in {events}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_last_error_is_the_newest_on_every_node_also_when_the_slot_has_come_back() {
+    let mut bench = with_routes(3).await;
+    let home = bench.copies()[0];
+    for (message, verb) in [("first", "drain"), ("second", "undrain")] {
+        let path = format!("/v1/peers/{PEER}/clear?message={message}");
+        assert_eq!(call(&mut bench, 0, "post", &path).await.0, StatusCode::OK);
+        for node in 0..3 {
+            assert!(last_error(&mut bench, node).await.contains(message));
+        }
+        call(&mut bench, 0, "post", &format!("/v1/nodes/n{home}/{verb}")).await;
+        bench.run(20).await;
+        if verb == "drain" {
+            bench.open_session().await;
+        }
+    }
+    assert_eq!(bench.copies()[0], home);
+    for node in 0..3 {
+        assert!(last_error(&mut bench, node).await.contains("second"));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_session_that_is_lost_with_its_copies_has_an_event_an_error_and_a_count() {
+    for (nodes, reason) in [(3, "started afresh"), (7, "copies were lost")] {
+        let mut bench = with_routes(nodes).await;
+        let copies = bench.copies();
+        (copies.iter().take(nodes.min(4) - 1)).for_each(|&n| bench.start(n));
+        bench.settle().await;
+        bench.run(2).await;
+        let mut count = 0;
+        for node in 0..nodes {
+            assert!(last_error(&mut bench, node).await.contains(reason));
+            let events = get(&mut bench, node, "/v1/events").await;
+            assert_eq!(events.matches("session ended").count(), 1, "{events}");
+            let metrics = get(&mut bench, node, "/metrics").await;
+            count += metrics.matches("stratus_sessions_ended_total 1").count();
+        }
+        assert_eq!(count, 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restarted_node_learns_how_old_the_decisions_are() {
+    let mut bench = with_routes(3).await;
+    bench.run(100).await;
+    bench.start(0);
+    bench.settle().await;
+    let (api, generation) = (bench.api(0), bench.status(0).map.unwrap().generation);
+    let ages = (api.handle).on_worker(0, move |it, now| it.ages(generation, now));
+    assert!(bench.serve(ages).await.unwrap()[0].1.as_secs() > 100);
+}
+
+#[tokio::test(start_paused = true)]
+async fn earlier_versions_are_parsed_for_one_reader_at_a_time_while_others_are_answered() {
+    let mut bench = with_routes(1).await;
+    let turn = bench.api(0).showing.clone().lock_owned().await;
+    let query = Query(from_value(json!({"version": 1})).unwrap());
+    let shown = tokio::spawn(settings::show(bench.api(0), query));
+    bench.run(5).await;
+    get(&mut bench, 0, "/v1/config").await;
+    assert!(!shown.is_finished());
+    drop(turn);
+    assert_eq!(bench.serve(shown).await.unwrap().unwrap().text, file(1));
+}
