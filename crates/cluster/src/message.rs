@@ -14,6 +14,7 @@ use crate::change::Change;
 use crate::health::{LinkFault, LinkQuality, PeerPaths};
 use crate::links::lane::Lane;
 use crate::links::neighbours::Hello;
+use crate::load::Load;
 use crate::safety::disk::Record;
 use crate::safety::lease::Grant;
 use crate::safety::log::{Packet, Position};
@@ -68,6 +69,7 @@ pub(crate) enum Message {
         offset: usize,
     },
     Part(Part),
+    Load(Load),
     /// From a node that must prove itself current, with the number of its poll.
     Poll(u64),
     ReadIndex(ReadIndex),

@@ -23,6 +23,35 @@ impl Config {
                 .iter()
                 .any(|node| !gateways(node, peers).is_empty())
     }
+
+    /// Whether `node` has no gateway in an IP version, although another node has, and some peers need one.
+    pub fn lacks_gateway(&self, node: &Node, is_ipv4: bool) -> bool {
+        let has_one = |node: &Node| node.gateways.iter().any(|it| it.is_ipv4() == is_ipv4);
+        let needs_one =
+            |(peers, _): (IpNet, _)| peers.addr().is_ipv4() == is_ipv4 && !self.is_on_link(peers);
+        !has_one(node) && self.nodes.iter().any(has_one) && self.peers().any(needs_one)
+    }
+
+    /// Says of each such node what it lacks, unless it had no gateway for those peers `before` either.
+    pub fn missing_gateways(&self, before: Option<&Config>) -> Vec<String> {
+        let mut all = Vec::new();
+        for node in &self.nodes {
+            for (is_ipv4, version) in [(true, "IPv4"), (false, "IPv6")] {
+                let lacked = |old: &Config| {
+                    old.node(&node.name)
+                        .is_some_and(|it| old.lacks_gateway(it, is_ipv4))
+                };
+                if self.lacks_gateway(node, is_ipv4) && !before.is_some_and(lacked) {
+                    all.push(format!(
+                        "{} has no {version} gateway, so it cannot reach the {version} peers that are not \
+                         `on_link`; a node's own `gateways` replace all those of [steering], so name both",
+                        node.name
+                    ));
+                }
+            }
+        }
+        all
+    }
 }
 
 fn gateways(node: &Node, peers: IpNet) -> Vec<IpAddr> {

@@ -19,7 +19,10 @@ impl Config {
                  every session; spread the nodes over three zones or more"
             )
         };
-        too_large.map(warning).collect()
+        too_large
+            .map(warning)
+            .chain(self.missing_gateways(None))
+            .collect()
     }
 }
 

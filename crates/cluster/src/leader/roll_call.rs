@@ -10,9 +10,7 @@ use std::time::Duration;
 use ids::{Incarnation, NodeId};
 
 use super::view::View;
-use crate::health::{PeerPath, Role};
 use crate::safety::state::Command;
-use crate::speed::detector::Verdict;
 
 #[derive(Clone, Copy)]
 pub(super) struct RollCall {
@@ -31,24 +29,12 @@ impl RollCall {
     }
 
     /// The nodes that have answered with a running worker, once all in service have answered.
-    /// One whose role lets it own sessions must also reach the peers.
-    pub(super) fn present(self, view: &View, verdict: &Verdict) -> Option<Vec<NodeId>> {
+    pub(super) fn present(self, view: &View) -> Option<Vec<NodeId>> {
         let answer = |node| view.followers.ack(node).filter(|ack| ack.echo > self.began);
+        let is_present = |&node: &NodeId| answer(node).is_some_and(|ack| ack.is_worker_running);
         let map = &view.state.map;
-        map.in_service()
-            .all(|node| answer(node).is_some())
-            .then(|| {
-                let is_present = |&node: &NodeId| {
-                    answer(node).is_some_and(|ack| {
-                        let fault = verdict.suspects.get(&node);
-                        let reaches_peers = !ack.peer_paths.contains(&PeerPath::NoCarrier)
-                            && fault.is_none_or(|it| it.role() != Role::NoSessions);
-                        ack.is_worker_running
-                            && (reaches_peers || map.role(node) >= Role::NoSessions)
-                    })
-                };
-                map.nodes.keys().copied().filter(is_present).collect()
-            })
+        (map.in_service().all(|node| answer(node).is_some()))
+            .then(|| map.nodes.keys().copied().filter(is_present).collect())
     }
 }
 
@@ -58,14 +44,14 @@ pub(super) struct Releases(BTreeMap<Incarnation, RollCall>);
 
 impl Releases {
     /// A roll call that finds too few nodes is held again. A leader hands over before it goes.
-    pub(super) fn next(&mut self, view: &View, verdict: &Verdict) -> Option<Command> {
+    pub(super) fn next(&mut self, view: &View) -> Option<Command> {
         let before = std::mem::take(&mut self.0);
         let waiting = view.state.awaiting_release();
         let mut release = None;
         for (node, leaver) in waiting.filter(|&(node, _)| node != view.local.node) {
             let call = before.get(&leaver).copied();
             let call = call.unwrap_or_else(|| RollCall::begin(view));
-            match call.present(view, verdict) {
+            match call.present(view) {
                 None => _ = self.0.insert(leaver, call),
                 Some(present) if view.state.may_release(node, leaver, &present) => {
                     release = Some(Command::LetGo {

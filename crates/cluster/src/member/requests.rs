@@ -12,6 +12,7 @@ use ids::{MapVersion, NodeId, Tenure};
 
 use crate::api::Output;
 use crate::change::{Change, Refusal, Ticket};
+use crate::load::Load;
 use crate::local::Local;
 use crate::message::Message;
 use crate::safety::state::{Declaration, Piece, Proposal, State, Submission, Synced};
@@ -34,6 +35,8 @@ pub(crate) struct Requests {
     synced: BTreeMap<Synced, bool>,
     /// Likewise, with at most one for each slot and content.
     declarations: BTreeMap<Declaration, bool>,
+    /// Sent once, as the worker soon says it again.
+    pub(crate) load: Option<Load>,
     /// Sent one at a time, so that they take effect in order. Each expires.
     submissions: VecDeque<PendingSubmission>,
     /// The term of the leader that has what was sent.
@@ -306,6 +309,9 @@ impl Requests {
         let unsent = take_unsent(&mut self.synced);
         if !unsent.is_empty() {
             return Some((Message::Synced(unsent), Bytes::new()));
+        }
+        if let Some(load) = self.load.take() {
+            return Some((Message::Load(load), Bytes::new()));
         }
         let first = self
             .submissions

@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use stratus_cluster::{
-    Content, Declaration, Epoch, Event, Holder, LogIndex, Map, MapVersion, NodeId, PeerPath,
-    PeerPaths, Progress, Request, SlotId, Tenure,
+    Content, Declaration, Epoch, Event, Footprint, Holder, Load, LogIndex, Map, MapVersion, NodeId,
+    NodeLoad, PeerPath, PeerPaths, Progress, Request, SlotId, Tenure,
 };
 
 pub(crate) const TICK: Duration = Duration::from_millis(20);
@@ -35,6 +35,38 @@ pub(crate) struct Health {
     pub(crate) waiting_for: Vec<NodeId>,
     pub(crate) oldest_cursor: Option<LogIndex>,
     pub(crate) longest_hold_time: u16,
+    pub(crate) table: Option<Table>,
+}
+
+/// Routes that are spread evenly over the slots and the shards.
+#[derive(Clone, Copy)]
+pub(crate) struct Table {
+    pub(crate) room_bytes: u64,
+    pub(crate) slot: Footprint,
+    pub(crate) shard_bytes: u64,
+}
+
+impl Table {
+    fn load(self, me: NodeId, map: &Map) -> Load {
+        let shard_count = map.shards.iter().filter(|it| it.owner == me).count();
+        let shards = Footprint {
+            bytes: self.shard_bytes * shard_count as u64,
+            oversized_bytes: 0,
+        };
+        let owned = (0..)
+            .map(SlotId)
+            .zip(&map.slots)
+            .filter(|(_, it)| it.owner == me);
+        Load {
+            node: NodeLoad {
+                room_bytes: self.room_bytes,
+                loc_rib: Footprint::default(),
+                shards,
+                shard_count,
+            },
+            slots: owned.map(|(slot, _)| (slot, self.slot)).collect(),
+        }
+    }
 }
 
 impl Health {
@@ -67,6 +99,7 @@ pub(crate) struct Worker {
     undeclared: Vec<Declaration>,
     applied: LogIndex,
     unapplied: VecDeque<(Instant, LogIndex)>,
+    me: Option<NodeId>,
     tenure: Option<Tenure>,
     proposed: u64,
     decided: u64,
@@ -125,7 +158,7 @@ impl Worker {
                     .insert(key, before.get(&key).copied().unwrap_or(due));
             }
         }
-        self.map = Some(map);
+        (self.me, self.map) = (Some(me), Some(map));
     }
 
     pub(crate) fn undecided(&self) -> u64 {
@@ -163,6 +196,9 @@ impl Worker {
             linked: Vec::from_iter(self.map.iter().flat_map(|map| map.nodes.keys().copied())),
             peer_paths: self.health.peer_paths(),
         })];
+        if let (Some(table), Some(me), Some(map)) = (self.health.table, self.me, &self.map) {
+            requests.push(Request::Load(table.load(me, map)));
+        }
         let generation = self.map.as_ref().map_or(0, |map| map.generation);
         requests.extend(
             self.undeclared

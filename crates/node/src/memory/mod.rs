@@ -6,6 +6,7 @@
 //! whichever node that is. `tombstones` bounds what is kept for clients that are behind, and
 //! `ranges` what one address after another can take.
 
+mod load;
 mod payers;
 mod ranges;
 #[cfg(test)]
@@ -63,6 +64,7 @@ pub(crate) struct Memory {
     /// It had yet to free some paths of the shards that it had given up.
     is_freeing: bool,
     has_warned: bool,
+    told: load::Told,
 }
 
 struct Eviction {
@@ -100,6 +102,7 @@ impl Memory {
             work: [0; 2],
             is_freeing: false,
             has_warned: false,
+            told: load::Told::default(),
         }
     }
 

@@ -2,32 +2,34 @@
 
 use std::time::Instant;
 
-use cluster::{PeerPath, PeerPaths};
-use config::Config;
+use cluster::{NodeId, PeerPath, PeerPaths};
 
 use super::announcer::Announcer;
 use super::door::Door;
 use super::probes::Reach;
+use crate::view::View;
 
 /// What the carrier, ARP and the uplinks say. Until there is a configuration, only the carrier is known.
 pub(crate) fn peer_paths(
     has_carrier: bool,
-    configured: Option<(&Door, &Config)>,
+    configured: Option<(&Door, &View)>,
     announcer: &Announcer,
     now: Instant,
 ) -> PeerPaths {
     [true, false].map(|is_ipv4| {
-        let Some((door, config)) = configured else {
+        let Some((door, View { config, me, .. })) = configured else {
             return if has_carrier {
                 PeerPath::Unused
             } else {
                 PeerPath::NoCarrier
             };
         };
+        let own = config.nodes.iter().find(|it| NodeId::of(&it.name) == *me);
         let mut addresses = config.router.addresses.iter();
         match addresses.find(|address| address.is_ipv4() == is_ipv4) {
             None => PeerPath::Unused,
             Some(_) if !has_carrier => PeerPath::NoCarrier,
+            Some(_) if own.is_some_and(|it| config.lacks_gateway(it, is_ipv4)) => PeerPath::Down,
             Some(&service) if door.is_gateway_silent(service) => PeerPath::Down,
             Some(&service) if !announcer.hears_router(service, now) => PeerPath::Down,
             Some(_) => PeerPath::Up,

@@ -92,6 +92,10 @@ fn unaccounted(poll: &Poll<(Stats, Option<Share>)>, map: &Map) -> Vec<String> {
 fn describe(view: &View) -> Cluster {
     let (map, redundancy) = (&view.map, &view.status.redundancy);
     let with_plans = |&id: &NodeId| Node {
+        fault: (map.nodes[&id]
+            .fault
+            .or(redundancy.cut_off.get(&id).copied()))
+        .map(|it| it.to_string()),
         link: (view.status.links.iter().find(|(from, _)| *from == id)).map(|(_, it)| Link {
             loss_percent: it.loss() * 100.0,
             round_trip_ms: it.round_trip().as_secs_f64() * 1000.0,
@@ -149,9 +153,6 @@ pub(super) async fn drain(
     Path(name): Path<String>,
     Query(asked): Query<Force>,
 ) -> Reply<Cluster> {
-    if !asked.force {
-        api.check_room(|node| node == NodeId::of(&name)).await?;
-    }
     change(&api, Change::Drain(NodeId::of(&name)), asked.force).await
 }
 

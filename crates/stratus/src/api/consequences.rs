@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Instant;
 
-use cluster::{NodeId, NodeState, SLOTS, SlotId, slot_of};
+use cluster::{NodeId, SLOTS, SlotId, slot_of};
 use config::{Config, Diff, Reset};
 use ipnet::IpNet;
 use node::observe::{PeerInfo, Stats};
@@ -38,22 +38,6 @@ impl Api {
         (diff.resets).extend(peers.iter().filter_map(|peer| unfit(old, new, peer)));
         diff.resets.sort_by_key(|reset| reset.peers);
         Ok(diff)
-    }
-
-    /// Refuses to move the work of the nodes that `go` to others that have no room for it.
-    pub(super) async fn check_room(&self, go: impl Fn(NodeId) -> bool) -> Result<(), Failure> {
-        let (map, mut staying, mut going) = (self.view().await?.map, Vec::new(), Vec::new());
-        let is_up = |node| map.state(node) == NodeState::Up;
-        if !map.in_service().any(|node| go(node) && is_up(node)) {
-            return Ok(());
-        }
-        for (node, stats) in self.all_stats().await? {
-            match go(node) || !is_up(node) {
-                true => going.push(stats),
-                false => staying.push(stats),
-            }
-        }
-        forecast::why_too_few(&staying, &going).map_or(Ok(()), |it| Err(Failure::conflict(it)))
     }
 
     /// Of the nodes that answer, which is near enough for a forecast.

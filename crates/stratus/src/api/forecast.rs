@@ -1,9 +1,9 @@
-//! Whether a command would leave a node short of memory for routes, so that peers may be closed (P7).
+//! Whether a change of the configuration would leave a node short of memory for routes, so that peers may be closed (P7).
 //!
 //! Nothing can be tried beforehand, so both answers are estimates from what the nodes hold now.
 
 use config::{Config, Footprint};
-use node::observe::{MemoryStats, Stats};
+use node::observe::Stats;
 
 /// So many nodes hold each Adj-RIB-In, if there are as many.
 const COPIES: usize = 3;
@@ -44,30 +44,6 @@ pub(super) fn may_outgrow(new: &Config, nodes: &[Stats]) -> bool {
     let growth_bytes = growth_bytes + u64::from(is_ranked) * ranked_bytes;
     let mut memories = nodes.iter().map(|it| &it.memory);
     memories.any(|it| it.routes_bytes() + growth_bytes > it.routes_budget_bytes / 2)
-}
-
-/// Why `staying` cannot take the work of `going`, if they cannot. Peers that add routes are closed
-/// from seven eighths on, however few they add.
-pub(super) fn why_too_few(staying: &[Stats], going: &[Stats]) -> Option<String> {
-    let all = || staying.iter().chain(going).map(|it| &it.memory);
-    let copies = |nodes: usize| nodes.clamp(1, COPIES) as u64;
-    let received: u64 = all().map(|it| it.adj_ribs_in_bytes).sum();
-    let placed = received * copies(staying.len()) / copies(all().count())
-        + (all().map(|it| it.shards_bytes + it.session_buffers_bytes)).sum::<u64>();
-    // The node that has most now is taken to get most.
-    let own = |it: &MemoryStats| it.routes_bytes() - it.loc_rib_bytes;
-    let kept: u64 = staying.iter().map(|it| own(&it.memory)).sum();
-    let percent = |Stats { memory, .. }: &Stats| {
-        let bytes = memory.loc_rib_bytes + own(memory) * (1000 * placed / kept.max(1)) / 1000;
-        100 * bytes / memory.routes_budget_bytes.max(1)
-    };
-    let percent = staying.iter().map(percent).max()?;
-    (!going.is_empty() && 8 * percent > 700).then(|| {
-        format!(
-            "routes would take about {percent}% of their share of the other nodes' memory, and \
-             peers would be closed; raise `memory.budget_mib` first, or force it"
-        )
-    })
 }
 
 /// The least room that any of the `nodes` has for a change, and its budget, which is that of `new` if that is
@@ -232,14 +208,5 @@ mod tests {
         assert_eq!(why_too_long_for(6 << 20, 256 << 20, 1 << 20), None);
         assert_eq!(why_too_long_for(3 << 20, 256 << 20, 50 << 20), None);
         assert!(why_too_long_for(8 << 20, 256 << 20, 0).is_some());
-    }
-
-    #[test]
-    fn a_node_may_not_go_if_the_others_have_no_room_for_its_routes() {
-        for (nodes, share_mb, is_refused) in [(5, 140, false), (5, 130, true), (3, 200, false)] {
-            let nodes = cluster(nodes, 1_000_000, share_mb);
-            assert_eq!(why_too_few(&nodes[1..], &nodes[..1]).is_some(), is_refused);
-            assert_eq!(why_too_few(&nodes, &[]), None);
-        }
     }
 }

@@ -202,7 +202,13 @@ async fn a_drained_node_that_is_down_with_the_last_copies_is_not_to_be_stopped()
     let slot = map.slot(::cluster::slot_of(super::bench::PEER)).unwrap();
     assert!(!slot.reserves.is_empty());
     for n in (0..7).filter(|&n| slot.involves(id(n))) {
-        let cluster = bench.serve(drain(api.clone(), n)).await.unwrap();
+        assert!(error(bench.serve(drain(api.clone(), n)).await).contains("last copies"));
+        let forced = cluster::drain(
+            api.clone(),
+            Path(format!("n{n}")),
+            Query(Force { force: true }),
+        );
+        let cluster = bench.serve(forced).await.unwrap();
         let node = &cluster.nodes[n];
         assert_eq!(node.state, "down");
         assert!(node.why_not_to_stop().unwrap().contains("last copies"));

@@ -3,9 +3,12 @@
 //! A command may be committed late, twice, or by another leader than the one that wrote it. So each
 //! names the tenure, epoch or incarnation that it was meant for, and does nothing if that has passed.
 
+use std::collections::BTreeMap;
+
 use ids::{Epoch, Incarnation, LogIndex, MapVersion, NodeId, SlotId, Tenure};
 use serde::{Deserialize, Serialize};
 
+use super::reports::Report;
 use crate::change::{Change, Ticket};
 use crate::health::Fault;
 use crate::map::{Content, Holder, Map};
@@ -56,6 +59,19 @@ pub(crate) enum Command {
     Secret(Secret),
     /// A majority has saved the last secret.
     SecretSaved,
+    Report(Report),
+    /// For how many seconds each of these waits has lasted. All others are over.
+    Waited(BTreeMap<Wait, u64>),
+}
+
+/// What the leader gives a long time to return.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(crate) enum Wait {
+    /// Any copy of the slots that lost their owner in this entry. A reserve that replaces the owner
+    /// left in the same entry, so the wait does not begin again.
+    Copy(LogIndex),
+    /// Any node with a whole Loc-RIB.
+    Table,
 }
 
 impl Command {

@@ -4,17 +4,23 @@
 //! those before it in the log. A node that is drained, removed or let go counts as gone from then
 //! on, whether or not it has stopped: somebody has been told that it may.
 //!
+//! The others must keep the majority, and the [`Forecast`] must find that they can carry its work.
+//! The same two say how many failures the cluster can take.
+//!
 //! A process that asks to leave goes through three stages. It *waits*, and serves on, while the
-//! others could not keep the majority. It *drains* while they could, and waits again if that changes.
+//! others could not do without it. It *drains* while they could, and waits again if that changes.
 //! It is *released* once it holds nothing, and the leader has just heard from enough of the others.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Deref;
+use std::sync::{Arc, LazyLock};
 
 use ids::{Incarnation, NodeId};
 
-use super::State;
+use super::forecast::{Forecast, Stage};
 use super::layout::COPIES;
-use crate::health::Role;
+use super::{Grade, NodeDetails, State};
+use crate::health::{Fault, Role};
 use crate::map::{Map, NodeState, Slot};
 
 impl State {
@@ -29,7 +35,8 @@ impl State {
         }
         queue.sort();
         for (_, id) in queue {
-            let can_go = self.can_spare(map, id, |other| can_stand_in(map, other, id));
+            let can_go = self.can_spare(map, id, |other| map.tenure(other).is_some())
+                && self.harm_without(map, id, |_| true).is_none();
             map.nodes.entry(id).and_modify(|it| it.draining |= can_go);
         }
     }
@@ -71,22 +78,56 @@ impl State {
     }
 
     /// Why the cluster cannot do without `node`, if it cannot.
-    pub(super) fn why_needed(
+    pub(crate) fn why_needed(
         &self,
         map: &Map,
         node: NodeId,
         is_well: impl Fn(NodeId) -> bool,
     ) -> Option<String> {
-        let is_well = |other| can_stand_in(map, other, node) && is_well(other);
-        if self.can_spare(map, node, is_well) {
-            return None;
-        }
         let name = &map.nodes.get(&node)?.name;
-        let others = map.nodes.keys().copied().filter(|&other| other != node);
-        Some(format!(
-            "without {name} there would be no majority, and every session would end ({})",
-            absences(map, others, is_well)
-        ))
+        let is_well = |other| map.tenure(other).is_some() && is_well(other);
+        if map.tenure(node).is_none() && map.slots.iter().any(|slot| slot.involves(node)) {
+            return Some(format!(
+                "{name} is down, and may have the last copies of some sessions until it is back \
+                 or they have been given up"
+            ));
+        }
+        if !self.can_spare(map, node, is_well) {
+            let others = map.nodes.keys().copied().filter(|&other| other != node);
+            return Some(format!(
+                "without {name} there would be no majority, and every session would end ({})",
+                absences(map, others, is_well)
+            ));
+        }
+        let harm = self.harm_without(map, node, is_well)?;
+        Some(format!("without {name} {harm}"))
+    }
+
+    /// What it would cost to move the work of `node` to those that are well.
+    fn harm_without(
+        &self,
+        map: &Map,
+        node: NodeId,
+        is_well: impl Fn(NodeId) -> bool,
+    ) -> Option<String> {
+        map.tenure(node).filter(|_| !map.is_draining(node))?;
+        let stage = match self.map.is_draining(node) {
+            true => Stage::Begun,
+            false => Stage::Planned,
+        };
+        self.harm(map, map, |it| it == node || !is_well(it), stage)
+    }
+
+    /// What it would cost to change from `map` to `new`, while the nodes that `go` take no work.
+    pub(super) fn harm(
+        &self,
+        map: &Map,
+        new: &Map,
+        go: impl Fn(NodeId) -> bool,
+        stage: Stage,
+    ) -> Option<String> {
+        let before = Forecast::of(map, &self.reports, |_| false)?;
+        Forecast::of(new, &self.reports, go)?.harm(&before, new, &self.reports, stage)
     }
 
     /// How many of the nodes that `count` could go before the log stops, or leases do.
@@ -99,7 +140,7 @@ impl State {
         for_the_log.min(filled as isize - configured.len().div_ceil(2) as isize)
     }
 
-    pub(crate) fn redundancy(&self) -> Redundancy {
+    fn redundancy(&self) -> Redundancy {
         let map = &*self.map;
         let serves = |node| map.tenure(node).is_some() && !self.is_released(node);
         let copies = |slot: &Slot| slot.copies().filter(|&node| serves(node)).count();
@@ -107,28 +148,63 @@ impl State {
         let spare_votes = usize::try_from(self.spare_votes(map, serves)).unwrap_or(0);
         let reason = |&node| Some((node, self.why_needed(map, node, |_| true)?));
         let leaving = (self.details.iter()).filter(|(_, it)| it.asked_to_leave.is_some());
-        let reaching_peers =
-            (map.in_service()).filter(|&it| serves(it) && map.role(it) < Role::NoSessions);
-        let fewest = fewest_copies.min(reaching_peers.count());
+        let cut_off = BTreeMap::from_iter(
+            map.in_service()
+                .filter_map(|it| Some((it, self.shortfall(it)?))),
+        );
         Redundancy {
             degraded: !map
                 .settings
                 .node_ids()
                 .all(|it| serves(it) && map.role(it) == Role::Full)
+                || !cut_off.is_empty()
                 || fewest_copies < COPIES.min(map.settings.nodes.len()),
-            failures_tolerated: spare_votes.min(fewest.saturating_sub(1)),
+            failures_tolerated: self
+                .harmless_failures(spare_votes.min(fewest_copies.saturating_sub(1))),
             needed: BTreeMap::from_iter(map.nodes.keys().filter_map(reason)),
             leaving: leaving.map(|(&node, _)| node).collect(),
+            cut_off,
         }
     }
-}
 
-/// Whether `other` can do all that `node` does for the peers.
-fn can_stand_in(map: &Map, other: NodeId, node: NodeId) -> bool {
-    match map.role(other) {
-        Role::Full | Role::NoDoors => true,
-        Role::NoSessions => map.role(node) >= Role::NoSessions,
-        Role::OutOfService => false,
+    /// How `node` reaches the peers worse than another in service does.
+    fn shortfall(&self, node: NodeId) -> Option<Fault> {
+        let own = self.reports.grades(node);
+        let is_worse =
+            |&ip: &usize| (self.map.in_service()).any(|it| self.reports.grades(it)[ip] > own[ip]);
+        Some(
+            match (0..own.len()).filter(is_worse).map(|ip| own[ip]).min()? {
+                Grade::Nothing => Fault::PeersUnreachable,
+                _ => Fault::NoIngress,
+            },
+        )
+    }
+
+    /// How many nodes, up to `most`, can fail together and leave work that the others can carry.
+    fn harmless_failures(&self, most: usize) -> usize {
+        let (map, reports) = (&*self.map, &*self.reports);
+        let Some(before) = Forecast::of(map, reports, |_| false) else {
+            return 0;
+        };
+        let is_harmless = |failed: &Vec<NodeId>| {
+            let after = Forecast::of(map, reports, |it| failed.contains(&it));
+            after.is_some_and(|it| it.harm(&before, map, reports, Stage::Begun).is_none())
+        };
+        let mut sets = vec![Vec::new()];
+        let with_one_more = |set: Vec<NodeId>| {
+            let last = set.last().copied();
+            let later = map.in_service().filter(move |&it| Some(it) > last);
+            later.map(move |it| [&set[..], &[it]].concat())
+        };
+        let holds = |_: &usize| {
+            sets = Vec::from_iter(
+                std::mem::take(&mut sets)
+                    .into_iter()
+                    .flat_map(with_one_more),
+            );
+            sets.iter().all(is_harmless)
+        };
+        (0..most).take_while(holds).count()
     }
 }
 
@@ -160,7 +236,7 @@ pub(super) fn absences(
 /// What the cluster can still lose.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Redundancy {
-    /// A configured node is out of service or has a limited role, or some slot lacks a copy.
+    /// A configured node is out of service or reaches the peers worse than another, or some slot lacks a copy.
     pub degraded: bool,
     /// How many more nodes, whichever they are, may fail at once with no session lost.
     pub failures_tolerated: usize,
@@ -168,4 +244,46 @@ pub struct Redundancy {
     pub needed: BTreeMap<NodeId, String>,
     /// The nodes whose process has asked to leave.
     pub leaving: BTreeSet<NodeId>,
+    /// The nodes in service that reach the peers worse than another, whether or not a remedy helps.
+    pub cut_off: BTreeMap<NodeId, Fault>,
+}
+
+/// A [`Redundancy`] that whoever first reads it works out. Sixteen nodes can fail in so many ways
+/// that this would make the member's heartbeats late.
+#[derive(Clone, Debug)]
+pub struct LazyRedundancy(Arc<LazyLock<Redundancy, Box<dyn FnOnce() -> Redundancy + Send>>>);
+
+impl LazyRedundancy {
+    pub(crate) fn of(state: &State) -> LazyRedundancy {
+        let without_draft =
+            |(&node, it): (_, &NodeDetails)| (node, NodeDetails { draft: None, ..*it });
+        let state = State {
+            map: state.map.clone(),
+            roster: state.roster.clone(),
+            details: state.details.iter().map(without_draft).collect(),
+            reports: state.reports.clone(),
+            waits: Default::default(),
+            lost: Default::default(),
+            secrets: Default::default(),
+            lineage: state.lineage.clone(),
+            ..*state
+        };
+        LazyRedundancy(Arc::new(LazyLock::new(Box::new(move || {
+            state.redundancy()
+        }))))
+    }
+}
+
+impl Default for LazyRedundancy {
+    fn default() -> LazyRedundancy {
+        LazyRedundancy(Arc::new(LazyLock::new(Box::new(Redundancy::default))))
+    }
+}
+
+impl Deref for LazyRedundancy {
+    type Target = Redundancy;
+
+    fn deref(&self) -> &Redundancy {
+        &self.0
+    }
 }

@@ -781,3 +781,27 @@ fn small_floods_do_not_add_up_between_copies_of_the_loc_rib() {
     }
     assert!(node.used_bytes() <= 100 * MIB, "bug 205");
 }
+
+#[test]
+fn work_that_the_cluster_expects_to_fit_closes_nobody() {
+    for (ordinary, oversized) in (0..100).flat_map(|it| (0..60).map(move |other| (it, other))) {
+        let (bytes, oversized_bytes) = ((ordinary + oversized) * MIB, oversized * MIB);
+        let footprint = cluster::Footprint {
+            bytes: bytes as u64,
+            oversized_bytes: oversized_bytes as u64,
+        };
+        let mut node = Node::default();
+        (node.charge(1).placed, node.is_taking_on_work) = (
+            Weight {
+                bytes,
+                oversized_bytes,
+            },
+            true,
+        );
+        node.review();
+        assert!(
+            node.closed.is_empty() || !footprint.fits(100 * MIB as u64),
+            "{footprint:?}"
+        );
+    }
+}

@@ -237,3 +237,23 @@ async fn what_a_command_confirms_lasts_and_what_it_refuses_never_happens() {
         tell(seed).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_would_lack_a_gateway_is_refused() {
+    let mut bench = Bench::running(3).await;
+    let text = file(3).replace(
+        "'eth0'",
+        "'eth0'\nsteering.gateways = ['192.0.2.254', '2001:db8::fe']",
+    ) + "[group.g]\nrole = 'client'\n[[peer]]\naddress = '2001:db8:1::1'\ngroup = 'g'\n";
+    let text = text.replace("['192.0.2.1']", "['192.0.2.1', '2001:db8::1']");
+    bench.serve(apply(bench.api(0), &text, None)).await.unwrap();
+    let slip = text.replace("name = 'n1'", "name = 'n1'\ngateways = ['192.0.2.254']");
+    assert!(
+        error(bench.serve(apply(bench.api(0), &slip, None)).await)
+            .contains("n1 has no IPv6 gateway")
+    );
+    let node = json!({"name": "n3", "address": "10.0.0.3:7179", "gateways": ["192.0.2.254"]});
+    let added = settings::add_node(bench.api(0), Json(from_value(node).unwrap()));
+    assert!(error(bench.serve(added).await).contains("n3 has no IPv6 gateway"));
+    assert_eq!(bench.status(0).map.unwrap().settings_version, 2);
+}

@@ -1,0 +1,42 @@
+//! Keeps the log's picture of the nodes' paths and memory current, as departures are judged by it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use ids::NodeId;
+
+use super::view::View;
+use crate::load::Load;
+use crate::safety::state::{Command, Grade, Report};
+use crate::timing::clock::Moment;
+
+/// Loads can change all the time, and must leave the log to other commands.
+const LOADS_EVERY: Duration = Duration::from_millis(250);
+
+#[derive(Default)]
+pub(super) struct Reporter {
+    loads: BTreeMap<NodeId, Load>,
+    next_loads: Moment,
+}
+
+impl Reporter {
+    pub(super) fn add_load(&mut self, from: NodeId, load: Load) {
+        self.loads.insert(from, load);
+    }
+
+    pub(super) fn next(&mut self, view: &View) -> Option<Command> {
+        let (state, now) = (view.state, view.local.now());
+        let changed = |node| {
+            let grades = Grade::of(view.followers.ack(node)?.peer_paths);
+            (grades != state.reports.grades(node)).then_some((node, grades))
+        };
+        let grades = Vec::from_iter(state.map.in_service().filter_map(changed));
+        let mut loads = Vec::new();
+        if now >= self.next_loads && !self.loads.is_empty() {
+            loads.extend(std::mem::take(&mut self.loads));
+            self.next_loads = now + LOADS_EVERY;
+        }
+        (!grades.is_empty() || !loads.is_empty())
+            .then_some(Command::Report(Report { grades, loads }))
+    }
+}

@@ -1,0 +1,77 @@
+//! What routes take of a node's memory, in the parts that can move.
+
+use std::iter::Sum;
+use std::ops::Add;
+
+use ids::SlotId;
+use serde::{Deserialize, Serialize};
+
+/// Some of a node's share for routes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Footprint {
+    /// All of it.
+    pub bytes: u64,
+    /// The part that is oversized attributes.
+    pub oversized_bytes: u64,
+}
+
+impl Footprint {
+    /// Whether a node with so much room can hold this. Oversized attributes may take half of what the
+    /// other routes leave, and from seven eighths on peers are closed for adding routes, however few.
+    pub fn fits(self, room_bytes: u64) -> bool {
+        let ordinary_bytes = self.bytes.saturating_sub(self.oversized_bytes);
+        ordinary_bytes <= room_bytes / 8 * 7
+            && self.oversized_bytes <= (room_bytes - ordinary_bytes) / 2
+    }
+
+    pub(crate) fn scaled(self, times: usize, over: usize) -> Footprint {
+        let scale = |bytes: u64| bytes.saturating_mul(times as u64) / over.max(1) as u64;
+        Footprint {
+            bytes: scale(self.bytes),
+            oversized_bytes: scale(self.oversized_bytes),
+        }
+    }
+
+    pub(crate) fn distance(self, other: Footprint) -> u64 {
+        (self.bytes.abs_diff(other.bytes)).max(self.oversized_bytes.abs_diff(other.oversized_bytes))
+    }
+}
+
+impl Add for Footprint {
+    type Output = Footprint;
+
+    fn add(self, other: Footprint) -> Footprint {
+        Footprint {
+            bytes: self.bytes.saturating_add(other.bytes),
+            oversized_bytes: self.oversized_bytes.saturating_add(other.oversized_bytes),
+        }
+    }
+}
+
+impl Sum for Footprint {
+    fn sum<I: Iterator<Item = Footprint>>(all: I) -> Footprint {
+        all.fold(Footprint::default(), Add::add)
+    }
+}
+
+/// A worker's account of its memory.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Load {
+    /// All but the slots.
+    pub node: NodeLoad,
+    /// Each slot that it owns, with what one copy takes.
+    pub slots: Vec<(SlotId, Footprint)>,
+}
+
+/// The part of a [`Load`] that the log keeps by node.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct NodeLoad {
+    /// The share of its budget that is for routes.
+    pub room_bytes: u64,
+    /// The Loc-RIB, which every node has.
+    pub loc_rib: Footprint,
+    /// All its shards together.
+    pub shards: Footprint,
+    /// How many those are.
+    pub shard_count: usize,
+}

@@ -1,0 +1,185 @@
+//! What would become of the sessions without some nodes.
+//!
+//! The [`Layout`] that places the work is run twice, with those nodes and without them, and the two
+//! outcomes are held against what the nodes have [reported](super::reports). Only what gets worse
+//! counts, so trouble that a departure does not add to keeps no node from going.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ids::NodeId;
+
+use super::layout::{Balance, Layout, Work};
+use super::reports::{Grade, Reports};
+use crate::health::Role;
+use crate::load::Footprint;
+use crate::map::{Holder, Map};
+
+/// The reports may be off by a node's room divided by this.
+const MARGIN: u64 = 32;
+
+/// The respects in which nodes are graded: the two IP versions, and the role.
+const PEERS: [&str; 3] = ["the IPv4 peers", "the IPv6 peers", "the peers"];
+
+/// Whether the work has yet to begin moving. Once it has, it is not turned back for the margin alone.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Stage {
+    Planned,
+    Begun,
+}
+
+/// How the sessions would fare once all work is where the layout wants it.
+pub(super) struct Forecast {
+    /// By respect: the best grade of any node that may be given work.
+    best: [Grade; 3],
+    /// Likewise, for each place at which packets enter: every door, or the racks together.
+    entrances: Vec<[Grade; 3]>,
+    /// Likewise, of the copies of each slot. Any of them can send for its sessions.
+    senders: Vec<[Grade; 3]>,
+    /// The most that each node would hold, also on the way there.
+    peaks: BTreeMap<NodeId, Footprint>,
+}
+
+impl Forecast {
+    /// With the nodes that `go` drained. None if no node is in service.
+    pub(super) fn of(
+        map: &Map,
+        reports: &Reports,
+        go: impl Fn(NodeId) -> bool,
+    ) -> Option<Forecast> {
+        let mut map = map.clone();
+        (map.nodes.iter_mut()).for_each(|(&id, node)| node.draining |= go(id));
+        let layout = Layout::of(&map)?;
+        let peaks = place(&mut map, &layout, reports);
+        let grades =
+            BTreeMap::from_iter(map.in_service().map(|it| (it, grades(&map, reports, it))));
+        let best = |nodes: &mut dyn Iterator<Item = NodeId>| {
+            let all = nodes.filter_map(|it| grades.get(&it));
+            all.fold([Grade::Nothing; 3], |best, it| {
+                [0, 1, 2].map(|at| best[at].max(it[at]))
+            })
+        };
+        let doors = Vec::from_iter(map.doors.iter().map(|&holder| vec![holder]));
+        let doors = layout.assign(Work::Doors, &doors, Balance::Even);
+        let entrances = match doors.is_empty() {
+            true => vec![best(
+                &mut map.in_service().filter(|&it| map.attracts_traffic(it)),
+            )],
+            false => Vec::from_iter(doors.iter().map(|&it| best(&mut [it].into_iter()))),
+        };
+        let senders =
+            (map.slots.iter()).map(|it| best(&mut it.copies()).map(|it| it.min(Grade::Sends)));
+        Some(Forecast {
+            best: best(&mut map.in_service().filter(|&it| layout.is_active(it))),
+            entrances,
+            senders: senders.collect(),
+            peaks,
+        })
+    }
+
+    /// Why sessions may end in this one, that would not in the one `before`.
+    pub(super) fn harm(
+        &self,
+        before: &Forecast,
+        map: &Map,
+        reports: &Reports,
+        stage: Stage,
+    ) -> Option<String> {
+        (self.lost_way(before)).or_else(|| self.lack_of_room(before, map, reports, stage))
+    }
+
+    fn lost_way(&self, before: &Forecast) -> Option<String> {
+        let fall = |now: &[[Grade; 3]], before: &[[Grade; 3]]| {
+            (now.iter().zip(before)).find_map(|(now, before)| {
+                let at = (0..PEERS.len()).find(|&at| now[at] < before[at])?;
+                Some((PEERS[at], now[at]))
+            })
+        };
+        let why = match fall(&[self.best], &[before.best]) {
+            Some((peers, Grade::Nothing)) => format!("no node that takes work would reach {peers}"),
+            Some((peers, _)) => format!("no node that takes work would get the packets of {peers}"),
+            None => match fall(&self.entrances, &before.entrances) {
+                Some((peers, _)) => {
+                    format!("the packets of {peers} would go to a node that may not get them")
+                }
+                None => {
+                    let (peers, _) = fall(&self.senders, &before.senders)?;
+                    format!("some sessions would have no copy on a node that reaches {peers}")
+                }
+            },
+        };
+        Some(why + ", and sessions would end")
+    }
+
+    fn lack_of_room(
+        &self,
+        before: &Forecast,
+        map: &Map,
+        reports: &Reports,
+        stage: Stage,
+    ) -> Option<String> {
+        let short = self.peaks.iter().filter_map(|(node, &peak)| {
+            let room_bytes = reports.nodes.get(node)?.room_bytes;
+            let margin_bytes = u64::from(stage == Stage::Planned) * room_bytes / MARGIN;
+            let grows = before
+                .peaks
+                .get(node)
+                .is_none_or(|it| peak.bytes > it.bytes);
+            let percent = peak.bytes.saturating_mul(100).checked_div(room_bytes)?;
+            (grows && !peak.fits(room_bytes - margin_bytes)).then_some((percent, node, peak))
+        });
+        let (percent, node, peak) = short.max_by_key(|&(percent, ..)| percent)?;
+        let name = &map.nodes.get(node)?.name;
+        let kind = match peak.oversized_bytes > peak.bytes / 8 {
+            true => ", much of it for oversized attributes",
+            false => "",
+        };
+        Some(format!(
+            "routes would take about {percent}% of their share of the memory of {name}{kind}, and \
+             peers would be closed unless `memory.budget_mib` is raised"
+        ))
+    }
+}
+
+fn grades(map: &Map, reports: &Reports, node: NodeId) -> [Grade; 3] {
+    let [ipv4, ipv6] = reports.grades(node);
+    let by_role = match map.role(node) {
+        Role::Full => Grade::SendsAndReceives,
+        Role::NoDoors => Grade::Sends,
+        Role::NoSessions | Role::OutOfService => Grade::Nothing,
+    };
+    [ipv4, ipv6, by_role]
+}
+
+/// Moves the slots as the leader would: first only as it must, and later to even them out. New copies
+/// are made before old ones are dropped, so a node may at some time hold all that it ever has.
+fn place(map: &mut Map, layout: &Layout, reports: &Reports) -> BTreeMap<NodeId, Footprint> {
+    let mut holders = Vec::from_iter(map.slots.iter().map(|it| BTreeSet::from_iter(it.copies())));
+    for balance in [Balance::Lazy, Balance::Even] {
+        let owners = layout.slot_owners(map, balance);
+        for ((slot, owner), holders) in map.slots.iter_mut().zip(owners).zip(&mut holders) {
+            let since = slot.content_since;
+            let standbys = layout.standbys(owner).iter();
+            slot.standbys = standbys.map(|&node| Holder { node, since }).collect();
+            (slot.owner, slot.joiners, slot.reserves) = (owner, Vec::new(), Vec::new());
+            holders.extend(slot.copies());
+        }
+    }
+    let shards = Vec::from_iter(map.shards.iter().map(|it| vec![it.owner]));
+    let shards = layout.assign(Work::Shards, &shards, Balance::Even);
+    // A node that is out of service has last reported on shards that others have now.
+    let loads = || map.in_service().filter_map(|it| reports.nodes.get(&it));
+    let loc_rib = loads().map(|it| it.loc_rib).max_by_key(|it| it.bytes);
+    let weighed = || loads().filter(|it| it.shard_count > 0);
+    let in_shards: Footprint = weighed().map(|it| it.shards).sum();
+    let shard_count = weighed().map(|it| it.shard_count).sum();
+    let peak = |node| {
+        let held = (holders.iter().enumerate()).filter(|(_, it)| it.contains(&node));
+        let own_shards = shards.iter().filter(|&&it| it == node).count();
+        held.map(|(number, _)| reports.slot(number))
+            .sum::<Footprint>()
+            + in_shards.scaled(own_shards, shard_count)
+            + loc_rib.unwrap_or_default()
+    };
+    let active = map.in_service().filter(|&it| layout.is_active(it));
+    active.map(|node| (node, peak(node))).collect()
+}

@@ -1,0 +1,88 @@
+//! What the log has been told of the nodes, so that every member makes the same forecasts.
+
+use std::collections::BTreeMap;
+
+use ids::NodeId;
+use serde::{Deserialize, Serialize};
+
+use crate::health::{PeerPath, PeerPaths};
+use crate::load::{Footprint, Load, NodeLoad};
+use crate::map::Map;
+
+/// A node's load is logged again once it is off by its room divided by this.
+const PRECISION: u64 = 128;
+
+/// What a node can do for the peers of one IP version, the least first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(crate) enum Grade {
+    Nothing,
+    Sends,
+    SendsAndReceives,
+}
+
+impl Grade {
+    pub(crate) fn of(paths: PeerPaths) -> [Grade; 2] {
+        paths.map(|path| match path {
+            // Any peer can raise a suspicion. It counts once it has cost the node its role.
+            PeerPath::Unused | PeerPath::Up | PeerPath::Unheard => Grade::SendsAndReceives,
+            PeerPath::NoIngress => Grade::Sends,
+            PeerPath::Down | PeerPath::NoCarrier => Grade::Nothing,
+        })
+    }
+}
+
+/// What has changed since the last one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Report {
+    pub(crate) grades: Vec<(NodeId, [Grade; 2])>,
+    pub(crate) loads: Vec<(NodeId, Load)>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Reports {
+    grades: BTreeMap<NodeId, [Grade; 2]>,
+    /// They outlast a restart, as the next process will hardly have other room.
+    pub(super) nodes: BTreeMap<NodeId, NodeLoad>,
+    /// By slot, and not by node, so that work which is on the move is counted once.
+    slots: Vec<Footprint>,
+}
+
+impl Reports {
+    pub(super) fn take(&mut self, report: Report, map: &Map) {
+        self.grades.extend(report.grades);
+        self.slots.resize(map.slots.len(), Footprint::default());
+        for (node, load) in report.loads {
+            self.nodes.insert(node, load.node);
+            for (slot, footprint) in load.slots {
+                if map.slot(slot).is_some_and(|it| it.owner == node) {
+                    self.slots[usize::from(slot.0)] = footprint;
+                }
+            }
+        }
+        self.grades.retain(|node, _| map.nodes.contains_key(node));
+        self.nodes.retain(|node, _| map.nodes.contains_key(node));
+    }
+
+    pub(crate) fn grades(&self, node: NodeId) -> [Grade; 2] {
+        (self.grades.get(&node).copied()).unwrap_or([Grade::SendsAndReceives; 2])
+    }
+
+    pub(super) fn slot(&self, number: usize) -> Footprint {
+        self.slots.get(number).copied().unwrap_or_default()
+    }
+
+    /// Whether `load` is far enough from what the log has to be worth an entry.
+    pub(crate) fn is_news(&self, node: NodeId, load: &Load) -> bool {
+        let (logged, now) = (self.nodes.get(&node).copied(), load.node);
+        let logged = logged.unwrap_or_default();
+        let slots = (load.slots.iter()).map(|&(slot, it)| it.distance(self.slot(slot.0.into())));
+        // Shards that only move change nothing.
+        let expected = logged.shards.scaled(now.shard_count, logged.shard_count);
+        let parts = [
+            now.loc_rib.distance(logged.loc_rib),
+            now.shards.distance(expected),
+        ];
+        now.room_bytes != logged.room_bytes
+            || slots.chain(parts).fold(0, u64::saturating_add) > now.room_bytes / PRECISION
+    }
+}

@@ -1,0 +1,203 @@
+//! Departures and failures after which the others would keep the majority, but could not do the work.
+
+use std::collections::BTreeSet;
+
+use rand::Rng;
+use stratus_cluster::{Change, Footprint, Map, NodeId, NodeState, PeerPath, Refusal};
+
+use crate::worker::Table;
+use crate::world::{World, id, ms, settings};
+
+const ROOM_BYTES: u64 = 100 << 20;
+
+#[track_caller]
+fn assert_refused(result: Result<(), Refusal>, why: &str) {
+    assert!(
+        matches!(&result, Err(Refusal::Unsafe(it)) if it.contains(why)),
+        "{result:?}"
+    );
+}
+
+/// No way of making n0 go is accepted, and it keeps its work.
+#[track_caller]
+fn assert_first_is_needed(world: &mut World, why: &str) {
+    let nodes = world.machines.len();
+    assert_eq!(world.status(1).redundancy.failures_tolerated, 0);
+    assert_refused(world.change(1, Change::Drain(id(0))), why);
+    assert_refused(world.configure(1, settings(1..nodes, "fewer")), why);
+    world.change(0, Change::Leave).unwrap();
+    world.run(ms(3000));
+    assert!(world.status(1).redundancy.needed[&id(0)].contains(why));
+    assert!(!world.status(0).drained);
+    assert_eq!(world.map(1).state(id(0)), NodeState::Up);
+}
+
+/// Slots that take so many percent of a node's room, all together.
+fn table(percent: u64, is_oversized: bool) -> Table {
+    let bytes = ROOM_BYTES * percent / 100 / 251;
+    Table {
+        room_bytes: ROOM_BYTES,
+        slot: Footprint {
+            bytes,
+            oversized_bytes: u64::from(is_oversized) * bytes,
+        },
+        shard_bytes: 1000,
+    }
+}
+
+fn loaded(nodes: usize, seed: u64, table: Table) -> World {
+    let mut world = World::running(nodes, seed);
+    (0..nodes).for_each(|node| world.process(node).worker.health.table = Some(table));
+    world.run(ms(1000));
+    world
+}
+
+#[test]
+fn a_drained_node_is_not_counted_on_to_take_a_dead_ones_sessions() {
+    let mut world = World::running(3, 1);
+    world.change(0, Change::Drain(id(2))).unwrap();
+    world.run(ms(3000));
+    assert_eq!(world.status(0).redundancy.failures_tolerated, 1);
+    world.process(1).worker.health.peer_link_down = true;
+    world.run(ms(3000));
+    assert_eq!(world.status(0).redundancy.failures_tolerated, 0);
+}
+
+#[test]
+fn the_only_node_that_gets_the_routers_packets_stays() {
+    let mut world = World::running(3, 2);
+    (1..3).for_each(|node| world.process(node).worker.health.no_ingress = true);
+    world.run(ms(5000));
+    assert_first_is_needed(&mut world, "get the packets of the IPv4 peers");
+    world.process(1).worker.health.no_ingress = false;
+    world.wait("its exit", ms(30_000), |it| it.status(0).drained);
+}
+
+/// The others keep their roles, as most nodes share their fault.
+#[test]
+fn the_only_node_that_reaches_one_ip_version_stays_and_the_others_are_shown() {
+    let mut world = World::running(3, 3);
+    for (node, path) in [PeerPath::Up, PeerPath::Down, PeerPath::Down]
+        .into_iter()
+        .enumerate()
+    {
+        world.process(node).worker.health.ipv6 = path;
+    }
+    world.run(ms(5000));
+    let said = world.status(0).redundancy;
+    assert!(said.degraded && said.cut_off.len() == 2);
+    assert_first_is_needed(&mut world, "reach the IPv6 peers");
+}
+
+#[test]
+fn a_fault_that_all_nodes_share_keeps_none_from_going() {
+    let mut world = World::running(3, 4);
+    (0..3).for_each(|node| world.process(node).worker.health.ipv6 = PeerPath::Down);
+    world.run(ms(3000));
+    assert_eq!(world.status(0).redundancy.failures_tolerated, 1);
+    world.change(1, Change::Drain(id(0))).unwrap();
+}
+
+#[test]
+fn a_node_stays_if_the_others_have_no_room_for_its_routes() {
+    assert_first_is_needed(&mut loaded(4, 5, table(95, false)), "memory");
+    assert_first_is_needed(&mut loaded(4, 5, table(55, true)), "oversized");
+    for table in [table(80, false), table(45, true)] {
+        let mut world = loaded(4, 5, table);
+        assert_eq!(world.status(0).redundancy.failures_tolerated, 1);
+        world.change(1, Change::Drain(id(0))).unwrap();
+    }
+}
+
+#[test]
+fn a_node_that_was_drained_by_force_may_stop_however_full_the_others_are() {
+    let mut world = loaded(4, 6, table(95, false));
+    let now = world.now;
+    world.process(1).member.force(Change::Drain(id(0)), now);
+    world.submit(0, Change::Leave);
+    world.wait("its exit", ms(10_000), |it| it.status(0).drained);
+}
+
+#[test]
+fn of_two_departures_at_once_only_one_passes_if_there_is_room_for_only_one() {
+    for changes in [
+        [Change::Drain(id(3)), Change::Drain(id(4))],
+        [Change::Drain(id(3)), Change::Leave],
+        [Change::Leave, Change::Leave],
+    ] {
+        let mut world = loaded(5, 7, table(92, false));
+        assert_eq!(world.status(0).redundancy.failures_tolerated, 1);
+        (3..)
+            .zip(changes)
+            .for_each(|(node, it)| _ = world.submit(node, it));
+        world.run(ms(10_000));
+        let map = world.map(0);
+        assert_eq!((3..5).filter(|&it| !map.holds_anything(id(it))).count(), 1);
+    }
+}
+
+#[test]
+fn a_drain_that_is_refused_for_a_last_copy_is_not_made() {
+    let mut world = World::running(7, 8);
+    world.run(ms(1000));
+    let map = world.map(0);
+    let copies = Vec::from_iter((0..7).filter(|&it| map.slots[0].involves(id(it))));
+    let other = (0..7).find(|it| !copies.contains(it)).unwrap();
+    world.isolate(&copies);
+    world.run(ms(3000));
+    let last = world.map(other).slots[0].owner;
+    assert_refused(world.change(other, Change::Drain(last)), "last copies");
+    world.heal();
+    world.settle();
+    assert_eq!(world.map(other).state(last), NodeState::Up);
+}
+
+/// Whatever is accepted, the placement that really follows must fit, and keep a way to the peers.
+#[test]
+fn no_departures_that_are_accepted_overfill_a_node_or_lose_the_peers() {
+    let mut departures = 0;
+    for seed in 0..24 {
+        let nodes = 4 + seed as usize % 5;
+        let mut world = World::running(nodes, seed);
+        let percent = world.rng.random_range(15..28) * nodes as u64;
+        let table = table(percent, false);
+        let mut sound = BTreeSet::from([id(0)]);
+        for node in 0..nodes {
+            let is_deaf = node > 0 && seed % 2 == 0 && world.rng.random_bool(0.7);
+            sound.extend((!is_deaf).then_some(id(node)));
+            let health = &mut world.process(node).worker.health;
+            (health.table, health.no_ingress) = (Some(table), is_deaf);
+        }
+        world.run(ms(4000));
+        let held = |map: &Map, node: NodeId| {
+            let slots = map
+                .slots
+                .iter()
+                .filter(|it| it.copies().any(|it| it == node));
+            slots.count() as u64 * table.slot.bytes
+        };
+        let first = world.map(0);
+        for _ in 0..1000 {
+            let (node, other) = (
+                world.rng.random_range(0..nodes),
+                world.rng.random_range(0..nodes),
+            );
+            match world.rng.random_range(0..200) {
+                0 => _ = world.submit(node, Change::Leave),
+                1 | 2 => _ = world.submit(node, Change::Drain(id(other))),
+                _ => {}
+            }
+            world.run(ms(10));
+            let map = world.map(0);
+            assert!(map.doors.iter().all(|it| sound.contains(it)), "seed {seed}");
+            let fits = |it| held(&map, it) <= held(&first, it).max(ROOM_BYTES / 8 * 7);
+            assert!(map.in_service().all(fits), "seed {seed}");
+        }
+        let map = world.map(0);
+        departures += map
+            .in_service()
+            .filter(|&it| !map.holds_anything(it))
+            .count();
+    }
+    assert!(departures >= 12, "{departures}");
+}

@@ -1,0 +1,66 @@
+//! What this node tells the cluster log of its memory, by which departures are judged (P7).
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use cluster::{Footprint, Load, NodeLoad, ShardId, SlotId, slot_of};
+use rib::{LocRib, Shards, Weight};
+
+use super::Memory;
+use crate::view::View;
+
+const TOLD_EVERY: Duration = Duration::from_millis(250);
+
+#[derive(Default)]
+pub(super) struct Told {
+    at: Option<Instant>,
+    /// What the shards took when they were last all whole, and how many they were.
+    shards: (Weight, usize),
+}
+
+impl Memory {
+    /// What the cluster is to be told, if it is time to.
+    pub(crate) fn poll_load(
+        &mut self,
+        shards: &mut Shards,
+        table: &LocRib,
+        view: &View,
+        now: Instant,
+    ) -> Option<Load> {
+        if self.told.at.is_some_and(|at| now < at + TOLD_EVERY) {
+            return None;
+        }
+        let shard_count = ShardId::all().filter(|&it| shards.is_deciding(it)).count();
+        // While shards are read or freed, their number says little of their size.
+        if shard_count == shards.held() && shard_count > 0 && !shards.is_freeing() {
+            self.told.shards = (shards.trim(), shard_count);
+        }
+        self.told.at = Some(now);
+        let held: usize = self.usages.iter().map(|it| it.slots).sum();
+        let buffers = Weight::ordinary(self.stats.session_buffers_bytes as usize / held.max(1));
+        let numbered = (0..).map(SlotId).zip(&view.map.slots);
+        let owned = numbered.filter(|(_, slot)| slot.owner == view.me && held > 0);
+        let mut slots = BTreeMap::from_iter(owned.map(|(slot, _)| (slot, buffers)));
+        for &(peer, weight) in self.usages.iter().flat_map(|it| &it.routes) {
+            slots.entry(slot_of(peer)).and_modify(|it| *it += weight);
+        }
+        let node = NodeLoad {
+            room_bytes: view.budget.routes_bytes as u64,
+            loc_rib: footprint(table.weight()),
+            shards: footprint(self.told.shards.0),
+            shard_count: self.told.shards.1,
+        };
+        let slots = slots.into_iter().map(|(slot, it)| (slot, footprint(it)));
+        Some(Load {
+            node,
+            slots: slots.collect(),
+        })
+    }
+}
+
+fn footprint(weight: Weight) -> Footprint {
+    Footprint {
+        bytes: weight.bytes as u64,
+        oversized_bytes: weight.oversized_bytes as u64,
+    }
+}
