@@ -2,19 +2,16 @@
 
 **Who found it.** A tester of the commands and the API.
 
-**Promise.** docs/guarantees.md P7: "No `stratus` command and no SIGTERM ends a session that it did not name beforehand, unless it is forced." P1: `show cluster` "says how many more failures the cluster can take".
+**How it showed.** Three nodes with doors. The router loses the IP packets that it sends to n1 and n2 (an nftables rule on its port). The cluster copes: it names both ("packets for its doors do not reach it"), n0 has all doors, and all sessions go on. Then `node drain n0`.
+`show cluster` said "degraded, and can take 1 more failure". The drain exits 0 with "n0 holds nothing, and can be stopped", and 12 of 12 sessions end by hold timer.
 
-**Trigger.** Three nodes with doors. The router loses the IP packets that it sends to n1 and n2 (an nftables rule on its port). The cluster copes: it names both ("packets for its doors do not reach it"), n0 has all doors, and all sessions go on. Then `node drain n0`.
+**The cause.** A departure was judged by roles, with rules of its own. But a node without doors counted as a full stand-in, and a fault that most nodes share changes no role.
 
-**Seen.** `show cluster` said "degraded, and can take 1 more failure". The drain exits 0 with "n0 holds nothing, and can be stopped", and 12 of 12 sessions end by hold timer: 2 runs of 2. SIGTERM (`HOW=term`): 10 of 12 (1 run).
-Control (only n1 is hit): no session ended; that drain was refused.
-Under `routed`, with two of three racks' links to the spine losing one direction (`HOW=racks`), the same in 3 runs of 3. There `show cluster` even said "settled, and can take 1 more failure", with no node faulty, beside its `Broken` and `Detoured` lines.
+**The fix.** The leader puts each node's paths to the peers into the log. `Forecast` runs the real layout with the node and without it. In neither IP version, nor by role, may the best node, any door, the racks that announce or the copies of any slot be worse.
+Drain, SIGTERM, removal and `show cluster` all ask it. A node that is worse than another is shown as faulty, also where no remedy helps.
 
-**Cause** (read). `can_stand_in` and `reaching_peers` in `State::redundancy` (crates/cluster/src/safety/state/departures.rs) count `Role::NoDoors` as able to do all that the leaver does, and `Layout::may_do` then gives the doors to "the least unfit".
-Under `routed` the two nodes' roles were not lowered at all, so a fix for `NoDoors` alone leaves that form.
+**The test.** `the_only_node_that_gets_the_routers_packets_stays`, the search `no_departures_that_are_accepted_…`, and the case `drain_to_deaf_doors` with its variants.
 
-**How ordinary.** The same partial fault at two of three nodes, which the cluster survives and reports, and then plain maintenance.
+**The cost.** An entry in the log when a path changes, and version 8 of the protocol. A node without the peers now counts as a vote for a drain, so some are accepted that were refused.
 
-**The fix.** None has been tried yet.
-
-**The test** is the case `drain_to_deaf_doors`, which is expected to fail.
+**What is left.** A fault that no probe sees is known only while its node is on trial. After that, a drain can move a door back there.

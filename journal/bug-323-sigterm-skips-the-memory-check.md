@@ -2,18 +2,15 @@
 
 **Who found it.** A tester of the operator's tools.
 
-**Promise.** docs/guarantees.md, P7 (G24): "No `stratus` command and no SIGTERM ends a session that it did not name beforehand, unless it is forced." deployment.md: "After SIGTERM a node goes on serving until the others have taken over its work"; of restarts and upgrades, "None of this ends a session." P6 assumes that the budget carries the routes "also with a node lost", but P7 does not, and `drain` checks it.
+**How it showed.** Four nodes with 256 MiB, 79% full. `node drain n3` is refused: "routes would take about 92% ... and peers would be closed". n3 gets SIGTERM, and then one feed adds 25,000 routes to the 561,000.
+n3 exits within half a second. The feed gets Cease 6/8 ("its routes went on growing when n2 was short of memory"), and is held down.
 
-**Trigger.** Four nodes with 256 MiB, 79% full. `node drain n3` is refused: "routes would take about 92% ... and peers would be closed". n3 gets SIGTERM, and then one feed adds 25,000 routes to the 561,000.
+**The cause.** Memory was checked by the API's handlers, which SIGTERM does not pass.
 
-**Seen.** n3 exits within half a second. The feed gets Cease 6/8 ("its routes went on growing when n2 was short of memory"), and is held down. 3 of 3 runs.
-Control (no SIGTERM, the same growth): nobody is closed, 2 of 2.
-With no growth at all, but one feed with 3 MB of long attributes, that feed was closed in 1 run of 1 at 81%, and in 0 of 2 at 79%.
+**The fix.** Nodes tell the log what each slot, their shards and the Loc-RIB take, whenever that is off by 1/128 of their room. [The forecast](bug-256-drain-to-deaf-doors.md) adds up all that each node would hold on the way, with a margin of 1/32. The API's check is gone.
 
-**Cause (read).** `Api::check_room` is called only by the API's handlers. `lifecycle::leave` submits `Change::Leave`, which the log judges by votes alone.
+**The test.** `a_node_stays_if_the_others_have_no_room_for_its_routes`, and the case `sigterm_skips_the_memory_check`. The first replaces the test of the API's own estimate.
 
-**How ordinary.** A plain restart or upgrade, on nodes that are past the warning at 70%.
+**The cost.** Up to four small entries a second while tables grow. On nodes that full, a restart waits for a larger budget or a forced drain.
 
-**The fix.** None has been tried yet.
-
-**The test** is the case `sigterm_skips_the_memory_check`, which is expected to fail.
+**What is left.** The figures are up to half a second old, and say nothing of routes that have yet to come.

@@ -2,17 +2,15 @@
 
 **Who found it.** A tester of the operator's tools, and one of the core.
 
-**Promise.** docs/runbook.md, "A bug was contained": "The quarantine is lost only if all nodes restart at once." guarantees.md: routes stay out "until released".
+**How it showed.** A route is quarantined. n1 and n2 crash and start again together.
+n0, which never restarted, says "Nothing is quarantined".
 
-**Trigger.** A route is quarantined. n1 and n2 crash and start again together.
+**The cause.** The quarantine is part of a generation's map, and each began with an empty one.
 
-**Seen.** n0, which never restarted, says "Nothing is quarantined". 3 of 3 runs.
-Control (the two restart in turn): it is kept. So it is through a rolling restart with wiped disks.
+**The fix.** A process that outlives its generation adds its quarantine to the next. A release gives the record a new stamp, and a node that has missed one brings nothing, so no release is undone.
 
-**Cause (read).** The quarantine is part of a generation's map, and `State::genesis` begins with an empty one. So it goes whenever the cluster forms anew, also by `cluster recover`.
+**The test.** `the_quarantine_outlasts_a_generation_if_one_node_does`, `a_node_that_has_missed_a_release_does_not_undo_it`, and the case `quarantine_lost_with_a_majority`.
 
-**How ordinary.** A fault beyond P1, in which all sessions end anyway; the route then triggers its bug once more. Mending the sentence may be enough. The script gets into the quarantine by bug 246, and needs a planted bug once that is mended.
+**The cost.** A save for each release, which nothing waits for.
 
-**The fix.** None has been tried yet.
-
-**The test** is the case `quarantine_lost_with_a_majority`, which is expected to fail.
+**What is left.** It is still lost if the only survivors were cut off and have missed a change or a release. The runbook now says so.
