@@ -9,9 +9,11 @@
 
 **The fix.** The leader puts each node's paths to the peers into the log. `Forecast` runs the real layout with the node and without it. In neither IP version, nor by role, may the best node, any door, the racks that announce or the copies of any slot be worse.
 Drain, SIGTERM, removal and `show cluster` all ask it. A node that is worse than another is shown as faulty, also where no remedy helps.
+Racks that cannot reach each other all blame themselves. So while sessions go on and no node finds its path sound, none may go.
 
 **The test.** `the_only_node_that_gets_the_routers_packets_stays`, the search `no_departures_that_are_accepted_…`, and the case `drain_to_deaf_doors` with its variants.
 
 **The cost.** An entry in the log when a path changes, and version 8 of the protocol. A node without the peers now counts as a vote for a drain, so some are accepted that were refused.
+A router that stops sending the probes back makes every departure wait, or need `--force`.
 
 **What is left.** A fault that no probe sees is known only while its node is on trial. After that, a drain can move a door back there.

@@ -137,6 +137,7 @@ pub(crate) struct Ack {
     pub(crate) has_worker_halted: bool,
     pub(crate) table_complete: bool,
     pub(crate) peer_paths: PeerPaths,
+    pub(crate) has_routed_peers: [bool; 2],
     pub(crate) oldest_cursor: Option<LogIndex>,
     /// What is wrong with its links to other nodes just now.
     pub(crate) faulty_links: Vec<(NodeId, LinkFault)>,

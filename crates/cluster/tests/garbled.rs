@@ -70,6 +70,7 @@ fn run(seed: u64) -> usize {
         let progress = Progress {
             applied: LogIndex(u64::MAX),
             table_complete: true,
+            has_routed_peers: [true; 2],
             peer_paths: [PeerPath::Up; 2],
             ..Progress::default()
         };

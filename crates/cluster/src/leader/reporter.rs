@@ -36,7 +36,21 @@ impl Reporter {
             loads.extend(std::mem::take(&mut self.loads));
             self.next_loads = now + LOADS_EVERY;
         }
-        (!grades.is_empty() || !loads.is_empty())
-            .then_some(Command::Report(Report { grades, loads }))
+        let acks = || (state.map.in_service()).filter_map(|it| view.followers.ack(it));
+        let is_in_doubt = [0, 1].map(|ip| {
+            // A new leader leaves this as it is until it has heard all.
+            if acks().count() < state.map.in_service().count() {
+                return state.reports.is_in_doubt[ip];
+            }
+            acks().all(|it| Grade::of(it.peer_paths)[ip] < Grade::SendsAndReceives)
+                && acks().any(|it| it.has_routed_peers[ip])
+        });
+        let is_news =
+            !grades.is_empty() || !loads.is_empty() || is_in_doubt != state.reports.is_in_doubt;
+        is_news.then_some(Command::Report(Report {
+            grades,
+            loads,
+            is_in_doubt,
+        }))
     }
 }

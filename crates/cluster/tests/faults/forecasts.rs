@@ -89,8 +89,23 @@ fn the_only_node_that_reaches_one_ip_version_stays_and_the_others_are_shown() {
     assert_first_is_needed(&mut world, "reach the IPv6 peers");
 }
 
+/// Racks that cannot reach each other all blame themselves, though one may still reach the peers.
 #[test]
-fn a_fault_that_all_nodes_share_keeps_none_from_going() {
+fn no_node_goes_while_sessions_live_by_a_way_that_no_probe_finds() {
+    let mut world = World::running(3, 9);
+    for node in 0..3 {
+        let health = &mut world.process(node).worker.health;
+        (health.deaf, health.has_routed_peers) = (true, [true, false]);
+    }
+    world.run(ms(3000));
+    assert_eq!(world.status(0).redundancy.cut_off.len(), 3);
+    assert_first_is_needed(&mut world, "no node is known to reach the IPv4 peers");
+    (0..3).for_each(|node| world.process(node).worker.health.has_routed_peers = [false; 2]);
+    world.wait("its exit", ms(10_000), |it| it.status(0).drained);
+}
+
+#[test]
+fn a_fault_that_all_nodes_share_keeps_none_from_going_where_no_session_is_left() {
     let mut world = World::running(3, 4);
     (0..3).for_each(|node| world.process(node).worker.health.ipv6 = PeerPath::Down);
     world.run(ms(3000));

@@ -35,6 +35,7 @@ pub(crate) struct Health {
     pub(crate) waiting_for: Vec<NodeId>,
     pub(crate) oldest_cursor: Option<LogIndex>,
     pub(crate) longest_hold_time: u16,
+    pub(crate) has_routed_peers: [bool; 2],
     pub(crate) table: Option<Table>,
 }
 
@@ -194,6 +195,7 @@ impl Worker {
             longest_hold_time: self.health.longest_hold_time,
             waiting_for: self.health.waiting_for.clone(),
             linked: Vec::from_iter(self.map.iter().flat_map(|map| map.nodes.keys().copied())),
+            has_routed_peers: self.health.has_routed_peers,
             peer_paths: self.health.peer_paths(),
         })];
         if let (Some(table), Some(me), Some(map)) = (self.health.table, self.me, &self.map) {

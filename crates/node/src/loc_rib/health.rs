@@ -22,8 +22,8 @@ pub(super) struct Health {
     overdue: BTreeMap<Lane, Vec<NodeId>>,
     connected: BTreeSet<(NodeId, Lane)>,
     peer_paths: PeerPaths,
-    /// By group: the indexes that its sessions need, rising, and their longest hold time.
-    sessions: BTreeMap<usize, (Vec<LogIndex>, u16)>,
+    /// By group: the indexes that its sessions need, rising, their longest hold time, and their IP versions.
+    sessions: BTreeMap<usize, (Vec<LogIndex>, u16, [bool; 2])>,
 }
 
 impl Health {
@@ -50,8 +50,10 @@ impl Health {
                 group,
                 cursors,
                 longest_hold_time,
+                has_routed_peers,
             } => {
-                self.sessions.insert(group, (cursors, longest_hold_time));
+                self.sessions
+                    .insert(group, (cursors, longest_hold_time, has_routed_peers));
             }
             ToApplying::Spare(_)
             | ToApplying::LocRibCopy(..)
@@ -80,14 +82,14 @@ impl Health {
     pub(super) fn cursors(&self) -> impl Iterator<Item = LogIndex> {
         self.sessions
             .values()
-            .flat_map(|(cursors, _)| cursors)
+            .flat_map(|(cursors, ..)| cursors)
             .copied()
     }
 
     /// All but what the Loc-RIB has to say.
     pub(super) fn progress(&self) -> Progress {
         let groups = || self.sessions.values();
-        let oldest = groups().filter_map(|(cursors, _)| cursors.first()).min();
+        let oldest = groups().filter_map(|(cursors, ..)| cursors.first()).min();
         let overdue = BTreeSet::from_iter(self.overdue.values().flatten().copied());
         let has_all_lanes =
             |&node: &NodeId| LANES.iter().all(|&it| self.connected.contains(&(node, it)));
@@ -95,7 +97,8 @@ impl Health {
         Progress {
             linked: nodes.into_iter().filter(has_all_lanes).collect(),
             oldest_cursor: oldest.copied(),
-            longest_hold_time: groups().map(|&(_, time)| time).max().unwrap_or(0),
+            longest_hold_time: groups().map(|&(_, time, _)| time).max().unwrap_or(0),
+            has_routed_peers: [0, 1].map(|ip| groups().any(|(.., has)| has[ip])),
             waiting_for: overdue.into_iter().collect(),
             peer_paths: self.peer_paths,
             ..Progress::default()

@@ -167,11 +167,13 @@ impl State {
         }
     }
 
-    /// How `node` reaches the peers worse than another in service does.
+    /// How `node` reaches the peers worse than another in service does, or may.
     fn shortfall(&self, node: NodeId) -> Option<Fault> {
         let own = self.reports.grades(node);
-        let is_worse =
-            |&ip: &usize| (self.map.in_service()).any(|it| self.reports.grades(it)[ip] > own[ip]);
+        let is_worse = |&ip: &usize| {
+            self.reports.is_in_doubt[ip] && own[ip] < Grade::SendsAndReceives
+                || (self.map.in_service()).any(|it| self.reports.grades(it)[ip] > own[ip])
+        };
         Some(
             match (0..own.len()).filter(is_worse).map(|ip| own[ip]).min()? {
                 Grade::Nothing => Fault::PeersUnreachable,

@@ -35,7 +35,7 @@ pub(super) struct Forecast {
     entrances: Vec<[Grade; 3]>,
     /// Likewise, of the copies of each slot. Any of them can send for its sessions.
     senders: Vec<[Grade; 3]>,
-    /// The most that each node would hold, also on the way there.
+    /// The most that each node that takes work would hold, also on the way there.
     peaks: BTreeMap<NodeId, Footprint>,
 }
 
@@ -84,6 +84,14 @@ impl Forecast {
         reports: &Reports,
         stage: Stage,
     ) -> Option<String> {
+        if let Some(ip) = reports.is_in_doubt.iter().position(|&it| it)
+            && self.peaks.keys().ne(before.peaks.keys())
+        {
+            return Some(format!(
+                "sessions might end, as no node is known to reach {}, and any may be the one that does",
+                PEERS[ip]
+            ));
+        }
         (self.lost_way(before)).or_else(|| self.lack_of_room(before, map, reports, stage))
     }
 

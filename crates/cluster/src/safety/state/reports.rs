@@ -36,11 +36,15 @@ impl Grade {
 pub(crate) struct Report {
     pub(crate) grades: Vec<(NodeId, [Grade; 2])>,
     pub(crate) loads: Vec<(NodeId, Load)>,
+    pub(crate) is_in_doubt: [bool; 2],
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Reports {
     grades: BTreeMap<NodeId, [Grade; 2]>,
+    /// By IP version: sessions go on, though no node finds its own path sound. Probes cannot tell
+    /// whose end is broken when most are, so any node may be the one that carries them.
+    pub(crate) is_in_doubt: [bool; 2],
     /// They outlast a restart, as the next process will hardly have other room.
     pub(super) nodes: BTreeMap<NodeId, NodeLoad>,
     /// By slot, and not by node, so that work which is on the move is counted once.
@@ -50,6 +54,7 @@ pub(crate) struct Reports {
 impl Reports {
     pub(super) fn take(&mut self, report: Report, map: &Map) {
         self.grades.extend(report.grades);
+        self.is_in_doubt = report.is_in_doubt;
         self.slots.resize(map.slots.len(), Footprint::default());
         for (node, load) in report.loads {
             self.nodes.insert(node, load.node);
