@@ -7,7 +7,7 @@
 
 **The cause.** The forecast knew the limit for growth, and not the one for oversized attributes.
 
-**The fix.** [The forecast](bug-323-sigterm-skips-the-memory-check.md) counts those apart, and `Footprint::fits` has both limits. A test holds it against the code that closes peers.
+**The fix.** [The forecast](bug-323-sigterm-skips-the-memory-check.md) counts those apart, and `RouteBytes::fits` has both limits. A test holds it against the code that closes peers.
 
 **The test.** `a_node_stays_if_the_others_have_no_room_for_its_routes`, `work_that_the_cluster_expects_to_fit_closes_nobody`, and the case `drain_closes_long_routes`.
 

@@ -40,7 +40,7 @@ pub use ids::{
 pub use links::credit::{Credit, Sent};
 pub use links::lane::Lane;
 pub use links::pipes::{Parcel, Pipes};
-pub use load::{Footprint, Load, NodeLoad};
+pub use load::{Load, NodeLoad, RouteBytes};
 pub use map::{Content, Holder, Map, Node, NodeState, Shard, Slot};
 pub use member::Member;
 pub use safety::admission::Admitted;

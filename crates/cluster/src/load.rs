@@ -8,14 +8,14 @@ use serde::{Deserialize, Serialize};
 
 /// Some of a node's share for routes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Footprint {
+pub struct RouteBytes {
     /// All of it.
     pub bytes: u64,
     /// The part that is oversized attributes.
     pub oversized_bytes: u64,
 }
 
-impl Footprint {
+impl RouteBytes {
     /// Whether a node with so much room can hold this. Oversized attributes may take half of what the
     /// other routes leave, and from seven eighths on peers are closed for adding routes, however few.
     pub fn fits(self, room_bytes: u64) -> bool {
@@ -24,33 +24,33 @@ impl Footprint {
             && self.oversized_bytes <= (room_bytes - ordinary_bytes) / 2
     }
 
-    pub(crate) fn scaled(self, times: usize, over: usize) -> Footprint {
+    pub(crate) fn scaled(self, times: usize, over: usize) -> RouteBytes {
         let scale = |bytes: u64| bytes.saturating_mul(times as u64) / over.max(1) as u64;
-        Footprint {
+        RouteBytes {
             bytes: scale(self.bytes),
             oversized_bytes: scale(self.oversized_bytes),
         }
     }
 
-    pub(crate) fn distance(self, other: Footprint) -> u64 {
+    pub(crate) fn distance(self, other: RouteBytes) -> u64 {
         (self.bytes.abs_diff(other.bytes)).max(self.oversized_bytes.abs_diff(other.oversized_bytes))
     }
 }
 
-impl Add for Footprint {
-    type Output = Footprint;
+impl Add for RouteBytes {
+    type Output = RouteBytes;
 
-    fn add(self, other: Footprint) -> Footprint {
-        Footprint {
+    fn add(self, other: RouteBytes) -> RouteBytes {
+        RouteBytes {
             bytes: self.bytes.saturating_add(other.bytes),
             oversized_bytes: self.oversized_bytes.saturating_add(other.oversized_bytes),
         }
     }
 }
 
-impl Sum for Footprint {
-    fn sum<I: Iterator<Item = Footprint>>(all: I) -> Footprint {
-        all.fold(Footprint::default(), Add::add)
+impl Sum for RouteBytes {
+    fn sum<I: Iterator<Item = RouteBytes>>(all: I) -> RouteBytes {
+        all.fold(RouteBytes::default(), Add::add)
     }
 }
 
@@ -60,7 +60,7 @@ pub struct Load {
     /// All but the slots.
     pub node: NodeLoad,
     /// Each slot that it owns, with what one copy takes.
-    pub slots: Vec<(SlotId, Footprint)>,
+    pub slots: Vec<(SlotId, RouteBytes)>,
 }
 
 /// The part of a [`Load`] that the log keeps by node.
@@ -69,9 +69,9 @@ pub struct NodeLoad {
     /// The share of its budget that is for routes.
     pub room_bytes: u64,
     /// The Loc-RIB, which every node has.
-    pub loc_rib: Footprint,
+    pub loc_rib: RouteBytes,
     /// All its shards together.
-    pub shards: Footprint,
+    pub shards: RouteBytes,
     /// How many those are.
     pub shard_count: usize,
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use rand::Rng;
-use stratus_cluster::{Change, Footprint, Map, NodeId, NodeState, PeerPath, Refusal};
+use stratus_cluster::{Change, Map, NodeId, NodeState, PeerPath, Refusal, RouteBytes};
 
 use crate::worker::Table;
 use crate::world::{World, id, ms, settings};
@@ -37,7 +37,7 @@ fn table(percent: u64, is_oversized: bool) -> Table {
     let bytes = ROOM_BYTES * percent / 100 / 251;
     Table {
         room_bytes: ROOM_BYTES,
-        slot: Footprint {
+        slot: RouteBytes {
             bytes,
             oversized_bytes: u64::from(is_oversized) * bytes,
         },

@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use stratus_cluster::{
-    Content, Declaration, Epoch, Event, Footprint, Holder, Load, LogIndex, Map, MapVersion, NodeId,
-    NodeLoad, PeerPath, PeerPaths, Progress, Request, SlotId, Tenure,
+    Content, Declaration, Epoch, Event, Holder, Load, LogIndex, Map, MapVersion, NodeId, NodeLoad,
+    PeerPath, PeerPaths, Progress, Request, RouteBytes, SlotId, Tenure,
 };
 
 pub(crate) const TICK: Duration = Duration::from_millis(20);
@@ -43,14 +43,14 @@ pub(crate) struct Health {
 #[derive(Clone, Copy)]
 pub(crate) struct Table {
     pub(crate) room_bytes: u64,
-    pub(crate) slot: Footprint,
+    pub(crate) slot: RouteBytes,
     pub(crate) shard_bytes: u64,
 }
 
 impl Table {
     fn load(self, me: NodeId, map: &Map) -> Load {
         let shard_count = map.shards.iter().filter(|it| it.owner == me).count();
-        let shards = Footprint {
+        let shards = RouteBytes {
             bytes: self.shard_bytes * shard_count as u64,
             oversized_bytes: 0,
         };
@@ -61,7 +61,7 @@ impl Table {
         Load {
             node: NodeLoad {
                 room_bytes: self.room_bytes,
-                loc_rib: Footprint::default(),
+                loc_rib: RouteBytes::default(),
                 shards,
                 shard_count,
             },

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use cluster::{Footprint, Load, NodeLoad, ShardId, SlotId, slot_of};
+use cluster::{Load, NodeLoad, RouteBytes, ShardId, SlotId, slot_of};
 use rib::{LocRib, Shards, Weight};
 
 use super::Memory;
@@ -46,11 +46,11 @@ impl Memory {
         }
         let node = NodeLoad {
             room_bytes: view.budget.routes_bytes as u64,
-            loc_rib: footprint(table.weight()),
-            shards: footprint(self.told.shards.0),
+            loc_rib: route_bytes(table.weight()),
+            shards: route_bytes(self.told.shards.0),
             shard_count: self.told.shards.1,
         };
-        let slots = slots.into_iter().map(|(slot, it)| (slot, footprint(it)));
+        let slots = slots.into_iter().map(|(slot, it)| (slot, route_bytes(it)));
         Some(Load {
             node,
             slots: slots.collect(),
@@ -58,8 +58,8 @@ impl Memory {
     }
 }
 
-fn footprint(weight: Weight) -> Footprint {
-    Footprint {
+fn route_bytes(weight: Weight) -> RouteBytes {
+    RouteBytes {
         bytes: weight.bytes as u64,
         oversized_bytes: weight.oversized_bytes as u64,
     }

@@ -11,7 +11,7 @@ use ids::NodeId;
 use super::layout::{Balance, Layout, Work};
 use super::reports::{Grade, Reports};
 use crate::health::Role;
-use crate::load::Footprint;
+use crate::load::RouteBytes;
 use crate::map::{Holder, Map};
 
 /// The reports may be off by a node's room divided by this.
@@ -36,7 +36,7 @@ pub(super) struct Forecast {
     /// Likewise, of the copies of each slot. Any of them can send for its sessions.
     senders: Vec<[Grade; 3]>,
     /// The most that each node that takes work would hold, also on the way there.
-    peaks: BTreeMap<NodeId, Footprint>,
+    peaks: BTreeMap<NodeId, RouteBytes>,
 }
 
 impl Forecast {
@@ -160,7 +160,7 @@ fn grades(map: &Map, reports: &Reports, node: NodeId) -> [Grade; 3] {
 
 /// Moves the slots as the leader would: first only as it must, and later to even them out. New copies
 /// are made before old ones are dropped, so a node may at some time hold all that it ever has.
-fn place(map: &mut Map, layout: &Layout, reports: &Reports) -> BTreeMap<NodeId, Footprint> {
+fn place(map: &mut Map, layout: &Layout, reports: &Reports) -> BTreeMap<NodeId, RouteBytes> {
     let mut holders = Vec::from_iter(map.slots.iter().map(|it| BTreeSet::from_iter(it.copies())));
     for balance in [Balance::Lazy, Balance::Even] {
         let owners = layout.slot_owners(map, balance);
@@ -178,13 +178,13 @@ fn place(map: &mut Map, layout: &Layout, reports: &Reports) -> BTreeMap<NodeId, 
     let loads = || map.in_service().filter_map(|it| reports.nodes.get(&it));
     let loc_rib = loads().map(|it| it.loc_rib).max_by_key(|it| it.bytes);
     let weighed = || loads().filter(|it| it.shard_count > 0);
-    let in_shards: Footprint = weighed().map(|it| it.shards).sum();
+    let in_shards: RouteBytes = weighed().map(|it| it.shards).sum();
     let shard_count = weighed().map(|it| it.shard_count).sum();
     let peak = |node| {
         let held = (holders.iter().enumerate()).filter(|(_, it)| it.contains(&node));
         let own_shards = shards.iter().filter(|&&it| it == node).count();
         held.map(|(number, _)| reports.slot(number))
-            .sum::<Footprint>()
+            .sum::<RouteBytes>()
             + in_shards.scaled(own_shards, shard_count)
             + loc_rib.unwrap_or_default()
     };

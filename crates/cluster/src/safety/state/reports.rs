@@ -6,7 +6,7 @@ use ids::NodeId;
 use serde::{Deserialize, Serialize};
 
 use crate::health::{PeerPath, PeerPaths};
-use crate::load::{Footprint, Load, NodeLoad};
+use crate::load::{Load, NodeLoad, RouteBytes};
 use crate::map::Map;
 
 /// A node's load is logged again once it is off by its room divided by this.
@@ -48,19 +48,19 @@ pub(crate) struct Reports {
     /// They outlast a restart, as the next process will hardly have other room.
     pub(super) nodes: BTreeMap<NodeId, NodeLoad>,
     /// By slot, and not by node, so that work which is on the move is counted once.
-    slots: Vec<Footprint>,
+    slots: Vec<RouteBytes>,
 }
 
 impl Reports {
     pub(super) fn take(&mut self, report: Report, map: &Map) {
         self.grades.extend(report.grades);
         self.is_in_doubt = report.is_in_doubt;
-        self.slots.resize(map.slots.len(), Footprint::default());
+        self.slots.resize(map.slots.len(), RouteBytes::default());
         for (node, load) in report.loads {
             self.nodes.insert(node, load.node);
-            for (slot, footprint) in load.slots {
+            for (slot, route_bytes) in load.slots {
                 if map.slot(slot).is_some_and(|it| it.owner == node) {
-                    self.slots[usize::from(slot.0)] = footprint;
+                    self.slots[usize::from(slot.0)] = route_bytes;
                 }
             }
         }
@@ -72,7 +72,7 @@ impl Reports {
         (self.grades.get(&node).copied()).unwrap_or([Grade::SendsAndReceives; 2])
     }
 
-    pub(super) fn slot(&self, number: usize) -> Footprint {
+    pub(super) fn slot(&self, number: usize) -> RouteBytes {
         self.slots.get(number).copied().unwrap_or_default()
     }
 

@@ -786,7 +786,7 @@ fn small_floods_do_not_add_up_between_copies_of_the_loc_rib() {
 fn work_that_the_cluster_expects_to_fit_closes_nobody() {
     for (ordinary, oversized) in (0..100).flat_map(|it| (0..60).map(move |other| (it, other))) {
         let (bytes, oversized_bytes) = ((ordinary + oversized) * MIB, oversized * MIB);
-        let footprint = cluster::Footprint {
+        let route_bytes = cluster::RouteBytes {
             bytes: bytes as u64,
             oversized_bytes: oversized_bytes as u64,
         };
@@ -800,8 +800,8 @@ fn work_that_the_cluster_expects_to_fit_closes_nobody() {
         );
         node.review();
         assert!(
-            node.closed.is_empty() || !footprint.fits(100 * MIB as u64),
-            "{footprint:?}"
+            node.closed.is_empty() || !route_bytes.fits(100 * MIB as u64),
+            "{route_bytes:?}"
         );
     }
 }
