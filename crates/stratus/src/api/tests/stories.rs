@@ -246,7 +246,7 @@ async fn a_node_that_would_lack_a_gateway_is_refused() {
         "'eth0'\nsteering.gateways = ['192.0.2.254', '2001:db8::fe']",
     ) + "[group.g]\nrole = 'client'\n[[peer]]\naddress = '2001:db8:1::1'\ngroup = 'g'\n";
     let text = text.replace("['192.0.2.1']", "['192.0.2.1', '2001:db8::1']");
-    bench.serve(apply(bench.api(0), &text, None)).await.unwrap();
+    _ = bench.serve(apply(bench.api(0), &text, None)).await.unwrap();
     let slip = text.replace("name = 'n1'", "name = 'n1'\ngateways = ['192.0.2.254']");
     assert!(
         error(bench.serve(apply(bench.api(0), &slip, None)).await)
