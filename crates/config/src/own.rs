@@ -2,10 +2,12 @@
 
 use std::path::{Path, PathBuf};
 
+use serde::Deserialize;
 use toml::Spanned;
-use toml::de::{DeTable, DeValue};
+use toml::de::{DeTable, DeValue, ValueDeserializer};
 
 use crate::build::DEFAULT_CERTIFICATES;
+use crate::file::Cluster;
 use crate::{Config, Node};
 
 /// Stands in for the file's own, which may be what is wrong.
@@ -25,25 +27,40 @@ impl OwnFile {
     pub fn read(path: &Path, name: &str) -> OwnFile {
         let text = std::fs::read_to_string(path).unwrap_or_default();
         let (file, errors) = DeTable::parse_recoverable(&text);
-        let within = |table: &str, key: &str| file.get_ref().get(table)?.get_ref().get(key);
         let as_str = |it: &Spanned<DeValue>| it.get_ref().as_str().map(str::to_owned);
         let nodes = file
             .get_ref()
             .get("node")
             .and_then(|it| it.get_ref().as_array());
-        let entries = nodes.into_iter().flatten().map(Spanned::get_ref);
+        let entries = nodes.into_iter().flatten();
         let mut named =
-            entries.filter(|it| it.get("name").and_then(as_str).as_deref() == Some(name));
+            entries.filter(|it| it.get_ref().get("name").and_then(as_str).as_deref() == Some(name));
         // Of two, either may be the copy that is still to be renamed.
         let entry = named.next().filter(|_| named.next().is_none());
-        let others = file
-            .get_ref()
-            .iter()
-            .filter(|(key, _)| key.get_ref() != "node");
-        let mut others = others
-            .filter_map(|(_, it)| it.get_ref().as_array())
-            .flatten();
-        let has_misplaced_node = others.any(|it| it.get_ref().get("name").is_some());
+        // What a parser has made of a table with a mistake in it is a guess.
+        let is_sound = |table: &Spanned<DeValue>| {
+            let lines = extent(table, &text);
+            !(errors.iter()).any(|it| it.span().is_none_or(|at| lines.contains(&at.start)))
+        };
+        let sound = |table: &str| file.get_ref().get(table).filter(|it| is_sound(it));
+        let within = |table: &str, key: &str| sound(table)?.get_ref().get(key);
+        let entry = entry.filter(|it| is_sound(it)).map(Spanned::get_ref);
+        // A peer's address has no port.
+        let has_port = |it: &DeValue| {
+            let address = it.get("address").and_then(as_str);
+            address.is_some_and(|it| it.parse::<std::net::SocketAddr>().is_ok())
+        };
+        let has_misplaced_node = file.get_ref().iter().any(|(key, list)| {
+            let entries = list.get_ref().as_array().into_iter().flatten();
+            let mut named = entries
+                .map(Spanned::get_ref)
+                .filter(|it| it.get("name").is_some());
+            key.get_ref() != "node" && named.any(|it| key.get_ref() != "peer" || has_port(it))
+        });
+        let cluster = sound("cluster").filter(|_| errors.is_empty());
+        let cluster =
+            cluster.and_then(|it| Cluster::deserialize(ValueDeserializer::from(it.clone())).ok());
+        let default = cluster.map(|_| DEFAULT_CERTIFICATES.to_owned());
         let line = |key: &str| {
             let common = within("steering", key).filter(|_| key == "interface");
             Some(format!(
@@ -58,7 +75,9 @@ impl OwnFile {
             nodes: nodes
                 .filter(|_| errors.is_empty() && !has_misplaced_node)
                 .map(|it| it.len()),
-            certificates: within("cluster", "certificates").and_then(as_str),
+            certificates: within("cluster", "certificates")
+                .and_then(as_str)
+                .or(default),
             own: alone.and_then(|mut it| it.nodes.pop()),
             folder: path.parent().unwrap_or(Path::new("")).to_owned(),
         }
@@ -68,7 +87,7 @@ impl OwnFile {
     pub fn amend(self, saved: &mut Config) {
         saved.certificates = self.folder.join(match self.certificates {
             Some(own) => own.into(),
-            // The file may mean the default, or have lost the key by its mistake.
+            // Without a flawless `[cluster]`, the file may mean the default, or have lost the key by its mistake.
             None if self.folder.join(&saved.certificates).exists() => saved.certificates.clone(),
             None => PathBuf::from(DEFAULT_CERTIFICATES),
         });
@@ -78,6 +97,51 @@ impl OwnFile {
             (it.threads, it.interface) = (own.threads, own.interface);
         }
     }
+}
+
+/// Where a table stands. One with a heading reaches to the next heading.
+fn extent(table: &Spanned<DeValue>, text: &str) -> std::ops::RangeInclusive<usize> {
+    let span = table.span();
+    if !text.get(span.start..).is_some_and(|it| it.starts_with('[')) {
+        return span.start..=span.end;
+    }
+    let lines = text
+        .get(span.end..)
+        .unwrap_or_default()
+        .split_inclusive('\n');
+    let own = lines.take_while(|it| !it.trim_start().starts_with('['));
+    let end = span.end + own.map(str::len).sum::<usize>();
+    span.start..=end - usize::from(end < text.len())
+}
+
+#[test]
+fn nothing_is_guessed_from_a_table_with_a_mistake_in_it() {
+    let folder = tempfile::tempdir().unwrap();
+    let read = |rest: &str| {
+        let text = "[steering]\ninterface = 'eth0'\n[cluster]\n[[node]]\nname = 'a'\naddress = '10.0.0.1:7179'\n";
+        std::fs::write(folder.path().join("file"), format!("{text}{rest}")).unwrap();
+        OwnFile::read(&folder.path().join("file"), "a")
+    };
+    for own in [
+        "name = 'b'\ninterface = 'ens5'\n",
+        "interface = 'en",
+        "interface =",
+    ] {
+        assert!(read(own).own.is_none(), "{own}");
+    }
+    for others in [
+        "[[node]]\nname = 'b\n",
+        "[[node]\n",
+        "[policy.p]\ndefault = 'acept'\n",
+    ] {
+        assert!(read(others).own.is_some(), "{others}");
+    }
+    assert_eq!(
+        read("[policy.p]\ndefault = 'acept'").certificates.unwrap(),
+        "certs"
+    );
+    let peer = |address: &str| read(&format!("[[peer]]\nname = 'b'\naddress = '{address}'")).nodes;
+    assert_eq!(["10.0.0.2", "10.0.0.2:7179"].map(peer), [Some(1), None]);
 }
 
 #[test]

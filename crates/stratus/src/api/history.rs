@@ -34,7 +34,10 @@ pub(super) struct History {
     pub(super) has_timed_out: bool,
     /// The newest first. An empty text is the same as that of the version after it.
     earlier: VecDeque<(Revision, String)>,
-    /// The nodes that have been removed, the newest first.
+    /// Those with an empty text, by their place. They are saved apart, as an earlier release would take it for the text.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    repeats: Vec<(usize, Revision)>,
+    /// The nodes that have been removed, or have left an address, the newest first.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     former: Vec<(String, SocketAddr)>,
 }
@@ -42,14 +45,21 @@ pub(super) struct History {
 impl History {
     /// The file that a cluster starts from has an empty history.
     pub(super) fn decode(text: &str) -> History {
-        serde_json::from_str(text).unwrap_or_else(|_| History {
+        let mut this = serde_json::from_str(text).unwrap_or_else(|_| History {
             comment: "the file that the cluster started from".to_owned(),
             ..History::default()
-        })
+        });
+        for (at, revision) in std::mem::take(&mut this.repeats) {
+            (this.earlier).insert(at.min(this.earlier.len()), (revision, String::new()));
+        }
+        this
     }
 
-    pub(super) fn encode(&self) -> String {
-        serde_json::to_string(self).expect("plain data always serialises")
+    pub(super) fn encode(mut self) -> String {
+        let repeats = (0..).zip(&self.earlier).filter(|(_, it)| it.1.is_empty());
+        self.repeats = Vec::from_iter(repeats.map(|(at, it)| (at, it.0.clone())));
+        self.earlier.retain(|(_, text)| !text.is_empty());
+        serde_json::to_string(&self).expect("plain data always serialises")
     }
 
     /// The history once `text`, now in force as `version`, has been replaced.
@@ -68,6 +78,7 @@ impl History {
             confirm_within_s: None,
             has_timed_out: false,
             earlier,
+            repeats: Vec::new(),
             former: self.former.clone(),
         }
     }
@@ -80,11 +91,12 @@ impl History {
         history
     }
 
-    /// Notes the nodes that a change removes, or adds again.
+    /// Notes the nodes that a change removes or moves, or brings back. A name that is used again elsewhere leaves its old machine behind.
     pub(super) fn note_nodes(&mut self, old: &Config, new: &Config) {
         let before = old.nodes.iter().map(|it| (it.name.clone(), it.address));
         self.former.splice(..0, before);
-        self.former.retain(|(name, _)| new.node(name).is_none());
+        let is_there = |name: &str, address| new.node(name).is_some_and(|it| it.address == address);
+        (self.former).retain(|(name, address)| !is_there(name, *address));
         self.former.truncate(KEPT_FORMER_NODES);
     }
 
@@ -253,7 +265,7 @@ mod tests {
             history = history.after(1, "text", 0, String::new());
             history.note_nodes(&config(old), &config(new));
             let settings = Settings {
-                history: history.encode(),
+                history: history.clone().encode(),
                 ..node::settings(&config(new))
             };
             names.push(String::from_iter(
@@ -264,12 +276,41 @@ mod tests {
     }
 
     #[test]
+    fn and_the_address_that_a_name_has_left() {
+        let text = crate::api::bench::file(3);
+        let [old, new] =
+            [&text, &text.replace("10.0.0.2", "10.0.9.2")].map(|it| Config::parse(it).unwrap());
+        let mut history = History::decode("");
+        history.note_nodes(&old, &new);
+        assert_eq!(history.former, [("n2".into(), old.nodes[2].address)]);
+        history.note_nodes(&new, &old);
+        assert_eq!(history.former, [("n2".into(), new.nodes[2].address)]);
+    }
+
+    #[test]
+    fn an_earlier_release_finds_a_text_for_each_version_that_it_sees() {
+        let history = History::decode("").after(1, "old", 0, String::new());
+        let saved = history
+            .after_repeat(2, 0, String::new())
+            .after(3, "new", 0, String::new())
+            .encode();
+        let json: serde_json::Value = serde_json::from_str(&saved).unwrap();
+        let texts = json["earlier"].as_array().unwrap().iter().map(|it| &it[1]);
+        assert!(texts.eq(["new", "old"]));
+        let read = History::decode(&saved);
+        assert!(
+            read.texts("newest")
+                .eq([(3, "new"), (2, "new"), (1, "old")])
+        );
+    }
+
+    #[test]
     fn of_a_configuration_on_trial_the_one_before_is_confirmed() {
         let mut history = History::decode("").after(1, "old", 0, String::new());
         let mut settings = node::settings(&Config::parse(&crate::api::bench::file(1)).unwrap());
         for (within, expected) in [(None, settings.text.clone()), (Some(5), "old".into())] {
             history.confirm_within_s = within;
-            settings.history = history.encode();
+            settings.history = history.clone().encode();
             assert_eq!(confirmed_text(&settings), expected);
         }
     }

@@ -59,7 +59,7 @@ pub(super) async fn roll_back(
     let outcome = send(api, &mut proposal, no_wait).await?;
     match proposal.dry_run {
         true => seen.note_dry_run(version, &outcome),
-        false => seen.forget_dry_runs(version, &history),
+        false => seen.note_rollback(&outcome, version, &history),
     }
     report(api, &proposal, &outcome, no_wait)
 }

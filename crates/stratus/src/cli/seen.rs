@@ -12,6 +12,8 @@ use crate::api::model::{Outcome, Revision};
 /// A version's number, and when it was made. That tells clusters apart, and numbers that were used again.
 pub(super) type Stamp = (u64, Option<u64>);
 
+const ROLLED_BACK: &str = "-rolled-back";
+
 pub(super) struct Seen {
     /// A note goes into the first that takes it.
     folders: Vec<PathBuf>,
@@ -48,7 +50,18 @@ impl Seen {
         self.note((outcome.version, outcome.time_s), &dry_run(target));
     }
 
-    pub(super) fn forget_dry_runs(&self, target: Option<u64>, history: &[Revision]) {
+    /// A second operator of this account may be about to undo the same change, and would then undo this.
+    pub(super) fn note_rollback(
+        &self,
+        outcome: &Outcome,
+        target: Option<u64>,
+        history: &[Revision],
+    ) {
+        self.note((outcome.version, outcome.time_s), ROLLED_BACK);
+        self.forget_dry_runs(target, history);
+    }
+
+    fn forget_dry_runs(&self, target: Option<u64>, history: &[Revision]) {
         let notes = history
             .iter()
             .flat_map(|it| self.paths(stamp(it), &dry_run(target)));
@@ -64,7 +77,8 @@ impl Seen {
             return Some(shown);
         }
         let Some(target) = target else {
-            return self.newest(history);
+            let mut stamps = history.iter().map(stamp);
+            return stamps.find(|&it| self.has(it, "") && !self.has(it, ROLLED_BACK));
         };
         let undone = history.iter().take_while(|it| it.version > target);
         let unseen = (Vec::from_iter(undone).iter()).rposition(|it| !self.has(stamp(it), ""));
@@ -156,5 +170,10 @@ mod tests {
         assert_eq!([None, Some(1), Some(3)].map(named), [5, 4, 5].map(Some));
         seen.forget_dry_runs(Some(1), &history);
         assert_eq!(named(Some(1)), Some(5));
+        // Only a dry run leads to the undoing of a rollback.
+        seen.note((5, Some(105)), ROLLED_BACK);
+        assert_eq!([None, Some(1)].map(named), [4, 5].map(Some));
+        seen.note((5, Some(105)), &dry_run(None));
+        assert_eq!(named(None), Some(5));
     }
 }
