@@ -447,6 +447,7 @@ fn group(
         passive: written.passive,
         import: policy(&written.import)?.behind(Filter::of(written)?),
         export: policy(&written.export)?,
+        withheld: crate::policy::withheld(written),
         next_hop: written.next_hop.unwrap_or(next_hop),
         max_prefixes: memory::max_prefixes(written)?,
         warn_at_prefixes: memory::warn_at_prefixes(written)?,

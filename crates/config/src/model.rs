@@ -135,6 +135,8 @@ pub struct Group {
     pub import: Arc<Policy>,
     /// Applied to what they are sent.
     pub export: Arc<Policy>,
+    /// The type codes of the attributes that its peers are never sent.
+    pub withheld: Vec<u8>,
     /// The next hop of what they are sent.
     pub next_hop: NextHop,
     /// How many prefixes each may send before its session is closed.

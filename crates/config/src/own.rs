@@ -8,7 +8,7 @@ use toml::de::{DeTable, DeValue, ValueDeserializer};
 
 use crate::build::DEFAULT_CERTIFICATES;
 use crate::file::Cluster;
-use crate::{Config, Node};
+use crate::{Config, Footprint, Node};
 
 /// Stands in for the file's own, which may be what is wrong.
 const ANY_ROUTER: &str = "router = { asn = 1, router_id = '1.1.1.1', addresses = ['1.1.1.1'] }";
@@ -23,9 +23,11 @@ pub struct OwnFile {
 }
 
 impl OwnFile {
-    /// Reads it for the node of this `name`, and reads no other file.
-    pub fn read(path: &Path, name: &str) -> OwnFile {
-        let text = std::fs::read_to_string(path).unwrap_or_default();
+    /// Reads it for the node of this `name`, and reads no other file. Nothing is read of one that
+    /// would take more than `room_bytes`.
+    pub fn read(path: &Path, name: &str, room_bytes: usize) -> OwnFile {
+        let fits = |text: &String| Footprint::of_text(text).peak_bytes() <= room_bytes;
+        let text = (std::fs::read_to_string(path).ok().filter(fits)).unwrap_or_default();
         let (file, errors) = DeTable::parse_recoverable(&text);
         let as_str = |it: &Spanned<DeValue>| it.get_ref().as_str().map(str::to_owned);
         let nodes = file
@@ -120,7 +122,7 @@ fn nothing_is_guessed_from_a_table_with_a_mistake_in_it() {
     let read = |rest: &str| {
         let text = "[steering]\ninterface = 'eth0'\n[cluster]\n[[node]]\nname = 'a'\naddress = '10.0.0.1:7179'\n";
         std::fs::write(folder.path().join("file"), format!("{text}{rest}")).unwrap();
-        OwnFile::read(&folder.path().join("file"), "a")
+        OwnFile::read(&folder.path().join("file"), "a", usize::MAX)
     };
     for own in [
         "name = 'b'\ninterface = 'ens5'\n",
@@ -151,8 +153,11 @@ fn a_file_that_breaks_off_anywhere_is_read_as_far_as_it_goes() {
     let path = std::env::temp_dir().join(format!("stratus-own-{}.toml", std::process::id()));
     for end in 0..=text.len() {
         std::fs::write(&path, &text.as_bytes()[..end]).unwrap();
-        assert!(OwnFile::read(&path, "é").own.is_none());
+        assert!(OwnFile::read(&path, "é", usize::MAX).own.is_none());
     }
-    assert_eq!(OwnFile::read(&path, "é").certificates.unwrap(), "é");
+    assert_eq!(
+        OwnFile::read(&path, "é", usize::MAX).certificates.unwrap(),
+        "é"
+    );
     std::fs::remove_file(path).unwrap();
 }

@@ -32,10 +32,6 @@ impl Lineage {
         self.0.drain(..self.0.len().saturating_sub(MOST_KEPT));
     }
 
-    pub(crate) fn has_no_changes(&self) -> bool {
-        self.0.iter().all(|it| it.1 == 0)
-    }
-
     /// Whether every change of `earlier` came before this.
     pub(crate) fn includes(&self, earlier: &Lineage) -> bool {
         let has = |&(generation, changes): &(u64, u64)| {

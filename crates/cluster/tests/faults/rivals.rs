@@ -115,6 +115,41 @@ fn former_nodes_that_are_wiped_heed_them_too() {
 }
 
 #[test]
+fn so_does_one_that_was_once_alone_and_has_begun_to_serve() {
+    let (mut world, mut others) = (cluster_of(1, 1), cluster_of(3, 3));
+    let serving = (others.process(1).member).standing(id(9), Standing::unknown().challenge);
+    assert!(world.status(0).ready);
+    for _ in 0..10 {
+        let now = world.now;
+        (world.process(0).member).handle_standing(id(1), serving, now);
+        world.run(RETRY_AFTER);
+        assert!(!world.status(0).ready);
+    }
+}
+
+#[test]
+fn one_disk_from_before_a_fresh_start_outranks_none_from_after_it() {
+    let mut world = cluster_of(5, 5);
+    world.clocks_from = Some(world.now);
+    for text in ["a", "b", "c", "d", "e", "f"] {
+        world.configure(0, settings(0..5, text)).unwrap();
+    }
+    for is_lost in [true, false] {
+        (0..5).for_each(|node| world.kill(node));
+        world.run(ms(3000));
+        for node in 0..5 - usize::from(is_lost) {
+            world.machines[node].disk.take_if(|_| is_lost);
+            world.start(node);
+        }
+        world.wait("the cluster", ms(20_000), |it| it.status(0).ready);
+        if is_lost {
+            world.configure(0, settings(0..5, "confirmed")).unwrap();
+        }
+    }
+    assert_eq!(world.map(0).settings.text, "confirmed");
+}
+
+#[test]
 fn no_change_removes_as_many_nodes_as_could_found_a_cluster() {
     let mut world = cluster_of(7, 7);
     let refusal = world.configure(0, settings(0..2, "two"));

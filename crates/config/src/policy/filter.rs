@@ -85,6 +85,13 @@ pub(super) fn removable(codes: &[At<u8>]) -> Checked<Vec<u8>> {
     codes.iter().map(check).collect()
 }
 
+/// Tunnel Encapsulation (RFC 9012 section 11) and Prefix-SID (RFC 8669 section 8) do not leave the AS by default.
+pub(crate) fn withheld(group: &file::Group) -> Vec<u8> {
+    let is_withheld =
+        |code: &u8| group.role == Role::Ebgp && !group.attributes.allow.contains(code);
+    Vec::from_iter([23, 40].into_iter().filter(is_withheld))
+}
+
 /// Refuses a filter or a term that names an attribute which no route has.
 pub(crate) fn check_matchable(file: &file::File) -> Checked<()> {
     let of_groups = file.group.values().map(|group| &group.attributes.withdraw);

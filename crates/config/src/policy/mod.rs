@@ -24,7 +24,7 @@ use serde::{Deserialize, Serialize};
 use as_path::{Expression, Text};
 use community::Pattern;
 pub(crate) use compile::{Age, Compiler};
-pub(crate) use filter::{Filter, check_matchable, check_roles, protect_roles};
+pub(crate) use filter::{Filter, check_matchable, check_roles, protect_roles, withheld};
 pub use misses::Misses;
 use misses::{LEAST_MISSES, Streak};
 use path_index::{Candidates, PathIndex};

@@ -179,6 +179,11 @@ pub(crate) fn former_nodes(settings: &Settings) -> Vec<(String, SocketAddr)> {
     serde_json::from_str(&settings.history).map_or_else(|_| Vec::new(), |it: Part| it.former)
 }
 
+/// The time of day of their last change, unless they are still those of a file.
+pub(crate) fn changed_at(settings: &Settings) -> Option<u64> {
+    History::decode(&settings.history).time_s
+}
+
 /// Their text, or the one before if that is on trial.
 pub(crate) fn confirmed_text(settings: &Settings) -> String {
     let history = History::decode(&settings.history);

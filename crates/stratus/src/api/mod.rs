@@ -45,7 +45,7 @@ use tokio::time::Instant;
 
 pub(crate) use access::{ADMIN_TOKEN, READER_TOKEN};
 pub(crate) use forecast::why_too_large;
-pub(crate) use history::{confirmed_text, former_nodes, has_had, read_earlier};
+pub(crate) use history::{changed_at, confirmed_text, former_nodes, has_had, read_earlier};
 pub(crate) use reach::LONGEST_CHANGE;
 pub(crate) use server::{LARGEST_REQUEST_BYTES, Server, too_long};
 
@@ -220,7 +220,7 @@ fn lock<T>(shared: &Mutex<T>) -> MutexGuard<'_, T> {
     shared.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
-fn unix_time() -> Duration {
+pub(crate) fn unix_time() -> Duration {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
 }
 

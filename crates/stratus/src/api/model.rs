@@ -90,7 +90,7 @@ pub(crate) struct Force {
 #[serde(deny_unknown_fields)]
 pub(crate) struct NoWait {
     /// Answer once it is in force and saved, and not only when it has reached every prefix.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(crate) no_wait: bool,
 }
 
@@ -102,7 +102,7 @@ pub(crate) struct Disabling {
     #[serde(default)]
     pub(crate) message: String,
     /// Answer once it is in force and saved, and not only when it has reached every prefix.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(crate) no_wait: bool,
 }
 

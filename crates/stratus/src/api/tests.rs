@@ -350,6 +350,32 @@ async fn no_text_is_kept_of_a_cluster_of_one_that_has_grown() {
     assert_eq!(std::fs::read_dir(folder.path()).unwrap().count(), 2);
 }
 
+#[tokio::test(start_paused = true)]
+async fn but_its_new_file_is_if_older_disks_have_prevailed() {
+    let folder = tempfile::tempdir().unwrap();
+    let disk = crate::disk::DataDir::open(folder.path()).unwrap();
+    let (mut bench, mut alone) = (Bench::running(3).await, Bench::running(1).await);
+    for (it, text) in [
+        (&mut bench, file(3) + "[policy.old]\n"),
+        (&mut alone, file(1) + "[policy.p]\n"),
+    ] {
+        _ = it.serve(apply(it.api(0), &text, None)).await.unwrap();
+    }
+    (0..3).for_each(|n| bench.kill(n));
+    bench.machines[0].disk = alone.machines[0].disk.clone();
+    disk.save(bench.machines[0].disk.as_ref().unwrap()).unwrap();
+    bench.machines[0].folder = Some(disk);
+    bench.start_from(0, &(file(3) + "[policy.p]\n"));
+    (1..3).for_each(|n| bench.start(n));
+    bench.settle().await;
+    let kept = bench.machines[0].folder.as_ref().unwrap().kept();
+    assert!(
+        std::fs::read_to_string(&kept[0])
+            .unwrap()
+            .contains("policy.p")
+    );
+}
+
 /// Four nodes of five found without the last change, from old disks or empty ones.
 async fn a_record_is_displaced(confirmed: String, are_old: bool) {
     let folder = tempfile::tempdir().unwrap();

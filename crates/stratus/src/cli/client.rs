@@ -147,6 +147,40 @@ async fn speak_http(
     Ok(sender)
 }
 
+/// What is not known if the answer to this request is lost.
+fn doubt(method: &Method, path: &str) -> &'static str {
+    match (method.is_safe(), path.contains("recover")) {
+        (true, _) => "",
+        (false, true) => {
+            ", and a cluster may have been founded; keep the named machines off, ask the survivors for \
+             `stratus show cluster`, and if they have one, take the named nodes out with `stratus node remove`"
+        }
+        (false, false) => {
+            ", and the command may or may not have been carried out; ask another node"
+        }
+    }
+}
+
+#[test]
+fn a_lost_answer_says_what_may_have_happened() {
+    assert!(doubt(&Method::POST, "/v1/cluster/recover").contains("may have been founded"));
+    assert!(doubt(&Method::POST, "/v1/config").contains("may or may not"));
+    assert_eq!(doubt(&Method::GET, "/v1/config"), "");
+}
+
+#[test]
+fn a_node_that_cannot_wait_for_a_change_is_not_told_to() {
+    let asked = api::model::Disabling {
+        message: String::new(),
+        no_wait: false,
+    };
+    assert!(
+        !serde_urlencoded::to_string(asked)
+            .unwrap()
+            .contains("no_wait")
+    );
+}
+
 impl Call<'_> {
     pub(super) fn query(mut self, query: impl Serialize) -> anyhow::Result<Self> {
         self.path += &format!("?{}", serde_urlencoded::to_string(query)?);
@@ -162,6 +196,7 @@ impl Call<'_> {
 
     async fn send(self) -> anyhow::Result<Incoming> {
         let api = self.to.api;
+        let doubt = doubt(&self.method, &self.path);
         let exchange = async {
             let (mut sender, token) = self.to.open(!self.method.is_safe(), self.is_long).await?;
             let mut request = Request::builder().method(self.method).uri(self.path);
@@ -172,13 +207,13 @@ impl Call<'_> {
             }
             match sender.send_request(request.body(self.body.into())?).await {
                 Err(error) if error.is_parse() => anyhow::bail!("{api} may need --credentials"),
-                response => Ok(response?),
+                response => response.with_context(|| format!("the connection broke{doubt}")),
             }
         };
         // The node gives up on a change first, and can say why.
         let longest = crate::handle::CHANGE_TIMEOUT * 7 / 6 + api::LONGEST_CHANGE;
         let response = timeout(longest, exchange).await;
-        let response = response.with_context(|| format!("{api} does not answer"))??;
+        let response = response.with_context(|| format!("{api} does not answer{doubt}"))??;
         let status = response.status();
         if status.is_success() {
             return Ok(response.into_body());

@@ -96,8 +96,12 @@ impl Bench {
     }
 
     pub(super) fn start(&mut self, n: usize) {
+        self.start_from(n, &file(self.machines.len()));
+    }
+
+    pub(super) fn start_from(&mut self, n: usize, file: &str) {
         self.starts += 1;
-        let config = config::Config::parse(&file(self.machines.len())).unwrap();
+        let config = config::Config::parse(file).unwrap();
         let (name, mac, seed) = (format!("n{n}"), mac(n), self.starts);
         let control_letters = Reactor::new("control").unwrap();
         let worker_letters = Reactor::new("worker").unwrap();
@@ -119,6 +123,7 @@ impl Bench {
             settings: node::settings(&config),
             disk: self.machines[n].disk.clone(),
             called_within: Default::default(),
+            started_ms: 0,
         };
         let worker = node::Setup {
             name,
