@@ -47,18 +47,14 @@ impl OwnFile {
         let sound = |table: &str| file.get_ref().get(table).filter(|it| is_sound(it));
         let within = |table: &str, key: &str| sound(table)?.get_ref().get(key);
         let entry = entry.filter(|it| is_sound(it)).map(Spanned::get_ref);
-        // A peer's address has no port.
-        let has_port = |it: &DeValue| {
-            let address = it.get("address").and_then(as_str);
-            address.is_some_and(|it| it.parse::<std::net::SocketAddr>().is_ok())
-        };
         let has_misplaced_node = file.get_ref().iter().any(|(key, list)| {
             let entries = list.get_ref().as_array().into_iter().flatten();
             let mut named = entries
                 .map(Spanned::get_ref)
                 .filter(|it| it.get("name").is_some());
-            key.get_ref() != "node" && named.any(|it| key.get_ref() != "peer" || has_port(it))
+            !["node", "peer"].contains(&&**key.get_ref()) && named.next().is_some()
         });
+        let addresses: usize = file.get_ref().values().map(node_addresses).sum();
         let cluster = sound("cluster").filter(|_| errors.is_empty());
         let cluster =
             cluster.and_then(|it| Cluster::deserialize(ValueDeserializer::from(it.clone())).ok());
@@ -75,7 +71,7 @@ impl OwnFile {
         let alone = Config::parse(&format!("{ANY_ROUTER}\n[[node]]\n{lines}")).ok();
         OwnFile {
             nodes: nodes
-                .filter(|_| errors.is_empty() && !has_misplaced_node)
+                .filter(|it| errors.is_empty() && !has_misplaced_node && addresses <= it.len())
                 .map(|it| it.len()),
             certificates: within("cluster", "certificates")
                 .and_then(as_str)
@@ -99,6 +95,16 @@ impl OwnFile {
             (it.threads, it.interface) = (own.threads, own.interface);
         }
     }
+}
+
+/// How many tables, under whatever heading, have an `address` with a port, as only a node's has.
+fn node_addresses(value: &Spanned<DeValue>) -> usize {
+    let value = value.get_ref();
+    let address = value.get("address").and_then(|it| it.get_ref().as_str());
+    let own = address.is_some_and(|it| it.parse::<std::net::SocketAddr>().is_ok());
+    let of_table = value.as_table().into_iter().flat_map(DeTable::values);
+    let inner = of_table.chain(value.as_array().into_iter().flatten());
+    usize::from(own) + inner.map(node_addresses).sum::<usize>()
 }
 
 /// Where a table stands. One with a heading reaches to the next heading.
@@ -144,6 +150,12 @@ fn nothing_is_guessed_from_a_table_with_a_mistake_in_it() {
     );
     let peer = |address: &str| read(&format!("[[peer]]\nname = 'b'\naddress = '{address}'")).nodes;
     assert_eq!(["10.0.0.2", "10.0.0.2:7179"].map(peer), [Some(1), None]);
+    for heading in ["[node.b]", "[[cluster.node]]"] {
+        assert_eq!(
+            read(&format!("{heading}\naddress = '10.0.0.2:7179'")).nodes,
+            None
+        );
+    }
 }
 
 #[test]

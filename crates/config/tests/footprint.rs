@@ -100,6 +100,14 @@ fn shapes() -> Vec<String> {
     let filters = [
         terms("as_path = '^64001(_[0-9]+)*_(N|1N|2N|3N)$'", 2000),
         terms("as_path = '_N_'", 5000),
+        terms(
+            &format!(
+                "as_path = '{}1{}'",
+                "(".repeat(14),
+                ")+|22|33|44|55|66|77|88".repeat(14)
+            ),
+            20,
+        ),
         terms("as_path = '_N$|^$'", 2000),
         terms("as_path = '_N(_[0-9]+){0,8}$'", 500),
         terms("as_path = '_N_[0-9]{3}_'", 2000),

@@ -116,14 +116,17 @@ fn former_nodes_that_are_wiped_heed_them_too() {
 
 #[test]
 fn so_does_one_that_was_once_alone_and_has_begun_to_serve() {
-    let (mut world, mut others) = (cluster_of(1, 1), cluster_of(3, 3));
-    let serving = (others.process(1).member).standing(id(9), Standing::unknown().challenge);
-    assert!(world.status(0).ready);
-    for _ in 0..10 {
-        let now = world.now;
-        (world.process(0).member).handle_standing(id(1), serving, now);
-        world.run(RETRY_AFTER);
-        assert!(!world.status(0).ready);
+    let serving =
+        (cluster_of(3, 3).process(1).member).standing(id(9), Standing::unknown().challenge);
+    for word in [serving, Standing::unknown()] {
+        let mut world = cluster_of(1, 1);
+        assert!(world.status(0).ready);
+        for _ in 0..10 {
+            let now = world.now;
+            (world.process(0).member).handle_standing(id(1), word, now);
+            world.run(RETRY_AFTER);
+            assert!(!world.status(0).ready);
+        }
     }
 }
 

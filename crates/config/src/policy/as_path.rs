@@ -6,7 +6,10 @@
 use std::sync::Arc;
 
 use bgp::{AsPath, SegmentKind};
-use regex_syntax::{ParserBuilder, hir::Hir};
+use regex_syntax::{
+    ParserBuilder,
+    hir::{Hir, HirKind},
+};
 use serde::{Serialize, Serializer};
 use smallvec::SmallVec;
 
@@ -54,6 +57,15 @@ impl Expression {
         parse(&self.pattern()).ok()
     }
 
+    /// Whether it has `+?` or the like, which routers read as optional, and our parser as lazy.
+    pub(super) fn is_ambiguous(&self) -> bool {
+        fn has_lazy(syntax: &Hir) -> bool {
+            matches!(syntax.kind(), HirKind::Repetition(it) if !it.greedy && it.min > 0)
+                || syntax.kind().subs().iter().any(has_lazy)
+        }
+        self.written.contains('?') && self.syntax().is_some_and(|it| has_lazy(&it))
+    }
+
     pub(super) fn automaton(&self) -> &Automaton {
         &self.automaton
     }
@@ -70,12 +82,20 @@ impl Expression {
         self.automaton.matches(Expression::spelt(path, text))
     }
 
-    /// `Display` gives the same text, but allocates and formats slowly.
+    /// `Display` gives much the same text, but allocates and formats slowly.
     fn spell(path: &AsPath, text: &mut Text) {
         let mut digits = itoa::Buffer::new();
         for segment in &path.segments {
             let is_set = segment.kind == SegmentKind::Set;
-            for (position, asn) in segment.asns.iter().enumerate() {
+            // A set has no order, so its sender's choice of one must not matter.
+            let mut sorted = Vec::new();
+            if is_set {
+                sorted.extend(&segment.asns);
+                sorted.sort_unstable();
+                sorted.dedup();
+            }
+            let asns: &[u32] = if is_set { &sorted } else { &segment.asns };
+            for (position, asn) in asns.iter().enumerate() {
                 if !text.is_empty() {
                     text.push(if is_set && position > 0 { b',' } else { b' ' });
                 }
@@ -104,4 +124,17 @@ impl Serialize for Expression {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         serializer.serialize_str(&self.pattern())
     }
+}
+
+#[test]
+fn a_set_is_matched_in_order_and_a_lazy_repeat_is_noticed() {
+    let mut path = AsPath::sequence([3, 1]);
+    let (kind, asns) = (SegmentKind::Set, vec![9, 2, 9]);
+    path.segments.push(bgp::Segment { kind, asns });
+    assert_eq!(Expression::spelt(&path, &mut Text::new()), b"3 1 {2,9}");
+    let is_ambiguous = |text| Expression::new(text).unwrap().is_ambiguous();
+    assert_eq!(
+        ["1(_2)+?$", "1{1,2}?", "1.*?2", "(1+)?"].map(is_ambiguous),
+        [true, true, false, false]
+    );
 }

@@ -90,7 +90,7 @@ impl Automaton {
         let nfa = nfa_of(&syntax)?;
         let whole = |most_rows| Some(vec![Stepper::new(&nfa).table(most_rows)?]);
         let tables = whole(most_rows)
-            .or_else(|| tables_of(&alternatives(&syntax)?, most_rows))
+            .or_else(|| tables_of(&syntax, most_rows))
             .or_else(|| {
                 *spares = spares.checked_sub(1)?;
                 whole(SPARE_ROWS)
@@ -154,35 +154,47 @@ fn nfa_of(syntax: &Hir) -> Result<NFA, String> {
         .map_err(|error| error.to_string())
 }
 
-/// A table for each, with `most_rows` between them.
-fn tables_of(alternatives: &[Hir], most_rows: usize) -> Option<Vec<Table>> {
+/// A table for each alternative, with `most_rows` between them. One for all of `_1_.*_2_|_3_.*_4_|...` needs
+/// rows for each subset of the first ASes that it may have passed.
+fn tables_of(syntax: &Hir, most_rows: usize) -> Option<Vec<Table>> {
     let (mut rows, mut steps) = (0, 0);
-    let table = |syntax| {
-        let nfa = nfa_of(syntax).ok()?;
+    let table = |number| {
+        let nfa = nfa_of(&alternative(syntax, number)).ok()?;
         let mut stepper = Stepper::new(&nfa);
         let table = stepper.table(most_rows.checked_sub(rows.max(steps / STEPS_PER_ROW))?)?;
         (rows, steps) = (rows + table.len(), steps + stepper.steps);
         Some(table)
     };
-    alternatives.iter().map(table).collect()
+    let count = Some(alternatives(syntax)).filter(|&count| count > 1)?;
+    (0..count).map(table).collect()
 }
 
-/// A few expressions, of which one matches whatever `syntax` does. One table for `_1_.*_2_|_3_.*_4_|...` needs
-/// rows for each subset of the first ASes that it may have passed.
-fn alternatives(syntax: &Hir) -> Option<Vec<Hir>> {
+/// Into how many it can be split, of which one matches whatever it does.
+fn alternatives(syntax: &Hir) -> usize {
     match syntax.kind() {
         HirKind::Capture(group) => alternatives(&group.sub),
-        HirKind::Alternation(branches) => (branches.len() <= MOST_TABLES).then(|| branches.clone()),
+        // The edge of a number has branches too, but may be empty.
+        _ if syntax.properties().minimum_len() == Some(0) => 1,
+        HirKind::Alternation(branches) if branches.len() <= MOST_TABLES => branches.len(),
+        HirKind::Concat(parts) => parts.iter().map(alternatives).max().unwrap_or(1),
+        _ => 1,
+    }
+}
+
+/// One of those, if there are several.
+fn alternative(syntax: &Hir, number: usize) -> Hir {
+    match syntax.kind() {
+        HirKind::Capture(group) => alternative(&group.sub, number),
+        HirKind::Alternation(branches) => branches[number].clone(),
         HirKind::Concat(parts) => {
-            // The edge of a number has branches too, but may be empty.
-            let filled =
-                (0..parts.len()).filter(|&at| parts[at].properties().minimum_len() > Some(0));
-            let choices = filled.filter_map(|at| Some((at, alternatives(&parts[at])?)));
-            let (at, branches) = choices.max_by_key(|(_, branches)| branches.len())?;
-            let with = |branch| Hir::concat([&parts[..at], &[branch], &parts[at + 1..]].concat());
-            Some(branches.into_iter().map(with).collect())
+            let widest = (0..parts.len()).max_by_key(|&at| alternatives(&parts[at]));
+            let part = |(at, part): (usize, &Hir)| match Some(at) == widest {
+                true => alternative(part, number),
+                false => part.clone(),
+            };
+            Hir::concat(parts.iter().enumerate().map(part).collect())
         }
-        _ => None,
+        _ => syntax.clone(),
     }
 }
 
@@ -389,9 +401,11 @@ impl Parts {
                 numbers.extend(literal.0.iter().map(|&it| usize::from(it)))
             }
             HirKind::Concat(parts) => parts.iter().for_each(|it| self.spell(it, numbers)),
-            // A branch that begins with `(_1)+` begins with `_1`.
+            // A branch that begins with `(_1)+` begins with `_1`. That is a copy, so it must hold no other.
             HirKind::Repetition(repeated)
-                if numbers.is_empty() && (repeated.min, repeated.max) == (1, None) =>
+                if numbers.is_empty()
+                    && (repeated.min, repeated.max) == (1, None)
+                    && repeated.sub.properties().maximum_len().is_some() =>
             {
                 self.spell(&repeated.sub, numbers);
                 self.spell(
@@ -490,8 +504,8 @@ pub(super) mod tests {
             let table = Automaton::new(&syntax, 1 << 16, &mut 0).unwrap();
             prop_assert_eq!(table.cost_of_character(), 1);
             let stepped = Automaton::General(nfa_of(&trimmed(&syntax)).unwrap());
-            let apart = alternatives(&trimmed(&syntax)).unwrap_or_else(|| vec![syntax]);
-            let apart = Automaton::Tables(tables_of(&apart, 1 << 20).unwrap().into());
+            let apart = tables_of(&trimmed(&syntax), 1 << 20);
+            let apart = apart.map_or(Automaton::General(nfa_of(&syntax).unwrap()), |it| Automaton::Tables(it.into()));
             let general = regex::bytes::RegexBuilder::new(&ours.pattern()).unicode(false).build().unwrap();
             for path in paths {
                 let mut text = Text::new();

@@ -124,6 +124,12 @@ impl<'a> Compiler<'a> {
                 place.insert(new)
             }
         };
+        require(
+            self.age == Age::Saved || !expression.is_ambiguous(),
+            text,
+            "routers and Stratus read a `?` after a repeat differently",
+            "leave the `?` out, or put the repeat in parentheses to make it optional",
+        )?;
         let own = expression.automaton().cost_of_character();
         *steps += if own > FEW_STEPS { own } else { 0 };
         require(
