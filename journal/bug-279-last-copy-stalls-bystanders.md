@@ -22,7 +22,7 @@ the last copy: it would be the slot's owner out of service, or a reserve, and `D
 
 **Elsewhere.** `deaths::missing` has the same exception for a deaf node (`is_last_in`), and `links::worst` (`is_spared`) blames the other side for it. The same wait applies to a stuck or lagging worker.
 
-**The fix.** A node that stalls others, by its links or a stuck worker, goes whether or not it has a last copy. Its copy stays whole as a reserve. It keeps its 10 s more: `Duties::give_up` waits 20 s for it.
+**The fix.** A node that stalls others, by its links or a stuck worker, goes whether or not it has a last copy. Its copy stays whole as a reserve. It keeps its 10 s more: the leader waits 20 s for it (`waits::limit`).
 A last copy that only lags, or is slow or lossy, is still spared. [Bug 327](bug-327-last-copy-goes-in-and-out.md) has how it returns.
 
 **The test.** `a_last_copy_holds_up_no_other_session` in `tests/faults/patterns.rs`, and the case `last_copy_stalls_bystanders`. Three rows of the detector's table asked for the wait in service, which was the bug: "a sick zone has", "a last copy is stuck" and "and stays so".

@@ -37,6 +37,7 @@ fn start(name: &str, seed: u64, now: Instant) -> Member {
             settings,
             disk: None,
             called_within: Default::default(),
+            started_ms: 0,
         },
         now,
     )
@@ -70,6 +71,7 @@ fn run(seed: u64) -> usize {
         let progress = Progress {
             applied: LogIndex(u64::MAX),
             table_complete: true,
+            has_routed_peers: [true; 2],
             peer_paths: [PeerPath::Up; 2],
             ..Progress::default()
         };

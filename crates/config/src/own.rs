@@ -2,11 +2,13 @@
 
 use std::path::{Path, PathBuf};
 
+use serde::Deserialize;
 use toml::Spanned;
-use toml::de::{DeTable, DeValue};
+use toml::de::{DeTable, DeValue, ValueDeserializer};
 
 use crate::build::DEFAULT_CERTIFICATES;
-use crate::{Config, Node};
+use crate::file::Cluster;
+use crate::{Config, Footprint, Node};
 
 /// Stands in for the file's own, which may be what is wrong.
 const ANY_ROUTER: &str = "router = { asn = 1, router_id = '1.1.1.1', addresses = ['1.1.1.1'] }";
@@ -21,29 +23,42 @@ pub struct OwnFile {
 }
 
 impl OwnFile {
-    /// Reads it for the node of this `name`, and reads no other file.
-    pub fn read(path: &Path, name: &str) -> OwnFile {
-        let text = std::fs::read_to_string(path).unwrap_or_default();
+    /// Reads it for the node of this `name`, and reads no other file. Nothing is read of one that
+    /// would take more than `room_bytes`.
+    pub fn read(path: &Path, name: &str, room_bytes: usize) -> OwnFile {
+        let fits = |text: &String| Footprint::of_text(text).peak_bytes() <= room_bytes;
+        let text = (std::fs::read_to_string(path).ok().filter(fits)).unwrap_or_default();
         let (file, errors) = DeTable::parse_recoverable(&text);
-        let within = |table: &str, key: &str| file.get_ref().get(table)?.get_ref().get(key);
         let as_str = |it: &Spanned<DeValue>| it.get_ref().as_str().map(str::to_owned);
         let nodes = file
             .get_ref()
             .get("node")
             .and_then(|it| it.get_ref().as_array());
-        let entries = nodes.into_iter().flatten().map(Spanned::get_ref);
+        let entries = nodes.into_iter().flatten();
         let mut named =
-            entries.filter(|it| it.get("name").and_then(as_str).as_deref() == Some(name));
+            entries.filter(|it| it.get_ref().get("name").and_then(as_str).as_deref() == Some(name));
         // Of two, either may be the copy that is still to be renamed.
         let entry = named.next().filter(|_| named.next().is_none());
-        let others = file
-            .get_ref()
-            .iter()
-            .filter(|(key, _)| key.get_ref() != "node");
-        let mut others = others
-            .filter_map(|(_, it)| it.get_ref().as_array())
-            .flatten();
-        let has_misplaced_node = others.any(|it| it.get_ref().get("name").is_some());
+        // What a parser has made of a table with a mistake in it is a guess.
+        let is_sound = |table: &Spanned<DeValue>| {
+            let lines = extent(table, &text);
+            !(errors.iter()).any(|it| it.span().is_none_or(|at| lines.contains(&at.start)))
+        };
+        let sound = |table: &str| file.get_ref().get(table).filter(|it| is_sound(it));
+        let within = |table: &str, key: &str| sound(table)?.get_ref().get(key);
+        let entry = entry.filter(|it| is_sound(it)).map(Spanned::get_ref);
+        let has_misplaced_node = file.get_ref().iter().any(|(key, list)| {
+            let entries = list.get_ref().as_array().into_iter().flatten();
+            let mut named = entries
+                .map(Spanned::get_ref)
+                .filter(|it| it.get("name").is_some());
+            !["node", "peer"].contains(&&**key.get_ref()) && named.next().is_some()
+        });
+        let addresses: usize = file.get_ref().values().map(node_addresses).sum();
+        let cluster = sound("cluster").filter(|_| errors.is_empty());
+        let cluster =
+            cluster.and_then(|it| Cluster::deserialize(ValueDeserializer::from(it.clone())).ok());
+        let default = cluster.map(|_| DEFAULT_CERTIFICATES.to_owned());
         let line = |key: &str| {
             let common = within("steering", key).filter(|_| key == "interface");
             Some(format!(
@@ -56,9 +71,11 @@ impl OwnFile {
         let alone = Config::parse(&format!("{ANY_ROUTER}\n[[node]]\n{lines}")).ok();
         OwnFile {
             nodes: nodes
-                .filter(|_| errors.is_empty() && !has_misplaced_node)
+                .filter(|it| errors.is_empty() && !has_misplaced_node && addresses <= it.len())
                 .map(|it| it.len()),
-            certificates: within("cluster", "certificates").and_then(as_str),
+            certificates: within("cluster", "certificates")
+                .and_then(as_str)
+                .or(default),
             own: alone.and_then(|mut it| it.nodes.pop()),
             folder: path.parent().unwrap_or(Path::new("")).to_owned(),
         }
@@ -68,7 +85,7 @@ impl OwnFile {
     pub fn amend(self, saved: &mut Config) {
         saved.certificates = self.folder.join(match self.certificates {
             Some(own) => own.into(),
-            // The file may mean the default, or have lost the key by its mistake.
+            // Without a flawless `[cluster]`, the file may mean the default, or have lost the key by its mistake.
             None if self.folder.join(&saved.certificates).exists() => saved.certificates.clone(),
             None => PathBuf::from(DEFAULT_CERTIFICATES),
         });
@@ -80,6 +97,67 @@ impl OwnFile {
     }
 }
 
+/// How many tables, under whatever heading, have an `address` with a port, as only a node's has.
+fn node_addresses(value: &Spanned<DeValue>) -> usize {
+    let value = value.get_ref();
+    let address = value.get("address").and_then(|it| it.get_ref().as_str());
+    let own = address.is_some_and(|it| it.parse::<std::net::SocketAddr>().is_ok());
+    let of_table = value.as_table().into_iter().flat_map(DeTable::values);
+    let inner = of_table.chain(value.as_array().into_iter().flatten());
+    usize::from(own) + inner.map(node_addresses).sum::<usize>()
+}
+
+/// Where a table stands. One with a heading reaches to the next heading.
+fn extent(table: &Spanned<DeValue>, text: &str) -> std::ops::RangeInclusive<usize> {
+    let span = table.span();
+    if !text.get(span.start..).is_some_and(|it| it.starts_with('[')) {
+        return span.start..=span.end;
+    }
+    let lines = text
+        .get(span.end..)
+        .unwrap_or_default()
+        .split_inclusive('\n');
+    let own = lines.take_while(|it| !it.trim_start().starts_with('['));
+    let end = span.end + own.map(str::len).sum::<usize>();
+    span.start..=end - usize::from(end < text.len())
+}
+
+#[test]
+fn nothing_is_guessed_from_a_table_with_a_mistake_in_it() {
+    let folder = tempfile::tempdir().unwrap();
+    let read = |rest: &str| {
+        let text = "[steering]\ninterface = 'eth0'\n[cluster]\n[[node]]\nname = 'a'\naddress = '10.0.0.1:7179'\n";
+        std::fs::write(folder.path().join("file"), format!("{text}{rest}")).unwrap();
+        OwnFile::read(&folder.path().join("file"), "a", usize::MAX)
+    };
+    for own in [
+        "name = 'b'\ninterface = 'ens5'\n",
+        "interface = 'en",
+        "interface =",
+    ] {
+        assert!(read(own).own.is_none(), "{own}");
+    }
+    for others in [
+        "[[node]]\nname = 'b\n",
+        "[[node]\n",
+        "[policy.p]\ndefault = 'acept'\n",
+    ] {
+        assert!(read(others).own.is_some(), "{others}");
+    }
+    assert_eq!(
+        read("[policy.p]\ndefault = 'acept'").certificates.unwrap(),
+        "certs"
+    );
+    let peer = |address: &str| read(&format!("[[peer]]\nname = 'b'\naddress = '{address}'")).nodes;
+    assert_eq!(["10.0.0.2", "10.0.0.2:7179"].map(peer), [Some(1), None]);
+    for heading in ["[node.b]", "[[cluster.node]]"] {
+        assert_eq!(
+            read(&format!("{heading}\naddress = '10.0.0.2:7179'")).nodes,
+            None
+        );
+    }
+}
+
 #[test]
 fn a_file_that_breaks_off_anywhere_is_read_as_far_as_it_goes() {
     let text =
@@ -87,8 +165,11 @@ fn a_file_that_breaks_off_anywhere_is_read_as_far_as_it_goes() {
     let path = std::env::temp_dir().join(format!("stratus-own-{}.toml", std::process::id()));
     for end in 0..=text.len() {
         std::fs::write(&path, &text.as_bytes()[..end]).unwrap();
-        assert!(OwnFile::read(&path, "é").own.is_none());
+        assert!(OwnFile::read(&path, "é", usize::MAX).own.is_none());
     }
-    assert_eq!(OwnFile::read(&path, "é").certificates.unwrap(), "é");
+    assert_eq!(
+        OwnFile::read(&path, "é", usize::MAX).certificates.unwrap(),
+        "é"
+    );
     std::fs::remove_file(path).unwrap();
 }

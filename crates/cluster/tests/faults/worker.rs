@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use stratus_cluster::{
-    Content, Declaration, Epoch, Event, Holder, LogIndex, Map, MapVersion, NodeId, PeerPath,
-    PeerPaths, Progress, Request, SlotId, Tenure,
+    Content, Declaration, Epoch, Event, Holder, Load, LogIndex, Map, MapVersion, NodeId, NodeLoad,
+    PeerPath, PeerPaths, Progress, Request, RouteBytes, SlotId, Tenure,
 };
 
 pub(crate) const TICK: Duration = Duration::from_millis(20);
@@ -35,6 +35,39 @@ pub(crate) struct Health {
     pub(crate) waiting_for: Vec<NodeId>,
     pub(crate) oldest_cursor: Option<LogIndex>,
     pub(crate) longest_hold_time: u16,
+    pub(crate) has_routed_peers: [bool; 2],
+    pub(crate) table: Option<Table>,
+}
+
+/// Routes that are spread evenly over the slots and the shards.
+#[derive(Clone, Copy)]
+pub(crate) struct Table {
+    pub(crate) room_bytes: u64,
+    pub(crate) slot: RouteBytes,
+    pub(crate) shard_bytes: u64,
+}
+
+impl Table {
+    fn load(self, me: NodeId, map: &Map) -> Load {
+        let shard_count = map.shards.iter().filter(|it| it.owner == me).count();
+        let shards = RouteBytes {
+            bytes: self.shard_bytes * shard_count as u64,
+            oversized_bytes: 0,
+        };
+        let owned = (0..)
+            .map(SlotId)
+            .zip(&map.slots)
+            .filter(|(_, it)| it.owner == me);
+        Load {
+            node: NodeLoad {
+                room_bytes: self.room_bytes,
+                loc_rib: RouteBytes::default(),
+                shards,
+                shard_count,
+            },
+            slots: owned.map(|(slot, _)| (slot, self.slot)).collect(),
+        }
+    }
 }
 
 impl Health {
@@ -67,6 +100,7 @@ pub(crate) struct Worker {
     undeclared: Vec<Declaration>,
     applied: LogIndex,
     unapplied: VecDeque<(Instant, LogIndex)>,
+    me: Option<NodeId>,
     tenure: Option<Tenure>,
     proposed: u64,
     decided: u64,
@@ -125,7 +159,7 @@ impl Worker {
                     .insert(key, before.get(&key).copied().unwrap_or(due));
             }
         }
-        self.map = Some(map);
+        (self.me, self.map) = (Some(me), Some(map));
     }
 
     pub(crate) fn undecided(&self) -> u64 {
@@ -161,8 +195,12 @@ impl Worker {
             longest_hold_time: self.health.longest_hold_time,
             waiting_for: self.health.waiting_for.clone(),
             linked: Vec::from_iter(self.map.iter().flat_map(|map| map.nodes.keys().copied())),
+            has_routed_peers: self.health.has_routed_peers,
             peer_paths: self.health.peer_paths(),
         })];
+        if let (Some(table), Some(me), Some(map)) = (self.health.table, self.me, &self.map) {
+            requests.push(Request::Load(table.load(me, map)));
+        }
         let generation = self.map.as_ref().map_or(0, |map| map.generation);
         requests.extend(
             self.undeclared

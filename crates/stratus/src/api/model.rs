@@ -90,7 +90,7 @@ pub(crate) struct Force {
 #[serde(deny_unknown_fields)]
 pub(crate) struct NoWait {
     /// Answer once it is in force and saved, and not only when it has reached every prefix.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(crate) no_wait: bool,
 }
 
@@ -102,7 +102,7 @@ pub(crate) struct Disabling {
     #[serde(default)]
     pub(crate) message: String,
     /// Answer once it is in force and saved, and not only when it has reached every prefix.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(crate) no_wait: bool,
 }
 
@@ -151,7 +151,7 @@ pub(crate) struct Summary {
     pub(crate) prefixes: u64,
     /// Paths that passed import, on the nodes that answered.
     pub(crate) paths: u64,
-    /// Nodes that did not answer, or are still taking sessions over. Those may not be counted.
+    /// Nodes that did not answer, or whose sessions or prefixes are on the move. Those may not be counted, or twice.
     pub(crate) silent_nodes: Vec<String>,
     /// Seconds until an unconfirmed configuration is rolled back.
     pub(crate) rollback_in_s: Option<u64>,
@@ -350,7 +350,7 @@ pub(crate) struct Candidate {
 /// Something that happened.
 #[derive(Clone, Serialize, Deserialize, JsonSchema)]
 pub(crate) struct Event {
-    /// Milliseconds since 1970, by the clock of the node that answered.
+    /// Milliseconds since 1970, by the clock of `node`.
     pub(crate) time_ms: u64,
     /// The node that saw it.
     pub(crate) node: String,

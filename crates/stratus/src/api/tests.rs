@@ -1,5 +1,6 @@
 //! Commands against whole nodes, while those fail.
 
+mod current;
 mod room;
 mod showing;
 mod stories;
@@ -201,7 +202,13 @@ async fn a_drained_node_that_is_down_with_the_last_copies_is_not_to_be_stopped()
     let slot = map.slot(::cluster::slot_of(super::bench::PEER)).unwrap();
     assert!(!slot.reserves.is_empty());
     for n in (0..7).filter(|&n| slot.involves(id(n))) {
-        let cluster = bench.serve(drain(api.clone(), n)).await.unwrap();
+        assert!(error(bench.serve(drain(api.clone(), n)).await).contains("last copies"));
+        let forced = cluster::drain(
+            api.clone(),
+            Path(format!("n{n}")),
+            Query(Force { force: true }),
+        );
+        let cluster = bench.serve(forced).await.unwrap();
         let node = &cluster.nodes[n];
         assert_eq!(node.state, "down");
         assert!(node.why_not_to_stop().unwrap().contains("last copies"));
@@ -341,6 +348,32 @@ async fn no_text_is_kept_of_a_cluster_of_one_that_has_grown() {
     bench.settle().await;
     assert!(bench.machines[0].folder.as_ref().unwrap().kept().is_empty());
     assert_eq!(std::fs::read_dir(folder.path()).unwrap().count(), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn but_its_new_file_is_if_older_disks_have_prevailed() {
+    let folder = tempfile::tempdir().unwrap();
+    let disk = crate::disk::DataDir::open(folder.path()).unwrap();
+    let (mut bench, mut alone) = (Bench::running(3).await, Bench::running(1).await);
+    for (it, text) in [
+        (&mut bench, file(3) + "[policy.old]\n"),
+        (&mut alone, file(1) + "[policy.p]\n"),
+    ] {
+        _ = it.serve(apply(it.api(0), &text, None)).await.unwrap();
+    }
+    (0..3).for_each(|n| bench.kill(n));
+    bench.machines[0].disk = alone.machines[0].disk.clone();
+    disk.save(bench.machines[0].disk.as_ref().unwrap()).unwrap();
+    bench.machines[0].folder = Some(disk);
+    bench.start_from(0, &(file(3) + "[policy.p]\n"));
+    (1..3).for_each(|n| bench.start(n));
+    bench.settle().await;
+    let kept = bench.machines[0].folder.as_ref().unwrap().kept();
+    assert!(
+        std::fs::read_to_string(&kept[0])
+            .unwrap()
+            .contains("policy.p")
+    );
 }
 
 /// Four nodes of five found without the last change, from old disks or empty ones.
