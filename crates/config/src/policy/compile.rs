@@ -127,7 +127,7 @@ impl<'a> Compiler<'a> {
         require(
             self.age == Age::Saved || !expression.is_ambiguous(),
             text,
-            "routers and Stratus read a `?` after a repeat differently",
+            "routers read the `?` after a repeat in this AS-path expression differently",
             "leave the `?` out, or put the repeat in parentheses to make it optional",
         )?;
         let own = expression.automaton().cost_of_character();
