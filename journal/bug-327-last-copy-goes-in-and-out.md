@@ -16,6 +16,6 @@ With a single holder there was no loop (7 nodes, a rack of three cut from three 
 A leader that does not hear it steps down, once. A last copy that was taken out for holding others up is damped like any node.
 
 **The test.** `two_last_copies_that_are_cut_apart_do_not_go_in_and_out` and `last_copies_on_both_sides_of_a_cut_are_served_in_turn` in `tests/faults/patterns.rs`, and the case `last_copy_goes_in_and_out`.
-The table's row "sessions wait for it" admitted a last copy across a cut, and left the other end to the next verdict. Eight rows now ask for the same end in the other order.
+The table's row "sessions wait for it" admitted a last copy across a cut, and left the other end to the next verdict. New rows now ask for the same end in the other order.
 
 **The cost.** Of two last copies that are cut apart, one waits until the other's sessions have been copied, however long that takes, and withdrawals wait with it. It is heard, so it is not given up (I15).

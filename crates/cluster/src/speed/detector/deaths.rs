@@ -34,7 +34,7 @@ pub(super) fn missing(evidence: &Evidence, timing: Timing) -> BTreeSet<NodeId> {
             hears_nothing && link.lasted.is_some() && (link.by, link.of) == (by, of)
         })
     };
-    let is_outside = |id| !majorities::may_include(evidence, id, timing, |it| it.lasted.is_some());
+    let is_outside = |id| !majorities::may_include(evidence, id, timing);
     let mut missing: BTreeSet<NodeId> = (evidence.all())
         .filter(|&(id, it)| {
             it.contact == Contact::Replaced

@@ -227,7 +227,7 @@ fn may_stall_by_chance(evidence: &Evidence, id: NodeId, length: Duration, timing
 }
 
 /// Whether the ends of a link could not work together, whether or not they are in service.
-pub(super) fn keeps_apart(evidence: &Evidence, link: &LinkEvidence, timing: Timing) -> bool {
+fn keeps_apart(evidence: &Evidence, link: &LinkEvidence, timing: Timing) -> bool {
     !matches!(link.fault, LinkFault::Unanswered | LinkFault::Late)
         && link.lasted >= Some(tolerance(evidence, link, timing) / 2)
 }

@@ -48,16 +48,14 @@ pub(super) fn connected<'a>(
 }
 
 /// Whether one may include `id`, for all that the leader knows.
-pub(super) fn may_include(
-    evidence: &Evidence,
-    id: NodeId,
-    timing: Timing,
-    is_faulty: impl Fn(&LinkEvidence) -> bool,
-) -> bool {
-    // A node that is about to make its first report may well miss it too.
-    let has_spoken = |it: &NodeEvidence| it.worker != Worker::Unknown || !it.is_responsive(timing);
-    let mut fit = BTreeSet::from_iter(evidence.all().filter(|it| has_spoken(it.1)).map(|it| it.0));
-    let faulty = evidence.links.iter().filter(|it| is_faulty(it));
+pub(super) fn may_include(evidence: &Evidence, id: NodeId, timing: Timing) -> bool {
+    let faulty = evidence.links.iter().filter(|it| it.lasted.is_some());
+    // A node that is new to the cluster, or to this leader, may miss it too and not have said so.
+    let has_spoken = |&(id, node): &(_, &NodeEvidence)| {
+        let complains = || node.worker != Worker::Unknown && faulty.clone().any(|it| it.by == id);
+        !node.is_responsive(timing) || node.is_following || complains()
+    };
+    let mut fit = BTreeSet::from_iter(evidence.all().filter(has_spoken).map(|it| it.0));
     for other in faulty.clone().filter_map(|it| it.other_end(id)) {
         fit.remove(&other);
     }

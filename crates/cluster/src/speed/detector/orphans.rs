@@ -23,10 +23,7 @@ pub(super) fn is_awaited(evidence: &Evidence, id: NodeId) -> bool {
 pub(super) fn is_within_reach(evidence: &Evidence, id: NodeId, timing: Timing) -> bool {
     let rivals = rivals(evidence, id, timing);
     !rivals.contains(&evidence.leader) && !evidence.is_most(rivals.len())
-        || is_awaited(evidence, id)
-            && majorities::may_include(evidence, id, timing, |it| {
-                links::keeps_apart(evidence, it, timing)
-            })
+        || is_awaited(evidence, id) && majorities::may_include(evidence, id, timing)
 }
 
 /// The nodes that are needed, and with which `id` could not work.

@@ -486,6 +486,8 @@ fn returns_to_service() {
         ("nor with a last copy of its own", awaited().last_copy(C).bad(&[C], &[B], LinkFault::Silent, LONG), &[]),
         ("and then stays out", awaited().out(C, 1, LONG).bad(&[C], &[B], LinkFault::Silent, LONG), &[Admit(B)]),
         ("the leader makes way too", awaited().unheard(&[B], 355), &[StepDown(BadLinks)]),
+        ("not for a node that has yet to miss it", awaited().unheard(&[B], 355).bad(&[C], &[B], LinkFault::Silent, LONG).each(&[D], |it| it.is_following = false), &[]),
+        ("nor for one that has only just said so", awaited().unheard(&[B], 355).bad(&[C, D], &[B], LinkFault::Closed, 0), &[]),
         ("but only once", awaited().unheard(&[B], 355).with(|it| it.has_resigned_in_vain = true), &[]),
         ("also on a slow way", of(5).out(B, 9, 0).last_copy(B).each(&[B], |it| it.is_caught_up = false), &[Admit(B)]),
         ("but not without the table", of(5).out(B, 9, 0).last_copy(B).each(&[B], |it| (it.is_caught_up, it.is_following) = (false, false)), &[]),
