@@ -13,10 +13,11 @@ const INDEX_PARTS: usize = 32;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct PoolId(u32);
 
-/// Strings, each with a `T` that counts as part of it.
+/// Strings, each with a `T`. The same bytes with another `T` have another id, and are still kept once.
 pub(crate) struct Pool<T> {
     items: Vec<Item<T>>,
     free: Vec<PoolId>,
+    string_count: usize,
     total_bytes: usize,
     /// What the strings take on the heap.
     strings: Weight,
@@ -25,17 +26,26 @@ pub(crate) struct Pool<T> {
 }
 
 struct Item<T> {
-    bytes: Box<[u8]>,
+    bytes: Bytes,
     users: u32,
     hash: u32,
     extra: T,
 }
+
+enum Bytes {
+    Own(Box<[u8]>),
+    /// Those of an item that has its own, and of which this one is a user.
+    Of(PoolId),
+}
+
+const _: () = assert!(size_of::<Bytes>() == size_of::<Box<[u8]>>());
 
 impl<T> Default for Pool<T> {
     fn default() -> Self {
         Pool {
             items: Vec::new(),
             free: Vec::new(),
+            string_count: 0,
             total_bytes: 0,
             strings: Weight::default(),
             index: Default::default(),
@@ -51,19 +61,28 @@ impl<T: PartialEq> Pool<T> {
     /// Finds or adds a string, and counts the caller as one of its users.
     pub(crate) fn intern(&mut self, hash: u64, bytes: &[u8], extra: T) -> PoolId {
         let hash = hash as u32;
-        let part = &mut self.index[part_of(hash)];
-        let same = |&(other, PoolId(id)): &(u32, PoolId)| {
-            let item = &self.items[id as usize];
-            other == hash && *item.bytes == *bytes && item.extra == extra
-        };
-        if let Some(&(_, id)) = part.find(spread(hash.into()), same) {
-            self.items[id.0 as usize].users += 1;
-            return id;
+        let alike = self.index[part_of(hash)].iter_hash(spread(hash.into()));
+        let mut holder = None;
+        for &(_, id) in alike.filter(|&&(other, _)| other == hash) {
+            let item = &self.items[id.0 as usize];
+            let (is_wanted, is_own) = (item.extra == extra, matches!(item.bytes, Bytes::Own(_)));
+            if (is_wanted || is_own) && self.bytes(id) == bytes {
+                if is_wanted {
+                    self.items[id.0 as usize].users += 1;
+                    return id;
+                }
+                holder = Some(id);
+            }
         }
-        self.total_bytes += bytes.len();
-        self.strings += Weight::of_set(bytes.len());
+        if let Some(holder) = holder {
+            self.share(holder);
+        } else {
+            self.string_count += 1;
+            self.total_bytes += bytes.len();
+            self.strings += Weight::of_set(bytes.len());
+        }
         let item = Item {
-            bytes: bytes.into(),
+            bytes: holder.map_or_else(|| Bytes::Own(bytes.into()), Bytes::Of),
             users: 1,
             hash,
             extra,
@@ -73,7 +92,7 @@ impl<T: PartialEq> Pool<T> {
             Some(vacant) => *vacant = item,
             None => self.items.push(item),
         }
-        part.insert_unique(spread(hash.into()), (hash, id), |&(hash, _)| {
+        self.index[part_of(hash)].insert_unique(spread(hash.into()), (hash, id), |&(hash, _)| {
             spread(hash.into())
         });
         id
@@ -90,21 +109,36 @@ impl<T: PartialEq> Pool<T> {
     pub(crate) fn release(&mut self, id: PoolId) {
         let item = &mut self.items[id.0 as usize];
         item.users -= 1;
-        if item.users > 0 {
-            return;
+        if item.users == 0 {
+            self.remove(id);
         }
-        self.strings -= Weight::of_set(item.bytes.len());
-        self.total_bytes -= std::mem::take(&mut item.bytes).len();
+    }
+
+    fn remove(&mut self, id: PoolId) {
+        let item = &mut self.items[id.0 as usize];
         let part = &mut self.index[part_of(item.hash)];
         if let Ok(entry) = part.find_entry(spread(item.hash.into()), |&(_, other)| other == id) {
             entry.remove();
         }
         self.free.push(id);
+        match std::mem::replace(&mut item.bytes, Bytes::Own(Box::default())) {
+            Bytes::Of(holder) => self.release(holder),
+            Bytes::Own(bytes) => {
+                self.string_count -= 1;
+                self.total_bytes -= bytes.len();
+                self.strings -= Weight::of_set(bytes.len());
+            }
+        }
     }
 
     #[inline]
-    pub(crate) fn bytes(&self, id: PoolId) -> &[u8] {
-        &self.items[id.0 as usize].bytes
+    pub(crate) fn bytes(&self, mut id: PoolId) -> &[u8] {
+        loop {
+            match &self.items[id.0 as usize].bytes {
+                Bytes::Own(bytes) => return bytes,
+                &Bytes::Of(holder) => id = holder,
+            }
+        }
     }
 
     #[inline]
@@ -125,16 +159,54 @@ impl<T: PartialEq> Pool<T> {
         self.strings + Weight::ordinary(offsets + index)
     }
 
-    /// What one string takes, if it has exactly one user.
+    /// What would be freed with the user of an item, if it has exactly one.
     #[inline]
     pub(crate) fn weight_if_unshared(&self, id: PoolId) -> Option<Weight> {
-        let item = &self.items[id.0 as usize];
+        let item = Some(&self.items[id.0 as usize]).filter(|it| it.users == 1)?;
         let offset = Weight::ordinary(size_of::<Item<T>>() + size_of::<(u32, PoolId)>());
-        (item.users == 1).then(|| Weight::of_set(item.bytes.len()) + offset)
+        let bytes = match &item.bytes {
+            Bytes::Own(bytes) => Weight::of_set(bytes.len()),
+            &Bytes::Of(holder) => self.weight_if_unshared(holder).unwrap_or_default(),
+        };
+        Some(offset + bytes)
     }
 
-    /// How many strings have a user.
+    /// How many distinct strings have a user.
     pub(crate) fn len(&self) -> usize {
-        self.items.len() - self.free.len()
+        self.string_count
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use rand::{Rng, SeedableRng, rngs::StdRng};
+
+    use super::*;
+
+    /// Few hashes, so that different strings collide too.
+    #[test]
+    fn a_string_is_kept_and_charged_once_whatever_epochs_it_has() {
+        let (mut pool, mut rng) = (Pool::default(), StdRng::seed_from_u64(1));
+        let (mut held, mut charged) = (Vec::new(), Weight::default());
+        for step in 0..20_000 {
+            if step < 19_000 && rng.random_range(0..40) >= held.len() {
+                let (byte, epoch) = (rng.random_range(0..8u8), rng.random_range(0..4u64));
+                let id = pool.intern((byte % 3).into(), &[byte; 100], epoch);
+                charged += pool.weight_if_unshared(id).unwrap_or_default();
+                held.push((id, byte, epoch));
+            } else if !held.is_empty() {
+                let (id, ..) = held.swap_remove(rng.random_range(0..held.len()));
+                charged -= pool.weight_if_unshared(id).unwrap_or_default();
+                pool.release(id);
+            }
+            for &(id, byte, epoch) in &held {
+                assert_eq!((pool.bytes(id), *pool.extra(id)), (&[byte; 100][..], epoch));
+            }
+            let distinct = BTreeSet::from_iter(held.iter().map(|it| it.1)).len();
+            assert_eq!((pool.len(), pool.total_bytes()), (distinct, 100 * distinct));
+        }
+        assert_eq!(charged, Weight::default());
     }
 }
