@@ -205,7 +205,8 @@ impl Tombstones {
         if self.swept.is_empty() {
             return;
         }
-        let (room_bytes, all) = (view.budget.routes_bytes, self.all_laggards(table.horizon()));
+        let room_bytes = view.budget.routes_bytes;
+        let all = Vec::from_iter(&self.all_laggards(table.horizon()) - &self.given_up);
         let mut costs = Vec::from_iter(kept.into_iter().zip(std::mem::take(&mut self.swept)));
         costs.sort_by_key(|&(kept, _)| kept);
         let left_bytes = match self.routes_bytes <= room_bytes / 2 {
@@ -220,8 +221,7 @@ impl Tombstones {
         }
         // The others' lag may be ours, so they go only when the share is full.
         if self.routes_bytes > room_bytes {
-            let others = Vec::from_iter(all.difference(&self.given_up).copied());
-            self.give_up(&others, costs, least_for_laggards(room_bytes) / ENTRY_BYTES);
+            self.give_up(&all, costs, least_for_laggards(room_bytes) / ENTRY_BYTES);
         }
     }
 
@@ -246,11 +246,8 @@ impl Tombstones {
             // One that holds a stretch of the log makes one span of all within it, who may cost nothing.
             let is_wide = |it: &Laggard| it.first < it.last;
             let has_wide = within().any(is_wide);
-            let had = self.given_up.len();
             (self.given_up).extend(within().filter(|it| is_wide(it) || !has_wide));
-            if self.given_up.len() > had {
-                self.due_at_bytes = 0;
-            }
+            self.due_at_bytes = 0;
             needed -= kept;
         }
         needed < all

@@ -84,6 +84,7 @@ impl<F: TableFormat> Table<F> {
     }
 
     pub(super) fn begin_sweep(&mut self, spans: &[Held], up_to: LogIndex) {
+        self.pinned_up_to = self.pinned_up_to.max(up_to);
         self.sweep = Sweep {
             spans: spans.to_vec(),
             kept: vec![0; spans.len()],

@@ -131,3 +131,24 @@ fn an_eviction_is_repeated_only_in_the_tenure_that_decided_it() {
     memory.evictions.insert(PEER, eviction);
     assert_eq!([1, 1, 2].map(|it| review(&mut memory, it)), [1, 1, 0]);
 }
+
+#[test]
+fn a_copy_of_the_table_knows_at_once_what_is_kept_only_for_clients() {
+    let (node, mut copy) = (with_pinned(500_000, true), LocRib::default());
+    let shard = rib::ShardId(0);
+    copy.merge_shard(shard, &node.table.write_shard(shard))
+        .unwrap();
+    assert_eq!(copy.pinned_bytes(), node.table.pinned_bytes());
+}
+
+#[test]
+fn a_slow_reader_that_has_been_given_up_does_not_shield_a_client_whose_span_holds_its_own() {
+    let mut node = Judged::new("memory.budget_mib = 256");
+    node.change(Some(PEER), 0..500_000);
+    node.stall_a_client(true);
+    node.stall_a_client(false);
+    node.change(None, 0..500_000);
+    node.run(40);
+    node.tick(4, 97);
+    assert_eq!(node.table.tombstones(), 0);
+}
