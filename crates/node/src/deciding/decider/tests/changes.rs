@@ -66,3 +66,20 @@ fn nor_does_it_wait_for_the_routes_of_a_new_session_to_be_read() {
         assert!(waiting.iter().all(|&(_, at)| turn <= at + 50), "{turn}");
     });
 }
+
+#[test]
+fn shards_whose_reads_a_change_has_overtaken_are_read_again_together() {
+    let mut lone = Lone::new();
+    for shard in view::all_shards() {
+        lone.decider.read(shard, 0, &lone.view, &mut lone.mesh);
+    }
+    lone.step();
+    lone.renew(200);
+    lone.decider.shards.relabel();
+    for _ in 0..3 {
+        lone.answer();
+        (0..2 * rib::SHARDS).for_each(|_| lone.step());
+        lone.commit();
+    }
+    assert!(prefixes().all(|it| lone.is_deciding(it)));
+}
