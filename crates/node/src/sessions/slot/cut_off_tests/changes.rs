@@ -73,3 +73,21 @@ fn a_session_that_a_change_ends_has_its_input_parsed_first() {
         assert_eq!(after_a_change(ending), [Some(peer(2)), None], "{ending:?}");
     }
 }
+
+#[test]
+fn what_it_has_sent_meanwhile_is_not_acknowledged_ahead_of_its_end() {
+    let (now, mut batch) = (Instant::now(), Vec::new());
+    let mut session = taken_over(Vec::new(), now);
+    let Record::Input(more) = routes(&[late(0)], true) else {
+        unreachable!();
+    };
+    session.receive(&more, now);
+    session.poll_records(&mut batch, usize::MAX, None);
+    session.handle_config(&Config::parse(&CONFIG.replace("10.0.0.1", "10.0.0.2")).unwrap());
+    session.poll_records(&mut batch, usize::MAX, Some(cluster::Content::Routes));
+    assert!(batch.iter().any(|(_, record)| record.is_end()));
+    for (_, record) in batch {
+        assert!(session.cut_off_by(&record).is_none());
+        session.replica.apply(record);
+    }
+}
