@@ -39,8 +39,8 @@ pub(super) struct Pass {
     pub(super) is_refresh: bool,
     /// It leaves out nothing. Its order is that of the keys, which no change can upset.
     pub(super) is_closing: bool,
-    /// It is encoded for one session, and not kept. A cursor does not record this.
-    pub(super) is_private: bool,
+    /// It spares the routes that were sent early, by the digest of their notes. A cursor does not record this.
+    pub(super) spares: Option<u64>,
     /// The peer may hold a route for any entry that has changed after this, whatever it was sent.
     pub(super) recheck: Option<LogIndex>,
     /// But not for one that was withdrawn up to here.
@@ -61,7 +61,7 @@ impl Pass {
             knowledge: Knowledge::Exact,
             is_refresh: false,
             is_closing: false,
-            is_private: false,
+            spares: None,
             recheck: None,
             recheck_needs: None,
             release: None,
@@ -74,6 +74,14 @@ impl Pass {
         Pass {
             before: Some(group),
             group,
+            ..*self
+        }
+    }
+
+    /// The pass as a cursor records it.
+    pub(super) fn as_recorded(&self) -> Pass {
+        Pass {
+            spares: None,
             ..*self
         }
     }

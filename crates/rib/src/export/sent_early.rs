@@ -1,7 +1,7 @@
 //! The changes that a closing pass sent ahead of its end, so that the next does not repeat them.
 //!
-//! The cursor cannot say which they were. So the session keeps a note of each chunk, and the next pass is
-//! encoded for it alone. Those notes move with the session (I16). Most chunks have all that had changed
+//! The cursor cannot say which they were. So the session keeps a note of each chunk, and shares the next pass
+//! with those that have the same notes. They move with the session (I16). Most chunks have all that had changed
 //! in their stretch of keys, and one index says so. Those of a small pass or a crowded shard do not,
 //! and list a hash of each route. Beyond a budget no hashes are kept, and their routes are repeated.
 
@@ -79,6 +79,9 @@ pub(super) struct SentEarly<F: TableFormat> {
     /// So many of the last have yet to be handed to the session.
     #[serde(skip)]
     untold: usize,
+    /// A hash of all the above that move, once it has been needed.
+    #[serde(skip)]
+    digest: Option<u64>,
 }
 
 impl<F: TableFormat> SentEarly<F> {
@@ -101,7 +104,7 @@ impl<F: TableFormat> SentEarly<F> {
     }
 
     pub(super) fn clear(&mut self) {
-        (self.lists, self.untold) = (Vec::new(), 0);
+        (self.lists, self.untold, self.digest) = (Vec::new(), 0, None);
     }
 
     pub(super) fn add(&mut self, end: Position<F>, list: Bytes) {
@@ -115,7 +118,7 @@ impl<F: TableFormat> SentEarly<F> {
 
     fn push(&mut self, end: Position<F>, sent: Sent<F>) {
         self.lists.push(Marks { end, sent });
-        self.untold += 1;
+        (self.untold, self.digest) = (self.untold + 1, None);
     }
 
     /// What has been added since the last call.
@@ -125,14 +128,19 @@ impl<F: TableFormat> SentEarly<F> {
             Arc::new(SentEarly {
                 closing: self.closing,
                 lists: news.to_vec(),
-                untold: 0,
+                ..SentEarly::default()
             })
         })
     }
 
-    /// Whether the pass that it last followed can leave anything out.
-    pub(super) fn spares(&self, pass: &Pass) -> bool {
-        !self.lists.is_empty() && !pass.is_closing
+    /// A name for what the pass that it last followed can spare, if anything.
+    pub(super) fn spares(&mut self, pass: &Pass) -> Option<u64> {
+        (!self.lists.is_empty() && !pass.is_closing).then_some(())?;
+        if self.digest.is_none() {
+            let bytes = postcard::to_stdvec(self).expect("plain values always serialise");
+            self.digest = Some(SipHasher13::new_with_keys(own_salt(), 1).hash(&bytes));
+        }
+        self.digest
     }
 
     /// Whether `cursor` has yet to finish the pass after the closing one.

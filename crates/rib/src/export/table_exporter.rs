@@ -345,11 +345,12 @@ impl<F: TableFormat> Turn<'_, F> {
             return Pulled::Later;
         };
         notes.sent_early.follow(&pass);
-        let is_private = notes.sent_early.spares(&pass);
-        if is_private && start == Position::START {
+        let spares = notes.sent_early.spares(&pass);
+        // Sessions with other notes are to take the same span, and so share its plan.
+        if spares.is_some() && start == Position::START {
             self.cache.reserve(&pass, self.table);
         }
-        let pass = Pass { is_private, ..pass };
+        let pass = Pass { spares, ..pass };
         let mut parcel = None;
         if !pass.is_empty() {
             let is_in_a_gap = |it: &Parcel<F>| {
@@ -360,8 +361,7 @@ impl<F: TableFormat> Turn<'_, F> {
                 self.cache.drop_parcels_of(&pass);
             }
             parcel = self.cache.parcel(&pass, &start);
-            // The parcel of a private pass is right for one session only, so it cannot wait in the cache.
-            if parcel.is_none() && (!is_private || room_bytes.is_none()) {
+            if parcel.is_none() {
                 self.prepare(
                     group,
                     &pass,
@@ -392,9 +392,6 @@ impl<F: TableFormat> Turn<'_, F> {
             if parcel.is_none_or(|parcel| parcel.end == Position::END) {
                 push_markers(cursor.finish(&pass, group), out);
             }
-        }
-        if pass.is_private {
-            self.cache.drop_parcels_of(&pass);
         }
         Pulled::UpToDate
     }

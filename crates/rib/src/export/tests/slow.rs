@@ -440,3 +440,28 @@ fn run_without_proof(does_barrier_move: bool) {
         .assert_is_no_older_than(&log, indexes[BOUND_TICKS]);
     assert!(slow.asked_at.is_some(), "a marker needs the barrier");
 }
+
+#[test]
+fn peers_that_have_shared_a_closing_pass_share_the_next_one_too() {
+    let [one, many] = [1, 8].map(|count| {
+        let (mut log, mut node) = load(Log::of_one_table(), 20);
+        let new = |_| Peer::new(0, Rule::All).with_only_ipv4();
+        let (mut peers, mut closing) = (Vec::from_iter((0..count).map(new)), 0);
+        for version in (100..2000).step_by(20) {
+            for peer in &mut peers {
+                peer.cursor.hasten();
+                pull_one_chunk(peer, &mut node, &log);
+                (node.exporter).work(&node.table);
+            }
+            (node.exporter).trim(peers.iter().map(|it| &it.cursor));
+            closing += usize::from(peers[0].is_in_closing_pass());
+            if closing < 5 {
+                change_all(&mut log, &mut node, version);
+            }
+        }
+        let is_done = |it: &Peer| it.cursor.reached() == log.last() && it.repeats == 0;
+        assert!(closing >= 5 && peers.iter().all(is_done));
+        node.exporter.stats().chunks_encoded
+    });
+    assert_eq!(many, one);
+}
