@@ -1,24 +1,20 @@
-# Bug 340: After churn in bursts, a slow client is still wrong 30 s after input went quiet
+# Bug 340: after churn in bursts, a slow client was still wrong 30 s after input went quiet
 
 **Who found it.** A tester of the fix of bug 234.
 
-**What d3ddf981 leaves of `closing_pass_is_long`, and so still a regression from before the fixes.** The journal of bug 234 admits it for "bursts 16 s or more apart". It also shows with bursts 10 s apart.
+**How it showed.** A client that reads the table in 6 s was right only 37 s after the fifth burst (`bursts_make_closing_pass_long`). One that takes 14 s was right after 31 s, with bursts 10 s apart. P3 allows 30 s.
 
-**Promise.** B4, P3: "Within 30 s of the input going quiet, every client holds exactly what one ordinary route reflector would have sent it."
+**The cause.** A closing pass that was left lost its progress. So that one could ever end, the lull that ends it doubled each time, without a bound.
 
-**Trigger.** No fault. 200,000 prefixes in 2,000 sets of attributes, all changed in each burst, and then quiet.
-(a) The client reads the table in 6 s, and the bursts have pauses of 3.5, 6, 9 and 18 s, timed by the script to what the client gets.
-(b) `PERIOD=10 RATE=75000`: it reads the table in 14 s, and there are nine bursts, simply 10 s apart.
+**The fix.** The cursor remembers how far closing passes have come, and the next goes on from there (`export/closing.rs`). So the lull stays at 2 s, and has no timers: the table says whether it has changed lately.
+A lull ends a closing pass only where it comes to the end of a stretch of 8 shards, so each makes progress. The two clients are now right after 11 and 19 s.
 
-**Seen.** (a) Right after 36.8 and 36.7 s, with over 111,000 old routes at 30 s (2 runs of 2). Control, one burst: 9.3 s.
-(b) Right after 32.3 and 30.5 s (2 runs of 2, the first with an earlier form of the script). The programs from before the fixes: 14.9 s.
+**The test.** `no_number_of_bursts_keeps_a_peer_in_a_closing_pass_once_all_is_quiet`. `churn_in_bursts_does_not_keep_every_closing_pass_from_its_end` still guards the other side.
 
-**Cause (read).** `follow_lull` wants a lull of 2 s << `reliefs`, with no useful cap, and `reliefs` falls only after a pass that left nothing out. After three reliefs 16 s of the 30 go to the badly packed pass, and after four 32 s.
+**Tests that changed.** That test and `once_the_churn_ends_…` now trim the table each second, as a node does, since that is how it tells a lull. The model makes lulls in the same way, where it used to call `relieve`.
+At a marker that follows a pass in parts, the judge allows a route to be as old as the first part, and to follow any rules that the peer has had since. For all other markers it is unchanged.
 
-**How ordinary.** Plain use, but it takes a minute or more of large bursts that keep overtaking a slow client. It mends itself.
+**The cost.** Bursts with complete silence between them can have a closing pass taken in 32 parts, with an ordinary pass after each. With doubling that was some five attempts, the last of them whole. Once the input is quiet,
+a client can still be sent one stretch that is badly packed. The cursor has three more fields (protocol 8).
 
-
-
-**The fix.** d3ddf981 mended it for steady churn. A cap on the lull has not been tried. It came with the fix of bug 234, which stays, as that bug kept a withdrawn route for ever.
-
-**The test** is the case `bursts_make_closing_pass_long`, which is expected to fail.
+**Wrong guesses.** A cap on the lull alone. Bursts further apart than the cap would then starve a route for ever, which is bug 234.

@@ -30,6 +30,8 @@ pub(crate) const SPARE_VACANCIES: usize = sized(128 << 10, 64);
 
 /// A pass over at most this many changes is one chunk. A big pass has about as many in each chunk.
 pub(crate) const CHUNK_ENTRIES: usize = sized(2048, 16);
+/// A closing pass is left only where it passes a multiple of so many shards.
+pub(crate) const CLOSING_STRETCH: usize = sized(8, 1);
 /// While no more changes than this have overtaken a pass, it can tell what they replaced.
 pub(crate) const MOST_OVERTAKING: usize = sized(128 << 10, 256);
 /// What one pull gives, but for the last route in it. A chunk is closed at half of this where that

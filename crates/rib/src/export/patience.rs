@@ -4,10 +4,6 @@
 //! Ordinary passes are shared and pack well, but whoever flaps a route can keep it out of all of them.
 //! So after a while the cursor is *hastened*. It takes a pass that leaves nothing out, and then settles
 //! all that is deferred. Each change thus reaches the peer within that while and three of its passes.
-//!
-//! A closing pass packs badly, and is worth that only while the churn goes on. So in a lull the cursor is
-//! *relieved*, and an ordinary pass sends the rest. If that leaves something out again, the next lull
-//! must be twice as long, or churn that comes in bursts could keep every closing pass from its end.
 
 use std::{
     sync::Arc,
@@ -21,7 +17,6 @@ use super::{Cursor, table_cursor::TableCursor};
 use crate::{
     LocRib,
     family::{TableFormat, for_each_family},
-    limits::CHUNK_ENTRIES,
     loc_rib::Table,
 };
 
@@ -33,8 +28,6 @@ const LONGEST_STANDSTILL: Duration = Duration::from_secs(2);
 const LONGEST_SETTLING: Duration = Duration::from_secs(5);
 /// A session that waits has a turn far more often. The rest of a longer pause is the peer's reading.
 const LONGEST_TURN: Duration = Duration::from_millis(250);
-/// No more than so many changes in so long a time are a lull.
-const LULL: (usize, Duration) = (CHUNK_ENTRIES / 8, Duration::from_secs(2));
 
 /// The timers of one session. They need not move with it.
 #[derive(Default)]
@@ -48,10 +41,6 @@ struct Timers {
     barrier: Option<(LogIndex, Instant)>,
     /// How long the cursor has waited to be settled, as of its last turn.
     settling: Option<(Duration, Instant)>,
-    /// The table's count of changes when it was last seen to be busy.
-    busy: Option<(usize, Instant)>,
-    /// How often the cursor has been relieved since it last had a pass that left nothing out.
-    reliefs: u32,
 }
 
 impl Patience {
@@ -64,26 +53,6 @@ impl Patience {
 }
 
 impl Timers {
-    fn follow_lull<F: TableFormat>(
-        &mut self,
-        cursor: &mut Arc<TableCursor<F>>,
-        table: &Table<F>,
-        now: Instant,
-    ) {
-        let changes = table.history().total();
-        let same = self.busy.filter(|it| it.0.abs_diff(changes) <= LULL.0);
-        let (_, since) = *self.busy.insert(same.unwrap_or((changes, now)));
-        if !cursor.has_left_out() {
-            self.reliefs = 0;
-        } else if cursor.can_be_relieved()
-            && !cursor.is_relieved()
-            && now - since >= LULL.1 * (1 << self.reliefs.min(16))
-        {
-            Arc::make_mut(cursor).relieve();
-            (self.owed, self.reliefs) = (None, self.reliefs + 1);
-        }
-    }
-
     fn follow<F: TableFormat>(
         &mut self,
         cursor: &mut Arc<TableCursor<F>>,
@@ -94,7 +63,6 @@ impl Timers {
             let same = self.barrier.filter(|&(index, _)| index == passed);
             same.unwrap_or((passed, now + LONGEST_STANDSTILL))
         });
-        self.follow_lull(cursor, table, now);
         self.owed = cursor.owed_since().map(|since| {
             let same = self.owed.filter(|&(index, _)| since <= index);
             same.unwrap_or((cursor.reached(), now + LONGEST_OWED))

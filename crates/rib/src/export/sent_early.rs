@@ -96,10 +96,10 @@ impl<F: TableFormat> SentEarly<F> {
         }
     }
 
-    /// The closing pass is left at `end`, so the next begins where it did, and spares all that it has sent.
-    pub(super) fn leave(&mut self, pass: &Pass, end: &Position<F>) {
+    /// The closing pass is left, so the next begins where it did, and spares all that it has `sent`.
+    pub(super) fn leave(&mut self, pass: &Pass, sent: Range<Position<F>>) {
         self.follow(pass);
-        self.add_all(Position::START..end.clone(), pass.to);
+        self.add_all(sent, pass.to);
         (self.closing, self.untold) = (pass.from, self.lists.len());
     }
 

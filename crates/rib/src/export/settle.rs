@@ -45,8 +45,13 @@ impl<F: TableFormat> Turn<'_, F> {
         (cursor, notes): (&mut TableCursor<F>, &mut TableNotes<F>),
         out: &mut Vec<Slice>,
     ) -> Option<Pulled> {
-        if cursor.group() != Some(group.fingerprint()) || notes.deferred.is_empty() {
+        if (cursor.group()).is_some_and(|it| it != group.fingerprint()) || notes.deferred.is_empty()
+        {
             return None;
+        }
+        // Without a group, the peer is not known to hold any route as it would be sent now.
+        if cursor.group().is_none() {
+            notes.sent_early.clear();
         }
         if !self.resources.spent.has_room() {
             self.resources.spent.is_awaited = true;
@@ -57,7 +62,7 @@ impl<F: TableFormat> Turn<'_, F> {
             group,
             suspects: &self.resources.suspects,
             peer,
-            from: cursor.reached(),
+            from: cursor.group().map_or(LogIndex(0), |_| cursor.reached()),
             sent_early: &notes.sent_early,
         };
         // If a path triggers a bug, a pass knows how to find it.

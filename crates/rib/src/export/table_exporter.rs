@@ -12,6 +12,7 @@ use ids::LogIndex;
 use super::{
     cache::Cache,
     chunk::{Chunk, Slice},
+    closing,
     deferred::Deferred,
     overdue::Overdue,
     parcel::Parcel,
@@ -53,7 +54,7 @@ impl<F: TableFormat> TableNotes<F> {
     /// Remembers what a parcel has deferred for `peer`, and what it has sent early.
     fn take(
         &mut self,
-        parcel: &Parcel<F>,
+        (start, parcel): (&Position<F>, &Parcel<F>),
         (pass, peer): (&Pass, IpAddr),
         cursor: &mut TableCursor<F>,
         resources: &Resources,
@@ -62,8 +63,7 @@ impl<F: TableFormat> TableNotes<F> {
             cursor.withheld = Some(withheld.with(cursor.withheld));
         }
         if let Some(up_to) = parcel.current_to.filter(|&it| it > pass.to) {
-            let start = cursor.underway().map_or(Position::START, |it| it.1.clone());
-            (self.sent_early).add_all(start..parcel.end.clone(), up_to);
+            (self.sent_early).add_all(start.clone()..parcel.end.clone(), up_to);
         }
         for part in &parcel.parts {
             if let Some(list) = &part.deferred {
@@ -75,6 +75,14 @@ impl<F: TableFormat> TableNotes<F> {
                 self.sent_early.add(parcel.end.clone(), marks);
             }
         }
+    }
+
+    /// Takes a cursor out of its closing pass. The next pass spares what that has sent, if it can.
+    fn leave_closing_pass(&mut self, cursor: &mut TableCursor<F>) {
+        if let Some((pass, next)) = cursor.underway().filter(|_| cursor.can_close_in_parts()) {
+            (self.sent_early).leave(&pass, cursor.closing.start()..next.clone());
+        }
+        cursor.give_up_pass();
     }
 }
 
@@ -235,12 +243,10 @@ impl<F: TableFormat> Turn<'_, F> {
         self.recall_common(&moved, group);
         let unfinished = self.unfinished(&moved, group);
         let group = unfinished.as_ref().unwrap_or(group);
-        if (moved.underway()).is_some_and(|(pass, _)| pass.group != group.fingerprint()) {
-            moved.relieve();
-        }
-        if let Some((pass, next)) = moved.underway().filter(|_| moved.is_relieved()) {
-            notes.sent_early.leave(&pass, next);
-            moved.give_up_pass();
+        if (moved.underway())
+            .is_some_and(|(it, _)| it.is_closing && it.group != group.fingerprint())
+        {
+            notes.leave_closing_pass(&mut moved);
             *cursor = Some(Arc::new(moved));
             return Pulled::Slices;
         }
@@ -378,19 +384,29 @@ impl<F: TableFormat> Turn<'_, F> {
         if parcel.is_some_and(|it| it.has_outlived_its_rules(newest)) {
             self.leave_rules(cursor, newest);
         } else {
-            if start == Position::START {
+            if cursor.underway().is_none() {
                 push_markers(cursor.begin(&pass, group, self.table), out);
             }
             if let Some(parcel) = parcel {
                 parcel.cut_for(peer, &self.resources.meter, out);
-                notes.take(parcel, (&pass, peer), cursor, self.resources);
+                notes.take((&start, parcel), (&pass, peer), cursor, self.resources);
                 cursor.step(&pass, parcel.end.clone(), parcel.left_out);
                 if let Some(index) = parcel.ahead_at {
                     cursor.note_sent_ahead(index, self.table);
                 }
             }
-            if parcel.is_none_or(|parcel| parcel.end == Position::END) {
+            let end = &parcel.map_or(Position::END, |it| it.end.clone());
+            if *end == Position::END && pass.is_closing && cursor.closing.done.is_some() {
+                notes.leave_closing_pass(cursor);
+                push_markers(cursor.finish_parts(group), out);
+            } else if *end == Position::END {
                 push_markers(cursor.finish(&pass, group), out);
+            } else if pass.is_closing
+                && closing::ends_a_stretch(&start, end)
+                && cursor.can_close_in_parts()
+                && cursor.closing.is_lull(self.table)
+            {
+                notes.leave_closing_pass(cursor);
             }
         }
         Pulled::UpToDate
@@ -424,7 +440,7 @@ impl<F: TableFormat> Turn<'_, F> {
         if let Some((pass, next)) = cursor.underway() {
             return Some((pass, next.clone()));
         }
-        let mut pass = cursor.next_pass(self.table.changed(), group);
+        let mut pass = cursor.next_pass(self.table, group);
         // A peer that is sent nothing goes on holding nothing: its cursor rests, and pins nothing.
         if pass.is_first() && group.sends_nothing() {
             pass.to = pass.from;
@@ -433,14 +449,14 @@ impl<F: TableFormat> Turn<'_, F> {
             return Some((pass, Position::START));
         }
         if let Some(begun) = self.cache.find(&pass, cursor.seen(), self.table) {
-            return Some((begun, Position::START));
+            return Some((begun, cursor.start_of(&begun)));
         }
         may_begin.then(|| {
             if let Some(to) = self.end_in_same_class(group, &pass, cursor.seen()) {
                 pass.to = to;
             }
             self.extend_chain(group, &pass);
-            (pass, Position::START)
+            (pass, cursor.start_of(&pass))
         })
     }
 

@@ -639,8 +639,11 @@ fn close_over_few_shards(relieves: bool) {
                 }
                 peer.cursor.hasten();
                 closing += usize::from(peer.is_in_closing_pass());
-                if relieves && model.rng.random_bool(0.4) {
-                    peer.cursor.relieve();
+            }
+            // Two trims in a row make a lull.
+            for node in 0..2 {
+                if relieves && model.rng.random_bool(0.6) {
+                    (0..2).for_each(|_| model.trim(node));
                 }
             }
             if relieves && seed % 4 < 2 {

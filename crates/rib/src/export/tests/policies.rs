@@ -9,7 +9,7 @@ use super::world::{LOCATIONS, address};
 use crate::UpdateGroups;
 
 /// Which of a decision's paths a peer takes.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) struct Outlook {
     pub(super) location: usize,
     pub(super) send: usize,

@@ -47,6 +47,12 @@ impl Slow {
         }
     }
 
+    /// Lets the table tell lulls, with a second between two calls, and takes one chunk.
+    fn read_alone(&mut self, nodes: &mut [Node; 2], log: &Log, now: Instant) {
+        (nodes[0].table).keep_history_for([self.peer.cursor.reached()].into_iter());
+        self.read(nodes, log, now);
+    }
+
     /// Takes one chunk, if there is any.
     fn read(&mut self, nodes: &mut [Node; 2], log: &Log, now: Instant) {
         let (peer, node) = (&mut self.peer, &mut nodes[self.node]);
@@ -290,17 +296,17 @@ fn once_the_churn_ends_the_rest_of_a_closing_pass_is_packed_well_and_nothing_is_
         let mut ticks = (0..200).map(|tick| (tick, start + 4 * TICK * tick));
         while !slow.peer.is_in_closing_pass() {
             let (tick, now) = ticks.next().unwrap();
-            slow.read(&mut nodes, &log, now);
+            slow.read_alone(&mut nodes, &log, now);
             change_all(&mut log, &mut nodes[0], 100 + 20 * tick);
         }
         for (_, now) in ticks.by_ref().take(4) {
-            slow.read(&mut nodes, &log, now);
+            slow.read_alone(&mut nodes, &log, now);
             if moves {
                 slow.peer.move_on();
             }
         }
         assert!(!slow.peer.is_in_closing_pass() && slow.asked_at.is_some());
-        ticks.for_each(|(_, now)| slow.read(&mut nodes, &log, now));
+        ticks.for_each(|(_, now)| slow.read_alone(&mut nodes, &log, now));
         assert_eq!(
             (slow.peer.cursor.reached(), slow.asked_at),
             (log.last(), None)
@@ -336,7 +342,7 @@ fn churn_in_bursts_does_not_keep_every_closing_pass_from_its_end() {
     let (mut log, node) = load(Log::of_one_table(), 20);
     let (mut nodes, mut slow, start) = ([node, Node::default()], Slow::new(0, 0), Instant::now());
     for tick in 0..100 {
-        slow.read(&mut nodes, &log, start + 4 * TICK * tick);
+        slow.read_alone(&mut nodes, &log, start + 4 * TICK * tick);
         if tick % 6 == 0 {
             change_all(&mut log, &mut nodes[0], 100 + 20 * tick);
         }
@@ -464,4 +470,53 @@ fn peers_that_have_shared_a_closing_pass_share_the_next_one_too() {
         node.exporter.stats().chunks_encoded
     });
     assert_eq!(many, one);
+}
+
+/// Has a new peer read for so many seconds, with `disturb` after each.
+fn read_for(seconds: u32, mut disturb: impl FnMut(u32, &mut Slow, &mut Log, &mut Node)) {
+    let (mut log, node) = load(Log::of_one_table(), 20);
+    let (mut nodes, mut slow, start) = ([node, Node::default()], Slow::new(0, 0), Instant::now());
+    for second in 0..seconds {
+        slow.read_alone(&mut nodes, &log, start + 4 * TICK * second);
+        disturb(second, &mut slow, &mut log, &mut nodes[0]);
+    }
+    slow.peer.drain(&mut nodes[0], &log);
+}
+
+#[test]
+fn no_number_of_bursts_keeps_a_peer_in_a_closing_pass_once_all_is_quiet() {
+    let (mut last_burst, mut closing) = (0, 0);
+    read_for(400, |second, slow, log, node| {
+        if slow.peer.is_in_closing_pass() {
+            closing += 1;
+            assert!(second <= last_burst + 3, "in second {second}");
+        } else if slow.peer.cursor.is_inside_a_pass() && second > last_burst + 5 {
+            last_burst = second;
+            change_all(log, node, 100 + 20 * second);
+        }
+    });
+    assert!(closing > 10);
+}
+
+#[test]
+fn rules_that_keep_changing_keep_no_marker_from_a_slow_peer() {
+    for (gap, churn) in [(2, 0), (2, 70), (3, 70), (5, 150), (8, 150), (12, 150)] {
+        let mut markers = 0;
+        read_for(600, |second, slow, log, node| {
+            let route = |n| (n, Some(Route::plain(2, 100 + 20 * second + n as u32 % 20)));
+            log.append((0..churn).map(route));
+            node.follow(log, 1);
+            if second % gap == 0 {
+                let send = 1;
+                let location = (second / gap) as usize % LOCATIONS.len();
+                slow.peer.set_outlook(Outlook { location, send });
+            }
+            if slow.asked_at.is_none() {
+                markers += 1;
+                slow.peer.cursor.request_refresh(Family::Ipv4);
+                slow.asked_at = Some(0);
+            }
+        });
+        assert!(markers >= 2, "{markers} markers with a gap of {gap}");
+    }
 }

@@ -332,6 +332,8 @@ pub(super) struct Peer {
     first_table_at: [Option<LogIndex>; Family::COUNT],
     /// It has had a closing pass, and no pass has been exact since.
     was_closing: [bool; Family::COUNT],
+    /// The rules under which it has pulled since the first part of its closing pass.
+    closing_rules: [Vec<(Rule, Outlook)>; Family::COUNT],
     /// It has pulled while the log was beyond its pass, and has had something deferred ever since.
     was_overtaken: bool,
     pub(super) markers: Vec<String>,
@@ -378,6 +380,7 @@ impl Peer {
             stale: BTreeSet::new(),
             first_table_at: Default::default(),
             was_closing: Default::default(),
+            closing_rules: Default::default(),
             was_overtaken: false,
             markers: Vec::new(),
             slices: Vec::new(),
@@ -528,6 +531,7 @@ impl Peer {
         });
         let thrift = thrift.map(|it| if log.has_quarantine { Thrift::None } else { it });
         self.note_first_passes(&before);
+        self.note_closing_rules(&before);
         let all = Family::ALL.map(|family| self.progress(family));
         self.was_overtaken |= all
             .iter()
@@ -601,7 +605,7 @@ impl Peer {
         if (cursor.underway()).is_some_and(|(pass, _)| pass.group != group.fingerprint()) {
             cursor.give_up_pass();
         }
-        let next = cursor.next_pass(table.changed(), group);
+        let next = cursor.next_pass(table, group);
         let pass = cursor.underway().map_or(next, |(pass, _)| pass);
         let was_closing = &mut self.was_closing[F::FAMILY as usize];
         *was_closing = pass.is_closing

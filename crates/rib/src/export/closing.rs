@@ -1,0 +1,58 @@
+//! When a hastened cursor takes a closing pass, and how that is taken in parts.
+//!
+//! A closing pass packs badly, and is worth that only while the churn goes on. So in a lull an ordinary pass
+//! is tried instead, or sends the rest. If that leaves something out again, only silence counts as a lull.
+//!
+//! Churn that comes in bursts, or rules that keep changing, could have every closing pass left. So the next one
+//! goes on where the last was left, and together they have dealt with every entry. A lull ends one only after
+//! a *stretch* of shards. That bounds their number, and sessions that stop together share the next pass.
+
+use ids::LogIndex;
+use serde::{Deserialize, Serialize};
+
+use super::position::Position;
+use crate::{
+    family::TableFormat,
+    limits::{CHUNK_ENTRIES, CLOSING_STRETCH},
+    loc_rib::Table,
+};
+
+/// No more than so many changes in two seconds are a lull.
+const LULL_CHANGES: usize = CHUNK_ENTRIES / 8;
+
+/// What has been tried since a cursor last had all its entries dealt with.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(bound = "")]
+pub(super) struct Closing<F: TableFormat> {
+    /// The last pass was an ordinary one, and fell short. Only such a pass knows what a closing one
+    /// has sent early, so two of those never follow each other.
+    pub(super) is_its_turn: bool,
+    /// An ordinary pass has been given the work of a closing one.
+    pub(super) has_given_way: bool,
+    /// The passes that were left have dealt with every entry before this position, as of this index or later.
+    pub(super) done: Option<(LogIndex, Position<F>)>,
+}
+
+impl<F: TableFormat> Closing<F> {
+    pub(super) fn is_lull(&self, table: &Table<F>) -> bool {
+        table.has_lately_changed_at_most(if self.has_given_way { 0 } else { LULL_CHANGES })
+    }
+
+    /// Where the present closing pass began, or the next one will.
+    pub(super) fn start(&self) -> Position<F> {
+        self.done
+            .as_ref()
+            .map_or(Position::START, |it| it.1.clone())
+    }
+
+    /// Notes that a closing pass which ends at `to` has been left at `next`.
+    pub(super) fn leave(&mut self, to: LogIndex, next: &Position<F>) {
+        let since = self.done.as_ref().map_or(to, |it| it.0);
+        (self.done, self.has_given_way) = (Some((since, next.start_of_route())), true);
+    }
+}
+
+/// Whether a step of a closing pass comes to the end of a stretch.
+pub(super) fn ends_a_stretch<F: TableFormat>(start: &Position<F>, end: &Position<F>) -> bool {
+    start.bucket() / CLOSING_STRETCH < end.bucket() / CLOSING_STRETCH
+}
