@@ -71,7 +71,7 @@ impl<F: TableFormat> Turn<'_, F> {
         let common = former.map(|former| UpdateGroup::common_to(&former.group, newest));
         // From a common group to itself would be a pass of changes, which takes what was skipped as sent.
         let Some(common) = common.filter(|it| pass.before != Some(it.fingerprint())) else {
-            cursor.give_up_pass();
+            cursor.give_up_pass(self.table);
             return false;
         };
         GroupState::of(self.groups, &common);

@@ -78,11 +78,11 @@ impl<F: TableFormat> TableNotes<F> {
     }
 
     /// Takes a cursor out of its closing pass. The next pass spares what that has sent, if it can.
-    fn leave_closing_pass(&mut self, cursor: &mut TableCursor<F>) {
+    fn leave_closing_pass(&mut self, cursor: &mut TableCursor<F>, table: &Table<F>) {
         if let Some((pass, next)) = cursor.underway().filter(|_| cursor.can_close_in_parts()) {
             (self.sent_early).leave(&pass, cursor.closing.start()..next.clone());
         }
-        cursor.give_up_pass();
+        cursor.give_up_pass(table);
     }
 }
 
@@ -225,7 +225,7 @@ impl<F: TableFormat> Turn<'_, F> {
         (notes.deferred).restore(before.lists.clone(), &mut self.overdue.decoded);
         let mut moved = before.clone();
         if let Some(releases) = released {
-            moved.follow_release(releases);
+            moved.follow_release(releases, table);
             // Or the peer is taken to hold a path that was withheld, and loses its only other one (I8).
             if group.has_path_ids() {
                 moved.doubt_rest_of_pass();
@@ -246,7 +246,7 @@ impl<F: TableFormat> Turn<'_, F> {
         if (moved.underway())
             .is_some_and(|(it, _)| it.is_closing && it.group != group.fingerprint())
         {
-            notes.leave_closing_pass(&mut moved);
+            notes.leave_closing_pass(&mut moved, table);
             *cursor = Some(Arc::new(moved));
             return Pulled::Slices;
         }
@@ -397,7 +397,7 @@ impl<F: TableFormat> Turn<'_, F> {
             }
             let end = &parcel.map_or(Position::END, |it| it.end.clone());
             if *end == Position::END && pass.is_closing && cursor.closing.done.is_some() {
-                notes.leave_closing_pass(cursor);
+                notes.leave_closing_pass(cursor, self.table);
                 push_markers(cursor.finish_parts(group), out);
             } else if *end == Position::END {
                 push_markers(cursor.finish(&pass, group), out);
@@ -406,7 +406,7 @@ impl<F: TableFormat> Turn<'_, F> {
                 && cursor.can_close_in_parts()
                 && cursor.closing.is_lull(self.table)
             {
-                notes.leave_closing_pass(cursor);
+                notes.leave_closing_pass(cursor, self.table);
             }
         }
         Pulled::UpToDate

@@ -1,7 +1,10 @@
 //! Peers that are slower than the churn, and routes that flap to keep out of their passes. Every
 //! message and marker is judged, and nothing that a peer is owed may wait beyond a bound.
 
-use std::time::{Duration, Instant};
+use std::{
+    collections::BTreeSet,
+    time::{Duration, Instant},
+};
 
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
@@ -369,7 +372,7 @@ fn a_peer_that_stalls_or_crawls_in_a_closing_pass_keeps_no_route_that_comes_and_
         pull_one_chunk(&mut peer, &mut node, &log);
         change(&mut log, &mut node, n, None);
     }
-    let spans = std::collections::BTreeSet::from_iter(peer.cursor.held().map(|it| it.into_inner()));
+    let spans = BTreeSet::from_iter(peer.cursor.held().map(|it| it.into_inner()));
     (node.table).begin_sweep(
         &Vec::from_iter(spans.iter().map(|it| it.0..=it.1)),
         log.last(),
@@ -519,4 +522,34 @@ fn rules_that_keep_changing_keep_no_marker_from_a_slow_peer() {
         });
         assert!(markers >= 2, "{markers} markers with a gap of {gap}");
     }
+}
+
+#[test]
+fn a_peer_that_has_crawled_past_many_gaps_may_leave_its_closing_pass() {
+    const ROUTES: usize = 1600;
+    let (mut log, mut node) = (Log::of_one_table(), Node::default());
+    let renew = |log: &mut Log, node: &mut Node, is_there: bool| {
+        let route = Route::plain(2, log.last().0 as u32);
+        log.append((0..ROUTES).map(|n| (n, is_there.then_some(route))));
+        node.follow(log, 1);
+    };
+    let mut peer = Peer::new(0, Rule::All).with_only_ipv4();
+    while !peer.is_in_closing_pass() {
+        renew(&mut log, &mut node, true);
+        peer.cursor.hasten();
+        pull_one_chunk(&mut peer, &mut node, &log);
+    }
+    (0..2).for_each(|turn| renew(&mut log, &mut node, turn == 1));
+    for n in ROUTES..ROUTES + 70 {
+        change(&mut log, &mut node, n, Some(Route::plain(2, 1)));
+        change(&mut log, &mut node, n, None);
+        let spans = BTreeSet::from_iter(peer.cursor.held().map(|it| it.into_inner()));
+        let spans = Vec::from_iter(spans.iter().map(|it| it.0..=it.1));
+        node.table.begin_sweep(&spans, log.last());
+        while node.table.tidy() {}
+        pull_one_chunk(&mut peer, &mut node, &log);
+    }
+    assert!(peer.is_in_closing_pass() && peer.cursor.held().count() > 64);
+    peer.set_rule(Rule::Sieve);
+    peer.drain(&mut node, &log);
 }

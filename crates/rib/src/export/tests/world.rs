@@ -603,7 +603,7 @@ impl Peer {
         table: &Table<F>,
     ) -> Thrift {
         if (cursor.underway()).is_some_and(|(pass, _)| pass.group != group.fingerprint()) {
-            cursor.give_up_pass();
+            cursor.give_up_pass(table);
         }
         let next = cursor.next_pass(table, group);
         let pass = cursor.underway().map_or(next, |(pass, _)| pass);
