@@ -1,27 +1,14 @@
-# Bug 343: A change of export rules has prompt clients sent best paths that never changed
+# Bug 343: a change of export rules had prompt clients sent best paths that never changed
 
 **Who found it.** A tester of the promises under faults.
 
-**A regression of this round**, at or before ccc9f07b. Harmless in meaning: the tables stay right. Related to change_repeats_fresh_routes,
-but here the routes that are repeated do not change at all, and the change is of export alone.
+**How it showed.** Some group had `add_path.send = 2`, and a source kept changing losing paths. Each change of the export policy had clients without path ids sent a few routes that they held (`change_repeats_a_steady_best_path`).
 
-**Promise.** B2: "no missing or duplicated BGP message". The README's 132 and 195 are about clients that are behind; these keep up.
+**The cause.** The pass from one update group to another scans the table, and so knew nothing of what a peer holds of the entries that had changed since its last pass. In a transition any new decision counts as a change.
 
-**Trigger.** No fault. Some group has `add_path.send = 2` (it needs no session). A source keeps changing *losing* paths. One `config apply` changes
-the export policy of clients without path ids, in a term that matches nothing.
+**The fix.** A pass over the whole table asks the history too, like a pass of changes (`export/overtaken.rs`). That also spares clients with ADD-PATH, and refreshes, their needless withdrawals.
+A pass no longer distrusts the date of a best path after a change of group that left something out: an entry is left out only if that date is newer.
 
-**Seen.** Over ten changes each of three clients is sent 27 to 75 announcements that it holds: fdf569ef 4 runs of 4, and 1ebbe7dd, 5b6effa5 and ccc9f07b 1 of 1 each.
-With 300,000 more prefixes, about 20 for each change. None with the programs of c5913ee (2 runs; without the wait for `underway`, which they lack),
-with CONTROL=1 (2), PATHS=1 (1), HOW=import (1) or HOW=costs (1). First seen with `STRICT=1 WIDE=1 WITHOUT=stall,crawl,trial PACE=2.5 history.py 5400 3`.
+**The test.** `new_rules_repeat_nothing_of_the_entries_that_have_just_changed`.
 
-**Cause (read, not proven).** Since e527af9b a change of export alone also begins a policy version, so its group goes through a transition.
-In a transition `UpdateGroup::changed_alone` ignores the best path's own date (`since`) and takes the entry's index, which a change of the second path moves.
-`Encoder::held` then finds the entry changed in a pass that changes group, says `Unknown`, and the best path is sent again.
-
-**How ordinary.** Plain use, wherever a group has ADD-PATH. The cost is the churn of some milliseconds for each change.
-
-
-
-**The fix.** None has been tried yet.
-
-**The test** is the case `change_repeats_a_steady_best_path`, which is expected to fail.
+**The cost.** The plan of such a pass keeps up to 131,072 changes, some 6 MB, within the budget for plans. A client that is further behind than that, or than the history, is served as before.

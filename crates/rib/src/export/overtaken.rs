@@ -3,11 +3,14 @@
 //! Left out, they blur the cursor, and a peer that takes several paths is then sent all of each changed
 //! route again. So while a pass is young, such a peer gets them as they were, as if their chunk had been
 //! encoded when the pass began. They keep their place in its order, and the pass stays exact.
+//!
+//! In the same way, a pass over the whole table finds what its peers hold of the entries that have changed.
 
 use foldhash::fast::FixedState;
 use hashbrown::HashMap;
 use ids::LogIndex;
 
+use super::rows::Item;
 use crate::{
     family::TableFormat,
     limits::MOST_OVERTAKING,
@@ -22,6 +25,8 @@ pub(super) struct Overtaken<F: TableFormat> {
     versions: HashMap<EntryId, Version<F>, FixedState>,
     /// So many of the changes after `to` have been read.
     read: usize,
+    /// Those are all that there are.
+    is_whole: bool,
 }
 
 impl<F: TableFormat> Overtaken<F> {
@@ -31,24 +36,35 @@ impl<F: TableFormat> Overtaken<F> {
             to,
             versions,
             read: 0,
+            is_whole: false,
         }
     }
 
-    /// Reads what has changed since the last call, or forgets all if that is too much or too late.
+    /// Follows the end of a pass, as long as that is young.
     pub(super) fn follow(&mut self, table: &Table<F>) {
+        let to = self.to;
+        self.follow_if(table, || table.is_recent(to) && table.has_several_paths());
+    }
+
+    /// Reads what has changed since the last call, or forgets all if that is too much or not wanted.
+    pub(super) fn follow_if(&mut self, table: &Table<F>, is_wanted: impl Fn() -> bool) {
         let changes = table.history().between(self.to, table.changed());
-        let is_wanted = |it: &std::ops::Range<usize>| {
-            (1..=MOST_OVERTAKING).contains(&it.len())
-                && table.is_recent(self.to)
-                && table.has_several_paths()
-        };
-        let Some(changes) = changes.filter(is_wanted) else {
+        let changes = changes.filter(|it| (1..=MOST_OVERTAKING).contains(&it.len()) && is_wanted());
+        let Some(changes) = changes else {
             return *self = Overtaken::after(self.to);
         };
         let undos = table.history().read(changes.start + self.read..changes.end);
         let firsts = undos.filter(|undo| undo.old_index <= self.to);
         (self.versions).extend(firsts.map(|undo| (undo.entry, (undo.old, undo.old_index))));
-        self.read = changes.len();
+        (self.read, self.is_whole) = (changes.len(), true);
+    }
+
+    /// Gives each of the items that have changed its decision from before. False if those are not known.
+    pub(super) fn recall(&self, items: &mut [Item<F>]) -> bool {
+        for item in items.iter_mut().filter(|_| self.is_whole) {
+            item.old = self.versions.get(&item.entry).and_then(|it| it.0);
+        }
+        self.is_whole
     }
 
     /// An entry as it was, if that is known.

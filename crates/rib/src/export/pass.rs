@@ -22,8 +22,7 @@ pub(super) enum Knowledge {
     Exact,
     /// Any earlier decision, or nothing.
     Blurred,
-    /// The same, and under any earlier update group. The peer may even lack a best path that has
-    /// stayed the same since `from`, as the pass that brought it into its group has left that out.
+    /// The same, and under any earlier update group.
     Mixed,
 }
 

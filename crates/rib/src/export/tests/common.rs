@@ -165,3 +165,28 @@ fn a_pass_of_changes_with_path_ids_goes_on_too() {
     let needless = needless(&mut peer, |it| it.drain(&mut node, &log));
     assert_eq!(needless, 0, "bug 195");
 }
+
+#[test]
+fn new_rules_repeat_nothing_of_the_entries_that_have_just_changed() {
+    for number in [PLAIN, WITH_IDS] {
+        let (mut log, mut node) = (Log::of_one_table(), Node::default());
+        let with_second = |version| {
+            let paths = vec![(1, Route::plain(2, 1)), (2, Route::plain(5, version))];
+            super::world::LOCATIONS.map(|_| paths.clone())
+        };
+        let hidden = |version| Route {
+            flavour: super::Flavour::NoAdvertise,
+            ..Route::plain(2, version)
+        };
+        log.append_ranked((0..PREFIXES).map(|n| (n, with_second(1))));
+        log.append([(PREFIXES, Some(hidden(1)))]);
+        node.follow(&log, 2);
+        let mut peer = joined(number, Rule::All, &mut node, &log);
+        log.append_ranked((0..10).map(|n| (n, with_second(2))));
+        log.append([(PREFIXES, Some(hidden(2)))]);
+        node.follow(&log, 2);
+        peer.set_rule(Rule::Sieve);
+        peer.drain(&mut node, &log);
+        assert_eq!(peer.repeats, 0, "peer {number}");
+    }
+}
