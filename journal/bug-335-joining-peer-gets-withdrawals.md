@@ -1,21 +1,17 @@
-# Bug 335: A filtered peer that joins during a load is sent withdrawals of prefixes that it never held
+# Bug 335: a filtered peer that joined during a load was sent withdrawals of prefixes that it never held
 
 **Who found it.** A tester of export.
 
-**Not a regression.** It shows as bug 303 does, and is as harmless to the tables.
+**How it showed.** Peers whose policy refused all of a feed's routes connected while it sent them, and got up to 330,000 withdrawals each (`joining_peer_gets_withdrawals`).
 
-**Promise.** B2, as bug 303 reads it. docs/standards.md allows such withdrawals only to an ADD-PATH peer that is seconds behind. These peers take no path ids, and read at once.
+**The cause.** Their first table left out the routes that came meanwhile. After a pass that has left something out, nothing was taken as known of any changed entry, so each hidden one was withdrawn.
 
-**Trigger.** No fault. A feed announces 1M prefixes, each once. Meanwhile 20 peers connect whose export policy refuses all of them by a community.
+**The fix.** The table knows when each entry was made. A peer holds nothing of one that is newer than all that it has been sent.
 
-**Seen.** 19 and 15 of 20 peers were sent withdrawals, up to 330,000 each (2 runs of 2). With the programs from before the fixes: 14 of 20 (1 run). Control, in which they connect first: none (1 run).
+**The test.** `a_peer_that_joins_in_a_load_is_sent_no_withdrawal_of_what_comes_later`.
 
-**Cause (not traced).** Probably the pass after the first table cannot recall what the peer holds, and so withdraws every hidden entry (`Held::Unknown`), also those that were born after that table.
+**Tests that changed.** `a_plan_among_sweeps_holds_up_no_other` measures a peer's progress by what it is sent, and needless withdrawals were part of that. Its peer now counts as having been sent something newer, so it still gets them. Its limits are the same.
 
-**How ordinary.** Plain use.
+**The cost.** One more read of memory for each entry of such a pass.
 
-
-
-**The fix.** None has been tried yet.
-
-**The test** is the case `joining_peer_gets_withdrawals`, which is expected to fail.
+**What is left.** A prefix that a pass has left out is still withdrawn needlessly if it was in the table before that pass ended.

@@ -34,6 +34,8 @@ pub(super) struct Pass {
     pub(super) before: Option<u64>,
     pub(super) group: u64,
     pub(super) knowledge: Knowledge,
+    /// The peer may have been sent something that is newer than `from`.
+    pub(super) has_run_ahead: bool,
     /// The peer has asked for a route refresh, so every route is sent again.
     pub(super) is_refresh: bool,
     /// It leaves out nothing. Its order is that of the keys, which no change can upset.
@@ -58,6 +60,7 @@ impl Pass {
             before: Some(group),
             group,
             knowledge: Knowledge::Exact,
+            has_run_ahead: false,
             is_refresh: false,
             is_closing: false,
             spares: None,

@@ -33,6 +33,7 @@ pub(super) struct Item<F: TableFormat> {
 /// All that the table knows of an entry in a pass.
 #[derive(Clone)]
 pub(super) struct Row<'a, F: TableFormat> {
+    pub(super) id: EntryId,
     pub(super) entry: Entry<F>,
     pub(super) since: Option<&'a Since>,
     /// Its decision at `from`, if the history knows it.
@@ -141,6 +142,7 @@ impl<F: TableFormat> Share<F> {
             table.warm(self.items.iter().filter_map(|item| Some(item.old?.id)));
         }
         let row = |(n, (entry, item)): (usize, (Entry<F>, &Item<F>))| Row {
+            id: item.entry,
             entry,
             since: table.since(item.entry),
             recalled: (self.recalled && item.old.is_none_or(|old| table.remembers(old.id)))
@@ -161,9 +163,8 @@ impl<F: TableFormat> Share<F> {
         to: LogIndex,
         table: &Table<F>,
     ) {
-        let mut items = self.items.iter();
         rows.retain(|row| {
-            let is_older = items.next().is_some_and(|it| table.has_since(it.entry, to));
+            let is_older = table.has_since(row.id, to);
             if !is_older && row.entry.index > to {
                 self.left_out = self.left_out.max(row.entry.index);
                 let born = row.since.map_or(row.entry.index, Since::earliest);

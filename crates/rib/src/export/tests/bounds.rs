@@ -293,8 +293,11 @@ fn steps_among_sweeps(sweep_steps: usize, export_bytes: usize) -> [Result<usize,
     const STEPS: usize = 3000;
     let (mut log, mut node) = (Log::of_one_table(), Node::default());
     announce(&mut log, &mut node, [(0, Route::plain(2, 0))].into_iter());
-    let behind = joined(0, Rule::All, &mut node, &log);
-    let held = behind.cursor.held().next().unwrap();
+    let mut behind = joined(0, Rule::All, &mut node, &log);
+    // It is then sent a withdrawal for each tombstone that it passes, so all its progress is counted.
+    let held = log.last()..=LogIndex(log.last().0 + 1);
+    let cursor = behind.cursor.tables.of_mut::<Ipv4>().as_mut().unwrap();
+    std::sync::Arc::make_mut(cursor).note_sent_ahead(*held.end(), node.table.tables.of::<Ipv4>());
     let route = |n: usize| (n, Route::plain(2, (n % 99) as u32));
     announce(&mut log, &mut node, (0..ROUTES).map(route));
     let come_and_go = |n| {

@@ -553,3 +553,23 @@ fn a_peer_that_has_crawled_past_many_gaps_may_leave_its_closing_pass() {
     peer.set_rule(Rule::Sieve);
     peer.drain(&mut node, &log);
 }
+
+#[test]
+fn a_peer_that_joins_in_a_load_is_sent_no_withdrawal_of_what_comes_later() {
+    let (mut log, mut node) = (Log::of_one_table(), Node::default());
+    let mut peer = Peer::new(0, Rule::Sieve).with_only_ipv4();
+    for first in (0..5 * PREFIXES).step_by(PREFIXES) {
+        let tagged = |n: usize| Route {
+            flavour: Flavour::Tagged,
+            ..Route::plain(2, n as u32 % 20)
+        };
+        log.append((first..first + PREFIXES).map(|n| (n, Some(tagged(n)))));
+        node.follow(&log, 1);
+        // The plan is made after the next routes have come, and leaves them out.
+        while peer.pull(&mut node, &log, true) == Pulled::Later && first > 0 {
+            node.exporter.work(&node.table);
+        }
+    }
+    peer.drain(&mut node, &log);
+    assert_eq!((peer.sent, peer.markers.len()), (0, 1));
+}
