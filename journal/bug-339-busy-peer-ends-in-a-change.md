@@ -1,17 +1,16 @@
-# Bug 339: Ending one busy peer during a change of import stops everybody's withdrawals
+# Bug 339: ending one busy peer during a change of import stopped everybody's withdrawals
 
 **Who found it.** A tester of the fix of bug 212.
 
-**Promise.** docs/configuration.md, of a change of import policy: "Routes keep flowing meanwhile" (O45).
+**How it showed.** While shards were read again, a change ended a flooding peer, by a lower `max_prefixes` or by `peer disable`. A third peer's plain withdrawals then took 3 to 9 s, and its announcements 0.1 s (`busy_peer_ends_in_a_change`).
 
-**Trigger.** While shards are read again, a change ends a peer that has acknowledged, unparsed input: the same `apply` lowers its `max_prefixes`, or `peer disable` follows (`HOW=disable`). That peer has 500 prefixes of its own. No fault.
+**The cause.** Outdated shards withdraw nothing if they may lack acknowledged routes of a session that a change has ended. So that session first parses what it has, and records no more input. But the input that had
+waited meanwhile went into the journal in the same batch as the end, and ahead of it. It was then acknowledged and never parsed.
 
-**Seen.** At ccc9f07b, with 3.3M paths: a third peer's plain withdrawals, of prefixes that nobody else ever had, took up to 3.6, 4.9 and 4.5 s (3 runs of 3; the last with the flood paced), while its announcements took 0.12 s at most. Each waits for its shard's read, so the delay is as long as the change. Clients keep dead routes meanwhile. The control took 0.25 s. **A regression:** the programs from before the fixes took 0.2 s, and 0.9 s with `HOW=disable`.
+**The fix.** A batch that has a session's end has none of its input (`session/proposals.rs`). That holds for every end. The input follows in the next batch, like any that a closing session receives.
 
-**Cause** (read). Only `handle_new_import` parses the input ahead of the end, and only for `outdated_by`, in the very change that alters import. Lowered limits, and any later change, cut the session off, so `Feed::ShutOut` has `is_whole: false`. `doubt_all_routes` then stops the withdrawals and barrier reports of every outdated shard. docs/architecture.md owns up to this "as after a takeover"; the promise has no such exception. Putting the end off whenever a change is under way, also for limits, would leave only the takeover.
+**The test.** `what_it_has_sent_meanwhile_is_not_acknowledged_ahead_of_its_end`.
 
-**How ordinary.** Plain use: an operator tightens a filter against a flooding peer, and limits or disables that peer too.
+**The cost.** A peer's FIN that crosses our end is recorded one batch later.
 
-**The fix.** 606908b9 has a change parse a session's input first whenever it may end that session. Its unit test passes, but the case fails in both forms on every later build that was tried, with waits of 3 to 9 s. Why is not known. The wait came with the fix of bug 212, which stays, as that bug withdrew whole tables.
-
-**The test** is the case `busy_peer_ends_in_a_change`, which is expected to fail.
+**Wrong guesses.** That parsing first was enough. Its test gave the session its input directly, and so none ever waited.

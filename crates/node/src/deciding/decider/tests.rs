@@ -485,11 +485,6 @@ fn longest_wait_beside(flaps: bool) -> Duration {
 
 #[test]
 fn a_flapper_puts_no_report_off_for_long() {
-    println!(
-        "DBG {:?} {:?}",
-        longest_wait_beside(false),
-        longest_wait_beside(true)
-    );
     assert!(longest_wait_beside(false) <= Duration::from_millis(30));
     assert!(longest_wait_beside(true) <= Duration::from_millis(60));
 }

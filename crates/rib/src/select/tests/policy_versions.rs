@@ -76,16 +76,16 @@ fn the_routes_of_a_new_session_get_no_export_policy_that_was_replaced_before_it_
         )
     };
     let (mut owner, to) = (Owner::with(&upstream("accept")), prefix("20.0.0.0/24"));
-    let [old, new] = [1, 2].map(|host| source(Role::Client, host));
+    let [old, new, newer] = [1, 2, 3].map(|host| source(Role::Client, host));
     owner.shards.add_source(old.clone());
     owner.renew(&upstream("accept"));
     owner.send(&new, to, Some(&through(&[1, 2, 3])));
     assert_eq!(owner.settle(), 1, "no policy has changed");
-    owner.shards.amend_config(config(&upstream("reject")));
+    owner.renew(&upstream("reject"));
     owner.send(&old, to, Some(&through(&[1, 2])));
     assert_eq!(owner.settle(), 1, "this session is as old as the policy");
     let before = owner.best(to);
-    owner.send(&new, to, Some(&through(&[1])));
+    owner.send(&newer, to, Some(&through(&[1])));
     assert!(owner.settle() <= 1);
     assert_eq!(owner.best(to), before);
     assert_eq!(owner.shards.most_outdated(), Some(shard_of(to)));
@@ -171,4 +171,19 @@ fn a_decision_that_has_not_passed_is_not_repeated_for_a_version_that_exports_ali
         }
         assert_eq!(owner.settle(), 0, "read: {is_read}");
     }
+}
+
+#[test]
+fn a_session_that_an_outdated_shard_has_let_in_stays_in_after_another_change() {
+    let (mut owner, to) = (Owner::new(), prefix("20.0.0.0/24"));
+    let new = source(Role::Client, 1);
+    owner.renew(LOWERED);
+    owner.send(&new, to, Some(&through(&[1])));
+    owner.settle();
+    let group = "[group.filtered]\nrole = 'client'\nimport = 'in'";
+    let peer = "[[peer]]\naddress = '10.0.0.1'\ngroup = 'filtered'";
+    owner.renew(&[LOWERED, group, peer].join("\n"));
+    owner.send(&new, to, Some(&through(&[2])));
+    owner.settle();
+    assert_eq!(owner.best(to).unwrap().1.as_path, through(&[2]).as_path);
 }
