@@ -69,6 +69,8 @@ impl Timers {
         });
         let [is_overdue, is_standing] =
             [self.owed, self.barrier].map(|timer| timer.is_some_and(|(_, due)| due <= now));
+        // No wait would bring the proof of a provisional decision either.
+        let is_standing = is_standing || table.has_provisional();
         self.settling = cursor.is_settling().then(|| {
             let (waited, last) = self.settling.unwrap_or((Duration::ZERO, now));
             (waited + (now - last).min(LONGEST_TURN), now)

@@ -573,3 +573,21 @@ fn a_peer_that_joins_in_a_load_is_sent_no_withdrawal_of_what_comes_later() {
     peer.drain(&mut node, &log);
     assert_eq!((peer.sent, peer.markers.len()), (0, 1));
 }
+
+#[test]
+fn a_provisional_decision_holds_up_no_announcement() {
+    let (mut log, node) = load(Log::of_one_table(), 5);
+    let (mut nodes, mut slow, start) = ([node, Node::default()], Slow::new(3, 0), Instant::now());
+    slow.peer.drain(&mut nodes[0], &log);
+    log.marks = Some(Vec::new());
+    log.append([(0, Some(Route::plain(3, 9)))]);
+    log.repeat_provisionally(super::world::prefix(1));
+    for tick in 0..60 {
+        let sent = slow.peer.sent;
+        log.append([(1, Some(Route::plain(6, 10 + tick)))]);
+        log.mark(log.last());
+        nodes[0].follow(&log, usize::MAX);
+        (0..2).for_each(|_| slow.read(&mut nodes, &log, start + TICK * tick));
+        assert_eq!(slow.peer.sent, sent + 1, "in tick {tick}");
+    }
+}

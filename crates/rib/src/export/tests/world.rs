@@ -20,8 +20,8 @@ use super::policies::groups;
 pub(super) use super::policies::{Outlook, Rule};
 use crate::{
     BatchWriter, Cursor, DecisionWriter, EarlyRoutes, Exporter, LocRib, LogIndex, Notes, Pace,
-    Path, Pulled, Slice, UpdateGroups,
-    decision::{Pick, Ranking},
+    Path, PolicyVersion, Pulled, Slice, UpdateGroups,
+    decision::{Choice, Pick, Ranking},
     family::{TableFormat, each_family},
     loc_rib::Table,
     test_names::{self as names, family},
@@ -211,6 +211,23 @@ impl Log {
         let (index, mut batch) = (LogIndex(self.last().0 + 2), BatchWriter::default());
         batch.state_passed(names::key(prefix));
         (self.marks.iter_mut()).for_each(|marks| marks.push((index, index)));
+        self.batches.push((index, batch.take()));
+    }
+
+    /// Replaces a decision that nobody has been sent by the same as a provisional one.
+    pub(super) fn repeat_provisionally(&mut self, prefix: Prefix) {
+        let (index, mut batch) = (LogIndex(self.last().0 + 2), BatchWriter::default());
+        let (states, mut writer) = (&self.states[&prefix], DecisionWriter::default());
+        let hash = write(&mut writer, prefix, &states[states.len() - 1].1);
+        let key = crate::family::typed::<bgp::Ipv4>(&names::key(prefix));
+        let (label, choice) = (
+            PolicyVersion(0).provisional(),
+            Choice::of(writer.moved_to(hash)),
+        );
+        (batch.parts.of_mut::<bgp::Ipv4>()).announce(label, key, choice);
+        (self.states.get_mut(&prefix).and_then(|it| it.last_mut()))
+            .unwrap()
+            .0 = index;
         self.batches.push((index, batch.take()));
     }
 

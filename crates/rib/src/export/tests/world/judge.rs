@@ -24,7 +24,7 @@ impl Peer {
     pub(super) fn note_closing_rules(&mut self, before: &Cursor) {
         for family in Family::ALL {
             let is_closing = with_format!(family, F => before.tables.of::<F>().as_ref().is_some_and(|it| {
-                it.closing.done.is_some() || it.underway().is_some_and(|it| it.0.is_closing)
+                it.closing.done.is_some() || it.is_settling() || it.underway().is_some_and(|it| it.0.is_closing)
             }));
             let all = &mut self.closing_rules[family as usize];
             all.retain(|&it| is_closing && it != (self.rule, self.outlook));
