@@ -243,3 +243,22 @@ fn withdrawals_may_stay_deferred_while_a_pass_crosses_a_gap() {
         assert_eq!(peer.held.len(), PREFIXES - 6);
     }
 }
+
+#[test]
+#[should_panic = "bug 338"]
+fn a_route_that_comes_back_while_the_barrier_stands_is_withdrawn_once() {
+    for passes_early in [false, true] {
+        let (mut log, mut node, mut peers) = after_a_switch();
+        log.append([(1, Some(Route::plain(BEST, 3)))]);
+        assert_eq!(serve(&mut peers, &mut node, &log), [(1, 1); 3]);
+        log.append([(1, hidden(3, 4))]);
+        if passes_early {
+            log.mark_route(world::prefix(1));
+        }
+        serve(&mut peers, &mut node, &log);
+        log.mark(log.last());
+        let sent = usize::from(!passes_early);
+        let last = serve(&mut peers, &mut node, &log);
+        assert_eq!(last, [(0, 1), (sent, 0), (sent, 0)], "bug 338");
+    }
+}
