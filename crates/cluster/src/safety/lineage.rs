@@ -10,6 +10,8 @@ use crate::settings::Settings;
 
 /// A disk that has missed more is taken for a stranger's, which only means that a copy is kept.
 const MOST_KEPT: usize = 256;
+/// Stands first, with the version at which the lineage begins, if there were earlier ones.
+const UNKNOWN: u64 = 0;
 
 /// Each generation that made changes, and how many, the oldest first. Before them stands a hash of
 /// the configuration that it all began with.
@@ -21,7 +23,14 @@ impl Lineage {
     pub(crate) fn beginning_with(version: u64, settings: &Settings) -> Lineage {
         let hash = |seed, text: &String| xxh3_64_with_seed(text.as_bytes(), seed);
         let origin = [&settings.text, &settings.history];
-        Lineage(vec![(origin.into_iter().fold(version, hash), 0)])
+        let unknown = (version > 1).then_some((UNKNOWN, version));
+        let origin = (origin.into_iter().fold(version, hash), 0);
+        Lineage(unknown.into_iter().chain([origin]).collect())
+    }
+
+    /// Whether it cannot tell what came at this `version`, as no lineage was kept until a later one.
+    pub(crate) fn begins_after(&self, version: u64) -> bool {
+        (self.0.first()).is_some_and(|&(first, until)| first == UNKNOWN && version < until)
     }
 
     pub(crate) fn note_change(&mut self, generation: u64) {
