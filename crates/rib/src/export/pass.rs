@@ -22,8 +22,7 @@ pub(super) enum Knowledge {
     Exact,
     /// Any earlier decision, or nothing.
     Blurred,
-    /// The same, and under any earlier update group. The peer may even lack a best path that has
-    /// stayed the same since `from`, as the pass that brought it into its group has left that out.
+    /// The same, and under any earlier update group.
     Mixed,
 }
 
@@ -35,12 +34,14 @@ pub(super) struct Pass {
     pub(super) before: Option<u64>,
     pub(super) group: u64,
     pub(super) knowledge: Knowledge,
+    /// The peer may have been sent something that is newer than `from`.
+    pub(super) has_run_ahead: bool,
     /// The peer has asked for a route refresh, so every route is sent again.
     pub(super) is_refresh: bool,
     /// It leaves out nothing. Its order is that of the keys, which no change can upset.
     pub(super) is_closing: bool,
-    /// It is encoded for one session, and not kept. A cursor does not record this.
-    pub(super) is_private: bool,
+    /// It spares the routes that were sent early, by the digest of their notes. A cursor does not record this.
+    pub(super) spares: Option<u64>,
     /// The peer may hold a route for any entry that has changed after this, whatever it was sent.
     pub(super) recheck: Option<LogIndex>,
     /// But not for one that was withdrawn up to here.
@@ -59,9 +60,10 @@ impl Pass {
             before: Some(group),
             group,
             knowledge: Knowledge::Exact,
+            has_run_ahead: false,
             is_refresh: false,
             is_closing: false,
-            is_private: false,
+            spares: None,
             recheck: None,
             recheck_needs: None,
             release: None,
@@ -74,6 +76,14 @@ impl Pass {
         Pass {
             before: Some(group),
             group,
+            ..*self
+        }
+    }
+
+    /// The pass as a cursor records it.
+    pub(super) fn as_recorded(&self) -> Pass {
+        Pass {
+            spares: None,
             ..*self
         }
     }

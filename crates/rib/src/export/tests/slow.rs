@@ -1,7 +1,10 @@
 //! Peers that are slower than the churn, and routes that flap to keep out of their passes. Every
 //! message and marker is judged, and nothing that a peer is owed may wait beyond a bound.
 
-use std::time::{Duration, Instant};
+use std::{
+    collections::BTreeSet,
+    time::{Duration, Instant},
+};
 
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
@@ -45,6 +48,12 @@ impl Slow {
             asked_at: Some(tick),
             born_at: tick,
         }
+    }
+
+    /// Lets the table tell lulls, with a second between two calls, and takes one chunk.
+    fn read_alone(&mut self, nodes: &mut [Node; 2], log: &Log, now: Instant) {
+        (nodes[0].table).keep_history_for([self.peer.cursor.reached()].into_iter());
+        self.read(nodes, log, now);
     }
 
     /// Takes one chunk, if there is any.
@@ -290,17 +299,17 @@ fn once_the_churn_ends_the_rest_of_a_closing_pass_is_packed_well_and_nothing_is_
         let mut ticks = (0..200).map(|tick| (tick, start + 4 * TICK * tick));
         while !slow.peer.is_in_closing_pass() {
             let (tick, now) = ticks.next().unwrap();
-            slow.read(&mut nodes, &log, now);
+            slow.read_alone(&mut nodes, &log, now);
             change_all(&mut log, &mut nodes[0], 100 + 20 * tick);
         }
         for (_, now) in ticks.by_ref().take(4) {
-            slow.read(&mut nodes, &log, now);
+            slow.read_alone(&mut nodes, &log, now);
             if moves {
                 slow.peer.move_on();
             }
         }
         assert!(!slow.peer.is_in_closing_pass() && slow.asked_at.is_some());
-        ticks.for_each(|(_, now)| slow.read(&mut nodes, &log, now));
+        ticks.for_each(|(_, now)| slow.read_alone(&mut nodes, &log, now));
         assert_eq!(
             (slow.peer.cursor.reached(), slow.asked_at),
             (log.last(), None)
@@ -336,7 +345,7 @@ fn churn_in_bursts_does_not_keep_every_closing_pass_from_its_end() {
     let (mut log, node) = load(Log::of_one_table(), 20);
     let (mut nodes, mut slow, start) = ([node, Node::default()], Slow::new(0, 0), Instant::now());
     for tick in 0..100 {
-        slow.read(&mut nodes, &log, start + 4 * TICK * tick);
+        slow.read_alone(&mut nodes, &log, start + 4 * TICK * tick);
         if tick % 6 == 0 {
             change_all(&mut log, &mut nodes[0], 100 + 20 * tick);
         }
@@ -363,7 +372,7 @@ fn a_peer_that_stalls_or_crawls_in_a_closing_pass_keeps_no_route_that_comes_and_
         pull_one_chunk(&mut peer, &mut node, &log);
         change(&mut log, &mut node, n, None);
     }
-    let spans = std::collections::BTreeSet::from_iter(peer.cursor.held().map(|it| it.into_inner()));
+    let spans = BTreeSet::from_iter(peer.cursor.held().map(|it| it.into_inner()));
     (node.table).begin_sweep(
         &Vec::from_iter(spans.iter().map(|it| it.0..=it.1)),
         log.last(),
@@ -439,4 +448,146 @@ fn run_without_proof(does_barrier_move: bool) {
     slow.peer
         .assert_is_no_older_than(&log, indexes[BOUND_TICKS]);
     assert!(slow.asked_at.is_some(), "a marker needs the barrier");
+}
+
+#[test]
+fn peers_that_have_shared_a_closing_pass_share_the_next_one_too() {
+    let [one, many] = [1, 8].map(|count| {
+        let (mut log, mut node) = load(Log::of_one_table(), 20);
+        let new = |_| Peer::new(0, Rule::All).with_only_ipv4();
+        let (mut peers, mut closing) = (Vec::from_iter((0..count).map(new)), 0);
+        for version in (100..2000).step_by(20) {
+            for peer in &mut peers {
+                peer.cursor.hasten();
+                pull_one_chunk(peer, &mut node, &log);
+                (node.exporter).work(&node.table);
+            }
+            (node.exporter).trim(peers.iter().map(|it| &it.cursor));
+            closing += usize::from(peers[0].is_in_closing_pass());
+            if closing < 5 {
+                change_all(&mut log, &mut node, version);
+            }
+        }
+        let is_done = |it: &Peer| it.cursor.reached() == log.last() && it.repeats == 0;
+        assert!(closing >= 5 && peers.iter().all(is_done));
+        node.exporter.stats().chunks_encoded
+    });
+    assert_eq!(many, one);
+}
+
+/// Has a new peer read for so many seconds, with `disturb` after each.
+fn read_for(seconds: u32, mut disturb: impl FnMut(u32, &mut Slow, &mut Log, &mut Node)) {
+    let (mut log, node) = load(Log::of_one_table(), 20);
+    let (mut nodes, mut slow, start) = ([node, Node::default()], Slow::new(0, 0), Instant::now());
+    for second in 0..seconds {
+        slow.read_alone(&mut nodes, &log, start + 4 * TICK * second);
+        disturb(second, &mut slow, &mut log, &mut nodes[0]);
+    }
+    slow.peer.drain(&mut nodes[0], &log);
+}
+
+#[test]
+fn no_number_of_bursts_keeps_a_peer_in_a_closing_pass_once_all_is_quiet() {
+    let (mut last_burst, mut closing) = (0, 0);
+    read_for(400, |second, slow, log, node| {
+        if slow.peer.is_in_closing_pass() {
+            closing += 1;
+            assert!(second <= last_burst + 3, "in second {second}");
+        } else if slow.peer.cursor.is_inside_a_pass() && second > last_burst + 5 {
+            last_burst = second;
+            change_all(log, node, 100 + 20 * second);
+        }
+    });
+    assert!(closing > 10);
+}
+
+#[test]
+fn rules_that_keep_changing_keep_no_marker_from_a_slow_peer() {
+    for (gap, churn) in [(2, 0), (2, 70), (3, 70), (5, 150), (8, 150), (12, 150)] {
+        let mut markers = 0;
+        read_for(600, |second, slow, log, node| {
+            let route = |n| (n, Some(Route::plain(2, 100 + 20 * second + n as u32 % 20)));
+            log.append((0..churn).map(route));
+            node.follow(log, 1);
+            if second % gap == 0 {
+                let send = 1;
+                let location = (second / gap) as usize % LOCATIONS.len();
+                slow.peer.set_outlook(Outlook { location, send });
+            }
+            if slow.asked_at.is_none() {
+                markers += 1;
+                slow.peer.cursor.request_refresh(Family::Ipv4);
+                slow.asked_at = Some(0);
+            }
+        });
+        assert!(markers >= 2, "{markers} markers with a gap of {gap}");
+    }
+}
+
+#[test]
+fn a_peer_that_has_crawled_past_many_gaps_may_leave_its_closing_pass() {
+    const ROUTES: usize = 1600;
+    let (mut log, mut node) = (Log::of_one_table(), Node::default());
+    let renew = |log: &mut Log, node: &mut Node, is_there: bool| {
+        let route = Route::plain(2, log.last().0 as u32);
+        log.append((0..ROUTES).map(|n| (n, is_there.then_some(route))));
+        node.follow(log, 1);
+    };
+    let mut peer = Peer::new(0, Rule::All).with_only_ipv4();
+    while !peer.is_in_closing_pass() {
+        renew(&mut log, &mut node, true);
+        peer.cursor.hasten();
+        pull_one_chunk(&mut peer, &mut node, &log);
+    }
+    (0..2).for_each(|turn| renew(&mut log, &mut node, turn == 1));
+    for n in ROUTES..ROUTES + 70 {
+        change(&mut log, &mut node, n, Some(Route::plain(2, 1)));
+        change(&mut log, &mut node, n, None);
+        let spans = BTreeSet::from_iter(peer.cursor.held().map(|it| it.into_inner()));
+        let spans = Vec::from_iter(spans.iter().map(|it| it.0..=it.1));
+        node.table.begin_sweep(&spans, log.last());
+        while node.table.tidy() {}
+        pull_one_chunk(&mut peer, &mut node, &log);
+    }
+    assert!(peer.is_in_closing_pass() && peer.cursor.held().count() > 64);
+    peer.set_rule(Rule::Sieve);
+    peer.drain(&mut node, &log);
+}
+
+#[test]
+fn a_peer_that_joins_in_a_load_is_sent_no_withdrawal_of_what_comes_later() {
+    let (mut log, mut node) = (Log::of_one_table(), Node::default());
+    let mut peer = Peer::new(0, Rule::Sieve).with_only_ipv4();
+    for first in (0..5 * PREFIXES).step_by(PREFIXES) {
+        let tagged = |n: usize| Route {
+            flavour: Flavour::Tagged,
+            ..Route::plain(2, n as u32 % 20)
+        };
+        log.append((first..first + PREFIXES).map(|n| (n, Some(tagged(n)))));
+        node.follow(&log, 1);
+        // The plan is made after the next routes have come, and leaves them out.
+        while peer.pull(&mut node, &log, true) == Pulled::Later && first > 0 {
+            node.exporter.work(&node.table);
+        }
+    }
+    peer.drain(&mut node, &log);
+    assert_eq!((peer.sent, peer.markers.len()), (0, 1));
+}
+
+#[test]
+fn a_provisional_decision_holds_up_no_announcement() {
+    let (mut log, node) = load(Log::of_one_table(), 5);
+    let (mut nodes, mut slow, start) = ([node, Node::default()], Slow::new(3, 0), Instant::now());
+    slow.peer.drain(&mut nodes[0], &log);
+    log.marks = Some(Vec::new());
+    log.append([(0, Some(Route::plain(3, 9)))]);
+    log.repeat_provisionally(super::world::prefix(1));
+    for tick in 0..60 {
+        let sent = slow.peer.sent;
+        log.append([(1, Some(Route::plain(6, 10 + tick)))]);
+        log.mark(log.last());
+        nodes[0].follow(&log, usize::MAX);
+        (0..2).for_each(|_| slow.read(&mut nodes, &log, start + TICK * tick));
+        assert_eq!(slow.peer.sent, sent + 1, "in tick {tick}");
+    }
 }

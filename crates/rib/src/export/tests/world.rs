@@ -20,8 +20,8 @@ use super::policies::groups;
 pub(super) use super::policies::{Outlook, Rule};
 use crate::{
     BatchWriter, Cursor, DecisionWriter, EarlyRoutes, Exporter, LocRib, LogIndex, Notes, Pace,
-    Path, Pulled, Slice, UpdateGroups,
-    decision::{Pick, Ranking},
+    Path, PolicyVersion, Pulled, Slice, UpdateGroups,
+    decision::{Choice, Pick, Ranking},
     family::{TableFormat, each_family},
     loc_rib::Table,
     test_names::{self as names, family},
@@ -214,6 +214,23 @@ impl Log {
         self.batches.push((index, batch.take()));
     }
 
+    /// Replaces a decision that nobody has been sent by the same as a provisional one.
+    pub(super) fn repeat_provisionally(&mut self, prefix: Prefix) {
+        let (index, mut batch) = (LogIndex(self.last().0 + 2), BatchWriter::default());
+        let (states, mut writer) = (&self.states[&prefix], DecisionWriter::default());
+        let hash = write(&mut writer, prefix, &states[states.len() - 1].1);
+        let key = crate::family::typed::<bgp::Ipv4>(&names::key(prefix));
+        let (label, choice) = (
+            PolicyVersion(0).provisional(),
+            Choice::of(writer.moved_to(hash)),
+        );
+        (batch.parts.of_mut::<bgp::Ipv4>()).announce(label, key, choice);
+        (self.states.get_mut(&prefix).and_then(|it| it.last_mut()))
+            .unwrap()
+            .0 = index;
+        self.batches.push((index, batch.take()));
+    }
+
     /// Where the log first says that the decision at `index` has passed.
     fn proof_of(&self, index: LogIndex) -> Option<LogIndex> {
         let Some(marks) = &self.marks else {
@@ -332,6 +349,8 @@ pub(super) struct Peer {
     first_table_at: [Option<LogIndex>; Family::COUNT],
     /// It has had a closing pass, and no pass has been exact since.
     was_closing: [bool; Family::COUNT],
+    /// The rules under which it has pulled since the first part of its closing pass.
+    closing_rules: [Vec<(Rule, Outlook)>; Family::COUNT],
     /// It has pulled while the log was beyond its pass, and has had something deferred ever since.
     was_overtaken: bool,
     pub(super) markers: Vec<String>,
@@ -378,6 +397,7 @@ impl Peer {
             stale: BTreeSet::new(),
             first_table_at: Default::default(),
             was_closing: Default::default(),
+            closing_rules: Default::default(),
             was_overtaken: false,
             markers: Vec::new(),
             slices: Vec::new(),
@@ -528,6 +548,7 @@ impl Peer {
         });
         let thrift = thrift.map(|it| if log.has_quarantine { Thrift::None } else { it });
         self.note_first_passes(&before);
+        self.note_closing_rules(&before);
         let all = Family::ALL.map(|family| self.progress(family));
         self.was_overtaken |= all
             .iter()
@@ -599,9 +620,9 @@ impl Peer {
         table: &Table<F>,
     ) -> Thrift {
         if (cursor.underway()).is_some_and(|(pass, _)| pass.group != group.fingerprint()) {
-            cursor.give_up_pass();
+            cursor.give_up_pass(table);
         }
-        let next = cursor.next_pass(table.changed(), group);
+        let next = cursor.next_pass(table, group);
         let pass = cursor.underway().map_or(next, |(pass, _)| pass);
         let was_closing = &mut self.was_closing[F::FAMILY as usize];
         *was_closing = pass.is_closing
