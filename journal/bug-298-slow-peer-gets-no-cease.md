@@ -2,16 +2,13 @@
 
 **Who found it.** A tester of faults and limits.
 
-**Promise.** docs/configuration.md: sessions that a change ends "end at once, with a Cease"; "A peer that passes `max_prefixes` gets a Cease". docs/commands.md: "`--message TEXT` goes to the peer in the Cease". The exception in deployment.md is for `cluster stop` only.
+**How it showed.** A client that read 20 KB a second was disabled with a message. It got a TCP reset, and no Cease (`slow_peer_gets_no_cease`).
 
-**Trigger.** A client reads its table at 20 KB/s. `peer disable --message`, `peer clear`, or it passes `max_prefixes`.
+**The cause.** A closing connection was given up 3 s after the close, however the peer was getting on with what lay before the Cease.
 
-**Seen.** It read some 115 KB more, then got ECONNRESET and no NOTIFICATION, while the log says "sent cease". `disable` 4 runs of 4, `HOW=limit` 2 of 2. At 50 KB/s it got the Cease with a buffer of 32 KB, and not with one of 8 KB (`clear`). Control (it reads fast from then on): the Cease came, 2 of 2.
+**The fix.** The 3 s count from the peer's last acknowledgement of anything new. If its window has kept our output waiting, they are 30 s, as a slow reader opens its window only now and then. Time for which it was already stuck counts.
+No closing lasts over 10 minutes on one owner. A peer that is closed as out of resources still gets only 3 s, as its output is what must be freed. So does one whose hold or send hold timer has run out.
 
-**Cause** (read). `Timer::Linger` (crates/node/src/sessions/session/timers.rs) runs for 3 s from the close, whether or not the peer is still acknowledging the output in front of the Cease.
+**The test.** `a_peer_that_keeps_reading_gets_its_cease_and_no_peer_is_waited_for_without_end`.
 
-**How ordinary.** Plain use with a slow peer. By RFC 4724 a peer that is a graceful-restart helper takes a bare reset for a restart (not tried).
-
-**The fix.** None has been tried yet.
-
-**The test** is the case `slow_peer_gets_no_cease`, which is expected to fail.
+**The cost.** A slow peer's closing session keeps its unsent output for that long, and the peer is not dialled again until it is gone. Its routes go at once, as before.

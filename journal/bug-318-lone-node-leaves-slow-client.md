@@ -2,17 +2,12 @@
 
 **Who found it.** A tester of the operator's tools.
 
-**Promise.** docs/guarantees.md, P7 (G26): "On SIGTERM it first names its sessions in its log, and then ends each with a Cease."
+**How it showed.** On SIGTERM a cluster of one exited after a second, and a client that was behind got neither a Cease nor a reset (`lone_node_leaves_slow_client`).
 
-**Trigger.** One node, and a client that reads its table at 50 KB a second. SIGTERM.
+**The cause.** That way out only proposed the Ceases. The resets of bug 122 were in the other.
 
-**Seen.** The node exits after a second. The client gets nothing more, and keeps its routes until its hold timer expires. 3 of 3 runs.
-Control (`cluster stop --force`): it is reset at once, as deployment.md says. The script takes either.
+**The fix.** It waits until every peer has taken its Cease, for 10 s at most, and then resets the rest as `cluster stop` does.
 
-**Cause (read).** `lifecycle::leave` returns `end_sessions` alone. Bug 122's fix, `reset_all`, is only in `end_or_reset_sessions`. Unlike bug 298, not even a reset is sent.
+**The test.** `a_cluster_of_one_resets_a_peer_that_has_not_taken_its_cease`.
 
-**How ordinary.** Plain use of a cluster of one, with a client that is behind.
-
-**The fix.** None has been tried yet.
-
-**The test** is the case `lone_node_leaves_slow_client`, which is expected to fail.
+**The cost.** With a slow or dead peer a cluster of one takes up to 10 s to stop, and serves nobody meanwhile.

@@ -2,16 +2,15 @@
 
 **Who found it.** A tester of the core.
 
-**Promise.** docs/guarantees.md, P5: "A node that is cut off from the majority sends nothing that depends on input from after the cut" (G17). The brief: "Nodes cut off from the cluster majority may send keepalives but must send no UPDATEs." (B6). It can be read otherwise: "input" may mean routes only, and the same sentence allows UPDATEs for 2 s.
+**How it showed.** Three of seven nodes, with all copies of a client, were cut off. The client then asked for a refresh, and was sent routes that the majority had since replaced (`minority_answers_a_refresh`).
 
-**Trigger.** Seven nodes with no zones. n0, n1 and n2, which have all copies of one client, are cut off. 0.1 s later a source on the majority replaces its 200 routes, which is acknowledged, and then the client sends a ROUTE-REFRESH.
+**The cause.** Such a minority commits its journals until its lease ends, and a refresh needed nothing else.
 
-**Seen.** The minority acknowledges the request and sends all 200 routes in their old version, 0.11 s after the cut. 3 runs of 3. `CONTROL=1` (no refresh): no UPDATE until the heal, 1 of 1. All is right after the heal, and nothing steps back. In 16 captured cuts no minority sent anything later than 1.5 s.
+**The fix.** A request is granted at the end of the next checkpoint, and that one is made to pass through every node in service. Until then it counts as not fed, so a successor parses it again.
 
-**Cause** (read only). The three still commit their own journals, and only the lease (`safety/lease.rs`, 1.2 s) stops them. Export serves a refresh from the Loc-RIB without the log. By reading, a new session in a slot that already has sessions gets a first table and End-of-RIB in the same way. No node can know of a cut at once, so the cheap fix is the sentence: "sends no route that was decided after the cut".
+**What is left.** A session that *begins* in the first 1.2 s of a cut, in a slot that has sessions and all its copies in the minority, should by reading still get a first table. The same wait would mend that,
+but every first table would then depend on the slowest node's feed. That was not done.
 
-**How ordinary.** Rare, and harmless as far as I can see: the client is sent only what it held.
+**The test.** `many_requests_for_a_refresh_make_two_records`, which now also asks that nothing is recorded before the checkpoint, and counts the checkpoint's own record.
 
-**The fix.** None has been tried yet.
-
-**The test** is the case `minority_answers_a_refresh`, which is expected to fail.
+**The cost.** A refresh begins up to 60 ms later, and waits while a node is being found dead or is behind with its feed. One more message in the feed (protocol 8).

@@ -14,7 +14,7 @@ use cluster::{Change, Member, NodeId, Refusal, SlotId, Status, Ticket};
 use futures_util::future::try_join_all;
 use node::observe::{PeerInfo, RecentEvents, Stats};
 use node::{Threads, Worker};
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::{Notify, RwLock, oneshot};
 
 use crate::{
     reactor::Mailbox,
@@ -43,6 +43,8 @@ pub(crate) struct Handle {
     pub(crate) admin: Mailbox<admin::Letter>,
     /// Stops the process, whatever that costs.
     pub(crate) stop: Arc<Notify>,
+    /// Held for reading by each `cluster stop` that this node runs. The process outlives those.
+    pub(crate) stopping: Arc<RwLock<()>>,
     /// The files that the disk's thread last found [kept](crate::disk::DataDir::kept). It may hang, so it is not asked.
     pub(crate) kept: Arc<Mutex<Vec<String>>>,
 }
@@ -196,6 +198,7 @@ mod tests {
             workers: Vec::new(),
             admin: admin.mailbox(),
             stop: Arc::default(),
+            stopping: Arc::default(),
             kept: Arc::default(),
         };
         let answer_late = async {

@@ -24,6 +24,10 @@ pub(crate) const CEASE_TIME: Duration = Duration::from_secs(1);
 const TAKEN_OVER_AFTER: Duration = Duration::from_secs(3);
 /// Each round of a stop waits a second for silent nodes.
 const ORDER_REPEATED_WITHIN: Duration = Duration::from_secs(3);
+/// A cluster of one serves nobody while it stops, so it waits only so long for slow peers to take their Cease.
+const LONE_CEASE_TIME: Duration = Duration::from_secs(10);
+/// Time for the last packets, and the last answers, to leave the process.
+const LAST_WORDS: Duration = Duration::from_millis(100);
 /// How often a node looks at what interrupted stages have lost.
 const LOSS_POLL: Duration = Duration::from_millis(250);
 /// How often it looks again at files from which it could not start.
@@ -112,18 +116,35 @@ pub(crate) async fn run_until_stopped(
         tell_systemd("STOPPING=1");
         tokio::select! {
             () = leave(handle) => {}
-            _ = signals.interrupt.recv() => warn!("interrupted, so stopping at once"),
+            _ = signals.interrupt.recv() => {
+                warn!("interrupted, so stopping at once");
+                return End::Exit;
+            }
         }
+        outlive_commands(handle).await;
         End::Exit
     };
     tokio::select! {
         end = signalled => end,
         () = handle.stop.notified() => {
-            warn!("an operator is stopping the whole cluster");
-            tell_systemd("STOPPING=1");
-            end_or_reset_sessions(handle, false).await;
+            stop_as_ordered(handle).await;
             End::Exit
         }
+    }
+}
+
+pub(crate) async fn stop_as_ordered(handle: &Handle) {
+    warn!("an operator is stopping the whole cluster");
+    tell_systemd("STOPPING=1");
+    end_or_reset_sessions(handle, false).await;
+    outlive_commands(handle).await;
+}
+
+/// Only the answer to `cluster stop` names the nodes that are left, whatever else has stopped this one.
+async fn outlive_commands(handle: &Handle) {
+    if handle.stopping.try_write().is_err() {
+        drop(handle.stopping.write().await);
+        sleep(LAST_WORDS).await;
     }
 }
 
@@ -200,7 +221,7 @@ async fn leave(handle: &Handle) {
         };
         if status.settings.nodes.len() == 1 {
             warn!("this node is the whole cluster, so its sessions end");
-            return end_sessions(handle).await;
+            return stop_alone(handle).await;
         }
         if status.drained && stays_drained(handle).await {
             return info!("drained");
@@ -235,6 +256,15 @@ async fn leave(handle: &Handle) {
             asking = ask();
         }
     }
+}
+
+pub(crate) async fn stop_alone(handle: &Handle) {
+    let deadline = Instant::now() + LONE_CEASE_TIME;
+    end_sessions(handle).await;
+    while Instant::now() < deadline && awaits_resets(handle).await {
+        sleep(crate::handle::STATUS_POLL).await;
+    }
+    reset_the_rest(handle, false).await;
 }
 
 async fn ask_to_leave(handle: Handle) {
@@ -331,11 +361,15 @@ async fn cease_or_reset(handle: &Handle, runs_command: bool) -> bool {
     if has_waited && has_majority(handle).await {
         end_sessions(handle).await;
     }
+    reset_the_rest(handle, is_apart).await
+}
+
+async fn reset_the_rest(handle: &Handle, is_apart: bool) -> bool {
     let reset = handle.on_workers(move |worker, now| worker.reset_all(is_apart, now));
     let any = reset.await.is_ok_and(|it| it.contains(&true));
     if any {
         warn!("some peers could be sent no Cease, so their connections are reset");
-        sleep(crate::handle::STATUS_POLL * 5).await;
+        sleep(LAST_WORDS).await;
     }
     any
 }

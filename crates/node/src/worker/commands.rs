@@ -51,10 +51,13 @@ impl Worker {
         self.slots_mut().is_some_and(|it| it.is_cleared(clearing))
     }
 
-    /// Ends every connection with a Cease and a `message`.
+    /// Ends every connection with a Cease and a `message`, and begins no more in this generation.
     pub fn shut_down(&mut self, message: &str) {
-        let sessions = self.slots_mut().into_iter().flat_map(Slots::sessions_mut);
-        sessions.for_each(|session| session.fsm.notify(&Notification::shutdown(message), None));
+        if let Some(slots) = self.slots_mut() {
+            slots.is_stopping = true;
+            (slots.sessions_mut())
+                .for_each(|it| it.fsm.notify(&Notification::shutdown(message), None));
+        }
     }
 
     /// Whether [`Self::reset_all`] has yet to be called, and would find any.

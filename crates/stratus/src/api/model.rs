@@ -112,6 +112,9 @@ pub(crate) struct Stopped {
     pub(crate) stopped: Vec<String>,
     /// Nodes that did not answer, and may be running.
     pub(crate) silent_nodes: Vec<String>,
+    /// Nodes that serve another cluster than the node that was asked, and go on.
+    #[serde(default)]
+    pub(crate) in_another_cluster: Vec<String>,
     /// Some or all peers could be sent no Cease, as that takes a majority, and a peer that reads.
     pub(crate) without_cease: bool,
 }

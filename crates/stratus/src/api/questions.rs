@@ -54,8 +54,8 @@ pub(super) enum Question {
     Clear(IpAddr, String),
     /// Answered with the reason, if the node cannot use this configuration.
     Prepare(String),
-    /// Ends the node's sessions and its process. Answered with whether all peers have had their Cease.
-    Stop,
+    /// Ends the node's sessions and its process. It names the generation that the asker serves, if it has a majority.
+    Stop(Option<u64>),
     /// Answered with the reason, if the node will not make way for a cluster without these.
     Abandon(BTreeSet<NodeId>),
     /// The peers, and the slots of which they are all.
@@ -168,10 +168,7 @@ pub(super) async fn answer(api: &Api, question: &[u8]) -> Bytes {
             call(handle, thread, move |w, _| w.is_cleared(&clearing)).await
         }
         Question::Prepare(text) => encode_answer(api.prepare(text).await),
-        Question::Stop => {
-            handle.stop.notify_one();
-            encode(&!crate::lifecycle::awaits_resets(handle).await)
-        }
+        Question::Stop(meant) => encode_answer(super::last_resort::obey(handle, meant).await),
         Question::CheckAbandon(gone) => {
             let refusal = handle.on_member(move |member, _| member.check_abandon(&gone).err());
             encode_answer(refusal.await)

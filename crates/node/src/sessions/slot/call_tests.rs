@@ -161,6 +161,17 @@ fn a_stray_syn_in_a_handshake_establishes_no_session_at_the_wrong_offset() {
     }
 }
 
+#[test]
+fn a_node_that_is_stopping_lets_no_call_in_however_far_it_has_got() {
+    for rounds in 0..2 {
+        let mut call = Call::new();
+        call.converse(rounds);
+        call.worker.shut_down("");
+        call.converse(100);
+        assert_eq!((call.established(), call.heard_bytes), (Vec::new(), 0));
+    }
+}
+
 /// The slot moves before or after the ACK that ends the second handshake.
 #[test]
 fn a_reset_that_was_put_off_outlasts_a_move_if_the_peer_has_called_from_the_same_port() {

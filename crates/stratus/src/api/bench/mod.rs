@@ -113,6 +113,7 @@ impl Bench {
             workers: vec![worker_letters.mailbox()],
             admin: admin_letters.mailbox(),
             stop: Arc::default(),
+            stopping: Arc::default(),
             kept: Arc::default(),
         });
         let member = ::cluster::Setup {

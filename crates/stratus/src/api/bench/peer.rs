@@ -17,12 +17,14 @@ pub(super) struct Peer {
     port: Port,
     seq: u32,
     ack: u32,
+    was_reset: bool,
 }
 
 impl Peer {
     pub(super) fn receive(&mut self, frame: &[u8]) {
         if let Some(Inbound::Tcp(packet)) = self.port.receive(frame, now()) {
             let segment = packet.segment;
+            self.was_reset |= segment.flags.contains(Flags::RST);
             let length = segment.payload.len() + usize::from(segment.flags.contains(Flags::SYN));
             self.ack = segment.seq.wrapping_add(length as u32);
         }
@@ -58,7 +60,12 @@ impl Bench {
         });
         port.hold_doors(vec![PEER], now());
         let (seq, ack) = (0, 0);
-        self.peer = Some(Peer { port, seq, ack });
+        self.peer = Some(Peer {
+            port,
+            seq,
+            ack,
+            was_reset: false,
+        });
         // The first answer is lost for want of ARP.
         for _ in 0..2 {
             self.send(Flags::SYN, Vec::new());
@@ -83,6 +90,10 @@ impl Bench {
         };
         bgp::write_announcements(&mut update, &attrs.to_bytes(), &nlri, &dialect).unwrap();
         self.send(Flags::ACK, update);
+    }
+
+    pub(in crate::api) fn was_peer_reset(&self) -> bool {
+        self.peer.as_ref().unwrap().was_reset
     }
 
     /// The owner of the peer's session, and then its standbys.

@@ -217,3 +217,50 @@ async fn earlier_versions_are_parsed_for_one_reader_at_a_time_while_others_are_a
     drop(turn);
     assert_eq!(bench.serve(shown).await.unwrap().unwrap().text, file(1));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_another_stops_lives_until_its_own_stop_is_answered() {
+    let mut bench = Bench::running(3).await;
+    let (api, handle) = (bench.api(0), bench.api(0).handle.clone());
+    let command = async {
+        tokio::time::sleep(Duration::from_millis(600)).await;
+        last_resort::stop(api, Query(Force { force: true })).await
+    };
+    let both = async {
+        tokio::select! {
+            answer = command => answer.is_ok(),
+            () = crate::lifecycle::stop_as_ordered(&handle) => false,
+        }
+    };
+    assert!(bench.serve(both).await);
+}
+
+/// The peer acknowledges nothing by itself.
+#[tokio::test(start_paused = true)]
+async fn a_cluster_of_one_resets_a_peer_that_has_not_taken_its_cease() {
+    let mut bench = with_routes(1).await;
+    let handle = bench.api(0).handle.clone();
+    bench.serve(crate::lifecycle::stop_alone(&handle)).await;
+    assert!(bench.was_peer_reset());
+}
+
+#[tokio::test(start_paused = true)]
+async fn stopping_a_rival_leaves_the_real_cluster_running() {
+    let mut bench = Bench::running(5).await;
+    (0..2).for_each(|a| (2..5).for_each(|b| bench.cut(a, b)));
+    bench.run(4).await;
+    // So the recovery fails after it has founded, and the others are not removed.
+    bench.machines[1].is_disk_full = true;
+    let failed = bench
+        .serve(recover(bench.api(0), &["n2", "n3", "n4"]))
+        .await;
+    assert!(error(failed).contains("cluster stop --force"));
+    bench.heal();
+    bench.run(2).await;
+    let stop = last_resort::stop(bench.api(0), Query(Force { force: true }));
+    let answer = bench.serve(stop).await.unwrap();
+    assert_eq!(answer.stopped, ["n0", "n1"]);
+    assert_eq!(answer.in_another_cluster, ["n2", "n3", "n4"]);
+    let stop = bench.api(2).handle.stop.clone();
+    assert!(futures_util::FutureExt::now_or_never(stop.notified()).is_none());
+}

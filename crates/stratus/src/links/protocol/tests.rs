@@ -13,7 +13,7 @@ use super::PROTOCOL;
 use crate::api::model::Event;
 
 /// Below `crates`: all that can define a message.
-const SOURCES: [&str; 11] = [
+const SOURCES: [&str; 12] = [
     "bgp/src",
     "cluster/src",
     "ids/src",
@@ -23,6 +23,7 @@ const SOURCES: [&str; 11] = [
     "wire/src",
     "stratus/src/api/event_log.rs",
     "stratus/src/api/facts.rs",
+    "stratus/src/api/last_resort.rs",
     "stratus/src/api/questions.rs",
     "stratus/src/links/hello.rs",
 ];
