@@ -17,6 +17,7 @@ pub(super) struct Peer {
     port: Port,
     seq: u32,
     ack: u32,
+    window: u16,
     was_reset: bool,
 }
 
@@ -64,6 +65,7 @@ impl Bench {
             port,
             seq,
             ack,
+            window: u16::MAX,
             was_reset: false,
         });
         // The first answer is lost for want of ARP.
@@ -92,6 +94,11 @@ impl Bench {
         self.send(Flags::ACK, update);
     }
 
+    pub(in crate::api) fn shut_window(&mut self) {
+        self.peer.as_mut().unwrap().window = 0;
+        self.send(Flags::ACK, Vec::new());
+    }
+
     pub(in crate::api) fn was_peer_reset(&self) -> bool {
         self.peer.as_ref().unwrap().was_reset
     }
@@ -113,7 +120,7 @@ impl Bench {
             seq: peer.seq,
             ack: peer.ack,
             flags,
-            window: u16::MAX,
+            window: peer.window,
             options: Default::default(),
             payload: [Bytes::copy_from_slice(&data)].into_iter().collect(),
             mss: 1460,

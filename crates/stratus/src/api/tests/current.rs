@@ -235,10 +235,10 @@ async fn a_node_that_another_stops_lives_until_its_own_stop_is_answered() {
     assert!(bench.serve(both).await);
 }
 
-/// The peer acknowledges nothing by itself.
 #[tokio::test(start_paused = true)]
 async fn a_cluster_of_one_resets_a_peer_that_has_not_taken_its_cease() {
     let mut bench = with_routes(1).await;
+    bench.shut_window();
     let handle = bench.api(0).handle.clone();
     bench.serve(crate::lifecycle::stop_alone(&handle)).await;
     assert!(bench.was_peer_reset());
