@@ -17,12 +17,15 @@ pub(super) struct Peer {
     port: Port,
     seq: u32,
     ack: u32,
+    window: u16,
+    was_reset: bool,
 }
 
 impl Peer {
     pub(super) fn receive(&mut self, frame: &[u8]) {
         if let Some(Inbound::Tcp(packet)) = self.port.receive(frame, now()) {
             let segment = packet.segment;
+            self.was_reset |= segment.flags.contains(Flags::RST);
             let length = segment.payload.len() + usize::from(segment.flags.contains(Flags::SYN));
             self.ack = segment.seq.wrapping_add(length as u32);
         }
@@ -58,7 +61,13 @@ impl Bench {
         });
         port.hold_doors(vec![PEER], now());
         let (seq, ack) = (0, 0);
-        self.peer = Some(Peer { port, seq, ack });
+        self.peer = Some(Peer {
+            port,
+            seq,
+            ack,
+            window: u16::MAX,
+            was_reset: false,
+        });
         // The first answer is lost for want of ARP.
         for _ in 0..2 {
             self.send(Flags::SYN, Vec::new());
@@ -85,6 +94,15 @@ impl Bench {
         self.send(Flags::ACK, update);
     }
 
+    pub(in crate::api) fn shut_window(&mut self) {
+        self.peer.as_mut().unwrap().window = 0;
+        self.send(Flags::ACK, Vec::new());
+    }
+
+    pub(in crate::api) fn was_peer_reset(&self) -> bool {
+        self.peer.as_ref().unwrap().was_reset
+    }
+
     /// The owner of the peer's session, and then its standbys.
     pub(in crate::api) fn copies(&self) -> Vec<usize> {
         let map = self.status(self.alive().next().unwrap()).map.unwrap();
@@ -102,7 +120,7 @@ impl Bench {
             seq: peer.seq,
             ack: peer.ack,
             flags,
-            window: u16::MAX,
+            window: peer.window,
             options: Default::default(),
             payload: [Bytes::copy_from_slice(&data)].into_iter().collect(),
             mss: 1460,
