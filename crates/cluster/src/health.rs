@@ -105,6 +105,8 @@ pub enum PeerPath {
     NoCarrier,
     /// No probe shows a fault, but peers are not heard through its doors.
     Unheard,
+    /// Like `Down`, and no peer on the link itself answers it either.
+    Isolated,
 }
 
 /// The paths for IPv4 and for IPv6.

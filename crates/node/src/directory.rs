@@ -172,6 +172,11 @@ impl Directory {
         &self.listings[usize::from(slot_of(peer).0)]
     }
 
+    /// The addresses that have a connection.
+    pub(crate) fn peers(&self) -> impl Iterator<Item = IpAddr> {
+        self.listings.iter().flat_map(|it| it.peers())
+    }
+
     /// Whether the cluster has any connection in this IP version.
     pub(crate) fn has_flows(&self, is_ipv4: bool) -> bool {
         let mut flows = self.listings.iter().flat_map(|it| it.flows.keys());

@@ -1,5 +1,6 @@
 //! How this node reaches the peers in each IP version: its evidence for the failure detector.
 
+use std::net::IpAddr;
 use std::time::Instant;
 
 use cluster::{NodeId, PeerPath, PeerPaths};
@@ -35,6 +36,19 @@ pub(crate) fn peer_paths(
             Some(_) => PeerPath::Up,
         }
     })
+}
+
+/// The peers on the link itself that have a connection, unless this node can serve others too.
+pub(crate) fn only_near_peers(door: &Door, view: &View) -> Vec<IpAddr> {
+    let mut near = Vec::new();
+    for peer in door.directory.peers() {
+        if (view.config.steering.on_link.iter()).any(|it| it.contains(&peer)) {
+            near.push(peer);
+        } else if !door.is_gateway_silent(peer) {
+            return Vec::new();
+        }
+    }
+    near
 }
 
 /// How far probes can go. Where `paths` name a fault already, they would add nothing.

@@ -26,7 +26,7 @@ impl Grade {
             // Any peer can raise a suspicion. It counts once it has cost the node its role.
             PeerPath::Unused | PeerPath::Up | PeerPath::Unheard => Grade::SendsAndReceives,
             PeerPath::NoIngress => Grade::Sends,
-            PeerPath::Down | PeerPath::NoCarrier => Grade::Nothing,
+            PeerPath::Down | PeerPath::Isolated | PeerPath::NoCarrier => Grade::Nothing,
         })
     }
 }

@@ -38,13 +38,13 @@ fn compare_in(ip: usize, evidence: &Evidence, id: NodeId, timing: Timing) -> Opt
         });
         other.is_responsive(timing)
             && other.is_working()
-            && is_better(other, ip, fault)
+            && is_better(other, ip, path)
             && (0..node.paths.len()).all(is_no_worse)
             && (fault != Fault::Unheard || is_less_suspect)
     });
     let lasted = lasted.min(better.map(|(_, other)| other.paths[ip].1).max()?);
 
-    let sharing = (evidence.in_service()).filter(|(_, it)| !is_better(it, ip, fault));
+    let sharing = (evidence.in_service()).filter(|(_, it)| !is_better(it, ip, path));
     let is_useful = |&(path, _): &(PeerPath, _)| {
         matches!(path, PeerPath::Up | PeerPath::NoIngress | PeerPath::Unheard)
     };
@@ -69,16 +69,21 @@ fn fault(path: PeerPath) -> Option<Fault> {
         PeerPath::Unused | PeerPath::Up => None,
         PeerPath::Unheard => Some(Fault::Unheard),
         PeerPath::NoIngress => Some(Fault::NoIngress),
-        PeerPath::Down => Some(Fault::PeersUnreachable),
+        PeerPath::Down | PeerPath::Isolated => Some(Fault::PeersUnreachable),
         PeerPath::NoCarrier => Some(Fault::NoCarrier),
     }
 }
 
-/// Whether a node does better than one with this fault. One that only misses its gateway may still
-/// reach peers on the link, and one without a carrier cannot.
-fn is_better(node: &NodeEvidence, ip: usize, fault: Fault) -> bool {
-    proven_role(node, ip) < fault.role()
-        || fault == Fault::NoCarrier && node.paths[ip].0 != PeerPath::NoCarrier
+/// Whether a node does better than one with this `path`. One that only misses its gateway may still
+/// reach peers on the link, and one that is isolated or has no carrier cannot.
+fn is_better(node: &NodeEvidence, ip: usize, path: PeerPath) -> bool {
+    let depth = |path| {
+        [PeerPath::Isolated, PeerPath::NoCarrier]
+            .iter()
+            .position(|&it| it == path)
+    };
+    fault(path).is_some_and(|it| proven_role(node, ip) < it.role())
+        || depth(node.paths[ip].0) < depth(path)
 }
 
 /// What a node is fit for in an IP version, on the nodes' own evidence alone.

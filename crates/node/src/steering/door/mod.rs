@@ -213,6 +213,10 @@ impl Door {
         self.port.relay(frame, &mut self.outgoing, now);
     }
 
+    pub(crate) fn ask_for(&mut self, peer: IpAddr, now: Instant) {
+        self.port.doubt_neighbour(peer, &mut self.outgoing, now);
+    }
+
     pub(crate) fn send_probe(&mut self, Probe { to, dst, mtu, body }: Probe) {
         self.outgoing.extend(self.port.probe(to, dst, mtu, &body));
     }

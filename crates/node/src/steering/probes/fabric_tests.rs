@@ -90,11 +90,7 @@ impl Racks {
                 self.prober(to).unwrap().handle_report(me, report);
             }
         }
-        let paths = Vec::from_iter(
-            self.nodes
-                .iter()
-                .map(|(it, _)| it.path(0, [Reach::Router; 2])),
-        );
+        let paths = Vec::from_iter(self.nodes.iter().map(|(it, _)| it.path(0, false)));
         assert!(
             (0..paths.len()).all(|n| paths[n] == paths[n % 3]),
             "{paths:?}"

@@ -446,8 +446,9 @@ impl Prober {
     }
 
     /// What the probes say of this node. One broken way is always blamed on its receiver: that costs it
-    /// only its doors, and sessions get by on either node.
-    pub(crate) fn path(&self, ip: usize, reach: [Reach; 2]) -> PeerPath {
+    /// only its doors, and sessions get by on either node. A version `follows_gateway` if it has neither
+    /// a gateway nor a session, and the other version's gateway is lost.
+    pub(crate) fn path(&self, ip: usize, follows_gateway: bool) -> PeerPath {
         if let Some(fabric) = &self.fabric {
             return fabric.path(ip);
         }
@@ -467,9 +468,7 @@ impl Prober {
         // Without a gateway, probes cannot tell which side of a cut has the peers. The other version's can.
         let is_beyond_cut =
             |it: &Other| it.is_probing[1 - ip] && it.ways[direct(ip)].state.is_broken();
-        let is_on_far_side = reach[ip] == Reach::Segment
-            && reach[1 - ip] == Reach::Nothing
-            && others().any(is_beyond_cut);
+        let is_on_far_side = follows_gateway && others().any(is_beyond_cut);
         if is_mute || is_on_far_side || is_most((others().filter(is_alone).count(), doors)) {
             PeerPath::Down
         } else if is_most(inward(direct(ip))) || is_most(inward(routed(ip))) {
@@ -477,6 +476,15 @@ impl Prober {
         } else {
             PeerPath::Up
         }
+    }
+
+    /// Whether some other node does not reach this one across the segment, or has stopped trying.
+    pub(crate) fn misses_any(&self, reach: [Reach; 2]) -> bool {
+        let misses = |it: &Other, ip: usize| {
+            reach[ip] != Reach::Nothing
+                && (!it.is_probing[ip] || it.ways[direct(ip)].state.is_broken())
+        };
+        (self.others.values()).any(|it| misses(it, 0) || misses(it, 1))
     }
 
     /// Whether this node has a door on the segment, and the router is not known to bring probes to any.

@@ -76,10 +76,7 @@ impl Bench {
                 self.nodes[to.0 as usize].0.handle_report(me, report);
             }
         }
-        self.nodes
-            .iter()
-            .map(|(it, _)| it.path(0, [Reach::Router, Reach::Nothing]))
-            .collect()
+        self.nodes.iter().map(|(it, _)| it.path(0, false)).collect()
     }
 }
 
@@ -125,7 +122,7 @@ fn a_version_without_a_gateway_follows_the_other_across_a_cut() {
             20,
             [NOTHING, |from, to, _| (from == 2) != (to == 2)][usize::from(is_cut)],
         );
-        assert_eq!(bench.nodes[0].0.path(1, bench.reach[0]), expected);
+        assert_eq!(bench.nodes[0].0.path(1, true), expected);
     }
 }
 
