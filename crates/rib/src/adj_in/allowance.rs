@@ -63,14 +63,18 @@ impl AdjIn {
         self.live_len().max(for_dead).max(for_sets).max(for_shards)
     }
 
+    /// Whether it is past the limits on the number of its routes.
+    pub fn has_too_many(&self, max_prefixes: usize) -> bool {
+        self.live_len() > max_prefixes || self.len() > most_with_dead(max_prefixes)
+    }
+
     /// Whether it is past a limit. All families count together, and stale routes until they are discounted.
     pub fn is_past_limits(&self, max_prefixes: usize) -> bool {
         let Some(routes) = &self.routes else {
             return false;
         };
         let (totals, most) = (&routes.totals, most_shard_bytes(max_prefixes));
-        self.live_len() > max_prefixes
-            || totals.len > most_with_dead(max_prefixes)
+        self.has_too_many(max_prefixes)
             || totals.sets.total_bytes() > most_set_bytes(max_prefixes)
             || totals.crowded_keys > 0
             || totals.peak_shard_bytes > most && routes.heaviest_shard_bytes() > most

@@ -42,8 +42,8 @@ pub(crate) struct Staleness {
     pub(crate) lost: bool,
     /// Counted down in the journal, so that no takeover prolongs the wait.
     left_s: [u16; Family::COUNT],
-    /// Where a refresh began that a later one has overtaken without an end, and what is left of its own wait.
-    overtaken: [Option<(RefreshEpoch, u16)>; Family::COUNT],
+    /// How many seconds have been counted.
+    counted_s: u32,
     /// Changes whenever a second of waiting begins.
     second: u16,
 }
@@ -84,9 +84,6 @@ impl Staleness {
     pub(crate) fn begin_refresh(&mut self, family: Family, offset: u64) {
         let (at, position) = (family as usize, self.base + offset);
         if position > self.handled && self.awaited[at] != Some(Marker::EndOfRib) {
-            if self.awaited[at].is_some() {
-                self.overtaken[at].get_or_insert((self.begun[at], self.left_s[at]));
-            }
             // What is left of a second that is running counts for nothing.
             self.left_s[at] = RESEND_TIME_S + u16::from(self.is_waiting());
             if !self.is_waiting() {
@@ -108,10 +105,7 @@ impl Staleness {
 
     fn give_up(&mut self, family: Family) {
         self.dead_below[family as usize] = self.begun[family as usize];
-        (
-            self.awaited[family as usize],
-            self.overtaken[family as usize],
-        ) = (None, None);
+        self.awaited[family as usize] = None;
     }
 
     fn keep_only(&mut self, kept: Families) {
@@ -133,7 +127,6 @@ impl Staleness {
         self.awaited = [Some(Marker::EndOfRib); Family::COUNT];
         self.keep_only(promised.families);
         (self.lost, self.left_s) = (true, [promised.restart_time; Family::COUNT]);
-        self.overtaken = Default::default();
         self.begin_second();
     }
 
@@ -151,22 +144,67 @@ impl Staleness {
 
     /// A second of waiting has passed. Returns whether it was the last for some stale routes, which are dead.
     pub(crate) fn count_second(&mut self) -> bool {
-        let is_last = |left_s: &mut u16| {
-            *left_s = left_s.saturating_sub(1);
-            *left_s == 0
-        };
         let mut is_over = false;
         for (at, family) in Family::ALL.into_iter().enumerate() {
-            if let Some((begun, _)) = self.overtaken[at].take_if(|(_, left_s)| is_last(left_s)) {
-                (self.dead_below[at], is_over) = (begun, true);
-            }
-            if is_last(&mut self.left_s[at]) && (self.lost || self.awaited[at].is_some()) {
+            self.left_s[at] = self.left_s[at].saturating_sub(1);
+            if self.left_s[at] == 0 && (self.lost || self.awaited[at].is_some()) {
                 self.give_up(family);
                 is_over = true;
             }
         }
+        self.counted_s += 1;
         self.begin_second();
         is_over
+    }
+
+    /// The present wait of the family at that offset.
+    fn wait(&self, family: usize) -> Wait {
+        Wait {
+            family: family as u8,
+            begun: self.begun[family],
+            due_s: self.counted_s + u32::from(self.left_s[family]),
+        }
+    }
+}
+
+/// The refreshes that a later one, or a restart, has overtaken without an end. Each keeps its own deadline.
+///
+/// A family adds one a second at most. They have a record of their own, or each marker would send them all again.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Overtaken(Vec<Wait>);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Wait {
+    family: u8,
+    begun: RefreshEpoch,
+    due_s: u32,
+}
+
+impl Overtaken {
+    /// Takes in one change of the state, and ends the routes whose time is over. Returns whether it has changed.
+    pub(crate) fn follow(&mut self, before: &Staleness, state: &mut Staleness) -> bool {
+        let len = self.0.len();
+        if state.counted_s != before.counted_s {
+            self.0.retain(|it| {
+                let dead_below = &mut state.dead_below[usize::from(it.family)];
+                if it.due_s <= state.counted_s {
+                    *dead_below = it.begun.max(*dead_below);
+                }
+                *dead_below < it.begun
+            });
+        }
+        let kept = self.0.len();
+        for at in 0..Family::COUNT {
+            let (old, new) = (before.wait(at), state.wait(at));
+            let is_overtaken = before.awaited[at] == Some(Marker::EndOfRefresh)
+                && state.dead_below[at] < old.begun
+                && old.begun < new.begun;
+            // A restart's own deadline moves when the peer is back.
+            if is_overtaken && (old.due_s != new.due_s || state.lost) {
+                self.0.push(old);
+            }
+        }
+        kept != len || self.0.len() != kept
     }
 }
 
@@ -242,34 +280,80 @@ mod tests {
         assert_eq!(dead(&state, 0), [false, false]);
     }
 
+    /// A state with its overtaken refreshes.
+    #[derive(Default)]
+    struct Timed(Staleness, Overtaken);
+
+    impl Timed {
+        fn change<T>(&mut self, how: impl FnOnce(&mut Staleness) -> T) {
+            let before = self.0;
+            how(&mut self.0);
+            self.1.follow(&before, &mut self.0);
+        }
+
+        fn wait(&mut self, seconds: u16) {
+            (0..seconds).for_each(|_| self.change(Staleness::count_second));
+        }
+    }
+
     /// Bug 248.
     #[test]
     fn no_later_refresh_prolongs_the_wait_for_routes_that_are_stale_already() {
         for other in [Ipv4, Ipv6] {
-            let mut state = Staleness::default();
-            state.begin_refresh(Ipv6, 100);
+            let mut state = Timed::default();
+            state.change(|it| it.begin_refresh(Ipv6, 100));
             for second in 1..=u64::from(RESEND_TIME_S) {
-                assert!(!dead(&state, 0)[1]);
+                assert!(!dead(&state.0, 0)[1]);
                 if second % 100 == 0 {
-                    state.begin_refresh(other, second * 10);
-                    state.end(Ipv4, Marker::EndOfRefresh, second * 10 + 1);
+                    state.change(|it| it.begin_refresh(other, second * 10));
+                    state.change(|it| it.end(Ipv4, Marker::EndOfRefresh, second * 10 + 1));
                 }
-                state.count_second();
+                state.wait(1);
             }
-            assert_eq!([0, 100].map(|epoch| dead(&state, epoch)[1]), [true, false]);
+            assert_eq!(
+                [0, 100].map(|epoch| dead(&state.0, epoch)[1]),
+                [true, false]
+            );
         }
     }
 
     #[test]
-    #[should_panic = "bug 248"]
-    fn nor_does_the_third_of_three_refreshes_that_have_no_end() {
-        let mut state = Staleness::default();
-        for offset in [100, 200, 300] {
-            state.begin_refresh(Ipv4, offset);
-            (0..100).for_each(|_| _ = state.count_second());
+    fn nor_do_any_number_of_refreshes_that_have_no_end_and_their_list_stays_short() {
+        let mut state = Timed::default();
+        for second in 1..1000 {
+            (0..10).for_each(|n| state.change(|it| it.begin_refresh(Ipv4, 10 * second + n)));
+            state.wait(1);
+            if let Some(due) = second
+                .checked_sub(RESEND_TIME_S.into())
+                .filter(|&it| it > 1)
+            {
+                assert_eq!(state.0.dead_below[0], 10 * due + 9);
+            }
+            assert!(state.1.0.len() <= 2 + usize::from(RESEND_TIME_S));
         }
-        (200..=RESEND_TIME_S).for_each(|_| _ = state.count_second());
-        assert!(dead(&state, 100)[0], "bug 248");
+    }
+
+    #[test]
+    fn nor_does_a_restart_whether_or_not_the_peer_is_back() {
+        for is_back in [false, true] {
+            let promised = GracefulRestart {
+                families: Families::ALL,
+                restart_time: 120,
+                ..GracefulRestart::default()
+            };
+            let mut state = Timed::default();
+            state.change(|it| it.begin_refresh(Ipv4, 100));
+            state.wait(340);
+            state.change(|it| it.lose(1000, promised));
+            if is_back {
+                state.0 = state.0.resumed(SessionId(1), Families::ALL);
+            }
+            state.wait(19);
+            assert_eq!(state.0.dead_below[0], 0);
+            state.wait(1);
+            assert_eq!(state.0.dead_below[..2], [100, 0]);
+            assert!(state.0.is_waiting());
+        }
     }
 
     #[test]

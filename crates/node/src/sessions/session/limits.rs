@@ -2,7 +2,7 @@
 
 use bgp::{Cease, Notification};
 use config::{Conduct, Config, Peer, Unfit};
-use rib::UpdateGroups;
+use rib::{StaleBelow, UpdateGroups};
 
 use super::reader::Core;
 use super::{Event, Fsm, Replica};
@@ -117,6 +117,17 @@ pub(super) fn awaits_purge(at: &Core<'_>) -> bool {
     replica.is_purging()
         && replica.unparsed_bytes() == 0
         && max_prefixes(at).is_some_and(|most| replica.routes.live_len() <= most)
+        && is_past(at)
+}
+
+/// So does one that is not due yet, as the shards have yet to confirm that the routes `dead_below` these have ended.
+pub(super) fn awaits_checkpoint(at: &Core<'_>, dead_below: StaleBelow) -> bool {
+    let Replica {
+        routes, staleness, ..
+    } = &*at.replica;
+    dead_below != staleness.swept
+        && routes.live_len() < routes.len()
+        && max_prefixes(at).is_some_and(|most| !routes.has_too_many(most))
         && is_past(at)
 }
 

@@ -596,6 +596,31 @@ fn check_heavy_leftovers(routes: fn() -> (Vec<u8>, Vec<Nlri>)) {
 }
 
 #[test]
+fn dead_paths_crowd_no_prefix_while_their_purge_is_not_due_and_gain_their_peer_no_room() {
+    for (is_moved, fresh) in [(false, 768), (true, 768), (false, 1100), (true, 1100)] {
+        let mut pair = Pair::new();
+        let paths = |ids: std::ops::Range<u32>| Vec::from_iter(ids.flat_map(announcement));
+        pair.receive(paths(1..769));
+        pair.begin_checkpoint();
+        pair.owner.end_checkpoint();
+        pair.receive([RefreshKind::Begin, RefreshKind::End].map(marker).concat());
+        pair.receive(paths(1000..1000 + fresh));
+        pair.commit();
+        if is_moved {
+            pair = pair.swap();
+        }
+        assert!(!pair.owner.fsm.has_ended() && pair.owner.reader.has_refed());
+        pair.sweep();
+        pair.begin_checkpoint();
+        pair.owner.end_checkpoint();
+        pair.commit();
+        pair.sweep();
+        assert_eq!(pair.owner.fsm.has_ended(), fresh > 1024);
+        assert!(!pair.owner.reader.is_verdict_due);
+    }
+}
+
+#[test]
 fn a_takeover_spares_a_peer_with_many_dead_paths_to_one_prefix() {
     check_heavy_leftovers(crowded_routes);
 }
