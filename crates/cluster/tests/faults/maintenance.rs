@@ -372,3 +372,25 @@ fn the_hold_time_of_a_session_that_has_ended_is_not_waited_for() {
     world.run(ms(10_000));
     assert_eq!(world.status(0).longest_hold_time, ms(90_000));
 }
+
+#[test]
+fn a_lone_survivor_whose_disk_is_full_takes_in_new_machines_and_they_save_its_record() {
+    let mut world = World::running(3, 16);
+    world.configure(0, settings(0..3, "confirmed")).unwrap();
+    world.run(ms(100));
+    world.machines[0].disk_full = true;
+    (1..3).for_each(|node| world.kill(node));
+    world.run(ms(2000));
+    abandon(&mut world, 0, &[1, 2]).unwrap();
+    world.settle();
+    for node in 1..3 {
+        world.machines[node].disk = None;
+        world.start(node);
+        world.settle();
+    }
+    world.change(1, Change::CheckDisks).unwrap();
+    world.machines[0].disk = None;
+    (0..3).for_each(|node| world.start(node));
+    world.settle();
+    assert_eq!(world.map(0).settings.text, "confirmed");
+}
