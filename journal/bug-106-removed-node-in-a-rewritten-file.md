@@ -54,3 +54,12 @@ No protocol can close that. Such a node has the same disk, file and authority as
 And in that case it must join them. Keep removed nodes out of the files, and replace the authority if their keys may be in other hands.
 
 **Looked at again,** with [bug 216](bug-216-refusal-is-no-absence.md). Neither part is mended. But members now call every node that they list, and a node that hears of a serving cluster founds none with removed ones. And if it has taken their configuration, [its own is kept](bug-213-survivor-is-overwritten.md).
+
+**A third fix: the harm no longer spreads.** The misled node used to pass the forged record on, and the members took it from one of their own. So after a loss of power, one removed node's key
+and one empty disk gave the whole cluster a configuration. Now a node takes no record, list of members or state that lacks its saved secret. It joins such a cluster only once two nodes of its own list are in it, as one bad disk misleads only one.
+`a_node_that_a_removed_one_has_misled_…` and the case `misled_node_misleads_all` fail without that.
+The cost: after a recovery that lost the secret, a disk that has it waits for a second node, and its log says so. A cluster of two has no second node, and is not protected. A cluster that needs the misled node stays down until the removed one is stopped and that disk emptied again.
+
+**Why the empty disk itself cannot be helped.** Take a file with n0 to n3, and an empty n0 that hears only n3. Either n3 was removed and lies, or n1 and n2 were replaced and n3 is the member that it says it is.
+The file, the certificates and every message can be the same in both. In the second n0 must join, or one bad disk keeps the cluster down ([bug 222](bug-222-bad-disk-after-replacements.md)). To wait for more nodes only moves the same doubt to a longer history.
+Only something that the operator renews after a removal can tell the two apart, which is the file or the authority.

@@ -14,3 +14,7 @@
 
 **What is left.** That node stays out until its file is mended, so a cluster of two stays down until then. So does one of three if another node was off during the additions, as the model finds in four steps. To believe its callers would let any removed node give an empty disk a configuration (S17).
 Nor does such a node count towards the majority, so three of four with it form no cluster (the case `witness_leaves_four_down`). Its file, or `cluster recover`, mends that.
+
+**Why the rest stays.** Either end would have to give up a promise. If the empty node believes its callers, they may be removed nodes.
+If half of the nodes found with it as a witness, and leave it out of the roster, they may be removed nodes that missed their removal, and it a member with today's file. It says the same in both cases: fresh, older, and refusing.
+Then two old disks of four, or one of two, would found a rival, and no one node may do that.

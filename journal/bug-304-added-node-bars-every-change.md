@@ -15,3 +15,6 @@ No removal at exactly half can avoid that, which is why it must be forced.
 
 **Wrong guesses.** To refuse such an addition. A cluster of two could then not be doubled, nor a dead node of three be replaced before it is removed.
 Our first fix let half of the disks confirm any change, and a tester lost one with a single bad disk (the case `half_confirms_a_change`). The second let any file that removed the node do so (`removal_carries_a_change_on_half`).
+
+**Why no other change can pass.** Any three of four nodes must form the cluster with the last confirmed change, although one of their disks is bad. A change on only two disks is lost if one of those is off and the other is the bad one.
+So it must be refused, as when two of four have died. The case passes: the addition can be undone, and the next change is then made.

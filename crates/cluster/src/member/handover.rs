@@ -82,7 +82,7 @@ impl Handover {
             && let Some((whole, _)) = Envelope::decode(&std::mem::take(self).bytes.into())
             && let Message::Record(record) = whole.message
         {
-            local.disk.learn(record);
+            local.learn(record);
         }
         !part.is_last
     }
