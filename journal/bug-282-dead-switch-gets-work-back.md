@@ -18,9 +18,11 @@ and its row "No carrier towards the peers, while another node has one | [Its ses
 **Elsewhere.** The same follows if the faults come apart: a node's cable is out, and the router goes down later. That ended 7 of 18 sessions, in the one run that was made.
 
 **The fix.** No carrier is now worse than a silent gateway (`peers::is_better`), so such a node keeps no work while any other has a carrier.
+A tester then showed the same with a switch that hangs, and with a cut between the router and the `on_link` peers: nothing told the detector where the peers are.
+So once a gateway is silent or a way is broken, each node asks for the `on_link` peers that have sessions (`steering/near.rs`). If none answers for 0.8 s, and it has no other peers to serve, its path is `Isolated`, which is worse than `Down`.
 
-**The test.** Two rows of `paths_to_the_peers` in the detector's table, and the case `dead_switch_gets_work_back`.
+**The test.** Three rows of `paths_to_the_peers` in the detector's table, the test in `near.rs`, and the cases `dead_switch_gets_work_back` (also `HOW=trunk`), `hung_switch_keeps_its_door` and `trunk_cut_moves_sessions_from_their_peers`.
 
-**The cost.** None known.
+**The cost.** During a fault, up to 20 broadcasts a second from each node. If all `on_link` peers are dead then, and there are no others, a faulty node may keep or get work until their sessions have timed out.
 
-**What is left.** The detector does not know where the peers are. If a cut leaves the router on one side and the `on_link` peers on the other, all work goes to the router's side.
+**What is left.** If a cut leaves peers with sessions on both sides, those of one side are lost: a node's role is the same for all its sessions and doors.

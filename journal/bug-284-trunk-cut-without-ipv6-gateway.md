@@ -18,10 +18,10 @@ So an IP version in which no peer is connected outweighs the one that has all th
 
 **Elsewhere.** With no gateway at all, the probes alone decide. A cluster of two with `on_link` peers then cannot tell whose cable is cut silently: 9 of 18 sessions ended, in each of 3 runs (no control was run).
 
-**The fix.** In an IP version without a gateway, a node is `Down` if it has lost the other version's gateway and is cut from a node that still has it (`Prober::path`). So both versions agree on which side of a cut is lost.
+**The fix.** In an IP version with no gateway and no session, a node is `Down` if it has lost the other version's gateway and is cut from a node that still has it (`Prober::path`). So both versions agree on which side of a cut is lost.
 
 **The test.** `a_version_without_a_gateway_follows_the_other_across_a_cut` in `probes/tests.rs`, and the case `trunk_cut_without_ipv6_gateway`.
 
-**The cost.** `on_link` peers on the side without the router lose their sessions, as they do where both versions have a gateway.
+**The cost.** None known. At first the rule also held in a version with sessions, and moved those away from their peers: [bug 282](bug-282-dead-switch-gets-work-back.md) has the cure.
 
-**What is left.** With no gateway at all, a cluster of two still cannot tell whose cable is cut.
+**What is left.** With IPv4 sessions on one side of the cut and IPv6 sessions on the other, nothing moves, and those of one side end.

@@ -17,12 +17,12 @@ docs/standards.md lists RFC 5227. Its section 2.1.1 has a host that is checking 
 **Elsewhere** (only read). `Neighbours::route` asks for `on_link` peers in the same way, whenever one is dialled or its session stalls, so such a peer can lose its address as it reboots.
 Under `routed` the racks' routers are asked in the same way. IPv6 is not affected, as solicitations come from a link-local address.
 
-**The fix.** A node now and then asks an IPv4 gateway from an *alias* in 169.254.0.0/16, which is no probe and changes no entry that matters. If the gateway has answered that, it is asked only so from its fourth unanswered question on.
-It gets probes again once it has been heard, and one after 51 s, 102 s and so on, in case it was replaced.
+**The fix.** A node now and then asks an IPv4 gateway from an *alias* in 169.254.0.0/16, which is no probe and changes no entry that matters. While the gateway answers that, it is asked only so. Two probes follow a question that it misses, and an answer to those ends the use of the alias.
+It gets probes again once it has been heard, and one after 51 s, 102 s and so on, in case it was replaced. That wait begins again when it is heard checking its address.
 
-**The test.** `a_gateway_that_may_be_checking_its_address_is_not_probed_for` in `wire/src/neighbours.rs`, and the case `router_loses_its_address`.
+**The test.** `a_gateway_that_may_be_checking_its_address_is_not_probed_for` in `wire/src/neighbours.rs`, the test after it, and the cases `router_loses_its_address`, `late_probe_takes_routers_address` and `stale_alias_keeps_node_out`.
 
 **The cost.** A router has one more ARP entry for each node. A replacement that ignores the alias, and says nothing itself, is found up to a minute late, or as late again as it was away.
 
-**What is left.** Probes still go to a gateway that ignores the alias or has never answered, in the first 250 ms of an outage, and to `on_link` peers. A node may have no address on the segment, and a service address as the sender would move a door.
+**What is left.** Probes still go to a gateway that ignores the alias or has never answered, in the first 250 ms of an outage, by ill luck in the second before a router's own first probe, and to `on_link` peers. A node may have no address on the segment, and a service address as the sender would move a door.
 The deployment guide says so.

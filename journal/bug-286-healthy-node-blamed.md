@@ -17,3 +17,5 @@ It was still so after 22 s. 5 of 5 runs. Controls: with one deaf port, n1 is nam
 **The test.** Two rows of the table in `probes/tests.rs`, and the case `healthy_node_blamed`.
 
 **The cost.** Two more flags in `Report` and `Notice`, in version 8 of the protocol.
+
+**What is left.** If the deaf nodes hear each other, as behind one trunk that loses IPv4 and passes ARP, or cannot send either, the sound node is still blamed. No probe shows which side has the router. The case is `filtered_trunk_blames_sound_node`.

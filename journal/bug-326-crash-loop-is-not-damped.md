@@ -10,8 +10,10 @@
 
 **The cause.** `State::admit` in crates/cluster/src/safety/state/mod.rs replaces the node's `NodeDetails` with the default for each new incarnation, and `failures` with it. Its comment ("How often its process has lately been demoted") suggests that this is meant, so that a repaired node returns at once. Then the document should say so.
 
-**The fix.** A new process inherits its node's failures, unless the last one had asked to leave.
+**The fix.** A new process inherits its node's failures, unless the last one had asked to leave. Testers found two things wrong with that alone.
+A leader's crashes were never forgiven, as only it knew how long it had served: forgiveness now goes through the log (`Command::Forgive`), one failure for 30 s under one leader.
+And crashes in turn left one copy while two healthy nodes waited: a new process is not damped while any session has only one.
 
-**The test.** `a_node_that_keeps_crashing_is_damped` in `tests/faults/partial.rs`, and the case `crash_loop_is_not_damped`.
+**The test.** `a_node_that_keeps_crashing_is_damped` in `tests/faults/partial.rs`, `a_leaders_crashes_are_forgiven_like_any_others` beside it, a row of the detector's table, and the cases `crash_loop_is_not_damped`, `leaders_crashes_are_never_forgiven` and `damping_leaves_one_copy`.
 
 **The cost.** A node that has crashed once gets its work back 0.3 s later. What `Admit` does to the state has changed, in version 8 of the protocol.

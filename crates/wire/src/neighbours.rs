@@ -7,8 +7,8 @@
 //! a node that forwarded them.
 //!
 //! An IPv4 gateway is asked with ARP probes, which every router answers. But one that stops answering
-//! may be checking its address, and a probe would take that from it. So it is then asked from an
-//! alias, if it has shown that it answers those.
+//! may be checking its address, and a probe would take that from it. So it is asked from an alias for as
+//! long as it answers those. Two probes follow a question that it misses, to show whether it still does.
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
@@ -199,6 +199,15 @@ impl Neighbours {
 
     pub(crate) fn learn(&mut self, heard: Discovery, now: Instant) {
         let Discovery { mac, address, .. } = heard;
+        if address.is_unspecified() {
+            // It is checking its address just now, and will announce it afterwards.
+            let is_own =
+                |it: &&mut Gateway| (Some(it.address), it.entry.mac) == (heard.asks_for, Some(mac));
+            self.gateways
+                .iter_mut()
+                .filter(is_own)
+                .for_each(|it| it.asked = 0);
+        }
         if mac.is_multicast() || address.is_unspecified() {
             return;
         }
@@ -220,12 +229,15 @@ impl Neighbours {
                 }
             }
             gateway.entry.mac = Some(mac);
-            // Its own questions do not show that it hears us.
-            let was_silent = gateway.unanswered >= SILENT_AFTER;
             // One that speaks has its address, and may be another router.
-            gateway.answers_alias = heard.answers_alias || gateway.answers_alias && !was_silent;
+            let was_silent = gateway.unanswered >= SILENT_AFTER;
+            gateway.answers_alias &= !was_silent;
+            // Its own questions do not show that it hears us.
             if heard.asks_for.is_none() {
-                gateway.asked *= u32::from(!was_silent);
+                if was_silent || gateway.answers_alias {
+                    gateway.asked = 0;
+                }
+                gateway.answers_alias = heard.answers_alias;
                 (gateway.entry, gateway.unanswered) = (fresh(RETRY * 3), 0);
             }
         }
@@ -298,7 +310,7 @@ impl Neighbours {
         let is_rare_turn = gateway.asked.is_power_of_two();
         let is_from_alias = match (gateway.answers_alias, gateway.unanswered) {
             (false, unanswered) => unanswered == 0 && is_rare_turn,
-            (true, ..BROADCAST_AFTER) => false,
+            (true, unanswered @ ..BROADCAST_AFTER) => unanswered == 0,
             (true, _) => !is_rare_turn || gateway.asked < PROBED_AFTER,
         };
         gateway.unanswered = gateway.unanswered.saturating_add(1);
@@ -388,8 +400,41 @@ mod tests {
     #[test]
     fn a_gateway_that_may_be_checking_its_address_is_not_probed_for() {
         let millis = probes_in_silence(true).into_iter().map(|it| it.as_millis());
-        assert_eq!(Vec::from_iter(millis), [150, 200, 250, 51_150]);
+        assert_eq!(Vec::from_iter(millis), [200, 250, 51_150]);
         assert!(probes_in_silence(false).len() > 990);
+    }
+
+    #[test]
+    fn the_alias_is_given_up_when_only_probes_are_answered_and_kept_during_a_check() {
+        let (gateway, mac) = (IpAddr::from([10, 0, 0, 1]), Mac([2; 6]));
+        let mut neighbours = Neighbours::default();
+        neighbours.configure(&[gateway], Vec::new());
+        let check = Discovery {
+            asks_for: Some(gateway),
+            ..answer([0; 4].into(), mac)
+        };
+        let mut probes = |questions, reply: &dyn Fn(bool) -> Option<Discovery>| {
+            let ask = |_: &u32| {
+                let now = neighbours.deadline().unwrap_or_else(Instant::now);
+                let (.., is_from_alias) = neighbours.poll_question(now).unwrap();
+                (reply(is_from_alias).into_iter()).for_each(|it| neighbours.learn(it, now));
+                !is_from_alias
+            };
+            (0..questions).filter(ask).count()
+        };
+        let to_all = |answers_alias| {
+            Some(Discovery {
+                answers_alias,
+                ..answer(gateway, mac)
+            })
+        };
+        assert_eq!(probes(100, &to_all), 1);
+        assert_eq!(probes(500, &|_| None) + probes(100, &|_| Some(check)), 2);
+        probes(10, &to_all);
+        probes(10, &|is_from_alias| {
+            (!is_from_alias).then(|| answer(gateway, mac))
+        });
+        assert!(probes(100, &|_| None) >= 99);
     }
 
     #[test]

@@ -561,6 +561,20 @@ fn a_change_of_leader_does_not_shorten_the_damping() {
     );
 }
 
+#[test]
+fn a_leaders_crashes_are_forgiven_like_any_others() {
+    let mut world = World::running(3, 7);
+    world.load = None;
+    for _ in 0..8 {
+        world.run(ms(35_000));
+        let leader = world.leader();
+        world.crash(leader);
+        world.run(ms(100));
+        world.start(leader);
+        world.wait("its return", ms(1000), |world| world.has_lease(leader));
+    }
+}
+
 /// Bug 326.
 #[test]
 fn a_node_that_keeps_crashing_is_damped() {

@@ -62,6 +62,8 @@ pub(crate) enum Command {
     Report(Report),
     /// For how many seconds each of these waits has lasted. All others are over.
     Waited(BTreeMap<Wait, u64>),
+    /// This node has served for long enough to be forgiven one failure.
+    Forgive(NodeId),
 }
 
 /// What the leader gives a long time to return.

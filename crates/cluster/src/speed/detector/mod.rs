@@ -303,6 +303,8 @@ fn judge_return(
     let is_awaited = orphans::is_awaited(evidence, id);
     // Sessions wait for it, so it need not prove its health. But if it held the others up, they get their turn.
     let has_waited = match node.fault {
+        // Damping must not leave sessions with one copy for the next crash.
+        None if !is_awaited && evidence.copy_sets.iter().any(|it| it.len() == 1) => !is_undecided,
         _ if !is_awaited => !is_undecided && node.healthy_for >= hold_down(node, timing),
         None | Some(Fault::Silent | Fault::Crashed) => true,
         Some(_) => node.in_role_for >= damping(node, timing),

@@ -474,6 +474,7 @@ fn returns_to_service() {
         ("after one failure", of(5).out(B, 1, 320), &[Admit(B)]),
         ("its links are being probed", of(5).out(B, 1, 1999).each(&[B], |it| it.fault = Some(BadLinks)), &[]),
         ("after five", of(5).out(B, 5, 5119), &[]),
+        ("but a new process is needed for a second copy", of(5).out(B, 5, 0).last_copy(C), &[Admit(B)]),
         ("after very many", of(5).out(B, 255, 20_000), &[Admit(B)]),
         ("still connecting", of(5).out(B, 0, 0).bad(&[C], &[B], LinkFault::Silent, 0), &[]),
         ("starved like the others",
