@@ -34,8 +34,8 @@ pub(super) struct Pass {
     pub(super) before: Option<u64>,
     pub(super) group: u64,
     pub(super) knowledge: Knowledge,
-    /// The peer may have been sent something that is newer than `from`.
-    pub(super) has_run_ahead: bool,
+    /// The peer may hold a route for an entry that was made after `from`. A cursor does not record this.
+    pub(super) may_hold_newborn: bool,
     /// The peer has asked for a route refresh, so every route is sent again.
     pub(super) is_refresh: bool,
     /// It leaves out nothing. Its order is that of the keys, which no change can upset.
@@ -60,7 +60,7 @@ impl Pass {
             before: Some(group),
             group,
             knowledge: Knowledge::Exact,
-            has_run_ahead: false,
+            may_hold_newborn: false,
             is_refresh: false,
             is_closing: false,
             spares: None,
@@ -84,6 +84,7 @@ impl Pass {
     pub(super) fn as_recorded(&self) -> Pass {
         Pass {
             spares: None,
+            may_hold_newborn: false,
             ..*self
         }
     }

@@ -351,12 +351,15 @@ impl<F: TableFormat> Turn<'_, F> {
             return Pulled::Later;
         };
         notes.sent_early.follow(&pass);
-        let spares = notes.sent_early.spares(&pass);
-        // Sessions with other notes are to take the same span, and so share its plan.
-        if spares.is_some() && start == Position::START {
-            self.cache.reserve(&pass, self.table);
+        let pass = Pass {
+            spares: notes.sent_early.spares(&pass),
+            may_hold_newborn: cursor.may_hold_newborn(self.table),
+            ..pass
+        };
+        // Sessions that differ only in those are to take the same span, and so share its plan.
+        if pass != pass.as_recorded() && cursor.underway().is_none() {
+            self.cache.reserve(&pass.as_recorded(), self.table);
         }
-        let pass = Pass { spares, ..pass };
         let mut parcel = None;
         if !pass.is_empty() {
             let is_in_a_gap = |it: &Parcel<F>| {

@@ -591,3 +591,24 @@ fn a_provisional_decision_holds_up_no_announcement() {
         assert_eq!(slow.peer.sent, sent + 1, "in tick {tick}");
     }
 }
+
+#[test]
+fn a_withdrawal_that_was_left_out_is_sent_by_a_node_that_forgot_it_before_the_route_came_back() {
+    let (mut log, mut node) = load(Log::of_one_table(), 20);
+    let (mut peer, mut lagging) = (joined(0, Rule::All, &mut node, &log), copy_of(&node));
+    let route = |n| (n > 0).then(|| Route::plain(2, 100 + n as u32 % 20));
+    log.append((0..PREFIXES).map(|n| (n, route(n))));
+    node.follow(&log, 1);
+    lagging.follow(&log, 1);
+    lagging.table.set_horizon(log.last());
+    while lagging.table.tidy() {}
+    assert_eq!(peer.pull(&mut node, &log, true), Pulled::Later);
+    change(&mut log, &mut node, 0, Some(Route::plain(2, 7)));
+    while peer.cursor.reached() < lagging.table.applied() {
+        pull_one_chunk(&mut peer, &mut node, &log);
+    }
+    log.append([(0, None)]);
+    lagging.follow(&log, 2);
+    peer.move_on();
+    peer.drain(&mut lagging, &log);
+}
