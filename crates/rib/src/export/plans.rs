@@ -109,13 +109,15 @@ impl<F: TableFormat> Plans<F> {
     }
 
     /// Drops the largest plan of the group that has most. It spares one that has given no chunk and
-    /// could not be smaller, or no session might ever get on. Returns whether there was one.
+    /// could not be smaller, or has only just found that it must cut anywhere. Otherwise no session might
+    /// ever get on. Returns whether there was one.
     pub(super) fn drop_largest(&mut self) -> bool {
         let mut held = BTreeMap::<u64, usize>::new();
         for it in self.all.values() {
             *held.entry(it.group).or_default() += it.plan.bytes();
         }
-        let may_go = |plan: &Plan<F>| plan.has_served || plan.could_be_smaller();
+        let may_go =
+            |plan: &Plan<F>| plan.has_served || plan.could_be_smaller() && !plan.cuts_anywhere;
         let all = self.all.iter().filter(|(_, it)| may_go(&it.plan));
         let largest = all.max_by_key(|(_, it)| (held[&it.group], it.plan.bytes()));
         (largest.map(|(&key, _)| key)).is_some_and(|key| self.all.remove(&key).is_some())

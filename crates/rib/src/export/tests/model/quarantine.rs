@@ -199,10 +199,10 @@ impl Run {
     }
 }
 
-/// The added seeds have a cached pass meet a release, which is rare.
+/// The added seeds have a cached pass meet a release, or a plan dropped before it could cut. Both are rare.
 #[test]
 fn peers_come_to_rest_and_end_right_whatever_is_quarantined() {
-    for seed in (0..25 * seeds()).chain([1252, 2390, 2930]) {
+    for seed in (0..25 * seeds()).chain([1252, 1360, 2390, 2930]) {
         println!("seed {seed}");
         let mut run = Run::new(seed);
         let steps = run.model.rng.random_range(20..150);
