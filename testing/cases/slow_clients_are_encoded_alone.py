@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""One node has 120 clients and 300,000 routes. For 16 s the clients all read more slowly than a feed changes those, so they come into a closing pass. After a lull they read the rest.
+"""One node has 120 clients and 300,000 routes. For 24 s the clients all read more slowly than a feed changes those, so they come into a closing pass. After a lull they read the rest.
 They are in one update group and keep in step, so each byte of that should cost the node about what a byte of their first table did. If it costs over three times
 as much, it is encoded for each alone, and at Kestrel's size the return of all peers then takes over 30 s (P3)."""
 
@@ -7,7 +7,7 @@ import select
 
 from common import *
 
-CLIENTS, SETS, SET, SETS_PER_S, SECONDS, RATE = 120, 60_000, 5, 8000, 16, 500_000
+CLIENTS, SETS, SET, SETS_PER_S, SECONDS, RATE = 120, 60_000, 5, 8000, 24, 250_000
 
 
 def check(lab):
@@ -30,11 +30,12 @@ def check(lab):
     table = read_all()
     usual = (cpu() - before) / table
     began, done = time.monotonic(), SETS
-    for tick in range(10 * (SECONDS + 4)):
+    for tick in range(10 * (SECONDS + 5)):
         change(range(done, done := done + SETS_PER_S // 10 * (tick < 10 * SECONDS)))
         read(RATE // 10)
         time.sleep(max(0, began + (tick + 1) / 10 - time.monotonic()))
     before, taken = cpu(), read_all()
+    assert taken > table / 4
     cost = (cpu() - before) / taken
     print(f"{table >> 20} MiB of first tables at {usual * 1e9:.1f} ns a byte, and {taken >> 20} MiB of changes at {cost * 1e9:.1f}")
     assert not any(it.ended for it in (feed, *clients))
