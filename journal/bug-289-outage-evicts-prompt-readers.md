@@ -14,12 +14,16 @@
 
 **How ordinary.** An ordinary fault (a switch reboots), while many clients are being sent tables, on a tight budget.
 
-**The fix.** Only a session's owner times it, by TCP's own acknowledgements, and a record tells the copies (`session/reading.rs`). A peer is slow once it has answered for 2 s without a break and has not taken its output.
-One that does not answer is *unheard*, whether or not we know of an outage. It counts as slow only on a node whose share is overdrawn by as much as the budget can lend, or silence would be a way to hoard.
+**The fix.** Only a session's owner times it, by TCP's own acknowledgements, and a record tells the copies (`session/reading.rs`). The 2 s begin again after a pause, a move, or a known outage.
+A peer that falls silent is slow like any other while other peers are heard. While none is, it is only *unheard*, and keeps that for as long again, as our TCP backs off.
+Such a peer is closed only on a node whose share is overdrawn by a 32nd of the budget. No other is closed in its place, and it is given up for its tombstones like a slow one.
 
-**The test.** `time_in_which_a_peer_is_not_heard_does_not_make_it_slow`, the test before it, and the case `outage_evicts_prompt_readers`.
+**The test.** `time_in_which_no_peer_is_heard_does_not_make_one_slow`, the two tests before it, and the case `outage_evicts_prompt_readers`.
 `slow_readers_hold_each_of_their_chunks_whole_and_once` now sets the verdict where it let 2 s pass. Those 2 s are checked by the new tests.
 
-**The cost.** A new record (version 8 of the protocol), up to one a second for a slow client. Peers that fall silent keep their output until their hold time is over, or the node is overdrawn.
+**The cost.** A new record (version 8 of the protocol), about one a second for a slow client. In a cluster with no other traffic, silent peers keep their output until the node is overdrawn.
 
-**What is left.** On a node that is so overdrawn, an outage still closes clients. There the budget comes first.
+**Wrong guesses.** To spare every silent peer until the share is overdrawn by 36 MiB of 256. A tester then passed the budget with 480 of them, had smaller slow readers closed in their place,
+and a live client given up for a dead one (`silent_clients_pass_the_budget`, `silent_clients_close_slow_readers`, `dead_client_has_another_given_up`).
+
+**What is left.** An outage that no node can see, beyond the gateway, still closes clients on a node that is so overdrawn. So does one that leaves some peers in reach.

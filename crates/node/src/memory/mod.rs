@@ -191,7 +191,10 @@ impl Memory {
         self.warn(&census);
         let crowding = holders.shards.take_crowding_peers();
         let crowding = crowding.map(|peer| (peer, Excess::Paths));
-        for (peer, excess) in crowding.chain(self.payers.name(&census, now)) {
+        let mut named = self.payers.name(&census, now);
+        let is_spared = |peer| self.usages.iter().any(|it| it.spared.contains(&peer));
+        named.retain(|&(peer, excess)| excess != Excess::UnreadOutput || !is_spared(peer));
+        for (peer, excess) in crowding.chain(named) {
             let eviction = self.evictions.entry(peer).or_insert(Eviction {
                 excess,
                 sessions: Vec::new(),

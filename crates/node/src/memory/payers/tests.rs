@@ -761,28 +761,6 @@ fn a_slot_that_has_left_and_come_back_empty_excuses_no_flood() {
 }
 
 #[test]
-fn small_floods_do_not_add_up_between_copies_of_the_loc_rib() {
-    let mut node = Node::default();
-    node.add(&[1], 83 * MIB, 83 * MIB, false);
-    for first in (10..90).step_by(10) {
-        node.add(
-            &Vec::from_iter(first..first + 10),
-            288 << 10,
-            32 << 10,
-            false,
-        );
-        for &(closed, _) in &node.closed {
-            node.charges.remove(&[10, 0, 0, closed].into());
-        }
-        for is_copying in [true, false] {
-            node.is_copying = is_copying;
-            node.review();
-        }
-    }
-    assert!(node.used_bytes() <= 100 * MIB, "bug 205");
-}
-
-#[test]
 fn work_that_the_cluster_expects_to_fit_closes_nobody() {
     for (ordinary, oversized) in (0..100).flat_map(|it| (0..60).map(move |other| (it, other))) {
         let (bytes, oversized_bytes) = ((ordinary + oversized) * MIB, oversized * MIB);

@@ -1,7 +1,7 @@
 //! Whether a peer is slow to read. Only its owner can tell, and the journal tells the copies (I16).
 //!
 //! A copy that is cut off sees no output acknowledged, and neither does an owner whose way to the
-//! peers is down. So a peer is slow only for time in which it has answered us.
+//! peers is down. So a peer that falls silent is slow only for time in which other peers are heard.
 
 use std::time::{Duration, Instant};
 
@@ -14,19 +14,41 @@ use crate::sessions::journal::{Hearing, Reading, Record};
 const SLOW_AFTER: Duration = Duration::from_secs(2);
 /// A few KEEPALIVEs are not worth it.
 const FEW_BYTES: u64 = 256;
+/// TCP takes about as long to find that one peer is silent.
+const QUIET_AFTER: Duration = Duration::from_millis(500);
+
+/// Tells whether any peer of a group of sessions is heard, on this node or on its owner.
+#[derive(Default)]
+pub(crate) struct Witnesses(Option<(u64, Instant)>);
+
+impl Witnesses {
+    pub(crate) fn are_quiet<'a>(
+        &mut self,
+        all: impl Iterator<Item = &'a Replica>,
+        now: Instant,
+    ) -> bool {
+        let progress = all.fold(0, |sum: u64, it| {
+            sum.wrapping_add(it.input.end() + it.acked)
+        });
+        self.0.take_if(|(before, _)| *before != progress);
+        now >= self.0.get_or_insert((progress, now)).1 + QUIET_AFTER
+    }
+}
 
 pub(super) struct ReadingMeter {
     /// What the journal has been told.
     verdict: Reading,
     mark: Option<Mark>,
+    /// No other peer is heard.
+    pub(super) is_quiet: bool,
 }
 
 /// Output that is being timed.
 struct Mark {
     end: u64,
-    since: Instant,
-    /// Since when we have had the peer's answers without a break.
-    heard_since: Instant,
+    /// When the peer is late with it, and when it is to blame for that.
+    late_at: Instant,
+    slow_at: Instant,
 }
 
 impl ReadingMeter {
@@ -34,6 +56,7 @@ impl ReadingMeter {
         ReadingMeter {
             verdict: replica.reading,
             mark: Some(Mark::at(replica.written, now)),
+            is_quiet: false,
         }
     }
 
@@ -52,14 +75,21 @@ impl ReadingMeter {
             self.verdict = Reading::Prompt;
         }
         if let Some(mark) = &mut self.mark {
-            if tick.is_pause() || sample.hearing != Hearing::Well || stalls > 0 {
-                mark.heard_since = now;
+            let is_known_outage = tick.is_pause() || sample.hearing == Hearing::Deaf;
+            if is_known_outage {
+                *mark = Mark::at(mark.end, now);
+            } else if stalls == 0 && sample.hearing == Hearing::Well {
+                mark.slow_at = mark.slow_at.min(now + SLOW_AFTER);
+            } else if self.is_quiet {
+                // After an outage our TCP may back off for as long again (RFC 6298).
+                mark.slow_at = (mark.slow_at + 2 * tick.length()).max(now + SLOW_AFTER);
             }
-            if now >= mark.heard_since + SLOW_AFTER {
-                self.verdict = Reading::Slow;
-            } else if now >= mark.since + SLOW_AFTER {
-                self.verdict = self.verdict.max(Reading::Unheard);
-            }
+            self.verdict = match self.verdict {
+                Reading::Slow => Reading::Slow,
+                _ if now >= mark.slow_at => Reading::Slow,
+                _ if now >= mark.late_at => Reading::Unheard,
+                _ => Reading::Prompt,
+            };
         }
         if self.verdict != before {
             fsm.propose(Record::Reading(self.verdict));
@@ -71,8 +101,8 @@ impl Mark {
     fn at(end: u64, now: Instant) -> Mark {
         Mark {
             end,
-            since: now,
-            heard_since: now,
+            late_at: now + SLOW_AFTER,
+            slow_at: now + SLOW_AFTER,
         }
     }
 }
