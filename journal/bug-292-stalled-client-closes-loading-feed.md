@@ -17,7 +17,7 @@ The rule that should make room first, `Tombstones::give_up`, runs once a second 
 
 **How ordinary.** Plain use with a stalled client, on a tight budget. The window is one second, so the feed must be able to add about a quarter of the share in that time.
 
-**The fix.** A tombstone that a sweep keeps is marked, and leaves both its announcer's charge and the census that judges growth, also on a node that has just copied it. So only giving clients up can make that room.
+**The fix.** A tombstone that a sweep keeps is marked, and leaves both its announcer's charge and the census that judges growth, also on a node that has just copied it. Nor does it close a range (`dead_client_shuts_a_range`). So only giving clients up can make that room.
 A sweep begins whenever routes have taken another 32nd of the share, is judged at the tick after its end, and the next follows at once if somebody was given up.
 Clients that are behind and not slow used to be paid for by growing peers. They are now given up when the share is full. Sessions' output no longer counts against clients that are behind.
 

@@ -18,9 +18,10 @@ For `FLAP=1` we did not find which rule fires. The dip takes the node below thre
 **How ordinary.** Plain use (an upstream's session flaps), on a node that is past the warning at 70%, but whose routes fit.
 
 **The fix.** A peer's allowance outlasts its routes and the count. It also remembers how much of the peer's charge did not count as growth, which is what the flap of the first feed lost when the count began again.
-Both parts shrink to what leaves a sixteenth free, and the rule for seven eighths is as it was.
+Both parts shrink to what leaves a sixteenth free. Sizes are noted about once a second also while half is free (`return_below_half_is_forgotten`).
+And a return to the fullest moment of the last count may pass seven eighths, as one to a moment below three quarters already could (`fast_return_passes_seven_eighths`). A tester found those two.
 
-**The test.** `a_feed_may_come_back_with_the_table_that_it_had_and_with_little_more`, and the case `returning_feed_is_closed`, also with `FLAP=1`. `but_not_to_room_that_another_has_taken_meanwhile` holds the other side.
+**The test.** `a_feed_may_come_back_with_the_table_that_it_had_and_with_little_more`, and the case `returning_feed_is_closed`, also with `FLAP=1`. `but_not_to_room_that_another_has_taken_meanwhile` holds the other side, and the two tests after it are for the tester's finds.
 
 **The cost.** Three numbers for each of at most 8,192 absent peers. A peer that once had a large table may return to it as far as seven eighths, where a newcomer is stopped sooner.
 

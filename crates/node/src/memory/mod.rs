@@ -38,6 +38,9 @@ pub(crate) use tombstones::Tombstones;
 /// However short a node is, its shards may grow by this much between two reviews.
 const LEAST_STEP_BYTES: usize = 64 << 10;
 
+/// While half of the room is free, only one review in so many looks at each peer, to note its size.
+const REVIEWS_PER_NOTE: usize = 16;
+
 pub(crate) struct Memory {
     /// As of the last review.
     pub(crate) stats: MemoryStats,
@@ -64,6 +67,7 @@ pub(crate) struct Memory {
     /// It had yet to free some paths of the shards that it had given up.
     is_freeing: bool,
     has_warned: bool,
+    reviews: usize,
     told: load::Told,
 }
 
@@ -102,6 +106,7 @@ impl Memory {
             work: [0; 2],
             is_freeing: false,
             has_warned: false,
+            reviews: 0,
             told: load::Told::default(),
         }
     }
@@ -262,7 +267,10 @@ impl Memory {
             has_given_up_work: work[0] < had[0] || has_lost_shards,
             is_copying: !table.is_ready(),
         };
-        if census.used_bytes + pinned_bytes > census.room_bytes / 2 {
+        self.reviews += 1;
+        if census.used_bytes + pinned_bytes > census.room_bytes / 2
+            || self.reviews.is_multiple_of(REVIEWS_PER_NOTE)
+        {
             census.unread = usages().flat_map(|it| &it.unread).copied().collect();
             census.charges = charges(holders, &self.usages, &joined, &view.config);
         }

@@ -28,8 +28,10 @@ pub(super) fn most_sessions(room_bytes: usize, nodes: usize) -> usize {
 }
 
 /// The ranges that must take no new address, as tombstones take more than the `free_bytes` that they leave.
+/// Those that are kept only for clients that are behind are not the ranges' doing.
 pub(super) fn indebted(table: &LocRib, config: &Config, free_bytes: usize) -> Vec<IpNet> {
-    if table.tombstones() * ENTRY_BYTES <= free_bytes
+    let pinned_bytes = table.pinned_bytes();
+    if (table.tombstones() * ENTRY_BYTES).saturating_sub(pinned_bytes) <= free_bytes + pinned_bytes
         && table.most_tombstones_in_a_shard() <= MOST_ENTRIES / 4
     {
         return Vec::new();
@@ -38,7 +40,8 @@ pub(super) fn indebted(table: &LocRib, config: &Config, free_bytes: usize) -> Ve
     for (peer, account) in table.accounts() {
         if let Some(entry) = config.entry_for(peer.into()) {
             let (all, largest) = debts.entry(entry.range).or_default();
-            (*all, *largest) = (*all + account.tombstones, account.tombstones.max(*largest));
+            let tombstones = account.tombstone_bytes() / ENTRY_BYTES;
+            (*all, *largest) = (*all + tombstones, tombstones.max(*largest));
         }
     }
     // A feed that has ended must be able to return.

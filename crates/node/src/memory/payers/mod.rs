@@ -227,7 +227,13 @@ impl Payers {
             false => CHURN_BYTES.max(free_bytes / 8),
         };
         let spare_bytes = free_bytes.saturating_sub(census.room_bytes / 16);
-        self.forget_absent(census, all.len());
+        self.forget_absent(census);
+        if self.baselines[0].is_none() && !census.is_copying {
+            for (&peer, charge) in &census.charges {
+                let it = self.allowances.entry(peer).or_default();
+                it.uncounted_bytes = it.uncounted_bytes.max(charge.ordinary_bytes());
+            }
+        }
         for (grown_bytes, peer) in all {
             let it = self.allowances.entry(peer).or_default();
             let held_bytes = census.charges[&peer].ordinary_bytes();
@@ -243,7 +249,8 @@ impl Payers {
         named
     }
 
-    fn forget_absent(&mut self, census: &Census, present: usize) {
+    fn forget_absent(&mut self, census: &Census) {
+        let present = census.charges.len();
         if present == 0 || self.allowances.len() <= present + 2 * MOST_ABSENT {
             return;
         }

@@ -3,6 +3,7 @@
 //! Routes that flap deeply can take a node below three quarters, and the count then begins in the dip.
 //! The sizes kept here are of one moment below three quarters, with the work that has come since. So
 //! peers that return to them take the node no further than they would have by withdrawing nothing.
+//! The same goes for the fullest moment below seven eighths of the last count, which the dip has ended.
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
@@ -11,7 +12,11 @@ use super::Census;
 use super::growth::{charged, part};
 
 #[derive(Default)]
-pub(super) struct Peak(BTreeMap<IpAddr, Held>);
+pub(super) struct Peak {
+    below: BTreeMap<IpAddr, Held>,
+    /// Of the present count, and of the one before.
+    counted: [BTreeMap<IpAddr, Held>; 2],
+}
 
 #[derive(Clone, Copy)]
 struct Held {
@@ -29,14 +34,24 @@ impl Held {
 impl Peak {
     pub(super) fn follow(&mut self, census: &Census, is_counting: bool) {
         if census.has_given_up_work || census.is_copying {
-            return self.0.clear();
+            return *self = Peak::default();
         }
         let bytes: usize = held(census).map(|(_, it)| it.bytes()).sum();
-        if !is_counting && bytes >= self.0.values().map(Held::bytes).sum() {
-            self.0 = held(census).collect();
+        let is_fuller = |it: &BTreeMap<_, Held>| bytes >= it.values().map(Held::bytes).sum();
+        if !is_counting && is_fuller(&self.below) {
+            self.below = held(census).collect();
+        }
+        let [present, last] = &mut self.counted;
+        if !is_counting && !present.is_empty() {
+            *last = std::mem::take(present);
+        } else if is_counting
+            && census.used_bytes <= census.room_bytes / 8 * 7
+            && is_fuller(present)
+        {
+            *present = held(census).collect();
         }
         for (peer, now) in held(census).filter(|_| census.is_taking_on_work) {
-            let Some(peak) = self.0.get_mut(&peer) else {
+            let Some(peak) = self.below.get_mut(&peer) else {
                 continue;
             };
             if census.charges[&peer].is_being_copied {
@@ -50,8 +65,11 @@ impl Peak {
 
     /// What peers hold beyond it.
     pub(super) fn excess_bytes(&self, census: &Census) -> usize {
-        let peak = |peer| self.0.get(&peer).map_or(0, Held::bytes);
-        (held(census).map(|(peer, now)| now.bytes().saturating_sub(peak(peer)))).sum()
+        let beyond = |moment: &BTreeMap<IpAddr, Held>| -> usize {
+            let peak = |peer| moment.get(&peer).map_or(0, Held::bytes);
+            (held(census).map(|(peer, now)| now.bytes().saturating_sub(peak(peer)))).sum()
+        };
+        beyond(&self.below).min(beyond(&self.counted[1]))
     }
 }
 

@@ -16,6 +16,8 @@ struct Node {
     unread: Vec<(usize, IpAddr)>,
     /// The output that is on its way to those that keep up.
     passing_bytes: usize,
+    /// What is used and charged to nobody, such as input.
+    overhead_bytes: usize,
     announced: Vec<(IpAddr, usize)>,
     is_taking_on_work: bool,
     has_given_up_work: bool,
@@ -68,7 +70,7 @@ impl Node {
         let census = Census {
             room_bytes: 100 * MIB,
             pinned_bytes: 0,
-            used_bytes: self.used_bytes() + output_bytes,
+            used_bytes: self.used_bytes() + output_bytes + self.overhead_bytes,
             output_bytes,
             slow_output_bytes,
             unread: self.unread.clone(),

@@ -152,3 +152,20 @@ fn a_slow_reader_that_has_been_given_up_does_not_shield_a_client_whose_span_hold
     node.tick(4, 97);
     assert_eq!(node.table.tombstones(), 0);
 }
+
+#[test]
+fn what_is_kept_for_a_client_closes_no_range() {
+    let mut node = Judged::new("memory.budget_mib = 256");
+    for n in 0..5 {
+        node.change(
+            Some([10, 1, 0, n as u8].into()),
+            n * 100_000..(n + 1) * 100_000,
+        );
+    }
+    node.stall_a_client(false);
+    node.change(None, 0..500_000);
+    let closed = |node: &Judged| ranges::indebted(&node.table, &node.view.config, MIB).len();
+    assert_eq!(closed(&node), 1);
+    node.run(40);
+    assert_eq!((node.table.tombstones(), closed(&node)), (500_000, 0));
+}

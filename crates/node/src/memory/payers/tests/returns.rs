@@ -142,3 +142,21 @@ fn but_not_to_room_that_another_has_taken_meanwhile() {
     assert_eq!(node.closed, [(1, Excess::Growth)]);
     assert!(node.used_bytes() <= 88 * MIB);
 }
+
+#[test]
+fn its_return_may_pass_seven_eighths_for_what_is_on_its_way() {
+    let (mut node, bytes) = with_a_feed_that_has_gone(1);
+    node.overhead_bytes = 6 * MIB;
+    node.add(&[1], bytes, MIB / 8, false);
+    assert_eq!(node.closed, []);
+}
+
+#[test]
+fn it_may_come_back_also_if_the_share_was_never_half_full_while_it_was_there() {
+    let mut node = Node::default();
+    node.add(&[1], 44 * MIB, MIB, false);
+    node.charges.clear();
+    node.add(&[2], 38 * MIB, MIB, false);
+    node.add(&[1], 44 * MIB, MIB / 8, false);
+    assert_eq!(node.closed, []);
+}
