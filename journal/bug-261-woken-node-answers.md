@@ -14,7 +14,8 @@ The further pages of a long listing prove again once a second. `Lag`, `is_behind
 `faults/proofs.rs` pauses and cuts at random. Two older tests read the deleted flags. `a_node_that_gets_no_log_knows_that_it_is_behind` now asks for proofs at the same moments. That of the stale table
 is replaced by the second above, which also covers a node in service.
 
-**The cost.** A round trip to the majority for each request, and at least 1 ms between two polls. A node that hears the leader, but not most of the voters, now answers 503. So does one whose Loc-RIB stays a second behind, also in service.
+**The cost.** A round trip to the majority for each request, and at least 1 ms between two polls. A node whose Loc-RIB stays a second behind now answers 503, also in service.
 Protocol 8: two new messages, and a field fewer in the heartbeat. The new ones do not count in a link's loss, or a reader of the API could dilute that.
 
-**Wrong guesses.** The heartbeats could have carried the proof, with no new message. But every request would then have taken two or three of them.
+**Wrong guesses.** The heartbeats could have carried the proof, with no new message. But every request would then have taken two or three of them. And at first only the node's own poll counted, so one in service that reached the leader and too few voters answered nothing
+(`serving_node_answers_nothing`). The leader now vouches for such a node, which takes those heartbeats.

@@ -8,6 +8,8 @@
 
 **The fix.** It is parsed on another thread, for one request at a time, and only if a change of that length would fit the budget.
 
+**What is left.** A change can use the same room at the same time, and the finished answers are not counted. With a configuration near the limit, 16 readers and a change took a node to 280 of 256 MiB.
+
 **The test.** `earlier_versions_are_parsed_for_one_reader_at_a_time_while_others_are_answered` shows the turns. Only the case shows the thread.
 
 **The cost.** `config show VERSION` waits for the readers before it, 16 at most, and is refused if the nodes have no room to parse it.

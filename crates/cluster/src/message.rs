@@ -82,6 +82,8 @@ pub(crate) struct ReadIndex {
     pub(crate) term: u64,
     /// Given by a leader that has applied all that earlier ones committed.
     pub(crate) applied: Option<LogIndex>,
+    /// A quorum has answered a heartbeat that it sent after this poll first came.
+    pub(crate) has_quorum: bool,
 }
 
 /// Goes before some bytes of an encoded [`Message::Record`].

@@ -77,3 +77,18 @@ fn heartbeats_without_a_connection_for_the_log_are_no_election_and_let_a_node_le
     world.submit(node, Change::Leave);
     world.wait("its release", ms(3000), |world| world.status(node).drained);
 }
+
+#[test]
+fn the_leader_vouches_for_a_node_that_reaches_no_quorum_itself() {
+    let mut world = World::running(4, 4);
+    let [one, other, dead] = world.followers()[..] else {
+        unreachable!()
+    };
+    world.kill(dead);
+    world.run(ms(3000));
+    world.cut(one, other);
+    world.cut(other, one);
+    world.run(ms(8000));
+    let serving = Vec::from_iter(world.alive().filter(|&it| world.has_lease(it)));
+    assert!(serving.len() > 1 && serving.into_iter().all(|it| world.proves(it)));
+}

@@ -44,6 +44,14 @@ struct Other {
     turn: Arc<tokio::sync::Mutex<()>>,
 }
 
+/// How far another node's events have been copied.
+#[derive(PartialEq)]
+enum Copied {
+    Nothing,
+    Part,
+    All,
+}
+
 /// Writes this node's events, and compares them with those of every node that may have others.
 pub(super) async fn spread(api: Api) {
     loop {
@@ -205,9 +213,9 @@ impl Api {
         join_all((0..self.handle.workers.len()).map(take)).await;
     }
 
-    /// Copies all that `node` has. Returns false if it has begun to answer, and has not finished.
-    async fn copy_events(&self, node: NodeId, is_urgent: bool, mut patience: Duration) -> bool {
-        let (mut has, mut has_begun) = (Versions::new(), false);
+    /// Copies all that `node` has, if it begins to answer within `patience`.
+    async fn copy_events(&self, node: NodeId, is_urgent: bool, mut patience: Duration) -> Copied {
+        let (mut has, mut copied) = (Versions::new(), Copied::Nothing);
         loop {
             for (&author, &number) in lock(&self.events).log.versions() {
                 has.entry(author)
@@ -221,7 +229,7 @@ impl Api {
             };
             let answer = timeout(patience, self.try_to_ask::<Report>(node, question));
             let Ok(Some(report)) = answer.await else {
-                return !has_begun;
+                return copied;
             };
             report.count_in(&mut has);
             let had = (report.is_last).then(|| (report.versions.clone(), Instant::now()));
@@ -229,26 +237,27 @@ impl Api {
             log.merge(report);
             if had.is_some() {
                 others.entry(node).or_default().had = had;
-                return true;
+                return Copied::All;
             }
-            (has_begun, patience) = (true, DEAD_NODE_TIMEOUT);
+            (copied, patience) = (Copied::Part, DEAD_NODE_TIMEOUT);
         }
     }
 
     /// Fetches all that has happened until now, but for the last moments of a node that does not answer.
-    pub(super) async fn catch_up_on_events(&self, map: &Map) -> Result<(), Failure> {
-        let copy = async |node| match node == self.me() {
-            true => {
-                self.take_events(true).await;
-                true
-            }
-            false => self.copy_events(node, true, POLL_INTERVAL).await,
-        };
-        match join_all(map.in_service().map(copy)).await.contains(&false) {
+    /// Returns false if no other does, in which case this node may lack any amount.
+    pub(super) async fn catch_up_on_events(&self, map: &Map) -> Result<bool, Failure> {
+        self.catch_up_within(map, POLL_INTERVAL).await
+    }
+
+    async fn catch_up_within(&self, map: &Map, patience: Duration) -> Result<bool, Failure> {
+        let others = map.in_service().filter(|&it| it != self.me());
+        let copies = join_all(others.map(|it| self.copy_events(it, true, patience)));
+        let ((), copies) = tokio::join!(self.take_events(true), copies);
+        match copies.contains(&Copied::Part) {
             true => Err(Failure::unavailable(
                 "this node is still copying the events; try again",
             )),
-            false => Ok(()),
+            false => Ok(copies.is_empty() || copies.contains(&Copied::All)),
         }
     }
 }
@@ -257,7 +266,14 @@ pub(super) async fn list(
     State(api): State<Api>,
     Query(query): Query<EventQuery>,
 ) -> Result<Response, Failure> {
-    api.catch_up_on_events(&api.view().await?.map).await?;
+    let map = api.view().await?.map;
+    // The others may only be slow.
+    if !api.catch_up_on_events(&map).await? && !api.catch_up_within(&map, DEAD_NODE_TIMEOUT).await?
+    {
+        return Err(Failure::unavailable(
+            "no other node has told this one its events; ask another, and check this one's links",
+        ));
+    }
     let mut position = 0;
     let recent = lock(&api.events).log.read(&mut position, RECENT);
     let following = stream::unfold((api, position), move |(api, mut position)| async move {

@@ -3,12 +3,13 @@
 //! No timer can show that: a node that wakes from a pause reads old heartbeats as if they were new.
 //! So the node asks the voters, after that moment. The leader says how far it has applied the log,
 //! and a quorum says that it knows of no later term, in which more could have been committed.
-//! This is Raft's read index, with the quorum asked by the reader.
+//! This is Raft's read index, with the quorum asked by the reader. For a reader that reaches too few
+//! voters and so asks again, the leader vouches once a quorum has answered a later heartbeat.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use ids::{Incarnation, LogIndex};
+use ids::{Incarnation, LogIndex, NodeId};
 
 use super::Membership;
 use crate::api::Output;
@@ -29,6 +30,8 @@ pub(super) struct Proofs {
     poll: Option<Poll>,
     polls: u64,
     next_send: Duration,
+    /// The last poll of each other node, and when it first came.
+    heard: BTreeMap<NodeId, ((Incarnation, u64), Duration)>,
 }
 
 struct Proof {
@@ -45,6 +48,8 @@ struct Poll {
     terms: BTreeMap<Incarnation, u64>,
     /// The term and the index of the newest leader that has answered.
     leader: Option<(u64, LogIndex)>,
+    /// The index of a leader that has heard a quorum since it was asked.
+    vouched: Option<LogIndex>,
     sent: Option<Duration>,
 }
 
@@ -53,6 +58,9 @@ impl Proofs {
         if let Some(poll) = self.poll.as_mut().filter(|_| answer.poll == self.polls) {
             poll.terms.insert(from, answer.term);
             poll.leader = poll.leader.max(answer.applied.map(|it| (answer.term, it)));
+            poll.vouched = poll
+                .vouched
+                .or(answer.applied.filter(|_| answer.has_quorum));
         }
     }
 
@@ -84,11 +92,32 @@ impl Membership {
         });
     }
 
-    pub(super) fn read_index(&self, poll: u64) -> ReadIndex {
+    pub(super) fn answer_poll(
+        &mut self,
+        node: NodeId,
+        from: Incarnation,
+        poll: u64,
+        local: &mut Local,
+    ) {
+        let first = ((from, poll), local.clock.uptime());
+        let heard = self.proofs.heard.entry(node).or_insert(first);
+        if heard.0 != first.0 {
+            *heard = first;
+        }
+        let (leading, asked) = (self.leader.as_ref().zip(self.state.as_ref()), heard.1);
+        let answer = ReadIndex {
+            has_quorum: leading.is_some_and(|(it, state)| it.has_led_since(asked, state)),
+            ..self.read_index(poll)
+        };
+        local.send(from, Message::ReadIndex(answer), &[]);
+    }
+
+    fn read_index(&self, poll: u64) -> ReadIndex {
         ReadIndex {
             poll,
             term: self.log.term(),
             applied: self.log.is_established().then(|| self.applied()),
+            has_quorum: false,
         }
     }
 
@@ -128,7 +157,8 @@ impl Membership {
         let is_newest = |&(term, _): &(u64, _)| {
             roster.has_quorum(|_, voter| poll.terms.get(&voter).is_some_and(|&it| it <= term))
         };
-        if let Some((_, index)) = poll.leader.filter(is_newest) {
+        let found = poll.leader.filter(is_newest).map(|(_, index)| index);
+        if let Some(index) = found.or(poll.vouched) {
             let served = self
                 .proofs
                 .waiting

@@ -61,6 +61,8 @@ pub(super) struct Machine {
     process: Option<Process>,
     pub(super) disk: Option<Bytes>,
     pub(super) is_disk_full: bool,
+    /// No question of its API gets through.
+    pub(super) is_mute: bool,
     /// While there is a list, the log waits in it for the worker.
     pub(super) backlog: Option<Vec<::cluster::Event>>,
     /// It saves there too.
@@ -339,6 +341,7 @@ impl Bench {
     fn carry_questions(&mut self, n: usize, process: &mut Process) {
         for letter in letters(&mut process.admin_letters) {
             if let admin::Letter::Ask(to, question, reply) = letter
+                && !self.machines[n].is_mute
                 && let Some((to, other)) = self.reach(n, to)
             {
                 let (api, asked) = (other.api.clone(), postcard::from_bytes(&question).unwrap());

@@ -264,3 +264,12 @@ async fn stopping_a_rival_leaves_the_real_cluster_running() {
     let stop = bench.api(2).handle.stop.clone();
     assert!(futures_util::FutureExt::now_or_never(stop.notified()).is_none());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_gets_no_other_nodes_events_lists_none() {
+    let mut bench = Bench::running(3).await;
+    bench.machines[0].is_mute = true;
+    get(&mut bench, 0, "/v1/cluster").await;
+    let (status, _) = call(&mut bench, 0, "get", "/v1/events").await;
+    assert_eq!(status, StatusCode::SERVICE_UNAVAILABLE);
+}
