@@ -26,4 +26,8 @@ Such a peer is closed only on a node whose share is overdrawn by a 32nd of the b
 **Wrong guesses.** To spare every silent peer until the share is overdrawn by 36 MiB of 256. A tester then passed the budget with 480 of them, had smaller slow readers closed in their place,
 and a live client given up for a dead one (`silent_clients_pass_the_budget`, `silent_clients_close_slow_readers`, `dead_client_has_another_given_up`).
 
+**Found with it.** 480 such clients within 5 s passed the budget before any of this, as nothing held output back while they were judged (`FIRST_RATE=100 silent_clients_pass_the_budget`).
+First tables now wait on a node that is overdrawn while output takes over a quarter of its share. And output no longer counts in the check before a departure (`silent_clients_bar_a_drain`).
+The tests are `output_holds_back_first_tables_on_a_node_that_is_overfull_and_bars_no_departure` and the one after it.
+
 **What is left.** An outage that no node can see, beyond the gateway, still closes clients on a node that is so overdrawn. So does one that leaves some peers in reach.

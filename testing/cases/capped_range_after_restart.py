@@ -26,7 +26,9 @@ def check(lab):
         it.hang_up()
     time.sleep(1)
     if not CONTROL:
-        lab.fault("term-restart", node)
+        lab.fault("kill", node)
+        time.sleep(1)
+        lab.fault("restart", node)
         time.sleep(3)
     assert settle(lab)
     time.sleep(3)

@@ -77,6 +77,8 @@ pub(crate) struct Allowance {
     pub(crate) capped_ranges: BTreeMap<IpNet, u32>,
     /// This node cannot wait to find out whether peers that it does not hear are slow to read.
     pub(crate) is_overfull: bool,
+    /// Much of that is output, so first tables wait until it has been read, or its readers closed.
+    pub(crate) holds_first_tables: bool,
 }
 
 pub(crate) struct Directory {
@@ -107,6 +109,7 @@ impl Directory {
                 closed_ranges: BTreeSet::new(),
                 capped_ranges: BTreeMap::new(),
                 is_overfull: false,
+                holds_first_tables: false,
             },
             config,
             has_changed: false,

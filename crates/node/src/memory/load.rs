@@ -37,7 +37,9 @@ impl Memory {
         }
         self.told.at = Some(now);
         let held: usize = self.usages.iter().map(|it| it.slots).sum();
-        let buffers = Weight::ordinary(self.stats.session_buffers_bytes as usize / held.max(1));
+        // Routes are judged as if there were no output.
+        let input_bytes = self.stats.session_buffers_bytes as usize - self.output_bytes;
+        let buffers = Weight::ordinary(input_bytes / held.max(1));
         let numbered = (0..).map(SlotId).zip(&view.map.slots);
         let owned = numbered.filter(|(_, slot)| slot.owner == view.me && held > 0);
         let mut slots = BTreeMap::from_iter(owned.map(|(slot, _)| (slot, buffers)));

@@ -143,11 +143,14 @@ impl Memory {
             let cap = Feed::CapRange(range, most.copied().max().unwrap_or(0));
             (view.map.in_service()).for_each(|node| _ = mesh.send(node, &cap));
         }
+        let is_overfull = self.stats.routes_bytes() as usize > view.budget.most_routes_bytes();
         Allowance {
             sessions: ranges::most_sessions(room_bytes, view.map.in_service().count()),
             closed_ranges: self.closed_ranges.at(now).map(|it| it.0).collect(),
             capped_ranges: self.capped_ranges.at(now).collect(),
-            is_overfull: self.stats.routes_bytes() as usize > view.budget.most_routes_bytes(),
+            is_overfull,
+            // Slow readers may keep an eighth for good, and must not keep a newcomer waiting with that.
+            holds_first_tables: is_overfull && self.output_bytes > room_bytes / 4,
         }
     }
 

@@ -169,3 +169,52 @@ fn what_is_kept_for_a_client_closes_no_range() {
     node.run(40);
     assert_eq!((node.table.tombstones(), closed(&node)), (500_000, 0));
 }
+
+#[test]
+fn output_holds_back_first_tables_on_a_node_that_is_overfull_and_bars_no_departure() {
+    for (output_mib, is_held) in [(90, false), (110, true)] {
+        let (node, mut memory) = (Judged::new("memory.budget_mib = 256"), Memory::new(1));
+        let usage = Usage {
+            output_bytes: output_mib * MIB,
+            slots: cluster::SLOTS,
+            ..Usage::default()
+        };
+        memory.handle_usage(0, usage);
+        let shards = &mut Shards::new(node.view.config.clone(), 0);
+        let mut holders = Holders {
+            shards,
+            has_read: false,
+            sources: &BTreeMap::new(),
+            table: &node.table,
+        };
+        memory.count(&mut holders, &node.view);
+        let mesh = &mut Mesh::new(node.view.me, Duration::ZERO);
+        let allowance = memory.allowance(&node.table, mesh, &node.view, node.now);
+        assert_eq!(allowance.holds_first_tables, is_held);
+        let load = memory.poll_load(shards, &node.table, &node.view, node.now);
+        assert!(load.unwrap().slots.iter().all(|(_, it)| it.bytes == 0));
+    }
+}
+
+#[test]
+fn a_first_table_that_was_held_back_goes_on_afterwards() {
+    let mut pair = Pair::new("max_prefixes = 10", "");
+    let mut session = taken_over(Vec::new(), pair.now);
+    session.replica.id = SessionId(2);
+    let wants = |pair: &mut Pair, is_held| {
+        pair.workers[0]
+            .slots()
+            .directory
+            .allowance
+            .holds_first_tables = is_held;
+        pair.run(4 * TICK);
+        let mut all = pair.workers[0].slots().sessions();
+        all.find(|it| it.replica.id == SessionId(2))
+            .unwrap()
+            .last_want()
+    };
+    let before = session.last_want();
+    pair.workers[0].slots().insert(session);
+    assert_eq!(wants(&mut pair, true), before);
+    assert!(wants(&mut pair, false) > before);
+}
