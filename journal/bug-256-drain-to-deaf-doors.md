@@ -9,11 +9,17 @@
 
 **The fix.** The leader puts each node's paths to the peers into the log. `Forecast` runs the real layout with the node and without it. In neither IP version, nor by role, may the best node, any door, the racks that announce or the copies of any slot be worse.
 Drain, SIGTERM, removal and `show cluster` all ask it. A node that is worse than another is shown as faulty, also where no remedy helps.
-Racks that cannot reach each other all blame themselves. So while sessions go on and no node finds its path sound, none may go.
+Racks that cannot reach each other all blame themselves. A node then counts as sending only if a peer has since acknowledged its own bytes, and while none does, none may go.
+What the probes last showed of a node stays in the log until one passes again, also while it has no door, and across a restart.
 
 **The test.** `the_only_node_that_gets_the_routers_packets_stays`, the search `no_departures_that_are_accepted_…`, and the case `drain_to_deaf_doors` with its variants.
 
 **The cost.** An entry in the log when a path changes, and version 8 of the protocol. A node without the peers now counts as a vote for a drain, so some are accepted that were refused.
-A router that stops sending the probes back makes every departure wait, or need `--force`.
+Where probes stop passing between racks, departures wait for a KEEPALIVE, and the only node that has sessions needs `--force`.
+So does the last node whose door has not failed, if the others have held none since.
 
 **What is left.** A fault that no probe sees is known only while its node is on trial. After that, a drain can move a door back there.
+Racks on trial count as sound throughout, or any peer could bar the drain of the last one.
+
+**Wrong guesses.** Our first fix took a node that sees no probe for sound (the cases `deaf_in_one_version_is_drained_to` and `restart_lifts_the_doubt`).
+It let no node go once a router dropped the probes (`lost_probes_bar_every_restart`), and it barred the drain of the last rack while others were on trial. A tester and the simulator found these.

@@ -112,6 +112,17 @@ pub enum PeerPath {
 /// The paths for IPv4 and for IPv6.
 pub type PeerPaths = [PeerPath; 2];
 
+/// What else a node knows of its path to the peers in one IP version. Departures are judged by it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PathEvidence {
+    /// Whether probes pass the router. None while it has no door, or has never seen one arrive.
+    pub probes_pass: Option<bool>,
+    /// It owns sessions with peers beyond a router.
+    pub has_peers: bool,
+    /// Since its path was last found faulty, one of those has acknowledged bytes that took no detour.
+    pub delivers: bool,
+}
+
 /// How many datagrams a link has carried, and how many of them were lost.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Tally {

@@ -11,7 +11,7 @@ use ids::{Incarnation, LogIndex, MapVersion, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::change::Change;
-use crate::health::{LinkFault, LinkQuality, PeerPaths};
+use crate::health::{LinkFault, LinkQuality, PathEvidence, PeerPaths};
 use crate::links::lane::Lane;
 use crate::links::neighbours::Hello;
 use crate::load::Load;
@@ -139,7 +139,7 @@ pub(crate) struct Ack {
     pub(crate) has_worker_halted: bool,
     pub(crate) table_complete: bool,
     pub(crate) peer_paths: PeerPaths,
-    pub(crate) has_routed_peers: [bool; 2],
+    pub(crate) path_evidence: [PathEvidence; 2],
     pub(crate) oldest_cursor: Option<LogIndex>,
     /// What is wrong with its links to other nodes just now.
     pub(crate) faulty_links: Vec<(NodeId, LinkFault)>,

@@ -71,7 +71,7 @@ fn run(seed: u64) -> usize {
         let progress = Progress {
             applied: LogIndex(u64::MAX),
             table_complete: true,
-            has_routed_peers: [true; 2],
+            path_evidence: Default::default(),
             peer_paths: [PeerPath::Up; 2],
             ..Progress::default()
         };

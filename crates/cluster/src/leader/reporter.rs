@@ -26,25 +26,32 @@ impl Reporter {
 
     pub(super) fn next(&mut self, view: &View) -> Option<Command> {
         let (state, now) = (view.state, view.local.now());
-        let changed = |node| {
-            let grades = Grade::of(view.followers.ack(node)?.peer_paths);
-            (grades != state.reports.grades(node)).then_some((node, grades))
+        let has_doors = !state.map.doors.is_empty();
+        let grade = |node| {
+            let (ack, logged) = (view.followers.ack(node)?, state.reports.grades(node));
+            let after =
+                |ip: usize| logged[ip].after(ack.peer_paths[ip], ack.path_evidence[ip], has_doors);
+            Some((node, [0, 1].map(after)))
         };
-        let grades = Vec::from_iter(state.map.in_service().filter_map(changed));
+        let mut grades = Vec::from_iter(state.map.in_service().filter_map(grade));
+        let is_in_doubt = [0, 1].map(|ip| {
+            // A new leader leaves this as it is until it has heard all.
+            if grades.len() < state.map.in_service().count() {
+                return state.reports.is_in_doubt[ip];
+            }
+            let has_peers =
+                |node| (view.followers.ack(node)).is_some_and(|it| it.path_evidence[ip].has_peers);
+            grades
+                .iter()
+                .all(|(_, it)| it[ip].trusted == Grade::Nothing)
+                && state.map.in_service().any(has_peers)
+        });
+        grades.retain(|&(node, it)| it != state.reports.grades(node));
         let mut loads = Vec::new();
         if now >= self.next_loads && !self.loads.is_empty() {
             loads.extend(std::mem::take(&mut self.loads));
             self.next_loads = now + LOADS_EVERY;
         }
-        let acks = || (state.map.in_service()).filter_map(|it| view.followers.ack(it));
-        let is_in_doubt = [0, 1].map(|ip| {
-            // A new leader leaves this as it is until it has heard all.
-            if acks().count() < state.map.in_service().count() {
-                return state.reports.is_in_doubt[ip];
-            }
-            acks().all(|it| Grade::of(it.peer_paths)[ip] < Grade::SendsAndReceives)
-                && acks().any(|it| it.has_routed_peers[ip])
-        });
         let is_news =
             !grades.is_empty() || !loads.is_empty() || is_in_doubt != state.reports.is_in_doubt;
         is_news.then_some(Command::Report(Report {

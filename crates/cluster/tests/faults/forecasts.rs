@@ -89,18 +89,63 @@ fn the_only_node_that_reaches_one_ip_version_stays_and_the_others_are_shown() {
     assert_first_is_needed(&mut world, "reach the IPv6 peers");
 }
 
+fn racks(seed: u64) -> World {
+    let mut world = World::new(3, seed);
+    world.file.doors = 0;
+    (0..3).for_each(|node| world.start(node));
+    world.settle();
+    for node in 0..3 {
+        let health = &mut world.process(node).worker.health;
+        (health.deaf, health.evidence.has_peers) = (true, true);
+        health.evidence.probes_pass = Some(false);
+    }
+    world.run(ms(3000));
+    world
+}
+
 /// Racks that cannot reach each other all blame themselves, though one may still reach the peers.
 #[test]
 fn no_node_goes_while_sessions_live_by_a_way_that_no_probe_finds() {
-    let mut world = World::running(3, 9);
-    for node in 0..3 {
-        let health = &mut world.process(node).worker.health;
-        (health.deaf, health.has_routed_peers) = (true, [true, false]);
-    }
-    world.run(ms(3000));
+    let mut world = racks(9);
     assert_eq!(world.status(0).redundancy.cut_off.len(), 3);
     assert_first_is_needed(&mut world, "no node is known to reach the IPv4 peers");
-    (0..3).for_each(|node| world.process(node).worker.health.has_routed_peers = [false; 2]);
+    (0..3).for_each(|node| world.process(node).worker.health.evidence.has_peers = false);
+    world.wait("its exit", ms(10_000), |it| it.status(0).drained);
+}
+
+#[test]
+fn nor_does_a_restart_behind_the_broken_link_make_a_node_sound() {
+    let mut world = racks(10);
+    world.start(1);
+    world.process(1).worker.health.evidence.has_peers = true;
+    world.run(ms(10_000));
+    assert_refused(
+        world.change(1, Change::Drain(id(0))),
+        "no node is known to reach",
+    );
+}
+
+#[test]
+fn where_no_probe_passes_the_nodes_are_judged_by_their_sessions() {
+    let mut world = racks(11);
+    world.process(0).worker.health.evidence.delivers = true;
+    world.run(ms(1000));
+    assert_first_is_needed(&mut world, "reach the IPv4 peers");
+    world.process(1).worker.health.evidence.delivers = true;
+    world.wait("its exit", ms(10_000), |it| it.status(0).drained);
+}
+
+/// Without a door it is not probed, finds nothing wrong, and soon has its role back.
+#[test]
+fn a_node_whose_door_was_deaf_is_not_counted_on_until_a_probe_reaches_it() {
+    let mut world = World::running(3, 12);
+    for probes_pass in [Some(false), None] {
+        (1..3)
+            .for_each(|node| world.process(node).worker.health.evidence.probes_pass = probes_pass);
+        world.run(ms(1000));
+    }
+    assert_first_is_needed(&mut world, "get the packets of the IPv4 peers");
+    world.process(1).worker.health.evidence.probes_pass = Some(true);
     world.wait("its exit", ms(10_000), |it| it.status(0).drained);
 }
 

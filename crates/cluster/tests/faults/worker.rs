@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use stratus_cluster::{
     Content, Declaration, Epoch, Event, Holder, Load, LogIndex, Map, MapVersion, NodeId, NodeLoad,
-    PeerPath, PeerPaths, Progress, Request, RouteBytes, SlotId, Tenure,
+    PathEvidence, PeerPath, PeerPaths, Progress, Request, RouteBytes, SlotId, Tenure,
 };
 
 pub(crate) const TICK: Duration = Duration::from_millis(20);
@@ -35,7 +35,7 @@ pub(crate) struct Health {
     pub(crate) waiting_for: Vec<NodeId>,
     pub(crate) oldest_cursor: Option<LogIndex>,
     pub(crate) longest_hold_time: u16,
-    pub(crate) has_routed_peers: [bool; 2],
+    pub(crate) evidence: PathEvidence,
     pub(crate) table: Option<Table>,
 }
 
@@ -195,7 +195,7 @@ impl Worker {
             longest_hold_time: self.health.longest_hold_time,
             waiting_for: self.health.waiting_for.clone(),
             linked: Vec::from_iter(self.map.iter().flat_map(|map| map.nodes.keys().copied())),
-            has_routed_peers: self.health.has_routed_peers,
+            path_evidence: [self.health.evidence, PathEvidence::default()],
             peer_paths: self.health.peer_paths(),
         })];
         if let (Some(table), Some(me), Some(map)) = (self.health.table, self.me, &self.map) {

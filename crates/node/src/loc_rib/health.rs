@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;
 
-use cluster::{Lane, LogIndex, NodeId, PeerPath, PeerPaths, Progress};
+use cluster::{Lane, LogIndex, NodeId, PathEvidence, PeerPath, PeerPaths, Progress};
 
 use crate::bus::Threads;
 use crate::bus::messages::ToApplying;
@@ -15,6 +15,8 @@ use crate::clock::TICK;
 /// The lanes between workers.
 const LANES: [Lane; 3] = [Lane::Journal, Lane::Feed, Lane::Packets];
 
+type Deliveries = [Option<Option<Instant>>; 2];
+
 pub(super) struct Health {
     /// By thread, but for this one.
     heard: BTreeMap<usize, Instant>,
@@ -22,8 +24,11 @@ pub(super) struct Health {
     overdue: BTreeMap<Lane, Vec<NodeId>>,
     connected: BTreeSet<(NodeId, Lane)>,
     peer_paths: PeerPaths,
-    /// By group: the indexes that its sessions need, rising, their longest hold time, and their IP versions.
-    sessions: BTreeMap<usize, (Vec<LogIndex>, u16, [bool; 2])>,
+    probes_pass: [Option<bool>; 2],
+    /// When each path last stopped working.
+    failed_at: [Instant; 2],
+    /// By group: the indexes that its sessions need, rising, their longest hold time, and what they have delivered.
+    sessions: BTreeMap<usize, (Vec<LogIndex>, u16, Deliveries)>,
 }
 
 impl Health {
@@ -35,6 +40,8 @@ impl Health {
             overdue: BTreeMap::new(),
             connected: BTreeSet::new(),
             peer_paths: [PeerPath::NoCarrier; 2],
+            probes_pass: [None; 2],
+            failed_at: [now; 2],
             sessions: BTreeMap::new(),
         }
     }
@@ -45,15 +52,22 @@ impl Health {
             ToApplying::Overdue(lane, nodes) => _ = self.overdue.insert(lane, nodes),
             ToApplying::Link(node, lane, true) => _ = self.connected.insert((node, lane)),
             ToApplying::Link(node, lane, false) => _ = self.connected.remove(&(node, lane)),
-            ToApplying::PeerPaths(paths) => self.peer_paths = paths,
+            ToApplying::PeerPaths(paths, probes_pass) => {
+                for (ip, was) in self.peer_paths.into_iter().enumerate() {
+                    if was == PeerPath::Up && paths[ip] != was {
+                        self.failed_at[ip] = now;
+                    }
+                }
+                (self.peer_paths, self.probes_pass) = (paths, probes_pass);
+            }
             ToApplying::Sessions {
                 group,
                 cursors,
                 longest_hold_time,
-                has_routed_peers,
+                delivered_at,
             } => {
                 self.sessions
-                    .insert(group, (cursors, longest_hold_time, has_routed_peers));
+                    .insert(group, (cursors, longest_hold_time, delivered_at));
             }
             ToApplying::Spare(_)
             | ToApplying::LocRibCopy(..)
@@ -98,7 +112,14 @@ impl Health {
             linked: nodes.into_iter().filter(has_all_lanes).collect(),
             oldest_cursor: oldest.copied(),
             longest_hold_time: groups().map(|&(_, time, _)| time).max().unwrap_or(0),
-            has_routed_peers: [0, 1].map(|ip| groups().any(|(.., has)| has[ip])),
+            path_evidence: [0, 1].map(|ip| {
+                let delivered_at = groups().filter_map(|(.., it)| it[ip]).max();
+                PathEvidence {
+                    probes_pass: self.probes_pass[ip],
+                    has_peers: delivered_at.is_some(),
+                    delivers: delivered_at.flatten() > Some(self.failed_at[ip]),
+                }
+            }),
             waiting_for: overdue.into_iter().collect(),
             peer_paths: self.peer_paths,
             ..Progress::default()

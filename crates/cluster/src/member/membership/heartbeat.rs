@@ -77,7 +77,7 @@ impl Membership {
                 && progress.table_complete
                 && progress.snapshot == self.snapshot,
             peer_paths: progress.peer_paths,
-            has_routed_peers: progress.has_routed_peers,
+            path_evidence: progress.path_evidence,
             oldest_cursor: progress.oldest_cursor,
             faulty_links: self.faulty_links(&progress.waiting_for, local),
             silent_for: self.time_silent_links(local),

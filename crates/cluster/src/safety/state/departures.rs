@@ -169,17 +169,17 @@ impl State {
 
     /// How `node` reaches the peers worse than another in service does, or may.
     fn shortfall(&self, node: NodeId) -> Option<Fault> {
-        let own = self.reports.grades(node);
-        let is_worse = |&ip: &usize| {
-            self.reports.is_in_doubt[ip] && own[ip] < Grade::SendsAndReceives
-                || (self.map.in_service()).any(|it| self.reports.grades(it)[ip] > own[ip])
+        let (reports, own) = (&self.reports, self.reports.grades(node));
+        let shortfall = |ip: usize| match reports.is_in_doubt[ip] {
+            true => Some(Grade::Nothing),
+            false => (self.map.in_service())
+                .any(|it| reports.grades(it)[ip].trusted > own[ip].found.max(own[ip].trusted))
+                .then_some(own[ip].found),
         };
-        Some(
-            match (0..own.len()).filter(is_worse).map(|ip| own[ip]).min()? {
-                Grade::Nothing => Fault::PeersUnreachable,
-                _ => Fault::NoIngress,
-            },
-        )
+        Some(match (0..own.len()).filter_map(shortfall).min()? {
+            Grade::Nothing => Fault::PeersUnreachable,
+            _ => Fault::NoIngress,
+        })
     }
 
     /// How many nodes, up to `most`, can fail together and leave work that the others can carry.

@@ -10,7 +10,7 @@ use ids::NodeId;
 
 use super::layout::{Balance, Layout, Work};
 use super::reports::{Grade, Reports};
-use crate::health::Role;
+use crate::health::{Fault, Role};
 use crate::load::RouteBytes;
 use crate::map::{Holder, Map};
 
@@ -64,13 +64,19 @@ impl Forecast {
             true => vec![best(
                 &mut map.in_service().filter(|&it| map.attracts_traffic(it)),
             )],
-            false => Vec::from_iter(doors.iter().map(|&it| best(&mut [it].into_iter()))),
+            // A door that is tried where it once failed moves on by itself.
+            false => Vec::from_iter(doors.iter().map(|&it| {
+                let [ipv4, ipv6] = reports.grades(it).map(|it| it.found);
+                [ipv4, ipv6, Grade::SendsAndReceives]
+            })),
         };
+        let sound = best(&mut map.in_service().filter(|&it| layout.is_active(it)));
+        let entrances = (entrances.into_iter()).map(|it| [0, 1, 2].map(|at| it[at].min(sound[at])));
         let senders =
             (map.slots.iter()).map(|it| best(&mut it.copies()).map(|it| it.min(Grade::Sends)));
         Some(Forecast {
-            best: best(&mut map.in_service().filter(|&it| layout.is_active(it))),
-            entrances,
+            best: sound,
+            entrances: entrances.collect(),
             senders: senders.collect(),
             peaks,
         })
@@ -88,7 +94,7 @@ impl Forecast {
             && self.peaks.keys().ne(before.peaks.keys())
         {
             return Some(format!(
-                "sessions might end, as no node is known to reach {}, and any may be the one that does",
+                "sessions might end, as no node is known to reach {}: no probe to UDP port 3785 passes, and any may be the one that does",
                 PEERS[ip]
             ));
         }
@@ -149,8 +155,11 @@ impl Forecast {
 }
 
 fn grades(map: &Map, reports: &Reports, node: NodeId) -> [Grade; 3] {
-    let [ipv4, ipv6] = reports.grades(node);
+    let [ipv4, ipv6] = reports.grades(node).map(|it| it.trusted);
+    let is_on_trial = (map.nodes.get(&node)).is_some_and(|it| it.fault == Some(Fault::Unheard));
     let by_role = match map.role(node) {
+        // Any peer can keep racks on trial for long, and they come back once they are needed.
+        Role::NoDoors if is_on_trial && map.doors.is_empty() => Grade::SendsAndReceives,
         Role::Full => Grade::SendsAndReceives,
         Role::NoDoors => Grade::Sends,
         Role::NoSessions | Role::OutOfService => Grade::Nothing,

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use ids::NodeId;
 use serde::{Deserialize, Serialize};
 
-use crate::health::{PeerPath, PeerPaths};
+use crate::health::{PathEvidence, PeerPath};
 use crate::load::{Load, NodeLoad, RouteBytes};
 use crate::map::Map;
 
@@ -20,29 +20,67 @@ pub(crate) enum Grade {
     SendsAndReceives,
 }
 
-impl Grade {
-    pub(crate) fn of(paths: PeerPaths) -> [Grade; 2] {
-        paths.map(|path| match path {
-            // Any peer can raise a suspicion. It counts once it has cost the node its role.
+/// What is known of a node's path in one IP version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Grades {
+    /// What it finds just now.
+    pub(crate) found: Grade,
+    /// What the probes through the router last showed. A node that has lost its door, or has
+    /// restarted, finds nothing wrong only because it sees none.
+    probed: Grade,
+    /// What it can be counted on for.
+    pub(crate) trusted: Grade,
+}
+
+impl Grades {
+    const SOUND: Grades = Grades {
+        found: Grade::SendsAndReceives,
+        probed: Grade::SendsAndReceives,
+        trusted: Grade::SendsAndReceives,
+    };
+
+    pub(crate) fn after(self, path: PeerPath, evidence: PathEvidence, has_doors: bool) -> Grades {
+        let found = match path {
+            // Any peer can raise a suspicion. It counts once it has cost the node its doors.
             PeerPath::Unused | PeerPath::Up | PeerPath::Unheard => Grade::SendsAndReceives,
             PeerPath::NoIngress => Grade::Sends,
             PeerPath::Down | PeerPath::Isolated | PeerPath::NoCarrier => Grade::Nothing,
-        })
+        };
+        let probed = match evidence.probes_pass {
+            Some(true) => Grade::SendsAndReceives,
+            Some(false) if has_doors => Grade::Sends,
+            Some(false) => found,
+            None => self.probed,
+        };
+        let least = if evidence.delivers {
+            Grade::Sends
+        } else {
+            Grade::Nothing
+        };
+        let trusted = match path {
+            PeerPath::Unused => found,
+            _ => found.min(probed).max(least),
+        };
+        Grades {
+            found,
+            probed,
+            trusted,
+        }
     }
 }
 
 /// What has changed since the last one.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Report {
-    pub(crate) grades: Vec<(NodeId, [Grade; 2])>,
+    pub(crate) grades: Vec<(NodeId, [Grades; 2])>,
     pub(crate) loads: Vec<(NodeId, Load)>,
     pub(crate) is_in_doubt: [bool; 2],
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Reports {
-    grades: BTreeMap<NodeId, [Grade; 2]>,
-    /// By IP version: sessions go on, though no node finds its own path sound. Probes cannot tell
+    grades: BTreeMap<NodeId, [Grades; 2]>,
+    /// By IP version: sessions go on, though no node is known to send to their peers. Probes cannot tell
     /// whose end is broken when most are, so any node may be the one that carries them.
     pub(crate) is_in_doubt: [bool; 2],
     /// They outlast a restart, as the next process will hardly have other room.
@@ -68,8 +106,8 @@ impl Reports {
         self.nodes.retain(|node, _| map.nodes.contains_key(node));
     }
 
-    pub(crate) fn grades(&self, node: NodeId) -> [Grade; 2] {
-        (self.grades.get(&node).copied()).unwrap_or([Grade::SendsAndReceives; 2])
+    pub(crate) fn grades(&self, node: NodeId) -> [Grades; 2] {
+        (self.grades.get(&node).copied()).unwrap_or([Grades::SOUND; 2])
     }
 
     pub(super) fn slot(&self, number: usize) -> RouteBytes {

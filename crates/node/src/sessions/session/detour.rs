@@ -45,6 +45,11 @@ pub(super) struct Detour {
     whole_at: Option<Instant>,
     is_gap_reported: bool,
     is_reported: bool,
+    /// When the peer last acknowledged bytes that went through our own port, unless we have stalled since.
+    pub(super) delivered_at: Option<Instant>,
+    acknowledged: Option<u64>,
+    /// When another node last sent for it.
+    helped_at: Option<Instant>,
 }
 
 impl Detour {
@@ -54,6 +59,7 @@ impl Detour {
             macs,
             recorded_macs: macs.map(|it| it.0),
             moved_at: Some(now),
+            helped_at: Some(now),
             ..Detour::default()
         }
     }
@@ -72,6 +78,16 @@ impl Detour {
             self.turn = Some((turn, now + DETOUR_TIME));
         }
         has_stalled
+    }
+
+    /// Takes the offset that the peer has acknowledged, before anything is sent.
+    pub(super) fn note_acknowledged(&mut self, offset: u64, now: Instant) {
+        let has_advanced = (self.acknowledged.replace(offset)).is_some_and(|it| it < offset);
+        if self.turn(now).is_some() {
+            (self.helped_at, self.delivered_at) = (Some(now), None);
+        } else if has_advanced && self.helped_at.is_none_or(|at| now >= at + SAME_OUTAGE) {
+            self.delivered_at = Some(now);
+        }
     }
 
     /// Takes a frame's MACs, and what TCP finds `missing` after it.
@@ -159,6 +175,20 @@ impl Detour {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn bytes_that_a_standby_sent_do_not_count_as_delivered() {
+        let (mut detour, start) = (Detour::default(), Instant::now());
+        let mut is_delivered = |stalls, offset, second| {
+            let now = start + Duration::from_secs(second);
+            detour.review(stalls, now);
+            detour.note_acknowledged(offset, now);
+            detour.delivered_at.is_some()
+        };
+        assert!(!is_delivered(0, 10, 0) && is_delivered(0, 20, 1));
+        assert!(!is_delivered(1, 20, 2) && !is_delivered(0, 30, 3));
+        assert!(!is_delivered(0, 30, 20) && is_delivered(0, 40, 21));
+    }
 
     /// Its data was lost from the start, so it is resent after 4, 8 and 16 s.
     #[test]

@@ -487,6 +487,27 @@ impl Prober {
         (self.others.values()).any(|it| misses(it, 0) || misses(it, 1))
     }
 
+    /// Whether this node's probes pass the router, if any are judged.
+    pub(crate) fn passes_router(&self, ip: usize) -> Option<bool> {
+        let Some(fabric) = &self.fabric else {
+            let (broken, all) = tally(self.others.values().map(|it| it.ways[routed(ip)].state));
+            return (all > 0).then_some(broken * 2 <= all);
+        };
+        let works = |state: fn(&Other, usize) -> State| {
+            (self.others.values()).any(|it| {
+                [ip, routed(ip)]
+                    .iter()
+                    .any(|&way| state(it, way) == State::Working)
+            })
+        };
+        match fabric.path(ip) {
+            PeerPath::Up => (works(|it, way| it.ways[way].state)
+                && works(|it, way| it.findings.states[way]))
+            .then_some(true),
+            _ => Some(false),
+        }
+    }
+
     /// Whether this node has a door on the segment, and the router is not known to bring probes to any.
     pub(crate) fn is_unproven(&self, ip: usize) -> bool {
         self.fabric.is_none()
