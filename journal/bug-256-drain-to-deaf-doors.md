@@ -10,7 +10,7 @@
 **The fix.** The leader puts each node's paths to the peers into the log. `Forecast` runs the real layout with the node and without it. In neither IP version, nor by role, may the best node, any door, the racks that announce or the copies of any slot be worse.
 Drain, SIGTERM, removal and `show cluster` all ask it. A node that is worse than another is shown as faulty, also where no remedy helps.
 Racks that cannot reach each other all blame themselves. A node then counts as sending only if a peer has since acknowledged its own bytes, and while none does, none may go.
-What the probes last showed of a node stays in the log until one passes again, also while it has no door, and across a restart.
+What the probes last showed of a node stays in the log until one passes again, also while it has no door, and across a restart. Nor do sessions move to a rack on the word of such a node.
 
 **The test.** `the_only_node_that_gets_the_routers_packets_stays`, the search `no_departures_that_are_accepted_…`, and the case `drain_to_deaf_doors` with its variants.
 

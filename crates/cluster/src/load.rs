@@ -3,7 +3,7 @@
 use std::iter::Sum;
 use std::ops::Add;
 
-use ids::SlotId;
+use ids::{ShardId, SlotId};
 use serde::{Deserialize, Serialize};
 
 /// Some of a node's share for routes.
@@ -24,8 +24,9 @@ impl RouteBytes {
             && self.oversized_bytes <= (room_bytes - ordinary_bytes) / 2
     }
 
-    pub(crate) fn scaled(self, times: usize, over: usize) -> RouteBytes {
-        let scale = |bytes: u64| bytes.saturating_mul(times as u64) / over.max(1) as u64;
+    /// A fraction of it.
+    pub fn scaled(self, times: usize, over: usize) -> RouteBytes {
+        let scale = |bytes: u64| (u128::from(bytes) * times as u128 / over.max(1) as u128) as u64;
         RouteBytes {
             bytes: scale(self.bytes),
             oversized_bytes: scale(self.oversized_bytes),
@@ -57,10 +58,12 @@ impl Sum for RouteBytes {
 /// A worker's account of its memory.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Load {
-    /// All but the slots.
+    /// All but the slots and the shards.
     pub node: NodeLoad,
     /// Each slot that it owns, with what one copy takes.
     pub slots: Vec<(SlotId, RouteBytes)>,
+    /// Each shard that it owns, or none if it cannot say just now.
+    pub shards: Vec<(ShardId, RouteBytes)>,
 }
 
 /// The part of a [`Load`] that the log keeps by node.
@@ -70,8 +73,4 @@ pub struct NodeLoad {
     pub room_bytes: u64,
     /// The Loc-RIB, which every node has.
     pub loc_rib: RouteBytes,
-    /// All its shards together.
-    pub shards: RouteBytes,
-    /// How many those are.
-    pub shard_count: usize,
 }

@@ -42,6 +42,7 @@ fn table(percent: u64, is_oversized: bool) -> Table {
             oversized_bytes: u64::from(is_oversized) * bytes,
         },
         shard_bytes: 1000,
+        skew_bytes: 0,
     }
 }
 
@@ -119,6 +120,7 @@ fn nor_does_a_restart_behind_the_broken_link_make_a_node_sound() {
     world.start(1);
     world.process(1).worker.health.evidence.has_peers = true;
     world.run(ms(10_000));
+    assert_eq!(world.checker.limits, 0);
     assert_refused(
         world.change(1, Change::Drain(id(0))),
         "no node is known to reach",
@@ -167,6 +169,22 @@ fn a_node_stays_if_the_others_have_no_room_for_its_routes() {
         assert_eq!(world.status(0).redundancy.failures_tolerated, 1);
         world.change(1, Change::Drain(id(0))).unwrap();
     }
+}
+
+#[test]
+fn one_heavy_shard_counts_whole_on_the_node_that_has_it() {
+    let skew_bytes = ROOM_BYTES * 45 / 100;
+    assert_first_is_needed(
+        &mut loaded(
+            4,
+            13,
+            Table {
+                skew_bytes,
+                ..table(45, false)
+            },
+        ),
+        "memory",
+    );
 }
 
 #[test]

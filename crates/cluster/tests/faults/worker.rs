@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use stratus_cluster::{
     Content, Declaration, Epoch, Event, Holder, Load, LogIndex, Map, MapVersion, NodeId, NodeLoad,
-    PathEvidence, PeerPath, PeerPaths, Progress, Request, RouteBytes, SlotId, Tenure,
+    PathEvidence, PeerPath, PeerPaths, Progress, Request, RouteBytes, ShardId, SlotId, Tenure,
 };
 
 pub(crate) const TICK: Duration = Duration::from_millis(20);
@@ -45,15 +45,17 @@ pub(crate) struct Table {
     pub(crate) room_bytes: u64,
     pub(crate) slot: RouteBytes,
     pub(crate) shard_bytes: u64,
+    /// What the first shard has besides.
+    pub(crate) skew_bytes: u64,
 }
 
 impl Table {
     fn load(self, me: NodeId, map: &Map) -> Load {
-        let shard_count = map.shards.iter().filter(|it| it.owner == me).count();
-        let shards = RouteBytes {
-            bytes: self.shard_bytes * shard_count as u64,
+        let weigh = |shard: ShardId| RouteBytes {
+            bytes: self.shard_bytes + u64::from(shard.0 == 0) * self.skew_bytes,
             oversized_bytes: 0,
         };
+        let shards = ShardId::all().filter(|it| map.shards[usize::from(it.0)].owner == me);
         let owned = (0..)
             .map(SlotId)
             .zip(&map.slots)
@@ -62,9 +64,8 @@ impl Table {
             node: NodeLoad {
                 room_bytes: self.room_bytes,
                 loc_rib: RouteBytes::default(),
-                shards,
-                shard_count,
             },
+            shards: shards.map(|it| (it, weigh(it))).collect(),
             slots: owned.map(|(slot, _)| (slot, self.slot)).collect(),
         }
     }

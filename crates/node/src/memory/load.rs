@@ -11,13 +11,6 @@ use crate::view::View;
 
 const TOLD_EVERY: Duration = Duration::from_millis(250);
 
-#[derive(Default)]
-pub(super) struct Told {
-    at: Option<Instant>,
-    /// What the shards took when they were last all whole, and how many they were.
-    shards: (Weight, usize),
-}
-
 impl Memory {
     /// What the cluster is to be told, if it is time to.
     pub(crate) fn poll_load(
@@ -27,15 +20,10 @@ impl Memory {
         view: &View,
         now: Instant,
     ) -> Option<Load> {
-        if self.told.at.is_some_and(|at| now < at + TOLD_EVERY) {
+        if self.told_at.is_some_and(|at| now < at + TOLD_EVERY) {
             return None;
         }
-        let shard_count = ShardId::all().filter(|&it| shards.is_deciding(it)).count();
-        // While shards are read or freed, their number says little of their size.
-        if shard_count == shards.held() && shard_count > 0 && !shards.is_freeing() {
-            self.told.shards = (shards.trim(), shard_count);
-        }
-        self.told.at = Some(now);
+        self.told_at = Some(now);
         let held: usize = self.usages.iter().map(|it| it.slots).sum();
         // Routes are judged as if there were no output.
         let input_bytes = self.stats.session_buffers_bytes as usize - self.output_bytes;
@@ -52,15 +40,27 @@ impl Memory {
         let node = NodeLoad {
             room_bytes: view.budget.routes_bytes as u64,
             loc_rib: route_bytes(loc_rib),
-            shards: route_bytes(self.told.shards.0),
-            shard_count: self.told.shards.1,
         };
         let slots = slots.into_iter().map(|(slot, it)| (slot, route_bytes(it)));
         Some(Load {
             node,
             slots: slots.collect(),
+            shards: weigh(shards),
         })
     }
+}
+
+/// Shares out what the shards take, as they keep no accounts of their own. Nothing is said while
+/// some are read or freed.
+fn weigh(shards: &mut Shards) -> Vec<(ShardId, RouteBytes)> {
+    let whole = Vec::from_iter(ShardId::all().filter(|&it| shards.is_deciding(it)));
+    if whole.len() != shards.held() || shards.is_freeing() {
+        return Vec::new();
+    }
+    let sizes = Vec::from_iter(whole.iter().map(|&it| shards.rough_size(it)));
+    let (all, size) = (route_bytes(shards.trim()), sizes.iter().sum());
+    let shares = sizes.into_iter().map(|it| all.scaled(it, size));
+    whole.into_iter().zip(shares).collect()
 }
 
 fn route_bytes(weight: Weight) -> RouteBytes {

@@ -68,7 +68,8 @@ pub(crate) struct Memory {
     is_freeing: bool,
     has_warned: bool,
     reviews: usize,
-    told: load::Told,
+    /// When the cluster was last told its load.
+    told_at: Option<Instant>,
 }
 
 struct Eviction {
@@ -107,7 +108,7 @@ impl Memory {
             is_freeing: false,
             has_warned: false,
             reviews: 0,
-            told: load::Told::default(),
+            told_at: None,
         }
     }
 

@@ -3,7 +3,7 @@
 use std::net::IpAddr;
 
 use super::{Shards, store::Candidate};
-use crate::{SessionId, Weight, family::each_family};
+use crate::{SessionId, ShardId, Weight, family::each_family};
 
 /// What a path is charged besides its attributes. A route's only path takes more, and its
 /// eightieth less, but a peer's charge should not move with the routes of others.
@@ -18,6 +18,13 @@ impl Shards {
         // A label adds four bytes to a path, which is too little to count by family.
         let bytes = tables + self.store.all_paths * size_of::<Candidate<()>>();
         self.store.sets().weight() + Weight::ordinary(bytes)
+    }
+
+    /// A measure of the part of that which is in one shard.
+    pub fn rough_size(&self, shard: ShardId) -> usize {
+        let sizes =
+            each_family!(F => self.tables.of::<F>().shard(shard).map_or(0, |it| it.rough_size()));
+        sizes.iter().sum()
     }
 
     /// About what is charged to all peers together. This is quick enough to ask at every step.

@@ -183,19 +183,16 @@ fn place(map: &mut Map, layout: &Layout, reports: &Reports) -> BTreeMap<NodeId, 
     }
     let shards = Vec::from_iter(map.shards.iter().map(|it| vec![it.owner]));
     let shards = layout.assign(Work::Shards, &shards, Balance::Even);
-    // A node that is out of service has last reported on shards that others have now.
-    let loads = || map.in_service().filter_map(|it| reports.nodes.get(&it));
-    let loc_rib = loads().map(|it| it.loc_rib).max_by_key(|it| it.bytes);
-    let weighed = || loads().filter(|it| it.shard_count > 0);
-    let in_shards: RouteBytes = weighed().map(|it| it.shards).sum();
-    let shard_count = weighed().map(|it| it.shard_count).sum();
+    let loads = map.in_service().filter_map(|it| reports.nodes.get(&it));
+    let loc_rib = loads.map(|it| it.loc_rib).max_by_key(|it| it.bytes);
     let peak = |node| {
-        let held = (holders.iter().enumerate()).filter(|(_, it)| it.contains(&node));
-        let own_shards = shards.iter().filter(|&&it| it == node).count();
-        held.map(|(number, _)| reports.slot(number))
-            .sum::<RouteBytes>()
-            + in_shards.scaled(own_shards, shard_count)
-            + loc_rib.unwrap_or_default()
+        let slots = (holders.iter().enumerate()).filter(|(_, it)| it.contains(&node));
+        let shards =
+            (0..shards.len()).filter(|&it| shards[it] == node || map.shards[it].owner == node);
+        (slots.map(|(number, _)| reports.slot(number)))
+            .chain(shards.map(|number| reports.shard(number)))
+            .chain(loc_rib)
+            .sum()
     };
     let active = map.in_service().filter(|&it| layout.is_active(it));
     active.map(|node| (node, peak(node))).collect()

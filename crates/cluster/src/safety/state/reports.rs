@@ -39,6 +39,10 @@ impl Grades {
         trusted: Grade::SendsAndReceives,
     };
 
+    pub(crate) fn is_unproven(self) -> bool {
+        self.probed < self.found
+    }
+
     pub(crate) fn after(self, path: PeerPath, evidence: PathEvidence, has_doors: bool) -> Grades {
         let found = match path {
             // Any peer can raise a suspicion. It counts once it has cost the node its doors.
@@ -85,8 +89,9 @@ pub(crate) struct Reports {
     pub(crate) is_in_doubt: [bool; 2],
     /// They outlast a restart, as the next process will hardly have other room.
     pub(super) nodes: BTreeMap<NodeId, NodeLoad>,
-    /// By slot, and not by node, so that work which is on the move is counted once.
+    /// By slot and by shard, and not by node, so that work which is on the move is counted once.
     slots: Vec<RouteBytes>,
+    shards: Vec<RouteBytes>,
 }
 
 impl Reports {
@@ -94,7 +99,14 @@ impl Reports {
         self.grades.extend(report.grades);
         self.is_in_doubt = report.is_in_doubt;
         self.slots.resize(map.slots.len(), RouteBytes::default());
+        self.shards.resize(map.shards.len(), RouteBytes::default());
         for (node, load) in report.loads {
+            for (shard, bytes) in load.shards {
+                let number = usize::from(shard.0);
+                if map.shards.get(number).is_some_and(|it| it.owner == node) {
+                    self.shards[number] = bytes;
+                }
+            }
             self.nodes.insert(node, load.node);
             for (slot, route_bytes) in load.slots {
                 if map.slot(slot).is_some_and(|it| it.owner == node) {
@@ -114,17 +126,18 @@ impl Reports {
         self.slots.get(number).copied().unwrap_or_default()
     }
 
+    pub(super) fn shard(&self, number: usize) -> RouteBytes {
+        self.shards.get(number).copied().unwrap_or_default()
+    }
+
     /// Whether `load` is far enough from what the log has to be worth an entry.
     pub(crate) fn is_news(&self, node: NodeId, load: &Load) -> bool {
         let (logged, now) = (self.nodes.get(&node).copied(), load.node);
         let logged = logged.unwrap_or_default();
         let slots = (load.slots.iter()).map(|&(slot, it)| it.distance(self.slot(slot.0.into())));
-        // Shards that only move change nothing.
-        let expected = logged.shards.scaled(now.shard_count, logged.shard_count);
-        let parts = [
-            now.loc_rib.distance(logged.loc_rib),
-            now.shards.distance(expected),
-        ];
+        let shards =
+            (load.shards.iter()).map(|&(shard, it)| it.distance(self.shard(shard.0.into())));
+        let parts = shards.chain([now.loc_rib.distance(logged.loc_rib)]);
         now.room_bytes != logged.room_bytes
             || slots.chain(parts).fold(0, u64::saturating_add) > now.room_bytes / PRECISION
     }

@@ -61,6 +61,8 @@ pub(crate) struct NodeEvidence {
     pub(crate) worker: Worker,
     /// Its path to the peers in each IP version, and how long that has been so.
     pub(crate) paths: [(PeerPath, Duration); 2],
+    /// By IP version: its rack was cut off when probes last showed anything, and it has seen none since.
+    pub(crate) is_unproven: [bool; 2],
     /// It has a vote, a whole Loc-RIB, and nearly all of the log.
     pub(crate) is_caught_up: bool,
     /// The same, but for entries that are slow to reach it.

@@ -39,6 +39,7 @@ fn compare_in(ip: usize, evidence: &Evidence, id: NodeId, timing: Timing) -> Opt
         other.is_responsive(timing)
             && other.is_working()
             && is_better(other, ip, path)
+            && !other.is_unproven[ip]
             && (0..node.paths.len()).all(is_no_worse)
             && (fault != Fault::Unheard || is_less_suspect)
     });

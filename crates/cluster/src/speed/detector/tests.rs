@@ -34,6 +34,7 @@ pub(super) fn of(count: u64) -> Evidence {
         delay: ms(0),
         worker: Worker::Running,
         paths: [(Up, ms(LONG)), (Unused, ms(LONG))],
+        is_unproven: [false; 2],
         is_caught_up: true,
         is_following: true,
         failures: 0,

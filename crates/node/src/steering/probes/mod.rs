@@ -490,8 +490,10 @@ impl Prober {
     /// Whether this node's probes pass the router, if any are judged.
     pub(crate) fn passes_router(&self, ip: usize) -> Option<bool> {
         let Some(fabric) = &self.fabric else {
-            let (broken, all) = tally(self.others.values().map(|it| it.ways[routed(ip)].state));
-            return (all > 0).then_some(broken * 2 <= all);
+            let states = || self.others.values().map(|it| it.ways[routed(ip)].state);
+            let (broken, all) = tally(states());
+            let working = states().filter(|&it| it == State::Working).count();
+            return (broken.max(working) * 2 > all).then_some(working > broken);
         };
         let works = |state: fn(&Other, usize) -> State| {
             (self.others.values()).any(|it| {
