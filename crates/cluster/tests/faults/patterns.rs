@@ -195,6 +195,12 @@ fn try_random_pattern(seed: u64) -> Result<(), String> {
         .map_err(|it| format!("seed {seed}: {it}"))
 }
 
+/// The same leader is elected again and again, though it is in no connected majority.
+#[test]
+fn a_leader_that_steps_down_in_vain_takes_itself_out() {
+    try_random_pattern(387).unwrap();
+}
+
 #[test]
 fn random_faulty_links_leave_the_sessions_of_a_connected_majority_served() {
     let seeds = std::env::var("PATTERNS").map_or(60, |it| it.parse().unwrap());

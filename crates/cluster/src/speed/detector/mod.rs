@@ -211,7 +211,11 @@ fn judge_the_sick(evidence: &Evidence, mut sick: BTreeMap<NodeId, Sickness>) -> 
         };
         let Some(overdue) = overdue else { continue };
         if id == evidence.leader && it.fault.is_of_links() {
-            return vec![Remedy::StepDown(it.fault)];
+            // If no better leader is found, it must at least leave the rest in order before it goes.
+            let acts = evidence.has_resigned_in_vain && it.is_proven && it.is_outvoted;
+            if !(acts && evidence.is_in_service(id)) {
+                return vec![Remedy::StepDown(it.fault)];
+            }
         }
         // A last copy is not lost by leaving, but it serves nobody then. So it may slow the others.
         let can_be_spared = !matches!(it.fault, Fault::Lagging | Fault::Slow | Fault::Lossy)
@@ -261,7 +265,13 @@ fn judge_paths(
     verdict: &mut Verdict,
 ) {
     let Some(peers::Finding { fault, overdue }) = peers::compare(evidence, id, timing) else {
-        if node.role != Role::Full && node.healthy_for >= hold_down(node, timing) {
+        // Damping keeps work on sound nodes, so it has no use where there are none.
+        let is_sound = |(other, it): (_, &NodeEvidence)| {
+            it.role == Role::Full && peers::compare(evidence, other, timing).is_none()
+        };
+        let has_waited =
+            || node.healthy_for >= hold_down(node, timing) || !evidence.in_service().any(is_sound);
+        if node.role != Role::Full && has_waited() {
             verdict.remedies.push(Remedy::Restore(id));
         }
         return;
@@ -301,13 +311,13 @@ fn judge_return(
         verdict.audible.insert(id);
     }
     let is_awaited = orphans::is_awaited(evidence, id);
-    // Sessions wait for it, so it need not prove its health. But if it held the others up, they get their turn.
+    // Sessions wait for it, so it need not prove its health. But if it held the others up, they get a short turn.
     let has_waited = match node.fault {
         // Damping must not leave sessions with one copy for the next crash.
         None if !is_awaited && evidence.copy_sets.iter().any(|it| it.len() == 1) => !is_undecided,
         _ if !is_awaited => !is_undecided && node.healthy_for >= hold_down(node, timing),
         None | Some(Fault::Silent | Fault::Crashed) => true,
-        Some(_) => node.in_role_for >= damping(node, timing),
+        Some(_) => node.in_role_for >= damping(node, timing).min(RETRY_AFTER),
     };
     let has_served = evidence.in_service().next().is_some() || node.failures > 0;
     let lacks_carrier = node.paths.iter().any(|it| it.0 == PeerPath::NoCarrier);

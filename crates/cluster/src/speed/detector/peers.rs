@@ -78,13 +78,9 @@ fn fault(path: PeerPath) -> Option<Fault> {
 /// Whether a node does better than one with this `path`. One that only misses its gateway may still
 /// reach peers on the link, and one that is isolated or has no carrier cannot.
 fn is_better(node: &NodeEvidence, ip: usize, path: PeerPath) -> bool {
-    let depth = |path| {
-        [PeerPath::Isolated, PeerPath::NoCarrier]
-            .iter()
-            .position(|&it| it == path)
-    };
+    let is_cut_off = |path| matches!(path, PeerPath::Isolated | PeerPath::NoCarrier);
     fault(path).is_some_and(|it| proven_role(node, ip) < it.role())
-        || depth(node.paths[ip].0) < depth(path)
+        || is_cut_off(path) && !is_cut_off(node.paths[ip].0)
 }
 
 /// What a node is fit for in an IP version, on the nodes' own evidence alone.

@@ -455,6 +455,7 @@ fn paths_to_the_peers() {
         ("it has been dealt with", limited(1, 0).path(&[B], IPV4, Down, LONG), &[]),
         ("a milder remedy will do now", limited(1, 0).path(&[B], IPV4, NoIngress, 560), &[Limit(B, Fault::NoIngress)]),
         ("it has just recovered", limited(1, 319), &[]),
+        ("and no other reaches the peers", limited(9, 0).path(&[A, C, D, E], IPV4, Down, 0), &[Restore(B)]),
         ("it has recovered", limited(1, 320), &[Restore(B)]),
         ("for the third time", limited(3, 1279), &[]),
     ]);
@@ -484,6 +485,7 @@ fn returns_to_service() {
         ("or from one that enters", cut(of(5).out(B, 0, 0).out(C, 0, 0), &[C]), &[Admit(B)]),
         ("sessions wait for it", of(5).out(B, 9, 0).last_copy(B), &[Admit(B)]),
         ("but it has held up the others", of(5).out(B, 2, 639).last_copy(B).each(&[B], |it| it.fault = Some(BadLinks)), &[]),
+        ("but only for a second", of(5).out(B, 9, 1000).last_copy(B).each(&[B], |it| it.fault = Some(BadLinks)), &[Admit(B)]),
         ("which have had their turn", of(5).out(B, 2, 640).last_copy(B).each(&[B], |it| it.fault = Some(BadLinks)), &[Admit(B)]),
         ("the other end of its link makes way", awaited().bad(&[C], &[B], LinkFault::Silent, 320), &[TakeOut(C, BadLinks)]),
         ("not for a few lost datagrams", awaited().bad(&[C], &[B], LinkFault::Silent, 319), &[]),
