@@ -18,10 +18,13 @@ No blamed node is the leader, so it does not step down, and it keeps its quorum 
 **Elsewhere.** Any set of cuts for which the greedy cover is more than half of the nodes in service. Nothing ends the wait when the faults are proven.
 
 **The fix.** The greedy choice stays, but may only take a node that some connected majority can do without, and of those majorities only the ones that serve most sessions count. A silent node that may be in one is left to that choice too, and is not declared dead.
-A leader that has stepped down for its links, and is elected again, keeps to the majorities that it is in, so the lead comes to rest.
+A leader that has stepped down for its links, and is elected again, keeps to the majorities that it is in, so the lead comes to rest. If it is in none, it takes itself and the other ends out before it steps down again.
 
 **The test.** `a_chain_of_cuts_leaves_the_connected_majority_in_service` in `tests/faults/patterns.rs`, the searches of [bug 278](bug-278-spreading-zone-fault-stalls-all.md), and the case `chain_of_cuts_stalls_all`.
 
 **The cost.** None known.
+
+**What is left.** Four of 900 random patterns on whole members still fail, all with eight or more faulty links among seven nodes (`what_is_left_of_the_patterns`). In three, a copy in the majority is taken out before the
+other faults have shown, and its session's last copies end up outside. In one, with one-way cuts, no leader is elected: the same node is nominated again and again, and does not win.
 
 **Wrong guesses.** Insisting on the *largest* majority changed the choice under shared loss, and took a node out by chance where the old choice had not.

@@ -19,7 +19,8 @@ and its row "No carrier towards the peers, while another node has one | [Its ses
 
 **The fix.** No carrier is now worse than a silent gateway (`peers::is_better`), so such a node keeps no work while any other has a carrier.
 A tester then showed the same with a switch that hangs, and with a cut between the router and the `on_link` peers: nothing told the detector where the peers are.
-So once a gateway is silent or a way is broken, each node asks for the `on_link` peers that have sessions (`steering/near.rs`). If none answers for 0.8 s, and it has no other peers to serve, its path is `Isolated`, which is worse than `Down`.
+So once a gateway is silent or a way is broken, each node asks for the `on_link` peers that have sessions (`steering/near.rs`). If none answers for 0.8 s, and it has no other peers to serve, its path is `Isolated`, which is as bad as no carrier.
+Work may thus go to a node that is no better, so a node that recovers is not damped while no other is sound (the case `shared_outage_damps_the_sound_ports`).
 
 **The test.** Three rows of `paths_to_the_peers` in the detector's table, the test in `near.rs`, and the cases `dead_switch_gets_work_back` (also `HOW=trunk`), `hung_switch_keeps_its_door` and `trunk_cut_moves_sessions_from_their_peers`.
 

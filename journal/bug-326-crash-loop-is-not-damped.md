@@ -10,7 +10,7 @@
 
 **The cause.** `State::admit` in crates/cluster/src/safety/state/mod.rs replaces the node's `NodeDetails` with the default for each new incarnation, and `failures` with it. Its comment ("How often its process has lately been demoted") suggests that this is meant, so that a repaired node returns at once. Then the document should say so.
 
-**The fix.** A new process inherits its node's failures, unless the last one had asked to leave. Testers found two things wrong with that alone.
+**The fix.** A new process inherits its node's failures, unless the last one had asked to leave, or the node is drained. Testers found two things wrong with that alone.
 A leader's crashes were never forgiven, as only it knew how long it had served: forgiveness now goes through the log (`Command::Forgive`), one failure for 30 s under one leader.
 And crashes in turn left one copy while two healthy nodes waited: a new process is not damped while any session has only one.
 

@@ -13,7 +13,7 @@
 With a single holder there was no loop (7 nodes, a rack of three cut from three others, or losing large packets to all): it goes after 10 s, is not heard, and is given up 10 s later. Bug 279's fix should not shorten the 10 s without mending this.
 
 **The fix.** No node returns while it has a faulty link to one in service, not even a last copy. Instead the far ends of those links make way for it (`detector/orphans.rs`): each goes as soon as it has no last copy itself, and stays out.
-A leader that does not hear it steps down, once. A last copy that was taken out for holding others up is damped like any node.
+A leader that does not hear it steps down, once. A last copy that was taken out for holding others up is damped, but for a second at most: with the full damping, a tester's flapping link ended its sessions (the case `damped_last_copy_times_out`).
 
 **The test.** `two_last_copies_that_are_cut_apart_do_not_go_in_and_out` and `last_copies_on_both_sides_of_a_cut_are_served_in_turn` in `tests/faults/patterns.rs`, and the case `last_copy_goes_in_and_out`.
 The table's row "sessions wait for it" admitted a last copy across a cut, and left the other end to the next verdict. New rows now ask for the same end in the other order.

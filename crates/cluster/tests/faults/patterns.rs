@@ -201,6 +201,14 @@ fn a_leader_that_steps_down_in_vain_takes_itself_out() {
     try_random_pattern(387).unwrap();
 }
 
+/// What is left of bug 280.
+#[test]
+#[should_panic = "do not serve"]
+fn what_is_left_of_the_patterns() {
+    let results = [233, 317, 585, 729].map(try_random_pattern);
+    results.into_iter().for_each(Result::unwrap);
+}
+
 #[test]
 fn random_faulty_links_leave_the_sessions_of_a_connected_majority_served() {
     let seeds = std::env::var("PATTERNS").map_or(60, |it| it.parse().unwrap());
