@@ -8,7 +8,7 @@
 
 **The fix.** It is parsed on another thread, for one request at a time, and only if a change of that length would fit the budget.
 
-**What is left.** A change can use the same room at the same time, and the finished answers are not counted. With a configuration near the limit, 16 readers and a change took a node to 280 of 256 MiB.
+**What is left.** A change can use the same room at the same time, and the finished answers are not counted. With a configuration near the limit, 16 readers and a change took a node to 280 of 256 MiB (`reader_and_change_pass_the_budget`).
 
 **The test.** `earlier_versions_are_parsed_for_one_reader_at_a_time_while_others_are_answered` shows the turns. Only the case shows the thread.
 

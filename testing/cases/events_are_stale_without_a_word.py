@@ -32,7 +32,7 @@ def check(lab):
             ages.append(round(max([0] + [began - at for peer, at in gone if peer not in told]), 1))
         time.sleep(0.2)
     print("seconds by which the answers with status 200 were behind:", ages)
-    return [f"`events` lacked an end that was {max(ages)} s old, and said nothing of that"] * (max(ages, default=0) > 1)
+    return [f"`events` lacked an end that was {max(ages, default=0)} s old, and said nothing of that"] * (max(ages, default=0) > 1)
 
 
 run_lab(check, config(), seconds=60)

@@ -337,8 +337,8 @@ pub enum Effect {
     None,
     /// It has a session, which cannot outlast this life of its slot.
     Up(SlotLife),
-    /// Its session has ended, for this reason.
-    Down(String),
+    /// Its session of that life has ended, for this reason.
+    Down(SlotLife, String),
     /// A connection has ended before it was established.
     Failed(String),
 }
@@ -347,14 +347,14 @@ impl Effect {
     /// The peer's last error, if this is one.
     pub fn error(&self) -> Option<&str> {
         match self {
-            Effect::Down(reason) | Effect::Failed(reason) => Some(reason),
+            Effect::Down(_, reason) | Effect::Failed(reason) => Some(reason),
             Effect::None | Effect::Up(_) => None,
         }
     }
 }
 
 /// Changes when a slot starts empty, without any of its sessions having been seen to end.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct SlotLife {
     /// That of the cluster.
     pub generation: u64,

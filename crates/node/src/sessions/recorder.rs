@@ -45,16 +45,16 @@ impl Recorder {
         log: &mut EventLog,
         now: Instant,
     ) {
-        let up = || SlotLife::of(peer, map).map_or(Effect::None, Effect::Up);
+        let life = SlotLife::of(peer, map).unwrap_or_default();
         match event {
             Event::Established => {
                 tracing::info!(%peer, "session established");
                 self.counters.sessions_established += 1;
-                log.note(peer, "session established".to_owned(), now).effect = up();
+                log.note(peer, "session established".to_owned(), now).effect = Effect::Up(life);
             }
             Event::TakenOver => {
                 self.counters.sessions_taken_over += 1;
-                log.note(peer, "session moved here".to_owned(), now).effect = up();
+                log.note(peer, "session moved here".to_owned(), now).effect = Effect::Up(life);
             }
             Event::ConnectionLost => {
                 tracing::warn!(%peer, "connection lost; its routes stay while it restarts");
@@ -62,7 +62,7 @@ impl Recorder {
                 log.note(peer, "connection lost; its routes stay".to_owned(), now);
             }
             Event::Ended { reason, last_state } => {
-                self.note_end(peer, reason, last_state, log, now)
+                self.note_end((peer, life), reason, last_state, log, now)
             }
             Event::StaleRoutesExpired => {
                 tracing::warn!(%peer, "no End-of-RIB or End-of-RR came, so the stale routes are dropped");
@@ -86,7 +86,7 @@ impl Recorder {
 
     fn note_end(
         &mut self,
-        peer: IpAddr,
+        (peer, life): (IpAddr, SlotLife),
         reason: String,
         last_state: LastState,
         log: &mut EventLog,
@@ -102,7 +102,10 @@ impl Recorder {
             )
         } else {
             tracing::warn!(%peer, "session ended: {reason}");
-            (format!("session ended: {reason}"), Effect::Down(reason))
+            (
+                format!("session ended: {reason}"),
+                Effect::Down(life, reason),
+            )
         };
         log.note(peer, text, now).effect = effect;
     }

@@ -23,6 +23,7 @@ use super::unix_time;
 const CLUSTER_EVENTS: usize = 100;
 const SESSION_EVENTS: usize = 8192;
 const PEERS: usize = 8192;
+const MOMENT: Duration = Duration::from_nanos(1);
 const RECORDS_PER_REPORT: usize = 1024;
 
 /// The number of the newest record of each author. Whoever has that has all earlier ones that are still kept.
@@ -39,9 +40,9 @@ pub(super) struct EventLog {
     cluster: BTreeMap<Stamp, (u64, Arc<Record>)>,
     sessions: BTreeMap<Stamp, (u64, Arc<Record>)>,
     arrivals: u64,
-    last_errors: Newest,
-    /// Whether each peer has a session.
-    last_states: Newest,
+    last_errors: Newest<IpAddr>,
+    /// Whether each peer has a session, in each life of its slot.
+    last_states: Newest<(IpAddr, SlotLife)>,
     facts: Option<Arc<Record>>,
     versions: OnceCell<Versions>,
 }
@@ -76,14 +77,13 @@ pub(super) struct Report {
     pub(super) is_last: bool,
 }
 
-/// One record for each of the peers that had one last.
-#[derive(Default)]
-struct Newest(BTreeMap<IpAddr, Arc<Record>>);
+/// One record for each of the keys that had one last.
+struct Newest<K>(BTreeMap<K, Arc<Record>>);
 
-impl Newest {
-    fn offer(&mut self, peer: IpAddr, record: &Arc<Record>) {
-        if self.0.get(&peer).is_none_or(|it| it.stamp < record.stamp) {
-            self.0.insert(peer, record.clone());
+impl<K: Ord> Newest<K> {
+    fn offer(&mut self, key: K, record: &Arc<Record>) {
+        if self.0.get(&key).is_none_or(|it| it.stamp < record.stamp) {
+            self.0.insert(key, record.clone());
         }
     }
 
@@ -93,10 +93,6 @@ impl Newest {
             let dropped = *stamps.select_nth_unstable(surplus).1;
             self.0.retain(|_, it| it.stamp > dropped);
         }
-    }
-
-    fn effects(&self) -> impl Iterator<Item = (IpAddr, &Effect)> {
-        (self.0.iter()).filter_map(|(&peer, it)| Some((peer, it.event()?.1)))
     }
 }
 
@@ -134,8 +130,8 @@ impl Default for EventLog {
             cluster: BTreeMap::new(),
             sessions: BTreeMap::new(),
             arrivals: 0,
-            last_errors: Newest::default(),
-            last_states: Newest::default(),
+            last_errors: Newest(BTreeMap::new()),
+            last_states: Newest(BTreeMap::new()),
             facts: None,
             versions: OnceCell::new(),
         }
@@ -160,7 +156,7 @@ impl EventLog {
     pub(super) fn write_facts(&mut self, facts: Facts) {
         // They must replace those that they were compared with, whatever the clocks say.
         let last = self.facts.as_ref().map_or(Duration::ZERO, |it| it.stamp.at);
-        let at = (self.clock_at(Instant::now())).max(last.saturating_add(Duration::from_nanos(1)));
+        let at = (self.clock_at(Instant::now())).max(last.saturating_add(MOMENT));
         self.write_one(at, Body::Facts(Arc::new(facts)));
     }
 
@@ -190,8 +186,8 @@ impl EventLog {
             if effect.error().is_some() {
                 self.last_errors.offer(peer, &record);
             }
-            if matches!(effect, Effect::Up(_) | Effect::Down(_)) {
-                self.last_states.offer(peer, &record);
+            if let Effect::Up(life) | Effect::Down(life, _) = effect {
+                self.last_states.offer((peer, *life), &record);
             }
         }
         let list = match event.peer {
@@ -202,7 +198,7 @@ impl EventLog {
         list.entry(record.stamp).or_insert((self.arrivals, record));
     }
 
-    fn trim(&mut self) {
+    pub(super) fn trim(&mut self) {
         let lists = [
             (&mut self.cluster, CLUSTER_EVENTS),
             (&mut self.sessions, SESSION_EVENTS),
@@ -273,10 +269,32 @@ impl EventLog {
 
     /// The sessions whose end nobody has noted.
     pub(super) fn open_sessions(&self) -> impl Iterator<Item = (IpAddr, SlotLife)> {
-        (self.last_states.effects()).filter_map(|(peer, effect)| match effect {
-            Effect::Up(life) => Some((peer, *life)),
-            _ => None,
-        })
+        let is_up = |it: &Record| matches!(it.event(), Some((_, Effect::Up(_))));
+        let open = self.last_states.0.iter().filter(move |(_, it)| is_up(it));
+        open.map(|(&session, _)| session)
+    }
+
+    /// Notes the end of one of those. The peer may be back already, and the end then comes before that.
+    pub(super) fn write_loss(
+        &mut self,
+        (peer, life): (IpAddr, SlotLife),
+        mut event: Event,
+        reason: &str,
+    ) {
+        let states = &self.last_states.0;
+        let began = states
+            .get(&(peer, life))
+            .map_or(Duration::ZERO, |it| it.stamp.at);
+        let own =
+            (states.range((peer, SlotLife::default())..)).take_while(|(key, _)| key.0 == peer);
+        let later = own.map(|(_, it)| it).filter(|it| it.stamp.at > began);
+        let mut at = self.clock_at(Instant::now());
+        if let Some(next) = later.min_by_key(|it| it.stamp) {
+            at = next.stamp.at - MOMENT;
+            event.time_ms = next.event().map_or(event.time_ms, |(it, _)| it.time_ms);
+        }
+        let effect = Effect::Down(life, reason.to_owned());
+        self.write_one(at.max(began + MOMENT), Body::Event(event, effect));
     }
 
     pub(super) fn facts(&self) -> Option<Arc<Facts>> {
@@ -307,7 +325,11 @@ mod tests {
                 peer,
                 text: text.into(),
             };
-            (Instant::now(), event, Effect::Down(text.into()))
+            (
+                Instant::now(),
+                event,
+                Effect::Down(SlotLife::default(), text.into()),
+            )
         };
         log.write(peers.into_iter().map(event));
     }
@@ -385,5 +407,26 @@ mod tests {
             let all = |log: &EventLog| Vec::from_iter(log.records().map(|it| it.stamp));
             assert!(logs.iter().all(|it| all(it) == all(&logs[0])), "{seed}");
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_loss_is_told_before_the_session_that_has_followed_it() {
+        let mut log = EventLog::default();
+        let [old, mut new] = [SlotLife::default(); 2];
+        new.generation += 1;
+        let event = |text: &str| Event {
+            time_ms: 0,
+            node: "n0".into(),
+            peer: Some(peer(1)),
+            text: text.into(),
+        };
+        for (life, text) in [(old, "first"), (new, "second")] {
+            log.write([(Instant::now(), event(text), Effect::Up(life))]);
+            advance(Duration::from_secs(1)).await;
+        }
+        assert_eq!(log.open_sessions().count(), 2);
+        log.write_loss((peer(1), old), event("lost"), "why");
+        assert_eq!(texts(&log), ["first", "lost", "second"]);
+        assert_eq!(Vec::from_iter(log.open_sessions()), [(peer(1), new)]);
     }
 }

@@ -121,14 +121,17 @@ pub(super) async fn watch(api: Api) {
 }
 
 /// Those that began in another life of their slot, each with why it ended.
-fn lost_sessions(log: &EventLog, map: &Map) -> impl Iterator<Item = (IpAddr, &'static str)> {
+fn lost_sessions(
+    log: &EventLog,
+    map: &Map,
+) -> impl Iterator<Item = ((IpAddr, SlotLife), &'static str)> {
     log.open_sessions().filter_map(|(peer, then)| {
         let now = SlotLife::of(peer, map)?;
         let reason = match now.generation == then.generation {
             true => "all its copies were lost",
             false => "the cluster started afresh",
         };
-        (now != then).then_some((peer, reason))
+        (now != then).then_some(((peer, then), reason))
     })
 }
 
@@ -158,7 +161,7 @@ impl Api {
         let noticed = Instant::now();
         self.catch_up_on_events(map).await?;
         // A session that began later than the map would look lost in it.
-        let open = BTreeMap::from_iter(lock(&self.events).log.open_sessions());
+        let open = BTreeSet::from_iter(lock(&self.events).log.open_sessions());
         let view = self.view().await?;
         if view.status.leader != Some(self.me()) {
             return Ok(());
@@ -170,25 +173,16 @@ impl Api {
             let news = told.iter().flat_map(|told| facts.news_since(told));
             log.write(news.map(|text| self.event(noticed, None, text, Effect::None)));
             log.write_facts(facts);
-            let older = log
-                .open_sessions()
-                .filter(|(peer, life)| open.get(peer) == Some(life));
-            let older = BTreeSet::from_iter(older.map(|(peer, _)| peer));
-            let lost = lost_sessions(log, &view.map).filter(|(peer, _)| older.contains(peer));
-            let lost = Vec::from_iter(lost.map(|(peer, reason)| {
+            let lost =
+                Vec::from_iter(lost_sessions(log, &view.map).filter(|it| open.contains(&it.0)));
+            for &(session @ (peer, _), reason) in &lost {
                 tracing::warn!(%peer, "session ended: {reason}");
                 let text = format!("session ended: {reason}");
-                // After the event that it follows, which may be from after `noticed`.
-                self.event(
-                    Instant::now(),
-                    Some(peer),
-                    text,
-                    Effect::Down(reason.to_owned()),
-                )
-            }));
-            let count = lost.len() as u64;
-            log.write(lost);
-            count
+                let (_, event, _) = self.event(Instant::now(), Some(peer), text, Effect::None);
+                log.write_loss(session, event, reason);
+            }
+            log.trim();
+            lost.len() as u64
         };
         let count = move |worker: &mut node::Worker, _| worker.count_lost_sessions(count);
         Ok(self.handle.on_worker(node::Threads::LOG, count).await?)
