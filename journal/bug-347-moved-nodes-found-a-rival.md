@@ -15,3 +15,6 @@
 **What is left.** Such namesakes are held only while the cluster serves. Otherwise the machine at an old address could be a member whose file is out of date, and without which no cluster can form.
 
 **Wrong guesses.** That calling the old addresses would be enough.
+
+A tester showed what is left: when old and new machines boot together, the rival forms every time (`namesakes_boot_with_the_cluster`, which is expected to fail).
+And a change under protocol 6 drops the list of former nodes (`way_back_forgets_removed_nodes`, which needs the earlier program). It could be rebuilt from the history's texts, as far as those go back. That was not tried.

@@ -11,3 +11,5 @@
 **The test** is `one_disk_from_before_a_fresh_start_outranks_none_from_after_it`, the end of `the_release_without_lineages_…`, and the case `one_old_disk_outranks_all` in its three forms.
 
 **The cost.** If a rival was ever founded, and its disks meet the real ones at a founding, the later of the two now wins. The other's record is kept, and `show cluster` names it. No format changes.
+
+**What is left.** A tester made the clocks an hour fast at the first founding, and the old disk won again, though `show cluster` said so (`fast_clock_revives_an_old_disk`, which is expected to fail). Founders could go by how many disks share a lineage. That was not tried.

@@ -11,3 +11,5 @@
 **The test** is `shards_whose_reads_a_change_has_overtaken_are_read_again_together`, and the case `change_halts_moved_shards`.
 
 **The cost.** Those shards' reviews come together, and not one after another.
+
+**Wrong guesses.** At first they were read together as often as it took. A tester then applied a change every 0.3 s, and each overtook that read, so 82 shards stood still for 13 s (`changes_keep_moved_shards_halted`). Now it is done once, and after that they take turns (`but_one_at_a_time_if_…`).

@@ -6,8 +6,10 @@
 
 **The cause.** A caller that was refused for its protocol left no word.
 
-**The fix.** It is noted as running, if its certificate has its name. That ends a cluster of one, as in [bug 353](bug-353-called-lone-node-serves-on.md).
+**The fix.** It is noted as running, if its certificate has its name. While it is heard, a cluster of one does not begin, and nor does any from empty disks.
 
-**The test** is `so_does_one_that_was_once_alone_and_has_begun_to_serve`. The case `other_release_founds_a_rival` needs the earlier program in `OLD_STRATUS`, and so is not in the list.
+**The test** is `empty_disks_found_nothing_while_a_stranger_of_another_release_calls`. The cases `other_release_founds_a_rival`, `other_release_pair_founds_a_rival` and `early_node_stops_a_lone_one` need the earlier program in `OLD_STRATUS`, and so are not in the list.
 
-**The cost.** None.
+**The cost.** Such a caller keeps those from starting, also if it is in no cluster.
+
+**Wrong guesses.** The first fix also ended a cluster of one that was serving, so a new machine that was started early with an old package ended all its sessions. And it left two nodes with their first file unheld. A lone node that is already serving when the first call comes now goes on.

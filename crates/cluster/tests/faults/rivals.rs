@@ -118,15 +118,29 @@ fn former_nodes_that_are_wiped_heed_them_too() {
 fn so_does_one_that_was_once_alone_and_has_begun_to_serve() {
     let serving =
         (cluster_of(3, 3).process(1).member).standing(id(9), Standing::unknown().challenge);
-    for word in [serving, Standing::unknown()] {
-        let mut world = cluster_of(1, 1);
-        assert!(world.status(0).ready);
-        for _ in 0..10 {
-            let now = world.now;
-            (world.process(0).member).handle_standing(id(1), word, now);
-            world.run(RETRY_AFTER);
-            assert!(!world.status(0).ready);
+    let mut world = cluster_of(1, 1);
+    assert!(serves_despite(&mut world, Standing::unknown()));
+    assert!(!serves_despite(&mut world, serving));
+}
+
+/// Whether the first node serves at any time while a stranger keeps saying that to all.
+fn serves_despite(world: &mut World, word: Standing) -> bool {
+    (0..10).any(|_| {
+        let now = world.now;
+        for node in Vec::from_iter(world.alive()) {
+            (world.process(node).member).handle_standing(id(9), word, now);
         }
+        world.run(RETRY_AFTER);
+        world.status(0).ready
+    })
+}
+
+#[test]
+fn empty_disks_found_nothing_while_a_stranger_of_another_release_calls() {
+    for nodes in [1, 2] {
+        let mut world = World::new(nodes, 1);
+        (0..nodes).for_each(|node| world.start(node));
+        assert!(!serves_despite(&mut world, Standing::unknown()));
     }
 }
 

@@ -141,8 +141,12 @@ const TAKEN_OUT: &str = "a healthy node was taken out while the cards were narro
 
 static RESTARTS_IN_A_FLOOD: LazyLock<Vec<String>> = LazyLock::new(|| {
     std::thread::scope(|scope| {
-        let run = |seed| scope.spawn(move || restart_during_a_lasting_flood(seed));
-        let runs = Vec::from_iter((0..MANY_TIMINGS).map(run));
+        // Each run takes a gigabyte.
+        const THREADS: usize = 12;
+        let seeds = |first| (first..MANY_TIMINGS).step_by(THREADS);
+        let all =
+            move |first| Vec::from_iter(seeds(first).flat_map(restart_during_a_lasting_flood));
+        let runs = Vec::from_iter((0..THREADS as u64).map(|first| scope.spawn(move || all(first))));
         runs.into_iter().flat_map(|it| it.join().unwrap()).collect()
     })
 });

@@ -83,3 +83,19 @@ fn shards_whose_reads_a_change_has_overtaken_are_read_again_together() {
     }
     assert!(prefixes().all(|it| lone.is_deciding(it)));
 }
+
+#[test]
+fn but_one_at_a_time_if_changes_keep_overtaking_them() {
+    let mut lone = Lone::new();
+    for shard in view::all_shards().take(8) {
+        lone.decider.read(shard, 0, &lone.view, &mut lone.mesh);
+    }
+    for local_pref in [200, 300] {
+        lone.step();
+        lone.renew(local_pref);
+        lone.decider.shards.relabel();
+        lone.answer();
+        (0..2 * rib::SHARDS).for_each(|_| lone.step());
+    }
+    assert_eq!(lone.decider.reading.len(), 1);
+}
