@@ -7,7 +7,7 @@
 **The cause.** A closing pass that was left lost its progress. So that one could ever end, the lull that ends it doubled each time, without a bound.
 
 **The fix.** The cursor remembers how far closing passes have come, and the next goes on from there (`export/closing.rs`). So the lull stays at 2 s, and has no timers: the table says whether it has changed lately.
-A lull ends a closing pass only where it comes to the end of a stretch of 8 shards, so each makes progress. The two clients are now right after 11 and 19 s.
+A lull ends a closing pass only where it comes to the end of a stretch of 8 shards, so each makes progress. The two clients are now right after 11 s, and 19 to 24 s.
 
 **The test.** `no_number_of_bursts_keeps_a_peer_in_a_closing_pass_once_all_is_quiet`. `churn_in_bursts_does_not_keep_every_closing_pass_from_its_end` still guards the other side.
 

@@ -20,6 +20,10 @@ use crate::{
 /// No more than so many changes in two seconds are a lull.
 const LULL_CHANGES: usize = CHUNK_ENTRIES / 8;
 
+/// A closing pass waits for so many passes to a new update group. If it must do that work too, and is left,
+/// the whole table is sent again.
+const MOST_PUT_OFF: u8 = 2;
+
 /// What has been tried since a cursor last had all its entries dealt with.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(bound = "")]
@@ -27,15 +31,28 @@ pub(super) struct Closing<F: TableFormat> {
     /// The last pass was an ordinary one, and fell short. Only such a pass knows what a closing one
     /// has sent early, so two of those never follow each other.
     pub(super) is_its_turn: bool,
-    /// An ordinary pass has been given the work of a closing one.
-    pub(super) has_given_way: bool,
+    /// How often an ordinary pass has been begun in place of a closing one.
+    pub(super) put_off: u8,
     /// The passes that were left have dealt with every entry before this position, as of this index or later.
     pub(super) done: Option<(LogIndex, Position<F>)>,
 }
 
 impl<F: TableFormat> Closing<F> {
     pub(super) fn is_lull(&self, table: &Table<F>) -> bool {
-        table.has_lately_changed_at_most(if self.has_given_way { 0 } else { LULL_CHANGES })
+        table.has_lately_changed_at_most(if self.has_given_way() {
+            0
+        } else {
+            LULL_CHANGES
+        })
+    }
+
+    /// Whether an ordinary pass has been given the work of a closing one.
+    pub(super) fn has_given_way(&self) -> bool {
+        self.put_off > 0 || self.done.is_some()
+    }
+
+    pub(super) fn may_change_group(&self) -> bool {
+        self.put_off >= MOST_PUT_OFF
     }
 
     /// Where the present closing pass began, or the next one will.
@@ -48,7 +65,7 @@ impl<F: TableFormat> Closing<F> {
     /// Notes that a closing pass which ends at `to` has been left at `next`.
     pub(super) fn leave(&mut self, to: LogIndex, next: &Position<F>) {
         let since = self.done.as_ref().map_or(to, |it| it.0);
-        (self.done, self.has_given_way) = (Some((since, next.start_of_route())), true);
+        self.done = Some((since, next.start_of_route()));
     }
 }
 

@@ -612,3 +612,23 @@ fn a_withdrawal_that_was_left_out_is_sent_by_a_node_that_forgot_it_before_the_ro
     peer.move_on();
     peer.drain(&mut lagging, &log);
 }
+
+#[test]
+fn nor_do_rules_that_change_once_for_each_pass() {
+    for is_inside in [false, true] {
+        let (mut last, mut changes, mut has_marker) = (None, 0, false);
+        read_for(400, |second, slow, log, node| {
+            let route = |n| (n, Some(Route::plain(2, 100 + 20 * second + n as u32 % 20)));
+            log.append((0..70).map(route));
+            node.follow(log, 1);
+            let (reached, peer) = (Some(slow.peer.cursor.reached()), &mut slow.peer);
+            if peer.cursor.is_inside_a_pass() == is_inside && last != reached {
+                (last, changes) = (reached, changes + 1);
+                let location = changes % LOCATIONS.len();
+                peer.set_outlook(Outlook { location, send: 1 });
+            }
+            has_marker |= slow.asked_at.is_none();
+        });
+        assert!(has_marker, "inside a pass: {is_inside}");
+    }
+}
