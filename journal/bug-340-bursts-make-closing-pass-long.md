@@ -18,3 +18,5 @@ At a marker that follows a pass in parts, the judge allows a route to be as old 
 a client can still be sent one stretch that is badly packed. The cursor has three more fields (protocol 8).
 
 **Wrong guesses.** A cap on the lull alone. Bursts further apart than the cap would then starve a route for ever, which is bug 234.
+That a refresh could begin between two parts, and have them begin again. A tester's clients asked for one every 30 s, and never got its end (`refreshes_undo_closing_passes`).
+It now waits for the last part: `a_peer_that_keeps_asking_for_refreshes_under_bursts_has_them_end`.

@@ -632,3 +632,16 @@ fn nor_do_rules_that_change_once_for_each_pass() {
         assert!(has_marker, "inside a pass: {is_inside}");
     }
 }
+
+#[test]
+fn a_peer_that_keeps_asking_for_refreshes_under_bursts_has_them_end() {
+    let mut ends = 0;
+    read_for(600, |second, slow, log, node| {
+        if second % 8 == 0 {
+            change_all(log, node, 100 + 20 * second);
+        }
+        ends += usize::from(slow.asked_at.replace(0).is_none());
+        slow.peer.cursor.request_refresh(Family::Ipv4);
+    });
+    assert!(ends >= 4, "{ends} markers");
+}
