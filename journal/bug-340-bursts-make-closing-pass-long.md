@@ -14,9 +14,11 @@ A lull ends a closing pass only where it comes to the end of a stretch of 8 shar
 **Tests that changed.** That test and `once_the_churn_ends_…` now trim the table each second, as a node does, since that is how it tells a lull. The model makes lulls in the same way, where it used to call `relieve`.
 At a marker that follows a pass in parts, the judge allows a route to be as old as the first part, and to follow any rules that the peer has had since. For all other markers it is unchanged.
 
-**The cost.** Bursts with complete silence between them can have a closing pass taken in 32 parts, with an ordinary pass after each. With doubling that was some five attempts, the last of them whole. Once the input is quiet,
+**The cost.** Bursts with complete silence between them can have a closing pass taken in 32 parts, or more with crowded shards, with an ordinary pass after each. With doubling that was some five attempts, the last of them whole. Once the input is quiet,
 a client can still be sent one stretch that is badly packed. The cursor has three more fields (protocol 8).
 
 **Wrong guesses.** A cap on the lull alone. Bursts further apart than the cap would then starve a route for ever, which is bug 234.
 That a refresh could begin between two parts, and have them begin again. A tester's clients asked for one every 30 s, and never got its end (`refreshes_undo_closing_passes`).
 It now waits for the last part: `a_peer_that_keeps_asking_for_refreshes_under_bursts_has_them_end`.
+That a stretch is always short. With 60,000 routes in one shard, a tester's clients were wrong for over 50 s (`closing_pass_stays_in_a_crowded_shard`).
+In a shard that takes more than two chunks, each is now a stretch: `a_lull_ends_a_closing_pass_inside_a_crowded_shard`.

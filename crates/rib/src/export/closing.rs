@@ -69,7 +69,10 @@ impl<F: TableFormat> Closing<F> {
     }
 }
 
-/// Whether a step of a closing pass comes to the end of a stretch.
+/// Whether a step of a closing pass comes to the end of a stretch. In a shard that takes more than two
+/// chunks each is one, or a crowded shard would have to be sent whole.
 pub(super) fn ends_a_stretch<F: TableFormat>(start: &Position<F>, end: &Position<F>) -> bool {
+    let is_inside_a_shard = start.bucket() == end.bucket() && !start.is_between_cells();
     start.bucket() / CLOSING_STRETCH < end.bucket() / CLOSING_STRETCH
+        || is_inside_a_shard && end.is_between_routes()
 }

@@ -645,3 +645,26 @@ fn a_peer_that_keeps_asking_for_refreshes_under_bursts_has_them_end() {
     });
     assert!(ends >= 4, "{ends} markers");
 }
+
+#[test]
+fn a_lull_ends_a_closing_pass_inside_a_crowded_shard() {
+    let shard = |n: usize| crate::shard_of(super::world::prefix(3 * n + 1));
+    let crowd = Vec::from_iter((0..20_000).filter(|&n| shard(n) == shard(0)));
+    let (mut log, mut node) = (Log::of_one_table(), Node::default());
+    let mut peer = Peer::new(0, Rule::All).with_only_ipv4();
+    while !peer.is_in_closing_pass() {
+        let route = |n: usize| Route {
+            flavour: Flavour::Padded(100),
+            ..Route::plain(2, log.last().0 as u32 * 20_000 + n as u32)
+        };
+        log.append(Vec::from_iter(crowd.iter().map(|&n| (n, Some(route(n))))));
+        node.follow(&log, 1);
+        peer.cursor.hasten();
+        pull_one_chunk(&mut peer, &mut node, &log);
+    }
+    (0..2).for_each(|_| node.table.keep_history_for([].into_iter()));
+    (0..2).for_each(|_| pull_one_chunk(&mut peer, &mut node, &log));
+    assert!(!peer.is_in_closing_pass());
+    peer.drain(&mut node, &log);
+    assert_eq!(peer.repeats, 0);
+}
