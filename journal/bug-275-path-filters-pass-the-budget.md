@@ -16,6 +16,8 @@ The case now peaks at 225 MiB on the node that takes the command, and at 187 on 
 
 **The test** `no_shape_of_configuration_takes_more_than_is_reckoned` counts the allocations of 22 shapes of file, as each is read, edited and compared. There are also `a_short_text_that_takes_much_memory_is_refused`, `compiling_stops_where_the_room_ends` and the case `path_filters_pass_the_budget`.
 
-**The cost.** Some files that were accepted are refused until the budget is raised: with 256 MiB, those with over about 20,000 terms. A saved one still starts, and its budget can be raised. `config` names `toml_parser`, which `toml` already brought. A count such as `(.{1000}){1000}` still takes up to 64 MiB for a moment, unreckoned, before it is refused.
+**The cost.** Some files that were accepted are refused until the budget is raised: with 256 MiB, those with over about 20,000 terms. A saved one still starts, and its budget can be raised. `config` names `toml_parser`, which `toml` already brought.
 
 **Wrong guesses.** With one copy the case still reached 263 MiB. `diff` held the TOML of both texts at once, and now keeps only short texts of the first.
+
+**A tester** took a node to 528 MiB with the classes of Unicode (`expression_passes_the_budget_unreckoned`). The flag `u` is now refused. That tester also saw `diff` advise `--confirm-within` for a new address of a node, which is refused. It no longer does (`new_address_gets_impossible_advice`).

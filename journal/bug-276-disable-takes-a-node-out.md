@@ -13,3 +13,5 @@
 **The cost.** A large change is refused while a node in service does not answer.
 
 **Wrong guesses.** The first guess was that the old configuration was freed on the worker's thread.
+
+**A tester** found another way: 100 short terms like `(x{1000}){1300}` took 15 s to compile, counted as a small change, and ended every session (`slow_small_change_ends_sessions`). A new expression is now refused if its counts, written out, are out of proportion to its length (`what_is_short_but_slow_to_compile_is_noticed`).

@@ -10,4 +10,6 @@
 
 **The test** is `a_draft_that_is_too_long_for_the_saved_budget_is_not_read`, and the case `long_draft_passes_the_budget`.
 
-**The cost.** A start reads the saved text once more. A cluster of one still reads all of its file, and a list that a file names is read before its size is known.
+**The cost.** A start reads the saved text once more. A cluster of one still reads all of its file.
+
+**Wrong guesses.** A list that the file names was at first still read whole (`named_list_passes_the_budget`). Its length is now checked first.

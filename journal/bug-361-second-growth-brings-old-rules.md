@@ -13,3 +13,5 @@
 **The cost.** Until the command is run, the old configuration is in force. A spare machine that was tried alone gets the same notice when it joins.
 
 **What was weighed.** To let the file win would let such a spare outrank a real cluster at a founding.
+
+**Wrong guesses.** A lone node that was never changed by a command has no date in its history, and was at first passed over in silence (`unchanged_lone_file_is_lost_silently`). The time of its last save counts too.

@@ -11,3 +11,5 @@
 **The test** is the end of `nothing_is_guessed_from_a_table_with_a_mistake_in_it`, and the case `misplaced_nodes_found_a_rival`.
 
 **The cost.** None.
+
+**Wrong guesses.** At first a peer whose address had `:179` by mistake counted too, and kept a cluster of one down (`peer_with_a_port_keeps_lone_node_down`). A table with a `group` is no node's.

@@ -44,8 +44,8 @@ const fn password_file(section: &'static str) -> Reference {
     }
 }
 
-/// The text with the content of each file in place of its name.
-pub(crate) fn inline(text: &str, folder: &Path) -> Result<String, Error> {
+/// The text with the content of each file in place of its name. None is read that is longer than `most_bytes`.
+pub(crate) fn inline(text: &str, folder: &Path, most_bytes: usize) -> Result<String, Error> {
     let document = DeTable::parse(text).map_err(|error| Error::from_toml(&error, text))?;
     let mut edits = Vec::new();
     for reference in &REFERENCES {
@@ -61,7 +61,13 @@ pub(crate) fn inline(text: &str, folder: &Path) -> Result<String, Error> {
                 && !entry.contains_key(reference.becomes)
             {
                 let path = folder.join(name);
-                let content = (reference.read)(&path).map_err(|problem| {
+                let content = match path.metadata() {
+                    Ok(it) if it.len() > most_bytes as u64 => {
+                        Err("it is too long for the budget that is in force".into())
+                    }
+                    _ => (reference.read)(&path),
+                };
+                let content = content.map_err(|problem| {
                     let mistake = Mistake {
                         span: value.span(),
                         problem: format!("cannot use {}: {problem}", path.display()),

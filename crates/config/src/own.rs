@@ -97,11 +97,12 @@ impl OwnFile {
     }
 }
 
-/// How many tables, under whatever heading, have an `address` with a port, as only a node's has.
+/// How many tables, under whatever heading, have an `address` with a port and no `group`, as only a node's has.
 fn node_addresses(value: &Spanned<DeValue>) -> usize {
     let value = value.get_ref();
     let address = value.get("address").and_then(|it| it.get_ref().as_str());
     let own = address.is_some_and(|it| it.parse::<std::net::SocketAddr>().is_ok());
+    let own = own && value.get("group").is_none();
     let of_table = value.as_table().into_iter().flat_map(DeTable::values);
     let inner = of_table.chain(value.as_array().into_iter().flatten());
     usize::from(own) + inner.map(node_addresses).sum::<usize>()
@@ -150,6 +151,10 @@ fn nothing_is_guessed_from_a_table_with_a_mistake_in_it() {
     );
     let peer = |address: &str| read(&format!("[[peer]]\nname = 'b'\naddress = '{address}'")).nodes;
     assert_eq!(["10.0.0.2", "10.0.0.2:7179"].map(peer), [Some(1), None]);
+    assert_eq!(
+        read("[[peer]]\naddress = '10.0.0.2:179'\ngroup = 'g'").nodes,
+        Some(1)
+    );
     for heading in ["[node.b]", "[[cluster.node]]"] {
         assert_eq!(
             read(&format!("{heading}\naddress = '10.0.0.2:7179'")).nodes,

@@ -16,6 +16,9 @@ use smallvec::SmallVec;
 use super::automaton::Automaton;
 
 const EDGE: &str = "(?:^|[ ,{}]|$)";
+/// With its counts written out, a new expression may have so many parts, and a few more for each character.
+const FREE_SIZE: usize = 4096;
+const SIZE_PER_BYTE: usize = 16;
 
 pub(crate) type Text = SmallVec<[u8; 256]>;
 
@@ -33,6 +36,30 @@ impl Expression {
             automaton: Automaton::new(&syntax, written.len(), spares)?.into(),
             written: written.into(),
         })
+    }
+
+    /// Whether it would take far more to compile than its length tells: for counts within counts, or for
+    /// the classes of Unicode, which no path needs.
+    pub(super) fn is_outsized(written: &str) -> bool {
+        fn size(syntax: &Hir) -> usize {
+            let parts = syntax.kind().subs().iter().map(size);
+            let parts = parts.fold(1, usize::saturating_add);
+            match syntax.kind() {
+                HirKind::Repetition(it) => {
+                    parts.saturating_mul(it.max.unwrap_or(it.min).max(1) as usize)
+                }
+                HirKind::Literal(literal) => literal.0.len(),
+                _ => parts,
+            }
+        }
+        let mut flags = written
+            .split("(?")
+            .skip(1)
+            .flat_map(|it| it.split([':', ')']).next());
+        let most = FREE_SIZE + SIZE_PER_BYTE * written.len();
+        flags.any(|it| it.contains('u'))
+            || written.contains('{')
+                && parse(&written.replace('_', EDGE)).is_ok_and(|it| size(&it) > most)
     }
 
     #[cfg(test)]
@@ -137,4 +164,15 @@ fn a_set_is_matched_in_order_and_a_lazy_repeat_is_noticed() {
         ["1(_2)+?$", "1{1,2}?", "1.*?2", "(1+)?"].map(is_ambiguous),
         [true, true, false, false]
     );
+}
+
+#[test]
+fn what_is_short_but_slow_to_compile_is_noticed() {
+    let all = [
+        "_1_|(x{1000}){1300}",
+        r"(?iu)\w",
+        "(?:1)(_[0-9]+){63,}",
+        "^.{255,}$",
+    ];
+    assert_eq!(all.map(Expression::is_outsized), [true, true, false, false]);
 }

@@ -112,6 +112,12 @@ impl<'a> Compiler<'a> {
 
     /// `steps` is what the policy's costly expressions take so far.
     fn expression(&mut self, text: &'a At<String>, steps: &mut usize) -> Checked<Expression> {
+        require(
+            self.age == Age::Saved || !Expression::is_outsized(text),
+            text,
+            "this AS-path expression cannot be compiled in bounded time",
+            "count fewer repeats with `{}`, and leave the flag `u` out",
+        )?;
         let expression = match self.expressions.entry(text) {
             btree_map::Entry::Occupied(known) => known.into_mut(),
             btree_map::Entry::Vacant(place) => {

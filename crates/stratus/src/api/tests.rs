@@ -355,15 +355,15 @@ async fn but_its_new_file_is_if_older_disks_have_prevailed() {
     let folder = tempfile::tempdir().unwrap();
     let disk = crate::disk::DataDir::open(folder.path()).unwrap();
     let (mut bench, mut alone) = (Bench::running(3).await, Bench::running(1).await);
-    for (it, text) in [
-        (&mut bench, file(3) + "[policy.old]\n"),
-        (&mut alone, file(1) + "[policy.p]\n"),
-    ] {
-        _ = it.serve(apply(it.api(0), &text, None)).await.unwrap();
-    }
+    let old = file(3) + "[policy.old]\n";
+    _ = bench.serve(apply(bench.api(0), &old, None)).await.unwrap();
+    alone.run(1).await;
     (0..3).for_each(|n| bench.kill(n));
     bench.machines[0].disk = alone.machines[0].disk.clone();
     disk.save(bench.machines[0].disk.as_ref().unwrap()).unwrap();
+    // A file's time can lag the clock's by a tick.
+    let state = std::fs::File::open(folder.path().join("state")).unwrap();
+    state.set_modified(SystemTime::now()).unwrap();
     bench.machines[0].folder = Some(disk);
     bench.start_from(0, &(file(3) + "[policy.p]\n"));
     (1..3).for_each(|n| bench.start(n));
