@@ -6,7 +6,8 @@
 
 **The cause.** The order went to every configured node, and named no cluster.
 
-**The fix.** A node that has a majority names its generation in the order. A node that has a majority in another declines, and the command says so. Without a majority on either side, the order counts as before.
+**The fix.** The order names the generation that its node is in. A node that has a majority in another declines, and the command says so. At first it was named only with a majority,
+so a rival that had lost a node still stopped all (`broken_rival_stops_the_real_cluster`).
 
 **The test.** `stopping_a_rival_leaves_the_real_cluster_running`.
 

@@ -54,7 +54,7 @@ pub(super) enum Question {
     Clear(IpAddr, String),
     /// Answered with the reason, if the node cannot use this configuration.
     Prepare(String),
-    /// Ends the node's sessions and its process. It names the generation that the asker serves, if it has a majority.
+    /// Ends the node's sessions and its process. It names the generation that the asker is in.
     Stop(Option<u64>),
     /// Answered with the reason, if the node will not make way for a cluster without these.
     Abandon(BTreeSet<NodeId>),

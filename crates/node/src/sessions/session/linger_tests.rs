@@ -10,9 +10,13 @@ use super::*;
 /// The peer is 5 MB behind, and takes all that was sent, 128 KB at most, at each tick for which it `reads`.
 /// Returns after how many seconds the connection is given up, and whether the peer had the Cease by then.
 fn close(cease: Cease, reads: impl Fn(u64) -> bool) -> (u64, bool) {
+    close_behind(5_000_000, cease, reads)
+}
+
+fn close_behind(bytes: usize, cease: Cease, reads: impl Fn(u64) -> bool) -> (u64, bool) {
     let began = Instant::now();
     let (mut session, mut acked) = (taken_over(Vec::new(), began), 0);
-    session.fsm.send(vec![0; 5_000_000]);
+    session.fsm.send(vec![0; bytes]);
     session.fsm.notify(&Notification::cease(cease), None);
     let mut batch = Vec::new();
     session
@@ -46,4 +50,9 @@ fn a_peer_that_keeps_reading_gets_its_cease_and_no_peer_is_waited_for_without_en
         close(Cease::OutOfResources, |tick| tick % 20 == 0),
         (3, false)
     );
+}
+
+#[test]
+fn a_peer_that_has_taken_its_cease_is_given_time_to_read_up_to_it() {
+    assert_eq!(close_behind(100, Cease::Rejected, |_| true), (30, true));
 }

@@ -246,6 +246,11 @@ async fn a_cluster_of_one_resets_a_peer_that_has_not_taken_its_cease() {
 
 #[tokio::test(start_paused = true)]
 async fn stopping_a_rival_leaves_the_real_cluster_running() {
+    stop_a_rival(&["n0", "n1"]).await;
+    stop_a_rival(&["n0"]).await;
+}
+
+async fn stop_a_rival(running: &[&str]) {
     let mut bench = Bench::running(5).await;
     (0..2).for_each(|a| (2..5).for_each(|b| bench.cut(a, b)));
     bench.run(4).await;
@@ -256,10 +261,11 @@ async fn stopping_a_rival_leaves_the_real_cluster_running() {
         .await;
     assert!(error(failed).contains("cluster stop --force"));
     bench.heal();
+    (running.len()..2).for_each(|n| bench.kill(n));
     bench.run(2).await;
     let stop = last_resort::stop(bench.api(0), Query(Force { force: true }));
     let answer = bench.serve(stop).await.unwrap();
-    assert_eq!(answer.stopped, ["n0", "n1"]);
+    assert_eq!(answer.stopped, running);
     assert_eq!(answer.in_another_cluster, ["n2", "n3", "n4"]);
     let stop = bench.api(2).handle.stop.clone();
     assert!(futures_util::FutureExt::now_or_never(stop.notified()).is_none());
