@@ -7,7 +7,7 @@
 **The cause.** A closing connection was given up 3 s after the close, however the peer was getting on with what lay before the Cease.
 
 **The fix.** The 3 s count from the peer's last acknowledgement of anything new. After a Cease to an established peer, or if its window has kept our output waiting, they are 30 s. A slow reader opens its window only now and then, or has all in its own buffer
-(`buffered_peer_gets_no_cease`). A peer that connects anew is waited for no longer. Time for which it was already stuck counts.
+(`buffered_peer_gets_no_cease`). A peer that connects anew, or is cleared while it is closing, is waited for no longer (`closed_peer_keeps_its_place`). Time for which it was already stuck counts.
 No closing lasts over 10 minutes on one owner. A peer that is closed as out of resources still gets only 3 s, as its output is what must be freed. So does one whose hold or send hold timer has run out.
 
 **What is left.** We cannot see a peer read what its kernel has taken. One that needs over 30 s for that is reset first. After a move, only a full window gives the 30 s.

@@ -8,7 +8,7 @@
 
 **The fix.** A request is granted at the end of the next checkpoint, and that one is made to pass through every node in service. Until then it counts as not fed, so a successor parses it again.
 
-**What is left.** A session that *begins* in the first 1.2 s of a cut, in a slot that has sessions and all its copies in the minority, should by reading still get a first table. The same wait would mend that,
+**What is left.** A session that *begins* in the first 1.2 s of a cut, in a slot that has sessions and all its copies in the minority, still gets a first table (`minority_sends_a_first_table`, which is expected to fail). The same wait would mend that,
 but every first table would then depend on the slowest node's feed. That was not done.
 
 **The test.** `many_requests_for_a_refresh_make_two_records`, which now also asks that nothing is recorded before the checkpoint, and counts the checkpoint's own record.

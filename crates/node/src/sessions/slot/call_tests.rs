@@ -172,6 +172,17 @@ fn a_node_that_is_stopping_lets_no_call_in_however_far_it_has_got() {
     }
 }
 
+#[test]
+fn a_peer_that_does_not_close_is_waited_for_only_until_it_is_cleared_again() {
+    let mut call = Call::new();
+    call.converse(20);
+    for left in [1, 0] {
+        call.worker.clear(call.peer.local().ip(), "");
+        call.converse(100);
+        assert_eq!(call.worker.slots().replicas().count(), left);
+    }
+}
+
 /// The slot moves before or after the ACK that ends the second handshake.
 #[test]
 fn a_reset_that_was_put_off_outlasts_a_move_if_the_peer_has_called_from_the_same_port() {

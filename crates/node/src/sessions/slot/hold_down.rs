@@ -179,6 +179,9 @@ impl Slots {
         let is_held = owner.hold_downs.propose_lift(peer);
         let mut sessions = Vec::new();
         for session in owner.sessions.iter_mut().filter(|it| it.address() == peer) {
+            if session.is_lingering() {
+                session.hurry();
+            }
             let cease = Notification::reset(message);
             session.may_end_for(Cause::Order, |it| it.fsm.notify(&cease, None));
             sessions.push(session.replica.id);

@@ -73,7 +73,6 @@ async fn a_node_that_has_only_just_been_cut_off_answers_nothing() {
                 .await
                 .contains("stratus_has_majority 0")
         );
-        get(&mut bench, node, "/live").await;
         bench.heal();
         bench.settle().await;
     }
