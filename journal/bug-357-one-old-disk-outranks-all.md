@@ -1,15 +1,18 @@
-# Bug 357: one old disk outranked four good ones, once a cluster had begun again from its file
+# Bug 357: one old disk outranks four good ones, once a cluster has begun again from its file
 
 **Who found it.** A tester of the operator's tools.
 
 **How it showed.** Four disks of five had once been lost, and the cluster put right. After a later loss of power one node came back with a backup from before that. Its configuration came into force, and a disabled peer got a session. In one form nothing said so.
 
-**The cause.** A first start counted its generations from 1, and founders take the highest number. The silence came from a rule for disks without a lineage, which also fitted any record that had never been changed.
+**The cause.** A first start counts its generations from 1, and founders take the highest number. The silence came from a rule for disks without a lineage, which also fitted any record that had never been changed.
 
-**The fix.** A generation's number is at least the time of day at which its founder started. So it outranks what its founders never saw. A higher number is always safe, and a wrong clock costs only this. That rule now asks whether the file has a lineage.
+**The fix** is only of the silence. That rule now asks whether the file has a lineage, so `show cluster` names the command that puts the change back. Until that is run, the old configuration is in force.
 
-**The test** is `one_disk_from_before_a_fresh_start_outranks_none_from_after_it`, the end of `the_release_without_lineages_…`, and the case `one_old_disk_outranks_all` in its three forms.
+**The test** of that is the end of `the_release_without_lineages_…`. `one_disk_from_before_a_fresh_start_outranks_none_from_after_it` and the case `one_old_disk_outranks_all` are expected to fail.
 
-**The cost.** If a rival was ever founded, and its disks meet the real ones at a founding, the later of the two now wins. The other's record is kept, and `show cluster` names it. No format changes.
+**The cost.** None.
 
-**What is left.** A tester made the clocks an hour fast at the first founding, and the old disk won again, though `show cluster` said so (`fast_clock_revives_an_old_disk`, which is expected to fail). Founders could go by how many disks share a lineage. That was not tried.
+**Wrong guesses.** We made a generation's number at least the time of day, and the case passed in all its forms. But a tester showed that the disk of a spare that had been tried later then outranked a long-running cluster, or kept it down
+(`tried_spare_outranks_the_cluster`). And clocks that were once fast brought the old bug back. That is no better, so it was undone.
+
+**Left to try.** No order of stamps can be right for both. Founders could first set aside a record whose lineage is a stranger to that of most disks, and rank only the rest.

@@ -55,7 +55,7 @@ Each generation saves a record at its birth, even if the configuration still com
 
 Version numbers cannot order the disks. A version 5 that reached one disk and a later, confirmed
 version 5 would tie. Records are ordered by an era, one more than any that the founders knew, and
-then by the edits within it. An era is also at least the time of day, so that it [outranks what its founders never saw](bug-357-one-old-disk-outranks-all.md). It counts only once [a majority has saved it](bug-01-lost-configuration.md).
+then by the edits within it. An era counts only once [a majority has saved it](bug-01-lost-configuration.md).
 
 ## The model checks
 

@@ -1,29 +1,22 @@
 #!/usr/bin/env python3
-"""A cluster of six first starts with clocks that are an hour fast, and later begins again from its file. It then removes n5. The power fails, and n4 alone
+"""A cluster of six has lost power twice, and later begins again from its file. It then removes n5. The power fails, and n4 alone
 comes back with a backup from before, whose number is higher and which lacks the secret of that removal. Four of five have sound disks, so the cluster must
-form, "although one disk may be empty, old, corrupt or full" (docs/guarantees.md). Needs cc, for a library that shifts the time of day.
+form, "although one disk may be empty, old, corrupt or full" (docs/guarantees.md).
 
-CONTROL=1 has right clocks all along."""
+CONTROL=1 leaves those first losses of power out, so the backup's number is lower."""
 
 from machines import *
 
 BAD = "198.18.1.7"
-SHIFT = """#include <time.h>
-#include <unistd.h>
-#include <sys/syscall.h>
-int clock_gettime(clockid_t id, struct timespec *at) {
-    int failed = syscall(SYS_clock_gettime, id, at);
-    if (id == CLOCK_REALTIME) at->tv_sec += %d;
-    return failed;
-}"""
 
 
 def check(site):
-    library = f"{site.folder}/shift.so"
-    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, site.file("shift.c", SHIFT % (0 if os.environ.get("CONTROL") else 3600))], check=True)
-    fast = site.file("fast", f'#!/bin/sh\nLD_PRELOAD={library} exec {STRATUS} "$@"\n')
-    os.chmod(fast, 0o755)
-    site.found(range(6), program=fast)
+    site.found(range(6))
+    for _ in range(0 if os.environ.get("CONTROL") else 2):
+        time.sleep(1)
+        site.kill(*range(6))
+        site.start(*range(6))
+        assert site.settle(0)
     time.sleep(1)
     backup = shutil.copy(site.path(4, "data/state"), site.path(4, "backup"))
     site.kill(*range(6))

@@ -37,7 +37,6 @@ fn start(name: &str, seed: u64, now: Instant) -> Member {
             settings,
             disk: None,
             called_within: Default::default(),
-            started_ms: 0,
         },
         now,
     )

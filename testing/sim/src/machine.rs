@@ -199,7 +199,6 @@ impl Machine {
             disk: self.disk.file.clone(),
             // No call is refused here.
             called_within: Default::default(),
-            started_ms: 0,
         };
         let worker = node::Setup {
             name: self.name.clone(),

@@ -123,8 +123,6 @@ pub(crate) struct World {
     pub(crate) jitter: Option<(usize, Duration)>,
     /// How long after its start a node is first called by those that it refuses, or that refuse it.
     pub(crate) call_delay: Duration,
-    /// The machines know the time of day, which counts from then.
-    pub(crate) clocks_from: Option<Instant>,
     /// Nodes that were removed, and that those which know it still call.
     pub(crate) former: Vec<usize>,
     ids: Vec<NodeId>,
@@ -158,7 +156,6 @@ impl World {
             delays: BTreeMap::new(),
             jitter: None,
             call_delay: Duration::ZERO,
-            clocks_from: None,
             former: Vec::new(),
             ids: (0..nodes).map(id).collect(),
             pipes: BTreeMap::new(),
@@ -186,7 +183,6 @@ impl World {
             settings: self.file.clone(),
             disk: self.machines[node].disk.clone(),
             called_within: self.call_delay * 2,
-            started_ms: (self.clocks_from).map_or(0, |it| (self.now - it).as_millis() as u64),
         };
         self.machines[node].process = Some(Process {
             member: Member::new(setup, self.now),

@@ -185,7 +185,6 @@ impl Process {
             neighbours: &self.neighbours,
             refusals: &self.refusals,
             has_listened: true,
-            started_ms: 0,
             now: now(),
         }
     }

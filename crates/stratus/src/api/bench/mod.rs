@@ -126,7 +126,6 @@ impl Bench {
             settings: node::settings(&config),
             disk: self.machines[n].disk.clone(),
             called_within: Default::default(),
-            started_ms: 0,
         };
         let worker = node::Setup {
             name,
