@@ -25,4 +25,4 @@ It gets probes again once it has been heard, and one after 51 s, 102 s and so on
 **The cost.** A router has one more ARP entry for each node. A replacement that ignores the alias, and says nothing itself, is found up to a minute late, or as late again as it was away.
 
 **What is left.** Probes still go to a gateway that ignores the alias or has never answered, in the first 250 ms of an outage, by ill luck in the second before a router's own first probe, and to `on_link` peers. A node may have no address on the segment, and a service address as the sender would move a door.
-The deployment guide says so.
+The deployment guide says so, and `nor_is_a_gateway_that_ignores_the_alias_probed_for` is expected to fail.

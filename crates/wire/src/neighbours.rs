@@ -437,6 +437,14 @@ mod tests {
         assert!(probes(100, &|_| None) >= 99);
     }
 
+    /// What is left of bug 285.
+    #[test]
+    #[should_panic = "bug 285"]
+    fn nor_is_a_gateway_that_ignores_the_alias_probed_for() {
+        let probes = probes_in_silence(false).len();
+        assert!(probes <= 3, "bug 285: {probes} probes");
+    }
+
     #[test]
     fn of_two_gateways_the_first_is_used_that_answers_and_is_not_avoided() {
         let (now, peer) = (Instant::now(), IpAddr::from([10, 9, 0, 1]));
