@@ -21,3 +21,6 @@ One restart is enough for Cease 6/8 at 59%, and was not at 51%. The controls (th
 **The test.** `a_string_is_kept_and_charged_once_whatever_epochs_it_has`, and the case `refresh_doubles_attribute_sets` in its three modes.
 
 **The cost.** One more pointer to follow for a set that was announced again in a later epoch. Each further epoch of a set still takes about 50 bytes in each pool, and so at most that for each route.
+
+**Found with it.** All epochs of one set shared a hash, as they always had, so a peer with 80,000 of them made a takeover take many seconds (`many_epochs_slow_the_shards`).
+Each further epoch now has a hash of its own (`the_epochs_of_one_string_do_not_share_a_hash`).

@@ -2,9 +2,11 @@
 //!
 //! A path holds a four-byte id where it would otherwise hold some seventy bytes of attributes.
 
+use std::hash::BuildHasher;
+
 use hashbrown::HashTable;
 
-use crate::{Weight, family::spread};
+use crate::{Weight, family::spread, secret::SecretHash};
 
 /// The index is in parts, so that growing it never moves more than a small share at once.
 const INDEX_PARTS: usize = 32;
@@ -58,21 +60,22 @@ fn part_of(hash: u32) -> usize {
 }
 
 impl<T: PartialEq> Pool<T> {
-    /// Finds or adds a string, and counts the caller as one of its users.
-    pub(crate) fn intern(&mut self, hash: u64, bytes: &[u8], extra: T) -> PoolId {
-        let hash = hash as u32;
-        let alike = self.index[part_of(hash)].iter_hash(spread(hash.into()));
-        let mut holder = None;
-        for &(_, id) in alike.filter(|&&(other, _)| other == hash) {
-            let item = &self.items[id.0 as usize];
-            let (is_wanted, is_own) = (item.extra == extra, matches!(item.bytes, Bytes::Own(_)));
-            if (is_wanted || is_own) && self.bytes(id) == bytes {
-                if is_wanted {
-                    self.items[id.0 as usize].users += 1;
-                    return id;
-                }
-                holder = Some(id);
-            }
+    /// Finds or adds a string, and counts the caller as one of its users. `epoch` is part of `extra`.
+    pub(crate) fn intern(&mut self, hash: u64, bytes: &[u8], extra: T, epoch: u64) -> PoolId {
+        let mut hash = hash as u32;
+        let is_holder = |it: &Item<T>| matches!(&it.bytes, Bytes::Own(own) if **own == *bytes);
+        let holder = self.find(hash, is_holder);
+        let mut found = holder.filter(|&id| *self.extra(id) == extra);
+        if let Some(holder) = holder.filter(|_| found.is_none()) {
+            // A peer can give one string any number of epochs, so those must not share a hash.
+            hash = SecretHash.hash_one((hash, epoch)) as u32;
+            found = self.find(hash, |it| {
+                matches!(it.bytes, Bytes::Of(id) if id == holder) && it.extra == extra
+            });
+        }
+        if let Some(id) = found {
+            self.share(id);
+            return id;
         }
         if let Some(holder) = holder {
             self.share(holder);
@@ -96,6 +99,14 @@ impl<T: PartialEq> Pool<T> {
             spread(hash.into())
         });
         id
+    }
+
+    #[inline]
+    fn find(&self, hash: u32, is_wanted: impl Fn(&Item<T>) -> bool) -> Option<PoolId> {
+        let is_it =
+            |&(other, id): &(u32, PoolId)| other == hash && is_wanted(&self.items[id.0 as usize]);
+        let found = self.index[part_of(hash)].find(spread(hash.into()), is_it);
+        found.map(|&(_, id)| id)
     }
 
     /// Counts one more user.
@@ -185,6 +196,13 @@ mod tests {
 
     use super::*;
 
+    #[test]
+    fn the_epochs_of_one_string_do_not_share_a_hash() {
+        let mut pool = Pool::default();
+        (0..1000).for_each(|epoch| _ = pool.intern(7, b"set", epoch, epoch));
+        assert!(BTreeSet::from_iter(pool.items.iter().map(|it| it.hash)).len() > 990);
+    }
+
     /// Few hashes, so that different strings collide too.
     #[test]
     fn a_string_is_kept_and_charged_once_whatever_epochs_it_has() {
@@ -193,7 +211,7 @@ mod tests {
         for step in 0..20_000 {
             if step < 19_000 && rng.random_range(0..40) >= held.len() {
                 let (byte, epoch) = (rng.random_range(0..8u8), rng.random_range(0..4u64));
-                let id = pool.intern((byte % 3).into(), &[byte; 100], epoch);
+                let id = pool.intern((byte % 3).into(), &[byte; 100], epoch, epoch);
                 charged += pool.weight_if_unshared(id).unwrap_or_default();
                 held.push((id, byte, epoch));
             } else if !held.is_empty() {

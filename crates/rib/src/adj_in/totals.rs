@@ -56,7 +56,8 @@ impl Totals {
     /// Finds or adds an attribute set, which the caller must release.
     #[inline]
     pub(super) fn hold_set(&mut self, attrs: &[u8], epoch: RefreshEpoch) -> PoolId {
-        self.sets.intern(SecretHash.hash_one(attrs), attrs, epoch)
+        self.sets
+            .intern(SecretHash.hash_one(attrs), attrs, epoch, epoch)
     }
 
     /// Gives a route this attribute set. Returns its shard if that, or its payload, is a change.
