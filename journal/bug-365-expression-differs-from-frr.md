@@ -8,6 +8,6 @@
 
 **The fix.** A set is spelt in ascending order, without repeats. A new configuration may have no `?` after a repeat that must occur.
 
-**The test** is `a_set_is_matched_in_order_and_a_lazy_repeat_is_noticed`, and the case `expression_differs_from_frr`, which ends at the refusal.
+**The test** is `a_set_is_matched_in_order_and_a_lazy_repeat_is_noticed`, and the case `expression_differs_from_frr`.
 
 **The cost.** A saved `+?` is still read as `+`.

@@ -8,7 +8,7 @@ from operating import *
 BGPD = "/usr/lib/frr/bgpd"
 SETS = [[], [64502, 64503], [64502]] if CONTROL else [[], [64503, 64502], [64502, 64502]]
 EXPRESSIONS = [r"_\{64502,64503\}$", r"_\{64502\}$", "^64500(_[0-9]+)" + ("*" if CONTROL else "+?") + "$"]
-TERMS = "".join(f"[[policy.any.term]]\nmatch = {{ as_path = '{it}' }}\nthen = {{ add_community = ['1:{n}'] }}\n" for n, it in enumerate(EXPRESSIONS))
+terms = lambda: "".join(f"[[policy.any.term]]\nmatch = {{ as_path = '{it}' }}\nthen = {{ add_community = ['1:{n}'] }}\n" for n, it in enumerate(EXPRESSIONS))
 FRR = """router bgp 65000
  bgp router-id 198.19.0.2
  neighbor 198.18.0.1 remote-as 65000
@@ -29,10 +29,8 @@ def frr_matches(lab, expression):
 
 
 def check(lab):
-    done = cli(lab, "config", "apply", "--force", edited(lab, lambda text: text + TERMS))
-    if done.returncode:
-        assert "AS-path expression" in done.stderr, said(done)
-        return []
+    while (done := cli(lab, "config", "apply", "--force", edited(lab, lambda text: text + terms()))).returncode:
+        assert "AS-path expression" in done.stderr and "+?" in EXPRESSIONS.pop(), said(done)
     with open(f"{lab.files}/bgpd.conf", "w") as file:
         file.write(FRR)
     files = f"--config_file {file.name} --pid_file {lab.files}/bgpd.pid --vty_socket {lab.files}"
