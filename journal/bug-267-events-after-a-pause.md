@@ -10,8 +10,7 @@
 Nodes compare what they have by each author's last number, and copy the rest from whoever has it: in the background, and again before an answer. They order events by a clock that each puts forward to any other's,
 which a late message cannot spoil. If no other node answers, `events` is refused (`events_are_stale_without_a_word`).
 
-**What is left.** By reading, after the model failed once: a copy of over 1,024 records takes several reports. If the sender dies between them, with the only copy of a record for which it had dropped
-an older one, the receiver never gets that older one, though a third node may keep it. The model no longer has restarts and such long copies in one run.
+**What is left** is [bug 376](bug-376-copy-of-events-breaks-off.md).
 
 **The test.** `every_node_has_the_same_events_after_a_cut_and_a_change_of_leader`, and the model `all_nodes_come_to_have_the_same_however_reports_travel`. `a_restarted_node_learns_the_past_once_whatever_the_clocks_say` was rewritten
 for the new types. It asks for the same order with clocks an hour apart, in both directions, and now on both nodes.

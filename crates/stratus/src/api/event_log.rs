@@ -366,11 +366,20 @@ mod tests {
     }
 
     /// Reports are lost, late and out of order, and either nodes restart or every list overflows.
-    /// Both at once can leave one node with an old record that another lacks: the sender had dropped
-    /// it for a newer one, and died between two reports of one copy before it had passed that on.
     #[tokio::test(start_paused = true)]
     async fn all_nodes_come_to_have_the_same_however_reports_travel() {
-        for seed in 0..12 {
+        exchange_reports(0..12, false).await;
+    }
+
+    /// A known issue: see journal/bug-376-copy-of-events-breaks-off.md.
+    #[tokio::test(start_paused = true)]
+    #[should_panic = "bug 376"]
+    async fn also_if_both_happen() {
+        exchange_reports(156..157, true).await;
+    }
+
+    async fn exchange_reports(seeds: impl Iterator<Item = u64>, has_both: bool) {
+        for seed in seeds {
             let mut rng = StdRng::seed_from_u64(seed);
             let start = |rng: &mut StdRng| EventLog {
                 author: rng.random(),
@@ -387,7 +396,7 @@ mod tests {
                 advance(Duration::from_millis(rng.random_range(0..50))).await;
                 let [here, there] = [(); 2].map(|()| rng.random_range(0..logs.len()));
                 match rng.random_range(0..40) {
-                    0 if burst > 3 => {}
+                    0 if burst > 3 && !has_both => {}
                     0 => {
                         logs[here] = start(&mut rng);
                         on_the_way.retain(|&(to, _)| to != here);
@@ -416,7 +425,9 @@ mod tests {
                 }
             }
             let all = |log: &EventLog| Vec::from_iter(log.records().map(|it| it.stamp));
-            assert!(logs.iter().all(|it| all(it) == all(&logs[0])), "{seed}");
+            let is_same = logs.iter().all(|it| all(it) == all(&logs[0]));
+            assert!(is_same || !has_both, "bug 376: {seed}");
+            assert!(is_same, "{seed}");
         }
     }
 
