@@ -253,57 +253,57 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 245 | [last copies on a slow way were neither taken up nor given up](bug-245-slow-last-copy.md) | mended |
 | 246 | [a slow AS-path expression was taken for a loop, and an honest upstream was quarantined](bug-246-slow-expression.md) | mended |
 | 247 | [a peer's dead routes outlived its End-of-RIB](bug-247-two-restarting-sessions.md) | mended |
-| 248 | [refreshes of one family kept another's stale routes for ever](bug-248-stale-timer-shared.md) | **open in part** |
+| 248 | [refreshes of one family kept another's stale routes for ever](bug-248-stale-timer-shared.md) | mended |
 | 249 | [a crash lost a reset that was put off](bug-249-put-off-reset-is-lost.md) | **open in part** |
 | 250 | [a takeover lost a signed peer's reset](bug-250-signed-reset-lost.md) | mended |
 | 251 | [the Restart Time ended up to a second early](bug-251-restart-time-ends-early.md) | mended |
 | 252 | [a takeover lengthened the Restart Time by two seconds](bug-252-takeover-adds-two-seconds.md) | mended |
 | 253 | [a peer that had just been held down got a second session](bug-253-held-peer-comes-in.md) | mended |
 | 254 | [two paths of one peer swapped their ids](bug-254-paths-swap-their-ids.md) | mended |
-| 255 | [`show cluster` promises a failure that ends every session, while a node is drained](bug-255-tolerance-counts-drained.md) | **open** |
-| 256 | [an unforced `node drain`, or SIGTERM, of the only node that gets the router's packets ends every session](bug-256-drain-to-deaf-doors.md) | **open** |
-| 257 | [an unforced `node drain` ends every IPv6 session, if the other nodes have no IPv6 gateway](bug-257-drain-last-with-gateway.md) | **open** |
-| 258 | [`node add` says "No session is reset", and sessions then time out on nodes that have no gateway for them](bug-258-added-nodes-without-a-gateway.md) | **open** |
-| 259 | [`diff` says "No session is reset" for an import policy that splits shared attributes, and the feed is closed](bug-259-diff-misses-split-attributes.md) | **open** |
-| 260 | [`diff` says "No session is reset" for lifting a filter on long attributes, and the feed is closed](bug-260-diff-misses-long-refused-routes.md) | **open** |
-| 261 | [a node that wakes from a pause answers 200 with routes that were withdrawn seconds ago](bug-261-woken-node-answers.md) | **open** |
-| 262 | [`peer clear` says "Cleared", and the peer's session goes on](bug-262-clear-on-a-woken-node.md) | **open** |
+| 255 | [`show cluster` promises a failure that ends every session, while a node is drained](bug-255-tolerance-counts-drained.md) | mended |
+| 256 | [an unforced `node drain`, or SIGTERM, of the only node that gets the router's packets ends every session](bug-256-drain-to-deaf-doors.md) | mended |
+| 257 | [an unforced `node drain` ends every IPv6 session, if the other nodes have no IPv6 gateway](bug-257-drain-last-with-gateway.md) | mended |
+| 258 | [`node add` says "No session is reset", and sessions then time out on nodes that have no gateway for them](bug-258-added-nodes-without-a-gateway.md) | mended |
+| 259 | [`diff` said "No session is reset" for an import policy that splits shared attributes, and the feed was closed](bug-259-diff-misses-split-attributes.md) | mended |
+| 260 | [`diff` said "No session is reset" for lifting a filter on long attributes, and the feed was closed](bug-260-diff-misses-long-refused-routes.md) | mended |
+| 261 | [a node that wakes from a pause answers 200 with routes that were withdrawn seconds ago](bug-261-woken-node-answers.md) | mended |
+| 262 | [`peer clear` says "Cleared", and the peer's session goes on](bug-262-clear-on-a-woken-node.md) | mended |
 | 263 | [`dump mrt` gave paths as those of 0.0.0.0 in AS 0](bug-263-dump-of-a-new-peer.md) | mended |
 | 264 | [over HTTP/1.0, a listing or dump that failed half-way looked whole](bug-264-short-dump-over-http-1-0.md) | mended |
 | 265 | [`config check` printed a misplaced password](bug-265-password-in-an-error.md) | mended |
-| 266 | [while sessions move, `show summary --json` leaves established peers out, or miscounts them, with empty `silent_nodes`](bug-266-summary-while-moving.md) | **open** |
-| 267 | [after a pause, a node's `events` have wrong times and a wrong order, and lack some, for good](bug-267-events-after-a-pause.md) | **open** |
-| 268 | [a peer's "last error" goes back to that of an earlier session](bug-268-old-last-error.md) | **open** |
-| 269 | [sessions that end when the cluster starts afresh have no event, no last error and no count](bug-269-lost-sessions-leave-no-trace.md) | **open** |
-| 270 | [a slow peer's lag starts again from 0 whenever its session moves](bug-270-lag-after-a-move.md) | **open** |
+| 266 | [while sessions move, `show summary --json` leaves established peers out, or miscounts them, with empty `silent_nodes`](bug-266-summary-while-moving.md) | mended |
+| 267 | [after a pause, a node's `events` have wrong times and a wrong order, and lack some, for good](bug-267-events-after-a-pause.md) | mended |
+| 268 | [a peer's "last error" goes back to that of an earlier session](bug-268-old-last-error.md) | mended |
+| 269 | [sessions that end when the cluster starts afresh have no event, no last error and no count](bug-269-lost-sessions-leave-no-trace.md) | mended |
+| 270 | [a slow peer's lag starts again from 0 whenever its session moves](bug-270-lag-after-a-move.md) | mended |
 | 271 | [`show route --from` and `explain` left out the attribute for which import refused the route](bug-271-from-hides-attributes.md) | mended |
-| 272 | [a reader of one node's API can make the operator's commands fail on other nodes](bug-272-reader-shuts-operator-out.md) | **open** |
-| 273 | [while the authority is replaced, curl cannot verify the new certificates](bug-273-curl-fails-with-both-authorities.md) | **open** |
+| 272 | [a reader of one node's API can make the operator's commands fail on other nodes](bug-272-reader-shuts-operator-out.md) | **open in part** |
+| 273 | [while the authority is replaced, curl cannot verify the new certificates](bug-273-curl-fails-with-both-authorities.md) | mended |
 | 274 | [one long AS-path expression on export took node after node out](bug-274-one-long-expression.md) | mended |
-| 275 | [AS-path filters take every node past its memory budget at once, and `apply` does not refuse them](bug-275-path-filters-pass-the-budget.md) | **open in part** |
-| 276 | [with 60,000 AS-path terms, `peer disable` of an idle address has healthy nodes taken out](bug-276-disable-takes-a-node-out.md) | **open** |
-| 277 | [`config rollback` takes a node past its memory budget with a configuration that `apply` refuses](bug-277-rollback-passes-the-budget.md) | **open** |
-| 278 | [a zone whose partial fault reaches the other two zones one after the other is never taken out, and every session ends](bug-278-spreading-zone-fault-stalls-all.md) | **open** |
-| 279 | [a sick node that holds one last copy is kept for 10 s, and sessions on healthy nodes time out](bug-279-last-copy-stalls-bystanders.md) | **open** |
-| 280 | [two nodes that each lose two links stall the whole cluster for as long as that lasts, though a majority is connected](bug-280-chain-of-cuts-stalls-all.md) | **open** |
-| 281 | [where the nodes' links share the peers' way, one link that loses large packets ends sessions](bug-281-carried-packets-stall-unseen.md) | **open** |
-| 282 | [while the router is down, a node without a carrier is given its work back, and `on_link` sessions end](bug-282-dead-switch-gets-work-back.md) | **open** |
-| 283 | [with two routers on the segment, one that loses its uplink ends sessions that other nodes could serve](bug-283-standbys-share-a-dead-router.md) | **open** |
-| 284 | [with no gateway for IPv6, a cut between two switches ends every IPv4 session](bug-284-trunk-cut-without-ipv6-gateway.md) | **open** |
-| 285 | [the nodes' ARP makes a router that checks for conflicts give up its own address](bug-285-router-loses-its-address.md) | **open** |
-| 286 | [when two of three ports stop receiving IP, the sound node is called faulty, and every session ends](bug-286-healthy-node-blamed.md) | **open** |
-| 287 | [beside `doors`, the service address is never tried on another node, though `on_link` peers use it](bug-287-service-door-never-tried.md) | **open** |
-| 288 | [a node that returns from a pause or a cut has dozens of prompt clients closed and held down, for what they had not read when it left](bug-288-returning-node-evicts-readers.md) | **open** |
-| 289 | [a short outage of the peers' switch makes all clients "slow readers", and most are closed and held down](bug-289-outage-evicts-prompt-readers.md) | **open** |
-| 290 | [a node that has restarted cannot forget withdrawn prefixes for 36 s, and has a steadily churning feed closed](bug-290-restart-closes-churning-feed.md) | **open** |
-| 291 | [once a stalled client has been given up, a takeover or a drain closes other clients that are merely slower than the churn](bug-291-takeover-closes-slow-bystanders.md) | **open** |
-| 292 | [one stalled client has an honest feed closed and held down, and keeps its own session (bug 22 by another way)](bug-292-stalled-client-closes-loading-feed.md) | **open** |
-| 293 | [a feed that reconnects with exactly the table that it had is closed for growth, and held down](bug-293-returning-feed-is-closed.md) | **open** |
+| 275 | [AS-path filters took every node past its memory budget at once, and `apply` did not refuse them](bug-275-path-filters-pass-the-budget.md) | mended |
+| 276 | [with 60,000 AS-path terms, `peer disable` had healthy nodes taken out](bug-276-disable-takes-a-node-out.md) | mended |
+| 277 | [`config rollback` took a configuration for which `apply` found no room](bug-277-rollback-passes-the-budget.md) | mended |
+| 278 | [a zone whose partial fault reaches the other two zones one after the other is never taken out, and every session ends](bug-278-spreading-zone-fault-stalls-all.md) | mended |
+| 279 | [a sick node that holds one last copy is kept for 10 s, and sessions on healthy nodes time out](bug-279-last-copy-stalls-bystanders.md) | mended |
+| 280 | [two nodes that each lose two links stall the whole cluster for as long as that lasts, though a majority is connected](bug-280-chain-of-cuts-stalls-all.md) | **open in part** |
+| 281 | [where the nodes' links share the peers' way, one link that loses large packets ends sessions](bug-281-carried-packets-stall-unseen.md) | mended |
+| 282 | [while the router is down, a node without a carrier is given its work back, and `on_link` sessions end](bug-282-dead-switch-gets-work-back.md) | mended |
+| 283 | [with two routers on the segment, one that loses its uplink ends sessions that other nodes could serve](bug-283-standbys-share-a-dead-router.md) | mended |
+| 284 | [with no gateway for IPv6, a cut between two switches ends every IPv4 session](bug-284-trunk-cut-without-ipv6-gateway.md) | mended |
+| 285 | [the nodes' ARP makes a router that checks for conflicts give up its own address](bug-285-router-loses-its-address.md) | **open in part** |
+| 286 | [when two of three ports stop receiving IP, the sound node is called faulty, and every session ends](bug-286-healthy-node-blamed.md) | **open in part** |
+| 287 | [beside `doors`, the service address is never tried on another node, though `on_link` peers use it](bug-287-service-door-never-tried.md) | mended |
+| 288 | [a node that returns from a pause or a cut has dozens of prompt clients closed and held down, for what they had not read when it left](bug-288-returning-node-evicts-readers.md) | mended |
+| 289 | [a short outage of the peers' switch makes all clients "slow readers", and most are closed and held down](bug-289-outage-evicts-prompt-readers.md) | mended |
+| 290 | [a node that has restarted cannot forget withdrawn prefixes for 36 s, and has a steadily churning feed closed](bug-290-restart-closes-churning-feed.md) | mended |
+| 291 | [once a stalled client has been given up, a takeover or a drain closes other clients that are merely slower than the churn](bug-291-takeover-closes-slow-bystanders.md) | mended |
+| 292 | [one stalled client has an honest feed closed and held down, and keeps its own session (bug 22 by another way)](bug-292-stalled-client-closes-loading-feed.md) | mended |
+| 293 | [a feed that reconnects with exactly the table that it had is closed for growth, and held down](bug-293-returning-feed-is-closed.md) | mended |
 | 294 | [a client that stalled in a closing pass was closed for prefixes that came and went](bug-294-stall-in-a-closing-pass.md) | mended |
-| 295 | [a stalled client is given up while over half of the share for routes is free](bug-295-given-up-with-half-free.md) | **open** |
+| 295 | [a stalled client is given up while over half of the share for routes is free](bug-295-given-up-with-half-free.md) | mended |
 | 296 | [stale routes counted towards `max_prefixes` after their withdrawal](bug-296-dead-routes-count.md) | mended |
 | 297 | [the late OPEN of a collision's loser reset the established session](bug-297-late-open.md) | mended |
-| 298 | [a slow peer that never stops reading gets a TCP reset, and no Cease or shutdown message](bug-298-slow-peer-gets-no-cease.md) | **open** |
+| 298 | [a slow peer that never stops reading gets a TCP reset, and no Cease or shutdown message](bug-298-slow-peer-gets-no-cease.md) | mended |
 | 299 | [after a restart, a client was sent best paths again](bug-299-copied-table-misdates.md) | mended |
 | 300 | [after a restart, a client that was behind was sent best paths again](bug-300-copy-forgets-dates.md) | mended |
 | 301 | [slow clients of like update groups were sent routes again](bug-301-private-pass-is-shared.md) | mended |
@@ -315,39 +315,72 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 307 | [a peer that went down in a failover kept its routes for two and a half Restart Times](bug-307-restart-time-runs-slow.md) | mended |
 | 308 | [a Cease behind a backlog was dropped at a reset](bug-308-cease-behind-a-backlog.md) | mended |
 | 309 | [a Cease that was sent during a failover was lost](bug-309-cease-in-a-takeover.md) | **open in part** |
-| 310 | [after a node's restart, peers of a capped range that have left cannot return](bug-310-capped-range-after-restart.md) | **open** |
+| 310 | [after a node's restart, peers of a capped range that have left cannot return](bug-310-capped-range-after-restart.md) | mended |
 | 311 | [one well-formed extended community from eBGP crashed GoBGP clients](bug-311-gobgp-crashes-on-a-community.md) | mended |
 | 312 | [a state machine error lacked the type of the unexpected message](bug-312-fsm-error-lacks-its-type.md) | mended |
-| 313 | [LOSS counts a burst of lost heartbeats as one](bug-313-loss-in-bursts-is-understated.md) | **open** |
+| 313 | [LOSS counts a burst of lost heartbeats as one](bug-313-loss-in-bursts-is-understated.md) | mended |
 | 314 | [a bad tunnel or a repeated Prefix-SID TLV was taken out without a word](bug-314-pruned-attribute-is-not-logged.md) | mended |
 | 315 | [crossed calls after one restart were taken for a second](bug-315-crossed-calls.md) | mended |
-| 316 | [a node that gets heartbeats but has no connection for the log answers no request, and never exits on SIGTERM](bug-316-heartbeats-without-the-log-hang.md) | **open** |
-| 317 | [a stopping cluster lets peers back in, and leaves those sessions to a reset or to their hold timers](bug-317-stop-lets-peers-back-in.md) | **open** |
-| 318 | [on SIGTERM a cluster of one leaves a slow client with neither a Cease nor a reset](bug-318-lone-node-leaves-slow-client.md) | **open** |
-| 319 | [two `cluster stop` at once both fail, although the cluster stops, and nobody is told which node is left](bug-319-two-stops-both-fail.md) | **open** |
+| 316 | [a node that gets heartbeats but has no connection for the log answers no request, and never exits on SIGTERM](bug-316-heartbeats-without-the-log-hang.md) | mended |
+| 317 | [a stopping cluster lets peers back in, and leaves those sessions to a reset or to their hold timers](bug-317-stop-lets-peers-back-in.md) | mended |
+| 318 | [on SIGTERM a cluster of one leaves a slow client with neither a Cease nor a reset](bug-318-lone-node-leaves-slow-client.md) | mended |
+| 319 | [two `cluster stop` at once both fail, although the cluster stops, and nobody is told which node is left](bug-319-two-stops-both-fail.md) | mended |
 | 320 | [a trial was never rolled back while the leader's main thread hung](bug-320-trial-outlasts-a-stuck-leader.md) | mended |
-| 321 | [commands side by side take a node past its budget, if the configuration is long](bug-321-changes-at-once-pass-the-budget.md) | **open** |
-| 322 | [an unforced `node drain` has idle feeds closed, on nodes whose share for routes is under half full](bug-322-drain-closes-long-routes.md) | **open** |
-| 323 | [SIGTERM takes a node away although `node drain` is refused for lack of memory, and a feed is closed](bug-323-sigterm-skips-the-memory-check.md) | **open** |
-| 324 | [two drains at the same moment both pass the check of memory, and a feed is closed](bug-324-two-drains-pass-the-memory-check.md) | **open** |
-| 325 | [the quarantine is lost when two nodes of three restart, although the third runs on](bug-325-quarantine-lost-with-a-majority.md) | **open** |
-| 326 | [a node that keeps crashing is never damped](bug-326-crash-loop-is-not-damped.md) | **open** |
-| 327 | [after its 10 s, the holder of a last copy is taken out and admitted again eight times a second](bug-327-last-copy-goes-in-and-out.md) | **open** |
-| 328 | [a `node drain` that fails for lack of `--force` drains the node all the same](bug-328-refused-drain-drains.md) | **open** |
+| 321 | [commands side by side took a node past its budget, if the configuration was long](bug-321-changes-at-once-pass-the-budget.md) | mended |
+| 322 | [an unforced `node drain` has idle feeds closed, on nodes whose share for routes is under half full](bug-322-drain-closes-long-routes.md) | mended |
+| 323 | [SIGTERM takes a node away although `node drain` is refused for lack of memory, and a feed is closed](bug-323-sigterm-skips-the-memory-check.md) | mended |
+| 324 | [two drains at the same moment both pass the check of memory, and a feed is closed](bug-324-two-drains-pass-the-memory-check.md) | mended |
+| 325 | [the quarantine is lost when two nodes of three restart, although the third runs on](bug-325-quarantine-lost-with-a-majority.md) | **open in part** |
+| 326 | [a node that keeps crashing is never damped](bug-326-crash-loop-is-not-damped.md) | mended |
+| 327 | [after its 10 s, the holder of a last copy is taken out and admitted again eight times a second](bug-327-last-copy-goes-in-and-out.md) | mended |
+| 328 | [a `node drain` that fails for lack of `--force` drains the node all the same](bug-328-refused-drain-drains.md) | mended |
 | 329 | [a peer's bursts held up the 360 s for its stale routes](bug-329-stale-timer-under-churn.md) | mended |
-| 330 | [the limit of 4,096 paths to a route is applied only at 4,608](bug-330-crowded-route-passes-its-limit.md) | **open** |
-| 331 | [each change of leader begins the 10 s for lost sessions anew, and all withdrawals wait meanwhile](bug-331-new-leader-restarts-the-ten-seconds.md) | **open** |
-| 332 | [a minority answers a refresh that was asked for after the cut, with routes that the majority has since been given anew](bug-332-minority-answers-a-refresh.md) | **open** |
+| 330 | [the limit of 4,096 paths to a route is applied only at 4,608](bug-330-crowded-route-passes-its-limit.md) | mended |
+| 331 | [each change of leader begins the 10 s for lost sessions anew, and all withdrawals wait meanwhile](bug-331-new-leader-restarts-the-ten-seconds.md) | mended |
+| 332 | [a minority answers a refresh that was asked for after the cut, with routes that the majority has since been given anew](bug-332-minority-answers-a-refresh.md) | **open in part** |
 | 333 | [beside flappers, a hidden withdrawal takes longer than 30 ms](bug-333-flappers-delay-hidden-withdrawals.md) | **open** |
-| 334 | [an accepted AS-path filter lets one peer end every session, and takes nodes past their budget](bug-334-general-search-takes-nodes-out.md) | **open** |
-| 335 | [a filtered peer that joins during a load is sent withdrawals of prefixes that it never held](bug-335-joining-peer-gets-withdrawals.md) | **open** |
-| 336 | [a peer that is slowed for its markers is then closed for the burst that the slowing made](bug-336-slowed-peer-is-closed.md) | **open** |
+| 334 | [an accepted AS-path filter let one peer end every session, and took nodes past their budget](bug-334-general-search-takes-nodes-out.md) | mended |
+| 335 | [a filtered peer that joined during a load was sent withdrawals of prefixes that it never held](bug-335-joining-peer-gets-withdrawals.md) | mended |
+| 336 | [a peer that is slowed for its markers is then closed for the burst that the slowing made](bug-336-slowed-peer-is-closed.md) | mended |
 | 337 | [a move ended the session of a peer whose hold-down was over](bug-337-hold-down-outlasts-a-move.md) | mended |
 | 338 | [around a takeover, prompt clients are sent a withdrawal twice](bug-338-takeover-withdraws-twice.md) | **open** |
-| 339 | [ending one busy peer during a change of import stops everybody's withdrawals](bug-339-busy-peer-ends-in-a-change.md) | **open in part** |
-| 340 | [after churn in bursts, a slow client is still wrong 30 s after input went quiet](bug-340-bursts-make-closing-pass-long.md) | **open in part** |
-| 341 | [while export rules keep being changed, a client that is slower than the churn gets no End-of-RIB](bug-341-changes-starve-a-slow-client.md) | **open** |
-| 342 | [a takeover loses a signed peer's close, and its graceful restart with it, if the peer has just sent something](bug-342-signed-close-lost-in-takeover.md) | **open** |
-| 343 | [a change of export rules has prompt clients sent best paths that never changed](bug-343-change-repeats-a-steady-best-path.md) | **open** |
+| 339 | [ending one busy peer during a change of import stopped everybody's withdrawals](bug-339-busy-peer-ends-in-a-change.md) | mended |
+| 340 | [after churn in bursts, a slow client was still wrong 30 s after input went quiet](bug-340-bursts-make-closing-pass-long.md) | mended |
+| 341 | [while export rules kept changing, a client that was slower than the churn got no End-of-RIB](bug-341-changes-starve-a-slow-client.md) | mended |
+| 342 | [a takeover loses a signed peer's close, and its graceful restart with it, if the peer has just sent something](bug-342-signed-close-lost-in-takeover.md) | mended |
+| 343 | [a change of export rules had prompt clients sent best paths that never changed](bug-343-change-repeats-a-steady-best-path.md) | mended |
+| 344 | [when all peers reconnected at once, the tables took up to 48 s](bug-344-reconnects-take-a-pass-each.md) | mended |
+| 345 | [when input went quiet, a crawling client was closed for prefixes that came and went](bug-345-lull-closes-a-crawler.md) | mended |
+| 346 | [the second of two operators who rolled back one change put it back](bug-346-second-rollback.md) | mended |
+| 347 | [machines whose names had passed to others founded a rival](bug-347-moved-nodes-found-a-rival.md) | **open in part** |
+| 348 | [after a change of authority, former or restored nodes can found a rival](bug-348-new-authority-lets-a-rival-form.md) | **open** |
+| 349 | [a node still guessed its own entry from a refused file](bug-349-next-entry-spills-into-own.md) | mended |
+| 350 | [a `name` in a `[[peer]]` kept a cluster of one down](bug-350-named-peer-keeps-lone-node-down.md) | mended |
+| 351 | [the release before could not roll back a confirmed change](bug-351-way-back-breaks-rollback.md) | mended |
+| 352 | [the `cluster stop` that a failed `cluster recover` advises stops the real cluster too](bug-352-advised-stop-ends-both-clusters.md) | mended |
+| 353 | [a removed node with its first file served beside the cluster that called it](bug-353-called-lone-node-serves-on.md) | mended |
+| 354 | [one well-formed Prefix-SID crashes GoBGP](bug-354-gobgp-crashes-on-an-srv6-service.md) | **open in part** |
+| 355 | [a draft that was refused as too long took a restarting node past its budget](bug-355-long-draft-passes-the-budget.md) | mended |
+| 356 | [the new program could not disable a peer on nodes of the release before](bug-356-new-command-cannot-disable.md) | mended |
+| 357 | [one old disk outranks four good ones, once a cluster has begun again from its file](bug-357-one-old-disk-outranks-all.md) | **open in part** |
+| 358 | [a command whose node died did not say that it may have been carried out](bug-358-recover-dies-after-founding.md) | mended |
+| 359 | [a graceful restart or a refresh counts a peer's unchanged attribute sets again, and it is closed and held down](bug-359-refresh-doubles-attribute-sets.md) | mended |
+| 360 | [after two overlapping changes, a new session's restart or refresh took its best paths away](bug-360-second-change-drops-paths.md) | mended |
+| 361 | [to shrink to one node and grow again silently brought the old configuration back](bug-361-second-growth-brings-old-rules.md) | mended |
+| 362 | [during a change of import, a client that kept up was sent nothing for 5 s](bug-362-change-freezes-a-prompt-client.md) | mended |
+| 363 | [a change of import that came while shards were moving stopped their prefixes for seconds](bug-363-change-halts-moved-shards.md) | mended |
+| 364 | [paths that have already ended count towards the limit of 1,024 to one prefix, and their peer is closed and held down](bug-364-dead-paths-crowd-a-prefix.md) | mended |
+| 365 | [an AS-path expression matched other routes than in FRR](bug-365-expression-differs-from-frr.md) | mended |
+| 366 | [if a few routes flap, crawling clients are closed for prefixes that came and went](bug-366-flaps-close-crawlers.md) | **open** |
+| 367 | [if the lone survivor's disk was full, the new machines never joined](bug-367-full-survivor-admits-nobody.md) | mended |
+| 368 | [other wrong headings let a refused file pass for one with one node](bug-368-misplaced-nodes-found-a-rival.md) | mended |
+| 369 | [an AS-path expression of 400 characters took every node past its budget](bug-369-nested-expression.md) | mended |
+| 370 | [a node with its first file founded a rival beside a cluster of another protocol](bug-370-other-release-founds-a-rival.md) | mended |
+| 371 | [a graceful restart wipes the timer of an unfinished refresh, and routes that were not sent again outlive their 360 s](bug-371-restart-prolongs-a-refresh.md) | mended |
+| 372 | [after a return to the earlier release, `Missing` advised a configuration that was 22 changes behind](bug-372-way-back-calls-old-disk-missing.md) | mended |
+| 373 | if export rules change during a slow client's first table, its End-of-RIB can come before routes that the new rules allow. | **open** |
+| 374 | [one peer's refresh markers made the shards' work quadratic](bug-374-many-epochs-slow-the-shards.md) | mended |
+| 375 | [one disk that the others disbelieve keeps them from forming the cluster](bug-375-disbelieved-disk-keeps-all-down.md) | **open** |
+| 376 | [after a restart amid thousands of events, one node can lack an old one that another has](bug-376-copy-of-events-breaks-off.md) | **open** |
 
 [Doubts that were tried](doubts.md) have a page of their own.
