@@ -18,5 +18,5 @@ A client that stays overdue through several changes, each in another pass, can b
 
 **What is left.** A closing pass is not taken in parts while the quarantine withholds a route from that client, or while over 1 MiB of its withdrawals are deferred.
 
-**What an attack found, and is open.** If the rules change between two parts, End-of-RIB can come before some flapping routes that only the new rules allow (`end_of_rib_follows_old_rules`, which is expected to fail). That came with this fix.
+**What an attack found** is [bug 373](bug-373-end-of-rib-follows-old-rules.md). If the rules change between two parts, End-of-RIB can come before some flapping routes that only the new rules allow (`end_of_rib_follows_old_rules`, which is expected to fail). That came with this fix.
 They follow in later passes. To begin again at the first one or two changes would mend that for those, and delay End-of-RIB by as many closing passes. It has not been tried.

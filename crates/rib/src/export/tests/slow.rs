@@ -668,3 +668,23 @@ fn a_lull_ends_a_closing_pass_inside_a_crowded_shard() {
     peer.drain(&mut node, &log);
     assert_eq!(peer.repeats, 0);
 }
+
+#[test]
+#[should_panic = "bug 373"]
+fn end_of_rib_follows_every_route_that_the_present_rules_allow() {
+    let (mut log, mut node) = load(Log::of_one_table(), 20);
+    let (mut peer, mut closing) = (Peer::new(0, Rule::Odd).with_only_ipv4(), 0);
+    for version in (100..10_000).step_by(20) {
+        peer.cursor.hasten();
+        pull_one_chunk(&mut peer, &mut node, &log);
+        if !peer.markers.is_empty() {
+            assert!(closing >= 3);
+            return assert_eq!(peer.held.len(), PREFIXES, "bug 373");
+        }
+        change_all(&mut log, &mut node, version);
+        closing += usize::from(peer.is_in_closing_pass());
+        if closing == 3 {
+            peer.set_rule(Rule::All);
+        }
+    }
+}
