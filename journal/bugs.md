@@ -378,7 +378,7 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 370 | [a node with its first file founded a rival beside a cluster of another protocol](bug-370-other-release-founds-a-rival.md) | mended |
 | 371 | [a graceful restart wipes the timer of an unfinished refresh, and routes that were not sent again outlive their 360 s](bug-371-restart-prolongs-a-refresh.md) | mended |
 | 372 | [after a return to the earlier release, `Missing` advised a configuration that was 22 changes behind](bug-372-way-back-calls-old-disk-missing.md) | mended |
-| 373 | if export rules change during a slow client's first table, its End-of-RIB can come before routes that the new rules allow. | **open** |
+| 373 | [a slow client's End-of-RIB can lack routes that new export rules allow](bug-373-end-of-rib-follows-old-rules.md) | **open** |
 | 374 | [one peer's refresh markers made the shards' work quadratic](bug-374-many-epochs-slow-the-shards.md) | mended |
 | 375 | [one disk that the others disbelieve keeps them from forming the cluster](bug-375-disbelieved-disk-keeps-all-down.md) | **open** |
 | 376 | [after a restart amid thousands of events, one node can lack an old one that another has](bug-376-copy-of-events-breaks-off.md) | **open** |

@@ -172,3 +172,26 @@ What an operator or a peer notices besides:
 | a piece of the Loc-RIB | one index less (299) |
 | questions between nodes | one for kept records (213) |
 | the API's JSON | `underway` and `no_wait` (225); `if_version` for a confirmation, and `removal` (215); kept records in the summary (213); `dropped_attributes` (271) |
+
+## From `2cdeaccb` on: the API, forecasts, the detector, memory and policy
+
+The referee's two phases of mass reconnects ran on 16 nodes and 24 cores of an idle machine, in turns, three times each. The phases before them were left out.
+`2cdeaccb` had taken 38.5 and 48.5 s in one run of the whole workload ([bug 344](bug-344-reconnects-take-a-pass-each.md)). `kestrel` and `kestrel-kill` were not timed again.
+
+| median (range), s | `c5913ee` | `535e1423` |
+| --- | --- | --- |
+| 394 peers reconnect | 12.6 (12.6 to 14.9) | 11.8 (11.7 to 12.5) |
+| all 1,260 do | 15.6 (14.2 to 18.5) | 12.6 (12.5 to 16.7) |
+
+What an operator or a peer notices:
+
+- Every request of the API takes a round trip to the majority (261), and those for events and peers wait up to 0.2 s for a silent node (267).
+- More drains and SIGTERMs wait or are refused, above all on nodes that are nearly full (255 to 258, 323).
+- A configuration with many terms can be refused until the budget is raised, also by `rollback` (275, 277), and so are a few more expressions (334, 365).
+- A peer that has been sent a Cease keeps its connection for up to 10 minutes while it reads (298). A refresh begins up to 60 ms later (332).
+- Under bursts, a slow client's refresh can take twice as long (340). First tables wait on a node whose output has overdrawn it (289).
+- A node that has crashed gets its work back 0.3 s later (326). While a last copy is out of service, withdrawals wait for up to 20 s (279).
+- Attributes 23 and 40 go to eBGP peers only if the group allows them (354).
+
+**Version 8 of the protocol links with no earlier one, so a running cluster cannot be upgraded to it.** The log's commands, the heartbeats, the feed, the sessions' journals and cursors, the pieces of a Loc-RIB and the questions between nodes have all changed.
+The format on disk is the same. The history in it has a key more (351), and a lineage can have an entry more (372), which earlier releases pass over.

@@ -260,3 +260,20 @@ New leads, which were only read or seen once:
 
 At `fdf569ef` an independent tester ran `history.py` on 32 fresh seeds, with no failure, and saw each of its checks fail when spoilt. A checker with packet capture passed 17 runs of 19, and the two others had repeats in a change.
 No route was lost, none stepped back, and no session ended. That was on three and five nodes, without floods, losses of power, TCP-MD5 or VPN routes.
+
+## Around the fixes of bugs 255 to 376
+
+The fixes' own files say what is left of them. These remainders have no test yet, and were only read:
+
+- An outage that leaves some peers in reach can still have clients closed (289). A reader that has ended no closing pass for 36 s is still refused at a move (291). A node that started while a feed was away counts it as new (293).
+- Racks on trial count as sound for a drain, and `undrain` and `node add` are not judged by the forecast (256). A hung copy's two minutes begin again with each leader (331).
+- If all `on_link` peers are dead during a fault, a faulty node can keep its work (282). Nobody but its author has tried `steering/near.rs`.
+- A closing connection's haste is not in the journal, so it is forgotten at a takeover. An eviction goes by address, and so might strike a peer's new session for its old connection (298).
+- Going from five nodes to two may be confirmed by the leavers' disks alone. A data folder that is mounted after the start may be overwritten unchecked.
+- `follow_release` may join spans across gaps. `settle.rs` announces only one new path id before it withdraws the old ones.
+
+Seen once, and not explained:
+
+- `MODE=once damped_last_copy_times_out` ended 2 of 20 sessions. They probably had no copy in the majority, but that was not checked.
+- On three nodes at 80%, a feed was closed on its return, after a node had died in its absence. It may not have fitted.
+- `events --follow` showed some peers' events out of order under faults. `show route --from` refused a restarting peer whose routes were in force.
