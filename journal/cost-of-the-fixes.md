@@ -178,7 +178,7 @@ What an operator or a peer notices besides:
 The referee's two phases of mass reconnects ran on 16 nodes and 24 cores of an idle machine, in turns, three times each. The phases before them were left out.
 `2cdeaccb` had taken 38.5 and 48.5 s in one run of the whole workload ([bug 344](bug-344-reconnects-take-a-pass-each.md)). `kestrel` and `kestrel-kill` were not timed again.
 
-| median (range), s | `c5913ee` | `535e1423` |
+| median (range), s | `c5913ee` | `44c006bf` |
 | --- | --- | --- |
 | 394 peers reconnect | 12.6 (12.6 to 14.9) | 11.8 (11.7 to 12.5) |
 | all 1,260 do | 15.6 (14.2 to 18.5) | 12.6 (12.5 to 16.7) |
