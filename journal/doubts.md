@@ -277,3 +277,6 @@ Seen once, and not explained:
 - `MODE=once damped_last_copy_times_out` ended 2 of 20 sessions. They probably had no copy in the majority, but that was not checked.
 - On three nodes at 80%, a feed was closed on its return, after a node had died in its absence. It may not have fitted.
 - `events --follow` showed some peers' events out of order under faults. `show route --from` refused a restarting peer whose routes were in force.
+
+Near the end of these fixes an independent tester ran `history.py` on 43 fresh seeds and three other checkers 17 times, under faults. No session or route was lost, and none stepped back.
+Ten further runs of eleven failed for repeats alone: seven with two changes a second, where prompt clients got a few too (bug 195, not traced), and three for slow ADD-PATH clients, some of whose repeated paths were under a second old. The earlier programs do both.
