@@ -4,7 +4,7 @@
 At 30 Mbit/s one was taken out as silent, in one of about 60 runs with a near joiner.
 
 **Cause.** That node's card had a standing queue of 160 to 190 ms, where a link's credit aims at 25. Links that share a card take each other's queue for distance, and add their own to it.
-`MOST_DETOUR` in `links/credit.rs` allows 200 ms of that. At 50 Mbit/s the queue also reached 170 ms in bursts of one link, which this does not explain.
+`MOST_DETOUR` in `links/credit.rs` allowed 200 ms of that. At 50 Mbit/s the queue also reached 170 ms in bursts of one link, which this does not explain.
 
 **Test.** `a_restart_during_a_lasting_flood_on_narrow_cards_takes_no_other_node_out` was expected to fail, and passes since what a returning node fetches yields ([bug 207](bug-207-restart-on-fallen-cards.md)).
 That is partly luck: on other seeds a healthy node still goes out in 5 runs of 37, where it was 18 of 38. The cause remains, and the last section has the test that still shows it. Neither was run with real processes.
@@ -74,3 +74,16 @@ Each of the last three slows a link whose way has really grown. Using one for ca
 **Both stories passed or failed by luck.** The changes for bugs 210 to 254 shifted all timings, and one of the twelve runs of the restart's story then failed, while all twelve of the other passed.
 Over 96 runs, the restart took a node out in 8 at `c5913ee`, in 7 after those changes, and in 40 with the yielding of bug 207 taken out. So that story now has 96 runs, which include its twelve.
 That none takes a node out is an expected failure again. `it_seldom_does_and_nothing_else_goes_wrong` demands that at most 12 do, and that no other promise breaks, also in those. Two second readers agreed that the old test was wrong; one would allow only 8, which half of all changes of timing would exceed. The other story tries four rates instead of one.
+
+## A detour of at most 100 ms
+
+After the fixes of bugs 255 to 376 the restart took a node out in 13 of the 96 runs, and the test failed. Whether one of them made it likelier, or only shifted the timings, was not found out. The test stays as it was, and links now believe less of a detour:
+
+| `MOST_DETOUR` | runs of 96 in which a node is taken out | the tests of a link that has grown longer |
+| --- | --- | --- |
+| 200 ms, as before | 13 | pass |
+| 150 ms | 11 | pass |
+| **100 ms** | 3 | pass |
+| 50 ms | 1 | two fail |
+
+**The cost.** A link whose round trip grows by well over 100 ms, beyond the shortest that it has had, is slow. That began at 200 ms. It was not measured.

@@ -191,7 +191,7 @@ What an operator or a peer notices:
 - A peer that has been sent a Cease keeps its connection for up to 10 minutes while it reads (298). A refresh begins up to 60 ms later (332).
 - Under bursts, a slow client's refresh can take twice as long (340). First tables wait on a node whose output has overdrawn it (289).
 - A node that has crashed gets its work back 0.3 s later (326). While a last copy is out of service, withdrawals wait for up to 20 s (279).
-- Attributes 23 and 40 go to eBGP peers only if the group allows them (354).
+- Attributes 23 and 40 go to eBGP peers only if the group allows them (354). A link whose round trip grows by well over 100 ms is slow (135).
 
 **Version 8 of the protocol links with no earlier one, so a running cluster cannot be upgraded to it.** The log's commands, the heartbeats, the feed, the sessions' journals and cursors, the pieces of a Loc-RIB and the questions between nodes have all changed.
 The format on disk is the same. The history in it has a key more (351), and a lineage can have an entry more (372), which earlier releases pass over.

@@ -32,7 +32,7 @@ const UNUSED_ROUND_TRIPS: u32 = 14;
 const PERIOD: Duration = Duration::from_millis(400);
 /// But a queue that others keep up looks like distance, and links that believed it would lengthen it
 /// in turn. So the round trip counts as at most this much longer than the shortest ever seen.
-const MOST_DETOUR: Duration = Duration::from_millis(200);
+const MOST_DETOUR: Duration = Duration::from_millis(100);
 
 /// The credit of one link, in one direction.
 pub struct Credit {
