@@ -86,4 +86,6 @@ After the fixes of bugs 255 to 376 the restart took a node out in 13 of the 96 r
 | **100 ms** | 3 | pass |
 | 50 ms | 1 | two fail |
 
-**The cost.** A link whose round trip grows by well over 100 ms, beyond the shortest that it has had, is slow. That began at 200 ms. It was not measured.
+Those figures are for all links. But the log's then took longer to show a fault amid shared loss (`nor_does_it_among_three_nodes` failed at every value from 80 to 130 ms). So the links of the log and the API keep their 200 ms, and only those that peers can flood have 100.
+
+**The cost.** Such a link whose round trip grows by well over 100 ms, beyond the shortest that it has had, is slow. That began at 200 ms. It was not measured.

@@ -48,6 +48,7 @@ pub struct Credit {
     /// The shortest round trips of the last period and of this one, and when this one ends.
     round_trips: Option<([Duration; 2], Instant)>,
     shortest: Duration,
+    most_detour: Duration,
 }
 
 /// How some bytes were sent.
@@ -69,6 +70,7 @@ impl Default for Credit {
             overshot_at: None,
             round_trips: None,
             shortest: Duration::MAX,
+            most_detour: MOST_DETOUR,
         }
     }
 }
@@ -77,6 +79,12 @@ impl Credit {
     /// How much may be in flight.
     pub fn bytes(&self) -> usize {
         self.bytes.min(self.limit_bytes)
+    }
+
+    /// For a link that no peer can flood, and whose few messages must get through loss. It believes a
+    /// detour as long as a timeout of TCP.
+    pub(crate) fn believe_timeouts(&mut self) {
+        self.most_detour = 2 * MOST_DETOUR;
     }
 
     /// Keeps it to `most_bytes`, however fast and far the link is.
@@ -144,7 +152,7 @@ impl Credit {
 
     fn note_round_trip(&mut self, sample: Duration, now: Instant) {
         self.shortest = self.shortest.min(sample);
-        let sample = sample.min(self.shortest + MOST_DETOUR);
+        let sample = sample.min(self.shortest + self.most_detour);
         let (shortest, ends) = self.round_trips.get_or_insert(([sample; 2], now + PERIOD));
         if now >= *ends {
             (*shortest, *ends) = ([shortest[1], sample], now + PERIOD);

@@ -220,6 +220,7 @@ impl Pipes {
                 }
                 if let Some(sent) = last {
                     pipe.inherited_stall = None;
+                    pipe.credit.believe_timeouts();
                     (pipe.credit).handle_ack(before - pipe.marked_bytes, sent, now);
                 }
             }
