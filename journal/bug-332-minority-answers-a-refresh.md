@@ -1,16 +1,18 @@
-# Bug 332: A minority answers a refresh that was asked for after the cut, with routes that the majority has since been given anew
+# Bug 332: a minority began a table that was asked for after the cut
 
 **Who found it.** A tester of the core.
 
-**How it showed.** Three of seven nodes, with all copies of a client, were cut off. The client then asked for a refresh, and was sent routes that the majority had since replaced (`minority_answers_a_refresh`).
+**How it showed.** Three of seven nodes, with all copies of a client, were cut off. The client then asked for a refresh (`minority_answers_a_refresh`), or connected (`minority_sends_a_first_table`).
+It was sent routes that the majority had since replaced.
 
-**The cause.** Such a minority commits its journals until its lease ends, and a refresh needed nothing else.
+**The cause.** Such a minority commits its journals until its lease ends, and a table needed nothing else.
 
-**The fix.** A request is granted at the end of the next checkpoint, and that one is made to pass through every node in service. Until then it counts as not fed, so a successor parses it again.
+**The fix.** A session that is owed a first table or a refresh asks export for nothing until its node has proven that it is in the majority (`sessions/proofs.rs`). It is the proof with which the API's answers begin,
+and it must have begun after the session was established, asked for the refresh, or came to this owner. The sessions of a group share one proof.
 
-**What is left.** A session that *begins* in the first 1.2 s of a cut, in a slot that has sessions and all its copies in the minority, still gets a first table (`minority_sends_a_first_table`, which is expected to fail). The same wait would mend that,
-but every first table would then depend on the slowest node's feed. That was not done.
+**The test.** `a_first_table_and_a_refresh_wait_for_a_proof_that_began_after_them`, and the two cases. `many_requests_for_a_refresh_make_two_records` no longer looks at checkpoints, as the new test holds that rule.
+The pairs of workers in the tests of memory and of links now answer proofs.
 
-**The test.** `many_requests_for_a_refresh_make_two_records`, which now also asks that nothing is recorded before the checkpoint, and counts the checkpoint's own record.
+**The cost.** A table begins one or two round trips between nodes later, and waits for an election. A client's other changes wait with its refresh. The feed has one message fewer (protocol 9).
 
-**The cost.** A refresh begins up to 60 ms later, and waits while a node is being found dead or is behind with its feed. One more message in the feed (protocol 8).
+**Wrong guesses.** To hold a refresh for a checkpoint through every node's feed. That could not be used for first tables, as each would have waited for the slowest feed. It is gone.

@@ -30,7 +30,7 @@ mod settings;
 mod speed;
 mod timing;
 
-pub use api::{Event, Output, Progress, Request, Setup, Status};
+pub use api::{Event, Output, Progress, ProofId, Request, Setup, Status};
 pub use change::{Change, Refusal, Ticket};
 pub use health::{Fault, LinkStats, PathEvidence, PeerPath, PeerPaths, Role};
 pub use ids::{

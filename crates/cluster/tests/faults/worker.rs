@@ -129,6 +129,7 @@ impl Worker {
                 self.last_decision = index;
                 self.decided += u64::from(proposer == me && self.tenure.is_some());
             }
+            Event::Proved(_) => {}
             Event::Horizon(horizon) => self.horizon = horizon,
             Event::Lease { until } => self.lease = Some(until),
         }

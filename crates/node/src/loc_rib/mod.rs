@@ -98,7 +98,8 @@ impl Applying {
             Event::Decisions { index, .. } if self.unreadable.is_some() => {
                 self.decisions.skip_to(index)
             }
-            Event::Horizon(_) | Event::Lease { .. } if self.unreadable.is_some() => {}
+            Event::Horizon(_) | Event::Lease { .. } | Event::Proved(_)
+                if self.unreadable.is_some() => {}
             Event::Decisions {
                 index,
                 proposer,
@@ -120,6 +121,7 @@ impl Applying {
                 bus.tell_steering(ToSteering::Lease(until));
                 bus.tell_all_groups(|| ToSessions::Lease(until));
             }
+            Event::Proved(id) => bus.tell_group(id.group, ToSessions::Proved(id.asked)),
         }
     }
 

@@ -138,6 +138,9 @@ impl Pair {
                     batch,
                 });
                 is_busy = true;
+            } else if let Request::Prove(id) = request {
+                self.workers[node].handle_event(Event::Proved(id));
+                is_busy = true;
             } else if let Request::Declare {
                 declaration: declared,
                 ..

@@ -12,7 +12,7 @@ use std::time::Duration;
 use ids::{Incarnation, LogIndex, NodeId};
 
 use super::Membership;
-use crate::api::Output;
+use crate::api::{Event, Output, ProofId};
 use crate::change::{Refusal, Ticket};
 use crate::local::Local;
 use crate::message::{Message, ReadIndex};
@@ -34,9 +34,16 @@ pub(super) struct Proofs {
     heard: BTreeMap<NodeId, ((Incarnation, u64), Duration)>,
 }
 
+#[derive(Clone, Copy)]
+pub(super) enum Asker {
+    /// It is refused once there is no hope, or at that time.
+    Caller(Ticket, Duration),
+    /// It has nothing else to do than wait.
+    Worker(ProofId),
+}
+
 struct Proof {
-    ticket: Ticket,
-    expires: Duration,
+    asker: Asker,
     /// The first poll that begins after it was asked for.
     poll: u64,
     /// What that poll has found.
@@ -64,32 +71,36 @@ impl Proofs {
         }
     }
 
-    /// Answers those that `result` has an answer for.
-    fn conclude(
-        &mut self,
-        local: &mut Local,
-        result: impl Fn(&Proof) -> Option<Result<(), Refusal>>,
-    ) {
+    pub(super) fn add(&mut self, asker: Asker) {
+        let (poll, index) = (self.polls + 1, None);
+        self.waiting.push(Proof { asker, poll, index });
+    }
+
+    /// Answers those whose index is `applied`, and refuses the callers whose time ends by `refused_until`.
+    fn conclude(&mut self, local: &mut Local, applied: Option<LogIndex>, refused_until: Duration) {
         self.waiting.retain(|proof| {
-            let ticket = proof.ticket;
-            let done = result(proof).map(|result| Output::Done { ticket, result });
-            done.map(|it| local.output.push_back(it)).is_none()
+            let is_proved = proof.index.is_some() && proof.index <= applied;
+            match proof.asker {
+                Asker::Worker(id) if is_proved => local.emit(Event::Proved(id)),
+                Asker::Caller(ticket, expires) if is_proved || expires <= refused_until => {
+                    let result = is_proved.then_some(()).ok_or(Refusal::NoMajority);
+                    local.output.push_back(Output::Done { ticket, result });
+                }
+                _ => return true,
+            }
+            false
         });
     }
 
     pub(super) fn abandon(mut self, local: &mut Local) {
-        self.conclude(local, |_| Some(Err(Refusal::NoMajority)));
+        self.conclude(local, None, Duration::MAX);
     }
 }
 
 impl Membership {
     pub(crate) fn prove(&mut self, ticket: Ticket, local: &Local) {
-        self.proofs.waiting.push(Proof {
-            ticket,
-            expires: local.clock.uptime() + PROOF_TIMEOUT,
-            poll: self.proofs.polls + 1,
-            index: None,
-        });
+        let expires = local.clock.uptime() + PROOF_TIMEOUT;
+        self.proofs.add(Asker::Caller(ticket, expires));
     }
 
     pub(super) fn answer_poll(
@@ -130,13 +141,11 @@ impl Membership {
         let wait = self.poll_voters(local);
         let (uptime, applied) = (local.clock.uptime(), self.applied());
         let (is_led, is_electing) = (self.is_led(local), self.is_electing(local));
-        self.proofs.conclude(local, |proof| {
-            if is_led && proof.index.is_some_and(|index| index <= applied) {
-                return Some(Ok(()));
-            }
-            let is_hopeless = !is_led && !is_electing || uptime >= proof.expires;
-            is_hopeless.then_some(Err(Refusal::NoMajority))
-        });
+        let refused_until = match is_led || is_electing {
+            true => uptime,
+            false => Duration::MAX,
+        };
+        (self.proofs).conclude(local, is_led.then_some(applied), refused_until);
         wait
     }
 

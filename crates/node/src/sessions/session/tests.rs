@@ -282,12 +282,7 @@ fn many_requests_for_a_refresh_make_two_records() {
     let (now, request) = (Instant::now(), bgp::RefreshKind::Request);
     let mut session = taken_over(request.encode(bgp::Family::Ipv4).repeat(1000), now);
     commit_and_parse(&mut session, now);
-    // None before every node has shown that this one is not cut off.
-    assert!(session.begin_checkpoint());
-    assert_eq!(commit_and_parse(&mut session, now), 0);
-    session.end_checkpoint();
-    // The third is the checkpoint's own.
-    assert_eq!(commit_and_parse(&mut session, now), 2 + 1);
+    assert_eq!(commit_and_parse(&mut session, now), 2);
     assert_eq!(session.replica.refreshed, session.replica.input.end());
 }
 

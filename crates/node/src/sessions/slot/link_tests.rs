@@ -78,6 +78,11 @@ impl Pair {
         for _ in 0..steps {
             self.now += self.step;
             self.a.step(self.now);
+            while let Some(request) = self.a.poll_request() {
+                if let cluster::Request::Prove(id) = request {
+                    self.a.handle_event(Event::Proved(id));
+                }
+            }
             while let Some((_, lane, bytes)) = self.a.poll_message() {
                 assert!(bytes.len() <= LONGEST_MESSAGE_BYTES, "{}", bytes.len());
                 if self.stuck != Some(lane) {
