@@ -14,8 +14,8 @@ pub(super) struct Protocol {
 }
 
 pub(super) const PROTOCOL: Protocol = Protocol {
-    version: 8,
-    oldest: 8,
+    version: 9,
+    oldest: 9,
 };
 
 impl Protocol {
