@@ -4,8 +4,10 @@
 
 **How it showed.** Only in that model, in runs with both restarts and lists that overflow. At the end the nodes did not have the same records.
 
-**The cause,** by reading. A copy of over 1,024 records takes several reports. If the sender dies between them, with the only copy of a record for which it had dropped an older one, the receiver never gets that older one, though a third node may keep it.
+**The cause.** A copy of over 1,024 records takes several reports. If the sender died between them, with the only copy of a record for which it had dropped an older one, the receiver never got that older one, though a third node kept it.
 
-**The fix.** None has been tried. A node could take a copy in only once it is whole.
+**The fix.** A copy is taken in only once it is whole, and all its reports must come from one process. A node makes one long copy at a time, so it holds no more than that.
 
-**The test** is `also_if_both_happen`, which is expected to fail. The model that must pass now has restarts and overflow in separate runs.
+**The test.** `a_copy_that_breaks_off_hides_nothing_that_a_third_node_has`. The model `all_nodes_come_to_have_the_same_however_reports_travel` has restarts and overflow in the same runs again, with twice the seeds and the one that failed.
+
+**The cost.** A long copy fetches its first report twice, and may wait 3 s for others. A report names its sender (protocol 9).

@@ -2,6 +2,7 @@
 //!
 //! Each event has one author, and is never changed. Nodes copy what they lack from each other, and
 //! keep the newest of each kind. So the order of arrival does not matter, and all come to have the same.
+//! That holds only for whole copies: a record may be missing from one part because of a newer one in another.
 //!
 //! Events are ordered by a clock of their own, which each node puts forward to any other's that it
 //! hears of. Unlike an age, its reading is not spoiled by a message that has waited in a socket.
@@ -25,6 +26,8 @@ const SESSION_EVENTS: usize = 8192;
 const PEERS: usize = 8192;
 const MOMENT: Duration = Duration::from_nanos(1);
 const RECORDS_PER_REPORT: usize = 1024;
+/// Twice what a node keeps. A copy gets so long only if its sender's events come faster than it is made.
+const RECORDS_PER_COPY: usize = 2 * (CLUSTER_EVENTS + SESSION_EVENTS + 2 * PEERS);
 
 /// The number of the newest record of each author. Whoever has that has all earlier ones that are still kept.
 pub(super) type Versions = BTreeMap<u64, u64>;
@@ -70,11 +73,28 @@ enum Body {
 /// The records that another node lacks, or the first of them.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Report {
+    /// The sender, as an author.
+    sender: u64,
     clock: Duration,
     records: Vec<Arc<Record>>,
     /// All that the sender has.
-    pub(super) versions: Versions,
-    pub(super) is_last: bool,
+    versions: Versions,
+    is_last: bool,
+}
+
+/// The reports of one process so far, none of which has been taken in.
+pub(super) struct Transfer {
+    sender: Option<u64>,
+    /// What to ask with for the next.
+    pub(super) has: Versions,
+    records: Vec<Arc<Record>>,
+}
+
+pub(super) enum Progress {
+    /// The log has all that the sender had, which were these.
+    Whole(Versions),
+    Partial(Transfer),
+    Broken,
 }
 
 /// One record for each of the keys that had one last.
@@ -106,13 +126,6 @@ impl Record {
 
     fn is_beyond(&self, versions: &Versions) -> bool {
         versions.get(&self.stamp.author) < Some(&self.stamp.number)
-    }
-}
-
-impl Report {
-    /// Adds its records to `versions`, in order to ask for the next.
-    pub(super) fn count_in(&self, versions: &mut Versions) {
-        self.records.iter().for_each(|it| count_in(versions, it));
     }
 }
 
@@ -167,11 +180,30 @@ impl EventLog {
         self.add(Arc::new(Record { stamp, body }));
     }
 
-    pub(super) fn merge(&mut self, report: Report) {
+    pub(super) fn begin_transfer(&self) -> Transfer {
+        Transfer {
+            sender: None,
+            has: self.versions().clone(),
+            records: Vec::new(),
+        }
+    }
+
+    /// Takes the answer to what `transfer` has asked.
+    pub(super) fn receive(&mut self, mut transfer: Transfer, report: Report) -> Progress {
         let now = Instant::now();
         self.clock = (self.clock_at(now).max(report.clock), now);
-        report.records.into_iter().for_each(|it| self.add(it));
+        let has_restarted = *transfer.sender.get_or_insert(report.sender) != report.sender;
+        if has_restarted || transfer.records.len() > RECORDS_PER_COPY {
+            return Progress::Broken;
+        }
+        (report.records.iter()).for_each(|it| count_in(&mut transfer.has, it));
+        transfer.records.extend(report.records);
+        if !report.is_last {
+            return Progress::Partial(transfer);
+        }
+        transfer.records.into_iter().for_each(|it| self.add(it));
         self.trim();
+        Progress::Whole(report.versions)
     }
 
     fn add(&mut self, record: Arc<Record>) {
@@ -238,6 +270,7 @@ impl EventLog {
         lacking.sort_unstable_by_key(|it| (it.stamp.author, it.stamp.number));
         lacking.dedup_by_key(|it| it.stamp);
         Report {
+            sender: self.author,
             clock: self.clock_at(Instant::now()),
             is_last: lacking.len() <= RECORDS_PER_REPORT,
             records: Vec::from_iter(lacking.into_iter().take(RECORDS_PER_REPORT).cloned()),
@@ -313,6 +346,8 @@ mod tests {
 
     use super::*;
 
+    const SEEDS: u64 = 24;
+
     fn peer(number: u32) -> IpAddr {
         IpAddr::V4(number.into())
     }
@@ -334,6 +369,15 @@ mod tests {
         log.write(peers.into_iter().map(event));
     }
 
+    fn copy(to: &mut EventLog, from: &EventLog) {
+        let mut progress = Progress::Partial(to.begin_transfer());
+        while let Progress::Partial(transfer) = progress {
+            let report = from.report(&transfer.has);
+            progress = to.receive(transfer, report);
+        }
+        assert!(matches!(progress, Progress::Whole(_)));
+    }
+
     fn texts(log: &EventLog) -> Vec<String> {
         let events = log.read(&mut 0, usize::MAX).into_iter();
         Vec::from_iter(events.map(|it| it.text))
@@ -348,13 +392,14 @@ mod tests {
             write(&mut old, [None], "n1 is down");
             write(&mut old, [Some(peer(1))], "first");
             advance(Duration::from_millis(100)).await;
-            let reports = [(); 2].map(|()| old.report(&Versions::new()));
-            reports.into_iter().for_each(|it| restarted.merge(it));
+            for transfer in [(); 2].map(|()| restarted.begin_transfer()) {
+                restarted.receive(transfer, old.report(&Versions::new()));
+            }
             write(&mut restarted, [Some(peer(1))], "second");
-            old.merge(restarted.report(old.versions()));
+            copy(&mut old, &restarted);
             advance(Duration::from_millis(100)).await;
             write(&mut old, [None], "n1 is up");
-            restarted.merge(old.report(restarted.versions()));
+            copy(&mut restarted, &old);
             for log in [&old, &restarted] {
                 assert_eq!(texts(log), ["n1 is down", "first", "second", "n1 is up"]);
                 assert_eq!(log.last_error(peer(1)).as_deref(), Some("second"));
@@ -365,21 +410,37 @@ mod tests {
         }
     }
 
-    /// Reports are lost, late and out of order, and either nodes restart or every list overflows.
+    /// The sender has dropped an old error for a newer one, which is in the part that never comes.
+    #[tokio::test(start_paused = true)]
+    async fn a_copy_that_breaks_off_hides_nothing_that_a_third_node_has() {
+        for is_answered_by_successor in [false, true] {
+            let start = |author| EventLog {
+                author,
+                ..EventLog::default()
+            };
+            let (mut third, mut sender, mut receiver) = (start(1), start(2), start(3));
+            write(&mut third, [Some(peer(0))], "old");
+            for _ in 0..=SESSION_EVENTS / RECORDS_PER_REPORT {
+                advance(Duration::from_millis(1)).await;
+                write(&mut third, [Some(peer(1)); RECORDS_PER_REPORT], "flap");
+            }
+            copy(&mut sender, &third);
+            write(&mut sender, [Some(peer(0))], "new");
+            let first = sender.report(receiver.versions());
+            let progress = receiver.receive(receiver.begin_transfer(), first);
+            if let (Progress::Partial(transfer), true) = (progress, is_answered_by_successor) {
+                let next = start(4).report(&transfer.has);
+                receiver.receive(transfer, next);
+            }
+            copy(&mut receiver, &third);
+            assert_eq!(receiver.last_error(peer(0)).as_deref(), Some("old"));
+        }
+    }
+
+    /// Reports are lost, late and out of order, nodes restart, and every list overflows.
     #[tokio::test(start_paused = true)]
     async fn all_nodes_come_to_have_the_same_however_reports_travel() {
-        exchange_reports(0..12, false).await;
-    }
-
-    /// A known issue: see journal/bug-376-copy-of-events-breaks-off.md.
-    #[tokio::test(start_paused = true)]
-    #[should_panic = "bug 376"]
-    async fn also_if_both_happen() {
-        exchange_reports(156..157, true).await;
-    }
-
-    async fn exchange_reports(seeds: impl Iterator<Item = u64>, has_both: bool) {
-        for seed in seeds {
+        for seed in (0..SEEDS).chain([156]) {
             let mut rng = StdRng::seed_from_u64(seed);
             let start = |rng: &mut StdRng| EventLog {
                 author: rng.random(),
@@ -390,43 +451,49 @@ mod tests {
                 ..EventLog::default()
             };
             let mut logs = [(); 3].map(|()| start(&mut rng));
-            let mut on_the_way: Vec<(usize, Report)> = Vec::new();
+            let mut on_the_way: Vec<(usize, usize, Transfer, Report)> = Vec::new();
             let burst = [3, 1500][usize::from(seed % 4 == 0)];
             for step in 0..150 {
                 advance(Duration::from_millis(rng.random_range(0..50))).await;
                 let [here, there] = [(); 2].map(|()| rng.random_range(0..logs.len()));
                 match rng.random_range(0..40) {
-                    0 if burst > 3 && !has_both => {}
                     0 => {
                         logs[here] = start(&mut rng);
-                        on_the_way.retain(|&(to, _)| to != here);
+                        on_the_way.retain(|&(to, ..)| to != here);
                     }
                     1..8 => write(&mut logs[here], [None; 9], &step.to_string()),
                     8..16 => {
                         let peers = (0..burst).map(|_| Some(peer(rng.random_range(0..burst * 9))));
                         write(&mut logs[here], peers, &step.to_string());
                     }
-                    16..30 => on_the_way.push((here, logs[there].report(logs[here].versions()))),
+                    16..30 => {
+                        let transfer = logs[here].begin_transfer();
+                        let report = logs[there].report(&transfer.has);
+                        on_the_way.push((here, there, transfer, report));
+                    }
                     _ if on_the_way.is_empty() => {}
                     _ => {
-                        let (to, report) =
+                        let (to, from, transfer, report) =
                             on_the_way.swap_remove(rng.random_range(0..on_the_way.len()));
-                        logs[to].merge(report);
+                        let mut progress = logs[to].receive(transfer, report);
+                        // Most parts follow at once, or hardly any long copy would end.
+                        while let Progress::Partial(transfer) = progress {
+                            let report = logs[from].report(&transfer.has);
+                            if transfer.records.len() / RECORDS_PER_REPORT % 8 == step % 16 {
+                                on_the_way.push((to, from, transfer, report));
+                                break;
+                            }
+                            progress = logs[to].receive(transfer, report);
+                        }
                     }
                 }
             }
             for (here, there) in [(0, 1), (0, 2), (1, 0), (2, 0)] {
-                let (mut has, mut is_last) = (logs[here].versions().clone(), false);
-                while !is_last {
-                    let report = logs[there].report(&has);
-                    report.count_in(&mut has);
-                    is_last = report.is_last;
-                    logs[here].merge(report);
-                }
+                let [to, from] = logs.get_disjoint_mut([here, there]).unwrap();
+                copy(to, from);
             }
             let all = |log: &EventLog| Vec::from_iter(log.records().map(|it| it.stamp));
             let is_same = logs.iter().all(|it| all(it) == all(&logs[0]));
-            assert!(is_same || !has_both, "bug 376: {seed}");
             assert!(is_same, "{seed}");
         }
     }

@@ -16,7 +16,7 @@ use futures_util::{StreamExt, future::join_all, stream};
 use node::observe::{Effect, RecentEvents, SlotLife};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::event_log::{EventLog, Report, Versions};
+use super::event_log::{EventLog, Progress, Report, Transfer, Versions};
 use super::facts::Facts;
 use super::model::{Event, EventQuery};
 use super::questions::{DEAD_NODE_TIMEOUT, Question};
@@ -27,6 +27,8 @@ use super::{Api, Failure, POLL_INTERVAL, lock, unix_time};
 const RECENT: usize = 100;
 /// Nodes that agree compare their events so often all the same, lest their clocks drift apart.
 const COMPARE_INTERVAL: Duration = Duration::from_secs(10);
+/// How long a long copy waits for those before it, one of which may be from a node that has died.
+const LONG_COPY_TIMEOUT: Duration = DEAD_NODE_TIMEOUT.saturating_mul(3);
 
 #[derive(Default)]
 pub(super) struct Events {
@@ -34,6 +36,8 @@ pub(super) struct Events {
     /// The last event that was taken from each thread.
     taken: BTreeMap<usize, u64>,
     others: BTreeMap<NodeId, Other>,
+    /// Held for a copy of several reports. They are kept until the last, so there is room for one such.
+    long_copy: Arc<tokio::sync::Mutex<()>>,
 }
 
 #[derive(Default)]
@@ -208,33 +212,48 @@ impl Api {
     }
 
     /// Copies all that `node` has, if it begins to answer within `patience`.
-    async fn copy_events(&self, node: NodeId, is_urgent: bool, mut patience: Duration) -> Copied {
-        let (mut has, mut copied) = (Versions::new(), Copied::Nothing);
-        loop {
-            for (&author, &number) in lock(&self.events).log.versions() {
-                has.entry(author)
-                    .and_modify(|it| *it = number.max(*it))
-                    .or_insert(number);
-            }
-            let question = Question::Events {
-                from: self.me(),
-                has: has.clone(),
-                is_urgent,
-            };
-            let answer = timeout(patience, self.try_to_ask::<Report>(node, question));
-            let Ok(Some(report)) = answer.await else {
-                return copied;
-            };
-            report.count_in(&mut has);
-            let had = (report.is_last).then(|| (report.versions.clone(), Instant::now()));
-            let Events { log, others, .. } = &mut *lock(&self.events);
-            log.merge(report);
-            if had.is_some() {
-                others.entry(node).or_default().had = had;
-                return Copied::All;
-            }
-            (copied, patience) = (Copied::Part, DEAD_NODE_TIMEOUT);
+    async fn copy_events(&self, node: NodeId, is_urgent: bool, patience: Duration) -> Copied {
+        let begin = || lock(&self.events).log.begin_transfer();
+        match self.fetch_report(node, begin(), is_urgent, patience).await {
+            None | Some(Progress::Broken) => return Copied::Nothing,
+            Some(Progress::Whole(_)) => return Copied::All,
+            Some(Progress::Partial(_)) => {}
         }
+        let turn = lock(&self.events).long_copy.clone();
+        let Ok(_turn) = timeout(LONG_COPY_TIMEOUT, turn.lock()).await else {
+            return Copied::Part;
+        };
+        // The copy before this one may have brought most of it.
+        let mut transfer = begin();
+        loop {
+            match (self.fetch_report(node, transfer, is_urgent, DEAD_NODE_TIMEOUT)).await {
+                None | Some(Progress::Broken) => return Copied::Part,
+                Some(Progress::Whole(_)) => return Copied::All,
+                Some(Progress::Partial(rest)) => transfer = rest,
+            }
+        }
+    }
+
+    async fn fetch_report(
+        &self,
+        node: NodeId,
+        transfer: Transfer,
+        is_urgent: bool,
+        patience: Duration,
+    ) -> Option<Progress> {
+        let question = Question::Events {
+            from: self.me(),
+            has: transfer.has.clone(),
+            is_urgent,
+        };
+        let answer = timeout(patience, self.try_to_ask::<Report>(node, question));
+        let report = answer.await.ok()??;
+        let Events { log, others, .. } = &mut *lock(&self.events);
+        let progress = log.receive(transfer, report);
+        if let Progress::Whole(had) = &progress {
+            others.entry(node).or_default().had = Some((had.clone(), Instant::now()));
+        }
+        Some(progress)
     }
 
     /// Fetches all that has happened until now, but for the last moments of a node that does not answer.
