@@ -31,12 +31,6 @@ const AS_TRANS: u32 = 23456;
 
 pub(crate) type Checked<T> = Result<T, Mistake>;
 
-/// Where the passwords stand in the text.
-pub(crate) fn secrets(file: &File) -> Vec<std::ops::Range<usize>> {
-    let passwords = file.group.values().flat_map(|group| &group.password);
-    Vec::from_iter(passwords.chain(&file.steering.password).map(At::span))
-}
-
 /// `most_bytes` is what its policies may take once compiled.
 pub(crate) fn config(file: &File, text: &str, age: Age, most_bytes: usize) -> Checked<Config> {
     let router = router(&file.router)?;
@@ -70,7 +64,6 @@ pub(crate) fn config(file: &File, text: &str, age: Age, most_bytes: usize) -> Ch
         router,
         footprint: Footprint::of_text(text).with(file, compiler.bytes),
         text: text.to_owned(),
-        secrets: secrets(file),
     })
 }
 

@@ -1,12 +1,13 @@
 //! Text that must never be shown.
 
 use std::borrow::Cow;
-use std::ops::Range;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use schemars::{JsonSchema, Schema, SchemaGenerator};
 use serde::{Deserialize, Deserializer, de::Error};
+use toml_parser::Source;
+use toml_parser::lexer::TokenKind;
 
 /// What stands in for a secret wherever one would be shown.
 pub(crate) const HIDDEN: &str = "<hidden>";
@@ -56,21 +57,70 @@ pub(crate) fn read(path: &Path) -> Result<String, Box<dyn std::error::Error>> {
     Ok(toml::Value::from(text.lines().next().unwrap_or_default()).to_string())
 }
 
-/// Replaces the strings at `places`, and whatever a comment gives as a password.
-pub(crate) fn hide(text: &str, places: &[Range<usize>]) -> String {
-    let mut places = places.to_vec();
-    places.sort_by_key(|place| std::cmp::Reverse(place.start));
-    let mut text = text.to_owned();
-    for place in places {
-        text.replace_range(place, &format!("\"{HIDDEN}\""));
+/// The beginning of a valid `text` as it may be shown, and how much of the text that stands for: `bytes`
+/// or a little more. The rest can be given to it in turn. It goes by tokens, which takes no memory.
+pub fn public_part(text: &str, bytes: usize) -> (String, usize) {
+    let (mut shown, mut taken, mut is_secret) = (String::new(), 0, false);
+    for token in Source::new(text).lex() {
+        if taken >= bytes && !is_secret {
+            break;
+        }
+        let word = &text[std::mem::replace(&mut taken, token.span().end())..taken];
+        match token.kind() {
+            TokenKind::Comment => shown += &public_comment(word),
+            TokenKind::Whitespace | TokenKind::Equals => shown += word,
+            _ if is_secret && word.starts_with(['"', '\'']) => {
+                shown += &format!("\"{HIDDEN}\"");
+                is_secret = false;
+            }
+            _ => {
+                shown += word;
+                is_secret = is_password_key(word);
+            }
+        }
     }
-    let hide_in_comment = |line: &str| {
-        let comment = line.find('#')?;
-        let (before, after) = line[comment..].split_once("password")?;
-        let assigned = after.trim_start().starts_with('=');
-        assigned.then(|| format!("{}{before}password = \"{HIDDEN}\"", &line[..comment]))
+    (shown, taken)
+}
+
+/// A key may be quoted, and then have escapes.
+fn is_password_key(word: &str) -> bool {
+    const LONGEST_SPELLING: usize = 2 + "password".len() * r"\U00000000".len();
+    let is_escaped = || word.len() <= LONGEST_SPELLING && word.contains('\\');
+    let unescaped = || word.parse::<toml::Value>().ok();
+    word.trim_matches(['"', '\'']) == "password"
+        || is_escaped() && unescaped() == Some("password".into())
+}
+
+fn public_comment(comment: &str) -> Cow<'_, str> {
+    let is_assigned = |&(at, key): &(usize, &str)| {
+        let after = comment[at + key.len()..].trim_start_matches(['"', '\'']);
+        after.trim_start().starts_with('=')
     };
-    text.lines()
-        .map(|line| hide_in_comment(line).unwrap_or_else(|| line.to_owned()) + "\n")
-        .collect()
+    match comment.match_indices("password").find(is_assigned) {
+        Some((at, _)) => format!("{}password = \"{HIDDEN}\"", &comment[..at]).into(),
+        None => comment.into(),
+    }
+}
+
+#[test]
+fn a_password_is_hidden_however_it_is_written_and_wherever_a_part_ends() {
+    for written in [
+        "password='hunter2'",
+        "group.a.'password' \t = \"hunter2\" # password = 'hunter1'",
+        r#"a = { "pass\u0077ord" = "hunter2", b = 'password' }"#,
+        "password = \'\'\'\nhunter2\n\'\'\'\r\npassword = \"#hunter2\"",
+        "# The old password: \"password\" = 'hunter1'",
+    ] {
+        let text = format!("\u{feff}a = 'é'\n{written}\n[group.password]\nrole = 'client'\n");
+        let whole = public_part(&text, usize::MAX).0;
+        assert!(!whole.contains("hunter") && whole.ends_with("'client'\n"));
+        for bytes in 1..text.len() {
+            let (mut shown, mut rest) = (String::new(), &*text);
+            while !rest.is_empty() {
+                let (part, taken) = public_part(rest, bytes);
+                (shown, rest) = (shown + &part, &rest[taken..]);
+            }
+            assert_eq!(shown, whole);
+        }
+    }
 }

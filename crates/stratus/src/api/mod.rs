@@ -28,6 +28,7 @@ mod reading;
 mod routes;
 mod server;
 mod settings;
+mod showing;
 pub(crate) mod socket;
 #[cfg(test)]
 mod tests;
@@ -70,8 +71,6 @@ struct Api {
     /// Held while a shard is read, so that many listings cost a worker no more than one does.
     listing: Arc<tokio::sync::Mutex<()>>,
     reading: Arc<reading::Reading>,
-    /// Held while an earlier version is parsed for a reader.
-    showing: Arc<tokio::sync::Mutex<()>>,
 }
 
 /// The cluster, as a node that is in touch with a majority sees it.
@@ -133,7 +132,6 @@ impl Api {
             events: Arc::default(),
             listing: Arc::default(),
             reading: Arc::default(),
-            showing: Arc::default(),
         }
     }
 

@@ -16,7 +16,7 @@ use serde_json::{Value, json};
 use super::model::*;
 use super::{
     Api, Failure, cluster, events, last_resort, metrics, mrt, peers, quarantine, reach, routes,
-    settings,
+    settings, showing,
 };
 
 const JSON: &str = "application/json";
@@ -82,7 +82,7 @@ fn operations() -> Vec<Operation> {
             .query::<ExplainQuery>().gives::<Explanation>(),
         op("get /v1/mrt", "All paths as MRT TABLE_DUMP_V2", mrt::dump)
             .reply::<String>("application/octet-stream").in_chunks(),
-        op("get /v1/config", "The configuration, without passwords", settings::show)
+        op("get /v1/config", "The configuration, without passwords", showing::show)
             .query::<ConfigQuery>().gives::<ConfigText>(),
         op("post /v1/config", "Compare, apply or roll back", reach::propose)
             .query::<NoWait>().takes::<Proposal>().gives::<Outcome>(),

@@ -205,19 +205,6 @@ async fn a_restarted_node_learns_how_old_the_decisions_are() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn earlier_versions_are_parsed_for_one_reader_at_a_time_while_others_are_answered() {
-    let mut bench = with_routes(1).await;
-    let turn = bench.api(0).showing.clone().lock_owned().await;
-    let query = Query(from_value(json!({"version": 1})).unwrap());
-    let shown = tokio::spawn(settings::show(bench.api(0), query));
-    bench.run(5).await;
-    get(&mut bench, 0, "/v1/config").await;
-    assert!(!shown.is_finished());
-    drop(turn);
-    assert_eq!(bench.serve(shown).await.unwrap().unwrap().text, file(1));
-}
-
-#[tokio::test(start_paused = true)]
 async fn a_node_that_another_stops_lives_until_its_own_stop_is_answered() {
     let mut bench = Bench::running(3).await;
     let (api, handle) = (bench.api(0), bench.api(0).handle.clone());

@@ -1,5 +1,6 @@
 //! No command has a node read a configuration that it has no room for, or two large ones at once.
 
+use futures_util::StreamExt;
 use futures_util::future::{join, join_all};
 
 use super::*;
@@ -74,4 +75,37 @@ async fn a_node_holds_one_large_change_for_the_log_at_a_time() {
     bench.run(11).await;
     assert!(bench.serve(api.prepare(other)).await.unwrap().is_none());
     assert!(config::Config::known(&one).is_none());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reader_of_any_version_holds_one_small_piece_and_no_configuration() {
+    let mut bench = Bench::running(3).await;
+    let group = "[group.g]\nrole = 'client'\npassword = 'hunter2'\n";
+    let long = file(3) + &terms("large_community = ['1:2:N']", 1000) + group;
+    assert!(bench.serve(apply(bench.api(0), &long, None)).await.is_ok());
+    let begin = async |bench: &mut Bench| {
+        let query = Query(from_value(json!({"version": 2})).unwrap());
+        let answer = super::super::showing::show(bench.api(0), query);
+        let body = bench.serve(answer).await.unwrap().into_body();
+        let mut pieces = body.into_data_stream();
+        (pieces.next().await.unwrap().unwrap().to_vec(), pieces)
+    };
+    let (current, (_, stalled)) = (begin(&mut bench).await, begin(&mut bench).await);
+    let short = |n| format!("{}# {n}\n", file(3));
+    assert!(bench.serve(apply(bench.api(0), &short(0), None)).await.is_ok());
+    bench.run(30).await;
+    let earlier = begin(&mut bench).await;
+    assert!(config::Config::known(&long).is_none());
+    for (mut all, mut pieces) in [current, earlier] {
+        while let Some(piece) = bench.serve(pieces.next()).await {
+            assert!(piece.as_ref().unwrap().len() <= 16 << 10);
+            all.extend(piece.unwrap());
+        }
+        let shown: super::super::model::ConfigText = serde_json::from_slice(&all).unwrap();
+        assert!(shown.text == long.replace("'hunter2'", "\"<hidden>\""));
+    }
+    for n in 1..=21 {
+        assert!(bench.serve(apply(bench.api(0), &short(n), None)).await.is_ok());
+    }
+    assert!(bench.serve(stalled.any(async |it| it.is_err())).await);
 }
