@@ -4,12 +4,14 @@
 
 **How it showed.** A reader kept asking one node for an earlier version of a 5 MB configuration. `dump mrt` then failed on another node (`reader_shuts_operator_out`).
 
-**The cause.** Each request parsed that version on the one thread that also answers the other nodes, and outside the memory budget.
+**The cause.** Each request parsed that version, to find its passwords, on the one thread that also answers the other nodes, and outside the memory budget.
 
-**The fix.** It is parsed on another thread, for one request at a time, and only if a change of that length would fit the budget.
+**The fix.** A reader needs no room at all. Passwords are found by their tokens, and the answer is made 8 KiB at a time, as it is taken, from the text that the node keeps anyway (`api/showing.rs`).
+That replaces the turns of readers, their check of the budget, and the list of where the passwords stand.
 
-**What is left.** A change can use the same room at the same time, and the finished answers are not counted. With a configuration near the limit, 16 readers and a change took a node to 280 of 256 MiB (`reader_and_change_pass_the_budget`).
+**The test.** `a_reader_of_any_version_holds_one_small_piece_and_no_configuration`, `a_password_is_hidden_however_it_is_written_and_wherever_a_part_ends`, and the cases `reader_shuts_operator_out` and `reader_and_change_pass_the_budget`.
+The first takes the place of a test of the turns, which are gone.
 
-**The test.** `earlier_versions_are_parsed_for_one_reader_at_a_time_while_others_are_answered` shows the turns. Only the case shows the thread.
+**The cost.** The answer has no length in its header, and breaks off if its version leaves the history meanwhile. Line ends are now shown as they were written.
 
-**The cost.** `config show VERSION` waits for the readers before it, 16 at most, and is refused if the nodes have no room to parse it.
+**Wrong guesses.** To parse on another thread, for one reader at a time, if a change of that length would fit. A change could use the same room, and finished answers were not counted: 16 readers and a change took a node to 280 of 256 MiB.

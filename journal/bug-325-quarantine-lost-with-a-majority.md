@@ -7,11 +7,13 @@ n0, which never restarted, says "Nothing is quarantined".
 
 **The cause.** The quarantine is part of a generation's map, and each began with an empty one.
 
-**The fix.** A process that outlives its generation adds its quarantine to the next. A release gives the record a new stamp, and a node that has missed one brings nothing, so no saved release is undone.
+**The fix.** A process that outlives its generation adds its quarantine to the next. The saved record lists the last release of up to 256 peers, and the log leaves out the cases whose release that process has missed.
+`peer release` succeeds only once most disks have it. With full disks the peer is released all the same, and the command fails and says so.
 
-**The test.** `the_quarantine_outlasts_a_generation_if_one_node_does`, `a_node_that_has_missed_a_release_does_not_undo_it`, and the case `quarantine_lost_with_a_majority`.
+**The test.** `the_quarantine_outlasts_a_generation_if_one_node_does`, `a_node_that_has_missed_a_release_does_not_undo_it`, `and_still_brings_the_cases_that_nobody_has_released`,
+`a_release_that_most_disks_lack_is_in_force_but_no_success`, and the cases `quarantine_lost_with_a_majority` and `unsaved_release_is_undone`.
+The last demanded a success with full disks, which nothing can keep: the survivor cannot tell that from no release. It now takes a success that holds, or a failure that says why, and the release must be in force in both.
 
-**The cost.** A save for each release, which nothing waits for.
+**The cost.** A release waits for a save. Protocol 9. A record that has releases is longer, so an earlier release reads it, and keeps a copy before it saves its own.
 
-**What is left.** It is still lost if the only survivors were cut off and have missed a change or a release. The runbook now says so.
-A release that no disk has saved is undone if all who knew of it restart, and a node that was cut off runs on (the case `unsaved_release_is_undone`, expected to fail). It must then be given again.
+**Wrong guesses.** Our first fix had a node that had missed any edit bring nothing, and did not wait for the disks. So it lost the quarantine after a cut, and could undo a release that had been reported as done.

@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """Needs STRATUS_BIN to be a build with the feature `planted`. A route is quarantined, and n0 is cut off. The disks of n1 and n2 are full when the
-operator releases the peer. Both are restarted with room, and the cut heals. The release must hold. CONTROL=1 leaves the disks sound."""
+operator releases the peer. Both are restarted with room, and the cut heals. The release must hold, or the command must have failed and said why.
+CONTROL=1 leaves the disks sound, and the command must then succeed."""
 
 from machines import *
 
@@ -19,7 +20,9 @@ def check(site):
     time.sleep(3)
     blocks = [] if os.environ.get("CONTROL") else [site.path(i, "data/state.new") for i in (1, 2)]
     list(map(os.mkdir, blocks))
-    assert not site.tell(1, "peer", "release", "198.19.0.2")[0]
+    failed, words = site.tell(1, "peer", "release", "198.19.0.2")
+    assert not failed or blocks and "has not saved" in words
+    assert not site.json(1, "show", "quarantine")
     time.sleep(1)
     site.kill(1, 2)
     list(map(os.rmdir, blocks))
@@ -28,7 +31,7 @@ def check(site):
     assert site.settle(1)
     time.sleep(4)
     site.tell(0, "show", "quarantine")
-    return ["the peer is quarantined again, although it has sent nothing since its release"] * bool(site.json(0, "show", "quarantine"))
+    return ["the peer is quarantined again, although it has sent nothing since its release"] * bool(not failed and site.json(0, "show", "quarantine"))
 
 
 on_site(check)

@@ -6,6 +6,7 @@ use guard::Quarantine;
 use ids::NodeId;
 use serde::{Deserialize, Serialize};
 
+use crate::safety::releases::Releases;
 use crate::settings::Settings;
 
 /// What an operator can ask for.
@@ -28,11 +29,14 @@ pub enum Change {
     Undrain(NodeId),
     /// Adds to the quarantine. Only workers ask for this.
     Quarantine(Quarantine),
-    /// Takes a peer and its routes out of the quarantine.
+    /// Takes a peer and its routes out of the quarantine. Done once a majority has that on disk.
     Release(IpAddr),
     /// Drains this process as soon as the others can do without it. Its successor is not drained.
     /// [`Status::drained`](crate::Status::drained) says when to exit. If it is refused, it is to be asked for again.
     Leave,
+    /// Adds the quarantine of an earlier generation, but for what has been released besides these.
+    /// Only members ask for this.
+    Inherit(Quarantine, Releases),
 }
 
 /// Why a change was not made, or not confirmed.
@@ -71,6 +75,12 @@ pub enum Refusal {
          undo it; look for full disks, and then repeat the command"
     )]
     DrainNotSaved,
+    /// The log has released a peer, but too few nodes have saved that.
+    #[error(
+        "the peer is released, but a majority of the nodes has not saved that, so it may be back in \
+         the quarantine if most of them restart; look for full disks"
+    )]
+    ReleaseNotSaved,
 }
 
 /// Matches a [`Change`] with its [`Output::Done`](crate::Output::Done).

@@ -46,6 +46,7 @@ pub use member::Member;
 pub use safety::admission::Admitted;
 pub use safety::disk::{DiskFile, Unreadable};
 pub use safety::refusals::Standing;
+pub use safety::releases::Releases;
 pub use safety::secrets::Challenge;
 pub use safety::state::{Declaration, LazyRedundancy, Redundancy};
 pub use settings::{NodeSettings, Settings};

@@ -75,6 +75,11 @@ impl Quarantine {
         self.cases.is_empty()
     }
 
+    /// Whether another peer would push one out.
+    pub fn is_full(&self) -> bool {
+        self.cases.len() >= MOST_CASES
+    }
+
     /// Each peer's case, in order of address.
     pub fn cases(&self) -> impl Iterator<Item = &Case> {
         self.cases.values()
@@ -136,7 +141,7 @@ impl Quarantine {
             return known.merge(case);
         }
         let oldest = self.cases().min_by_key(|case| case.number);
-        if let Some(oldest) = oldest.filter(|_| self.cases.len() >= MOST_CASES) {
+        if let Some(oldest) = oldest.filter(|_| self.is_full()) {
             self.release(oldest.first.peer);
         }
         let number = self.cases().map(|case| case.number + 1).max();

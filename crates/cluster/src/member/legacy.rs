@@ -1,18 +1,19 @@
 //! The quarantine, on its way from one generation to the next in a process that outlives the first.
 //!
 //! To bring back what has been released would be worse than to lose it, which only lets a contained
-//! bug strike again. So a release edits the record, and a member that has missed any edit brings nothing.
+//! bug strike again. So releases are in the record, and the log leaves out those that a member has missed.
 
 use guard::Quarantine;
 
+use crate::change::Change;
+use crate::safety::releases::Releases;
 use crate::safety::state::State;
-use crate::settings::Stamp;
 use crate::timing::RETRY_AFTER;
 use crate::timing::clock::Moment;
 
 pub(super) struct Legacy {
     generation: u64,
-    stamp: Stamp,
+    seen: Releases,
     quarantine: Quarantine,
     next_try: Moment,
 }
@@ -22,7 +23,7 @@ impl Legacy {
     pub(super) fn of(state: &State) -> Option<Legacy> {
         (!state.map.quarantine.is_empty()).then(|| Legacy {
             generation: state.map.generation,
-            stamp: state.stamp,
+            seen: state.releases.clone(),
             quarantine: Quarantine::clone(&state.map.quarantine),
             next_try: Moment::default(),
         })
@@ -33,17 +34,13 @@ impl Legacy {
         legacy: &mut Option<Legacy>,
         state: Option<&State>,
         now: Moment,
-    ) -> Option<Quarantine> {
-        let state = state?;
-        let (map, rank) = (&state.map, |it: Stamp| (it.generations, it.edits));
-        legacy.take_if(|it| {
-            it.generation == map.generation
-                || rank(it.stamp) < rank(state.founded_on)
-                || map.quarantine.releases() > 0
-                || map.quarantine.covers(&it.quarantine)
-        });
-        let due = legacy.as_mut().filter(|it| now >= it.next_try)?;
+    ) -> Option<Change> {
+        let (state, due) = (state?, legacy.as_mut().filter(|it| now >= it.next_try)?);
         due.next_try = now + RETRY_AFTER;
-        Some(due.quarantine.clone())
+        let (map, left) = (&state.map, state.releases.left_of(due.quarantine.clone(), &due.seen));
+        legacy.take_if(|it| {
+            it.generation == map.generation || map.quarantine.is_full() || map.quarantine.covers(&left)
+        });
+        Some(Change::Inherit(left, legacy.as_ref()?.seen.clone()))
     }
 }

@@ -69,6 +69,7 @@ impl PendingSubmission {
         match (&self.stage, &self.submission.change) {
             (Stage::Saving(..), Change::CheckDisks) => Refusal::CannotSave,
             (Stage::Saving(..), Change::Drain(_) | Change::Undrain(_)) => Refusal::DrainNotSaved,
+            (Stage::Saving(..), Change::Release(_)) => Refusal::ReleaseNotSaved,
             (Stage::Saving(..), _) => Refusal::NotSaved,
             (Stage::Unsent | Stage::Sent, _) => Refusal::NoMajority,
         }
@@ -135,7 +136,7 @@ impl Requests {
     ) {
         let saved_bytes = match &change {
             Change::Configure { settings, .. } => settings.text_bytes(),
-            Change::CheckDisks | Change::Drain(_) | Change::Undrain(_) => {
+            Change::CheckDisks | Change::Drain(_) | Change::Undrain(_) | Change::Release(_) => {
                 local.disk.known().settings.text_bytes()
             }
             _ => 0,
@@ -213,7 +214,7 @@ impl Requests {
         };
         let saves = matches!(
             first.submission.change,
-            Change::Configure { .. } | Change::CheckDisks | Change::Drain(_) | Change::Undrain(_)
+            Change::Configure { .. } | Change::CheckDisks | Change::Drain(_) | Change::Undrain(_) | Change::Release(_)
         );
         if result.is_ok() && saves {
             first.stage = Stage::Saving(stamp, configured);

@@ -3,7 +3,7 @@
 use std::net::IpAddr;
 
 use guard::{Bug, Cost, Incident, Quarantine, Stage};
-use stratus_cluster::Change;
+use stratus_cluster::{Change, Refusal};
 
 use crate::world::{World, id, ms};
 
@@ -50,9 +50,14 @@ fn a_generation_without_a_whole_table_ends_although_leaders_keep_changing() {
 
 fn with_a_quarantine(seed: u64) -> World {
     let mut world = World::running(3, seed);
+    add_to_quarantine(&mut world, PEER);
+    world
+}
+
+fn add_to_quarantine(world: &mut World, peer: IpAddr) {
     let mut quarantine = Quarantine::default();
     quarantine.add(&Incident {
-        peer: PEER,
+        peer,
         prefix: None,
         stage: Stage::Parse,
         bug: Bug::Panic(String::new()),
@@ -60,7 +65,6 @@ fn with_a_quarantine(seed: u64) -> World {
     });
     world.change(0, Change::Quarantine(quarantine)).unwrap();
     world.run(ms(500));
-    world
 }
 
 #[test]
@@ -93,4 +97,30 @@ fn a_node_that_has_missed_a_release_does_not_undo_it() {
     world.run(ms(10_000));
     assert_eq!(world.checker.generations.len(), 2);
     assert!(world.map(0).quarantine.is_empty());
+}
+
+#[test]
+fn and_still_brings_the_cases_that_nobody_has_released() {
+    let (mut world, other) = (with_a_quarantine(4), [192, 0, 2, 8].into());
+    add_to_quarantine(&mut world, other);
+    world.isolate(&[0]);
+    world.run(ms(1000));
+    world.change(1, Change::CheckDisks).unwrap();
+    world.change(1, Change::Release(PEER)).unwrap();
+    (1..3).for_each(|it| world.start(it));
+    world.heal();
+    world.settle();
+    world.run(ms(10_000));
+    assert_eq!(world.checker.generations.len(), 2);
+    let quarantine = &world.map(0).quarantine;
+    assert!(quarantine.holds_peer(other) && !quarantine.holds_peer(PEER));
+}
+
+#[test]
+fn a_release_that_most_disks_lack_is_in_force_but_no_success() {
+    let mut world = with_a_quarantine(4);
+    (1..3).for_each(|it| world.machines[it].disk_full = true);
+    let result = world.change(1, Change::Release(PEER));
+    assert_eq!(result, Err(Refusal::ReleaseNotSaved));
+    assert!(world.map(1).quarantine.is_empty());
 }

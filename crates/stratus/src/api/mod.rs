@@ -273,7 +273,7 @@ impl From<Refusal> for Failure {
     fn from(refusal: Refusal) -> Failure {
         let status = match refusal {
             Refusal::NoMajority => StatusCode::SERVICE_UNAVAILABLE,
-            Refusal::NotSaved | Refusal::DrainNotSaved | Refusal::CannotSave => {
+            Refusal::NotSaved | Refusal::DrainNotSaved | Refusal::ReleaseNotSaved | Refusal::CannotSave => {
                 StatusCode::INSUFFICIENT_STORAGE
             }
             Refusal::UnknownNode => StatusCode::NOT_FOUND,

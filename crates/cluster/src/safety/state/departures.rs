@@ -268,6 +268,7 @@ impl LazyRedundancy {
             lost: Default::default(),
             secrets: Default::default(),
             lineage: state.lineage.clone(),
+            releases: Default::default(),
             ..*state
         };
         LazyRedundancy(Arc::new(LazyLock::new(Box::new(move || {
