@@ -37,9 +37,14 @@ impl Legacy {
     ) -> Option<Change> {
         let (state, due) = (state?, legacy.as_mut().filter(|it| now >= it.next_try)?);
         due.next_try = now + RETRY_AFTER;
-        let (map, left) = (&state.map, state.releases.left_of(due.quarantine.clone(), &due.seen));
+        let (map, left) = (
+            &state.map,
+            state.releases.left_of(due.quarantine.clone(), &due.seen),
+        );
         legacy.take_if(|it| {
-            it.generation == map.generation || map.quarantine.is_full() || map.quarantine.covers(&left)
+            it.generation == map.generation
+                || map.quarantine.is_full()
+                || map.quarantine.covers(&left)
         });
         Some(Change::Inherit(left, legacy.as_ref()?.seen.clone()))
     }

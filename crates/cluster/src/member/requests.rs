@@ -214,7 +214,11 @@ impl Requests {
         };
         let saves = matches!(
             first.submission.change,
-            Change::Configure { .. } | Change::CheckDisks | Change::Drain(_) | Change::Undrain(_) | Change::Release(_)
+            Change::Configure { .. }
+                | Change::CheckDisks
+                | Change::Drain(_)
+                | Change::Undrain(_)
+                | Change::Release(_)
         );
         if result.is_ok() && saves {
             first.stage = Stage::Saving(stamp, configured);

@@ -273,9 +273,10 @@ impl From<Refusal> for Failure {
     fn from(refusal: Refusal) -> Failure {
         let status = match refusal {
             Refusal::NoMajority => StatusCode::SERVICE_UNAVAILABLE,
-            Refusal::NotSaved | Refusal::DrainNotSaved | Refusal::ReleaseNotSaved | Refusal::CannotSave => {
-                StatusCode::INSUFFICIENT_STORAGE
-            }
+            Refusal::NotSaved
+            | Refusal::DrainNotSaved
+            | Refusal::ReleaseNotSaved
+            | Refusal::CannotSave => StatusCode::INSUFFICIENT_STORAGE,
             Refusal::UnknownNode => StatusCode::NOT_FOUND,
             Refusal::Conflict { .. } | Refusal::Unsafe(_) => StatusCode::CONFLICT,
         };

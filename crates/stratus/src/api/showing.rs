@@ -70,7 +70,10 @@ pub(super) async fn show(
         shown_bytes: 0,
     };
     let text = stream::try_unfold(showing, move |it| it.poll(api.clone()));
-    let [head, tail] = [format!(r#"{{"version":{version},"text":""#), r#""}"#.to_owned()]
-        .map(|it| stream::iter([Ok(Bytes::from(it))]));
+    let [head, tail] = [
+        format!(r#"{{"version":{version},"text":""#),
+        r#""}"#.to_owned(),
+    ]
+    .map(|it| stream::iter([Ok(Bytes::from(it))]));
     Ok(streamed("application/json", head.chain(text).chain(tail)))
 }

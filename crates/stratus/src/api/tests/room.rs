@@ -92,7 +92,12 @@ async fn a_reader_of_any_version_holds_one_small_piece_and_no_configuration() {
     };
     let (current, (_, stalled)) = (begin(&mut bench).await, begin(&mut bench).await);
     let short = |n| format!("{}# {n}\n", file(3));
-    assert!(bench.serve(apply(bench.api(0), &short(0), None)).await.is_ok());
+    assert!(
+        bench
+            .serve(apply(bench.api(0), &short(0), None))
+            .await
+            .is_ok()
+    );
     bench.run(30).await;
     let earlier = begin(&mut bench).await;
     assert!(config::Config::known(&long).is_none());
@@ -105,7 +110,12 @@ async fn a_reader_of_any_version_holds_one_small_piece_and_no_configuration() {
         assert!(shown.text == long.replace("'hunter2'", "\"<hidden>\""));
     }
     for n in 1..=21 {
-        assert!(bench.serve(apply(bench.api(0), &short(n), None)).await.is_ok());
+        assert!(
+            bench
+                .serve(apply(bench.api(0), &short(n), None))
+                .await
+                .is_ok()
+        );
     }
     assert!(bench.serve(stalled.any(async |it| it.is_err())).await);
 }
