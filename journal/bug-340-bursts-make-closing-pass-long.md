@@ -12,7 +12,7 @@ A lull ends a closing pass only where it comes to the end of a stretch of 8 shar
 **The test.** `no_number_of_bursts_keeps_a_peer_in_a_closing_pass_once_all_is_quiet`. `churn_in_bursts_does_not_keep_every_closing_pass_from_its_end` still guards the other side.
 
 **Tests that changed.** That test and `once_the_churn_ends_…` now trim the table each second, as a node does, since that is how it tells a lull. The model makes lulls in the same way, where it used to call `relieve`.
-At a marker that follows a pass in parts, the judge allows a route to be as old as the first part, and to follow any rules that the peer has had since. For all other markers it is unchanged.
+At a marker that follows a pass in parts, the judge allows a route to be as old as the first part. For all other markers it is unchanged.
 
 **The cost.** Bursts with complete silence between them can have a closing pass taken in 32 parts, or more with crowded shards, with an ordinary pass after each. With doubling that was some five attempts, the last of them whole. Once the input is quiet,
 a client can still be sent one stretch that is badly packed. The cursor has three more fields (protocol 8).

@@ -11,12 +11,11 @@ Such a cursor is sent every route anyway, so its refresh does not begin again. A
 
 **The test.** `rules_that_keep_changing_keep_no_marker_from_a_slow_peer` and `nor_do_rules_that_change_once_for_each_pass`.
 
-**The cost.** Each change still costs such a client one ordinary pass. In the case the slowest has its End-of-RIB after 84 s, and after 36 s with no changes. Each prefix follows the rules under which it had its turn.
+**The cost.** Each change still costs such a client one ordinary pass. In the case the slowest has its End-of-RIB after 84 s, and after 36 s with no changes.
 A client that stays overdue through several changes, each in another pass, can be sent the whole table again ([bug 195](bug-195-given-up-pass-is-sent-again.md)).
 
 **Wrong guesses.** That changes could not keep in step with passes. A slow client takes 512 KiB at a turn, so with a change every 8 s each pass met just one.
 
 **What is left.** A closing pass is not taken in parts while the quarantine withholds a route from that client, or while over 1 MiB of its withdrawals are deferred.
 
-**What an attack found** is [bug 373](bug-373-end-of-rib-follows-old-rules.md). If the rules change between two parts, End-of-RIB can come before some flapping routes that only the new rules allow (`end_of_rib_follows_old_rules`, which is expected to fail). That came with this fix.
-They follow in later passes. To begin again at the first one or two changes would mend that for those, and delay End-of-RIB by as many closing passes. It has not been tried.
+**What an attack found** is [bug 373](bug-373-end-of-rib-follows-old-rules.md), which came with this fix and is mended.

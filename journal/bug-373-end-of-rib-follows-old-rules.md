@@ -1,13 +1,26 @@
-# Bug 373: a slow client's End-of-RIB can lack routes that new export rules allow
+# Bug 373: a slow client's End-of-RIB could lack routes that new export rules allow
 
-**Open.** It came with the fix of [bug 341](bug-341-changes-starve-a-slow-client.md), which stays, as that bug could keep End-of-RIB and some routes away for ever.
+**Who found it.** A tester of the fix of [bug 341](bug-341-changes-starve-a-slow-client.md), which caused it.
 
-**Who found it.** A tester of that fix.
+**How it showed.** One `config apply` let flapping routes through while a client was in the closing pass of its first table. End-of-RIB came 20 to 30 s later, without 24 to 78 of those 200 routes (`end_of_rib_follows_old_rules`).
 
-**How it showed.** One `config apply` let flapping routes through while a client was in the closing pass of its first table. End-of-RIB came 20 to 30 s later, without 24 to 78 of those 200 routes. They followed in later passes. That breaks G13.
+**The cause.** The next closing pass went on where the last was left, although that one ran under the former rules.
 
-**The cause.** The next closing pass goes on where the last was left, although that one ran under the former rules. The judge in `export/tests/world/judge.rs` was loosened to allow this, and must be made strict again with the fix.
+**The fix.** The cursor names the rules by which its peer holds all that has been dealt with, and no marker goes out under any others (`TableCursor::conclude`). At a change, both rules are run over each decision that the peer
+may have been sent, of the table and of the history (`export/review.rs`). The marker awaits the routes that they treat differently, which are sent as they are then. If those are over 1 MiB, the history is too short, or
+the old rules are gone, the closing pass begins again.
 
-**The fix.** None has been tried. Beginning again at the first one or two changes would mend it for those, and delay End-of-RIB by as many closing passes.
+The same rule closes two more ways to such a marker: new rules while a cursor that has no group settles, and the end of a pass under a transition that is over.
+A third needed no change of rules. A route was hidden and unproven in one part, and the ordinary pass after it left out the path that came next. Its deferred line was dropped, so the marker took the route. Between parts it now stays.
 
-**The test.** `end_of_rib_follows_every_route_that_the_present_rules_allow` and the case `end_of_rib_follows_old_rules` are expected to fail.
+**The test.** `end_of_rib_follows_every_route_that_the_present_rules_allow`, and `export/tests/markers.rs`. At a marker, the judge again allows only the present rules. It still lets a route be as old as the first part of
+its closing pass, which [bug 340](bug-340-bursts-make-closing-pass-long.md) needs: the cursor's last ordinary pass may have left that route out.
+
+**The cost.** A client in such a pass is sent nothing while the rules are compared, which is one look at the table and the history. The history is kept for it meanwhile, within its budget. A change can put its marker off by one more
+closing pass, and so can a takeover while routes are awaited. The cursor has three more fields (protocol 9).
+
+**The limit.** No client that is slower than the changes can hold every route in its present shape, and none of them may keep its marker away (341). So after eight changes that have each put one marker off, it awaits only paths
+that the former rules hid, as far as the table and the history show. It may then follow a route whose attributes are of former rules. It could lack one only if that was hidden in a state which the history has lost, and is not now.
+While every change lets through over 1 MiB of routes that were hidden, and comes before a closing pass has ended, there is no marker. Routes flow all the same.
+
+**Wrong guesses.** To begin again at the first two changes. That mends the case, and leaves the bug to the third change.

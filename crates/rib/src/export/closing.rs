@@ -24,6 +24,10 @@ const LULL_CHANGES: usize = CHUNK_ENTRIES / 8;
 /// the whole table is sent again.
 const MOST_PUT_OFF: u8 = 2;
 
+/// So many changes of rules may each put one marker off by a whole closing pass. After that it waits only
+/// for paths that the peer is seen to lack, and no longer for those that it holds in a former shape.
+const MOST_SETBACKS: u8 = 8;
+
 /// What has been tried since a cursor last had all its entries dealt with.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(bound = "")]
@@ -35,6 +39,13 @@ pub(super) struct Closing<F: TableFormat> {
     pub(super) put_off: u8,
     /// The passes that were left have dealt with every entry before this position, as of this index or later.
     pub(super) done: Option<(LogIndex, Position<F>)>,
+    /// The update group by which the peer holds all that those, or the last complete pass, have dealt with.
+    /// No marker goes out under another.
+    pub(super) rules: Option<u64>,
+    /// That is so but for the routes that its notes list.
+    pub(super) awaits: bool,
+    /// How many changes of rules have given it more to send since its last marker.
+    setbacks: u8,
 }
 
 impl<F: TableFormat> Closing<F> {
@@ -53,6 +64,36 @@ impl<F: TableFormat> Closing<F> {
 
     pub(super) fn may_change_group(&self) -> bool {
         self.put_off >= MOST_PUT_OFF
+    }
+
+    pub(super) fn is_lenient(&self) -> bool {
+        self.setbacks >= MOST_SETBACKS
+    }
+
+    /// Takes what has been dealt with as held by new `rules`.
+    pub(super) fn pass_review(&mut self, rules: u64, has_found_some: bool) {
+        self.rules = Some(rules);
+        self.awaits |= has_found_some;
+        self.setbacks = self.setbacks.saturating_add(has_found_some.into());
+    }
+
+    /// No marker may follow what has been dealt with so far.
+    pub(super) fn call_off_marker(&mut self) {
+        (self.rules, self.awaits) = (None, false);
+    }
+
+    /// The same, between two parts. It begins again, but not every time, which would starve the last routes.
+    pub(super) fn lose_review(&mut self) {
+        if !self.is_lenient() {
+            self.done = None;
+        }
+        self.call_off_marker();
+        self.setbacks = self.setbacks.saturating_add(1);
+    }
+
+    /// Notes that every entry has been dealt with.
+    pub(super) fn complete(&mut self) {
+        (self.is_its_turn, self.put_off, self.done) = (false, 0, None);
     }
 
     /// Where the present closing pass began, or the next one will.

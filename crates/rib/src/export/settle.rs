@@ -3,7 +3,8 @@
 //! `overdue` judges by what the peer's cursor has reached, and a slow peer may find a route that flaps
 //! unproven at every look. So a cursor that has been hastened stays where it is after a complete pass,
 //! and watches those routes alone. Each is announced as soon as it has a path that the peer may see,
-//! or withdrawn as soon as a decision without one has passed the barrier.
+//! or withdrawn as soon as a decision without one has passed the barrier. So are the routes that its marker
+//! awaits after a `review`, but passes withdraw those.
 
 use std::{
     borrow::Cow,
@@ -20,6 +21,7 @@ use super::{
     deferred::{Deferred, NO_PATH},
     pass::Pass,
     position::Position,
+    review::Awaited,
     rows::{Cost, ROW_BYTES},
     sent_early::{self, Mark, SentEarly},
     table_cursor::TableCursor,
@@ -35,6 +37,9 @@ use crate::{
 /// The most that an UPDATE holds besides its routes and the attributes that they are stored with.
 const UPDATE_OVERHEAD: usize = 64;
 
+/// Added to the path id of a line that is only awaited.
+const AWAITED: u32 = NO_PATH + 1;
+
 impl<F: TableFormat> Turn<'_, F> {
     /// Settles what can be settled now, and after the last of it sends the marker that is owed.
     /// None if only a pass can get any further.
@@ -45,8 +50,8 @@ impl<F: TableFormat> Turn<'_, F> {
         (cursor, notes): (&mut TableCursor<F>, &mut TableNotes<F>),
         out: &mut Vec<Slice>,
     ) -> Option<Pulled> {
-        if (cursor.group()).is_some_and(|it| it != group.fingerprint()) || notes.deferred.is_empty()
-        {
+        let has_lost_lists = cursor.outstanding.is_some() && notes.deferred.is_empty();
+        if (cursor.group()).is_some_and(|it| it != group.fingerprint()) || has_lost_lists {
             return None;
         }
         // Without a group, the peer is not known to hold any route as it would be sent now.
@@ -66,9 +71,10 @@ impl<F: TableFormat> Turn<'_, F> {
             sent_early: &notes.sent_early,
         };
         // If a path triggers a bug, a pass knows how to find it.
-        let (round, bytes) = guard::run(|| view.go_through(&notes.deferred)).ok()??;
+        let go_through = || view.go_through(&notes.deferred, &notes.awaited);
+        let (round, bytes) = guard::run(go_through).ok()??;
         self.resources.spent.add(round.cost);
-        if !round.has_moved {
+        if !round.has_moved && !round.left.is_empty() {
             notes.deferred.next_line = round.stopped_at.unwrap_or(0);
             self.resources.spent.is_awaited |= round.stopped_at.is_some();
             return Some(Pulled::Later);
@@ -84,8 +90,12 @@ impl<F: TableFormat> Turn<'_, F> {
             notes.sent_early.add(Position::END, marks);
         }
         cursor.run_ahead(round.newest, self.table);
-        notes.deferred.replace(round.left, peer, cursor);
-        if cursor.outstanding.is_none() {
+        let (awaited, left): (Vec<_>, _) =
+            (round.left.into_iter()).partition(|it| it.path_id >= AWAITED);
+        notes.awaited = (awaited.into_iter().map(|it| (it.key, it.path_id - AWAITED))).collect();
+        cursor.closing.awaits = !notes.awaited.is_empty();
+        notes.deferred.replace(left, peer, cursor);
+        if cursor.outstanding.is_none() && !cursor.closing.awaits {
             push_markers(cursor.conclude(group), out);
         }
         Some(Pulled::Slices)
@@ -120,7 +130,11 @@ type Visible<'a, F> = (Cow<'a, [u8]>, Route<F>);
 
 impl<'a, F: TableFormat> View<'a, F> {
     /// Also returns the messages. None if a route waits for its quarantined path to be replaced.
-    fn go_through(&self, deferred: &Deferred<F>) -> Option<(Round<F>, Vec<u8>)> {
+    fn go_through(
+        &self,
+        deferred: &Deferred<F>,
+        awaited: &Awaited<F>,
+    ) -> Option<(Round<F>, Vec<u8>)> {
         let mut round = Round {
             left: Vec::new(),
             stopped_at: None,
@@ -132,7 +146,9 @@ impl<'a, F: TableFormat> View<'a, F> {
         let (mut announced, mut withdrawn) = (BTreeMap::new(), Vec::new());
         let (mut waiting, mut met) = (Vec::new(), BTreeSet::new());
         let lines = deferred.lists().flat_map(|list| list.routes_of(self.peer));
-        for (number, line) in lines.enumerate() {
+        let named = |(key, id): &(F::Key, u32)| Route::named(key.clone(), id + AWAITED);
+        let awaited = Vec::from_iter(awaited.iter().map(named));
+        for (number, line) in lines.chain(&awaited).enumerate() {
             guard::progress();
             if !met.insert((&line.key, line.path_id)) {
                 continue;
@@ -147,10 +163,10 @@ impl<'a, F: TableFormat> View<'a, F> {
                 continue;
             }
             round.cost.read += ROW_BYTES;
-            let mut is_replaced = false;
+            let (mut is_replaced, withdraws) = (false, line.path_id < NO_PATH);
             if let Some(id) = self.table.find(&line.key) {
                 let entry = self.table.entry(id);
-                let visible = self.visible(entry, line.path_id, &mut round.cost)?;
+                let visible = self.visible(entry, line.path_id % AWAITED, &mut round.cost)?;
                 let has_passed = self.table.has_passed(id.shard(), &entry.key, entry.index);
                 if visible.is_none() && entry.decision.is_some() && !has_passed {
                     waiting.push(line.clone());
@@ -161,6 +177,8 @@ impl<'a, F: TableFormat> View<'a, F> {
                 is_replaced = (visible.as_ref()).is_some_and(|it| it.1.path_id == line.path_id);
                 if is_new && (visible.is_some() || line.path_id != NO_PATH) {
                     round.newest = round.newest.max(changed);
+                }
+                if is_new && (visible.is_some() || withdraws) {
                     // With path ids, the next pass has the other paths to send.
                     let mark = || sent_early::mark::<F>(&line.key, changed);
                     round.marks.extend((!self.group.has_path_ids()).then(mark));
@@ -171,7 +189,7 @@ impl<'a, F: TableFormat> View<'a, F> {
                 }
             }
             round.has_moved = true;
-            if !is_replaced && line.path_id != NO_PATH {
+            if !is_replaced && withdraws {
                 round.cost.written += len_with_id(line);
                 withdrawn.push(line.clone());
             }

@@ -20,6 +20,7 @@ use super::{
     plan::Span,
     position::Position,
     resources::Resources,
+    review::{Awaited, Review},
     sent_early::SentEarly,
     table_cursor::TableCursor,
     update_group::UpdateGroup,
@@ -46,6 +47,9 @@ pub enum Pulled {
 pub(super) struct TableNotes<F: TableFormat> {
     pub(super) deferred: Deferred<F>,
     pub(super) sent_early: SentEarly<F>,
+    pub(super) review: Option<Review<F>>,
+    /// The routes that a marker waits for, as reviews have found.
+    pub(super) awaited: Awaited<F>,
     /// This table has served the cursor, and would have refused it in a gap.
     pub(super) has_served: bool,
 }
@@ -168,9 +172,8 @@ impl<F: TableFormat> TableExporter<F> {
     pub(super) fn trim(&mut self, cursors: &[&TableCursor<F>]) {
         self.cache.trim(cursors);
         self.groups.retain(|&fingerprint, state| {
-            let is_held = cursors
-                .iter()
-                .any(|cursor| cursor.group() == Some(fingerprint));
+            let is_held = (cursors.iter())
+                .any(|it| [it.group(), it.closing.rules].contains(&Some(fingerprint)));
             let mut begun = cursors.iter().filter_map(|cursor| cursor.underway());
             let is_used = is_held || begun.any(|(pass, _)| pass.group == fingerprint);
             if !is_used {
@@ -250,6 +253,19 @@ impl<F: TableFormat> Turn<'_, F> {
             *cursor = Some(Arc::new(moved));
             return Pulled::Slices;
         }
+        if !moved.closing.awaits {
+            notes.awaited.clear();
+        } else if notes.awaited.is_empty() {
+            moved.closing.call_off_marker();
+        }
+        if moved.needs_review(request.group) {
+            let pulled = self.review((request.group, request.peer), &mut moved, notes);
+            if pulled == Pulled::Slices {
+                *cursor = Some(Arc::new(moved));
+            }
+            return pulled;
+        }
+        notes.review = None;
         let goes_on_in_common = self.leave_rules(&mut moved, group);
         if moved
             .oldest_needed()
@@ -361,7 +377,7 @@ impl<F: TableFormat> Turn<'_, F> {
             self.cache.reserve(&pass.as_recorded(), self.table);
         }
         let mut parcel = None;
-        if !pass.is_empty() {
+        if !pass.is_empty() && start != Position::END {
             let is_in_a_gap = |it: &Parcel<F>| {
                 it.ahead_at
                     .is_some_and(|at| self.table.has_gap_in(&(at..=at)))
@@ -397,13 +413,15 @@ impl<F: TableFormat> Turn<'_, F> {
                 if let Some(index) = parcel.ahead_at {
                     cursor.note_sent_ahead(index, self.table);
                 }
+            } else if start == Position::END {
+                cursor.step(&pass, Position::END, LogIndex(0));
             }
             let end = &parcel.map_or(Position::END, |it| it.end.clone());
             if *end == Position::END && pass.is_closing && cursor.closing.done.is_some() {
                 notes.leave_closing_pass(cursor, self.table);
                 push_markers(cursor.finish_parts(group), out);
             } else if *end == Position::END {
-                push_markers(cursor.finish(&pass, group), out);
+                push_markers(cursor.finish(&pass, [group, newest]), out);
             } else if pass.is_closing
                 && closing::ends_a_stretch(&start, end)
                 && cursor.can_close_in_parts()

@@ -670,7 +670,6 @@ fn a_lull_ends_a_closing_pass_inside_a_crowded_shard() {
 }
 
 #[test]
-#[should_panic = "bug 373"]
 fn end_of_rib_follows_every_route_that_the_present_rules_allow() {
     let (mut log, mut node) = load(Log::of_one_table(), 20);
     let (mut peer, mut closing) = (Peer::new(0, Rule::Odd).with_only_ipv4(), 0);
@@ -679,7 +678,7 @@ fn end_of_rib_follows_every_route_that_the_present_rules_allow() {
         pull_one_chunk(&mut peer, &mut node, &log);
         if !peer.markers.is_empty() {
             assert!(closing >= 3);
-            return assert_eq!(peer.held.len(), PREFIXES, "bug 373");
+            return assert_eq!(peer.held.len(), PREFIXES);
         }
         change_all(&mut log, &mut node, version);
         closing += usize::from(peer.is_in_closing_pass());

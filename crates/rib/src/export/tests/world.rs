@@ -349,8 +349,6 @@ pub(super) struct Peer {
     first_table_at: [Option<LogIndex>; Family::COUNT],
     /// It has had a closing pass, and no pass has been exact since.
     was_closing: [bool; Family::COUNT],
-    /// The rules under which it has pulled since the first part of its closing pass.
-    closing_rules: [Vec<(Rule, Outlook)>; Family::COUNT],
     /// It has pulled while the log was beyond its pass, and has had something deferred ever since.
     was_overtaken: bool,
     pub(super) markers: Vec<String>,
@@ -397,7 +395,6 @@ impl Peer {
             stale: BTreeSet::new(),
             first_table_at: Default::default(),
             was_closing: Default::default(),
-            closing_rules: Default::default(),
             was_overtaken: false,
             markers: Vec::new(),
             slices: Vec::new(),
@@ -548,7 +545,6 @@ impl Peer {
         });
         let thrift = thrift.map(|it| if log.has_quarantine { Thrift::None } else { it });
         self.note_first_passes(&before);
-        self.note_closing_rules(&before);
         let all = Family::ALL.map(|family| self.progress(family));
         self.was_overtaken |= all
             .iter()

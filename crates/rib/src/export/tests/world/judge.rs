@@ -21,17 +21,6 @@ impl Peer {
         }
     }
 
-    pub(super) fn note_closing_rules(&mut self, before: &Cursor) {
-        for family in Family::ALL {
-            let is_closing = with_format!(family, F => before.tables.of::<F>().as_ref().is_some_and(|it| {
-                it.closing.done.is_some() || it.is_settling() || it.underway().is_some_and(|it| it.0.is_closing)
-            }));
-            let all = &mut self.closing_rules[family as usize];
-            all.retain(|&it| is_closing && it != (self.rule, self.outlook));
-            all.push((self.rule, self.outlook));
-        }
-    }
-
     /// It withdraws every prefix that the peer lacks. The peer's stale route may be the last that it
     /// could have been sent before its table began, so only a later state can justify that.
     pub(super) fn judge_end_of_rib(&self, log: &Log, family: Family) {
@@ -69,8 +58,7 @@ impl Peer {
         );
     }
 
-    /// After a closing pass, the peer may lack only routes that were gone at some time since that pass
-    /// began, or hidden by rules that it has had since.
+    /// After a closing pass, the peer may lack only routes that were gone at some time since that pass began.
     fn assert_has_lasting_routes(&self, log: &Log, family: Family) {
         if log.has_quarantine {
             return;
@@ -83,18 +71,10 @@ impl Peer {
         // The first part of a closing pass may have come before its last whole pass.
         let began = with_format!(family, F => self.cursor.tables.of::<F>().as_ref().map(|it| it.complete_to));
         let reached = began.unwrap_or(reached);
-        let under = |&(rule, outlook): &_| Peer {
-            outlook,
-            dialect: self.dialect,
-            ..Peer::new(self.number, rule)
-        };
-        let each = Vec::from_iter(self.closing_rules[family as usize].iter().map(under));
         for (&prefix, states) in (log.states.iter()).filter(|it| names::family(*it.0) == family) {
             let [first, last] = [reached, seen].map(|i| states.partition_point(|it| it.0 <= i));
             let since = states[first - 1..last].iter();
-            let since =
-                since.flat_map(|(_, state)| each.iter().map(|it| it.expected(prefix, state)));
-            let since = Vec::from_iter(since);
+            let since = Vec::from_iter(since.map(|(_, state)| self.expected(prefix, state)));
             let held = self.held_of(prefix);
             for id in (since[0].keys()).filter(|id| since.iter().all(|it| it.contains_key(id))) {
                 let is_held = |it: &BTreeMap<_, _>| it.get(id) == held.get(id);

@@ -1,0 +1,168 @@
+//! End markers that follow a closing pass in parts, and rules that change between those parts.
+
+use super::{world::prefix, *};
+
+fn tagged(version: u32) -> Option<Route> {
+    Some(Route {
+        flavour: Flavour::Tagged,
+        ..Route::plain(2, version)
+    })
+}
+
+fn is_in_parts(peer: &Peer) -> bool {
+    let cursor = peer.cursor.tables.of::<Ipv4>().as_ref();
+    cursor.is_some_and(|it| it.closing.done.is_some())
+}
+
+/// The routes in the order of a closing pass.
+fn by_shard() -> Vec<usize> {
+    let mut all = Vec::from_iter(0..PREFIXES);
+    all.sort_by_key(|n| crate::shard_of(prefix(3 * n + 1)));
+    all
+}
+
+/// A new peer that is slower than the churn.
+struct Run {
+    log: Log,
+    node: Node,
+    peer: Peer,
+    /// These routes change after each chunk. The first so many of them are tagged.
+    hot: Vec<usize>,
+    tagged: usize,
+}
+
+impl Run {
+    fn new(rule: Rule, hot: Vec<usize>, tagged: usize) -> Run {
+        let (log, node) = load(Log::of_one_table(), 20);
+        let peer = Peer::new(0, rule).with_only_ipv4();
+        let mut run = Run {
+            log,
+            node,
+            peer,
+            hot,
+            tagged,
+        };
+        run.churn();
+        run
+    }
+
+    fn churn(&mut self) {
+        let version = 20 * self.log.last().0 as u32;
+        let change = |(at, &n): (usize, &usize)| match version + n as u32 % 20 {
+            version if at < self.tagged => (n, tagged(version)),
+            version => (n, Some(Route::plain(2, version))),
+        };
+        self.log.append(self.hot.iter().enumerate().map(change));
+        self.node.follow(&self.log, usize::MAX);
+    }
+
+    fn step(&mut self) {
+        self.peer.cursor.hasten();
+        while self.peer.pull(&mut self.node, &self.log, true) == Pulled::Later
+            && self.node.exporter.work(&self.node.table)
+        {}
+        self.churn();
+    }
+
+    fn step_until(&mut self, is_there: impl Fn(&Peer) -> bool) {
+        for _ in 0..2000 {
+            if is_there(&self.peer) {
+                return;
+            }
+            self.step();
+        }
+        panic!("it never gets there: {:?}", self.peer.cursor);
+    }
+
+    fn enter_closing_pass(&mut self) {
+        self.step_until(Peer::is_in_closing_pass);
+        self.step();
+    }
+
+    /// Changes the rules at each so many chunks until the marker comes. Returns how many changes that took.
+    fn changes_until_marker(&mut self, chunks: usize, rules: [Rule; 2]) -> usize {
+        for changes in 0..200 {
+            self.peer.set_rule(rules[changes % 2]);
+            (0..chunks).for_each(|_| self.step());
+            if !self.peer.markers.is_empty() {
+                return changes;
+            }
+        }
+        panic!("no marker: {:?}", self.peer.cursor);
+    }
+}
+
+#[test]
+fn a_marker_awaits_a_route_that_the_former_rules_hid_only_as_it_was_then() {
+    for hot in [40, PREFIXES] {
+        let mut run = Run::new(Rule::Sieve, by_shard()[..hot].to_vec(), 3);
+        run.enter_closing_pass();
+        run.tagged = 0;
+        run.churn();
+        run.peer.set_rule(Rule::All);
+        run.step_until(|it| !it.markers.is_empty());
+        assert_eq!(run.peer.held.len(), PREFIXES);
+    }
+}
+
+#[test]
+fn rules_that_keep_changing_for_a_few_routes_keep_no_marker_away() {
+    for chunks in [3, 5, 8] {
+        let mut run = Run::new(Rule::Sieve, by_shard(), 3);
+        run.enter_closing_pass();
+        run.changes_until_marker(chunks, [Rule::All, Rule::Sieve]);
+    }
+}
+
+/// No peer that is slower than such changes can ever hold all routes in their present shape.
+#[test]
+fn rules_that_keep_editing_every_route_have_a_marker_wait_only_for_those_that_are_lacking() {
+    let mut run = Run::new(Rule::Untagged, by_shard(), 0);
+    run.enter_closing_pass();
+    run.log.has_quarantine = true;
+    run.changes_until_marker(5, [Rule::All, Rule::Untagged]);
+    assert_eq!(run.peer.held.len(), PREFIXES);
+}
+
+#[test]
+fn nor_does_a_marker_follow_former_rules_if_they_change_while_it_is_settled_or_the_session_moves() {
+    let is_settling =
+        |it: &Peer| (it.cursor.tables.of::<Ipv4>().as_ref()).is_some_and(|it| it.is_settling());
+    for moves in [false, true] {
+        let mut run = Run::new(Rule::Sieve, by_shard()[..40].to_vec(), 3);
+        run.enter_closing_pass();
+        run.peer.set_rule(Rule::Untagged);
+        run.step_until(is_settling);
+        run.peer.set_rule(Rule::All);
+        run.step();
+        if moves {
+            run.peer.move_on();
+        }
+        run.step_until(|it| !it.markers.is_empty());
+        assert_eq!(run.peer.held.len(), PREFIXES);
+    }
+}
+
+/// The first part defers it, and the ordinary pass after that leaves out the path that has come since.
+#[test]
+fn a_route_that_was_hidden_and_unproven_in_an_earlier_part_is_sent_before_the_marker() {
+    let mut run = Run::new(Rule::Sieve, by_shard()[..40].to_vec(), 1);
+    run.log.marks = Some(Vec::new());
+    run.churn();
+    run.enter_closing_pass();
+    run.tagged = 0;
+    while !is_in_parts(&run.peer) {
+        (0..2).for_each(|_| run.node.table.keep_history_for([].into_iter()));
+        pull_one_chunk(&mut run.peer, &mut run.node, &run.log);
+    }
+    run.churn();
+    while run.peer.markers.is_empty() {
+        run.log.mark(run.log.last());
+        run.node.follow(&run.log, usize::MAX);
+        run.peer.cursor.hasten();
+        run.peer.pull(&mut run.node, &run.log, true);
+        run.node.exporter.work(&run.node.table);
+        run.churn();
+    }
+    assert_eq!(run.peer.held.len(), PREFIXES);
+}
