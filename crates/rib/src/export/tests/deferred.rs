@@ -245,7 +245,6 @@ fn withdrawals_may_stay_deferred_while_a_pass_crosses_a_gap() {
 }
 
 #[test]
-#[should_panic = "bug 338"]
 fn a_route_that_comes_back_while_the_barrier_stands_is_withdrawn_once() {
     for passes_early in [false, true] {
         let (mut log, mut node, mut peers) = after_a_switch();
@@ -259,6 +258,6 @@ fn a_route_that_comes_back_while_the_barrier_stands_is_withdrawn_once() {
         log.mark(log.last());
         let sent = usize::from(!passes_early);
         let last = serve(&mut peers, &mut node, &log);
-        assert_eq!(last, [(0, 1), (sent, 0), (sent, 0)], "bug 338");
+        assert_eq!(last, [(0, 1), (sent, 0), (sent, 0)]);
     }
 }
