@@ -3,6 +3,9 @@
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 
+use toml_parser::Source;
+use toml_parser::lexer::TokenKind;
+
 use crate::secret::HIDDEN;
 
 const LONGEST_EXCERPT: usize = 160;
@@ -41,6 +44,9 @@ impl Mistake {
         let mut excerpt: String = line.chars().take(LONGEST_EXCERPT).collect();
         if let Some(at) = excerpt.find("password") {
             excerpt.replace_range(at.., &format!("password = {HIDDEN}"));
+        }
+        if let Some(at) = value_of_unknown_key(&excerpt) {
+            excerpt.replace_range(at.., HIDDEN);
         }
         // A value that has slipped to the next line.
         let above = text[..start].trim_end().strip_suffix('=');
@@ -100,6 +106,22 @@ impl Error {
     pub fn line(&self) -> Option<usize> {
         self.0.line.as_ref().map(|(number, _)| *number)
     }
+}
+
+/// Where the first value begins whose key is neither one of ours nor an address, unless it is a table.
+/// That key may be a misspelt `password`.
+fn value_of_unknown_key(line: &str) -> Option<usize> {
+    let tokens = Source::new(line).lex();
+    let tokens = Vec::from_iter(tokens.filter(|it| it.kind() != TokenKind::Whitespace));
+    let schema = crate::schema();
+    tokens.array_windows().find_map(|[key, equals, value]| {
+        let key = line[key.span().start()..key.span().end()].trim_matches(['"', '\'']);
+        let is_address = key.starts_with(|it: char| it.is_ascii_digit()) || key.contains(':');
+        let is_known = is_address || schema.contains(&format!("\"{key}\":"));
+        let is_value = equals.kind() == TokenKind::Equals
+            && !matches!(value.kind(), TokenKind::LeftCurlyBracket | TokenKind::Eof);
+        (is_value && !is_known).then_some(value.span().start())
+    })
 }
 
 /// A value that does not fit may be a password in the wrong place. The excerpt shows any other.

@@ -212,7 +212,8 @@ fn nor_is_one_that_stands_in_the_wrong_section() {
     let sections = "router router.shutdown_messages cluster memory steering steering.gateway_macs igp \
         igp.costs igp.location igp.location.x igp.location.x.costs group group.x group.x.attributes \
         group.x.add_path prefix_set prefix_set.x policy policy.x [node] [peer] [policy.x.term]";
-    for section in sections.split(' ') {
+    let keys = |section| ["password", "passwd", "'md5 key'"].map(|key| (section, key));
+    for (section, key) in sections.split(' ').flat_map(keys) {
         for value in [
             "'hunter2'",
             "'a, expected hunter2'",
@@ -225,7 +226,7 @@ fn nor_is_one_that_stands_in_the_wrong_section() {
             } else {
                 own
             };
-            let shown = match Config::parse(&format!("{head}[{section}]\npassword = {value}\n")) {
+            let shown = match Config::parse(&format!("{head}[{section}]\n{key} = {value}\n")) {
                 Ok(config) => config.public_text(),
                 Err(error) => format!("{error} {error:?}"),
             };
