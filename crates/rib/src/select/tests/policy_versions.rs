@@ -187,3 +187,17 @@ fn a_session_that_an_outdated_shard_has_let_in_stays_in_after_another_change() {
     owner.settle();
     assert_eq!(owner.best(to).unwrap().1.as_path, through(&[2]).as_path);
 }
+
+#[test]
+fn a_path_is_explained_for_as_long_as_its_shard_keeps_it() {
+    let (mut owner, to) = (Owner::new(), prefix("20.0.0.0/24"));
+    let ended = source(Role::Client, 1);
+    owner.send(&ended, to, Some(&through(&[1])));
+    owner.shards.add_source(source(Role::Ebgp, 1));
+    owner.settle();
+    owner.renew(LOWERED);
+    (owner.shards).remove_source_in_change(ended.session, true, |_| true);
+    owner.settle();
+    assert_eq!(owner.best(to).unwrap().0, ended.address);
+    assert_eq!(owner.shards.explain(to, config::LocationId::OWN).len(), 1);
+}
