@@ -30,13 +30,18 @@ pub(super) async fn propose_file(
         (proposal.if_version, proposal.if_time_s) = (numbers.next(), numbers.next());
     }
     let outcome = send(api, &mut proposal, no_wait).await?;
+    let reported = report(api, &proposal, &outcome, no_wait);
+    // A difference that could not be printed has not been seen.
+    if proposal.dry_run && reported.is_err() {
+        return reported;
+    }
     let version = outcome.version;
     let time = outcome.time_s.map_or(String::new(), |it| format!(" {it}"));
     if let Err(error) = std::fs::write(&note, format!("{version}{time}\n")) {
         let note = note.display();
         eprintln!("Cannot write {note}: {error}. Next time, apply with --if-version {version}.");
     }
-    report(api, &proposal, &outcome, no_wait)
+    reported
 }
 
 /// Likewise.
@@ -57,10 +62,12 @@ pub(super) async fn roll_back(
         (proposal.if_version, proposal.if_time_s) = (Some(version), time_s);
     }
     let outcome = send(api, &mut proposal, no_wait).await?;
-    match proposal.dry_run {
-        true => seen.note_dry_run(version, &outcome),
-        false => seen.note_rollback(&outcome, version, &history),
+    if proposal.dry_run {
+        report(api, &proposal, &outcome, no_wait)?;
+        seen.note_dry_run(version, &outcome);
+        return Ok(());
     }
+    seen.note_rollback(&outcome, version, &history);
     report(api, &proposal, &outcome, no_wait)
 }
 
@@ -89,8 +96,9 @@ pub(super) async fn confirm(api: &Connection, if_version: Option<u64>) -> anyhow
 
 pub(super) async fn show_history(api: &Connection) -> anyhow::Result<()> {
     let history = history(api).await?;
+    api.print(&history, |all| text::history(all))?;
     Seen::of_this_account().note_history(&history);
-    api.print(&history, |all| text::history(all))
+    Ok(())
 }
 
 async fn history(api: &Connection) -> anyhow::Result<Vec<Revision>> {

@@ -3,15 +3,13 @@
 mod args;
 mod change;
 mod client;
+mod dump;
 mod nodes;
 mod seen;
 mod text;
 
-use std::fs::File;
 use std::io::{ErrorKind, Write};
-use std::path::Path;
 
-use anyhow::Context;
 use clap::{CommandFactory, Parser};
 use config::Config;
 use serde_json::{Value, json};
@@ -61,7 +59,7 @@ pub(crate) fn main() -> anyhow::Result<()> {
         Command::Wait { redundant, timeout } => {
             wait(nodes::wait_until_ready(api, redundant, timeout))
         }
-        Command::Dump(Dump::Mrt { file }) => wait(dump(api, &file)),
+        Command::Dump(Dump::Mrt { file }) => wait(dump::mrt(api, &file)),
         Command::Completions { shell } => {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut Arguments::command(), "stratus", &mut script);
@@ -204,35 +202,6 @@ async fn peer(api: &Connection, what: Peer) -> anyhow::Result<()> {
             change::show(api, &enable.change().await?, "", !no_wait)
         }
     }
-}
-
-async fn dump(api: &Connection, path: &Path) -> anyhow::Result<()> {
-    let name = path.display();
-    // An earlier dump stays until this one is whole. A pipe, a device or a link is written to as it is.
-    let is_plain = !path.symlink_metadata().is_ok_and(|it| !it.is_file());
-    let part = is_plain.then(|| path.with_added_extension("part"));
-    let (mut file, mut bytes, cannot) = (None, 0, || format!("cannot write {name}"));
-    let write = |piece: &[u8]| {
-        let file = match &mut file {
-            Some(file) => file,
-            None => {
-                file.insert(File::create(part.as_deref().unwrap_or(path)).with_context(cannot)?)
-            }
-        };
-        bytes += piece.len();
-        Ok(file.write_all(piece)?)
-    };
-    let written = api.get("/v1/mrt").stream(write).await;
-    if let Some(part) = &part {
-        match written {
-            Ok(()) => std::fs::rename(part, path).with_context(cannot)?,
-            Err(_) => _ = std::fs::remove_file(part),
-        }
-    }
-    written?;
-    api.print(&json!({ "bytes": bytes }), |_| {
-        format!("Wrote {bytes} bytes to {name}.\n")
-    })
 }
 
 #[cfg(test)]

@@ -1,0 +1,108 @@
+//! Writing a dump, so that an earlier one stays until the new one is whole.
+
+use std::fs::{File, Metadata, TryLockError};
+use std::io::{self, Write};
+use std::os::fd::AsFd;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, fchown};
+use std::path::{Path, PathBuf};
+
+use anyhow::Context;
+use serde_json::json;
+
+use super::args::Connection;
+
+/// The file that is to take the place of another. It is locked, and removed unless it is finished.
+struct Part {
+    file: File,
+    path: PathBuf,
+}
+
+impl Part {
+    fn beside(target: &Path) -> io::Result<Part> {
+        let path = target.with_added_extension("part");
+        let mut options = File::options();
+        let options = options.write(true).create(true);
+        let file = options.custom_flags(libc::O_NOFOLLOW).open(&path)?;
+        // Its last holder may have renamed it just before it let go.
+        if matches!(file.try_lock(), Err(TryLockError::WouldBlock)) || !is_at(&file, &path) {
+            return Err(io::Error::other("another dump is being written there"));
+        }
+        let part = Part { file, path };
+        if let Ok(earlier) = target.metadata() {
+            // Only root can give a file away.
+            _ = fchown(&part.file, None, Some(earlier.gid()));
+            _ = fchown(&part.file, Some(earlier.uid()), None);
+            part.file.set_permissions(earlier.permissions())?;
+        }
+        part.file.set_len(0)?;
+        Ok(part)
+    }
+
+    fn finish(self, target: &Path) -> io::Result<()> {
+        self.file.sync_all()?;
+        std::fs::rename(&self.path, target)
+    }
+}
+
+impl Drop for Part {
+    fn drop(&mut self) {
+        if is_at(&self.file, &self.path) {
+            _ = std::fs::remove_file(&self.path);
+        }
+    }
+}
+
+fn is_at(file: &File, path: &Path) -> bool {
+    let identity = |it: Metadata| (it.dev(), it.ino());
+    (file.metadata().map(identity)).is_ok_and(|it| path.metadata().map(identity).ok() == Some(it))
+}
+
+pub(super) async fn mrt(api: &Connection, path: &Path) -> anyhow::Result<()> {
+    let name = path.display();
+    let cannot = || format!("cannot write {name}");
+    // A link is followed. A pipe or a device is written to as it is.
+    let target = path.canonicalize().unwrap_or_else(|_| path.to_owned());
+    let is_output =
+        (io::stdout().as_fd().try_clone_to_owned()).is_ok_and(|it| is_at(&it.into(), path));
+    let is_plain = !is_output && !target.symlink_metadata().is_ok_and(|it| !it.is_file());
+    let part = is_plain.then(|| Part::beside(&target));
+    let part = part.transpose().with_context(cannot)?;
+    let open = part.as_ref().map(|it| it.file.try_clone());
+    let mut file = (open.unwrap_or_else(|| File::create(path))).with_context(cannot)?;
+    let mut bytes = 0;
+    let write = |piece: &[u8]| {
+        bytes += piece.len();
+        Ok(file.write_all(piece)?)
+    };
+    api.get("/v1/mrt").stream(write).await?;
+    (part.map_or(Ok(()), |it| it.finish(&target))).with_context(cannot)?;
+    match is_output {
+        true => Ok(()),
+        false => api.print(&json!({ "bytes": bytes }), |_| {
+            format!("Wrote {bytes} bytes to {name}.\n")
+        }),
+    }
+}
+
+#[test]
+fn one_dump_at_a_time_replaces_a_file_and_keeps_its_mode() {
+    use std::os::unix::fs::PermissionsExt;
+
+    let folder = tempfile::tempdir().unwrap();
+    let target = folder.path().join("table.mrt");
+    std::fs::write(&target, "earlier").unwrap();
+    std::fs::set_permissions(&target, PermissionsExt::from_mode(0o600)).unwrap();
+    std::fs::write(
+        target.with_added_extension("part"),
+        "of one that was killed",
+    )
+    .unwrap();
+    let mut part = Part::beside(&target).unwrap();
+    part.file.write_all(b"new").unwrap();
+    assert!(Part::beside(&target).is_err());
+    part.finish(&target).unwrap();
+    drop(Part::beside(&target).unwrap());
+    assert_eq!(std::fs::read(&target).unwrap(), b"new");
+    assert_eq!(target.metadata().unwrap().mode() & 0o777, 0o600);
+    assert_eq!(folder.path().read_dir().unwrap().count(), 1);
+}
