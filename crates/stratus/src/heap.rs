@@ -38,6 +38,9 @@ const SMALL_KIB: u64 = 160 << 10;
 /// The process is at rest when its size has not changed for this long.
 const REST: Duration = Duration::from_secs(5);
 
+/// After a failure to read the size.
+const RETRY_AFTER: Duration = Duration::from_secs(10);
+
 /// As last read.
 static RESIDENT_KIB: AtomicU64 = AtomicU64::new(0);
 
@@ -82,17 +85,19 @@ pub(crate) fn with_resident(mut stats: Stats) -> Stats {
 }
 
 pub(crate) fn start() -> io::Result<()> {
-    crate::spawn("heap", || {
-        let Err(error) = watch();
-        tracing::warn!("cannot read /proc/self/status, so bursts take more memory: {error}");
-        Ok(())
+    let usual_delay = mimalloc::option_get(mi_option_purge_delay);
+    crate::spawn("heap", move || {
+        loop {
+            let Err(error) = watch(usual_delay);
+            tracing::warn!("cannot read /proc/self/status, so bursts take more memory: {error}");
+            thread::sleep(RETRY_AFTER);
+        }
     })
 }
 
-fn watch() -> io::Result<std::convert::Infallible> {
+fn watch(usual_delay: std::ffi::c_long) -> io::Result<std::convert::Infallible> {
     let status = File::open("/proc/self/status")?;
     let (mut allowed_kib, mut last_kib) = (0, 0);
-    let usual_delay = mimalloc::option_get(mi_option_purge_delay);
     let (mut thrifty_until, mut changed_at) = (None, Instant::now());
     loop {
         let kib = resident_kib(&status)?;

@@ -4,7 +4,16 @@ use std::{fs, io, path::Path};
 
 /// The machine's memory, or the lowest limit of the control groups around this process.
 pub(crate) fn memory_bytes() -> io::Result<usize> {
-    memory_bytes_by(|file| fs::read_to_string(file).ok())
+    memory_bytes_by(|file| match fs::read_to_string(file) {
+        Err(error) if error.kind() != io::ErrorKind::NotFound && file.starts_with("/sys") => {
+            let file = file.display();
+            tracing::warn!(
+                "cannot read {file}; if it sets a limit, set `memory.budget_mib`: {error}"
+            );
+            None
+        }
+        read => read.ok(),
+    })
 }
 
 /// A container may show a smaller machine in `/proc/meminfo`, and the packaged unit hides that file.
