@@ -214,8 +214,8 @@ The repeats that `overlaps` found for clients that stall in their first table ne
 
 Five became bugs [201](bug-201-failed-call-not-made-again.md) and [202](bug-202-success-after-a-failed-write.md), and a sixth became [204](bug-204-no-thread-for-a-change.md).
 
-- Only read: a limit of the control group that cannot be read at the start counts as none, and the heap thread ends with a warning at its first failed read. READY is sent to systemd once.
-  `config diff` notes the version before it prints, so also if that fails.
+- A limit of the control group that cannot be read at the start counts as none, and the log now says so. The heap thread now tries again after a failed read. Neither was tried on real processes.
+  READY is sent to systemd once. That `config diff` noted the version before it printed is [bug 390](bug-390-unprinted-diff-counts-as-seen.md).
 - Only read, with nothing found: a failed `accept` on any listener, a link that cannot be registered, errors on packet sockets and uplinks, each step of a save, and a `FILE.version` that cannot be read or written, which counts as a missing or older one.
 ## A fast link whose way grows
 
@@ -245,21 +245,31 @@ the cost of long `remove_community` lists and of `PathIds::number`.
 New leads, which were only read or seen once:
 
 - What the files of bugs 216, [230](one-cut.md#what-is-left), 243, 245 and 294 say is left.
-- A rollback of a change of the nodes needs room on the disks, and skips the check of memory. A `drain` that races a `remove` of the same node hung once. The data folder's parent is never synced.
+- A rollback of a change of the nodes needs room on the disks. The data folder's parent is never synced.
 - With two of five nodes dead and a cut link, a drained leader was elected again every 0.7 s, and all stalled.
-- A decider that rejoins may take old sessions for new ones. `explain` leaves out the kept paths of a session that a change has ended. `node add` in the middle of a change, and provisional decisions with ADD-PATH or locations, were not tried.
+- A decider that rejoins may take old sessions for new ones. `node add` in the middle of a change, and provisional decisions with ADD-PATH or locations, were not tried.
 - An honest peer that changes a flapper's prefix may be held with it. Holds were not tried with over 64 flappers, on 16 nodes, or while all copies of a session are lost.
 - Two paths with one next hop may swap their ids while a shard moves (254). ADD-PATH clients may get repeats while export rules change (302). Markers do not wait for a prefix that the quarantine withholds.
 - `Missing` is absent while its node is down, and may be wrong across an upgrade and back (213). The test `a_stall_where_all_links_lose_a_tenth_…` passes only on its own seeds.
 - Over 1 MiB of deferred lines in every closing pass could put a marker off for good. Steady markers may switch off the pacing of sweeps.
 - Forged resets could push real frames out of the replay buffer. `Detour::is_sought` may stick with hold times under 9 s.
 - IPv6 next hops for IPv4 are refused from a peer that does not itself offer RFC 8950. Expressions have no back-references, unlike FRR's.
-- An error shows a password under a misspelt key in a section of free keys. `dump mrt` needs a folder that it can write, and does not keep an earlier file's mode.
+- `dump mrt` needs a folder that it can write.
 - `history.py` only counts needless withdrawals, and repeats with path ids or after a change: there were 147,000, 29,000 and 19,000 in 5.9 million messages. With `STRICT=1`, three runs of four failed for repeats.
 - A cursor that a quarantine has touched is never relieved of a closing pass.
 
 At `fdf569ef` an independent tester ran `history.py` on 32 fresh seeds, with no failure, and saw each of its checks fail when spoilt. A checker with packet capture passed 17 runs of 19, and the two others had repeats in a change.
 No route was lost, none stepped back, and no session ended. That was on three and five nodes, without floods, losses of power, TCP-MD5 or VPN routes.
+
+## What the commands answer
+
+Leads about the commands became bugs 382 and 386 to 391. These did not show on real processes:
+
+- A rollback of a `node add`, on four nodes at 76% of their share, was refused for memory, also with `--force`.
+- `undrain` is not judged by the forecast. We undrained a node that got none of the router's packets while a second of three had the same fault, with doors and under `routed`, and one at 88% of the share. No session ended.
+  A node with a smaller budget than the others was not tried, nor `node add`, of whose node nothing is known beforehand.
+
+Only read: a follower of `events` that takes nothing while 8,192 more come is not told that it has missed some.
 
 ## Around the fixes of bugs 255 to 376
 
@@ -276,7 +286,6 @@ Seen once, and not explained:
 
 - `MODE=once damped_last_copy_times_out` ended 2 of 20 sessions. They probably had no copy in the majority, but that was not checked.
 - On three nodes at 80%, a feed was closed on its return, after a node had died in its absence. It may not have fitted.
-- `events --follow` showed some peers' events out of order under faults. `show route --from` refused a restarting peer whose routes were in force.
 
 Near the end of these fixes an independent tester ran `history.py` on 43 fresh seeds and three other checkers 17 times, under faults. No session or route was lost, and none stepped back.
 Ten further runs of eleven failed for repeats alone: seven with two changes a second, where prompt clients got a few too (bug 195, not traced), and three for slow ADD-PATH clients, some of whose repeated paths were under a second old. The earlier programs do both.

@@ -339,7 +339,7 @@ pub enum Effect {
     Up(SlotLife),
     /// Its session of that life has ended, for this reason.
     Down(SlotLife, String),
-    /// A connection has ended before it was established.
+    /// A connection has ended, and no session with it: it was not established, or its peer restarts.
     Failed(String),
 }
 
@@ -366,6 +366,27 @@ impl SlotLife {
     pub fn of(peer: IpAddr, map: &Map) -> Option<SlotLife> {
         let (generation, born) = (map.generation, map.slot(cluster::slot_of(peer))?.born);
         Some(SlotLife { generation, born })
+    }
+}
+
+/// What some sessions have announced, before policy.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Received {
+    /// Stale ones too.
+    pub routes: u64,
+    /// What one copy of them takes.
+    pub bytes: u64,
+    /// What that would be if none shared its attributes with another.
+    pub unshared_bytes: u64,
+}
+
+impl std::iter::Sum for Received {
+    fn sum<I: Iterator<Item = Received>>(parts: I) -> Received {
+        let mut sum = Received::default();
+        for part in parts {
+            add_up!(sum, part, Received { routes, bytes, unshared_bytes; });
+        }
+        sum
     }
 }
 

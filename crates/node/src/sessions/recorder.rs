@@ -56,10 +56,11 @@ impl Recorder {
                 self.counters.sessions_taken_over += 1;
                 log.note(peer, "session moved here".to_owned(), now).effect = Effect::Up(life);
             }
-            Event::ConnectionLost => {
-                tracing::warn!(%peer, "connection lost; its routes stay while it restarts");
+            Event::ConnectionLost(reason) => {
+                tracing::warn!(%peer, "connection lost; its routes stay while it restarts: {reason}");
                 self.counters.sessions_ended += 1;
-                log.note(peer, "connection lost; its routes stay".to_owned(), now);
+                let text = format!("connection lost; its routes stay: {reason}");
+                log.note(peer, text, now).effect = Effect::Failed(reason.to_owned());
             }
             Event::Ended { reason, last_state } => {
                 self.note_end((peer, life), reason, last_state, log, now)

@@ -10,10 +10,10 @@ use std::time::Instant;
 use cluster::{NodeId, SLOTS, SlotId, slot_of};
 use config::{Config, Diff, Reset};
 use ipnet::IpNet;
-use node::observe::{PeerInfo, Stats};
+use node::observe::{PeerInfo, Share, Stats};
 
-use super::questions::DEAD_NODE_TIMEOUT;
-use super::questions::Question;
+use super::forecast::Table;
+use super::questions::{DEAD_NODE_TIMEOUT, Holdings, Question};
 use super::reading::aside;
 use super::{Api, Failure, forecast};
 
@@ -23,12 +23,16 @@ impl Api {
         let both = (old.clone(), new.clone());
         let mut diff = aside(move || Config::diff(&both.0, &both.1)).await?;
         if old.import_fingerprint() != new.import_fingerprint() {
-            let (_, nodes): (Vec<_>, Vec<_>) = self.all_stats().await?.into_iter().unzip();
-            if forecast::may_outgrow(new, &nodes) {
-                diff.add_risk(
+            match self.table().await? {
+                Some((table, nodes)) if !forecast::may_outgrow(new, &table, &nodes) => {}
+                Some(_) => diff.add_risk(
                     old,
                     "routes may outgrow half of their share of a node's memory",
-                );
+                ),
+                None => diff.add_risk(
+                    old,
+                    "some routes could not be counted just now, and may outgrow a node's memory",
+                ),
             }
         }
         if tightened(old, new).is_empty() {
@@ -38,6 +42,31 @@ impl Api {
         (diff.resets).extend(peers.iter().filter_map(|peer| unfit(old, new, peer)));
         diff.resets.sort_by_key(|reset| reset.peers);
         Ok(diff)
+    }
+
+    /// With the nodes' figures. None if the routes of some slot are not known, even after a takeover's time.
+    pub(super) async fn table(&self) -> Result<Option<(Table, Vec<Stats>)>, Failure> {
+        let deadline = tokio::time::Instant::now() + DEAD_NODE_TIMEOUT;
+        loop {
+            let map = self.view().await?.map;
+            let poll = self
+                .ask_all::<(Holdings, _)>(&map, Question::Holdings)
+                .await;
+            if poll.known_slots(&map).len() == SLOTS {
+                let all = || poll.answers.iter().map(|(node, (it, _))| (*node, it));
+                // Any other may count paths twice, and refused routes would pass for accepted.
+                let exact = all().filter(|(node, it)| it.1 == Some(Share::of(*node, &map)));
+                let table = Table {
+                    received: all().map(|(_, it)| it.2).sum(),
+                    accepted: exact.map(|(_, it)| it.0.paths).sum(),
+                };
+                return Ok(Some((table, all().map(|(_, it)| it.0.clone()).collect())));
+            }
+            if tokio::time::Instant::now() >= deadline {
+                return Ok(None);
+            }
+            tokio::time::sleep(node::TICK).await;
+        }
     }
 
     /// Of the nodes that answer, which is near enough for a forecast.

@@ -50,8 +50,8 @@ pub(super) struct EventLog {
     versions: OnceCell<Versions>,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-struct Stamp {
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct Stamp {
     at: Duration,
     author: u64,
     number: u64,
@@ -95,6 +95,13 @@ pub(super) enum Progress {
     Whole(Versions),
     Partial(Transfer),
     Broken,
+}
+
+/// A reader has been told the events up to a stamp, of those that had arrived.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Position {
+    arrivals: u64,
+    until: Stamp,
 }
 
 /// One record for each of the keys that had one last.
@@ -278,16 +285,37 @@ impl EventLog {
         }
     }
 
-    /// The events that have come since `position`, the oldest first, with at most `limit` from
-    /// sessions. It moves `position` on.
-    pub(super) fn read(&self, position: &mut u64, limit: usize) -> Vec<Event> {
-        let after = std::mem::replace(position, self.arrivals);
-        let unread = |(arrival, _): &&(u64, _)| *arrival > after;
-        let sessions = self.sessions.values().rev().filter(unread).take(limit);
-        let mut records = Vec::from_iter(self.cluster.values().filter(unread).chain(sessions));
+    /// The stamp of the newest event.
+    pub(super) fn newest(&self) -> Stamp {
+        let lasts = [&self.cluster, &self.sessions].map(|it| it.keys().next_back().copied());
+        lasts.into_iter().flatten().max().unwrap_or_default()
+    }
+
+    /// The events up to `until` that a reader has not been told, the oldest first, with at most `limit` from
+    /// sessions. It moves `position` on. One that should have come before another about the same peer says so.
+    pub(super) fn read(&self, position: &mut Position, until: Stamp, limit: usize) -> Vec<Event> {
+        let (arrivals, until) = (self.arrivals, until.max(position.until));
+        let before = std::mem::replace(position, Position { arrivals, until });
+        let is_told = |(arrival, it): &&(u64, Arc<Record>)| {
+            *arrival <= before.arrivals && it.stamp <= before.until
+        };
+        let is_due = |it: &&(u64, Arc<Record>)| !is_told(it) && it.1.stamp <= until;
+        let sessions = self.sessions.values().rev().filter(is_due).take(limit);
+        let mut records = Vec::from_iter(self.cluster.values().filter(is_due).chain(sessions));
         records.sort_by_key(|(_, it)| it.stamp);
-        let events = records.iter().filter_map(|(_, it)| it.event());
-        events.map(|(event, _)| event.clone()).collect()
+        let first = records.first().map_or(until, |(_, it)| it.stamp);
+        let since = (self.cluster.range(first..)).chain(self.sessions.range(first..));
+        let told = since.map(|it| it.1).filter(is_told);
+        let last_told =
+            BTreeMap::from_iter(told.filter_map(|(_, it)| Some((it.event()?.0.peer, it.stamp))));
+        let tell = |(_, record): &(u64, Arc<Record>)| {
+            let mut event = record.event()?.0.clone();
+            if last_told.get(&event.peer) > Some(&record.stamp) {
+                event.text += " (told late)";
+            }
+            Some(event)
+        };
+        records.into_iter().filter_map(tell).collect()
     }
 
     /// Why the peer's last session ended, on whichever node.
@@ -379,7 +407,9 @@ mod tests {
     }
 
     fn texts(log: &EventLog) -> Vec<String> {
-        let events = log.read(&mut 0, usize::MAX).into_iter();
+        let events = log
+            .read(&mut Position::default(), log.newest(), usize::MAX)
+            .into_iter();
         Vec::from_iter(events.map(|it| it.text))
     }
 
@@ -403,11 +433,38 @@ mod tests {
             for log in [&old, &restarted] {
                 assert_eq!(texts(log), ["n1 is down", "first", "second", "n1 is up"]);
                 assert_eq!(log.last_error(peer(1)).as_deref(), Some("second"));
-                let mut position = 0;
-                log.read(&mut position, 9);
-                assert!(log.read(&mut position, 9).is_empty());
+                let mut position = Position::default();
+                log.read(&mut position, log.newest(), 9);
+                assert!(log.read(&mut position, log.newest(), 9).is_empty());
             }
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_follower_is_told_each_event_once_and_in_order_or_else_as_late() {
+        let [mut here, mut slow, mut paused] = [(); 3].map(|()| EventLog::default());
+        (slow.clock, paused.clock) = (here.clock, here.clock);
+        let mut stamps = Vec::new();
+        for (text, number) in [("0", 0), ("1", 1), ("2", 2), ("3", 2)] {
+            let log = [&mut paused, &mut slow, &mut here]
+                .into_iter()
+                .nth(number)
+                .unwrap();
+            write(log, [Some(peer(1))], text);
+            stamps.push(log.newest());
+            advance(Duration::from_millis(1)).await;
+        }
+        let mut position = Position::default();
+        let mut read = |log: &EventLog, until| {
+            let events = log.read(&mut position, until, usize::MAX).into_iter();
+            Vec::from_iter(events.map(|it| it.text))
+        };
+        assert!(read(&here, Stamp::default()).is_empty());
+        copy(&mut here, &slow);
+        assert_eq!(read(&here, stamps[2]), ["1", "2"]);
+        copy(&mut here, &paused);
+        assert_eq!(read(&here, stamps[3]), ["0 (told late)", "3"]);
+        assert!(read(&here, stamps[3]).is_empty());
     }
 
     /// The sender has dropped an old error for a newer one, which is in the part that never comes.

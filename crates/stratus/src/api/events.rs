@@ -16,7 +16,7 @@ use futures_util::{StreamExt, future::join_all, stream};
 use node::observe::{Effect, RecentEvents, SlotLife};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::event_log::{EventLog, Progress, Report, Transfer, Versions};
+use super::event_log::{EventLog, Position, Progress, Report, Stamp, Transfer, Versions};
 use super::facts::Facts;
 use super::model::{Event, EventQuery};
 use super::questions::{DEAD_NODE_TIMEOUT, Question};
@@ -25,6 +25,8 @@ use super::{Api, Failure, POLL_INTERVAL, lock, unix_time};
 
 /// How many of the sessions' events are listed at first.
 const RECENT: usize = 100;
+/// A node that dies takes the events of this long with it, and of a tick or two of its threads.
+const SPREAD_INTERVAL: Duration = Duration::from_millis(100);
 /// Nodes that agree compare their events so often all the same, lest their clocks drift apart.
 const COMPARE_INTERVAL: Duration = Duration::from_secs(10);
 /// How long a long copy waits for those before it, one of which may be from a node that has died.
@@ -38,6 +40,8 @@ pub(super) struct Events {
     others: BTreeMap<NodeId, Other>,
     /// Held for a copy of several reports. They are kept until the last, so there is room for one such.
     long_copy: Arc<tokio::sync::Mutex<()>>,
+    /// The others have been asked for all before this, on behalf of those who follow. It is locked while they are.
+    gathered: Arc<tokio::sync::Mutex<Stamp>>,
 }
 
 #[derive(Default)]
@@ -46,6 +50,18 @@ struct Other {
     had: Option<(Versions, Instant)>,
     /// Held while it is asked in the background.
     turn: Arc<tokio::sync::Mutex<()>>,
+}
+
+impl Other {
+    fn copy_in_the_background(&self, api: &Api, node: NodeId) {
+        if let Ok(turn) = self.turn.clone().try_lock_owned() {
+            let api = api.clone();
+            tokio::spawn(async move {
+                api.copy_events(node, false, DEAD_NODE_TIMEOUT).await;
+                drop(turn);
+            });
+        }
+    }
 }
 
 /// How far another node's events have been copied.
@@ -59,7 +75,7 @@ enum Copied {
 /// Writes this node's events, and compares them with those of every node that may have others.
 pub(super) async fn spread(api: Api) {
     loop {
-        sleep(POLL_INTERVAL).await;
+        sleep(SPREAD_INTERVAL).await;
         api.take_events(false).await;
         let Ok(status) = api.handle.status().await else {
             continue;
@@ -73,18 +89,14 @@ pub(super) async fn spread(api: Api) {
             let other = others.entry(node).or_default();
             let agrees = (other.had.as_ref())
                 .is_some_and(|(had, at)| had == log.versions() && at.elapsed() < COMPARE_INTERVAL);
-            if !agrees && let Ok(turn) = other.turn.clone().try_lock_owned() {
-                let api = api.clone();
-                tokio::spawn(async move {
-                    api.copy_events(node, false, DEAD_NODE_TIMEOUT).await;
-                    drop(turn);
-                });
+            if !agrees {
+                other.copy_in_the_background(&api, node);
             }
         }
     }
 }
 
-/// Answers a node that `has` some events. If it has others than this one, it is asked in turn.
+/// Answers a node that `has` some events. If it has others than this one, it is asked in turn, and at once for any that are new.
 pub(super) async fn report(api: &Api, to: NodeId, has: Versions, is_urgent: bool) -> Report {
     if is_urgent {
         api.take_events(true).await;
@@ -92,6 +104,9 @@ pub(super) async fn report(api: &Api, to: NodeId, has: Versions, is_urgent: bool
     let Events { log, others, .. } = &mut *lock(&api.events);
     if let Some(other) = others.get_mut(&to) {
         other.had.take_if(|(had, _)| *had != has);
+        if (has.iter()).any(|(author, number)| log.versions().get(author) < Some(number)) {
+            other.copy_in_the_background(api, to);
+        }
     }
     log.report(&has)
 }
@@ -262,6 +277,22 @@ impl Api {
         self.catch_up_within(map, POLL_INTERVAL).await
     }
 
+    /// The stamp up to which events can be told in order. Each node's come by a way of their own, so
+    /// before one is told, all nodes are asked for any that came before it.
+    async fn gather_events(&self) -> Stamp {
+        let newest = || lock(&self.events).log.newest();
+        let (wanted, gathered) = (newest(), lock(&self.events).gathered.clone());
+        let mut gathered = gathered.lock().await;
+        if *gathered < wanted {
+            let until = newest();
+            if let Some(view) = self.glance().await {
+                _ = self.catch_up_on_events(&view.map).await;
+            }
+            *gathered = until;
+        }
+        *gathered
+    }
+
     async fn catch_up_within(&self, map: &Map, patience: Duration) -> Result<bool, Failure> {
         let others = map.in_service().filter(|&it| it != self.me());
         let copies = join_all(others.map(|it| self.copy_events(it, true, patience)));
@@ -287,12 +318,16 @@ pub(super) async fn list(
             "no other node has told this one its events; ask another, and check this one's links",
         ));
     }
-    let mut position = 0;
-    let recent = lock(&api.events).log.read(&mut position, RECENT);
+    let mut position = Position::default();
+    let recent = {
+        let log = &lock(&api.events).log;
+        log.read(&mut position, log.newest(), RECENT)
+    };
     let following = stream::unfold((api, position), move |(api, mut position)| async move {
         query.follow.then_some(())?;
         sleep(POLL_INTERVAL).await;
-        let events = lock(&api.events).log.read(&mut position, usize::MAX);
+        let until = api.gather_events().await;
+        let events = lock(&api.events).log.read(&mut position, until, usize::MAX);
         Some((events, (api, position)))
     });
     let batches = stream::iter([recent]).chain(following);

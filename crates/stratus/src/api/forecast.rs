@@ -3,10 +3,8 @@
 //! Nothing can be tried beforehand, so both answers are estimates from what the nodes hold now.
 
 use config::{Config, Footprint};
-use node::observe::Stats;
+use node::observe::{Received, Stats};
 
-/// So many nodes hold each Adj-RIB-In, if there are as many.
-const COPIES: usize = 3;
 /// What a decision takes besides its paths.
 const DECISION_BYTES: u64 = 80;
 /// A change that takes no more fits any node.
@@ -14,20 +12,27 @@ pub(super) const SMALL_CHANGE_BYTES: usize = 9 << 20;
 /// A route takes at least so much of an Adj-RIB-In, and at most so much.
 const ROUTE_BYTES: [u64; 2] = [16, 64 << 10];
 
+/// What the cluster holds. Each route is counted where its session is owned, however many copies it has.
+pub(super) struct Table {
+    pub(super) received: Received,
+    /// So many of them have certainly passed import.
+    pub(super) accepted: u64,
+}
+
 /// Whether a change of import to that of `new` could fill half of some node's share for routes. Below that
 /// nobody is closed.
-pub(super) fn may_outgrow(new: &Config, nodes: &[Stats]) -> bool {
-    let sum = |part: fn(&Stats) -> u64| nodes.iter().map(part).sum::<u64>();
-    let copies = nodes.len().clamp(1, COPIES) as u64;
-    let routes = sum(|it| it.received_routes) / copies;
-    let table_bytes = sum(|it| it.memory.adj_ribs_in_bytes) / copies;
-    let refused = routes.saturating_sub(sum(|it| it.paths));
+pub(super) fn may_outgrow(new: &Config, table: &Table, nodes: &[Stats]) -> bool {
+    let Received {
+        routes,
+        bytes: table_bytes,
+        unshared_bytes,
+    } = table.received;
+    let refused = routes.saturating_sub(table.accepted);
     let policies = || new.peers().map(|(_, peer)| &peer.group.import);
     let added_bytes = policies()
         .map(|it| it.most_added_bytes())
         .max()
         .unwrap_or(0);
-    let unshared_bytes = sum(|it| it.unshared_route_bytes) / copies;
     // A filter may well refuse the heaviest routes, and nothing tells which it has.
     let refused_bytes = table_bytes.saturating_sub((routes - refused) * ROUTE_BYTES[0]);
     let new_bytes = match policies().any(|it| it.is_selective() && it.edits()) {
@@ -96,6 +101,17 @@ mod tests {
         stats.memory.loc_rib_bytes = 20 * accepted;
         stats.memory.routes_budget_bytes = share_mb * 1_000_000;
         vec![stats; nodes as usize]
+    }
+
+    fn may_outgrow(new: &Config, nodes: &[Stats]) -> bool {
+        let sum = |part: fn(&Stats) -> u64| nodes.iter().map(part).sum::<u64>();
+        let received = Received {
+            routes: sum(|it| it.received_routes) / 3,
+            bytes: sum(|it| it.memory.adj_ribs_in_bytes) / 3,
+            unshared_bytes: sum(|it| it.unshared_route_bytes) / 3,
+        };
+        let accepted = sum(|it| it.paths);
+        super::may_outgrow(new, &Table { received, accepted }, nodes)
     }
 
     fn config(group: &str, communities: u32) -> Config {

@@ -13,7 +13,7 @@ use cluster::{Map, NodeId, SlotId};
 use config::LocationId;
 use futures_util::future::join_all;
 use node::Worker;
-use node::observe::{KeyRoom, RawRoute, Selection, Share, Stats};
+use node::observe::{KeyRoom, RawRoute, Received, Selection, Share, Stats};
 use rib::Source;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
@@ -31,6 +31,9 @@ const PARSED_BYTES_PER_S: usize = 512 << 10;
 
 /// A path as its peer sent it, with its id.
 pub(super) type Offer = (Source, u32, RawRoute);
+
+/// Its figures, of what they are the whole, and the routes of the sessions that it owns.
+pub(super) type Holdings = (Stats, Option<Share>, Received);
 
 /// New kinds go at the end, so that nodes of different releases still understand each other.
 #[derive(Serialize, Deserialize)]
@@ -70,6 +73,8 @@ pub(super) enum Question {
     Figures,
     /// How long ago the Loc-RIB of that generation had come to some indexes.
     DecisionAges(u64),
+    /// The node's [`Holdings`], and the slots of which they have all routes.
+    Holdings,
 }
 
 impl Question {
@@ -155,6 +160,26 @@ pub(super) async fn answer(api: &Api, question: &[u8]) -> Bytes {
                 let (stats, shares): (Vec<_>, Vec<_>) = parts.into_iter().unzip();
                 let stats = pins::with_failure(with_resident(Stats::sum(stats)));
                 (stats, Share::sum(shares))
+            }))
+        }
+        Question::Holdings => {
+            let parts = handle.on_workers(|it, now| {
+                (
+                    it.stats(now),
+                    it.share(),
+                    it.owned_routes(),
+                    it.known_slots(),
+                )
+            });
+            encode_answer(parts.await.map(|parts| {
+                let (stats, shares, routes, slots): (Vec<_>, Vec<_>, Vec<_>, Vec<_>) =
+                    parts.into_iter().collect();
+                let holdings: Holdings = (
+                    Stats::sum(stats),
+                    Share::sum(shares),
+                    routes.into_iter().sum(),
+                );
+                (holdings, slots.concat())
             }))
         }
         Question::Clear(peer, text) => {

@@ -145,11 +145,12 @@ impl Api {
         };
         let owner = peers::owner(&map, peer)?;
         let info: PeerInfo = self.ask(&map, owner, Question::Peer(peer)).await?;
-        let dialect = info.dialect.ok_or_else(|| no_session(peer))?;
-        match (query.from, query.to) {
-            (Some(_), Some(_)) => Err(Failure::invalid("give `from` or `to`, not both")),
-            (Some(_), None) => Ok(Listing::From(peer)),
-            (None, _) => Ok(Listing::To(peer, dialect)),
+        let is_restarting = info.session.is_some_and(|it| it.state == "restarting");
+        match (query.from, query.to, info.dialect) {
+            (Some(_), Some(_), _) => Err(Failure::invalid("give `from` or `to`, not both")),
+            (Some(_), _, dialect) if dialect.is_some() || is_restarting => Ok(Listing::From(peer)),
+            (None, _, Some(dialect)) => Ok(Listing::To(peer, dialect)),
+            _ => Err(no_session(peer)),
         }
     }
 }

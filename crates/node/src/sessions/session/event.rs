@@ -8,7 +8,7 @@ pub(crate) enum Event {
     /// It was established on another owner.
     TakenOver,
     /// The connection is gone, and the routes stay while the peer restarts.
-    ConnectionLost,
+    ConnectionLost(&'static str),
     Ended {
         reason: String,
         last_state: LastState,
@@ -37,11 +37,11 @@ pub(crate) enum LastState {
 }
 
 impl Event {
-    pub(super) fn of_transition(from: &Phase, to: &Phase) -> Option<Event> {
+    pub(super) fn of_transition(from: &Phase, to: &Phase, why_lost: &'static str) -> Option<Event> {
         match to {
             Phase::OpenSent | Phase::OpenConfirm(_) => None,
             Phase::Established(_) => Some(Event::Established),
-            Phase::Restarting(_) => Some(Event::ConnectionLost),
+            Phase::Restarting(_) => Some(Event::ConnectionLost(why_lost)),
             Phase::Closing(reason) => Some(Event::Ended {
                 reason: reason.clone(),
                 last_state: match from {

@@ -18,7 +18,7 @@ const PARSE: Step = |fsm, replica| {
     fsm.end_if_parsed(replica);
 };
 const ESTABLISH: Step = |fsm, _| fsm.establish();
-const RESTART: Step = |fsm, _| assert!(fsm.begin_restart());
+const RESTART: Step = |fsm, _| assert!(fsm.begin_restart(""));
 const ACCEPT_OPEN: Step = |fsm, replica| fsm.confirm(replica.phase.agreement().unwrap().clone());
 
 fn proposed(phase: fn(Agreement) -> Phase, is_graceful: bool, steps: &[Step]) -> String {

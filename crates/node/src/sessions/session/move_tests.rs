@@ -265,7 +265,7 @@ fn a_restarting_peers_time_runs_slower_while_it_cannot_reach_us() {
             });
         }
         cluster.owner.fsm = Fsm::after(&cluster.owner.replica);
-        assert!(cluster.owner.fsm.begin_restart());
+        assert!(cluster.owner.fsm.begin_restart(""));
         miss_gateway(&mut cluster, outage_s);
         cluster.run(100.0);
         cluster.age_s()
@@ -392,7 +392,7 @@ fn restarting_after(what: impl FnOnce(&mut Cluster)) -> Cluster {
         &bgp::RefreshKind::Begin.encode(bgp::Family::Ipv4),
     );
     what(&mut cluster);
-    assert!(cluster.owner.fsm.begin_restart());
+    assert!(cluster.owner.fsm.begin_restart(""));
     cluster.start = cluster.now;
     cluster
 }

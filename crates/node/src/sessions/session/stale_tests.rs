@@ -143,7 +143,7 @@ impl Pair {
 
     /// The peer restarts gracefully, and its next session inherits the routes.
     pub(super) fn restart(mut self, moves_meanwhile: bool) -> Pair {
-        assert!(self.owner.fsm.begin_restart());
+        assert!(self.owner.fsm.begin_restart(""));
         self.commit();
         self.receive(Vec::new());
         if moves_meanwhile {

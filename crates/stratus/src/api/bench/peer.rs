@@ -42,7 +42,7 @@ impl Bench {
         let text = "steering.on_link = ['192.0.2.0/24']\n".to_owned()
             + &file(self.machines.len())
             + "[[peer]]\naddress = '192.0.2.7'\ngroup = 'g'\n\
-               [group.g]\nrole = 'client'\npassive = true\nimport = 'in'\n\
+               [group.g]\nrole = 'client'\npassive = true\ngraceful_restart = true\nimport = 'in'\n\
                [policy.in]\ndefault = 'accept'\n\
                term = [{ match.prefix = ['198.18.0.0/15 le 32'], then.action = 'reject' }]\n";
         let asked = serde_json::from_value(serde_json::json!({"source": {"text": text}}));
@@ -53,6 +53,14 @@ impl Bench {
     }
 
     pub(in crate::api) async fn open_session(&mut self) {
+        self.open_session_with(&[]).await
+    }
+
+    pub(in crate::api) fn reset_connection(&mut self) {
+        self.send(Flags::RST, Vec::new());
+    }
+
+    pub(in crate::api) async fn open_session_with(&mut self, parameters: &[u8]) {
         let mut port = Port::new(Layout {
             mac: Mac([2, 0, 0, 0, 1, 0]),
             addresses: vec![PEER],
@@ -74,8 +82,9 @@ impl Bench {
             self.run(1).await;
         }
         self.peer.as_mut().unwrap().seq = 1;
-        let open = [0, 29, 1, 4, 0xfd, 0xe8, 0, 0, 192, 0, 2, 7, 0];
-        let messages = [&[0xff; 16][..], &open, &[0xff; 16], &[0, 19, 4]];
+        let more = parameters.len() as u8;
+        let open = [0, 29 + more, 1, 4, 0xfd, 0xe8, 0, 0, 192, 0, 2, 7, more];
+        let messages = [&[0xff; 16][..], &open, parameters, &[0xff; 16], &[0, 19, 4]];
         for data in [Vec::new(), messages.concat(), Vec::new()] {
             self.send(Flags::ACK, data);
             self.run(1).await;

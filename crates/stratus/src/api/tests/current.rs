@@ -265,3 +265,61 @@ async fn a_node_that_gets_no_other_nodes_events_lists_none() {
     let (status, _) = call(&mut bench, 0, "get", "/v1/events").await;
     assert_eq!(status, StatusCode::SERVICE_UNAVAILABLE);
 }
+
+async fn with_a_restarting_peer() -> Bench {
+    let mut bench = with_routes(3).await;
+    call(&mut bench, 0, "post", &format!("/v1/peers/{PEER}/clear")).await;
+    bench.reset_connection();
+    bench.run(5).await;
+    let graceful_restart = [2, 8, 64, 6, 0, 120, 0, 1, 1, 0x80];
+    bench.open_session_with(&graceful_restart).await;
+    bench.announce("192.168.0.0/24");
+    bench.run(1).await;
+    bench.reset_connection();
+    bench.run(1).await;
+    let state = field(&mut bench, 0, &format!("/v1/peers/{PEER}"), "state").await;
+    assert_eq!(state, "restarting");
+    bench
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_routes_of_a_restarting_peer_are_listed() {
+    let mut bench = with_a_restarting_peer().await;
+    let routes = get(&mut bench, 0, &format!("/v1/routes?from={PEER}")).await;
+    assert!(routes.contains("192.168.0.0/24"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn its_last_error_is_why_it_lost_its_connection() {
+    let error = last_error(&mut with_a_restarting_peer().await, 0).await;
+    assert_eq!(error, r#""the peer reset the connection""#);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_dies_takes_under_a_quarter_of_a_second_of_its_events_with_it() {
+    for phase in 0..20 {
+        let mut bench = with_routes(3).await;
+        let [owner, other] = [0, 1].map(|it| bench.copies()[it]);
+        let wait = |millis| tokio::time::sleep(Duration::from_millis(millis));
+        bench.serve(wait(10 * phase)).await;
+        bench.reset_connection();
+        bench.serve(wait(250)).await;
+        bench.kill(owner);
+        bench.settle().await;
+        assert!(last_error(&mut bench, other).await.contains("reset"));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_forecast_counts_each_route_once_however_many_copies_it_has() {
+    let mut bench = with_routes(3).await;
+    for is_drained in [false, true] {
+        if is_drained {
+            _ = bench.serve(drain(bench.api(0), 2)).await.unwrap();
+            bench.settle().await;
+        }
+        let api = bench.api(0);
+        let (table, _) = bench.serve(api.table()).await.unwrap().unwrap();
+        assert_eq!((table.received.routes, table.accepted), (2, 1));
+    }
+}
