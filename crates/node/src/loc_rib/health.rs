@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;
 
-use cluster::{Lane, LogIndex, NodeId, PathEvidence, PeerPath, PeerPaths, Progress};
+use cluster::{Answers, Lane, LogIndex, NodeId, PathEvidence, PeerPath, PeerPaths, Progress, Side};
 
 use crate::bus::Threads;
 use crate::bus::messages::ToApplying;
@@ -25,10 +25,11 @@ pub(super) struct Health {
     connected: BTreeSet<(NodeId, Lane)>,
     peer_paths: PeerPaths,
     probes_pass: [Option<bool>; 2],
+    sides: [Option<Side>; 2],
     /// When each path last stopped working.
     failed_at: [Instant; 2],
-    /// By group: the indexes that its sessions need, rising, their longest hold time, and what they have delivered.
-    sessions: BTreeMap<usize, (Vec<LogIndex>, u16, Deliveries)>,
+    /// By group: the indexes that its sessions need, rising, their longest hold time, whether their peers answer, and what they have delivered.
+    sessions: BTreeMap<usize, (Vec<LogIndex>, u16, [Answers; 2], Deliveries)>,
 }
 
 impl Health {
@@ -41,6 +42,7 @@ impl Health {
             connected: BTreeSet::new(),
             peer_paths: [PeerPath::NoCarrier; 2],
             probes_pass: [None; 2],
+            sides: [None; 2],
             failed_at: [now; 2],
             sessions: BTreeMap::new(),
         }
@@ -52,22 +54,23 @@ impl Health {
             ToApplying::Overdue(lane, nodes) => _ = self.overdue.insert(lane, nodes),
             ToApplying::Link(node, lane, true) => _ = self.connected.insert((node, lane)),
             ToApplying::Link(node, lane, false) => _ = self.connected.remove(&(node, lane)),
-            ToApplying::PeerPaths(paths, probes_pass) => {
+            ToApplying::PeerPaths(paths, probes_pass, sides) => {
                 for (ip, was) in self.peer_paths.into_iter().enumerate() {
                     if was == PeerPath::Up && paths[ip] != was {
                         self.failed_at[ip] = now;
                     }
                 }
-                (self.peer_paths, self.probes_pass) = (paths, probes_pass);
+                (self.peer_paths, self.probes_pass, self.sides) = (paths, probes_pass, sides);
             }
             ToApplying::Sessions {
                 group,
                 cursors,
                 longest_hold_time,
                 delivered_at,
+                answers,
             } => {
                 self.sessions
-                    .insert(group, (cursors, longest_hold_time, delivered_at));
+                    .insert(group, (cursors, longest_hold_time, answers, delivered_at));
             }
             ToApplying::Spare(_)
             | ToApplying::LocRibCopy(..)
@@ -111,13 +114,18 @@ impl Health {
         Progress {
             linked: nodes.into_iter().filter(has_all_lanes).collect(),
             oldest_cursor: oldest.copied(),
-            longest_hold_time: groups().map(|&(_, time, _)| time).max().unwrap_or(0),
+            longest_hold_time: groups().map(|&(_, time, ..)| time).max().unwrap_or(0),
             path_evidence: [0, 1].map(|ip| {
                 let delivered_at = groups().filter_map(|(.., it)| it[ip]).max();
                 PathEvidence {
                     probes_pass: self.probes_pass[ip],
                     has_peers: delivered_at.is_some(),
                     delivers: delivered_at.flatten() > Some(self.failed_at[ip]),
+                    side: self.sides[ip],
+                    answers: groups()
+                        .map(|(_, _, it, _)| it[ip])
+                        .max()
+                        .unwrap_or_default(),
                 }
             }),
             waiting_for: overdue.into_iter().collect(),

@@ -8,6 +8,7 @@ use std::time::Duration;
 use ids::NodeId;
 
 use super::evidence::{Evidence, NodeEvidence};
+use super::sides::Turn;
 use crate::health::{Fault, PeerPath, Role};
 use crate::timing::{RECENT, Timing};
 
@@ -18,13 +19,30 @@ pub(super) struct Finding {
 }
 
 /// The worst fault of a node's paths for which moving its doors or sessions would help.
-pub(super) fn compare(evidence: &Evidence, id: NodeId, timing: Timing) -> Option<Finding> {
+pub(super) fn compare(
+    evidence: &Evidence,
+    turn: Option<&Turn>,
+    id: NodeId,
+    timing: Timing,
+) -> Option<Finding> {
+    if turn.is_some_and(|it| it.others.contains(&id)) {
+        return Some(Finding {
+            fault: Fault::BeyondCut,
+            overdue: Some(Duration::ZERO),
+        });
+    }
     let versions = 0..evidence.nodes[&id].paths.len();
-    let findings = versions.filter_map(|ip| compare_in(ip, evidence, id, timing));
+    let findings = versions.filter_map(|ip| compare_in(ip, evidence, turn, id, timing));
     findings.max_by_key(|it| (it.overdue.is_some(), it.fault))
 }
 
-fn compare_in(ip: usize, evidence: &Evidence, id: NodeId, timing: Timing) -> Option<Finding> {
+fn compare_in(
+    ip: usize,
+    evidence: &Evidence,
+    turn: Option<&Turn>,
+    id: NodeId,
+    timing: Timing,
+) -> Option<Finding> {
     let node = &evidence.nodes[&id];
     let (path, lasted) = node.paths[ip];
     let fault = fault(path)?;
@@ -36,7 +54,8 @@ fn compare_in(ip: usize, evidence: &Evidence, id: NodeId, timing: Timing) -> Opt
         let is_less_suspect = suspected_for(other).is_none_or(|it| {
             evidence.has_doors && (Some(it), other_id) < (suspected_for(node), id)
         });
-        other.is_responsive(timing)
+        turn.is_none_or(|it| it.chosen.contains(&other_id))
+            && other.is_responsive(timing)
             && other.is_working()
             && is_better(other, ip, path)
             && !other.is_unproven[ip]

@@ -35,6 +35,8 @@ pub(super) struct Detour {
     /// Those of the peer's last frame with its time, and the stalls since.
     macs: Option<([Mac; 2], Instant)>,
     silent_stalls: u32,
+    /// When TCP first called for the peer since that frame.
+    called_at: Option<Instant>,
     /// The last that the journal has been told.
     recorded_macs: Option<[Mac; 2]>,
     /// When the session began or moved, or a door did, until a frame has shown the peer's way in since.
@@ -59,6 +61,7 @@ impl Detour {
             macs,
             recorded_macs: macs.map(|it| it.0),
             moved_at: Some(now),
+            called_at: Some(now),
             helped_at: Some(now),
             ..Detour::default()
         }
@@ -93,14 +96,14 @@ impl Detour {
     /// Takes a frame's MACs, and what TCP finds `missing` after it.
     pub(super) fn hear(&mut self, macs: [Mac; 2], missing: Option<u64>, now: Instant) {
         let is_new_gap = self.gap.map(|(offset, _)| offset) != missing;
-        let was_silent = self.silent_stalls >= SILENT_AFTER;
+        let was_silent = self.is_silent();
         if is_new_gap {
             let unheard = self.macs.filter(|_| self.silent_stalls > 0);
             self.whole_at = Some(unheard.map_or(now, |(_, at)| at));
         }
         // A peer that was not heard may be backing off for as long as its data has been missing.
         let patience = MISSING_AFTER + self.whole_at.map_or(Duration::ZERO, |at| now - at);
-        (self.macs, self.silent_stalls) = (Some((macs, now)), 0);
+        (self.macs, self.silent_stalls, self.called_at) = (Some((macs, now)), 0, None);
         if self.recorded_macs.is_none() {
             self.moved_at.get_or_insert(now);
         }
@@ -111,6 +114,16 @@ impl Detour {
         }
     }
 
+    /// Whether the peer answers nothing. An idle session has no bytes to stall, but TCP calls for
+    /// its peer after every outage and every move.
+    pub(super) fn is_unanswered(&self, now: Instant) -> bool {
+        self.is_silent() || self.called_at.is_some_and(|at| now >= at + MISSING_AFTER)
+    }
+
+    fn is_silent(&self) -> bool {
+        self.silent_stalls >= SILENT_AFTER
+    }
+
     /// Says again and again that the peer is silent or its data missing, and once that this is over.
     pub(super) fn news(
         &mut self,
@@ -118,7 +131,7 @@ impl Detour {
         has_stalled: bool,
         now: Instant,
     ) -> Option<Outbound> {
-        let mut is_due = has_stalled && self.silent_stalls >= SILENT_AFTER;
+        let mut is_due = has_stalled && self.is_silent();
         if let Some(((_, due_at), (_, heard_at))) = self.gap.as_mut().zip(self.macs)
             && heard_at >= *due_at
         {
@@ -166,6 +179,7 @@ impl Detour {
     /// An outage explains the silence, but only once. Under `routed` its end is reported again and
     /// again for seconds, and each standby must still get its turn.
     pub(super) fn end(&mut self, now: Instant) {
+        self.called_at.get_or_insert(now);
         if (self.ended_at.replace(now)).is_none_or(|at| now >= at + SAME_OUTAGE) {
             self.turn = None;
         }
@@ -188,6 +202,17 @@ mod tests {
         assert!(!is_delivered(0, 10, 0) && is_delivered(0, 20, 1));
         assert!(!is_delivered(1, 20, 2) && !is_delivered(0, 30, 3));
         assert!(!is_delivered(0, 30, 20) && is_delivered(0, 40, 21));
+    }
+
+    #[test]
+    fn an_idle_peer_is_unanswered_a_second_after_it_was_called_for() {
+        let (mut detour, start) = (Detour::default(), Instant::now());
+        let at = |millis| start + Duration::from_millis(millis);
+        assert!(!detour.is_unanswered(at(5000)));
+        [5000, 5900].into_iter().for_each(|it| detour.end(at(it)));
+        assert!(!detour.is_unanswered(at(5999)) && detour.is_unanswered(at(6000)));
+        detour.hear([Mac([2; 6]); 2], None, at(6000));
+        assert!(!detour.is_unanswered(at(60_000)));
     }
 
     /// Its data was lost from the start, so it is resent after 4, 8 and 16 s.
