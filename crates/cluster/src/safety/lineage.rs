@@ -13,19 +13,33 @@ const MOST_KEPT: usize = 256;
 /// Stands first, with the version at which the lineage begins, if there were earlier ones.
 const UNKNOWN: u64 = 0;
 
-/// Each generation that made changes, and how many, the oldest first. Before them stands a hash of
-/// the configuration that it all began with.
+/// A generation, and a number of its changes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Point(u64, u64);
+
+/// Each generation that was established, and how many changes it made, the oldest first. Before them
+/// stands a hash of the configuration that it all began with.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Lineage(Vec<(u64, u64)>);
 
 impl Lineage {
-    /// For a file, or for a record of a release that kept no lineage.
+    /// For a file.
     pub(crate) fn beginning_with(version: u64, settings: &Settings) -> Lineage {
         let hash = |seed, text: &String| xxh3_64_with_seed(text.as_bytes(), seed);
         let origin = [&settings.text, &settings.history];
-        let unknown = (version > 1).then_some((UNKNOWN, version));
-        let origin = (origin.into_iter().fold(version, hash), 0);
-        Lineage(unknown.into_iter().chain([origin]).collect())
+        Lineage(vec![(origin.into_iter().fold(version, hash), 0)])
+    }
+
+    /// For a record of a release that kept no lineage.
+    pub(crate) fn unknown_until(version: u64, settings: &Settings) -> Lineage {
+        let mut lineage = Lineage::beginning_with(version, settings);
+        lineage.0.insert(0, (UNKNOWN, version));
+        lineage
+    }
+
+    /// Whether it goes back to a file, with nothing left out.
+    pub(crate) fn is_whole(&self) -> bool {
+        self.0.len() < MOST_KEPT && !self.begins_after(0)
     }
 
     /// Whether it cannot tell what came at this `version`, as no lineage was kept until a later one.
@@ -33,19 +47,45 @@ impl Lineage {
         (self.0.first()).is_some_and(|&(first, until)| first == UNKNOWN && version < until)
     }
 
+    pub(crate) fn note_generation(&mut self, generation: u64) {
+        self.note(generation, 0);
+    }
+
     pub(crate) fn note_change(&mut self, generation: u64) {
+        self.note(generation, 1);
+    }
+
+    fn note(&mut self, generation: u64, more: u64) {
         match self.0.last_mut() {
-            Some((last, changes)) if *last == generation => *changes += 1,
-            _ => self.0.push((generation, 1)),
+            Some((last, changes)) if *last == generation => *changes += more,
+            _ => self.0.push((generation, more)),
         }
         self.0.drain(..self.0.len().saturating_sub(MOST_KEPT));
     }
 
     /// Whether every change of `earlier` came before this.
     pub(crate) fn includes(&self, earlier: &Lineage) -> bool {
-        let has = |&(generation, changes): &(u64, u64)| {
-            (self.0.iter()).any(|it| it.0 == generation && it.1 >= changes)
-        };
-        earlier.0.last().is_some_and(has)
+        let mut newest_first = earlier.points().rev();
+        (newest_first.find(|&it| it.1 > 0 || self.has(it))).is_some_and(|it| self.has(it))
+    }
+
+    fn points(&self) -> impl DoubleEndedIterator<Item = Point> {
+        let known = self.0.iter().filter(|it| it.0 != UNKNOWN);
+        known.map(|&(generation, changes)| Point(generation, changes))
+    }
+
+    /// Its last point. The beginning is none, as any cluster may have begun with the same file.
+    pub(crate) fn end(&self) -> Option<Point> {
+        self.points().skip(1).last()
+    }
+
+    pub(crate) fn has(&self, point: Point) -> bool {
+        self.depth(point).is_some()
+    }
+
+    /// Orders the points that it has.
+    pub(crate) fn depth(&self, Point(generation, changes): Point) -> Option<(usize, u64)> {
+        let at = (self.0.iter()).rposition(|it| it.0 == generation && it.1 >= changes)?;
+        Some((at, changes))
     }
 }

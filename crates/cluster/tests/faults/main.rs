@@ -19,6 +19,7 @@ mod proofs;
 mod rivals;
 mod said;
 mod storm;
+mod strangers;
 mod waits;
 mod worker;
 mod world;

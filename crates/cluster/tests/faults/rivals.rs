@@ -144,9 +144,7 @@ fn empty_disks_found_nothing_while_a_stranger_of_another_release_calls() {
     }
 }
 
-/// A known issue: see journal/bug-357-one-old-disk-outranks-all.md.
 #[test]
-#[should_panic = "bug 357"]
 fn one_disk_from_before_a_fresh_start_outranks_none_from_after_it() {
     let mut world = cluster_of(5, 5);
     for text in ["a", "b", "c", "d", "e", "f"] {
@@ -164,7 +162,7 @@ fn one_disk_from_before_a_fresh_start_outranks_none_from_after_it() {
             world.configure(0, settings(0..5, "confirmed")).unwrap();
         }
     }
-    assert_eq!(world.map(0).settings.text, "confirmed", "bug 357");
+    assert_eq!(world.map(0).settings.text, "confirmed");
 }
 
 #[test]

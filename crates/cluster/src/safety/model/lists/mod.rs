@@ -2,10 +2,13 @@
 //!
 //! Six machines, and no link is ever cut. Each step is one thing that an operator or a fault does to a
 //! run of them. After it they talk, found, join and save until nothing more happens, by the real
-//! [`Disk`], [`Admission`], [`refusals`](crate::safety::refusals) and [`formation`].
+//! [`Disk`], [`Admission`], [`refusals`] and [`formation`].
 //! Time plays no part: everybody has waited long enough.
 
+mod histories;
+
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -19,9 +22,10 @@ use crate::links::neighbours::{Hello, Neighbours};
 use crate::safety::admission::Admission;
 use crate::safety::disk::{Disk, DiskFile, Record};
 use crate::safety::formation::{self, Survey};
-use crate::safety::refusals::{Phase, Refusals, Standing};
+use crate::safety::refusals::{self, Challenge, Phase, Refusals, Standing};
 use crate::safety::secrets::Secret;
 use crate::safety::state::{Command, Findings, Newcomer, Outcome, State, Submission};
+use crate::safety::strangers::{self, Backing, Own};
 use crate::settings::{NodeSettings, Settings};
 use crate::timing::clock::Moment;
 
@@ -45,6 +49,8 @@ enum Broken {
     KeepsNothing,
     /// Nobody calls a node that has been removed.
     ForgetsFormerNodes,
+    /// The highest stamp wins, whatever its history.
+    RanksStrangers,
 }
 
 /// A bit for each machine.
@@ -166,6 +172,7 @@ struct Process {
     disk: Disk,
     neighbours: Neighbours,
     refusals: Refusals,
+    tells_lineage: bool,
 }
 
 impl Process {
@@ -175,6 +182,21 @@ impl Process {
         set_of(|n| admission.admitted.contains(id(n)))
     }
 
+    fn hello(&self, n: usize, led: bool) -> Hello {
+        Hello {
+            mac: [0; 6],
+            known: self.disk.known().stamp,
+            age: None,
+            saved: None,
+            led,
+            held: self.survey(n).is_held(),
+            backing: (!led).then(|| Backing::of(&self.survey(n))),
+            applied: LogIndex(0),
+            asks: None,
+            longest_hold_time: 0,
+        }
+    }
+
     fn survey(&self, n: usize) -> Survey<'_> {
         Survey {
             node: id(n),
@@ -182,6 +204,11 @@ impl Process {
             incarnation: process(n).incarnation,
             generation: None,
             known: self.disk.known(),
+            own: match self.tells_lineage {
+                true => self.disk.own(),
+                false => Own::default(),
+            },
+            is_recovering: false,
             neighbours: &self.neighbours,
             refusals: &self.refusals,
             has_listened: true,
@@ -271,58 +298,68 @@ impl Lists {
             disk: world.read(n),
             neighbours: Neighbours::default(),
             refusals: Refusals::default(),
+            tells_lineage: self.rule != Some(Broken::RanksStrangers),
         });
-        let pairs =
-            each(running & !members).flat_map(|a| each(running & !(1 << a)).map(move |b| (a, b)));
-        let mut admitted = all.each_ref().map(Process::admitted);
-        let links =
-            |admitted: [Set; 6], a: usize, b: usize| admitted[a] >> b & admitted[b] >> a & 1 == 1;
-        while let Some((a, b)) = pairs.clone().find(|&(a, b)| {
-            links(admitted, a, b) && all[a].disk.known().stamp < all[b].disk.known().stamp
-        }) {
-            let newer = all[b].disk.known().clone();
-            all[a].disk.learn(newer);
-            admitted[a] = all[a].admitted();
-        }
-        let is_member = |n: usize| members >> n & 1 == 1;
-        let calls = all.each_ref().map(|it| match self.rule {
-            Some(Broken::RefusalIsAbsence) => 0,
-            Some(Broken::ForgetsFormerNodes) => list(it.disk.known()),
-            _ => list(it.disk.known()) | former(it.disk.known()),
-        });
-        for (a, b) in pairs.clone() {
-            if !links(admitted, a, b) && (calls[a] >> b | calls[b] >> a) & 1 == 1 {
-                let phase = if is_member(b) {
-                    Phase::Serving
-                } else {
-                    Phase::Fresh
-                };
-                let (theirs, asked) = (&all[b].disk, all[a].disk.known().secrets.challenge());
-                let between = (id(b), id(a), admitted[b] >> a & 1 == 1);
-                let standing =
-                    Standing::of((theirs.known(), theirs.is_own()), phase, between, asked);
-                all[a].refusals.hear(id(b), standing, None, now());
+        let fresh = running & !members;
+        let pairs = each(fresh).flat_map(|a| each(running & !(1 << a)).map(move |b| (a, b)));
+        // Records travel before anybody has been counted, and again after each word.
+        let mut said_before = None;
+        for round in 0..30 {
+            let admitted = all.each_ref().map(Process::admitted);
+            let links = |&(a, b): &(usize, usize)| admitted[a] >> b & admitted[b] >> a & 1 == 1;
+            let calls = all.each_ref().map(|it| match self.rule {
+                Some(Broken::RefusalIsAbsence) => 0,
+                Some(Broken::ForgetsFormerNodes) => list(it.disk.known()),
+                _ => list(it.disk.known()) | former(it.disk.known()),
+            });
+            let is_member = |n: usize| members >> n & 1 == 1;
+            let hellos: [_; NAMES.len()] = std::array::from_fn(|n| {
+                (running >> n & 1 == 1).then(|| all[n].hello(n, is_member(n)))
+            });
+            let passed_over = each(fresh).map(|n| refusals::passed_over(&all[n].survey(n)));
+            let said = Some((hellos, Vec::from_iter(passed_over)));
+            if std::mem::replace(&mut said_before, said) == said_before && round > 1 {
+                return all;
+            }
+            let mut heard: [(Neighbours, Refusals); NAMES.len()] = Default::default();
+            for (a, b) in pairs.clone() {
+                if links(&(a, b)) {
+                    let sender = (process(b).incarnation, is_member(b).then_some(0));
+                    for at in [Moment::default(), now()] {
+                        heard[a].0.hear(id(b), sender, hellos[b], at);
+                    }
+                } else if (calls[a] >> b | calls[b] >> a) & 1 == 1 {
+                    let phase = if is_member(b) {
+                        Phase::Serving
+                    } else {
+                        Phase::Fresh
+                    };
+                    let theirs = (&all[b].survey(b), all[b].disk.is_own());
+                    let to = (id(a), admitted[b] >> a & 1 == 1);
+                    let said = Standing::of(theirs, phase, to, Challenge::of(&all[a].survey(a)));
+                    heard[a].1.hear(id(b), said, None, now());
+                }
+            }
+            for (it, heard) in all.iter_mut().zip(heard) {
+                (it.neighbours, it.refusals) = heard;
+            }
+            for n in each(fresh) {
+                if strangers::must_give_way(&all[n].survey(n)) {
+                    all[n].disk.set_aside();
+                }
+            }
+            for (a, b) in pairs.clone().filter(links) {
+                if all[a].disk.known().stamp < all[b].disk.known().stamp {
+                    let newer = all[b].disk.known().clone();
+                    if all[a].disk.believes(&newer)
+                        && strangers::may_learn(&all[a].survey(a), &newer)
+                    {
+                        all[a].disk.learn(newer);
+                    }
+                }
             }
         }
-        let held = set_of(|n| all[n].survey(n).is_held());
-        for (a, b) in pairs.filter(|&(a, b)| links(admitted, a, b)) {
-            let hello = Hello {
-                mac: [0; 6],
-                known: all[b].disk.known().stamp,
-                age: None,
-                saved: None,
-                led: is_member(b),
-                held: held >> b & 1 == 1,
-                applied: LogIndex(0),
-                asks: None,
-                longest_hold_time: 0,
-            };
-            let sender = (process(b).incarnation, is_member(b).then_some(0));
-            for at in [Moment::default(), now()] {
-                all[a].neighbours.hear(id(b), sender, Some(hello), at);
-            }
-        }
-        all
+        panic!("records go round for ever")
     }
 
     fn begin(&self, world: &mut World, mut state: State, gone: Set) {
@@ -341,6 +378,7 @@ impl Lists {
             world.broken = Some(ONE_CLUSTER);
         }
         world.foundings += 1;
+        Arc::make_mut(&mut state.map).generation = world.foundings.into();
         if !world.has_strayed {
             (world.list, world.pending) = (list(&state.record()), None);
             world.confirmed |= changes(&state.map.settings);

@@ -1,0 +1,157 @@
+//! No one disk decides which cluster this is.
+//!
+//! Stamps rank the records of one history. A disk from before a fresh start or a restore, or from a bench, has
+//! another history, and its stamp says nothing. So each node without a leader tells where the [lineage](super::lineage)
+//! of its own disk ends, and which point of its history half of the disks have reached: its *anchor*. Within one
+//! history, founders would have seen one of those disks, so no later record lacks an anchor. One that does is a stranger's.
+//!
+//! A node that finds its own record outnumbered in this way gives up its rank, and then counts as an empty disk does.
+//! Its record is [kept](super::disk) like any other that is displaced. Until that is decided, nobody learns the
+//! record or founds on it. A node that links with too few to find out is [passed over](super::refusals) by the others.
+
+use serde::{Deserialize, Serialize};
+
+use crate::safety::disk::Record;
+use crate::safety::formation::{Survey, founders_needed};
+use crate::safety::lineage::Point;
+use crate::settings::Stamp;
+
+/// The last point of a lineage that half of the listed disks have, and two at least.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Anchor {
+    point: Point,
+    is_on_majority: bool,
+}
+
+impl Anchor {
+    /// A lineage with a gap may have had the point. But a majority of the disks cannot all be that old.
+    pub(crate) fn is_lacked_by(self, record: &Record) -> bool {
+        !record.lineage.has(self.point) && (self.is_on_majority || record.lineage.is_whole())
+    }
+}
+
+/// What a node's own disk has to say.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Own {
+    /// Where the lineage ends that it has had as a member.
+    pub(crate) end: Option<Point>,
+    /// The last record that it has refused for the lack of its secret.
+    pub(crate) refused: Option<Stamp>,
+    /// The last anchor that a [guest](super::admission) has named. A guest is answered, but not believed.
+    pub(crate) asked: Option<Anchor>,
+}
+
+/// What a node without a leader tells the others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Backing {
+    end: Option<Point>,
+    refused: Option<Stamp>,
+    pub(crate) anchor: Option<Anchor>,
+    /// A guest's anchor, which its record lacks.
+    pub(crate) lacks: Option<Anchor>,
+    /// It hears as many of its list as a founding takes, or an operator has said that no more will come.
+    has_heard_enough: bool,
+    has_several_links: bool,
+}
+
+impl Backing {
+    pub(crate) fn of(survey: &Survey) -> Backing {
+        let (listed, now) = (&survey.known.settings, survey.now);
+        let is_heard = |&node: &_| {
+            node == survey.node
+                || survey.neighbours.present(node, now).is_some()
+                || survey.refusals.is_running(node, now)
+        };
+        let heard = listed.node_ids().filter(is_heard).count();
+        Backing {
+            end: survey.own.end,
+            refused: survey.own.refused,
+            anchor: anchor(survey),
+            lacks: (survey.own.asked).filter(|it| it.is_lacked_by(survey.known)),
+            has_heard_enough: survey.is_recovering || heard >= founders_needed(listed.nodes.len()),
+            has_several_links: survey.neighbours.all_present(now).count() > 1,
+        }
+    }
+
+    /// A cluster of two cannot do without the node that refuses, and is believed.
+    fn has_refused(&self, record: &Record) -> bool {
+        let rank = |it: Stamp| (it.generations, it.edits);
+        self.refused.map(rank) == Some(rank(record.stamp)) && record.settings.nodes.len() > 2
+    }
+}
+
+pub(crate) fn anchor(survey: &Survey) -> Option<Anchor> {
+    let Record {
+        settings, lineage, ..
+    } = survey.known;
+    let end_of = |node| match node == survey.node {
+        true => survey.own.end,
+        false => survey.neighbours.present(node, survey.now)?.1.backing?.end,
+    };
+    let ends = settings.node_ids().filter_map(end_of);
+    let mut ends = Vec::from_iter(ends.filter_map(|it| Some((lineage.depth(it)?, it))));
+    ends.sort_by_key(|&(depth, _)| std::cmp::Reverse(depth));
+    let listed = settings.nodes.len();
+    let &(depth, point) = ends.get(listed.div_ceil(2).max(2) - 1)?;
+    Some(Anchor {
+        point,
+        is_on_majority: ends.get(listed / 2).is_some_and(|it| it.0 == depth),
+    })
+}
+
+/// Whether a record may be ranked by its stamp.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Verdict {
+    Stands,
+    /// It rests on one disk, and the disks that differ have yet to be counted.
+    Doubted,
+    Outnumbered,
+}
+
+/// Judges the record that this node would found on. A cluster of two has no third disk to wait for, so it
+/// does not wait for a node that has a longer list but hears nobody else.
+pub(crate) fn judge_known(survey: &Survey) -> Verdict {
+    judge(survey, survey.known, survey.known.settings.nodes.len() == 2)
+}
+
+fn judge(survey: &Survey, record: &Record, is_pair: bool) -> Verdict {
+    let others = survey.neighbours.all_present(survey.now);
+    let others = others.filter_map(|(_, hello)| Some((hello.known, hello.backing?)));
+    let (mut backers, mut others_disks, mut is_refuted, mut is_early) = (0, 0, false, false);
+    for (known, it) in others.chain([(survey.known.stamp, Backing::of(survey))]) {
+        let refutes = |anchor: Anchor| {
+            anchor.is_lacked_by(record) || anchor.is_on_majority && it.has_refused(record)
+        };
+        let (refutes, has_end) = (
+            it.anchor.is_some_and(refutes),
+            it.end.map(|end| record.lineage.has(end)),
+        );
+        if !refutes && has_end == Some(true) {
+            backers += 1;
+        } else if known <= record.stamp && (refutes || has_end == Some(false)) {
+            others_disks += 1;
+            is_refuted |= refutes;
+            is_early |= !it.has_heard_enough && (it.has_several_links || !is_pair);
+        }
+    }
+    if is_refuted && others_disks > backers.max(1) {
+        Verdict::Outnumbered
+    } else if (is_refuted || is_early) && backers < 2 {
+        Verdict::Doubted
+    } else {
+        Verdict::Stands
+    }
+}
+
+/// Whether a fresh node may take a `record` that it is sent. It would join a cluster that runs in any case.
+pub(crate) fn may_learn(survey: &Survey, record: &Record) -> bool {
+    let mut others = survey.neighbours.all_present(survey.now);
+    let has_rank = (record.stamp.generations, record.stamp.edits) != (0, 0);
+    has_rank
+        && (others.any(|(_, hello)| hello.led) || judge(survey, record, false) == Verdict::Stands)
+}
+
+/// Whether a fresh node must set its record aside.
+pub(crate) fn must_give_way(survey: &Survey) -> bool {
+    survey.known.stamp.generations > 0 && judge_known(survey) == Verdict::Outnumbered
+}

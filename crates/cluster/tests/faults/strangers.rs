@@ -1,0 +1,114 @@
+//! No one disk decides which cluster this is, in whatever order the nodes boot.
+
+use bytes::Bytes;
+use stratus_cluster::{DiskFile, RETRY_AFTER};
+
+use crate::world::{World, id, ms, settings};
+
+const MACHINES: usize = 6;
+
+/// A cluster that has begun with the `first` nodes, removed all but `list`, and made so many changes.
+fn cluster(first: &[usize], list: &[usize], (changes, text): (usize, &str), seed: u64) -> World {
+    let mut world = World::new(MACHINES, seed);
+    world.call_delay = RETRY_AFTER * (seed % 2) as u32;
+    world.file = settings(first.iter().copied(), "file");
+    first.iter().for_each(|&node| world.start(node));
+    world.settle();
+    for _ in 0..changes {
+        let new = settings(list.iter().copied(), text);
+        world.configure(list[0], new).unwrap();
+    }
+    world.run(ms(2000));
+    (0..MACHINES).for_each(|node| world.kill(node));
+    world.run(ms(3000));
+    world
+}
+
+fn foreign_disk(first: &[usize], list: &[usize], changes: usize) -> Option<Bytes> {
+    let mut bench = cluster(first, list, (changes, "foreign"), 99);
+    bench.machines[list[0]].disk.take()
+}
+
+/// Boots the nodes in this order, and waits until all but the `bad` one serve what was confirmed.
+fn boot(world: &mut World, order: &[usize], apart_ms: u64, bad: usize) {
+    for &node in order {
+        world.start(node);
+        world.run(ms(apart_ms));
+    }
+    let sound = || order.iter().filter(|&&node| node != bad);
+    let foreign = world.status(bad).settings;
+    let what = format!("a cluster of {order:?}, beside {:?}", foreign.nodes);
+    world.wait(&what, ms(20_000), |it| {
+        sound().all(|&node| it.has_lease(node))
+    });
+    assert!(sound().all(|&node| world.map(node).settings.text == "confirmed"));
+}
+
+#[test]
+fn a_foreign_disk_is_set_aside_and_kept_whatever_its_stamp() {
+    for (nodes, running) in [(3, 3), (4, 3), (5, 4), (5, 5), (6, 4)] {
+        let list = Vec::from_iter(0..nodes);
+        for (changes, seed) in [(1, 0), (2, 1), (9, 2), (9, 3)] {
+            let mut world = cluster(&list, &list, (2, "confirmed"), seed);
+            world.machines[0].disk = foreign_disk(&list, &list, changes);
+            boot(&mut world, &list[..running], seed / 2 * 3000, 0);
+            world.settle();
+            let kept = DiskFile::decode(&world.machines[0].kept[0]).unwrap();
+            assert_eq!(kept.settings().text, "foreign");
+        }
+    }
+}
+
+#[test]
+fn nor_does_its_list_or_its_secret_keep_the_others_down() {
+    let foreign: [(&[usize], &[usize]); 5] = [
+        (&[0, 5], &[0, 5]),
+        (&[0, 1], &[0, 1]),
+        (&[0, 1, 2], &[0, 1, 2]),
+        (&[0, 3, 4, 5], &[0, 4, 5]),
+        (&[0, 1, 2, 3, 4, 5], &[0, 1, 2, 3, 4]),
+    ];
+    for (seed, (first, list)) in (0..).zip(foreign) {
+        let disk = foreign_disk(first, list, 9);
+        for (began_with, nodes) in [(3, 3), (4, 3), (5, 5), (6, 5)] {
+            let (first, own) = (Vec::from_iter(0..began_with), Vec::from_iter(0..nodes));
+            let mut world = cluster(&first, &own, (1, "confirmed"), seed * 2 + 1);
+            world.machines[0].disk = disk.clone();
+            // Two disks alone could be a cluster of two.
+            let apart_ms = if list == [0, 1] { 500 } else { 4000 };
+            boot(&mut world, &own, apart_ms, 0);
+        }
+    }
+}
+
+#[test]
+fn the_last_copy_of_a_long_change_prevails_over_an_older_disk_and_a_foreign_one() {
+    let (list, long) = ([0, 1, 2], "#".repeat(300 << 10));
+    let mut world = cluster(&list, &list, (1, "older"), 1);
+    list.iter().for_each(|&node| world.start(node));
+    world.settle();
+    world.machines[2].disk_full = true;
+    world.configure(0, settings(list, &long)).unwrap();
+    world.machines[0].disk = foreign_disk(&list, &list, 30);
+    world.machines[2].disk_full = false;
+    list.iter().for_each(|&node| world.start(node));
+    world.settle();
+    assert!(world.map(2).settings.text == long);
+}
+
+#[test]
+fn survivors_with_two_histories_can_still_be_recovered() {
+    for asked in 0..2 {
+        let list = [0, 1, 2, 3, 4];
+        let mut world = cluster(&list, &list, (3, "confirmed"), 1);
+        world.machines[0].disk = foreign_disk(&list, &list, 1);
+        (0..2).for_each(|node| world.start(node));
+        world.run(ms(5000));
+        let (now, gone) = (world.now, || [2, 3, 4].map(id).into());
+        world.process(asked).member.abandon(gone(), now).unwrap();
+        let other = &mut world.process(1 - asked).member;
+        other.make_way(gone(), now).unwrap();
+        world.settle();
+        assert_eq!(world.map(0).settings.text, "confirmed");
+    }
+}
