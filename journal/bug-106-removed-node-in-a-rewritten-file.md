@@ -59,9 +59,7 @@ And in that case it must join them. Keep removed nodes out of the files, and rep
 and one empty disk gave the whole cluster a configuration. Now a node takes no record, list of members or state that lacks its saved secret. It joins such a cluster only once two nodes of its own list are in it, as one bad disk misleads only one.
 `a_node_that_a_removed_one_has_misled_…` and the case `misled_node_misleads_all` fail without that.
 The cost: after a recovery that lost the secret, a disk that has it waits for a second node, and its log says so. A cluster of two has no second node, and is not protected.
-A tester found that an old disk with a longer list then kept a cluster of two down (`old_secret_keeps_two_down`). So a cluster of two is believed unless another listed node is heard, and a forger who lists only two nodes still gets the second if no third is running. No cluster forms while a listed node runs that has a higher stamp and lacks the secret, be it misled or only old (the case `disbelieved_disk_keeps_all_down`, expected to fail).
-The others' logs name it, and they form the cluster once it is stopped, or emptied if they need it. We keep that, as in the same story its configuration used to replace the confirmed one.
-To mend it, founders must pass over that node's stamp and not be drawn into its generation.
+A tester found that an old disk with a longer list then kept a cluster of two down (`old_secret_keeps_two_down`). So a cluster of two is believed unless another listed node is heard, and a forger who lists only two nodes still gets the second if no third is running. A listed node with a higher stamp that lacked the secret then kept the cluster down, which was [bug 375](bug-375-disbelieved-disk-keeps-all-down.md).
 
 **Why the empty disk itself cannot be helped.** Take a file with n0 to n3, and an empty n0 that hears only n3. Either n3 was removed and lies, or n1 and n2 were replaced and n3 is the member that it says it is.
 The file, the certificates and every message can be the same in both. In the second n0 must join, or one bad disk keeps the cluster down ([bug 222](bug-222-bad-disk-after-replacements.md)). To wait for more nodes only moves the same doubt to a longer history.

@@ -12,9 +12,12 @@
 
 **The cost.** A node that was refused by a cluster which then reboots can wait 3 s longer.
 
-**What is left.** Such namesakes are held only while the cluster serves. Otherwise the machine at an old address could be a member whose file is out of date, and without which no cluster can form.
+**Wrong guesses.** That calling the old addresses would be enough. And that namesakes can be held only while the cluster serves, as the machine at an old address could be a member whose file is out of date.
 
-**Wrong guesses.** That calling the old addresses would be enough.
+**A second fix.** When old and new machines booted together, the rival formed every time. A standing now names its process. A notice with a better record holds the receiver unless it is linked with that very process, as a member soon is
+(`and_so_do_machines_whose_names_have_passed_…`, and the case `namesakes_boot_with_the_cluster`).
 
-A tester showed what is left: when old and new machines boot together, the rival forms every time (`namesakes_boot_with_the_cluster`, which is expected to fail).
-And a change under protocol 6 drops the list of former nodes (`way_back_forgets_removed_nodes`, which needs the earlier program). It could be rebuilt from the history's texts, as far as those go back. That was not tried.
+**A third.** A change under protocol 6 dropped the list of former nodes. A history that is not marked as having all of them is now completed from its earlier texts
+(`also_after_an_earlier_release_…`, and the case `way_back_forgets_removed_nodes`, which needs the earlier program).
+
+**What is left.** Those texts go back 20 versions, or 4 MiB. A node that was removed before that, and then dropped by the earlier release, is on no disk any more.

@@ -1,15 +1,18 @@
-# Bug 348: after a change of authority, former or restored nodes can found a rival
+# Bug 348: after a change of authority, former or restored nodes could found a rival
 
 **Who found it.** A tester of the operator's tools.
 
 **How it showed.** The stories of bugs 217 and 219, with the certificate authority replaced in between. Two clusters answered for one address, and a client's session was reset. No link was cut.
 
-**The cause.** Nodes tell each other their standing only after mutual TLS. A call that fails for its certificate counts as absence.
+**The cause.** Nodes tell each other their standing only after mutual TLS. A call that failed for its certificate counted as absence.
 
-**The fix.** None. The old machine trusts only the old authority, and the members have given up every key that it signed, on purpose. So all that they can send it, any stranger can send too. To heed that would let anybody who reaches the port keep a cluster from forming after a loss of power. The procedure now says to take the old keys off such machines, which is a warning and no fix.
+**The fix.** A running node that sees its certificate replaced by one of another authority keeps the old one, with its key, in its data folder (`links/retired.rs`). When a call fails for a certificate, it gives notice under the old one.
+It makes no link that way, takes no call, and believes no answer. So a thief of the old authority gains nothing, and a stranger still holds nobody. The procedure is the same as before.
 
-**The test** is the case `new_authority_lets_a_rival_form`, which is expected to fail.
+**The test.** `a_key_is_kept_only_once_…`, `a_machine_that_trusts_only_an_earlier_authority_…`, and the case `new_authority_lets_a_rival_form`, also with `restored`.
 
-**The cost.** None.
+**The cost.** A thread that reads the certificate once a second, and a key that is no longer in use in the data folder. Whoever answers at such an address under the old authority learns what a removed node does.
 
-**Not tried.** The new authority could be signed by the old one as well, so that members stay believable to old machines. That changes the procedure and `stratus init`, and needs the old authority's key.
+**What is left.** It takes a member that ran while its certificate was replaced, and has kept its disk. Once there is none, no member has anything that the old machine could tell from a stranger's word.
+
+**Wrong guesses.** That the members must give up the old key, when they need only give up trusting it. To sign the new authority with the old would need the old one's key, and would change the procedure.

@@ -245,7 +245,7 @@ the cost of long `remove_community` lists and of `PathIds::number`.
 New leads, which were only read or seen once:
 
 - What the files of bugs 216, [230](one-cut.md#what-is-left), 243, 245 and 294 say is left.
-- A rollback of a change of the nodes needs room on the disks. The data folder's parent is never synced.
+- A rollback of a change of the nodes needs room on the disks.
 - With two of five nodes dead and a cut link, a drained leader was elected again every 0.7 s, and all stalled.
 - A decider that rejoins may take old sessions for new ones. `node add` in the middle of a change, and provisional decisions with ADD-PATH or locations, were not tried.
 - An honest peer that changes a flapper's prefix may be held with it. Holds were not tried with over 64 flappers, on 16 nodes, or while all copies of a session are lost.
@@ -279,7 +279,7 @@ The fixes' own files say what is left of them. These remainders have no test yet
 - Racks on trial count as sound for a drain, and `undrain` and `node add` are not judged by the forecast (256). A hung copy's two minutes begin again with each leader (331).
 - If all `on_link` peers are dead during a fault, a faulty node can keep its work (282). Nobody but its author has tried `steering/near.rs`.
 - A closing connection's haste is not in the journal, so it is forgotten at a takeover. An eviction goes by address, and so might strike a peer's new session for its old connection (298).
-- Going from five nodes to two may be confirmed by the leavers' disks alone. A data folder that is mounted after the start may be overwritten unchecked.
+- A foreign disk with a high stamp may make a member start afresh that has had no leader for a second, before the disks are counted (357).
 - `follow_release` may join spans across gaps. `settle.rs` announces only one new path id before it withdraws the old ones.
 
 Seen once, and not explained:

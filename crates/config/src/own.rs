@@ -1,5 +1,6 @@
 //! The little that a node takes from its own file, read so that no mistake elsewhere in it matters.
 
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use serde::Deserialize;
@@ -97,11 +98,41 @@ impl OwnFile {
     }
 }
 
+/// The names and addresses of the nodes in a valid configuration. Its other tables are not parsed, as they may be long.
+pub fn nodes_of(text: &str) -> Option<Vec<(String, SocketAddr)>> {
+    const MOST_BYTES: usize = 1 << 20;
+    #[derive(Deserialize)]
+    struct Entry {
+        name: String,
+        address: SocketAddr,
+    }
+    #[derive(Deserialize)]
+    struct Nodes {
+        node: Vec<Entry>,
+    }
+    // A list may also stand before the first heading.
+    let (mut is_wanted, mut part) = (true, String::new());
+    for line in text.split_inclusive('\n') {
+        let words = line.split('#').next().unwrap_or_default().trim();
+        if words.starts_with('[') {
+            is_wanted = words.trim_matches(['[', ']', ' ', '\t', '"', '\'']) == "node";
+        }
+        if is_wanted && !words.is_empty() {
+            if part.len() + line.len() > MOST_BYTES {
+                return None;
+            }
+            part.push_str(line);
+        }
+    }
+    let nodes = toml::from_str::<Nodes>(&part).ok()?.node.into_iter();
+    Some(nodes.map(|it| (it.name, it.address)).collect())
+}
+
 /// How many tables, under whatever heading, have an `address` with a port and no `group`, as only a node's has.
 fn node_addresses(value: &Spanned<DeValue>) -> usize {
     let value = value.get_ref();
     let address = value.get("address").and_then(|it| it.get_ref().as_str());
-    let own = address.is_some_and(|it| it.parse::<std::net::SocketAddr>().is_ok());
+    let own = address.is_some_and(|it| it.parse::<SocketAddr>().is_ok());
     let own = own && value.get("group").is_none();
     let of_table = value.as_table().into_iter().flat_map(DeTable::values);
     let inner = of_table.chain(value.as_array().into_iter().flatten());

@@ -79,8 +79,8 @@ impl PendingSubmission {
 enum Stage {
     Unsent,
     Sent,
-    /// In force, and waiting for the disks of a majority of the nodes that it found configured.
-    Saving(Stamp, Vec<NodeId>),
+    /// In force, and waiting for the disks of a majority of each of these sets.
+    Saving(Stamp, [Vec<NodeId>; 2]),
 }
 
 fn take_unsent<T: Copy>(requests: &mut BTreeMap<T, bool>) -> Vec<T> {
@@ -196,13 +196,13 @@ impl Requests {
         }
     }
 
-    /// Notes that the log has applied one of this node's submissions. `nodes` are those before it.
+    /// Notes that the log has applied one of this node's submissions.
     pub(crate) fn note_applied(
         &mut self,
         ticket: Ticket,
         result: Result<(), Refusal>,
         stamp: Stamp,
-        configured: Vec<NodeId>,
+        savers: [Vec<NodeId>; 2],
         local: &mut Local,
     ) {
         let Some(first) = self
@@ -221,7 +221,7 @@ impl Requests {
                 | Change::Release(_)
         );
         if result.is_ok() && saves {
-            first.stage = Stage::Saving(stamp, configured);
+            first.stage = Stage::Saving(stamp, savers);
         } else {
             self.submissions.pop_front();
             local.output.push_back(Output::Done { ticket, result });
@@ -236,7 +236,9 @@ impl Requests {
     pub(crate) fn conclude_submissions(&mut self, local: &mut Local) {
         while let Some(first) = self.submissions.front() {
             let result = match &first.stage {
-                Stage::Saving(stamp, configured) if local.majority_saved(configured, *stamp) => {
+                Stage::Saving(stamp, savers)
+                    if savers.iter().all(|it| local.majority_saved(it, *stamp)) =>
+                {
                     Ok(())
                 }
                 _ if local.now() >= first.expires => Err(first.failure()),

@@ -115,6 +115,33 @@ fn former_nodes_that_are_wiped_heed_them_too() {
 }
 
 #[test]
+fn and_so_do_machines_whose_names_have_passed_to_members_that_wait() {
+    let mut members = cluster_of(3, 3);
+    members.start(1);
+    let asked = Standing::unknown().challenge;
+    let (notice, _) = (members.process(1).member.standing(id(0), asked)).for_former_address();
+    let mut old = World::new(3, 2);
+    old.call_delay = RETRY_AFTER;
+    (0..3).for_each(|node| old.start(node));
+    for _ in 0..15 {
+        let now = old.now;
+        old.process(0).member.handle_standing(id(1), notice, now);
+        old.run(RETRY_AFTER);
+    }
+    assert!(old.checker.generations.is_empty());
+    // A member at its old address is told the same, and forms the cluster with the one who tells it.
+    members.machines[0].disk = None;
+    [0, 2].into_iter().for_each(|node| members.start(node));
+    let is_formed = (0..15).any(|_| {
+        let now = members.now;
+        (members.process(0).member).handle_standing(id(1), notice, now);
+        members.run(RETRY_AFTER);
+        members.status(0).ready
+    });
+    assert!(is_formed);
+}
+
+#[test]
 fn so_does_one_that_was_once_alone_and_has_begun_to_serve() {
     let serving =
         (cluster_of(3, 3).process(1).member).standing(id(9), Standing::unknown().challenge);
@@ -171,6 +198,18 @@ fn no_change_removes_as_many_nodes_as_could_found_a_cluster() {
     let refusal = world.configure(0, settings(0..2, "two"));
     assert!(matches!(refusal, Err(Refusal::Unsafe(it)) if it.contains("smaller steps")));
     change_to(&mut world, &[0, 1, 2]);
+}
+
+#[test]
+fn the_disks_of_nodes_that_leave_confirm_no_change() {
+    for (is_tried_first, refusal) in [(true, Refusal::CannotSave), (false, Refusal::NotSaved)] {
+        let mut world = cluster_of(5, 5);
+        (0..2).for_each(|node| world.machines[node].disk_full = true);
+        if is_tried_first {
+            world.change(0, Change::CheckDisks).unwrap();
+        }
+        assert_eq!(world.configure(0, settings(0..2, "two")), Err(refusal));
+    }
 }
 
 #[test]

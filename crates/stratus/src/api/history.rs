@@ -3,7 +3,7 @@
 //! The history travels with the configuration, through the cluster log and onto every disk. So a
 //! change and its record are one atomic step, and a pending rollback belongs to no one node.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
@@ -40,6 +40,8 @@ pub(super) struct History {
     /// The nodes that have been removed, or have left an address, the newest first.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     former: Vec<(String, SocketAddr)>,
+    /// An earlier release drops this, and may have dropped those too.
+    has_all_former: bool,
 }
 
 impl History {
@@ -80,6 +82,7 @@ impl History {
             earlier,
             repeats: Vec::new(),
             former: self.former.clone(),
+            has_all_former: self.has_all_former,
         }
     }
 
@@ -95,8 +98,17 @@ impl History {
     pub(super) fn note_nodes(&mut self, old: &Config, new: &Config) {
         let before = old.nodes.iter().map(|it| (it.name.clone(), it.address));
         self.former.splice(..0, before);
-        let is_there = |name: &str, address| new.node(name).is_some_and(|it| it.address == address);
-        (self.former).retain(|(name, address)| !is_there(name, *address));
+        let present = new.nodes.iter().map(|it| (it.name.clone(), it.address));
+        self.complete_former(present.collect());
+    }
+
+    /// Takes out the `present` nodes, and adds from the earlier texts what an earlier release may have dropped.
+    fn complete_former(&mut self, mut present: BTreeSet<(String, SocketAddr)>) {
+        if !std::mem::replace(&mut self.has_all_former, true) {
+            let texts = self.earlier.iter().map(|(_, text)| text.as_str());
+            (self.former).extend(texts.filter_map(config::nodes_of).flatten());
+        }
+        self.former.retain(|it| present.insert(it.clone()));
         self.former.truncate(KEPT_FORMER_NODES);
     }
 
@@ -172,11 +184,20 @@ impl History {
 
 /// The names and addresses of the nodes that were removed before these settings.
 pub(crate) fn former_nodes(settings: &Settings) -> Vec<(String, SocketAddr)> {
-    #[derive(Deserialize)]
+    #[derive(Default, Deserialize)]
+    #[serde(default)]
     struct Part {
         former: Vec<(String, SocketAddr)>,
+        has_all_former: bool,
     }
-    serde_json::from_str(&settings.history).map_or_else(|_| Vec::new(), |it: Part| it.former)
+    let part: Part = serde_json::from_str(&settings.history).unwrap_or_default();
+    let present = (!part.has_all_former).then(|| config::nodes_of(&settings.text));
+    let Some(present) = present.flatten() else {
+        return part.former;
+    };
+    let mut history = History::decode(&settings.history);
+    history.complete_former(present.into_iter().collect());
+    history.former
 }
 
 /// The time of day of their last change, unless they are still those of a file.
@@ -278,6 +299,26 @@ mod tests {
             ));
         }
         assert_eq!(names, ["n3n4", "n3n4", "n4"]);
+    }
+
+    #[test]
+    fn also_after_an_earlier_release_has_dropped_them() {
+        let config = |nodes| Config::parse(&crate::api::bench::file(nodes)).unwrap();
+        let names = |history: &History| {
+            let settings = Settings {
+                history: history.clone().encode(),
+                ..node::settings(&config(3))
+            };
+            String::from_iter(former_nodes(&settings).into_iter().map(|it| it.0))
+        };
+        let mut history = History::decode("");
+        for nodes in [5, 4, 3] {
+            history = history.after(1, config(nodes).text(), 0, String::new());
+        }
+        assert_eq!(names(&history), "n3n4");
+        history.note_nodes(&config(3), &config(3));
+        history.earlier.clear();
+        assert_eq!(names(&history), "n3n4");
     }
 
     #[test]

@@ -71,13 +71,21 @@ pub(crate) fn identity(
 pub(crate) struct Tls {
     pub(super) connector: TlsConnector,
     pub(super) acceptor: TlsAcceptor,
+    /// Those that it has [given up](super::retired), the newest first.
+    pub(crate) retired: Vec<Tls>,
 }
 
 impl Tls {
     pub(crate) fn load(folder: &Path, node: &str) -> anyhow::Result<Self> {
-        let roots = Arc::new(authorities(folder)?);
-        let (certificate, key) = identity(folder, node)?;
-        let provider = provider();
+        Tls::new(authorities(folder)?, identity(folder, node)?, node)
+    }
+
+    pub(super) fn new(
+        roots: RootCertStore,
+        (certificate, key): (CertificateDer<'static>, PrivateKeyDer<'static>),
+        node: &str,
+    ) -> anyhow::Result<Self> {
+        let (roots, provider) = (Arc::new(roots), provider());
         let mut client = ClientConfig::builder_with_provider(provider.clone())
             .with_safe_default_protocol_versions()?
             .with_root_certificates(roots.clone())
@@ -93,6 +101,7 @@ impl Tls {
         Ok(Self {
             connector: Arc::new(client).into(),
             acceptor: Arc::new(server).into(),
+            retired: Vec::new(),
         })
     }
 }
