@@ -20,9 +20,13 @@ For `FLAP=1` we did not find which rule fires. The dip takes the node below thre
 **The fix.** A peer's allowance outlasts its routes and the count. It also remembers how much of the peer's charge did not count as growth, which is what the flap of the first feed lost when the count began again.
 Both parts shrink to what leaves a sixteenth free. Sizes are noted about once a second also while half is free (`return_below_half_is_forgotten`).
 And a return to the fullest moment of the last count may pass seven eighths, as one to a moment below three quarters already could (`fast_return_passes_seven_eighths`). A tester found those two.
+Every node tells these allowances to one that enters service, which may never have seen the feed's table (`RESTART=1`).
 
 **The test.** `a_feed_may_come_back_with_the_table_that_it_had_and_with_little_more`, and the case `returning_feed_is_closed`, also with `FLAP=1`. `but_not_to_room_that_another_has_taken_meanwhile` holds the other side, and the two tests after it are for the tester's finds.
+`also_on_a_node_that_has_started_while_it_was_away` is for a new process.
 
 **The cost.** Three numbers for each of at most 8,192 absent peers. A peer that once had a large table may return to it as far as seven eighths, where a newcomer is stopped sooner.
+One more message in the feed (protocol 9).
 
-**What is left.** A node that starts while the feed is away has never seen its table, and counts it as a newcomer's.
+**What is left.** If a node dies while the feed is away, the part of its table that comes with that node's shards counts as new (`RESTART=1 DEAD=1`, which is expected to fail).
+The survivors would be 91% full, and a feed is also closed if none has left. That is [bug 205](bug-205-work-passes-seven-eighths.md).

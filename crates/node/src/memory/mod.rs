@@ -19,14 +19,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::time::Instant;
 
-use cluster::{LogIndex, SlotId, Tenure, slot_of};
+use cluster::{LogIndex, NodeId, SlotId, Tenure, slot_of};
 use config::Config;
 use rib::{LocRib, SessionId, Shards};
 
 use crate::bus::messages::Usage;
 use crate::clock::REPEAT_INTERVAL;
 use crate::directory::Allowance;
-use crate::feed::{Excess, Feed, Laggard, Laggards};
+use crate::feed::{Allowed, Excess, Feed, Laggard, Laggards};
 use crate::mesh::Mesh;
 use crate::observe::MemoryStats;
 use crate::view::View;
@@ -40,6 +40,8 @@ const LEAST_STEP_BYTES: usize = 64 << 10;
 
 /// While half of the room is free, only one review in so many looks at each peer, to note its size.
 const REVIEWS_PER_NOTE: usize = 16;
+
+const ALLOWED_PER_MESSAGE: usize = 1024;
 
 pub(crate) struct Memory {
     /// As of the last review.
@@ -158,6 +160,17 @@ impl Memory {
     /// What routes took at the last review, without the sessions' output.
     pub(crate) fn held_bytes(&self) -> usize {
         self.stats.routes_bytes() as usize - self.output_bytes
+    }
+
+    /// Tells a node that has entered service what peers may return to.
+    pub(crate) fn tell_of_allowed(&self, node: NodeId, mesh: &mut Mesh) {
+        for some in self.payers.allowed().chunks(ALLOWED_PER_MESSAGE) {
+            mesh.send(node, &Feed::Allowed(some.to_vec()));
+        }
+    }
+
+    pub(crate) fn handle_allowed(&mut self, told: &[(IpAddr, Allowed)]) {
+        self.payers.allow(told);
     }
 
     pub(crate) fn handle_laggards(&mut self, told: &Laggards) {

@@ -31,7 +31,7 @@ use foldhash::fast::FixedState;
 use ipnet::IpNet;
 use rib::{Effects, Weight};
 
-use crate::feed::Excess;
+use crate::feed::{Allowed, Excess};
 
 use arrears::Arrears;
 use growth::{Baseline, Speakers};
@@ -114,10 +114,7 @@ pub(super) struct Payers {
 struct Allowance {
     /// Its growth when that last was no more than the room that was left.
     last_bytes: usize,
-    /// The most that this has been. It may return to that after a dip, as far as there is room.
-    most_bytes: usize,
-    /// The most of its charge that has not counted as growth. It may return to that likewise, also in a later count.
-    uncounted_bytes: usize,
+    allowed: Allowed,
 }
 
 /// A node's memory for routes, at one moment.
@@ -230,23 +227,41 @@ impl Payers {
         self.forget_absent(census);
         if self.baselines[0].is_none() && !census.is_copying {
             for (&peer, charge) in &census.charges {
-                let it = self.allowances.entry(peer).or_default();
+                let it = &mut self.allowances.entry(peer).or_default().allowed;
                 it.uncounted_bytes = it.uncounted_bytes.max(charge.ordinary_bytes());
             }
         }
         for (grown_bytes, peer) in all {
-            let it = self.allowances.entry(peer).or_default();
+            let Allowance {
+                last_bytes,
+                allowed: it,
+            } = self.allowances.entry(peer).or_default();
             let held_bytes = census.charges[&peer].ordinary_bytes();
             it.uncounted_bytes = (it.uncounted_bytes.min(held_bytes + spare_bytes))
                 .max(held_bytes.saturating_sub(grown_bytes));
             let grown_bytes = grown_bytes.min(held_bytes.saturating_sub(it.uncounted_bytes));
             if grown_bytes <= free_bytes {
-                it.last_bytes = grown_bytes;
+                *last_bytes = grown_bytes;
             }
-            it.most_bytes = (it.most_bytes.min(grown_bytes + spare_bytes)).max(it.last_bytes);
+            it.most_bytes = (it.most_bytes.min(grown_bytes + spare_bytes)).max(*last_bytes);
             named.extend((grown_bytes > it.most_bytes + tolerated_bytes).then_some(peer));
         }
         named
+    }
+
+    /// What peers may return to, where that is more than churn.
+    pub(super) fn allowed(&self) -> Vec<(IpAddr, Allowed)> {
+        let all = self.allowances.iter().map(|(&peer, it)| (peer, it.allowed));
+        Vec::from_iter(all.filter(|(_, it)| it.bytes() > CHURN_BYTES))
+    }
+
+    /// Takes in what another node says of that.
+    pub(super) fn allow(&mut self, told: &[(IpAddr, Allowed)]) {
+        for &(peer, told) in told {
+            let own = &mut self.allowances.entry(peer).or_default().allowed;
+            own.most_bytes = own.most_bytes.max(told.most_bytes);
+            own.uncounted_bytes = own.uncounted_bytes.max(told.uncounted_bytes);
+        }
     }
 
     fn forget_absent(&mut self, census: &Census) {
@@ -255,7 +270,7 @@ impl Payers {
             return;
         }
         let absent = (self.allowances.iter()).filter(|(it, _)| !census.charges.contains_key(it));
-        let sized = absent.map(|(&peer, it)| (it.uncounted_bytes + it.most_bytes, peer));
+        let sized = absent.map(|(&peer, it)| (it.allowed.bytes(), peer));
         let largest_last = BTreeSet::from_iter(sized);
         for (_, peer) in largest_last.iter().rev().skip(MOST_ABSENT) {
             self.allowances.remove(peer);

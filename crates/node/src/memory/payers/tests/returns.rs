@@ -135,6 +135,21 @@ fn a_feed_may_come_back_with_the_table_that_it_had_and_with_little_more() {
 }
 
 #[test]
+fn also_on_a_node_that_has_started_while_it_was_away() {
+    for number in 1..=3 {
+        let (mut node, bytes) = with_a_feed_that_has_gone(number);
+        let told = std::mem::take(&mut node.payers).allowed();
+        node.payers.allow(&told);
+        node.review();
+        node.add(&[number], bytes, MIB / 8, false);
+        assert_eq!(node.closed, []);
+        node.add(&[number], 20 * MIB, MIB / 8, false);
+        assert_eq!(node.closed, [(number, Excess::Growth)]);
+        assert!(node.used_bytes() <= 88 * MIB);
+    }
+}
+
+#[test]
 fn but_not_to_room_that_another_has_taken_meanwhile() {
     let (mut node, bytes) = with_a_feed_that_has_gone(1);
     node.add(&[4], 30 * MIB, MIB / 8, false);
