@@ -3,7 +3,8 @@
 never fills. The operator disables it. It must get the Cease, but is reset after 3 s, and learns that from its next KEEPALIVE.
 CONTROL=1 gives it a buffer of 8 KB, so that the same backlog waits in Stratus.
 
-HOW=outage has a prompt client instead, to which nothing gets through for the first 5 s after the command (CONTROL=1: 1 s)."""
+HOW=outage has a prompt client instead, to which nothing gets through for the first 5 s after the command (CONTROL=1: 1 s).
+MOVE=1 kills the session's owner just after the command."""
 
 from operating import *
 
@@ -24,8 +25,11 @@ def check(lab):
     if OUTAGE:
         rules = f"table inet cut {{ chain i {{ type filter hook input priority 0; ip daddr {CLIENT} drop; }}; }}\n"
         subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
+    node = owner(lab, CLIENT)
     assert not client.ended and not cli(lab, "peer", "disable", CLIENT, "--message", "back at six").returncode
     since = time.monotonic()
+    if ENV("MOVE"):
+        lab.fault("kill", node)
     if OUTAGE:
         time.sleep(1 if CONTROL else 5)
         subprocess.run(["nft", "delete", "table", "inet", "cut"], check=True)

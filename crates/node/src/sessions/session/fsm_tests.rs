@@ -38,6 +38,7 @@ fn proposed(phase: fn(Agreement) -> Phase, is_graceful: bool, steps: &[Step]) ->
         Record::Closed => "closed",
         Record::PeerReset => "reset",
         Record::PeerFin => "fin",
+        Record::Parting(_) => "parting",
         Record::Phase(phase) if phase.is_closing() => "closing",
         Record::Phase(phase) if phase.is_restarting() => "restarting",
         Record::Phase(phase) if phase.established().is_some() => "established",
@@ -49,15 +50,18 @@ fn proposed(phase: fn(Agreement) -> Phase, is_graceful: bool, steps: &[Step]) ->
 #[test]
 fn an_established_session_ends_once_and_only_after_its_acknowledged_input() {
     let cases: [(&[Step], &str); 10] = [
-        (&[CEASE], "message closing"),
-        (&[CEASE, CEASE, TIME_OUT, ACCEPT_OPEN], "message closing"),
-        (&[CEASE, RESET], "message closing closed"),
+        (&[CEASE], "parting message closing"),
+        (
+            &[CEASE, CEASE, TIME_OUT, ACCEPT_OPEN],
+            "parting message closing",
+        ),
+        (&[CEASE, RESET], "parting message closing closed"),
         (&[RESET, RESET, CEASE], "closing closed"),
-        (&[TIME_OUT], "message closing"),
+        (&[TIME_OUT], "parting message closing"),
         (&[RECEIVE, RESET], "reset"),
         (&[RECEIVE, RESET, PARSE], "reset closing closed"),
         (&[RECEIVE, TIME_OUT], ""),
-        (&[RECEIVE, TIME_OUT, PARSE], "message closing"),
+        (&[RECEIVE, TIME_OUT, PARSE], "parting message closing"),
         (&[RECEIVE, TIME_OUT, RESET, PARSE], "reset closing closed"),
     ];
     for (number, (steps, expected)) in cases.into_iter().enumerate() {
@@ -113,7 +117,7 @@ fn neither_a_reset_nor_a_fin_ends_a_session_before_its_hold_is_over() {
         ),
         (&[HOLD, FIN], ""),
         (&[HOLD, FIN, SEAL, SEAL, RELEASE], "fin"),
-        (&[HOLD, CEASE], "message closing"),
+        (&[HOLD, CEASE], "parting message closing"),
     ];
     for (number, (steps, expected)) in cases.into_iter().enumerate() {
         assert_eq!(

@@ -540,30 +540,17 @@ fn a_peer_that_answers_and_does_not_read_is_slow_on_every_copy_until_it_reads() 
 }
 
 #[test]
-fn so_is_one_that_falls_silent_while_others_are_heard() {
+fn one_that_falls_silent_is_only_unheard_however_long_that_lasts() {
     let mut cluster = with_unread_output(Answer::Nothing);
-    assert_eq!(cluster.reading_after(2.5), Reading::Slow);
-    let (mut witnesses, start) = (Witnesses::default(), cluster.now);
-    let mut is_quiet = |replica: &Replica, ms| {
-        witnesses.are_quiet([replica].into_iter(), start + Duration::from_millis(ms))
-    };
-    assert_eq!(
-        [0, 400, 600].map(|ms| is_quiet(&cluster.standby, ms)),
-        [false, false, true]
-    );
-    cluster.standby.apply(Record::Input(bgp::KEEPALIVE.into()));
-    assert!(!is_quiet(&cluster.standby, 700));
+    assert_eq!(cluster.reading_after(1.5), Reading::Prompt);
+    assert_eq!(cluster.reading_after(1.0), Reading::Unheard);
+    assert_eq!(cluster.reading_after(20.0), Reading::Unheard);
 }
 
 #[test]
-fn time_in_which_no_peer_is_heard_does_not_make_one_slow() {
+fn time_in_which_a_peer_is_not_heard_does_not_make_it_slow() {
     let outages: [Fault; 3] = [
-        |it| {
-            it.owner.set_quiet(true);
-            assert_eq!(it.reading_after(5.0), Reading::Unheard);
-            it.owner.set_quiet(false);
-            assert_eq!(it.reading_after(4.0), Reading::Unheard);
-        },
+        |it| assert_eq!(it.reading_after(9.0), Reading::Unheard),
         |it| miss_gateway(it, 5.0),
         |it| it.fail_over(5.0),
     ];

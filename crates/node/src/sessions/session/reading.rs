@@ -1,7 +1,8 @@
 //! Whether a peer is slow to read. Only its owner can tell, and the journal tells the copies (I16).
 //!
 //! A copy that is cut off sees no output acknowledged, and neither does an owner whose way to the
-//! peers is down. So a peer that falls silent is slow only for time in which other peers are heard.
+//! peer is down. No node can tell that from a peer that has fallen silent, whichever others it hears.
+//! So a peer is slow only for time in which its TCP answers.
 
 use std::time::{Duration, Instant};
 
@@ -14,33 +15,11 @@ use crate::sessions::journal::{Hearing, Reading, Record};
 const SLOW_AFTER: Duration = Duration::from_secs(2);
 /// A few KEEPALIVEs are not worth it.
 const FEW_BYTES: u64 = 256;
-/// TCP takes about as long to find that one peer is silent.
-const QUIET_AFTER: Duration = Duration::from_millis(500);
-
-/// Tells whether any peer of a group of sessions is heard, on this node or on its owner.
-#[derive(Default)]
-pub(crate) struct Witnesses(Option<(u64, Instant)>);
-
-impl Witnesses {
-    pub(crate) fn are_quiet<'a>(
-        &mut self,
-        all: impl Iterator<Item = &'a Replica>,
-        now: Instant,
-    ) -> bool {
-        let progress = all.fold(0, |sum: u64, it| {
-            sum.wrapping_add(it.input.end() + it.acked)
-        });
-        self.0.take_if(|(before, _)| *before != progress);
-        now >= self.0.get_or_insert((progress, now)).1 + QUIET_AFTER
-    }
-}
 
 pub(super) struct ReadingMeter {
     /// What the journal has been told.
     verdict: Reading,
     mark: Option<Mark>,
-    /// No other peer is heard.
-    pub(super) is_quiet: bool,
 }
 
 /// Output that is being timed.
@@ -56,7 +35,6 @@ impl ReadingMeter {
         ReadingMeter {
             verdict: replica.reading,
             mark: Some(Mark::at(replica.written, now)),
-            is_quiet: false,
         }
     }
 
@@ -80,7 +58,7 @@ impl ReadingMeter {
                 *mark = Mark::at(mark.end, now);
             } else if stalls == 0 && sample.hearing == Hearing::Well {
                 mark.slow_at = mark.slow_at.min(now + SLOW_AFTER);
-            } else if self.is_quiet {
+            } else {
                 // After an outage our TCP may back off for as long again (RFC 6298).
                 mark.slow_at = (mark.slow_at + 2 * tick.length()).max(now + SLOW_AFTER);
             }

@@ -327,3 +327,22 @@ fn a_call_of_ours_across_a_new_password_leaves_room_for_the_signature() {
     let session = call.worker.slots().sessions().next().unwrap();
     assert_eq!(session.transport.tcp.stats().mss, 1440);
 }
+
+#[test]
+fn a_peer_that_is_ceased_with_much_left_to_send_gets_its_fin_through() {
+    let mut call = Call::new();
+    call.converse(10);
+    let peer = call.peer.local().ip();
+    call.worker.slots().clear(peer, "").unwrap();
+    call.peer.send(bgp::KEEPALIVE.repeat(10_000).into());
+    call.peer.close();
+    for _ in 0..100 {
+        call.converse(1);
+        call.peer.commit_peer_fin();
+        let slots = call.worker.slots();
+        slots.review();
+        crate::sessions::usage::Windows::default().share(slots, 1 << 20);
+    }
+    assert!(call.peer.is_finished());
+    assert_eq!(call.worker.slots().sessions().count(), 0);
+}
