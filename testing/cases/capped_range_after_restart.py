@@ -1,10 +1,10 @@
 #!/usr/bin/env python3
 """Feeds of one range fill the share for routes until the range is capped. One small peer of it leaves, the node that owned its session
 is restarted, and the peer calls again. The range may "have as many addresses as it has had, so one that leaves can return".
-CONTROL=1 restarts no node."""
+CONTROL=1 restarts no node. HOW=term drains it by force and stops it with SIGTERM, where it is otherwise killed."""
 
 from shares import *
-from operating import owner, CONTROL
+from operating import cli, owner, said, CONTROL, ENV
 
 
 def check(lab):
@@ -26,9 +26,17 @@ def check(lab):
         it.hang_up()
     time.sleep(1)
     if not CONTROL:
-        lab.fault("kill", node)
+        if ENV("HOW") == "term":
+            done = cli(lab, "node", "drain", "--force", f"n{node}")
+            assert not done.returncode, said(done)
+            os.kill(int(lab.pids()[node]), 15)
+            assert wait_for(lambda: node not in lab.pids(), 30), "the drained node did not stop"
+        else:
+            lab.fault("kill", node)
         time.sleep(1)
         lab.fault("restart", node)
+        if ENV("HOW") == "term":
+            assert wait_for(lambda: time.sleep(0.5) or not cli(lab, "node", "undrain", f"n{node}").returncode, 30)
         time.sleep(3)
     assert settle(lab)
     time.sleep(3)

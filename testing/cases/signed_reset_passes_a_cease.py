@@ -1,12 +1,16 @@
 #!/usr/bin/env python3
 """Twenty clients with TCP-MD5 and graceful restart each have one route. A node that holds no door stops, as when it loses power. Just then each client
-sends 3 kB of UPDATEs and a Cease, and resets its connection, as close() does while input is unread. The door gets all of it.
-The routes must be gone within 35 s, which is nearly four hold times. CONTROL=1 sends the Cease alone."""
+sends 8 kB of UPDATEs and a Cease, and resets its connection, as close() does while input is unread. The door gets all of it, and keeps only the last three segments.
+The routes must be gone within 35 s, which is nearly four hold times. CONTROL=1 sends the Cease alone.
+
+DOOR=1 stops the door's node instead, and the clients are unsigned and send the Cease alone. Nothing of it reaches any node that lives on."""
 
 from operating import *
 
-PEERS, BYTES = 20, 0 if CONTROL else int(ENV("BYTES", 3000))
-PASSWORD = "sesame"
+DOOR = ENV("DOOR") == "1"
+PEERS, BYTES = 20, 0 if CONTROL or DOOR else int(ENV("BYTES", 8000))
+PASSWORD = None if DOOR else "sesame"
+
 
 def check(lab):
     assert settle(lab)
@@ -15,7 +19,7 @@ def check(lab):
     for key, it in leavers.items():
         it.send(it.announcement([key]) + update())
     assert wait_for(lambda: len(client.table) == PEERS, 10)
-    pid = int(lab.pids()[next(number(it["name"]) for it in cluster(lab)["nodes"] if not it["doors"])])
+    pid = int(lab.pids()[next(number(it["name"]) for it in cluster(lab)["nodes"] if bool(it["doors"]) == DOOR)])
     background(lambda: [time.sleep(0.02) or source.send(source.announcement(many(1), tag(n))) for n in range(10_000)])
     time.sleep(2)
     os.kill(pid, 19)
@@ -33,4 +37,4 @@ def check(lab):
     return [f"the routes of {len(kept())} of {PEERS} peers that have sent a Cease are still advertised"] * bool(kept())
 
 
-run_lab(check, config(f'graceful_restart = true\npassword = "{PASSWORD}"'), seconds=120)
+run_lab(check, config("graceful_restart = true\n" + f'password = "{PASSWORD}"' * bool(PASSWORD)), seconds=120)
