@@ -60,9 +60,10 @@ impl<F: TableFormat> Overtaken<F> {
     }
 
     /// Gives each of the items that have changed its decision from before. False if those are not known.
-    pub(super) fn recall(&self, items: &mut [Item<F>]) -> bool {
+    pub(super) fn recall(&self, items: &mut [Item<F>], certain_to: Option<LogIndex>) -> bool {
         for item in items.iter_mut().filter(|_| self.is_whole) {
-            item.old = self.versions.get(&item.entry).and_then(|it| it.0);
+            let version = self.versions.get(&item.entry).copied().unwrap_or_default();
+            *item = Item::recalled(item.entry, version, certain_to);
         }
         self.is_whole
     }

@@ -26,6 +26,18 @@ pub(super) enum Knowledge {
     Mixed,
 }
 
+/// What is still known after ordinary passes have left entries out.
+///
+/// A change of the configuration has many routes decided again that a peer sees no difference in. One entry
+/// that was left out would have them all repeated. But a decision from before that was never left out.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct Certain {
+    /// The peer holds each decision that was made up to here, and still stood at the end of its last pass.
+    pub(super) up_to: LogIndex,
+    /// It may hold it under this update group, in place of that of its last pass.
+    pub(super) former: Option<u64>,
+}
+
 /// All that decides the bytes of a pass, besides the table. Sessions share the passes that are equal.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Pass {
@@ -34,6 +46,7 @@ pub(super) struct Pass {
     pub(super) before: Option<u64>,
     pub(super) group: u64,
     pub(super) knowledge: Knowledge,
+    pub(super) certain: Option<Certain>,
     /// The peer may hold a route for an entry that was made after `from`. A cursor does not record this.
     pub(super) may_hold_newborn: bool,
     /// The peer has asked for a route refresh, so every route is sent again.
@@ -60,6 +73,7 @@ impl Pass {
             before: Some(group),
             group,
             knowledge: Knowledge::Exact,
+            certain: None,
             may_hold_newborn: false,
             is_refresh: false,
             is_closing: false,

@@ -6,6 +6,7 @@
 
 use std::ops::AddAssign;
 
+use bgp::Payload;
 use ids::{LogIndex, ShardId};
 
 use super::{
@@ -16,7 +17,7 @@ use super::{
 use crate::{
     family::TableFormat,
     limits::READ_PER_WRITTEN,
-    loc_rib::{ChoiceId, Entry, EntryId, Since, Table},
+    loc_rib::{ChoiceId, DecisionId, Entry, EntryId, Since, Table},
 };
 
 /// What looking at one row costs, as so many bytes read.
@@ -28,6 +29,26 @@ pub(super) struct Item<F: TableFormat> {
     pub(super) entry: EntryId,
     /// Its decision at `from`, if the history was asked.
     pub(super) old: Option<ChoiceId<F::Payload>>,
+}
+
+impl<F: TableFormat> Item<F> {
+    /// One that had the decision `old` from `index` on. Only up to `certain_to` is the peer known to hold that.
+    #[inline]
+    pub(super) fn recalled(
+        entry: EntryId,
+        (old, index): (Option<ChoiceId<F::Payload>>, LogIndex),
+        certain_to: Option<LogIndex>,
+    ) -> Item<F> {
+        // An entry that is new may follow a withdrawal that was left out, and has been forgotten.
+        let is_held = certain_to.is_none_or(|it| LogIndex(0) < index && index <= it);
+        let (id, payload) = (DecisionId::UNKNOWN, F::Payload::WITHDRAWN);
+        let old = if is_held {
+            old
+        } else {
+            Some(ChoiceId { id, payload })
+        };
+        Item { entry, old }
+    }
 }
 
 /// All that the table knows of an entry in a pass.

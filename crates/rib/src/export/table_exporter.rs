@@ -172,10 +172,8 @@ impl<F: TableFormat> TableExporter<F> {
     pub(super) fn trim(&mut self, cursors: &[&TableCursor<F>]) {
         self.cache.trim(cursors);
         self.groups.retain(|&fingerprint, state| {
-            let is_held = (cursors.iter())
-                .any(|it| [it.group(), it.closing.rules].contains(&Some(fingerprint)));
-            let mut begun = cursors.iter().filter_map(|cursor| cursor.underway());
-            let is_used = is_held || begun.any(|(pass, _)| pass.group == fingerprint);
+            let mut needed = cursors.iter().flat_map(|cursor| cursor.needed_groups());
+            let is_used = needed.any(|it| it == fingerprint);
             if !is_used {
                 // Or a shared encoder would go on making its chain for nobody.
                 state.head = LogIndex(0);
@@ -421,7 +419,7 @@ impl<F: TableFormat> Turn<'_, F> {
                 notes.leave_closing_pass(cursor, self.table);
                 push_markers(cursor.finish_parts(group), out);
             } else if *end == Position::END {
-                push_markers(cursor.finish(&pass, [group, newest]), out);
+                push_markers(cursor.finish(&pass, [group, newest], self.table), out);
             } else if pass.is_closing
                 && closing::ends_a_stretch(&start, end)
                 && cursor.can_close_in_parts()

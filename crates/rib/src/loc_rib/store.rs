@@ -35,6 +35,9 @@ pub(super) fn warm(reads: impl Iterator<Item = u8>) {
 pub(crate) struct DecisionId(NonZeroU32);
 
 impl DecisionId {
+    /// No store knows it.
+    pub(crate) const UNKNOWN: DecisionId = DecisionId(NonZeroU32::MAX);
+
     #[inline]
     pub(crate) fn index(self) -> usize {
         self.0.get() as usize - 1
@@ -269,7 +272,7 @@ impl Store {
     /// Reads the ends and the middle of a decision, which seldom spans more than three cache lines.
     #[inline]
     pub(crate) fn touch(&self, id: DecisionId) -> u8 {
-        let bytes = &*self.stored[id.index()].bytes;
+        let bytes = self.stored.get(id.index()).map_or(&[][..], |it| &it.bytes);
         match *bytes {
             [first, .., last] => first ^ bytes[bytes.len() / 2] ^ last,
             _ => 0,
@@ -329,7 +332,7 @@ impl Store {
     /// Whether it has not been let go.
     #[inline]
     pub(super) fn knows(&self, id: DecisionId) -> bool {
-        !self.stored[id.index()].bytes.is_empty()
+        (self.stored.get(id.index())).is_some_and(|it| !it.bytes.is_empty())
     }
 
     #[inline]

@@ -68,6 +68,11 @@ impl Versions {
         self.of(shard).last().copied().unwrap_or_default()
     }
 
+    /// Whether some shards have stated a version that others have yet to.
+    pub(crate) fn are_mixed(&self) -> bool {
+        (self.stated.iter()).any(|it| it.last() > Some(&self.oldest))
+    }
+
     /// What export goes by. Each change of it costs a pass over the whole table, so it changes only
     /// when the last shard leaves a version, and not with every statement.
     pub(crate) fn in_force(&self) -> &ShardVersions {
