@@ -33,7 +33,9 @@ use crate::{family::TableFormat, limits::DEFERRED_BYTES};
 
 /// A path id that no peer holds. A line with it withdraws nothing, and only keeps End-of-RIB waiting.
 pub(super) const NO_PATH: u32 = u128::BITS - 1;
-const _: () = assert!(NO_PATH > config::MOST_PATHS as u32);
+/// The same for a route whose quarantined path has yet to be replaced. A hastened marker does not wait for that.
+pub(super) const WITHHELD: u32 = NO_PATH - 1;
+const _: () = assert!(WITHHELD > config::MOST_PATHS as u32);
 
 /// Whom a withdrawal is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -194,6 +196,11 @@ pub(super) struct Deferred<F: TableFormat> {
 impl<F: TableFormat> Deferred<F> {
     pub(super) fn is_empty(&self) -> bool {
         self.lists.is_empty()
+    }
+
+    /// Lists that outgrow their budget are lost, and no marker can be hastened until a pass has made them again.
+    pub(super) fn can_spare_room_for(&self, list: &List<F>) -> bool {
+        self.bytes + list.bytes() <= DEFERRED_BYTES / 2
     }
 
     /// Takes up the inherited lists, if they are all of these `numbers`.

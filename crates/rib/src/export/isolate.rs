@@ -4,7 +4,7 @@
 //! would leave a gap (I8). So the path is quarantined, and export waits until the cluster log has
 //! that, because the shard's owner is then sure to choose another. Until it has, peers are told
 //! nothing of the route, and keep what they hold. A release may come first, so a cursor remembers what
-//! was withheld from it, and is then offered that again.
+//! was withheld from it, and is then offered that again. An end marker would take such a route, and so waits for it.
 //!
 //! If the plainest of routes fails too, the cause is the update group's policy or capabilities. To
 //! blame the routes would then let one client have every other peer quarantined. Most policies reject
@@ -12,13 +12,14 @@
 
 use std::{collections::BTreeSet, net::Ipv4Addr, sync::Arc};
 
-use bgp::{AsPath, Attributes, Reader};
+use bgp::{AsPath, Attributes, Reader, Route};
 use config::Role;
 use guard::{Bug, Cost, Incident, Stage, Suspects};
 use ids::LogIndex;
 use serde::{Deserialize, Serialize};
 
 use super::{
+    deferred::{Addressee, List, WITHHELD},
     encoder::Encoder,
     pass::Pass,
     plan::Span,
@@ -51,6 +52,9 @@ impl Withheld {
     }
 }
 
+/// What one parcel has withheld, and a line for each of those routes.
+pub(super) type Lacking<F> = (Withheld, Arc<List<F>>);
+
 /// Leaves out the rows that would send a group a quarantined path, and forgets the old decisions
 /// that had one, as the group may not have been sent them. Returns whether any row has such a path,
 /// if only for another group, and what it has left out.
@@ -60,13 +64,14 @@ pub(super) fn screen<F: TableFormat>(
     table: &Table<F>,
     group: &UpdateGroup,
     suspects: &Suspects,
-) -> (bool, Option<Withheld>) {
+) -> (bool, Option<Lacking<F>>) {
     if suspects.is_empty() {
         return (false, None);
     }
     let is_held = |path: Path<'_>| suspects.holds_route(path.source, path.attrs);
     let has_one = |held: &ChoiceId<F::Payload>| table.decision(held.id).paths().any(is_held);
     let (mut any, mut withheld) = (false, None);
+    let (mut lines, mut due) = (Vec::new(), LogIndex(0));
     rows.retain_mut(|row| {
         any |= (row
             .recalled
@@ -89,6 +94,9 @@ pub(super) fn screen<F: TableFormat>(
         if is_withheld {
             let (after, releases) = (LogIndex(row.entry.index.0 - 1), suspects.releases());
             withheld = Some(Withheld { after, releases }.with(withheld));
+            let line = Route::named(row.entry.key.clone(), WITHHELD);
+            lines.push((Addressee::AllBut(None), line));
+            due = due.max(row.entry.index);
             // The peer also misses the decision at the end of the pass, which may be a sound one.
             if row.entry.index > pass.to {
                 share.left_out = share.left_out.max(row.entry.index);
@@ -96,7 +104,8 @@ pub(super) fn screen<F: TableFormat>(
         }
         !is_withheld
     });
-    (any, withheld)
+    let listed = |it: Withheld| Some((it, List::new(lines, it.after, due)?));
+    (any, withheld.and_then(listed))
 }
 
 /// If so many different ways through a policy all fail, the rest are taken to. Each may cost a hang.

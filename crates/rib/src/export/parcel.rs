@@ -21,7 +21,7 @@ use bytes::Bytes;
 use super::{
     chunk::{Chunk, ChunkMeter, Slice},
     deferred::List,
-    isolate::Withheld,
+    isolate::Lacking,
     position::Position,
     update_group::UpdateGroup,
 };
@@ -39,7 +39,7 @@ pub(super) struct Parcel<F: TableFormat> {
     pub(super) end: Position<F>,
     /// The newest index of an entry that was left to the next pass, or zero.
     pub(super) left_out: LogIndex,
-    pub(super) withheld: Option<Withheld>,
+    pub(super) withheld: Option<Lacking<F>>,
     /// It has dealt with every entry of its stretch that had changed up to here, and those need no marks.
     pub(super) current_to: Option<LogIndex>,
     /// It may announce a route that the table did not have at the end of its pass, but had at this index.
@@ -105,7 +105,8 @@ impl<F: TableFormat> Parcel<F> {
             .parts
             .iter()
             .map(|part| part.bytes().div_ceil(Arc::strong_count(part)));
-        portions.sum::<usize>() + 4 * size_of::<Self>()
+        let withheld = self.withheld.as_ref().map_or(0, |(_, list)| list.bytes());
+        portions.sum::<usize>() + withheld + 4 * size_of::<Self>()
     }
 }
 

@@ -18,7 +18,7 @@ use ids::LogIndex;
 
 use super::{
     chunk::Slice,
-    deferred::{Deferred, NO_PATH},
+    deferred::{Deferred, NO_PATH, WITHHELD},
     pass::Pass,
     position::Position,
     review::Awaited,
@@ -163,10 +163,15 @@ impl<'a, F: TableFormat> View<'a, F> {
                 continue;
             }
             round.cost.read += ROW_BYTES;
-            let (mut is_replaced, withdraws) = (false, line.path_id < NO_PATH);
+            let (mut is_replaced, withdraws) = (false, line.path_id < WITHHELD);
             if let Some(id) = self.table.find(&line.key) {
                 let entry = self.table.entry(id);
-                let visible = self.visible(entry, line.path_id % AWAITED, &mut round.cost)?;
+                let visible = self.visible(entry, line.path_id % AWAITED, &mut round.cost);
+                if visible.is_none() && line.path_id == WITHHELD {
+                    round.has_moved = true;
+                    continue;
+                }
+                let visible = visible?;
                 let has_passed = self.table.has_passed(id.shard(), &entry.key, entry.index);
                 if visible.is_none() && entry.decision.is_some() && !has_passed {
                     waiting.push(line.clone());

@@ -63,8 +63,11 @@ impl<F: TableFormat> TableNotes<F> {
         cursor: &mut TableCursor<F>,
         resources: &Resources,
     ) {
-        if let Some(withheld) = parcel.withheld {
+        if let Some((withheld, list)) = &parcel.withheld {
             cursor.withheld = Some(withheld.with(cursor.withheld));
+            if cursor.owes_marker() && self.deferred.can_spare_room_for(list) {
+                self.deferred.add(list, (pass, peer), cursor);
+            }
         }
         if let Some(up_to) = parcel.current_to.filter(|&it| it > pass.to) {
             (self.sent_early).add_all(start.clone()..parcel.end.clone(), up_to);

@@ -444,3 +444,21 @@ fn no_route_is_blamed_if_the_machine_stalled() {
     assert!(guard::has_hung());
     assert_eq!(node.log_findings(), []);
 }
+
+#[test]
+fn end_of_rib_waits_for_the_path_that_replaces_a_quarantined_one() {
+    for is_released in [false, true] {
+        let mut node = Node::new("");
+        node.decide(&[(1, OFFENDER, 5), (2, HONEST, 5)]);
+        node.pass_barrier();
+        node.quarantine_offender();
+        assert_eq!(node.drain(), [prefix(2)]);
+        assert!(!node.cursor.has_first_table());
+        match is_released {
+            true => node.follow_quarantine(|it| it.release(OFFENDER.into())),
+            false => node.decide(&[(1, HONEST, 5)]),
+        }
+        node.pass_barrier();
+        assert!(node.drain().contains(&prefix(1)) && node.cursor.has_first_table());
+    }
+}

@@ -190,3 +190,24 @@ fn new_rules_repeat_nothing_of_the_entries_that_have_just_changed() {
         assert_eq!(peer.repeats, 0, "peer {number}");
     }
 }
+
+/// The pass to the new rules leaves a route out, and then all are decided again with nothing new for the peer.
+#[test]
+fn a_route_that_a_change_of_rules_leaves_out_has_no_other_repeated() {
+    for (number, rule) in [(5, Rule::Sieve), (11, Rule::Sieve)] {
+        let (mut log, mut node) = load(Log::of_one_table(), 20);
+        let mut peer = joined(number, Rule::All, &mut node, &log);
+        peer.set_rule(rule);
+        while !peer.cursor.is_inside_a_pass() {
+            pull_one_chunk(&mut peer, &mut node, &log);
+        }
+        log.append((0..PREFIXES).map(|n| {
+            let mut route = Route::plain(2, n as u32 % 20);
+            route.local_pref = 200;
+            (n, Some(route))
+        }));
+        node.follow(&log, 1);
+        peer.drain(&mut node, &log);
+        assert_eq!(peer.repeats, 0);
+    }
+}
