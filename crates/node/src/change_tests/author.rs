@@ -118,6 +118,16 @@ impl Author {
     }
 }
 
+/// The same with ranked decisions, and with a node that loses its tenure for some moves of a shard.
+pub(super) fn draw_ranked(seed: u64) -> (Vec<Edit>, Vec<Step>) {
+    let (mut first, mut steps) = draw(seed.is_multiple_of(2), seed);
+    first.push(Edit::SendAll(seed as usize / 2 % 2));
+    for step in steps.iter_mut().filter(|it| matches!(it, MoveShard(1..))) {
+        *step = Rejoin;
+    }
+    (first, steps)
+}
+
 /// The first configuration, and the steps.
 pub(super) fn draw(has_faults: bool, seed: u64) -> (Vec<Edit>, Vec<Step>) {
     let mut author = Author {

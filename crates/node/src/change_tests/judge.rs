@@ -3,6 +3,8 @@
 //! The judge knows what the sources sent, the operator's commands, and what the clients read. It knows
 //! nothing of versions, shards or barriers. Every message is acknowledged as it is sent, so all are in one order.
 
+use std::collections::BTreeMap;
+
 use super::rules::{CLIENTS, Import, PREFIXES, Rules, SOURCES};
 
 /// How many events of each source have taken effect.
@@ -56,7 +58,8 @@ pub(super) struct Judge {
     /// All the positions that the sources have really been at together.
     moments: Vec<Positions>,
     commands: Vec<Command>,
-    holds: [[Option<Route>; PREFIXES]; CLIENTS],
+    /// By path id.
+    holds: [[BTreeMap<u32, Route>; PREFIXES]; CLIENTS],
     /// The least configurations and positions that explain all that a client has read of a prefix.
     explained: [[Vec<(usize, Positions)>; PREFIXES]; CLIENTS],
 }
@@ -147,8 +150,8 @@ impl Judge {
         (config, positions): (usize, Positions),
         client: usize,
         prefix: usize,
-    ) -> Option<Option<Route>> {
-        let (rules, mut best) = (&self.commands[config].rules, None);
+    ) -> Option<Vec<Route>> {
+        let (rules, mut ranks) = (&self.commands[config].rules, Vec::new());
         for (source, &to) in positions.iter().enumerate() {
             let path = match self.paths(config, source, to, prefix) {
                 [Some(_), Some(_)] => return None,
@@ -163,17 +166,22 @@ impl Judge {
                 return None;
             }
             let rank = (rules.import[source] != Import::Prefer, hops, source, event);
-            if rules.import[source] != Import::Reject && best.is_none_or(|it| rank < it) {
-                best = Some(rank);
+            if rules.import[source] != Import::Reject {
+                ranks.push(rank);
             }
         }
-        let sent = best.filter(|&(_, _, source, _)| !rules.export(client).0[source]);
-        Some(sent.map(|(is_plain, _, source, event)| Route {
+        ranks.sort_unstable();
+        if rules.takes_all != Some(client) {
+            ranks.truncate(1);
+        }
+        ranks.retain(|&(_, _, source, _)| !rules.export(client).0[source]);
+        let route = |(is_plain, _, source, event): (bool, _, _, _)| Route {
             source,
             event,
             is_preferred: !is_plain,
             has_our_next_hop: rules.next_hop_self,
-        }))
+        };
+        Some(ranks.into_iter().map(route).collect())
     }
 
     /// A configuration meets all that came before its command, and nothing from after the next had returned.
@@ -190,13 +198,19 @@ impl Judge {
     pub(super) fn read(
         &mut self,
         client: usize,
-        prefix: usize,
+        (prefix, id): (usize, u32),
         route: Option<Route>,
     ) -> Result<(), Failure> {
-        let held = std::mem::replace(&mut self.holds[client][prefix], route);
-        if held.or(route).is_none() {
+        let all = &mut self.holds[client][prefix];
+        let held = match route {
+            Some(route) => all.insert(id, route),
+            None => all.remove(&id),
+        };
+        // A withdrawal that leaves the client some path takes no prefix from it.
+        if route.is_none() && (held.is_none() || !all.is_empty()) {
             return Ok(());
         }
+        let fits = |due: Vec<Route>| route.map_or(due.is_empty(), |it| due.contains(&it));
         let before = &self.explained[client][prefix];
         let configs = before.iter().map(|it| it.0).min().unwrap_or(0)..=self.newest();
         if let (Some(held), None) = (held, route) {
@@ -206,7 +220,7 @@ impl Judge {
                     is_within(least, at)
                         && is_within(at, most)
                         && at[held.source] > held.event
-                        && self.view((config, at), client, prefix) == Some(None)
+                        && self.view((config, at), client, prefix).is_some_and(fits)
                 })
             };
             if !configs.clone().any(justifies) {
@@ -219,7 +233,7 @@ impl Judge {
                 let follows = |it: &(usize, Positions)| it.0 <= config && is_within(it.1, at);
                 if before.iter().any(follows)
                     && !least.iter().any(follows)
-                    && self.view((config, at), client, prefix) == Some(route)
+                    && self.view((config, at), client, prefix).is_some_and(fits)
                 {
                     least.push((config, at));
                 }
@@ -232,7 +246,10 @@ impl Judge {
 
     pub(super) fn has_right_table(&self, client: usize) -> bool {
         let due = |prefix| self.view((self.newest(), self.now()), client, prefix);
-        (0..PREFIXES).all(|prefix| due(prefix) == Some(self.holds[client][prefix]))
+        (self.holds[client].iter().enumerate()).all(|(prefix, held)| {
+            let is_held = |route: &Route| held.values().any(|it| it == route);
+            due(prefix).is_some_and(|due| due.len() == held.len() && due.iter().all(is_held))
+        })
     }
 }
 

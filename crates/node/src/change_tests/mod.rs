@@ -15,7 +15,7 @@ mod world;
 
 use std::collections::BTreeMap;
 
-use author::draw;
+use author::{draw, draw_ranked};
 use judge::Failure;
 use rules::{CLIENTS, Edit, Rules, SOURCES};
 use world::World;
@@ -51,6 +51,8 @@ enum Step {
     /// The shard of this prefix, or the slot of this source, has a new epoch.
     MoveShard(usize),
     TakeOver(usize),
+    /// The node has a new tenure, and so knows of no session until each slot has listed its own.
+    Rejoin,
     Settle,
 }
 
@@ -91,12 +93,12 @@ fn shrink(first: &[Edit], mut steps: Vec<Step>, failure: Failure) -> Vec<Step> {
     }
 }
 
-fn search(has_faults: bool) {
+fn search(draw: impl Fn(u64) -> (Vec<Edit>, Vec<Step>)) {
     let number = |name, default| std::env::var(name).map_or(default, |it| it.parse().unwrap());
     let (first, runs) = (number("CHANGES_SEED", 0), number("CHANGES_RUNS", 3000));
     let mut failures = BTreeMap::<_, Vec<u64>>::new();
     for seed in first..first + runs {
-        let (rules, steps) = draw(has_faults, seed);
+        let (rules, steps) = draw(seed);
         if let Err(failure) = run(&rules, &steps) {
             failures.entry(failure).or_default().push(seed);
         }
@@ -104,7 +106,7 @@ fn search(has_faults: bool) {
     for (&failure, seeds) in &failures {
         println!("{failure:?} in {} runs of {runs}", seeds.len());
         for &seed in seeds.iter().take(number("CHANGES_SHOWN", 3) as usize) {
-            let (rules, steps) = draw(has_faults, seed);
+            let (rules, steps) = draw(seed);
             println!("  {seed}: {rules:?}, {:?}", shrink(&rules, steps, failure));
         }
     }
@@ -113,10 +115,15 @@ fn search(has_faults: bool) {
 
 #[test]
 fn changes_send_nothing_that_one_reflector_would_not() {
-    search(false);
+    search(|seed| draw(false, seed));
 }
 
 #[test]
 fn nor_do_they_while_shards_and_slots_move() {
-    search(true);
+    search(|seed| draw(true, seed));
+}
+
+#[test]
+fn nor_with_path_ids_and_locations_or_a_decider_that_rejoins() {
+    search(draw_ranked);
 }

@@ -30,6 +30,8 @@ pub(super) struct Rules {
     pub(super) next_hop_self: bool,
     /// A lower one may end any session, and here ends none.
     pub(super) lowered_limits: u32,
+    /// This client is sent all paths (RFC 7911), and the others have a location (RFC 9107). It never changes.
+    pub(super) takes_all: Option<usize>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -44,6 +46,7 @@ pub(super) enum Edit {
     Close(usize),
     ToggleNextHop,
     LowerLimits,
+    SendAll(usize),
 }
 
 pub(super) fn source_address(source: usize) -> IpAddr {
@@ -71,6 +74,7 @@ impl Rules {
             Edit::Close(client) => self.closed[client] = true,
             Edit::ToggleNextHop => self.next_hop_self ^= true,
             Edit::LowerLimits => self.lowered_limits += 1,
+            Edit::SendAll(client) => self.takes_all = Some(client),
         }
     }
 
@@ -114,10 +118,18 @@ impl Rules {
                 "accept"
             };
             let terms = if hidden.is_empty() { "" } else { &term };
+            let more = match self.takes_all {
+                None => "",
+                Some(it) if it == client => ", add_path.send = 8",
+                Some(_) => ", location = 'east'",
+            };
             text += &format!(
-                "group.c{client} = {{ role = 'client', export = 'c{client}', next_hop = '{next_hop}' }}
+                "group.c{client} = {{ role = 'client', export = 'c{client}', next_hop = '{next_hop}'{more} }}
                  policy.c{client} = {{ default = '{default}', term = [{terms}] }}\n"
             );
+        }
+        if self.takes_all.is_some() {
+            text += "igp.location.east = {}\n";
         }
         Config::parse(&format!("{text}peer = [{peers}]")).unwrap()
     }
