@@ -13,6 +13,8 @@ pub struct RouteBytes {
     pub bytes: u64,
     /// The part that is oversized attributes.
     pub oversized_bytes: u64,
+    /// What slow readers have yet to read, which is no part of that. It has a limit of its own.
+    pub unread_bytes: u64,
 }
 
 impl RouteBytes {
@@ -24,17 +26,29 @@ impl RouteBytes {
             && self.oversized_bytes <= (room_bytes - ordinary_bytes) / 2
     }
 
+    /// Whether such a node also keeps its slow readers. They may take an eighth, and half of what
+    /// ordinary routes then leave, unless oversized attributes have that.
+    pub fn fits_unread(self, room_bytes: u64) -> bool {
+        let ordinary_bytes = self.bytes.saturating_sub(self.oversized_bytes);
+        let left_bytes = (room_bytes / 8 * 7).saturating_sub(ordinary_bytes);
+        let more_bytes = (left_bytes / 2).min(left_bytes.saturating_sub(self.oversized_bytes));
+        self.unread_bytes <= room_bytes / 8 + more_bytes
+    }
+
     /// A fraction of it.
     pub fn scaled(self, times: usize, over: usize) -> RouteBytes {
         let scale = |bytes: u64| (u128::from(bytes) * times as u128 / over.max(1) as u128) as u64;
         RouteBytes {
             bytes: scale(self.bytes),
             oversized_bytes: scale(self.oversized_bytes),
+            unread_bytes: scale(self.unread_bytes),
         }
     }
 
     pub(crate) fn distance(self, other: RouteBytes) -> u64 {
-        (self.bytes.abs_diff(other.bytes)).max(self.oversized_bytes.abs_diff(other.oversized_bytes))
+        (self.bytes.abs_diff(other.bytes))
+            .max(self.oversized_bytes.abs_diff(other.oversized_bytes))
+            .max(self.unread_bytes.abs_diff(other.unread_bytes))
     }
 }
 
@@ -45,6 +59,7 @@ impl Add for RouteBytes {
         RouteBytes {
             bytes: self.bytes.saturating_add(other.bytes),
             oversized_bytes: self.oversized_bytes.saturating_add(other.oversized_bytes),
+            unread_bytes: self.unread_bytes.saturating_add(other.unread_bytes),
         }
     }
 }

@@ -40,6 +40,7 @@ fn table(percent: u64, is_oversized: bool) -> Table {
         slot: RouteBytes {
             bytes,
             oversized_bytes: u64::from(is_oversized) * bytes,
+            unread_bytes: 0,
         },
         shard_bytes: 1000,
         skew_bytes: 0,
@@ -169,6 +170,17 @@ fn a_node_stays_if_the_others_have_no_room_for_its_routes() {
         assert_eq!(world.status(0).redundancy.failures_tolerated, 1);
         world.change(1, Change::Drain(id(0))).unwrap();
     }
+}
+
+#[test]
+fn or_for_what_its_slow_readers_have_not_read() {
+    let with_unread = |percent| {
+        let mut all = table(30, false);
+        all.slot.unread_bytes = table(percent, false).slot.bytes;
+        loaded(4, 5, all)
+    };
+    assert_first_is_needed(&mut with_unread(45), "slow readers");
+    with_unread(35).change(1, Change::Drain(id(0))).unwrap();
 }
 
 #[test]

@@ -53,7 +53,7 @@ impl Table {
     fn load(self, me: NodeId, map: &Map) -> Load {
         let weigh = |shard: ShardId| RouteBytes {
             bytes: self.shard_bytes + u64::from(shard.0 == 0) * self.skew_bytes,
-            oversized_bytes: 0,
+            ..RouteBytes::default()
         };
         let shards = ShardId::all().filter(|it| map.shards[usize::from(it.0)].owner == me);
         let owned = (0..)

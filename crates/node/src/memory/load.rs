@@ -25,7 +25,7 @@ impl Memory {
         }
         self.told_at = Some(now);
         let held: usize = self.usages.iter().map(|it| it.slots).sum();
-        // Routes are judged as if there were no output.
+        // Routes are judged as if there were no output. That of slow readers is judged by itself.
         let input_bytes = self.stats.session_buffers_bytes as usize - self.output_bytes;
         let buffers = Weight::ordinary(input_bytes / held.max(1));
         let numbered = (0..).map(SlotId).zip(&view.map.slots);
@@ -41,12 +41,41 @@ impl Memory {
             room_bytes: view.budget.routes_bytes as u64,
             loc_rib: route_bytes(loc_rib),
         };
-        let slots = slots.into_iter().map(|(slot, it)| (slot, route_bytes(it)));
+        let unread = self.unread_by_slot();
+        let slots = slots.into_iter().map(|(slot, it)| {
+            let unread_bytes = unread.get(&slot).copied().unwrap_or(0);
+            (
+                slot,
+                RouteBytes {
+                    unread_bytes,
+                    ..route_bytes(it)
+                },
+            )
+        });
         Some(Load {
             node,
             slots: slots.collect(),
             shards: weigh(shards),
         })
+    }
+
+    /// Shares out what slow readers hold, as they may hold the same chunks.
+    fn unread_by_slot(&self) -> BTreeMap<SlotId, u64> {
+        let slow = || {
+            (self.usages.iter()).flat_map(|usage| {
+                usage
+                    .unread
+                    .iter()
+                    .filter(|it| !usage.spared.contains(&it.1))
+            })
+        };
+        let held: usize = self.usages.iter().map(|it| it.slow_output_bytes).sum();
+        let held = route_bytes(Weight::ordinary(held.min(self.output_bytes)));
+        let (all_bytes, mut slots) = (slow().map(|it| it.0).sum(), BTreeMap::new());
+        for &(bytes, peer) in slow() {
+            *slots.entry(slot_of(peer)).or_default() += held.scaled(bytes, all_bytes).bytes;
+        }
+        slots
     }
 }
 
@@ -67,5 +96,6 @@ fn route_bytes(weight: Weight) -> RouteBytes {
     RouteBytes {
         bytes: weight.bytes as u64,
         oversized_bytes: weight.oversized_bytes as u64,
+        unread_bytes: 0,
     }
 }

@@ -24,7 +24,7 @@ impl Api {
         let mut diff = aside(move || Config::diff(&both.0, &both.1)).await?;
         if old.import_fingerprint() != new.import_fingerprint() {
             match self.table().await? {
-                Some((table, nodes)) if !forecast::may_outgrow(new, &table, &nodes) => {}
+                Some((table, nodes)) if !forecast::may_outgrow(old, new, &table, &nodes) => {}
                 Some(_) => diff.add_risk(
                     old,
                     "routes may outgrow half of their share of a node's memory",

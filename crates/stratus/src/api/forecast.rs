@@ -19,9 +19,9 @@ pub(super) struct Table {
     pub(super) accepted: u64,
 }
 
-/// Whether a change of import to that of `new` could fill half of some node's share for routes. Below that
+/// Whether a change of import from that of `old` to that of `new` could fill half of some node's share for routes. Below that
 /// nobody is closed.
-pub(super) fn may_outgrow(new: &Config, table: &Table, nodes: &[Stats]) -> bool {
+pub(super) fn may_outgrow(old: &Config, new: &Config, table: &Table, nodes: &[Stats]) -> bool {
     let Received {
         routes,
         bytes: table_bytes,
@@ -38,6 +38,8 @@ pub(super) fn may_outgrow(new: &Config, table: &Table, nodes: &[Stats]) -> bool 
     let new_bytes = match policies().any(|it| it.is_selective() && it.edits()) {
         // Prefixes that shared their attributes may each get their own.
         true => unshared_bytes.max(table_bytes),
+        // Shards may hold next to nothing of what was stripped, or made alike.
+        false if may_strip_less(old, new) => table_bytes,
         false => refused_bytes.min(refused * ROUTE_BYTES[1]),
     };
     // At worst every route is let in and edited, and a node has it in a shard and in the Loc-RIB.
@@ -49,6 +51,13 @@ pub(super) fn may_outgrow(new: &Config, table: &Table, nodes: &[Stats]) -> bool 
     let growth_bytes = growth_bytes + u64::from(is_ranked) * ranked_bytes;
     let mut memories = nodes.iter().map(|it| &it.memory);
     memories.any(|it| it.routes_bytes() + growth_bytes > it.routes_budget_bytes / 2)
+}
+
+fn may_strip_less(old: &Config, new: &Config) -> bool {
+    old.peers().chain(new.peers()).any(|(range, _)| {
+        let both = old.entry_for(range).zip(new.entry_for(range));
+        both.is_some_and(|(was, is)| was.group.import.may_strip_more_than(&is.group.import))
+    })
 }
 
 /// The least room that any of the `nodes` has for a change, and its budget, which is that of `new` if that is
@@ -104,6 +113,10 @@ mod tests {
     }
 
     fn may_outgrow(new: &Config, nodes: &[Stats]) -> bool {
+        may_outgrow_from(&config("", 0), new, nodes)
+    }
+
+    fn may_outgrow_from(old: &Config, new: &Config, nodes: &[Stats]) -> bool {
         let sum = |part: fn(&Stats) -> u64| nodes.iter().map(part).sum::<u64>();
         let received = Received {
             routes: sum(|it| it.received_routes) / 3,
@@ -111,7 +124,7 @@ mod tests {
             unshared_bytes: sum(|it| it.unshared_route_bytes) / 3,
         };
         let accepted = sum(|it| it.paths);
-        super::may_outgrow(new, &Table { received, accepted }, nodes)
+        super::may_outgrow(old, new, &Table { received, accepted }, nodes)
     }
 
     fn config(group: &str, communities: u32) -> Config {
@@ -155,6 +168,21 @@ mod tests {
         nodes.iter_mut().for_each(|it| it.unshared_route_bytes *= 4);
         assert!(may_outgrow(&Config::parse(&some).unwrap(), &nodes));
         assert!(!may_outgrow(&all, &nodes));
+    }
+
+    #[test]
+    fn it_is_foreseen_that_what_import_has_stripped_comes_back() {
+        let (new, nodes) = (config("", 0), cluster(3, 1_000_000, 480));
+        let with = |edit: &str| Config::parse(&new.text().replace("add_community = []", edit));
+        for old in [
+            config("attributes.discard = [8]", 0),
+            with("remove_community = ['*:*']").unwrap(),
+            with("med = 0").unwrap(),
+        ] {
+            assert!(may_outgrow_from(&old, &new, &nodes));
+            assert!(!may_outgrow_from(&old, &old, &nodes));
+            assert!(!may_outgrow_from(&new, &old, &nodes));
+        }
     }
 
     #[test]

@@ -137,12 +137,21 @@ impl Forecast {
             let grows = before
                 .peaks
                 .get(node)
-                .is_none_or(|it| peak.bytes > it.bytes);
+                .is_none_or(|it| peak.bytes > it.bytes || peak.unread_bytes > it.unread_bytes);
             let percent = peak.bytes.saturating_mul(100).checked_div(room_bytes)?;
-            (grows && !peak.fits(room_bytes - margin_bytes)).then_some((percent, node, peak))
+            let room_bytes = room_bytes - margin_bytes;
+            let routes_fit = peak.fits(room_bytes);
+            let fits = routes_fit && peak.fits_unread(room_bytes);
+            (grows && !fits).then_some((percent, node, peak, routes_fit))
         });
-        let (percent, node, peak) = short.max_by_key(|&(percent, ..)| percent)?;
+        let (percent, node, peak, routes_fit) = short.max_by_key(|&(percent, ..)| percent)?;
         let name = &map.nodes.get(node)?.name;
+        if routes_fit {
+            return Some(format!(
+                "what slow readers have not read would take too much of the memory of {name}, and \
+                 some would be closed unless they catch up or `memory.budget_mib` is raised"
+            ));
+        }
         let kind = match peak.oversized_bytes > peak.bytes / 8 {
             true => ", much of it for oversized attributes",
             false => "",

@@ -1,5 +1,6 @@
 //! Whom a node names, as peers come and grow.
 
+mod forecasts;
 mod restarts;
 mod returns;
 
@@ -769,6 +770,7 @@ fn work_that_the_cluster_expects_to_fit_closes_nobody() {
         let route_bytes = cluster::RouteBytes {
             bytes: bytes as u64,
             oversized_bytes: oversized_bytes as u64,
+            unread_bytes: 0,
         };
         let mut node = Node::default();
         (node.charge(1).placed, node.is_taking_on_work) = (
