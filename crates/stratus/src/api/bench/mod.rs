@@ -328,8 +328,13 @@ impl Bench {
             }
         }
         while let Some(frame) = worker.poll_packet(now()) {
-            if let Some(peer) = &mut self.peer {
-                peer.receive(&frame.to_vec());
+            let frame = frame.to_vec();
+            // Nodes whose probes do not reach each other would take the segment for cut.
+            let to = (0..self.machines.len()).find(|&to| frame[peer::DESTINATION] == mac(to));
+            if let Some(other) = to.and_then(|to| self.machines[to].process.as_mut()) {
+                other.worker.handle_packet(&frame, now());
+            } else if let Some(peer) = &mut self.peer {
+                peer.receive(&frame);
                 while let Some(answer) = peer.poll_frame() {
                     worker.handle_packet(&answer.to_vec(), now());
                 }

@@ -11,10 +11,12 @@ use super::*;
 pub(in crate::api) const PEER: IpAddr = IpAddr::V4(Ipv4Addr::new(192, 0, 2, 7));
 const SERVICE: IpAddr = IpAddr::V4(Ipv4Addr::new(192, 0, 2, 1));
 /// Where a frame's destination lies, behind its virtio header.
-const DESTINATION: std::ops::Range<usize> = 10..16;
+pub(super) const DESTINATION: std::ops::Range<usize> = 10..16;
 
 pub(super) struct Peer {
     port: Port,
+    /// Each connection has its own, as the last may still be closing.
+    tcp_port: u16,
     seq: u32,
     ack: u32,
     window: u16,
@@ -23,7 +25,9 @@ pub(super) struct Peer {
 
 impl Peer {
     pub(super) fn receive(&mut self, frame: &[u8]) {
-        if let Some(Inbound::Tcp(packet)) = self.port.receive(frame, now()) {
+        if let Some(Inbound::Tcp(packet)) = self.port.receive(frame, now())
+            && packet.segment.dst.port() == self.tcp_port
+        {
             let segment = packet.segment;
             self.was_reset |= segment.flags.contains(Flags::RST);
             let length = segment.payload.len() + usize::from(segment.flags.contains(Flags::SYN));
@@ -71,6 +75,7 @@ impl Bench {
         let (seq, ack) = (0, 0);
         self.peer = Some(Peer {
             port,
+            tcp_port: self.peer.as_ref().map_or(50_000, |last| last.tcp_port + 1),
             seq,
             ack,
             window: u16::MAX,
@@ -124,7 +129,7 @@ impl Bench {
     fn send(&mut self, flags: Flags, data: Vec<u8>) {
         let (owner, peer) = (self.copies()[0], self.peer.as_mut().unwrap());
         let transmit = Transmit {
-            src: (PEER, 50_000).into(),
+            src: (PEER, peer.tcp_port).into(),
             dst: (SERVICE, 179).into(),
             seq: peer.seq,
             ack: peer.ack,
