@@ -330,3 +330,32 @@ fn slow_readers_hold_each_of_their_chunks_whole_and_once() {
     assert_eq!(usage.slow_output_bytes, usage.output_bytes + 60_000);
     assert_eq!(usage.slots, cluster::SLOTS);
 }
+
+#[test]
+fn an_idle_session_is_in_the_next_checkpoint_though_each_outlasts_a_tick() {
+    let now = Instant::now();
+    let mut worker = lone_node(now);
+    (0..2).for_each(|slot| sessions(&mut worker, slot).push(taken_over(Vec::new(), now)));
+    let step = |worker: &mut Worker| {
+        for _ in 0..4 {
+            let slots = worker.slots();
+            slots.feeder.begin_step(0);
+            slots.step(true, Default::default(), now);
+            slots.proofs.begin(now);
+            slots.proofs.handle_proved(now);
+        }
+    };
+    for round in 0..4 {
+        let speakers = if round == 1 { 0..2 } else { 0..1 };
+        speakers.for_each(|slot| sessions(&mut worker, slot)[0].replica.apply(churn(1)));
+        step(&mut worker);
+        if round > 1 {
+            worker.slots().end_checkpoint();
+            step(&mut worker);
+        }
+        worker.slots().review();
+        step(&mut worker);
+    }
+    let idle = &sessions(&mut worker, 1)[0];
+    assert!(!idle.has_input() && idle.unconfirmed_bytes() == 0);
+}
