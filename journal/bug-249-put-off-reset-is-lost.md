@@ -13,3 +13,10 @@ With the crash 1 ms after the reset, that happened in 9 of 11 rounds in which th
 **The test.** `a_reset_that_was_put_off_moves_with_the_session`. The tables in `fsm_tests.rs` list the new record, and are otherwise as they were.
 
 **The cost.** A new record (version 7 of the protocol).
+
+**Why the rest is open.** Could the next owner find out by probing? It already probes, and tried on Linux 6.18, a host that no longer has the connection sends nothing in answer to a signed segment, as it has no key for that port.
+So to signed probes a dead connection looks just like a peer that is out of reach, whose session must last its hold time (P8). Only the hold timer, or BFD with the peer, can end it.
+An unsigned ACK does draw a reset there, which echoes a number of our choice. But that reset is unsigned too. To heed it would let anybody on the path end a signed session, which the key is there to prevent (RFC 2385), so this was not built.
+
+Forged resets lead to the same end. A door checks no signature, and keeps three resets for each peer. Somebody who knows the ports, and sends more in the moment between a death and its takeover, displaces the real one
+(`FORGE=1 signed_reset_lost_in_takeover`, which is expected to fail). To check them at the door would not close that, as a flood in a peer's name can also have the real one policed.

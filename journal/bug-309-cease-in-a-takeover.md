@@ -11,6 +11,11 @@
 This mends it only in part. If data leaves before we know of the outage, the peer resets at once, and its Cease is lost as on any lossy link. That takes a door whose node holds no copy of the session, and so more than three nodes.
 Sessions with a hold time under 9 s do not wait either.
 
+**Why the rest is open.** Take two peers that reset their connections while the door is dead. One has crashed, and the other sent a Cease first. Each kernel has dropped what it had yet to resend, and answers our probe with the same reset.
+The living nodes thus get the same packets from both, and RFC 4724 wants the first one's routes kept. One reflector behind a lossy link has the same choice (`DOOR=1 signed_reset_passes_a_cease`: 20 of 20 peers).
+If only the owner dies, the door keeps a peer's last three segments. The case's 3 kB had come to fit those, so it passed. With 8 kB it shows again, for the peers of the dead node. To keep a whole window would
+have each door copy all that it forwards, and would leave the dead door as it is. Both forms of the case are expected to fail.
+
 **The test.** `after_an_outage_a_peer_that_may_restart_is_sent_no_data_while_its_own_is_missing`.
 
 **The cost.** After a failover such a peer gets its first UPDATE a round trip later, and 400 ms later if something of its own was lost.

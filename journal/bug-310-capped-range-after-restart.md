@@ -14,6 +14,6 @@
 
 **The fix.** `CapRange` says how many addresses its sender has seen, and each node goes by the most that any has.
 
-**The test.** `a_capped_range_may_have_as_many_addresses_as_any_node_has_seen`, and the case `capped_range_after_restart`. That now kills the node, as one this full no longer stops on SIGTERM. Either way the new process knows nothing.
+**The test.** `a_capped_range_may_have_as_many_addresses_as_any_node_has_seen`, and the case `capped_range_after_restart`. That now kills the node, as one this full no longer stops on SIGTERM. With `HOW=term` it is drained by force and then stopped with SIGTERM. Either way the new process knows nothing.
 
 **The cost.** One number in that message (version 8 of the protocol).
