@@ -33,6 +33,8 @@ const PERIOD: Duration = Duration::from_millis(400);
 /// But a queue that others keep up looks like distance, and links that believed it would lengthen it
 /// in turn. So the round trip counts as at most this much longer than the shortest ever seen.
 const MOST_DETOUR: Duration = Duration::from_millis(100);
+/// Unless the link has been longer than that for [`RECENT`] without a break, which such queues are not.
+const MOST_LASTING_DETOUR: Duration = Duration::from_millis(200);
 
 /// The credit of one link, in one direction.
 pub struct Credit {
@@ -49,6 +51,8 @@ pub struct Credit {
     round_trips: Option<([Duration; 2], Instant)>,
     shortest: Duration,
     most_detour: Duration,
+    /// Since when every round trip has been longer than that allows, and whether that has lasted.
+    beyond: Option<(Instant, bool)>,
 }
 
 /// How some bytes were sent.
@@ -71,6 +75,7 @@ impl Default for Credit {
             round_trips: None,
             shortest: Duration::MAX,
             most_detour: MOST_DETOUR,
+            beyond: None,
         }
     }
 }
@@ -84,7 +89,7 @@ impl Credit {
     /// For a link that no peer can flood, and whose few messages must get through loss. It believes a
     /// detour as long as a timeout of TCP.
     pub(crate) fn believe_timeouts(&mut self) {
-        self.most_detour = 2 * MOST_DETOUR;
+        self.most_detour = MOST_LASTING_DETOUR;
     }
 
     /// Keeps it to `most_bytes`, however fast and far the link is.
@@ -106,6 +111,9 @@ impl Credit {
     /// them were `sent`.
     pub fn handle_ack(&mut self, bytes: usize, sent: Sent, now: Instant) {
         let round_trip = now - sent.at;
+        let since = self.beyond.map_or(now, |(since, _)| since);
+        let is_beyond = round_trip > self.shortest.saturating_add(self.most_detour);
+        self.beyond = is_beyond.then_some((since, now >= since + RECENT));
         // Only what did not wait behind our own bytes tells the distance.
         if sent.flight_bytes < 2 * LEAST_BYTES || self.round_trip().is_none_or(|it| round_trip < it)
         {
@@ -152,7 +160,6 @@ impl Credit {
 
     fn note_round_trip(&mut self, sample: Duration, now: Instant) {
         self.shortest = self.shortest.min(sample);
-        let sample = sample.min(self.shortest + self.most_detour);
         let (shortest, ends) = self.round_trips.get_or_insert(([sample; 2], now + PERIOD));
         if now >= *ends {
             (*shortest, *ends) = ([shortest[1], sample], now + PERIOD);
@@ -162,7 +169,11 @@ impl Credit {
 
     /// The shortest round trip of late, once one has been measured.
     pub fn round_trip(&self) -> Option<Duration> {
-        self.round_trips.map(|([last, this], _)| last.min(this))
+        let most_detour = match self.beyond {
+            Some((_, true)) => MOST_LASTING_DETOUR,
+            _ => self.most_detour,
+        };
+        (self.round_trips).map(|([last, this], _)| last.min(this).min(self.shortest + most_detour))
     }
 
     fn queue_time(&self) -> Duration {
@@ -240,6 +251,20 @@ mod tests {
             credit.handle_ack(FRAME, Sent { at, flight_bytes }, at);
             let (rate, _) = saturate_with(credit, 100, || round_trip_ms, 1);
             assert!(rate >= 90, "{rate} Mbit/s at {round_trip_ms} ms");
+        }
+    }
+
+    #[test]
+    fn a_longer_detour_is_believed_once_it_has_lasted() {
+        for round_trip_ms in [140, 180] {
+            let (mut credit, at) = (Credit::default(), Instant::now() - RECENT);
+            let flight_bytes = FRAME;
+            credit.handle_ack(FRAME, Sent { at, flight_bytes }, at);
+            let back = at + Duration::from_millis(round_trip_ms);
+            credit.handle_ack(FRAME, Sent { at, flight_bytes }, back);
+            assert!(credit.round_trip() <= Some(MOST_DETOUR));
+            let (rate, _) = saturate_with(credit, 30, || round_trip_ms, 1);
+            assert!(rate >= 25, "{rate} Mbit/s at {round_trip_ms} ms");
         }
     }
 
