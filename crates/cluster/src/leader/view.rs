@@ -3,6 +3,7 @@
 use ids::{LogIndex, NodeId};
 
 use super::followers::Followers;
+use crate::health::LinkFault;
 use crate::local::Local;
 use crate::safety::log::Log;
 use crate::safety::state::State;
@@ -38,6 +39,18 @@ impl<'a> View<'a> {
             .nodes
             .get(&node)
             .map_or("", |node| &node.name)
+    }
+
+    /// Whether `node` has working links to a quorum, by its own last word. If not, it would only hand the lead back.
+    pub(super) fn reaches_quorum(&self, node: NodeId) -> bool {
+        let faulty = self
+            .followers
+            .ack(node)
+            .map_or(&[][..], |it| &it.faulty_links);
+        let cut = faulty
+            .iter()
+            .filter(|it| !matches!(it.1, LinkFault::Unanswered | LinkFault::Late));
+        (self.state.roster).has_quorum(|other, _| cut.clone().all(|it| it.0 != other))
     }
 
     pub(super) fn is_far_behind(&self, taken: LogIndex) -> bool {

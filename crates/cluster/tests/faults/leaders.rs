@@ -1,6 +1,6 @@
 //! A leader or a founder that cannot do its job gives it up, and another can always be elected.
 
-use stratus_cluster::{Settings, Timing};
+use stratus_cluster::{Change, Settings, Timing};
 
 use crate::world::{World, id, ms};
 
@@ -23,6 +23,33 @@ fn a_leader_that_is_too_late_to_grant_leases_is_replaced() {
         world.delays.clear();
         world.settle();
         assert_eq!(world.checker.rebirths, 0);
+    }
+}
+
+/// Only the drained node reaches a quorum, so nobody else can take the lead from it.
+#[test]
+fn a_drained_leader_keeps_the_lead_while_no_other_reaches_a_quorum() {
+    for seed in 0..5 {
+        let mut world = World::running(5, seed);
+        let [drained, a, b, c, d] = [0, 1, 2, 3, 4].map(|it| (it + seed as usize) % 5);
+        world.change(a, Change::Drain(id(drained))).unwrap();
+        world.settle();
+        for dead in [c, d] {
+            world.crash(dead);
+            world.run(ms(4000));
+        }
+        world.cut(a, b);
+        world.cut(b, a);
+        world.run(ms(3000));
+        for _ in 0..500 {
+            world.run(ms(20));
+            assert_eq!(
+                world.status(drained).leader,
+                Some(id(drained)),
+                "seed {seed}"
+            );
+            assert!(world.has_lease(a) || world.has_lease(b), "seed {seed}");
+        }
     }
 }
 
