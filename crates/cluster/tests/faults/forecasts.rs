@@ -54,6 +54,17 @@ fn loaded(nodes: usize, seed: u64, table: Table) -> World {
     world
 }
 
+/// With one more machine, which is neither configured nor running.
+fn loaded_beside_a_spare(nodes: usize, table: Table) -> World {
+    let mut world = World::new(nodes + 1, 5);
+    (world.file, world.has_routes) = (settings(0..nodes, "file"), true);
+    (0..nodes).for_each(|node| world.start(node));
+    world.settle();
+    (0..nodes).for_each(|node| world.process(node).worker.health.table = Some(table));
+    world.run(ms(1000));
+    world
+}
+
 #[test]
 fn a_drained_node_is_not_counted_on_to_take_a_dead_ones_sessions() {
     let mut world = World::running(3, 1);
@@ -169,6 +180,34 @@ fn a_node_stays_if_the_others_have_no_room_for_its_routes() {
         let mut world = loaded(4, 5, table);
         assert_eq!(world.status(0).redundancy.failures_tolerated, 1);
         world.change(1, Change::Drain(id(0))).unwrap();
+    }
+}
+
+/// Bug 385. A node that is alone in its zone gets a copy of every session.
+#[test]
+fn zones_that_would_overfill_a_node_are_refused() {
+    let zoned = |zones: &str| {
+        let mut settings = settings(0..zones.len(), zones);
+        (settings.nodes.iter_mut().zip(zones.chars()))
+            .for_each(|(it, zone)| it.zone = Some(zone.into()));
+        settings
+    };
+    let mut world = loaded_beside_a_spare(6, table(20, false));
+    world.configure(0, zoned("aaabbb")).unwrap();
+    world.settle();
+    (0..6).for_each(|node| world.process(node).worker.health.table = Some(table(100, false)));
+    world.run(ms(10_000));
+    assert_refused(world.configure(0, zoned("aaabbc")), "memory of n5");
+    assert_refused(world.configure(0, zoned("aaabbbc")), "memory of n6");
+    world.configure(0, zoned("aaabbbb")).unwrap();
+}
+
+#[test]
+fn nodes_that_are_short_of_memory_can_be_given_another() {
+    for nodes in 3..9 {
+        let mut world = loaded_beside_a_spare(nodes, table(32 * nodes as u64, false));
+        let result = world.configure(0, settings(0..=nodes, "more"));
+        assert_eq!(result, Ok(()), "{nodes} nodes");
     }
 }
 

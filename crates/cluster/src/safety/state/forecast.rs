@@ -12,7 +12,7 @@ use super::layout::{Balance, Layout, Work};
 use super::reports::{Grade, Reports};
 use crate::health::{Fault, Role};
 use crate::load::RouteBytes;
-use crate::map::{Holder, Map};
+use crate::map::{Holder, Map, Node};
 
 /// The reports may be off by a node's room divided by this.
 const MARGIN: u64 = 32;
@@ -80,6 +80,39 @@ impl Forecast {
             senders: senders.collect(),
             peaks,
         })
+    }
+
+    /// Which node would lack room once those that are new in `after` run, with as much as the least of
+    /// the others. An addition is the way out for nodes that are short of memory, so what the old
+    /// ones hold only on the way counts just if `is_rezoned`.
+    pub(super) fn overfilled_by_addition(
+        map: &Map,
+        mut after: Map,
+        reports: &Reports,
+        is_rezoned: bool,
+    ) -> Option<String> {
+        let (before, mut reports) = (Forecast::of(map, reports, |_| false)?, reports.clone());
+        let loads = (map.in_service()).filter_map(|it| Some((it, *reports.nodes.get(&it)?)));
+        let (model, load) = loads.min_by_key(|(_, it)| it.room_bytes)?;
+        for it in after.settings.nodes.clone() {
+            let id = NodeId::of(&it.name);
+            if !map.settings.node_ids().any(|old| old == id) {
+                let node = Node {
+                    name: it.name,
+                    draining: false,
+                    fault: None,
+                    ..map.nodes[&model].clone()
+                };
+                after.nodes.insert(id, node);
+                reports.nodes.insert(id, load);
+            }
+        }
+        if !is_rezoned {
+            let layout = Layout::of(&after)?;
+            place(&mut after, &layout, &reports);
+        }
+        let forecast = Forecast::of(&after, &reports, |_| false)?;
+        forecast.lack_of_room(&before, &after, &reports, Stage::Planned)
     }
 
     /// Why sessions may end in this one, that would not in the one `before`.
