@@ -32,6 +32,7 @@ pub(super) struct History {
     pub(super) confirm_within_s: Option<u64>,
     /// The configuration in force is back because its successor was not confirmed.
     pub(super) has_timed_out: bool,
+    pub(super) is_rollback: bool,
     /// The newest first. An empty text is the same as that of the version after it.
     earlier: VecDeque<(Revision, String)>,
     /// Those with an empty text, by their place. They are saved apart, as an earlier release would take it for the text.
@@ -79,6 +80,7 @@ impl History {
             comment,
             confirm_within_s: None,
             has_timed_out: false,
+            is_rollback: false,
             earlier,
             repeats: Vec::new(),
             former: self.former.clone(),
@@ -89,6 +91,7 @@ impl History {
     /// The same for a version that keeps the text, as a confirmation does. It takes no room from the way back.
     pub(super) fn after_repeat(&self, version: u64, time_s: u64, comment: String) -> History {
         let mut history = self.after(version, "", time_s, comment);
+        history.is_rollback = self.is_rollback;
         history.earlier.truncate(1);
         (history.earlier).extend(self.earlier.iter().take(KEPT_VERSIONS - 1).cloned());
         history
@@ -125,6 +128,7 @@ impl History {
             version,
             time_s: self.time_s,
             comment: self.comment.clone(),
+            is_rollback: self.is_rollback,
         }
     }
 

@@ -314,6 +314,9 @@ pub(crate) struct OtherAttribute {
 pub(crate) struct SocketPath {
     /// Its Unix socket, unless that could not be made.
     pub(crate) path: Option<std::path::PathBuf>,
+    /// Drawn at the start, as another machine's node may have the same path.
+    #[serde(default)]
+    pub(crate) process: String,
 }
 
 /// What to explain.
@@ -386,6 +389,9 @@ pub(crate) struct Revision {
     /// Seconds since 1970. The file that the cluster started from has none.
     pub(crate) time_s: Option<u64>,
     pub(crate) comment: String,
+    /// A rollback made it, or it only repeats such a version.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) is_rollback: bool,
 }
 
 /// A version of the configuration, with passwords hidden.

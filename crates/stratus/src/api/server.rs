@@ -120,8 +120,9 @@ impl Server {
 
     pub(super) async fn serve(self, routes: Router) -> anyhow::Result<()> {
         let (path, local) = self.local.unzip();
+        let process = format!("{:016x}", rand::random::<u64>());
         let routes = routes
-            .layer(Extension(SocketPath { path }))
+            .layer(Extension(SocketPath { path, process }))
             .layer(DefaultBodyLimit::max(LARGEST_REQUEST_BYTES))
             .layer(from_fn(refuse_long_body));
         let guarded = |access| {

@@ -3,7 +3,7 @@
 use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
 
-use clap::{Args, Parser, Subcommand};
+use clap::{ArgMatches, Args, FromArgMatches, Parser, Subcommand};
 
 use crate::api::model::Match;
 
@@ -36,6 +36,22 @@ pub(super) struct Connection {
     /// Print the API's JSON instead of text
     #[arg(long, global = true)]
     pub(super) json: bool,
+    /// The API was named as expressly as the socket, so the two must be one node's.
+    #[arg(skip)]
+    pub(super) names_both: bool,
+}
+
+impl Arguments {
+    /// An option outranks a variable, also if one names the API and the other the socket.
+    pub(super) fn read(matches: &ArgMatches) -> Arguments {
+        let mut this = Arguments::from_arg_matches(matches).unwrap_or_else(|it| it.exit());
+        let [api, socket] = ["api", "socket"].map(|it| matches.value_source(it));
+        if api > socket && !matches!(this.command, Command::Run { .. }) {
+            this.connection.socket = None;
+        }
+        this.connection.names_both = api == socket;
+        this
+    }
 }
 
 #[derive(Subcommand)]

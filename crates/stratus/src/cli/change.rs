@@ -67,7 +67,7 @@ pub(super) async fn roll_back(
         seen.note_dry_run(version, &outcome);
         return Ok(());
     }
-    seen.note_rollback(&outcome, version, &history);
+    seen.forget_dry_runs(version, &history);
     report(api, &proposal, &outcome, no_wait)
 }
 

@@ -23,6 +23,8 @@ use super::seen::Seen;
 use crate::api::model::{Outcome, Problem, SocketPath};
 use crate::api::{self, ADMIN_TOKEN, READER_TOKEN, socket};
 
+type Sender = SendRequest<Full<Bytes>>;
+
 /// A request that has yet to be sent.
 pub(super) struct Call<'a> {
     to: &'a Connection,
@@ -65,27 +67,34 @@ impl Connection {
         Ok(std::io::stdout().write_all(text.as_bytes())?)
     }
 
-    async fn open(
-        &self,
-        changes: bool,
-        is_long: bool,
-    ) -> anyhow::Result<(SendRequest<Full<Bytes>>, Option<String>)> {
-        let api = self.api;
+    async fn open(&self, changes: bool, is_long: bool) -> anyhow::Result<(Sender, Option<String>)> {
         if let Some(path) = &self.socket {
+            if self.names_both {
+                self.require_same(&self.ask_for_socket().await?, path)
+                    .await?;
+            }
             return Ok((speak_http(open_socket(path)?).await?, None));
         }
-        let is_local = api.ip().is_loopback() && self.credentials.is_none();
         // On loopback all users share the places for connections, and any can take them all.
-        if is_local && (changes || is_long) {
+        if self.is_local() && (changes || is_long) {
             match self.find_socket().await {
                 Err(_) if !changes => {}
-                socket => return Ok((speak_http(socket?).await?, None)),
+                sender => return Ok((sender?, None)),
             }
         }
+        self.open_port().await
+    }
+
+    fn is_local(&self) -> bool {
+        self.api.ip().is_loopback() && self.credentials.is_none()
+    }
+
+    async fn open_port(&self) -> anyhow::Result<(Sender, Option<String>)> {
+        let api = self.api;
         let socket = TcpStream::connect(api).await.with_context(|| {
             format!("cannot reach a node at {api}; start one, or name another with --api")
         })?;
-        if is_local {
+        if self.is_local() {
             return Ok((speak_http(socket).await?, None));
         }
         let missing = "an API that is not on loopback needs --credentials";
@@ -97,12 +106,11 @@ impl Connection {
 
     /// Any user can listen on a loopback port that is free, so what answers there is not believed
     /// without a look at who is behind the socket. A configuration holds passwords.
-    async fn find_socket(&self) -> anyhow::Result<UnixStream> {
-        let named: SocketPath = Box::pin(self.get("/v1/socket").fetch()).await?;
-        let path = named
-            .path
-            .context("this node has no socket for changes; use another")?;
-        let stream = open_socket(&path)?;
+    async fn find_socket(&self) -> anyhow::Result<Sender> {
+        let named = self.ask_for_socket().await?;
+        let path =
+            (named.path.as_deref()).context("this node has no socket for changes; use another")?;
+        let stream = open_socket(path)?;
         let ourselves = UnixStream::pair()?.0.peer_cred()?.uid();
         anyhow::ensure!(
             [0, ourselves].contains(&stream.peer_cred()?.uid())
@@ -110,7 +118,28 @@ impl Connection {
             "another user runs this node; if you trust it, add --socket {}",
             path.display()
         );
-        Ok(stream)
+        self.require_same(&named, path).await?;
+        Ok(speak_http(stream).await?)
+    }
+
+    async fn ask_for_socket(&self) -> anyhow::Result<SocketPath> {
+        let (sender, token) = self.open_port().await?;
+        read_json(self.get("/v1/socket").send_by(sender, token).await?).await
+    }
+
+    /// A port may be forwarded to another machine, whose node has its socket at the same path as ours.
+    async fn require_same(&self, named: &SocketPath, path: &Path) -> anyhow::Result<()> {
+        let sender = speak_http(open_socket(path)?).await?;
+        let found: SocketPath =
+            read_json(self.get("/v1/socket").send_by(sender, None).await?).await?;
+        anyhow::ensure!(
+            found.process == named.process,
+            "the node at {} is not the one behind {}, so nothing was done; give the command on that \
+             node's own machine, or use an API with --credentials",
+            self.api,
+            path.display()
+        );
+        Ok(())
     }
 }
 
@@ -141,10 +170,15 @@ fn credentials(folder: &Path) -> anyhow::Result<(TlsConnector, String)> {
 
 async fn speak_http(
     stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
-) -> hyper::Result<SendRequest<Full<Bytes>>> {
+) -> hyper::Result<Sender> {
     let (sender, connection) = http1::handshake(TokioIo::new(stream)).await?;
     tokio::spawn(connection);
     Ok(sender)
+}
+
+async fn read_json<T: DeserializeOwned>(body: Incoming) -> anyhow::Result<T> {
+    let body = body.collect().await?.to_bytes();
+    serde_json::from_slice(&body).context("cannot read the node's answer")
 }
 
 /// What is not known if the answer to this request is lost.
@@ -198,22 +232,27 @@ impl Call<'_> {
         let api = self.to.api;
         let doubt = doubt(&self.method, &self.path);
         let exchange = async {
-            let (mut sender, token) = self.to.open(!self.method.is_safe(), self.is_long).await?;
-            let mut request = Request::builder().method(self.method).uri(self.path);
-            request = request.header(header::HOST, api.to_string());
-            request = request.header(header::CONTENT_TYPE, "application/json");
-            if let Some(token) = token {
-                request = request.header(header::AUTHORIZATION, format!("Bearer {token}"));
-            }
-            match sender.send_request(request.body(self.body.into())?).await {
-                Err(error) if error.is_parse() => anyhow::bail!("{api} may need --credentials"),
-                response => response.with_context(|| format!("the connection broke{doubt}")),
-            }
+            let (sender, token) = self.to.open(!self.method.is_safe(), self.is_long).await?;
+            self.send_by(sender, token).await
         };
         // The node gives up on a change first, and can say why.
         let longest = crate::handle::CHANGE_TIMEOUT * 7 / 6 + api::LONGEST_CHANGE;
         let response = timeout(longest, exchange).await;
-        let response = response.with_context(|| format!("{api} does not answer{doubt}"))??;
+        response.with_context(|| format!("{api} does not answer{doubt}"))?
+    }
+
+    async fn send_by(self, mut sender: Sender, token: Option<String>) -> anyhow::Result<Incoming> {
+        let (api, doubt) = (self.to.api, doubt(&self.method, &self.path));
+        let mut request = Request::builder().method(self.method).uri(self.path);
+        request = request.header(header::HOST, api.to_string());
+        request = request.header(header::CONTENT_TYPE, "application/json");
+        if let Some(token) = token {
+            request = request.header(header::AUTHORIZATION, format!("Bearer {token}"));
+        }
+        let response = match sender.send_request(request.body(self.body.into())?).await {
+            Err(error) if error.is_parse() => anyhow::bail!("{api} may need --credentials"),
+            response => response.with_context(|| format!("the connection broke{doubt}"))?,
+        };
         let status = response.status();
         if status.is_success() {
             return Ok(response.into_body());
@@ -226,8 +265,7 @@ impl Call<'_> {
     }
 
     pub(super) async fn fetch<T: DeserializeOwned>(self) -> anyhow::Result<T> {
-        let body = self.send().await?.collect().await?.to_bytes();
-        serde_json::from_slice(&body).context("cannot read the node's answer")
+        read_json(self.send().await?).await
     }
 
     /// Asks for a change of the configuration, which its author has then seen.
@@ -277,5 +315,40 @@ impl Call<'_> {
             Ok(std::io::stdout().write_all(&out)?)
         };
         self.stream(take).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use axum::{Json, Router, routing::get};
+    use clap::CommandFactory;
+
+    use super::super::args::Arguments;
+    use super::*;
+
+    fn node(path: &Path, process: &str) -> Router {
+        let named = SocketPath {
+            path: Some(path.into()),
+            process: process.into(),
+        };
+        Router::new().route("/v1/socket", get(Json(named)))
+    }
+
+    #[tokio::test]
+    async fn no_change_goes_to_the_socket_of_another_node_than_was_named() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("api.sock");
+        let local = tokio::net::UnixListener::bind(&path).unwrap();
+        tokio::spawn(axum::serve(local, node(&path, "near")).into_future());
+        for (process, is_same) in [("near", true), ("far", false)] {
+            let port = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let api = port.local_addr().unwrap().to_string();
+            tokio::spawn(axum::serve(port, node(&path, process)).into_future());
+            for socket in [&[][..], &["--socket", path.to_str().unwrap()]] {
+                let words = [&["stratus", "cluster", "stop", "--api", &api], socket].concat();
+                let given = Arguments::read(&Arguments::command().get_matches_from(words));
+                assert_eq!(given.connection.open(true, false).await.is_ok(), is_same);
+            }
+        }
     }
 }

@@ -10,7 +10,7 @@ mod text;
 
 use std::io::{ErrorKind, Write};
 
-use clap::{CommandFactory, Parser};
+use clap::CommandFactory;
 use config::Config;
 use serde_json::{Value, json};
 
@@ -25,7 +25,7 @@ pub(crate) fn main() -> anyhow::Result<()> {
     let Arguments {
         command,
         connection,
-    } = Arguments::parse();
+    } = Arguments::read(&Arguments::command().get_matches());
     let api = &connection;
     let outcome = match command {
         Command::Run {

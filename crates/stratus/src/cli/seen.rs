@@ -12,8 +12,6 @@ use crate::api::model::{Outcome, Revision};
 /// A version's number, and when it was made. That tells clusters apart, and numbers that were used again.
 pub(super) type Stamp = (u64, Option<u64>);
 
-const ROLLED_BACK: &str = "-rolled-back";
-
 pub(super) struct Seen {
     /// A note goes into the first that takes it.
     folders: Vec<PathBuf>,
@@ -50,35 +48,41 @@ impl Seen {
         self.note((outcome.version, outcome.time_s), &dry_run(target));
     }
 
-    /// A second operator of this account may be about to undo the same change, and would then undo this.
-    pub(super) fn note_rollback(
-        &self,
-        outcome: &Outcome,
-        target: Option<u64>,
-        history: &[Revision],
-    ) {
-        self.note((outcome.version, outcome.time_s), ROLLED_BACK);
-        self.forget_dry_runs(target, history);
+    pub(super) fn forget_dry_runs(&self, target: Option<u64>, history: &[Revision]) {
+        let stamps = self.dry_runs(target, history).into_iter();
+        let notes = stamps.flat_map(|it| self.paths(it, &dry_run(target)));
+        notes.for_each(|it| _ = std::fs::remove_file(it));
     }
 
-    fn forget_dry_runs(&self, target: Option<u64>, history: &[Revision]) {
-        let notes = history
-            .iter()
-            .flat_map(|it| self.paths(stamp(it), &dry_run(target)));
-        notes.for_each(|it| _ = std::fs::remove_file(it));
+    /// The versions that dry runs have shown, the newest first, also those that the history has dropped since.
+    fn dry_runs(&self, target: Option<u64>, history: &[Revision]) -> Vec<Stamp> {
+        let kind = dry_run(target);
+        let ours = self.folders.iter().filter(|it| is_ours(it));
+        let notes = ours.flat_map(std::fs::read_dir).flatten().flatten();
+        let mut stamps = Vec::from_iter(notes.filter_map(|note| {
+            let name = note.file_name();
+            let (time_s, version) = name.to_str()?.strip_suffix(&kind)?.split_once('-')?;
+            Some((version.parse().ok()?, Some(time_s.parse().ok()?)))
+        }));
+        let is_dropped = |(version, time_s): Stamp| {
+            (history.last()).is_some_and(|it| version < it.version && time_s <= it.time_s)
+        };
+        stamps.retain(|&shown| is_dropped(shown) || history.iter().any(|it| stamp(it) == shown));
+        stamps.sort_by(|a, b| b.cmp(a));
+        stamps
     }
 
     /// The version up to which all has been seen that a rollback to `target` would undo.
     ///
     /// After a dry run it is the one that this showed, as several operators may share an account.
     pub(super) fn for_rollback(&self, target: Option<u64>, history: &[Revision]) -> Option<Stamp> {
-        let mut stamps = history.iter().map(stamp);
-        if let Some(shown) = stamps.find(|&it| self.has(it, &dry_run(target))) {
+        if let Some(&shown) = self.dry_runs(target, history).first() {
             return Some(shown);
         }
         let Some(target) = target else {
-            let mut stamps = history.iter().map(stamp);
-            return stamps.find(|&it| self.has(it, "") && !self.has(it, ROLLED_BACK));
+            // Another operator may just have undone the same change, and this would put it back.
+            let changes = history.iter().filter(|it| !it.is_rollback);
+            return changes.map(stamp).find(|&it| self.has(it, ""));
         };
         let undone = history.iter().take_while(|it| it.version > target);
         let unseen = (Vec::from_iter(undone).iter()).rposition(|it| !self.has(stamp(it), ""));
@@ -153,10 +157,11 @@ mod tests {
         let seen = Seen {
             folders: vec!["/proc/no-home".into(), folder.path().join("seen")],
         };
-        let history = Vec::from_iter((1..=5).rev().map(|version| Revision {
+        let mut history = Vec::from_iter((1..=5).rev().map(|version| Revision {
             version,
             time_s: (version > 1).then_some(100 + version),
             comment: String::new(),
+            is_rollback: false,
         }));
         let named = |target| seen.for_rollback(target, &history).map(|it| it.0);
         assert_eq!([None, Some(1)].map(named), [None, Some(1)]);
@@ -171,9 +176,35 @@ mod tests {
         seen.forget_dry_runs(Some(1), &history);
         assert_eq!(named(Some(1)), Some(5));
         // Only a dry run leads to the undoing of a rollback.
-        seen.note((5, Some(105)), ROLLED_BACK);
+        history[0].is_rollback = true;
+        let named = |target| seen.for_rollback(target, &history).map(|it| it.0);
         assert_eq!([None, Some(1)].map(named), [4, 5].map(Some));
         seen.note((5, Some(105)), &dry_run(None));
         assert_eq!(named(None), Some(5));
+    }
+
+    #[test]
+    fn a_dry_run_counts_after_the_history_has_dropped_its_version() {
+        let folder = tempfile::tempdir().unwrap();
+        let seen = Seen {
+            folders: vec![folder.path().join("seen")],
+        };
+        let history = [5, 4].map(|version| Revision {
+            version,
+            time_s: Some(100 + version),
+            comment: String::new(),
+            is_rollback: false,
+        });
+        let named = || seen.for_rollback(None, &history).map(|it| it.0);
+        seen.note_history(&history);
+        // That of another cluster.
+        seen.note((3, Some(200)), &dry_run(None));
+        assert_eq!(named(), Some(5));
+        seen.note((2, Some(102)), &dry_run(None));
+        assert_eq!(named(), Some(2));
+        seen.note((5, Some(105)), &dry_run(None));
+        assert_eq!(named(), Some(5));
+        seen.forget_dry_runs(None, &history);
+        assert_eq!(named(), Some(5));
     }
 }
