@@ -4,7 +4,7 @@
 
 **How it showed.** Two operators with accounts of their own each listed the history and rolled back. The second put the bad change back.
 
-**The cause.** The fix of [bug 346](bug-346-second-rollback-undoes-the-first.md) was a note that only the first one's account had.
+**The cause.** The fix of [bug 346](bug-346-second-rollback.md) was a note that only the first one's account had.
 
 **The fix.** The history marks each version that a rollback made, and that note is gone.
 
