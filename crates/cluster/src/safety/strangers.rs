@@ -118,6 +118,8 @@ fn judge(survey: &Survey, record: &Record, is_pair: bool) -> Verdict {
     let others = survey.neighbours.all_present(survey.now);
     let others = others.filter_map(|(_, hello)| Some((hello.known, hello.backing?)));
     let (mut backers, mut others_disks, mut is_refuted, mut is_early) = (0, 0, false, false);
+    // Disks that are empty, or have no lineage, may be of the record's history for all that is known.
+    let mut blanks = 0;
     for (known, it) in others.chain([(survey.known.stamp, Backing::of(survey))]) {
         let refutes = |anchor: Anchor| {
             anchor.is_lacked_by(record) || anchor.is_on_majority && it.has_refused(record)
@@ -132,11 +134,13 @@ fn judge(survey: &Survey, record: &Record, is_pair: bool) -> Verdict {
             others_disks += 1;
             is_refuted |= refutes;
             is_early |= !it.has_heard_enough && (it.has_several_links || !is_pair);
+        } else if has_end.is_none() {
+            blanks += 1;
         }
     }
     if is_refuted && others_disks > backers.max(1) {
         Verdict::Outnumbered
-    } else if (is_refuted || is_early) && backers < 2 {
+    } else if is_refuted && backers < 2 || is_early && backers + blanks < 2 {
         Verdict::Doubted
     } else {
         Verdict::Stands

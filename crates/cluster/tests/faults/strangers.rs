@@ -1,6 +1,7 @@
 //! No one disk decides which cluster this is, in whatever order the nodes boot.
 
 use bytes::Bytes;
+use rand::{Rng, SeedableRng, rngs::StdRng, seq::SliceRandom};
 use stratus_cluster::{DiskFile, RETRY_AFTER};
 
 use crate::world::{World, id, ms, settings};
@@ -110,5 +111,50 @@ fn survivors_with_two_histories_can_still_be_recovered() {
         other.make_way(gone(), now).unwrap();
         world.settle();
         assert_eq!(world.map(0).settings.text, "confirmed");
+    }
+}
+
+/// A cluster may have shrunk under a release that kept no lineage, and one disk be from before that.
+#[test]
+fn an_older_disk_that_waits_for_a_longer_list_holds_up_no_disks_without_a_lineage() {
+    let mut world = cluster(&[0, 1, 2], &[0, 1, 2], (9, "confirmed"), 1);
+    for machine in &mut world.machines[1..3] {
+        let saved = machine.disk.take().unwrap();
+        let sealed = |length: usize| {
+            let checksum = xxhash_rust::xxh3::xxh3_64_with_seed(&saved[..length], 4);
+            Bytes::from([&saved[..length], &checksum.to_le_bytes()].concat())
+        };
+        // The shortest that can be read is all that such a release writes.
+        machine.disk = (0..saved.len())
+            .map(sealed)
+            .find(|it| DiskFile::decode(it).is_ok());
+    }
+    world.machines[0].disk = foreign_disk(&[0, 1, 2, 3, 4], &[0, 1, 2, 3, 4], 1);
+    boot(&mut world, &[0, 1, 2], 0, 0);
+}
+
+#[test]
+fn any_foreign_disk_in_any_order_of_booting() {
+    for seed in 0..60 {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let mut draw = |least: usize| {
+            let mut first = Vec::from_iter(0..MACHINES);
+            first.shuffle(&mut rng);
+            first.truncate(rng.random_range(least..=MACHINES));
+            let kept = rng.random_range(first.len().max(least + 1) - 1..=first.len());
+            (
+                first.clone(),
+                first[..kept].to_vec(),
+                rng.random_range(1..6),
+            )
+        };
+        let ((first, mut list, changes), foreign) = (draw(3), draw(2));
+        let mut world = cluster(&first, &list, (changes, "confirmed"), seed * 2 + 1);
+        let bad = list[0];
+        world.machines[bad].disk = foreign_disk(&foreign.0, &foreign.1, foreign.2);
+        list.shuffle(&mut rng);
+        let most_ms = if foreign.1.len() == 2 { 300 } else { 9000 };
+        println!("seed {seed}: {list:?}, of which {bad} has {foreign:?}");
+        boot(&mut world, &list, rng.random_range(0..most_ms), bad);
     }
 }
