@@ -14,7 +14,7 @@ beside it, and `show cluster` names the `config apply` that puts it back, until 
 The case `survivor_is_overwritten` is stricter than it was: it now also runs the command that `show cluster` names.
 
 **The cost.** The lineage goes at the end of format 4, so the release before reads the new disks. The summary has a field more, and the nodes a question more.
-Until the command is run, the file's configuration is in force: four empty disks look just like a first start. The notice lives on the survivor, and is not shown while that is down. Drains are not put back.
+Until the command is run, the file's configuration is in force: four empty disks look just like a first start. The notice was at first [not shown](bug-398-missing-is-silent-while-down.md) while the survivor was down. Drains are not put back.
 
 **Wrong guesses.** To mark a cluster by a secret, and compare ranks within it. A cluster that is founded from old disks has the same mark and may reach a higher rank. To put the better record in force unasked would let any foreign disk change a running cluster.
 And our first try gave no notice if the new history had the same text, which hid a confirmed rollback (`so_is_one_that_has_undone_a_change_…`).

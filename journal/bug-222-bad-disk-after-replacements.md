@@ -18,3 +18,8 @@ Nor does such a node count towards the majority, so three of four with it form n
 **Why the rest stays.** Either end would have to give up a promise. If the empty node believes its callers, they may be removed nodes.
 If half of the nodes found with it as a witness, and leave it out of the roster, they may be removed nodes that missed their removal, and it a member with today's file. It says the same in both cases: fresh, older, and refusing.
 Then two old disks of four, or one of two, would found a rival, and no one node may do that.
+
+**The two stories, exactly.** In both, n2 and n3 have a record that lists n0 to n3, n1 is silent, and n0 has an empty disk and a file with n0 and n1.
+In the first, that is n0's first file, and the cluster should form. In the second the cluster has shrunk to n0 and n1: n3 was off and missed that, n2 has been restored, and n1 is slow to boot.
+Every disk, file and message of the three is the same. If n2 and n3 found, n0 and n1 form the true cluster beside them a moment later, with no link cut. That rival has two nodes of four, and the guarantees say that it takes three.
+If n0 joins them instead, it has believed removed nodes that its file does not name. The second story takes two bad disks and the first only one, so a fix is possible for whoever weakens one of those promises. We keep them, as the first story loses nothing and ends with the right file.

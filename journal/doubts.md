@@ -250,7 +250,7 @@ New leads, which were only read or seen once:
 - A decider that rejoins may take old sessions for new ones. `node add` in the middle of a change, and provisional decisions with ADD-PATH or locations, were not tried.
 - An honest peer that changes a flapper's prefix may be held with it. Holds were not tried with over 64 flappers, on 16 nodes, or while all copies of a session are lost.
 - Two paths with one next hop may swap their ids while a shard moves (254). ADD-PATH clients may get repeats while export rules change (302). Markers do not wait for a prefix that the quarantine withholds.
-- `Missing` is absent while its node is down, and may be wrong across an upgrade and back (213). The test `a_stall_where_all_links_lose_a_tenth_…` passes only on its own seeds.
+- `Missing` may be wrong across an upgrade and back (213). The test `a_stall_where_all_links_lose_a_tenth_…` passes only on its own seeds.
 - Over 1 MiB of deferred lines in every closing pass could put a marker off for good. Steady markers may switch off the pacing of sweeps.
 - Forged resets could push real frames out of the replay buffer. `Detour::is_sought` may stick with hold times under 9 s.
 - IPv6 next hops for IPv4 are refused from a peer that does not itself offer RFC 8950. Expressions have no back-references, unlike FRR's.

@@ -275,6 +275,21 @@ fn a_survivor_keeps_its_record_if_new_machines_have_founded_without_it() {
 }
 
 #[test]
+fn what_a_node_keeps_is_known_while_it_is_down_and_until_it_is_gone() {
+    let mut world = cluster_of(5, 5);
+    for paths in [vec!["kept".to_owned()], Vec::new()] {
+        world.start(4);
+        world.process(4).member.handle_kept(paths.clone());
+        world.settle();
+        world.run(ms(1500));
+        (0..5).for_each(|node| world.kill(node));
+        (0..4).for_each(|node| world.start(node));
+        world.settle();
+        assert!(world.status(0).kept.into_values().flatten().eq(paths));
+    }
+}
+
+#[test]
 fn a_node_that_has_only_missed_changes_keeps_nothing() {
     let mut world = cluster_of(5, 5);
     world.configure(0, settings(0..5, "one")).unwrap();

@@ -44,7 +44,10 @@ pub(super) async fn summary(State(api): State<Api>) -> Reply<Summary> {
         api.ask_all::<Vec<String>>(&view.map, Question::Kept)
     );
     let map = &view.map;
-    let kept_files = kept.answers.into_iter().flat_map(|(node, paths)| {
+    // Of a node that does not answer, its last word counts.
+    let mut kept_by_node = view.status.kept.clone();
+    kept_by_node.extend(kept.answers);
+    let kept_files = kept_by_node.into_iter().flat_map(|(node, paths)| {
         paths.into_iter().map(move |path| KeptFile {
             node: name_of(map, node),
             can_be_applied: crate::disk::is_text(&path),

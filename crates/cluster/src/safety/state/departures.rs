@@ -274,6 +274,7 @@ impl LazyRedundancy {
             secrets: Default::default(),
             lineage: state.lineage.clone(),
             releases: Default::default(),
+            kept: Default::default(),
             ..*state
         };
         LazyRedundancy(Arc::new(LazyLock::new(Box::new(move || {
