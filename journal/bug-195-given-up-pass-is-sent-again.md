@@ -39,4 +39,13 @@ A pass of changes that is given up after all, or is taken over by an earlier rel
 That a common pass which is given up could fall back to the former group: the models found repeats after a rollback where they allow none, and it was taken out.
 That the fix left the stale route of a model's seed 4008. That model swept further than every node had come, which no real node does, and now keeps to that rule. It did lead to [bug 203](bug-203-cached-pass-in-a-gap.md).
 
+**Prompt clients.** Their repeats were traced on real processes, by logging why the encoder took a route as unknown. Nearly all have one cause. A pass of several chunks leaves out a route that changes before its turn,
+and the next then knew nothing of *any* changed route. A change of import or costs has thousands decided again that look the same to a client, so those were repeated.
+Now a cursor that is blurred in a change keeps the index of its last exact pass, and one former update group (`Certain` in `export/pass.rs`, protocol 9). A decision that is no newer was never left out, and is held if both groups send it alike.
+`a_route_that_a_change_of_rules_leaves_out_has_no_other_repeated` saw 200 repeats without that. With three changes a second and paths of 3.6 KB, `STRICT=ids ONLY=apply PACE=0.3 WIDE=6 history.py 4 3` had 3,100 repeats in 319,000 messages,
+where it had 11,200 in 236,000 (one run each). It still fails. Left are routes that change twice while the cursor is blurred, and a second change of group before an exact pass.
+
+**Slow ADD-PATH clients** are not mended. They get all paths of a changed route again, since nothing says which they hold. The same index would not help: the history is not kept for a client that is over 4 s behind,
+and a closing pass sends routes ahead of any index. Only a record of what each peer holds would end all repeats, and that is a table for each session, which I9 forbids.
+
 **What is still open, in short.** A client that is partway through a table or a backlog when its location or export policy changes can be sent routes again that it holds, at worst the whole table. It takes a second change before the client has caught up, a change of import or costs that is still under way, ADD-PATH, a refresh, an End-of-RIB that churn has delayed, or a takeover by a node of an earlier release.

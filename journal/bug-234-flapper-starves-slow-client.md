@@ -20,4 +20,4 @@ Now a lull ends it, and an ordinary pass sends the rest without repeats. The lul
 Nor could a change of export rules simply give a closing pass up, now that such passes are common: thousands of routes were repeated (`one_change_repeats_a_backlog`). What it has sent counts as held under the former rules.
 
 **The cost.** A client that stays behind has a badly packed pass and an unshared one at most every 5 s, and may stand still for a barrier after it. The cursor has two new fields (protocol 7).
-If a closing pass defers over 1 MiB of lines, they are dropped and found again by the next, so the bound does not hold then.
+A closing pass that deferred over 1 MiB of lines was [bug 405](bug-405-hidden-flood-keeps-end-of-rib-away.md).

@@ -185,6 +185,8 @@ pub(super) struct Deferred<F: TableFormat> {
     /// All that the cursor has numbered, or none.
     lists: VecDeque<(Arc<List<F>>, Label)>,
     bytes: usize,
+    /// What the present closing pass has added since it last made room.
+    closing_bytes: usize,
     /// The lists from this number on have yet to be handed to the session.
     untold_from: u64,
     /// Where to go on settling, after lines that must wait have taken up a whole step.
@@ -237,9 +239,18 @@ impl<F: TableFormat> Deferred<F> {
         let has_all = cursor.outstanding.is_none() || !self.is_empty();
         cursor.outstanding = Some(Outstanding::of(list, needs).with(cursor.outstanding));
         self.push(Arc::clone(list), needs, cursor);
-        if !has_all || self.bytes > DEFERRED_BYTES {
+        self.closing_bytes = usize::from(pass.is_closing) * (self.closing_bytes + list.bytes());
+        // A closing pass cannot settle the lines of earlier passes that lie ahead of it.
+        if !has_all || self.bytes > DEFERRED_BYTES << u8::from(pass.is_closing) {
             *self = Deferred::default();
         }
+    }
+
+    /// Whether a closing pass must settle what it has deferred, or lose it. It is asked after each chunk.
+    pub(super) fn needs_room(&mut self) -> bool {
+        let is_full = self.closing_bytes > DEFERRED_BYTES / 4;
+        self.closing_bytes *= usize::from(!is_full);
+        is_full
     }
 
     fn push(&mut self, list: Arc<List<F>>, needs: LogIndex, cursor: &mut TableCursor<F>) {

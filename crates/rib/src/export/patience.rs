@@ -71,7 +71,7 @@ impl Timers {
             [self.owed, self.barrier].map(|timer| timer.is_some_and(|(_, due)| due <= now));
         // No wait would bring the proof of a provisional decision either.
         let is_standing = is_standing || table.has_provisional();
-        self.settling = cursor.is_settling().then(|| {
+        self.settling = cursor.stands_still().then(|| {
             let (waited, last) = self.settling.unwrap_or((Duration::ZERO, now));
             (waited + (now - last).min(LONGEST_TURN), now)
         });

@@ -5,11 +5,15 @@
 //! and watches those routes alone. Each is announced as soon as it has a path that the peer may see,
 //! or withdrawn as soon as a decision without one has passed the barrier. So are the routes that its marker
 //! awaits after a `review`, but passes withdraw those.
+//!
+//! Lists that outgrow their budget are lost, and in a flood those of every pass might. So a closing pass that
+//! has deferred much stops, and settles the routes that are behind it.
 
 use std::{
     borrow::Cow,
     collections::{BTreeMap, BTreeSet},
     net::IpAddr,
+    ops::Range,
 };
 
 use bgp::Route;
@@ -62,19 +66,27 @@ impl<F: TableFormat> Turn<'_, F> {
             self.resources.spent.is_awaited = true;
             return Some(Pulled::Later);
         }
+        let underway = cursor.underway();
         let view = View {
             table: self.table,
             group,
             suspects: &self.resources.suspects,
             peer,
-            from: cursor.group().map_or(LogIndex(0), |_| cursor.reached()),
+            from: match (underway, cursor.group()) {
+                (Some((pass, _)), _) => pass.to,
+                (None, Some(_)) => cursor.reached(),
+                (None, None) => LogIndex(0),
+            },
+            passed: underway.map(|(_, next)| cursor.closing.start()..next.start_of_route()),
             sent_early: &notes.sent_early,
         };
         // If a path triggers a bug, a pass knows how to find it.
         let go_through = || view.go_through(&notes.deferred, &notes.awaited);
         let (round, bytes) = guard::run(go_through).ok()??;
         self.resources.spent.add(round.cost);
-        if !round.has_moved && !round.left.is_empty() {
+        let is_over = !round.left.iter().any(|it| view.covers(&it.key));
+        let is_in_a_pass = view.passed.is_some();
+        if !round.has_moved && !is_over {
             notes.deferred.next_line = round.stopped_at.unwrap_or(0);
             self.resources.spent.is_awaited |= round.stopped_at.is_some();
             return Some(Pulled::Later);
@@ -82,7 +94,10 @@ impl<F: TableFormat> Turn<'_, F> {
         if !bytes.is_empty() {
             out.push(self.resources.meter.chunk(bytes.into()).into());
         }
-        if let Some(marks) = self.resources.lend_marks(&sent_early::list(round.marks)) {
+        // Marks are in the order of their pass, so in the middle of one there are none.
+        if !is_in_a_pass
+            && let Some(marks) = self.resources.lend_marks(&sent_early::list(round.marks))
+        {
             notes.sent_early.follow(&Pass {
                 is_closing: true,
                 ..Pass::plain(LogIndex(0), cursor.reached(), group.fingerprint())
@@ -95,7 +110,9 @@ impl<F: TableFormat> Turn<'_, F> {
         notes.awaited = (awaited.into_iter().map(|it| (it.key, it.path_id - AWAITED))).collect();
         cursor.closing.awaits = !notes.awaited.is_empty();
         notes.deferred.replace(left, peer, cursor);
-        if cursor.outstanding.is_none() && !cursor.closing.awaits {
+        if is_over && is_in_a_pass {
+            cursor.make_room(false);
+        } else if is_over {
             push_markers(cursor.conclude(group), out);
         }
         Some(Pulled::Slices)
@@ -124,11 +141,19 @@ struct View<'a, F: TableFormat> {
     /// Passes have dealt with every entry that is no newer, and with those that were `sent_early`.
     from: LogIndex,
     sent_early: &'a SentEarly<F>,
+    /// Inside a pass, what that has gone by. A cached chunk may have an older decision of any other route (I5).
+    passed: Option<Range<Position<F>>>,
 }
 
 type Visible<'a, F> = (Cow<'a, [u8]>, Route<F>);
 
 impl<'a, F: TableFormat> View<'a, F> {
+    fn covers(&self, key: &F::Key) -> bool {
+        let shard = F::shard(key);
+        (self.passed.as_ref())
+            .is_none_or(|it| it.contains(&Position::new(shard.index(), shard, key)))
+    }
+
     /// Also returns the messages. None if a route waits for its quarantined path to be replaced.
     fn go_through(
         &self,
@@ -153,7 +178,7 @@ impl<'a, F: TableFormat> View<'a, F> {
             if !met.insert((&line.key, line.path_id)) {
                 continue;
             }
-            if number < deferred.next_line {
+            if number < deferred.next_line || !self.covers(&line.key) {
                 waiting.push(line.clone());
                 continue;
             }

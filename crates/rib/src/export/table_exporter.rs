@@ -340,7 +340,7 @@ impl<F: TableFormat> Turn<'_, F> {
         notes: &mut TableNotes<F>,
         out: &mut Vec<Slice>,
     ) -> Pulled {
-        if cursor.is_settling() {
+        if cursor.stands_still() {
             let session = (&mut *cursor, &mut *notes);
             match room_bytes.map_or_else(
                 || self.settle(group, peer, session, out),
@@ -429,6 +429,8 @@ impl<F: TableFormat> Turn<'_, F> {
                 && cursor.closing.is_lull(self.table)
             {
                 notes.leave_closing_pass(cursor, self.table);
+            } else if pass.is_closing {
+                cursor.make_room(notes.deferred.needs_room());
             }
         }
         Pulled::UpToDate

@@ -166,3 +166,28 @@ fn a_route_that_was_hidden_and_unproven_in_an_earlier_part_is_sent_before_the_ma
     }
     assert_eq!(run.peer.held.len(), PREFIXES);
 }
+
+/// Each pass finds all of them unproven, and only a peer that waits sees them pass.
+#[test]
+fn more_hidden_routes_than_a_session_can_defer_keep_no_marker_away() {
+    for number in [0, 12] {
+        let (mut log, mut node) = (Log::of_one_table(), Node::default());
+        log.marks = Some(Vec::new());
+        let mut peer = Peer::new(number, Rule::Sieve).with_only_ipv4();
+        let (mut is_waiting, mut patience) = (false, 0..1000);
+        while peer.markers.is_empty() {
+            let turn = patience.next().expect("no marker");
+            match is_waiting {
+                true => log.mark(log.last()),
+                false => log.append((0..500).map(|n| (n, tagged(turn)))),
+            }
+            node.follow(&log, usize::MAX);
+            peer.cursor.hasten();
+            while peer.pull(&mut node, &log, true) == Pulled::Later
+                && node.exporter.work(&node.table)
+            {}
+            let cursor = peer.cursor.tables.of::<Ipv4>().as_ref();
+            is_waiting = cursor.is_some_and(|it| it.stands_still());
+        }
+    }
+}
