@@ -69,7 +69,7 @@ impl Links {
         });
     }
 
-    /// Sends a standby's report to the owner of its slot.
+    /// Sends a standby's report, or a last owner's, to the owner of its slot.
     pub(crate) fn tell_owner(&mut self, id: SlotId, slot: &cluster::Slot, order: Order<&Batch>) {
         self.ship(slot.owner, order.encode(id, slot.epoch));
     }

@@ -39,6 +39,8 @@ pub(crate) enum Order<B = Batch> {
     Behind(Vec<SessionId>),
     /// From a copy: its parser has failed on this session, whose routes it has lost.
     Unparsed(SessionId),
+    /// From the last owner to the next: it has applied the batches up to this one, and told their events.
+    Applied(u64),
 }
 
 impl<B> Order<B> {
@@ -80,6 +82,7 @@ impl<B> Order<B> {
                 batch: f(batch),
             },
             Order::Commit(committed) => Order::Commit(committed),
+            Order::Applied(batch) => Order::Applied(batch),
             Order::Behind(sessions) => Order::Behind(sessions),
             Order::Unparsed(session) => Order::Unparsed(session),
         }

@@ -1,6 +1,8 @@
 //! What a session reports to its slot, and through that to the observer.
 
-use crate::sessions::journal::Phase;
+use crate::sessions::journal::{Phase, Record};
+
+pub(super) const LOST: &str = "the connection was lost";
 
 /// A change of state is reported once it has committed.
 pub(crate) enum Event {
@@ -37,6 +39,22 @@ pub(crate) enum LastState {
 }
 
 impl Event {
+    /// Whether the session is in another state than before.
+    pub(crate) fn is_change(&self) -> bool {
+        matches!(
+            self,
+            Event::Established | Event::ConnectionLost(_) | Event::Ended { .. }
+        )
+    }
+
+    /// What a copy can tell of `record`. Only the owner knew why a connection was lost.
+    pub(crate) fn of_record(from: &Phase, record: &Record) -> Option<Event> {
+        match record {
+            Record::Phase(to) => Event::of_transition(from, to, LOST),
+            _ => None,
+        }
+    }
+
     pub(super) fn of_transition(from: &Phase, to: &Phase, why_lost: &'static str) -> Option<Event> {
         match to {
             Phase::OpenSent | Phase::OpenConfirm(_) => None,

@@ -655,3 +655,28 @@ fn no_new_backlog_of_chunks_piles_up_while_a_joiners_old_one_leaves() {
     let owner = pair.a.slots().owned.get(SlotId(0)).unwrap();
     assert!(owner.catch_ups.is_empty());
 }
+
+#[test]
+fn the_end_of_a_session_is_told_once_whenever_its_slot_moves() {
+    for steps in 0..12 {
+        let mut pair = Pair::new(|_, _| {});
+        pair.add(0, Vec::new());
+        pair.change(|map, b| map.slots[0].joiners.push(b));
+        pair.run(2000);
+        pair.change(|map, _| map.slots[0].standbys = std::mem::take(&mut map.slots[0].joiners));
+        let cease = bgp::Notification::reset("").encode();
+        pair.session(0)
+            .replica
+            .apply(Record::Input(cease.clone().into()));
+        pair.copy(0).apply(Record::Input(cease.into()));
+        pair.run(steps);
+        pair.change(|map, b| {
+            let slot = &mut map.slots[0];
+            (slot.owner, slot.epoch) = (b.node, Epoch::at(b.since));
+            slot.standbys.clear();
+        });
+        pair.run(5000);
+        let ended = [&pair.a, &pair.b].map(|it| it.stats(pair.now).counters.sessions_ended);
+        assert_eq!(ended[0] + ended[1], 1, "after {steps} steps");
+    }
+}
