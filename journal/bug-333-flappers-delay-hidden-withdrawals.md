@@ -12,7 +12,8 @@ Its shard's report waits meanwhile, and export goes by the shard that is furthes
 
 **What was tried.** Flappers stay named for 10 s, and may be held alone in the long rest after a hold of all. That brought 3.3 s down to 0.9 s.
 
-**What is left.** Export could go by each shard's own report, which would spare most prefixes that nobody flaps. For the flapped ones, no proof is known that needs no quiet barrier ([bug 238](bug-238-hidden-paths-cross.md)).
+**What is left.** Export could go by each shard's own report, which would spare the shards in which nobody flaps. That was worked through, and not built. A line is judged by its own shard already, and only the moment of looking
+goes by the slowest. To look at each report would go through all of a session's lists, and the history, hundreds of times a second, and most of all in a takeover. And one flapped prefix in each shard would undo it. For the flapped ones, no proof is known that needs no quiet barrier ([bug 238](bug-238-hidden-paths-cross.md)).
 For the same reason a prefix that keeps changing switches to its backup one barrier or hold late, and 200 ms at most.
 
 **The test.** `nor_for_any_longer_than_without_it` is expected to fail. `a_flapper_puts_no_report_off_for_long` bounds the wait at 60 ms.

@@ -22,6 +22,7 @@ of each moment, although the pass left them out. Each client has its own dozens 
 - To leave revived routes out, like newborn ones. A route that flaps would then never be sent, which is what a closing pass is for.
 - To count only revivals of tombstones that some node may have forgotten. Each node's report would promise how far it lets others sweep. That mends short flaps only,
   and a node that sweeps while out of service keeps no promise, so a client could keep a stale route after a takeover. That is worse than this bug.
+- To keep a moment only for a route that was withdrawn at the end of the pass, as the cursor pins any other anyway. Each node would need the times of all recent flaps, and about every second chunk has such a route.
 
 The cause is that nodes disagree on when a route was born. If the log said which tombstones are forgotten, no moments would be needed at all.
 

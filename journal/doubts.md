@@ -247,11 +247,9 @@ New leads, which were only read or seen once:
 - What the files of bugs 216, [230](one-cut.md#what-is-left), 243, 245 and 294 say is left.
 - A rollback of a change of the nodes needs room on the disks.
 - With two of five nodes dead and a cut link, a drained leader was elected again every 0.7 s, and all stalled.
-- A decider that rejoins may take old sessions for new ones. `node add` in the middle of a change, and provisional decisions with ADD-PATH or locations, were not tried.
 - An honest peer that changes a flapper's prefix may be held with it. Holds were not tried with over 64 flappers, on 16 nodes, or while all copies of a session are lost.
-- Two paths with one next hop may swap their ids while a shard moves (254). ADD-PATH clients may get repeats while export rules change (302). Markers do not wait for a prefix that the quarantine withholds.
 - `Missing` may be wrong across an upgrade and back (213). The test `a_stall_where_all_links_lose_a_tenth_…` passes only on its own seeds.
-- Over 1 MiB of deferred lines in every closing pass could put a marker off for good. Steady markers may switch off the pacing of sweeps.
+- Steady markers may switch off the pacing of sweeps.
 - Forged resets could push real frames out of the replay buffer. `Detour::is_sought` may stick with hold times under 9 s.
 - IPv6 next hops for IPv4 are refused from a peer that does not itself offer RFC 8950. Expressions have no back-references, unlike FRR's.
 - `dump mrt` needs a folder that it can write.
@@ -271,6 +269,19 @@ Leads about the commands became bugs 382 and 386 to 391. These did not show on r
 
 Only read: a follower of `events` that takes nothing while 8,192 more come is not told that it has missed some.
 
+## Leads about export
+
+| suspicion | what came of it |
+| --- | --- |
+| Over 1 MiB of deferred lines puts a marker off for good. | [Bug 405](bug-405-hidden-flood-keeps-end-of-rib-away.md). |
+| Markers do not wait for a prefix that the quarantine withholds. | True in `end_of_rib_waits_for_the_path_that_replaces_a_quarantined_one`, and mended. It was not tried on real processes. A marker still does not wait once it is hastened, or for over 512 KiB of such lines. |
+| A decider that rejoins takes old sessions for new ones. Provisional decisions with ADD-PATH or locations. | The search of changes now has all three, and found nothing. By reading, a session that is taken for new only has its shards read again. |
+| `node add` in the middle of a change. | Twice on real processes, while import and export of 600,000 routes were swapped together. Three clients saw no leak and no withdrawal, and ended right. |
+| `settle.rs` announces only one new path id before it withdraws the old ones. | It does, and the next pass sends the others. The peer is never without a path, which is what I8 asks, and `export/tests/slow.rs` judges that. Left as it is. |
+| `follow_release` joins spans across gaps. | Only read: it joins as every other caller does, across a gap only beyond 256 spans. That would end the session, and send nothing wrong. |
+| Two paths with one next hop swap ids while a shard moves. | Only read: they can, if both change (254). Each announcement replaces the other path, so none is lost or stale. To end it, a decision would have to carry its peers' ids. |
+| What [one cut](one-cut.md#what-is-left) leaves. | Only read: both cases delay a withdrawal, and send nothing wrong. |
+
 ## Around the fixes of bugs 255 to 376
 
 The fixes' own files say what is left of them. These remainders have no test yet, and were only read:
@@ -280,7 +291,6 @@ The fixes' own files say what is left of them. These remainders have no test yet
 - If all `on_link` peers are dead during a fault, a faulty node can keep its work (282). Nobody but its author has tried `steering/near.rs`.
 - A closing connection's haste is not in the journal, so it is forgotten at a takeover. An eviction goes by address, and so might strike a peer's new session for its old connection (298).
 - A foreign disk with a high stamp may make a member start afresh that has had no leader for a second, before the disks are counted (357).
-- `follow_release` may join spans across gaps. `settle.rs` announces only one new path id before it withdraws the old ones.
 
 Seen once, and not explained:
 
@@ -288,4 +298,4 @@ Seen once, and not explained:
 - On three nodes at 80%, a feed was closed on its return, after a node had died in its absence. It may not have fitted.
 
 Near the end of these fixes an independent tester ran `history.py` on 43 fresh seeds and three other checkers 17 times, under faults. No session or route was lost, and none stepped back.
-Ten further runs of eleven failed for repeats alone: seven with two changes a second, where prompt clients got a few too (bug 195, not traced), and three for slow ADD-PATH clients, some of whose repeated paths were under a second old. The earlier programs do both.
+Ten further runs of eleven failed for repeats alone: seven with two changes a second, where prompt clients got a few too (bug 195), and three for slow ADD-PATH clients, some of whose repeated paths were under a second old. The earlier programs do both.
