@@ -6,8 +6,8 @@
 
 **The cause.** The forecast added up all copies of the routes, and divided by three. With fewer copies it missed a third of them, and so all that import refused.
 
-**The fix.** Each route is counted once, by its session's owner, and paths only by nodes that have exactly their shards. If some slot's routes are still unknown after a second, the answer is `May end`.
+**The fix.** Each route is counted once, by its session's owner. If some slot's routes are still unknown after a second, the answer is `May end`.
 
 **The test.** `a_forecast_counts_each_route_once_however_many_copies_it_has`, and the case `drained_node_blinds_diff`.
 
-**The cost.** A new question between nodes. During a takeover a change of import may wait a second, and while shards move `May end` comes earlier.
+**The cost.** A new question between nodes. During a takeover a change of import may wait a second.

@@ -6,8 +6,8 @@
 
 **The cause.** The forecast looked only at the new policy, and took each accepted route to be in the shards at its full size already.
 
-**The fix.** If a peer's import changes, and the old one removed or overwrote anything, the whole of the Adj-RIBs-In is reckoned as new. Overwriting counts because it makes sets alike, which shards then share.
+**The fix.** The one bound of [bug 399](bug-399-diff-misses-new-winners.md).
 
-**The test.** `it_is_foreseen_that_what_import_has_stripped_comes_back`, and the case `diff_misses_stripped_attributes`.
+**The test.** `the_routes_that_are_refused_stripped_or_outranked_may_be_the_heavy_ones`, and the case `diff_misses_stripped_attributes`.
 
-**The cost.** `May end` comes earlier for a change to any policy that sets something.
+**The cost.** See there.

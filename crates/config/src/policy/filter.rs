@@ -44,11 +44,6 @@ impl Filter {
         })
     }
 
-    pub(super) fn discards_more_than(&self, other: &Filter) -> bool {
-        self.discard.iter().any(|it| !other.discard.contains(it))
-            || self.discard_internal_communities && !other.discard_internal_communities
-    }
-
     /// Judges and edits a route from a peer in `peer_asn`. What is discarded has no size.
     pub(super) fn run(&self, peer_asn: u32, attrs: &mut Attributes) -> Verdict {
         let is_unwanted = |(code, _)| self.withdraw.contains(&code);

@@ -418,14 +418,6 @@ impl Policy {
         self.terms.iter().any(|term| !term.edits.is_empty())
     }
 
-    /// Whether a route may keep something under `other` that this takes off or overwrites.
-    pub fn may_strip_more_than(&self, other: &Policy) -> bool {
-        let strips = |edit: &Edit| !matches!(edit, Edit::AddCommunity(_) | Edit::Prepend(_));
-        let mut edits = self.terms.iter().flat_map(|term| &term.edits);
-        self.filter.discards_more_than(&other.filter)
-            || self.fingerprint != other.fingerprint && edits.any(strips)
-    }
-
     /// False if all destinations are of class zero.
     #[inline]
     pub fn is_selective(&self) -> bool {

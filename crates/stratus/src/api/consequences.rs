@@ -10,9 +10,8 @@ use std::time::Instant;
 use cluster::{NodeId, SLOTS, SlotId, slot_of};
 use config::{Config, Diff, Reset};
 use ipnet::IpNet;
-use node::observe::{PeerInfo, Share, Stats};
+use node::observe::{PeerInfo, Stats};
 
-use super::forecast::Table;
 use super::questions::{DEAD_NODE_TIMEOUT, Holdings, Question};
 use super::reading::aside;
 use super::{Api, Failure, forecast};
@@ -22,45 +21,30 @@ impl Api {
     pub(super) async fn diff(&self, old: &Arc<Config>, new: &Arc<Config>) -> Result<Diff, Failure> {
         let both = (old.clone(), new.clone());
         let mut diff = aside(move || Config::diff(&both.0, &both.1)).await?;
-        if old.import_fingerprint() != new.import_fingerprint() {
-            match self.table().await? {
-                Some((table, nodes)) if !forecast::may_outgrow(old, new, &table, &nodes) => {}
-                Some(_) => diff.add_risk(
-                    old,
-                    "routes may outgrow half of their share of a node's memory",
-                ),
-                None => diff.add_risk(
-                    old,
-                    "some routes could not be counted just now, and may outgrow a node's memory",
-                ),
-            }
+        if !tightened(old, new).is_empty() {
+            let peers = self.all_peers().await?;
+            (diff.resets).extend(peers.iter().filter_map(|peer| unfit(old, new, peer)));
+            diff.resets.sort_by_key(|reset| reset.peers);
         }
-        if tightened(old, new).is_empty() {
-            return Ok(diff);
+        let imports_anew = old.import_fingerprint() != new.import_fingerprint();
+        if imports_anew || !diff.resets.is_empty() {
+            let risk = why_short(new, &diff, imports_anew, self.holdings().await?);
+            risk.into_iter().for_each(|it| diff.add_risk(old, it));
         }
-        let peers = self.all_peers().await?;
-        (diff.resets).extend(peers.iter().filter_map(|peer| unfit(old, new, peer)));
-        diff.resets.sort_by_key(|reset| reset.peers);
         Ok(diff)
     }
 
-    /// With the nodes' figures. None if the routes of some slot are not known, even after a takeover's time.
-    pub(super) async fn table(&self) -> Result<Option<(Table, Vec<Stats>)>, Failure> {
+    /// Those of each node, so with each route once, however many copies it has. None if the routes of
+    /// some slot are not known, even after a takeover's time.
+    pub(super) async fn holdings(&self) -> Result<Option<Vec<Holdings>>, Failure> {
         let deadline = tokio::time::Instant::now() + DEAD_NODE_TIMEOUT;
         loop {
             let map = self.view().await?.map;
-            let poll = self
-                .ask_all::<(Holdings, _)>(&map, Question::Holdings)
-                .await;
+            let poll = self.ask_all(&map, Question::Holdings).await;
             if poll.known_slots(&map).len() == SLOTS {
-                let all = || poll.answers.iter().map(|(node, (it, _))| (*node, it));
-                // Any other may count paths twice, and refused routes would pass for accepted.
-                let exact = all().filter(|(node, it)| it.1 == Some(Share::of(*node, &map)));
-                let table = Table {
-                    received: all().map(|(_, it)| it.2).sum(),
-                    accepted: exact.map(|(_, it)| it.0.paths).sum(),
-                };
-                return Ok(Some((table, all().map(|(_, it)| it.0.clone()).collect())));
+                return Ok(Some(
+                    poll.answers.into_iter().map(|(_, (it, _))| it).collect(),
+                ));
             }
             if tokio::time::Instant::now() >= deadline {
                 return Ok(None);
@@ -97,6 +81,25 @@ impl Api {
             tokio::time::sleep(node::TICK).await;
         }
     }
+}
+
+/// Why a change may have peers closed for memory. Other paths win if import changes, or a source's session ends.
+fn why_short(
+    new: &Config,
+    diff: &Diff,
+    imports_anew: bool,
+    holdings: Option<Vec<Holdings>>,
+) -> Option<&'static str> {
+    let Some(holdings) = holdings else {
+        return Some("some routes could not be counted just now, and may outgrow a node's memory");
+    };
+    let (nodes, sources): (Vec<_>, Vec<_>) = holdings.into_iter().unzip();
+    let sources = sources.concat();
+    let ends = |peer| diff.resets.iter().any(|it| it.peers.contains(peer));
+    let received = sources.iter().map(|it| it.1).sum();
+    (forecast::may_outgrow(new, received, &nodes)
+        && (imports_anew || sources.iter().any(|it| ends(&it.0))))
+    .then_some("routes may outgrow half of their share of a node's memory")
 }
 
 /// The first full account of each slot.
@@ -148,6 +151,29 @@ fn unfit(old: &Config, new: &Config, peer: &PeerInfo) -> Option<Reset> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_end_of_a_source_lets_other_paths_win_and_that_of_a_client_does_not() {
+        let config = Config::parse(&super::super::bench::file(1)).unwrap();
+        let [source, client] = [1, 2].map(|it| std::net::IpAddr::from([192, 0, 2, it]));
+        let received = node::observe::Received {
+            routes: 1,
+            bytes: 100,
+            unshared_bytes: 100,
+        };
+        for (ended, is_risky) in [(source, true), (client, false)] {
+            let mut diff = Diff::default();
+            diff.resets.push(Reset {
+                peers: ended.into(),
+                reason: String::new(),
+            });
+            let holdings = vec![(Stats::default(), vec![(source, received)])];
+            assert_eq!(
+                why_short(&config, &diff, false, Some(holdings)).is_some(),
+                is_risky
+            );
+        }
+    }
 
     #[test]
     fn a_session_counts_once_and_only_from_an_owner_that_knows_its_whole_slot() {

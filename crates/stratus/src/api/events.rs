@@ -19,9 +19,9 @@ use tokio::time::{Instant, sleep, timeout};
 use super::event_log::{EventLog, Position, Progress, Report, Stamp, Transfer, Versions};
 use super::facts::Facts;
 use super::model::{Event, EventQuery};
-use super::questions::{DEAD_NODE_TIMEOUT, Question};
+use super::questions::{DEAD_NODE_TIMEOUT, Poll, Question};
 use super::routes::{json_lines, streamed};
-use super::{Api, Failure, POLL_INTERVAL, lock, unix_time};
+use super::{Api, Failure, POLL_INTERVAL, lock, name_of, unix_time};
 
 /// How many of the sessions' events are listed at first.
 const RECENT: usize = 100;
@@ -65,7 +65,6 @@ impl Other {
 }
 
 /// How far another node's events have been copied.
-#[derive(PartialEq)]
 enum Copied {
     Nothing,
     Part,
@@ -271,10 +270,9 @@ impl Api {
         Some(progress)
     }
 
-    /// Fetches all that has happened until now, but for the last moments of a node that does not answer.
-    /// Returns false if no other does, in which case this node may lack any amount.
-    pub(super) async fn catch_up_on_events(&self, map: &Map) -> Result<bool, Failure> {
-        self.catch_up_within(map, POLL_INTERVAL).await
+    /// Fetches all that has happened until now, but for what nodes have that do not answer.
+    pub(super) async fn catch_up_on_events(&self, map: &Map) -> Result<(), Failure> {
+        self.catch_up_within(map, POLL_INTERVAL).await.map(drop)
     }
 
     /// The stamp up to which events can be told in order. Each node's come by a way of their own, so
@@ -293,16 +291,22 @@ impl Api {
         *gathered
     }
 
-    async fn catch_up_within(&self, map: &Map, patience: Duration) -> Result<bool, Failure> {
-        let others = map.in_service().filter(|&it| it != self.me());
-        let copies = join_all(others.map(|it| self.copy_events(it, true, patience)));
+    /// Returns the other nodes in service that have answered, and the names of those that have not.
+    async fn catch_up_within(&self, map: &Map, patience: Duration) -> Result<Poll<()>, Failure> {
+        let others = || map.in_service().filter(|&it| it != self.me());
+        let copies = join_all(others().map(|it| self.copy_events(it, true, patience)));
         let ((), copies) = tokio::join!(self.take_events(true), copies);
-        match copies.contains(&Copied::Part) {
-            true => Err(Failure::unavailable(
-                "this node is still copying the events; try again",
-            )),
-            false => Ok(copies.is_empty() || copies.contains(&Copied::All)),
+        let (mut answers, mut silent) = (Vec::new(), Vec::new());
+        for (node, copied) in others().zip(copies) {
+            match copied {
+                Copied::All => answers.push((node, ())),
+                Copied::Nothing => silent.push(name_of(map, node)),
+                Copied::Part => Err(Failure::unavailable(
+                    "this node is still copying the events; try again",
+                ))?,
+            }
         }
+        Ok(Poll { answers, silent })
     }
 }
 
@@ -310,19 +314,25 @@ pub(super) async fn list(
     State(api): State<Api>,
     Query(query): Query<EventQuery>,
 ) -> Result<Response, Failure> {
-    let map = api.view().await?.map;
-    // The others may only be slow.
-    if !api.catch_up_on_events(&map).await? && !api.catch_up_within(&map, DEAD_NODE_TIMEOUT).await?
-    {
+    let mut poll = (api.catch_up_within(&api.view().await?.map, POLL_INTERVAL)).await?;
+    // They may only be slow, or have died just now.
+    if !poll.silent.is_empty() {
+        poll = (api.catch_up_within(&api.view().await?.map, DEAD_NODE_TIMEOUT)).await?;
+    }
+    if poll.answers.is_empty() && !poll.silent.is_empty() {
         return Err(Failure::unavailable(
             "no other node has told this one its events; ask another, and check this one's links",
         ));
     }
     let mut position = Position::default();
-    let recent = {
+    let mut recent = {
         let log = &lock(&api.events).log;
         log.read(&mut position, log.newest(), RECENT)
     };
+    recent.extend(poll.silent.iter().map(|name| {
+        let text = format!("the latest events of {name} may be missing, as it does not answer");
+        api.event(Instant::now(), None, text, Effect::None).1
+    }));
     let following = stream::unfold((api, position), move |(api, mut position)| async move {
         query.follow.then_some(())?;
         sleep(POLL_INTERVAL).await;

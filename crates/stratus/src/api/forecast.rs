@@ -9,55 +9,29 @@ use node::observe::{Received, Stats};
 const DECISION_BYTES: u64 = 80;
 /// A change that takes no more fits any node.
 pub(super) const SMALL_CHANGE_BYTES: usize = 9 << 20;
-/// A route takes at least so much of an Adj-RIB-In, and at most so much.
-const ROUTE_BYTES: [u64; 2] = [16, 64 << 10];
 
-/// What the cluster holds. Each route is counted where its session is owned, however many copies it has.
-pub(super) struct Table {
-    pub(super) received: Received,
-    /// So many of them have certainly passed import.
-    pub(super) accepted: u64,
-}
-
-/// Whether a change of import from that of `old` to that of `new` could fill half of some node's share for routes. Below that
-/// nobody is closed.
-pub(super) fn may_outgrow(old: &Config, new: &Config, table: &Table, nodes: &[Stats]) -> bool {
+/// Whether deciding anew under `new` could fill half of some node's share for routes. Below that nobody is closed.
+///
+/// What is refused, stripped or outranked now says nothing of afterwards. So at worst all that is `received`
+/// comes in, is edited and wins, and a node has it once more in a shard, and once more in the Loc-RIB.
+pub(super) fn may_outgrow(new: &Config, received: Received, nodes: &[Stats]) -> bool {
     let Received {
         routes,
-        bytes: table_bytes,
+        bytes,
         unshared_bytes,
-    } = table.received;
-    let refused = routes.saturating_sub(table.accepted);
+    } = received;
     let policies = || new.peers().map(|(_, peer)| &peer.group.import);
-    let added_bytes = policies()
-        .map(|it| it.most_added_bytes())
-        .max()
-        .unwrap_or(0);
-    // A filter may well refuse the heaviest routes, and nothing tells which it has.
-    let refused_bytes = table_bytes.saturating_sub((routes - refused) * ROUTE_BYTES[0]);
-    let new_bytes = match policies().any(|it| it.is_selective() && it.edits()) {
-        // Prefixes that shared their attributes may each get their own.
-        true => unshared_bytes.max(table_bytes),
-        // Shards may hold next to nothing of what was stripped, or made alike.
-        false if may_strip_less(old, new) => table_bytes,
-        false => refused_bytes.min(refused * ROUTE_BYTES[1]),
-    };
-    // At worst every route is let in and edited, and a node has it in a shard and in the Loc-RIB.
-    let growth_bytes = 2 * (new_bytes + routes * added_bytes as u64);
+    let added_bytes = policies().map(|it| it.most_added_bytes()).max();
+    // Prefixes that shared their attributes may each get their own.
+    let splits = policies().any(|it| it.is_selective() && it.edits());
+    let table_bytes = bytes.max(u64::from(splits) * unshared_bytes);
+    let table_bytes = table_bytes + routes * added_bytes.unwrap_or(0) as u64;
     // And where several paths are chosen, every prefix has a decision of its own, with a copy of each.
     let is_ranked = new.locations.len() > 1 || new.locations.iter().any(|it| it.depth > 1);
-    let prefixes = nodes.iter().map(|it| it.prefixes).max().unwrap_or(0) + refused;
-    let ranked_bytes = unshared_bytes / 8 * 9 + prefixes * DECISION_BYTES;
-    let growth_bytes = growth_bytes + u64::from(is_ranked) * ranked_bytes;
+    let ranked_bytes = unshared_bytes / 8 * 9 + routes * DECISION_BYTES;
+    let growth_bytes = 2 * table_bytes + u64::from(is_ranked) * ranked_bytes;
     let mut memories = nodes.iter().map(|it| &it.memory);
     memories.any(|it| it.routes_bytes() + growth_bytes > it.routes_budget_bytes / 2)
-}
-
-fn may_strip_less(old: &Config, new: &Config) -> bool {
-    old.peers().chain(new.peers()).any(|(range, _)| {
-        let both = old.entry_for(range).zip(new.entry_for(range));
-        both.is_some_and(|(was, is)| was.group.import.may_strip_more_than(&is.group.import))
-    })
 }
 
 /// The least room that any of the `nodes` has for a change, and its budget, which is that of `new` if that is
@@ -113,18 +87,13 @@ mod tests {
     }
 
     fn may_outgrow(new: &Config, nodes: &[Stats]) -> bool {
-        may_outgrow_from(&config("", 0), new, nodes)
-    }
-
-    fn may_outgrow_from(old: &Config, new: &Config, nodes: &[Stats]) -> bool {
         let sum = |part: fn(&Stats) -> u64| nodes.iter().map(part).sum::<u64>();
         let received = Received {
             routes: sum(|it| it.received_routes) / 3,
             bytes: sum(|it| it.memory.adj_ribs_in_bytes) / 3,
             unshared_bytes: sum(|it| it.unshared_route_bytes) / 3,
         };
-        let accepted = sum(|it| it.paths);
-        super::may_outgrow(old, new, &Table { received, accepted }, nodes)
+        super::may_outgrow(new, received, nodes)
     }
 
     fn config(group: &str, communities: u32) -> Config {
@@ -171,24 +140,11 @@ mod tests {
     }
 
     #[test]
-    fn it_is_foreseen_that_what_import_has_stripped_comes_back() {
-        let (new, nodes) = (config("", 0), cluster(3, 1_000_000, 480));
-        let with = |edit: &str| Config::parse(&new.text().replace("add_community = []", edit));
-        for old in [
-            config("attributes.discard = [8]", 0),
-            with("remove_community = ['*:*']").unwrap(),
-            with("med = 0").unwrap(),
-        ] {
-            assert!(may_outgrow_from(&old, &new, &nodes));
-            assert!(!may_outgrow_from(&old, &old, &nodes));
-            assert!(!may_outgrow_from(&new, &old, &nodes));
+    fn the_routes_that_are_refused_stripped_or_outranked_may_be_the_heavy_ones() {
+        for accepted in [990_000, 999_990, 1_000_000] {
+            assert!(may_outgrow(&config("", 0), &cluster(3, accepted, 480)));
+            assert!(!may_outgrow(&config("", 0), &cluster(3, accepted, 720)));
         }
-    }
-
-    #[test]
-    fn the_routes_that_are_refused_may_be_the_heavy_ones() {
-        assert!(may_outgrow(&config("", 0), &cluster(3, 990_000, 480)));
-        assert!(!may_outgrow(&config("", 0), &cluster(3, 999_990, 480)));
     }
 
     #[test]
@@ -196,10 +152,11 @@ mod tests {
         for (new, accepted, is_risky) in [
             (config("", 1), 1_000_000, false),
             (config("", 100), 1_000_000, true),
-            (config("", 1), 1_000, true),
+            (config("", 1), 1_000, false),
             (config("add_path.send = 2", 0), 1_000_000, true),
         ] {
-            assert_eq!(may_outgrow(&new, &cluster(3, accepted, 480)), is_risky);
+            assert!(may_outgrow(&new, &cluster(3, accepted, 480)));
+            assert_eq!(may_outgrow(&new, &cluster(3, accepted, 800)), is_risky);
             assert!(!may_outgrow(&new, &cluster(3, accepted, 6000)));
         }
     }
@@ -207,7 +164,7 @@ mod tests {
     #[test]
     fn it_is_foreseen_that_decisions_copy_the_attributes_that_routes_share() {
         let (old, new) = (config("", 0), config("add_path.send = 'all'", 0));
-        let mut nodes = cluster(3, 1_000_000, 1000);
+        let mut nodes = cluster(3, 1_000_000, 1200);
         assert!(!may_outgrow(&new, &nodes));
         nodes.iter_mut().for_each(|it| it.unshared_route_bytes *= 4);
         assert!(may_outgrow(&new, &nodes));

@@ -32,8 +32,8 @@ const PARSED_BYTES_PER_S: usize = 512 << 10;
 /// A path as its peer sent it, with its id.
 pub(super) type Offer = (Source, u32, RawRoute);
 
-/// Its figures, of what they are the whole, and the routes of the sessions that it owns.
-pub(super) type Holdings = (Stats, Option<Share>, Received);
+/// A node's figures, and the routes of the sessions that it owns.
+pub(super) type Holdings = (Stats, Vec<(IpAddr, Received)>);
 
 /// New kinds go at the end, so that nodes of different releases still understand each other.
 #[derive(Serialize, Deserialize)]
@@ -163,22 +163,11 @@ pub(super) async fn answer(api: &Api, question: &[u8]) -> Bytes {
             }))
         }
         Question::Holdings => {
-            let parts = handle.on_workers(|it, now| {
-                (
-                    it.stats(now),
-                    it.share(),
-                    it.owned_routes(),
-                    it.known_slots(),
-                )
-            });
+            let parts =
+                handle.on_workers(|it, now| (it.stats(now), it.owned_routes(), it.known_slots()));
             encode_answer(parts.await.map(|parts| {
-                let (stats, shares, routes, slots): (Vec<_>, Vec<_>, Vec<_>, Vec<_>) =
-                    parts.into_iter().collect();
-                let holdings: Holdings = (
-                    Stats::sum(stats),
-                    Share::sum(shares),
-                    routes.into_iter().sum(),
-                );
+                let (stats, routes, slots): (Vec<_>, Vec<_>, Vec<_>) = parts.into_iter().collect();
+                let holdings: Holdings = (Stats::sum(stats), routes.concat());
                 (holdings, slots.concat())
             }))
         }

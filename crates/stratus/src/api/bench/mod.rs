@@ -63,6 +63,8 @@ pub(super) struct Machine {
     pub(super) is_disk_full: bool,
     /// No question of its API gets through.
     pub(super) is_mute: bool,
+    /// No question gets through to its API.
+    pub(super) is_deaf: bool,
     /// While there is a list, the log waits in it for the worker.
     pub(super) backlog: Option<Vec<::cluster::Event>>,
     /// It saves there too.
@@ -346,6 +348,7 @@ impl Bench {
         for letter in letters(&mut process.admin_letters) {
             if let admin::Letter::Ask(to, question, reply) = letter
                 && !self.machines[n].is_mute
+                && !(self.machines.iter().zip(0..)).any(|(it, n)| it.is_deaf && id(n) == to)
                 && let Some((to, other)) = self.reach(n, to)
             {
                 let (api, asked) = (other.api.clone(), postcard::from_bytes(&question).unwrap());

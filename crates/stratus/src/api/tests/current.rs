@@ -319,7 +319,17 @@ async fn a_forecast_counts_each_route_once_however_many_copies_it_has() {
             bench.settle().await;
         }
         let api = bench.api(0);
-        let (table, _) = bench.serve(api.table()).await.unwrap().unwrap();
-        assert_eq!((table.received.routes, table.accepted), (2, 1));
+        let nodes = bench.serve(api.holdings()).await.unwrap().unwrap();
+        let routes = nodes.iter().flat_map(|it| &it.1).map(|it| it.1.routes);
+        assert_eq!(routes.sum::<u64>(), 2);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn events_say_so_if_a_node_in_service_has_not_told_its_own() {
+    let mut bench = with_routes(3).await;
+    let warning = "the latest events of n2 may be missing";
+    assert!(!get(&mut bench, 0, "/v1/events").await.contains(warning));
+    bench.machines[2].is_deaf = true;
+    assert!(get(&mut bench, 0, "/v1/events").await.contains(warning));
 }
