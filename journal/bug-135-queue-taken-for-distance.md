@@ -89,3 +89,6 @@ After the fixes of bugs 255 to 376 the restart took a node out in 13 of the 96 r
 Those figures are for all links. But the log's then took longer to show a fault amid shared loss (`nor_does_it_among_three_nodes` failed at every value from 80 to 130 ms). So the links of the log and the API keep their 200 ms, and only those that peers can flood have 100.
 
 **The cost.** Such a link whose round trip grows by well over 100 ms, beyond the shortest that it has had, is slow. That began at 200 ms. It proved a real loss, which is [bug 396](bug-396-longer-way-stays-slow.md): a detour that lasts for 2 s is now believed up to 200 ms again.
+
+**The story's end is a matter of luck too.** At one commit after the fix of bug 396, seven runs of 96 took a node out. In one of them that came 0.2 s after the cards had widened, on round trips that were measured before.
+That is this bug, but the test counts it as another promise broken, and failed. Any change of timing can bring such a run, or take it away. The test was left as it is.
