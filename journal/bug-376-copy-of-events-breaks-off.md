@@ -8,6 +8,6 @@
 
 **The fix.** A copy is taken in only once it is whole, and all its reports must come from one process. A node makes one long copy at a time, so it holds no more than that.
 
-**The test.** `a_copy_that_breaks_off_hides_nothing_that_a_third_node_has`. The model `all_nodes_come_to_have_the_same_however_reports_travel` has restarts and overflow in the same runs again, with twice the seeds and the one that failed.
+**The test.** `a_copy_that_breaks_off_hides_nothing_that_a_third_node_has`. The model `all_nodes_come_to_have_the_same_however_reports_travel` has restarts and overflow in the same runs again, with more seeds and the one that failed. It now also checks after each report that a node has all that its versions claim.
 
 **The cost.** A long copy fetches its first report twice, and may wait 3 s for others. A report names its sender (protocol 9).

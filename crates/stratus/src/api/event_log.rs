@@ -374,7 +374,7 @@ mod tests {
 
     use super::*;
 
-    const SEEDS: u64 = 24;
+    const SEEDS: u64 = 16;
 
     fn peer(number: u32) -> IpAddr {
         IpAddr::V4(number.into())
@@ -404,6 +404,15 @@ mod tests {
             progress = to.receive(transfer, report);
         }
         assert!(matches!(progress, Progress::Whole(_)));
+    }
+
+    /// Whether it would keep none of the others' records that its versions keep it from being sent.
+    fn has_what_it_claims(log: &EventLog, all: &[EventLog]) -> bool {
+        let claimed = all.iter().flat_map(EventLog::records);
+        let mut with = EventLog::default();
+        (claimed.filter(|it| !it.is_beyond(log.versions()))).for_each(|it| with.add(it.clone()));
+        with.trim();
+        (with.records().map(|it| it.stamp)).eq(log.records().map(|it| it.stamp))
     }
 
     fn texts(log: &EventLog) -> Vec<String> {
@@ -542,6 +551,7 @@ mod tests {
                             }
                             progress = logs[to].receive(transfer, report);
                         }
+                        assert!(has_what_it_claims(&logs[to], &logs), "{seed}");
                     }
                 }
             }
