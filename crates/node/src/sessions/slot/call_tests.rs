@@ -346,3 +346,14 @@ fn a_peer_that_is_ceased_with_much_left_to_send_gets_its_fin_through() {
     assert!(call.peer.is_finished());
     assert_eq!(call.worker.slots().sessions().count(), 0);
 }
+
+#[test]
+fn a_peer_that_a_change_puts_too_far_away_is_heard_until_it_has_its_cease() {
+    let mut call = Call::new();
+    call.converse(10);
+    change(call.worker.slots(), "ttl_security = 1", call.now);
+    call.converse(10);
+    let session = call.worker.slots().sessions().next().unwrap();
+    assert!(session.replica.phase.is_closing());
+    assert_eq!(session.transport.tcp.acked(), session.replica.written);
+}
