@@ -239,7 +239,7 @@ These earlier suspicions were tried.
 | A capped range after a restart; a hold-down that never committed. | Bug 310. The second did not show in 30 tries. |
 | Loss in bursts, pruned attributes, RFC 6608's byte; GoBGP's crash. | Bugs 313, 314, 312 and 311. |
 
-Not tried: our hold timer 10 s after a takeover (`poll_wake`); a cut cable with two nodes and no gateway; a flapping cable under `routed` when no probes arrive; `PATH_CHARGE_BYTES` and pinned tombstones as growth;
+Not tried: a cut cable with two nodes and no gateway; a flapping cable under `routed` when no probes arrive; pinned tombstones as growth;
 the cost of long `remove_community` lists and of `PathIds::number`.
 
 New leads, which were only read or seen once:
@@ -250,7 +250,7 @@ New leads, which were only read or seen once:
 - An honest peer that changes a flapper's prefix may be held with it. Holds were not tried with over 64 flappers, on 16 nodes, or while all copies of a session are lost.
 - `Missing` may be wrong across an upgrade and back (213). The test `a_stall_where_all_links_lose_a_tenth_…` passes only on its own seeds.
 - Steady markers may switch off the pacing of sweeps.
-- Forged resets could push real frames out of the replay buffer. `Detour::is_sought` may stick with hold times under 9 s.
+- `Detour::is_sought` may stick with hold times under 9 s.
 - IPv6 next hops for IPv4 are refused from a peer that does not itself offer RFC 8950. Expressions have no back-references, unlike FRR's.
 - `dump mrt` needs a folder that it can write.
 - `history.py` only counts needless withdrawals, and repeats with path ids or after a change: there were 147,000, 29,000 and 19,000 in 5.9 million messages. With `STRICT=1`, three runs of four failed for repeats.
@@ -285,18 +285,29 @@ A rollback is not refused for a node that would lack a gateway; `diff` says `May
 
 ## Around the fixes of bugs 255 to 376
 
-The fixes' own files say what is left of them. These remainders have no test yet, and were only read:
+The fixes' own files say what is left of them. These remainders were tried on real processes:
 
-- An outage that leaves some peers in reach can still have clients closed (289). A reader that has ended no closing pass for 36 s is still refused at a move (291). A node that started while a feed was away counts it as new (293).
+| remainder | what came of it |
+| --- | --- |
+| An outage that leaves some peers in reach (289); a node that started while a feed was away (293); the wait for a Cease after a takeover (298) | Each showed, and is mended. |
+| A feed that returns after a node has died | It is closed at 91%, which is bug 205. |
+| Forged resets in the replay buffer | It showed, and is part of bug 249. |
+| `PATH_CHARGE_BYTES` | It showed, and is bug 410. |
+| A reader without a closing pass for 36 s (291) | Not shown, in one run with twelve readers at six paces. By reading, it takes two ordinary passes within 5 s, one on each side of the stalled client's withdrawals, and then a closing pass of over 36 s. |
+| Our hold timer 10 s after a takeover | Not shown, with 18 churning peers in six takeovers for the fault of bug 281. |
+
+An eviction goes by address, as P6 says. It can meet a peer's new session only in the 3 s for which the old connection may outlast that, and was not tried.
+A tester saw laggards given up one every 50 ms. That may be right, if each needed the same tombstones, and was not traced.
+
+These have no test yet, and were only read:
+
 - Racks on trial count as sound for a drain, and `undrain` and `node add` are not judged by the forecast (256). A hung copy's two minutes begin again with each leader (331).
 - If all `on_link` peers are dead during a fault, a faulty node can keep its work (282). Nobody but its author has tried `steering/near.rs`.
-- A closing connection's haste is not in the journal, so it is forgotten at a takeover. An eviction goes by address, and so might strike a peer's new session for its old connection (298).
 - A foreign disk with a high stamp may make a member start afresh that has had no leader for a second, before the disks are counted (357).
 
 Seen once, and not explained:
 
 - `MODE=once damped_last_copy_times_out` ended 2 of 20 sessions. They probably had no copy in the majority, but that was not checked.
-- On three nodes at 80%, a feed was closed on its return, after a node had died in its absence. It may not have fitted.
 
 Near the end of these fixes an independent tester ran `history.py` on 43 fresh seeds and three other checkers 17 times, under faults. No session or route was lost, and none stepped back.
 Ten further runs of eleven failed for repeats alone: seven with two changes a second, where prompt clients got a few too (bug 195), and three for slow ADD-PATH clients, some of whose repeated paths were under a second old. The earlier programs do both.
