@@ -25,3 +25,5 @@ if fewer than half of the listed disks are left. The loser is kept and shown. A 
 
 **Wrong guesses.** We made a generation's number at least the time of day. But the disk of a spare that had been tried later then outranked a long-running cluster, so no order of stamps is right for both.
 At first a node could learn the record of a foreign cluster of two before it had heard anybody else, which the model found. And a spare that took the members for guests was linked but deaf, and kept them down.
+Random orders of booting showed that a founder which refused the first state for its secret still answered heartbeats, and so kept a leader in office that could not commit. It now starts afresh after 6 s.
+See also bugs [408](bug-408-spare-captures-a-restarted-node.md) and [409](bug-409-way-back-and-old-disk-keep-all-down.md).

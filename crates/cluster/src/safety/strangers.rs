@@ -50,6 +50,7 @@ pub(crate) struct Backing {
     /// A guest's anchor, which its record lacks.
     pub(crate) lacks: Option<Anchor>,
     /// It hears as many of its list as a founding takes, or an operator has said that no more will come.
+    /// Nodes that have a leader do not say what their disks hold, so it is never enough while one is heard.
     has_heard_enough: bool,
     has_several_links: bool,
 }
@@ -63,12 +64,13 @@ impl Backing {
                 || survey.refusals.is_running(node, now)
         };
         let heard = listed.node_ids().filter(is_heard).count();
+        let is_enough = survey.is_recovering || heard >= founders_needed(listed.nodes.len());
         Backing {
             end: survey.own.end,
             refused: survey.own.refused,
             anchor: anchor(survey),
             lacks: (survey.own.asked).filter(|it| it.is_lacked_by(survey.known)),
-            has_heard_enough: survey.is_recovering || heard >= founders_needed(listed.nodes.len()),
+            has_heard_enough: is_enough && in_force(survey).next().is_none(),
             has_several_links: survey.neighbours.all_present(now).count() > 1,
         }
     }
@@ -147,12 +149,19 @@ fn judge(survey: &Survey, record: &Record, is_pair: bool) -> Verdict {
     }
 }
 
-/// Whether a fresh node may take a `record` that it is sent. It would join a cluster that runs in any case.
+/// The records of the neighbours that have a leader.
+fn in_force<'a>(survey: &'a Survey) -> impl Iterator<Item = Stamp> + 'a {
+    let others = survey.neighbours.all_present(survey.now);
+    others.filter_map(|(_, hello)| hello.led.then_some(hello.known))
+}
+
+/// Whether a fresh node may take a `record` that it is sent. While it hears a cluster, it takes only that one's.
 pub(crate) fn may_learn(survey: &Survey, record: &Record) -> bool {
-    let mut others = survey.neighbours.all_present(survey.now);
-    let has_rank = (record.stamp.generations, record.stamp.edits) != (0, 0);
-    has_rank
-        && (others.any(|(_, hello)| hello.led) || judge(survey, record, false) == Verdict::Stands)
+    match in_force(survey).next() {
+        _ if (record.stamp.generations, record.stamp.edits) == (0, 0) => false,
+        Some(_) => in_force(survey).any(|it| it == record.stamp),
+        None => judge(survey, record, false) == Verdict::Stands,
+    }
 }
 
 /// Whether a fresh node must set its record aside.

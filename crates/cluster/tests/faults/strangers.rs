@@ -158,3 +158,25 @@ fn any_foreign_disk_in_any_order_of_booting() {
         boot(&mut world, &list, rng.random_range(0..most_ms), bad);
     }
 }
+
+/// The leader is far, so the spare speaks first.
+#[test]
+fn a_spare_captures_no_node_that_restarts_beside_the_cluster() {
+    let mut world = cluster(&[0, 1, 2, 3, 4], &[0, 1, 2, 3, 4], (1, "confirmed"), 1);
+    (0..4).for_each(|node| world.start(node));
+    world.settle();
+    let mut bench = cluster(&[3, 4], &[3, 4], (1, "foreign"), 99);
+    for _ in 0..4 {
+        (3..5).for_each(|node| bench.start(node));
+        bench.settle();
+    }
+    world.machines[4].disk = bench.machines[4].disk.take();
+    world.start(4);
+    for delay_ms in [0, 5, 20, 50] {
+        world.delays.insert((world.leader(), 3), ms(delay_ms));
+        world.start(3);
+        world.run(ms(8000));
+        assert_eq!(world.status(3).settings.text, "confirmed");
+        assert!(world.status(3).has_majority);
+    }
+}
