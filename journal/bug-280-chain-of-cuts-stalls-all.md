@@ -24,7 +24,10 @@ A leader that has stepped down for its links, and is elected again, keeps to the
 
 **The cost.** None known.
 
-**What is left.** Four of 900 random patterns on whole members still fail, all with eight or more faulty links among seven nodes (`what_is_left_of_the_patterns`). In three, a copy in the majority is taken out before the
-other faults have shown, and its session's last copies end up outside. In one, with one-way cuts, no leader is elected: the same node is nominated again and again, and does not win.
+**An election that never ended.** With cuts in one direction, a node was nominated for the votes of its sponsor's quorum, not all of which it reached. Each of its campaigns ended the turn of the node that would have won.
+Now, after eight terms without a leader, a node that can win stands only on its own pre-vote (`a_nominee_that_never_wins_keeps_no_other_from_standing`). This was not run with real processes.
 
-**Wrong guesses.** Insisting on the *largest* majority changed the choice under shared loss, and took a node out by chance where the old choice had not.
+**What is left.** Three of 900 random patterns on whole members still fail, all with eight or more faulty links among seven nodes (`what_is_left_of_the_patterns`). A copy in the majority is taken out before the
+other faults have shown, and its session's last copies end up outside. Those sessions end, and the rest are served. Only a longer wait before every remedy would avoid that.
+
+**Wrong guesses.** Insisting on the *largest* majority changed the choice under shared loss, and took a node out by chance where the old choice had not. A nominee that has links to no quorum was not the trouble.

@@ -8,6 +8,9 @@
 //! short to win. So each reply says where its log ends, and the node that asked nominates one that
 //! will win. The vote is therefore seldom split. When it is, all this begins again.
 //!
+//! A nominee may not reach the voters that its sponsor does, and each of its campaigns ends the others'
+//! turns. So if that goes on, each node stands only on its own pre-vote.
+//!
 //! The longest logs may be those of a leader with faulty links, and of its neighbours. So a node whose
 //! links are in doubt is *reluctant*: it votes, but stands only once the others have had their time.
 //! And where a leader has stepped down for a cut, those that are at neither end of it come first.
@@ -34,6 +37,8 @@ use crate::timing::{DAMPING_DECAY, GIVE_UP_AFTER, LONGEST_ELECTION, MAX_TOLERANC
 const BACKOFF_DIVISOR: u32 = 8;
 /// A reluctant node leaves the others time for so many terms.
 const RELUCTANT_TERMS: u32 = 3;
+/// After so many terms without a leader, no node is nominated for the votes that another was promised.
+const FUTILE_TERMS: u32 = 8;
 
 #[derive(Default)]
 pub(crate) struct Election {
@@ -41,6 +46,8 @@ pub(crate) struct Election {
     term_began: Moment,
     /// The uptime at which it began, until its leader is heard.
     leaderless_term_began: Option<Duration>,
+    /// How many have begun since a leader was last heard.
+    leaderless_terms: u32,
     /// The leader of this term, once it has been heard.
     leader: Option<(NodeId, Incarnation)>,
     /// The leader of this or an earlier term.
@@ -144,6 +151,7 @@ impl Election {
         if term != self.term {
             let now = local.now();
             self.leaderless_term_began = Some(local.clock.uptime());
+            self.leaderless_terms = self.leaderless_terms.saturating_add(1);
             (self.term, self.leader, self.quiet_since, self.pre_vote) = (term, None, now, None);
             (self.term_began, self.is_busy, self.has_resigned) = (now, false, false);
         }
@@ -263,7 +271,11 @@ impl Election {
         // The longer this takes, the likelier it is that this node is in a minority.
         let backoff = now.since(pre_vote.begins) / BACKOFF_DIVISOR;
         pre_vote.next = now + backoff.clamp(timing.pre_vote_retry(), timing.hello());
-        match pre_vote.nominee(state, self.last_leader) {
+        let can_win_unaided =
+            |it: &Incarnation| pre_vote.would_win(pre_vote.answers[it].0.last, state);
+        let nominee = (pre_vote.nominee(state, self.last_leader))
+            .filter(|it| self.leaderless_terms < FUTILE_TERMS || !can_win_unaided(it));
+        match nominee {
             Some(nominee) if nominee == local.incarnation => log.campaign(term),
             Some(nominee) => {
                 local.send(nominee, Message::Nominate { term }, &[]);

@@ -201,11 +201,17 @@ fn a_leader_that_steps_down_in_vain_takes_itself_out() {
     try_random_pattern(387).unwrap();
 }
 
+/// With cuts in one direction, the first successor has the votes of its sponsor's quorum, and does not reach them all.
+#[test]
+fn a_nominee_that_never_wins_keeps_no_other_from_standing() {
+    try_random_pattern(585).unwrap();
+}
+
 /// What is left of bug 280.
 #[test]
 #[should_panic = "do not serve"]
 fn what_is_left_of_the_patterns() {
-    let results = [233, 317, 585, 729].map(try_random_pattern);
+    let results = [233, 317, 729].map(try_random_pattern);
     results.into_iter().for_each(Result::unwrap);
 }
 
