@@ -136,7 +136,7 @@ pub struct PathEvidence {
 pub struct Side {
     /// The first of them, which stands for all.
     pub first: NodeId,
-    /// The router brings the probes of one of them to this node's door.
+    /// The router brings some node's probes to this node's door.
     pub passes_router: bool,
 }
 
@@ -148,7 +148,9 @@ pub enum Answers {
     NotAsked,
     /// Each has been called for, and nothing has come.
     None,
-    /// At least one is not known to be silent.
+    /// At least one has only just been called for.
+    Awaited,
+    /// At least one has been heard since it was last called for.
     Some,
 }
 

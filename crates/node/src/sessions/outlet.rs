@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::net::IpAddr;
 use std::time::Instant;
 
-use cluster::{NodeId, Role, slot_of};
+use cluster::{Fault, NodeId, Role, slot_of};
 use tcp::Transmit;
 use wire::{Frame, Mac, Port};
 
@@ -137,6 +137,21 @@ fn relays(peer: IpAddr, view: &View) -> Vec<NodeId> {
         let other = others[usize::from(slot_of(peer).0) % others.len()];
         relays.insert(relays.len().min(1), other);
     }
+    // Where most nodes have lost an IP version, they lose only their doors, and the rest send for them.
+    let is_whole = |id: &NodeId| view.map.role(*id) == Role::Full;
+    let is_faulty = view
+        .map
+        .nodes
+        .get(&view.me)
+        .is_some_and(|it| it.fault == Some(Fault::NoIngress));
+    if is_faulty && !relays.first().is_some_and(is_whole) {
+        let whole = Vec::from_iter(view.map.in_service().filter(is_whole));
+        let other = whole.get(usize::from(slot_of(peer).0) % whole.len().max(1));
+        if let Some(&first) = relays.iter().find(|it| is_whole(it)).or(other) {
+            relays.retain(|&it| it != first);
+            relays.insert(0, first);
+        }
+    }
     relays
 }
 
@@ -152,7 +167,7 @@ mod tests {
     fn a_stalled_session_is_tried_behind_another_router_if_no_standby_is() {
         let peer = IpAddr::from([10, 0, 0, 1]);
         let id = |n| NodeId::of(&format!("n{n}"));
-        let tried = |routers: [u8; 5]| {
+        let tried_without = |routers: [u8; 5], deaf: &[usize]| {
             let mut text =
                 "router = { asn = 1, router_id = '1.1.1.1', addresses = ['1.1.1.1'] }\nsteering = { interface = 'eth1' }".to_owned();
             for (n, router) in routers.iter().enumerate() {
@@ -167,9 +182,15 @@ mod tests {
             (map.slots.iter_mut()).for_each(|it| {
                 it.standbys = vec![Holder { node: id(1), since }, Holder { node: id(2), since }]
             });
+            for &n in deaf {
+                map.nodes.get_mut(&id(n)).unwrap().fault = Some(Fault::NoIngress);
+            }
             view.me = id(0);
             relays(peer, &view)
         };
+        assert_eq!(tried_without([7; 5], &[0, 1, 3]), [2, 1].map(id));
+        assert_eq!(tried_without([7; 5], &[0, 1, 2, 3]), [4, 1, 2].map(id));
+        let tried = |routers| tried_without(routers, &[]);
         assert_eq!(tried([7, 7, 7, 7, 7]), [1, 2].map(id));
         assert_eq!(tried([7, 7, 8, 8, 8]), [1, 2].map(id));
         assert_eq!(tried([7, 7, 7, 7, 8]), [1, 4, 2].map(id));

@@ -42,7 +42,7 @@ pub(crate) struct Evidence {
     pub(crate) is_overloaded: bool,
     /// Under `routed` steering there are none.
     pub(crate) has_doors: bool,
-    /// By IP version: since some peer was last not known to be silent.
+    /// By IP version: since some peer last answered.
     pub(crate) unanswered_for: [Duration; 2],
     /// Since a node was last taken out for anything but its death.
     pub(crate) since_removal: Duration,
@@ -69,6 +69,8 @@ pub(crate) struct NodeEvidence {
     pub(crate) sides: [Option<Side>; 2],
     pub(crate) answers: [Answers; 2],
     pub(crate) has_door: bool,
+    /// Since its sides or its number of doors last changed.
+    pub(crate) placed_for: Duration,
     /// It has a vote, a whole Loc-RIB, and nearly all of the log.
     pub(crate) is_caught_up: bool,
     /// The same, but for entries that are slow to reach it.
@@ -165,6 +167,12 @@ impl Evidence {
 
     pub(super) fn is_in_service(&self, id: NodeId) -> bool {
         self.nodes.get(&id).is_some_and(NodeEvidence::is_in_service)
+    }
+
+    /// Whether the peers of an IP version answer any node in service.
+    pub(super) fn answers(&self, ip: usize) -> Answers {
+        let all = self.in_service().map(|(_, it)| it.answers[ip]);
+        all.max().unwrap_or_default()
     }
 
     /// Whether `count` nodes are most of those in service.

@@ -322,6 +322,10 @@ fn judge_return(
     let has_waited = match node.fault {
         // Damping must not leave sessions with one copy for the next crash.
         None if !is_awaited && evidence.copy_sets.iter().any(|it| it.len() == 1) => !is_undecided,
+        // Nor must it keep out the only node that may reach the peers. Its links still get time to fail.
+        _ if !is_awaited && peers::is_only_hope(evidence, node) => {
+            !is_undecided && node.healthy_for >= hold_down(node, timing).min(RECENT)
+        }
         _ if !is_awaited => !is_undecided && node.healthy_for >= hold_down(node, timing),
         None | Some(Fault::Silent | Fault::Crashed) => true,
         Some(_) => node.in_role_for >= damping(node, timing).min(RETRY_AFTER),

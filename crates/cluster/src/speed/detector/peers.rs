@@ -9,7 +9,7 @@ use ids::NodeId;
 
 use super::evidence::{Evidence, NodeEvidence};
 use super::sides::Turn;
-use crate::health::{Fault, PeerPath, Role};
+use crate::health::{Answers, Fault, PeerPath, Role};
 use crate::timing::{RECENT, Timing};
 
 pub(super) struct Finding {
@@ -45,7 +45,7 @@ fn compare_in(
 ) -> Option<Finding> {
     let node = &evidence.nodes[&id];
     let (path, lasted) = node.paths[ip];
-    let fault = fault(path)?;
+    let mut fault = fault(path)?;
     let better = evidence.in_service().filter(|&(other_id, other)| {
         // Any peer can raise a suspicion, which must not keep packets where they are known to be lost.
         let is_no_worse = |ip: usize| proven_role(other, ip) <= proven_role(node, ip);
@@ -70,9 +70,12 @@ fn compare_in(
     };
     // A peer that is not heard has no time to lose, whatever other peers have accused.
     let wait = match evidence.is_most(sharing.count()) && fault != Fault::Unheard {
-        // The sessions that still work would all crowd onto a few nodes.
+        // The sessions that still work would all crowd onto a few nodes. With only the doors there,
+        // those can hear and send for the others.
         true if fault.role() == Role::NoSessions && node.paths.iter().any(is_useful) => {
-            return None;
+            let has_sessions = evidence.answers(ip) != Answers::NotAsked;
+            fault = (evidence.has_doors && has_sessions).then_some(Fault::NoIngress)?;
+            RECENT
         }
         // The ports of a switch that has rebooted do not all come up at once.
         true => RECENT,
@@ -82,6 +85,21 @@ fn compare_in(
     };
     let overdue = lasted.checked_sub(wait);
     Some(Finding { fault, overdue })
+}
+
+/// Whether a node that is out of service has a path to the peers of some sessions, which those in service have not.
+pub(super) fn is_only_hope(evidence: &Evidence, node: &NodeEvidence) -> bool {
+    (0..node.paths.len()).any(|ip| {
+        let mut serving = evidence.in_service().map(|(_, it)| it);
+        node.paths[ip].0 == PeerPath::Up
+            && match evidence.answers(ip) {
+                Answers::NotAsked => false,
+                Answers::None => true,
+                Answers::Awaited | Answers::Some => {
+                    serving.all(|it| proven_role(it, ip) != Role::Full)
+                }
+            }
+    })
 }
 
 fn fault(path: PeerPath) -> Option<Fault> {

@@ -14,7 +14,10 @@ use ids::NodeId;
 use super::evidence::{Evidence, NodeEvidence};
 use super::peers;
 use crate::health::{Answers, Fault, PeerPath, Role};
-use crate::timing::{RECENT, RETRY_AFTER, Timing};
+use crate::timing::{GIVE_UP_AFTER, RECENT, RETRY_AFTER, Timing};
+
+/// Peers that no side has heard in so long are dead. Without a hold time they would be sought for ever.
+const DEAD_AFTER: Duration = Duration::from_secs(30);
 
 /// The nodes of each side.
 type Sides = Vec<BTreeSet<NodeId>>;
@@ -39,7 +42,7 @@ pub(super) fn turn(evidence: &Evidence, timing: Timing) -> Option<Turn> {
 
 /// Whether the next side may soon get its turn.
 pub(super) fn is_in_question(evidence: &Evidence) -> bool {
-    (0..2).any(|ip| are_all_silent(evidence, ip) && !sides(evidence, ip).is_empty())
+    (0..2).any(|ip| are_sought(evidence, ip) && !sides(evidence, ip).is_empty())
 }
 
 /// None, or at least two.
@@ -76,14 +79,17 @@ fn choose(
         true => has_rested(evidence, RECENT),
         false => {
             has_rested(evidence, RETRY_AFTER) && !expects_remedy(evidence, timing)
-                || evidence.unanswered_for[ip] >= RECENT
+                || evidence.unanswered_for[ip] >= RECENT + RETRY_AFTER
         }
     };
-    if has_had_time && may_move_on(evidence, next, ip, timing) {
+    // A cut that the peers have long been answering across, as between isolated ports, is not what silenced them.
+    let lately = evidence.unanswered_for[ip] + GIVE_UP_AFTER;
+    let may_be_cause = has_begun || evidence.in_service().any(|(_, it)| it.placed_for < lately);
+    if has_had_time && may_be_cause && may_move_on(evidence, next, ip, timing) {
         return Some(next.clone());
     }
     // With no session left, nothing speaks against the probes any more.
-    let is_moot = evidence.unanswered_for[ip] >= RECENT && !are_all_silent(evidence, ip);
+    let is_moot = evidence.unanswered_for[ip] >= RECENT && !are_sought(evidence, ip);
     if !has_begun || has_had_time && is_moot {
         return None;
     }
@@ -123,16 +129,18 @@ fn may_move_on(evidence: &Evidence, next: &BTreeSet<NodeId>, ip: usize, timing: 
         // One that reaches all others is a way round.
         None => node.paths[ip].0 != PeerPath::Up,
     };
-    let spares_other_version = evidence.unanswered_for[1 - ip] > Duration::ZERO
+    let spares_other_version = evidence.answers(1 - ip) <= Answers::None
         || (next.iter()).any(|id| evidence.nodes[id].paths[1 - ip].0 == PeerPath::Up);
-    are_all_silent(evidence, ip)
+    are_sought(evidence, ip)
+        && evidence.answers(ip) == Answers::None
         && evidence.unanswered_for[ip] >= timing.hello() + timing.dead_after()
         && evidence.quorum_silence < timing.hello()
         && evidence.in_service().all(is_beside_cut)
         && spares_other_version
 }
 
-fn are_all_silent(evidence: &Evidence, ip: usize) -> bool {
-    let answers = evidence.in_service().map(|(_, it)| it.answers[ip]);
-    answers.max() == Some(Answers::None)
+/// Whether there are peers, of which none answers, and not for so long that they must be dead.
+fn are_sought(evidence: &Evidence, ip: usize) -> bool {
+    matches!(evidence.answers(ip), Answers::None | Answers::Awaited)
+        && evidence.unanswered_for[ip] < DEAD_AFTER
 }

@@ -9,6 +9,7 @@
 use std::net::IpAddr;
 use std::time::{Duration, Instant};
 
+use cluster::Answers;
 use wire::Mac;
 
 use crate::clock::{DETOUR_TIME, IN_FLIGHT};
@@ -114,10 +115,15 @@ impl Detour {
         }
     }
 
-    /// Whether the peer answers nothing. An idle session has no bytes to stall, but TCP calls for
+    /// Whether the peer answers. An idle session has no bytes to stall, but TCP calls for
     /// its peer after every outage and every move.
-    pub(super) fn is_unanswered(&self, now: Instant) -> bool {
-        self.is_silent() || self.called_at.is_some_and(|at| now >= at + MISSING_AFTER)
+    pub(super) fn answers(&self, now: Instant) -> Answers {
+        match self.called_at {
+            _ if self.is_silent() => Answers::None,
+            Some(at) if now >= at + MISSING_AFTER => Answers::None,
+            Some(_) => Answers::Awaited,
+            None => Answers::Some,
+        }
     }
 
     fn is_silent(&self) -> bool {
@@ -208,11 +214,12 @@ mod tests {
     fn an_idle_peer_is_unanswered_a_second_after_it_was_called_for() {
         let (mut detour, start) = (Detour::default(), Instant::now());
         let at = |millis| start + Duration::from_millis(millis);
-        assert!(!detour.is_unanswered(at(5000)));
+        assert_eq!(detour.answers(at(5000)), Answers::Some);
         [5000, 5900].into_iter().for_each(|it| detour.end(at(it)));
-        assert!(!detour.is_unanswered(at(5999)) && detour.is_unanswered(at(6000)));
+        assert_eq!(detour.answers(at(5999)), Answers::Awaited);
+        assert_eq!(detour.answers(at(6000)), Answers::None);
         detour.hear([Mac([2; 6]); 2], None, at(6000));
-        assert!(!detour.is_unanswered(at(60_000)));
+        assert_eq!(detour.answers(at(60_000)), Answers::Some);
     }
 
     /// Its data was lost from the start, so it is resent after 4, 8 and 16 s.

@@ -20,7 +20,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::net::IpAddr;
 use std::time::Instant;
 
-use cluster::{NodeId, PeerPath, Side, Tenure};
+use cluster::{Fault, NodeId, PeerPath, Side, Tenure};
 use config::Mode;
 use serde::{Deserialize, Serialize};
 use wire::Mac;
@@ -487,13 +487,14 @@ impl Prober {
     fn review_side(&mut self, ip: usize, me: NodeId) {
         let both = |it: &Other| [it.ways[direct(ip)].state, it.findings.states[direct(ip)]];
         let states = || self.others.values().flat_map(both);
-        let mut near = (self.others.iter()).filter(|(_, it)| both(it) == [State::Working; 2]);
+        let near = (self.others.iter()).filter(|(_, it)| both(it) == [State::Working; 2]);
         if self.fabric.is_some() || !states().any(State::is_broken) {
             self.sides[ip] = None;
         } else if states().all(|it| it != State::Doubtful) {
             self.sides[ip] = Some(Side {
-                first: near.clone().map(|(&id, _)| id).fold(me, NodeId::min),
-                passes_router: near.any(|(_, it)| it.ways[routed(ip)].state == State::Working),
+                first: near.map(|(&id, _)| id).fold(me, NodeId::min),
+                passes_router: (self.others.values())
+                    .any(|it| it.ways[routed(ip)].state == State::Working),
             });
         }
     }
@@ -539,9 +540,17 @@ impl Prober {
     }
 
     /// The nodes that do not get what this one forwards to them across the segment.
-    pub(crate) fn unreachable(&self) -> Vec<NodeId> {
+    /// One that has lost a gateway is not probed in that version, but may have kept its sessions.
+    pub(crate) fn unreachable(&self, view: &View, reach: [Reach; 2]) -> Vec<NodeId> {
+        let is_unprobed = |id, it: &Other| {
+            view.map.nodes[id].fault == Some(Fault::NoIngress)
+                && (0..2).any(|ip| reach[ip] != Reach::Nothing && !it.is_probing[ip])
+        };
         let is_broken = |it: &Other| (0..2).any(|ip| it.findings.states[direct(ip)].is_broken());
-        let others = self.others.iter().filter(|(_, it)| is_broken(it));
+        let others = self
+            .others
+            .iter()
+            .filter(|(id, it)| is_broken(it) || is_unprobed(*id, it));
         others.map(|(&id, _)| id).collect()
     }
 

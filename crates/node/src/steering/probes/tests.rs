@@ -149,9 +149,21 @@ fn a_door_goes_round_a_node_that_it_alone_cannot_reach() {
     let mut bench = Bench::new(7);
     bench.run(60, NOTHING);
     bench.run(35, |from, to, _| (from, to) == (0, 3));
-    assert_eq!(bench.nodes[0].0.unreachable(), [NodeId(3)]);
+    let (prober, view) = &bench.nodes[0];
+    assert_eq!(prober.unreachable(view, bench.reach[0]), [NodeId(3)]);
     let (prober, view) = &bench.nodes[3];
     assert_eq!(prober.broken_ways(view, bench.now).len(), 1);
+}
+
+#[test]
+fn a_door_goes_round_a_node_that_has_lost_its_gateway_and_kept_its_sessions() {
+    let mut bench = Bench::new(3);
+    bench.reach[1] = [Reach::Nothing; 2];
+    bench.run(60, NOTHING);
+    let (prober, view) = &mut bench.nodes[0];
+    let nodes = &mut Arc::make_mut(&mut view.map).nodes;
+    (nodes.values_mut().skip(1)).for_each(|it| it.fault = Some(Fault::NoIngress));
+    assert_eq!(prober.unreachable(view, bench.reach[0]), [NodeId(1)]);
 }
 
 #[test]
