@@ -23,14 +23,18 @@ It was still so after 22 s. 5 of 5 runs. Controls: with one deaf port, n1 is nam
 Behind one trunk that loses IPv4 and passes ARP, two nodes outvoted the sound one all the same. No probe shows which side has the router. With two or four nodes nobody was blamed, and the door stayed on the wrong side.
 
 **The fix.** The probes' choice is a guess, and the peers check it (`detector/sides.rs`). Each node reports its side of a cut, and whether any of its peers answers. While none does anywhere, and the router brings no probe,
-the side that has waited longest gets all doors and sessions, for 2 s at least. It keeps them while any peer answers, until the cut is mended or no session is left. A cut that they have answered across for 10 s, as between isolated ports, is not blamed for a later silence. TCP already calls for every peer when a way breaks, so long hold times delay nothing.
+the side that has waited longest gets all doors and sessions, for 2 s at least. It keeps them while any peer answers, until the cut is mended or no session is left. Only a silence that begins within 2 s of the cut is laid to it. TCP already calls for every peer when a way breaks, so long hold times delay nothing.
 
 **The test.** `sides_of_a_cut` in the detector's table, `nodes_that_exchange_probes_name_the_same_side`, and the case `filtered_trunk_blames_sound_node`. That now also repairs the fault, and has variants with two to five nodes, ECMP doors, mixed hold times and restarts. `isolated_ports_keep_their_work` is the opposite case.
 
 **The cost.** Two more fields in a heartbeat's answer, and one more fault, in version 9 of the protocol. The peers hear nothing for 2 to 5 s, so a hold time of 3 s does not outlast this fault.
 If all peers die while a node's port is faulty and no probe passes the router, their sessions go to and fro every 2 s until they have timed out, for 30 s at most.
 
-**What is left.** As long as some peer answers, no side is tried. So sessions still end
+**Wrong guesses.** The first fix took any frame for an answer, and laid any silence to a cut however old. A tester showed four regressions at once: a short outage of the router gave all work to a mute node for good
+(`outage_hands_work_to_a_mute_node`), or to one of three isolated ports (`isolated_ports_crowd_one_node`), whose later faults then had no remedy (`side_on_turn_gets_no_remedy`), and a dead IPv4 peer moved IPv6 sessions to the wrong side (`one_silent_peer_moves_the_other_version`).
+
+**What is left.** If an outage of all peers begins within 2 s of a port's fault, or of an election, and the router brings no probe, that port gets a turn. If it loses only large packets, it keeps the work until it is repaired.
+ As long as some peer answers, no side is tried. So sessions still end
 
 - if ECMP doors stand on both sides of a cut between equal halves (`NODES=4 DOORS=1`: 1 of 8, in one run of two), and
 - if most of five or more nodes can receive but not send, in one IP version only, and a session has all its copies among them (`NODES=5 BEYOND=0,1,2,3 MODE=out`: 3 of 8).

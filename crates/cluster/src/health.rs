@@ -146,7 +146,7 @@ pub enum Answers {
     /// There are no sessions.
     #[default]
     NotAsked,
-    /// Each has been called for, and nothing has come.
+    /// Each has been called for, and acknowledges nothing.
     None,
     /// At least one has only just been called for.
     Awaited,

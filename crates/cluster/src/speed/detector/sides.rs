@@ -1,8 +1,9 @@
 //! A segment that is cut in two, while ARP passes or there is no gateway to ask.
 //!
 //! Probes show the cut, but not which side has the peers, so the side that keeps the work is a guess.
-//! The peers check it: while *all* of them are silent, the sides get the work in turn, and the one
-//! that any peer answers keeps it. So a wrong remedy is undone, and no peer can move another's session.
+//! The peers check it: if *all* those of an IP version stop acknowledging as the cut appears, the sides get
+//! the work in turn, and the one that any acknowledges keeps it. So a wrong remedy is undone, while one
+//! that the peers have borne out stands through a later outage.
 //!
 //! The map says whose turn it is, since all other sides are limited for [`Fault::BeyondCut`].
 
@@ -14,7 +15,7 @@ use ids::NodeId;
 use super::evidence::{Evidence, NodeEvidence};
 use super::peers;
 use crate::health::{Answers, Fault, PeerPath, Role};
-use crate::timing::{GIVE_UP_AFTER, RECENT, RETRY_AFTER, Timing};
+use crate::timing::{RECENT, RETRY_AFTER, Timing};
 
 /// Peers that no side has heard in so long are dead. Without a hold time they would be sought for ever.
 const DEAD_AFTER: Duration = Duration::from_secs(30);
@@ -32,6 +33,14 @@ pub(super) fn turn(evidence: &Evidence, timing: Timing) -> Option<Turn> {
     (0..2).find_map(|ip| {
         let sides = sides(evidence, ip);
         let chosen = choose(evidence, &sides, ip, timing)?;
+        // A lost gateway is no guess, and a turn does not outrank it.
+        let has_lost_other = |id| {
+            let node: &NodeEvidence = &evidence.nodes[id];
+            node.sides[1 - ip].is_none() && node.paths[1 - ip].0 == PeerPath::Down
+        };
+        if evidence.answers(1 - ip) != Answers::NotAsked && chosen.iter().all(has_lost_other) {
+            return None;
+        }
         let others = sides.into_iter().flatten().collect::<BTreeSet<_>>();
         Some(Turn {
             others: &others - &chosen,
@@ -82,9 +91,12 @@ fn choose(
                 || evidence.unanswered_for[ip] >= RECENT + RETRY_AFTER
         }
     };
-    // A cut that the peers have long been answering across, as between isolated ports, is not what silenced them.
-    let lately = evidence.unanswered_for[ip] + GIVE_UP_AFTER;
-    let may_be_cause = has_begun || evidence.in_service().any(|(_, it)| it.placed_for < lately);
+    // A cut that the peers have gone on answering across is not what silenced them.
+    let lately = evidence.unanswered_for[ip] + RECENT;
+    let may_be_cause = has_begun
+        || evidence
+            .in_service()
+            .any(|(_, it)| it.sides[ip].is_some() && it.on_side_for[ip] < lately);
     if has_had_time && may_be_cause && may_move_on(evidence, next, ip, timing) {
         return Some(next.clone());
     }
@@ -129,8 +141,10 @@ fn may_move_on(evidence: &Evidence, next: &BTreeSet<NodeId>, ip: usize, timing: 
         // One that reaches all others is a way round.
         None => node.paths[ip].0 != PeerPath::Up,
     };
+    // Where that is cut too, its paths are as much a guess.
     let spares_other_version = evidence.answers(1 - ip) <= Answers::None
-        || (next.iter()).any(|id| evidence.nodes[id].paths[1 - ip].0 == PeerPath::Up);
+        || sides(evidence, 1 - ip).is_empty()
+            && (next.iter()).any(|id| evidence.nodes[id].paths[1 - ip].0 == PeerPath::Up);
     are_sought(evidence, ip)
         && evidence.answers(ip) == Answers::None
         && evidence.unanswered_for[ip] >= timing.hello() + timing.dead_after()

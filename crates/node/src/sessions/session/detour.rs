@@ -119,9 +119,11 @@ impl Detour {
     /// its peer after every outage and every move.
     pub(super) fn answers(&self, now: Instant) -> Answers {
         match self.called_at {
-            _ if self.is_silent() => Answers::None,
+            // Its frames may come though it hears nothing of us.
+            _ if self.stalls >= SILENT_AFTER => Answers::None,
             Some(at) if now >= at + MISSING_AFTER => Answers::None,
             Some(_) => Answers::Awaited,
+            None if self.stalls > 0 => Answers::Awaited,
             None => Answers::Some,
         }
     }
@@ -220,6 +222,9 @@ mod tests {
         assert_eq!(detour.answers(at(6000)), Answers::None);
         detour.hear([Mac([2; 6]); 2], None, at(6000));
         assert_eq!(detour.answers(at(60_000)), Answers::Some);
+        detour.review(SILENT_AFTER, at(61_000));
+        detour.hear([Mac([2; 6]); 2], None, at(61_000));
+        assert_eq!(detour.answers(at(61_000)), Answers::None);
     }
 
     /// Its data was lost from the start, so it is resent after 4, 8 and 16 s.
