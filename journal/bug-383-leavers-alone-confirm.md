@@ -11,3 +11,6 @@
 **The test** is `the_disks_of_nodes_that_leave_confirm_no_change`, and the case `leavers_alone_confirm`.
 
 **The cost.** A removal is refused while half of the disks that stay are full.
+
+**Wrong guesses.** That both majorities would be seen at one moment. Leavers could be gone before the last that stays had saved, and the removal was then reported as unsaved. The simulator found that.
+Each node that has saved now stays counted (`but_they_still_count_if_they_are_gone_before_the_others_have_saved`, which fails without that).

@@ -4,7 +4,7 @@
 //! everything unsettled is sent again to each new leader, on each new connection, and after a long
 //! wait. Applying the log ignores what comes twice.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -79,8 +79,21 @@ impl PendingSubmission {
 enum Stage {
     Unsent,
     Sent,
-    /// In force, and waiting for the disks of a majority of each of these sets.
-    Saving(Stamp, [Vec<NodeId>; 2]),
+    /// In force, and waiting for the disks of a majority of each of these sets. Those that have saved
+    /// it are noted, as a removed node may be gone before the others have.
+    Saving(Stamp, [Vec<NodeId>; 2], BTreeSet<NodeId>),
+}
+
+impl Stage {
+    fn is_saved(&mut self, local: &Local) -> bool {
+        let Stage::Saving(stamp, savers, saved) = self else {
+            return false;
+        };
+        let all = savers.iter().flatten();
+        saved.extend(all.filter(|&&it| local.has_saved(it, *stamp)));
+        (savers.iter())
+            .all(|set| set.iter().filter(|it| saved.contains(it)).count() * 2 > set.len())
+    }
 }
 
 fn take_unsent<T: Copy>(requests: &mut BTreeMap<T, bool>) -> Vec<T> {
@@ -221,7 +234,7 @@ impl Requests {
                 | Change::Release(_)
         );
         if result.is_ok() && saves {
-            first.stage = Stage::Saving(stamp, savers);
+            first.stage = Stage::Saving(stamp, savers, BTreeSet::new());
         } else {
             self.submissions.pop_front();
             local.output.push_back(Output::Done { ticket, result });
@@ -234,15 +247,11 @@ impl Requests {
 
     /// Answers the submissions that are confirmed, or have waited too long.
     pub(crate) fn conclude_submissions(&mut self, local: &mut Local) {
-        while let Some(first) = self.submissions.front() {
-            let result = match &first.stage {
-                Stage::Saving(stamp, savers)
-                    if savers.iter().all(|it| local.majority_saved(it, *stamp)) =>
-                {
-                    Ok(())
-                }
-                _ if local.now() >= first.expires => Err(first.failure()),
-                _ => return,
+        while let Some(first) = self.submissions.front_mut() {
+            let result = match first.stage.is_saved(local) {
+                true => Ok(()),
+                false if local.now() >= first.expires => Err(first.failure()),
+                false => return,
             };
             local.output.push_back(Output::Done {
                 ticket: first.submission.ticket,

@@ -213,6 +213,26 @@ fn the_disks_of_nodes_that_leave_confirm_no_change() {
 }
 
 #[test]
+fn but_they_still_count_if_they_are_gone_before_the_others_have_saved() {
+    for seed in 0..20 {
+        let mut world = World::new(5, seed);
+        (0..5).for_each(|node| world.start(node));
+        world.settle();
+        world.run(ms(300));
+        world.machines[1].disk_full = true;
+        let change = Change::Configure {
+            settings: settings(0..2, "two"),
+            replaces_version: world.map(0).settings_version,
+        };
+        let ticket = world.submit(0, change);
+        world.run(ms(1500));
+        world.machines[1].disk_full = false;
+        world.run(ms(6000));
+        assert_eq!(world.process(0).done[&ticket], Ok(()), "seed {seed}");
+    }
+}
+
+#[test]
 fn a_bad_disk_whose_file_names_only_former_nodes_keeps_no_cluster_down() {
     for all_restart in [true, false] {
         let mut world = cluster_of(3, 5);
