@@ -16,7 +16,7 @@ A third needed no change of rules. A route was hidden and unproven in one part, 
 **The test.** `end_of_rib_follows_every_route_that_the_present_rules_allow`, and `export/tests/markers.rs`. At a marker, the judge again allows only the present rules. It still lets a route be as old as the first part of
 its closing pass, which [bug 340](bug-340-bursts-make-closing-pass-long.md) needs: the cursor's last ordinary pass may have left that route out.
 
-**The cost.** A client in such a pass is sent nothing while the rules are compared, which is one look at the table and the history. The history is kept for it meanwhile, within its budget. A change can put its marker off by one more
+**The cost.** A client in such a pass is sent nothing while the rules are compared, which is one look at the table and the history for its update group ([bug 414](bug-414-reviews-freeze-slow-clients.md)). The history is kept for it meanwhile, within its budget. A change can put its marker off by one more
 closing pass, and so can a takeover while routes are awaited. The cursor has three more fields (protocol 9).
 
 **The limit.** No client that is slower than the changes can hold every route in its present shape, and none of them may keep its marker away (341). So after eight changes that have each put one marker off, it awaits only paths

@@ -20,7 +20,7 @@ use super::{
     plan::Span,
     position::Position,
     resources::Resources,
-    review::{Awaited, Review},
+    review::{Awaited, Reviews},
     sent_early::SentEarly,
     table_cursor::TableCursor,
     update_group::UpdateGroup,
@@ -47,7 +47,8 @@ pub enum Pulled {
 pub(super) struct TableNotes<F: TableFormat> {
     pub(super) deferred: Deferred<F>,
     pub(super) sent_early: SentEarly<F>,
-    pub(super) review: Option<Review<F>>,
+    /// The newer update group of the review that it is waiting for.
+    pub(super) reviewed_for: Option<u64>,
     /// The routes that a marker waits for, as reviews have found.
     pub(super) awaited: Awaited<F>,
     /// This table has served the cursor, and would have refused it in a gap.
@@ -148,6 +149,7 @@ pub(super) struct TableExporter<F: TableFormat> {
     pub(super) groups: BTreeMap<u64, GroupState>,
     pub(super) cache: Cache<F>,
     pub(super) overdue: Overdue<F>,
+    pub(super) reviews: Reviews<F>,
 }
 
 impl<F: TableFormat> TableExporter<F> {
@@ -161,12 +163,14 @@ impl<F: TableFormat> TableExporter<F> {
             groups,
             cache,
             overdue,
+            reviews,
         } = self;
         Turn {
             table,
             groups,
             cache,
             overdue,
+            reviews,
             resources,
         }
     }
@@ -174,6 +178,10 @@ impl<F: TableFormat> TableExporter<F> {
     /// Drops what none of these cursors will ask for.
     pub(super) fn trim(&mut self, cursors: &[&TableCursor<F>]) {
         self.cache.trim(cursors);
+        let is_in_parts = |it: &TableCursor<F>| it.reviewed_from().is_some();
+        self.reviews.retain(|&[former, _], _| {
+            (cursors.iter()).any(|it| is_in_parts(it) && it.closing.rules == Some(former))
+        });
         self.groups.retain(|&fingerprint, state| {
             let mut needed = cursors.iter().flat_map(|cursor| cursor.needed_groups());
             let is_used = needed.any(|it| it == fingerprint);
@@ -192,6 +200,7 @@ pub(super) struct Turn<'a, F: TableFormat> {
     pub(super) groups: &'a mut BTreeMap<u64, GroupState>,
     pub(super) cache: &'a mut Cache<F>,
     overdue: &'a mut Overdue<F>,
+    pub(super) reviews: &'a mut Reviews<F>,
     pub(super) resources: &'a mut Resources,
 }
 
@@ -260,13 +269,13 @@ impl<F: TableFormat> Turn<'_, F> {
             moved.closing.call_off_marker();
         }
         if moved.needs_review(request.group) {
-            let pulled = self.review((request.group, request.peer), &mut moved, notes);
+            let pulled = self.review(request.group, &mut moved, notes);
             if pulled == Pulled::Slices {
                 *cursor = Some(Arc::new(moved));
             }
             return pulled;
         }
-        notes.review = None;
+        notes.reviewed_for = None;
         let goes_on_in_common = self.leave_rules(&mut moved, group);
         if moved
             .oldest_needed()

@@ -53,6 +53,11 @@ impl<P: Copy> History<P> {
         self.floor <= index
     }
 
+    /// It has every change after this index.
+    pub(crate) fn floor(&self) -> LogIndex {
+        self.floor
+    }
+
     /// How many changes there have ever been.
     pub(crate) fn total(&self) -> usize {
         self.kept.end

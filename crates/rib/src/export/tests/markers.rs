@@ -191,3 +191,30 @@ fn more_hidden_routes_than_a_session_can_defer_keep_no_marker_away() {
         }
     }
 }
+
+#[test]
+fn peers_of_one_group_wait_no_longer_for_a_review_than_one_does() {
+    let [one, many] = [1, 20].map(|count| {
+        let mut run = Run::new(Rule::Sieve, by_shard()[..40].to_vec(), 0);
+        run.enter_closing_pass();
+        run.peer.set_rule(Rule::All);
+        let (groups, node) = (&run.peer.groups, &mut run.node);
+        let mut all =
+            Vec::from_iter((0..count).map(|_| (run.peer.cursor.clone(), Notes::default())));
+        let is_reviewed = |(cursor, _): &(crate::Cursor, _)| {
+            let (cursor, group) = (cursor.tables.of::<Ipv4>(), groups.of::<Ipv4>());
+            cursor.as_ref().unwrap().closing.rules == group.map(|it| it.fingerprint())
+        };
+        let is_over = |_: &u32| {
+            for (cursor, notes) in &mut all {
+                let (peer, pace, out) = (world::address(0), crate::Pace::AT_ONCE, &mut Vec::new());
+                (node.exporter).pull(&node.table, groups, peer, (cursor, notes), pace, out);
+            }
+            node.exporter.work(&node.table);
+            all.retain(|it| !is_reviewed(it));
+            all.is_empty()
+        };
+        (0..1000).find(is_over).unwrap()
+    });
+    assert!(many <= one + 1, "{many} slices, and {one} for one peer");
+}
