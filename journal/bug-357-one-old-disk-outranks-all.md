@@ -20,8 +20,8 @@ The liar of `removed_node_holds_nobody` says the new fields of a standing too.
 
 **The cost.** `Hello`, `Standing` and `Challenge` have more fields. The disk's format is the same. If new machines have founded without a lone survivor, and then the power fails, the survivor's record is now kept and shown, where it might have won by its stamp.
 
-**What is left.** Where one disk stands against one, nothing tells which is foreign, and the stamp decides. That is so in a cluster of two, and if a spare from a cluster of two hears only its partner's namesake for 2 s. So it is after `cluster recover`,
-if fewer than half of the listed disks are left. The loser is kept and shown. A cluster of two stays down if one disk has a higher stamp and a longer list, as it may be all that runs of that larger cluster. Disks that all lack a lineage are ranked as before.
+**What is left.** Where one disk stands against one, nothing tells which is foreign, and the stamp decides. That is so in a cluster of two, or with two survivors.
+Bugs [412](bug-412-sound-node-learns-a-strangers-record.md) and [413](bug-413-one-disk-still-outranks-several.md) have what else is left. The loser is kept and shown. A cluster of two stays down if one disk has a higher stamp and a longer list, as it may be all that runs of that larger cluster. Disks that all lack a lineage are ranked as before.
 
 **Wrong guesses.** We made a generation's number at least the time of day. But the disk of a spare that had been tried later then outranked a long-running cluster, so no order of stamps is right for both.
 At first a node could learn the record of a foreign cluster of two before it had heard anybody else, which the model found. And a spare that took the members for guests was linked but deaf, and kept them down.

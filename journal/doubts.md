@@ -303,7 +303,6 @@ These have no test yet, and were only read:
 
 - Racks on trial count as sound for a drain, and `undrain` and `node add` are not judged by the forecast (256). A hung copy's two minutes begin again with each leader (331).
 - If all `on_link` peers are dead during a fault, a faulty node can keep its work (282). Nobody but its author has tried `steering/near.rs`.
-- A foreign disk with a high stamp may make a member start afresh that has had no leader for a second, before the disks are counted (357).
 
 Seen once, and not explained:
 

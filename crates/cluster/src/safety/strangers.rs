@@ -39,6 +39,8 @@ pub(crate) struct Own {
     pub(crate) refused: Option<Stamp>,
     /// The last anchor that a [guest](super::admission) has named. A guest is answered, but not believed.
     pub(crate) asked: Option<Anchor>,
+    /// Since its last save it has been given a file with other nodes than the record's, as a spare is.
+    pub(crate) has_other_file: bool,
 }
 
 /// What a node without a leader tells the others.
@@ -61,7 +63,7 @@ impl Backing {
         let is_heard = |&node: &_| {
             node == survey.node
                 || survey.neighbours.present(node, now).is_some()
-                || survey.refusals.is_running(node, now)
+                || survey.refusals.is_fresh(node, now)
         };
         let heard = listed.node_ids().filter(is_heard).count();
         let is_enough = survey.is_recovering || heard >= founders_needed(listed.nodes.len());
@@ -94,7 +96,12 @@ pub(crate) fn anchor(survey: &Survey) -> Option<Anchor> {
     let mut ends = Vec::from_iter(ends.filter_map(|it| Some((lineage.depth(it)?, it))));
     ends.sort_by_key(|&(depth, _)| std::cmp::Reverse(depth));
     let listed = settings.nodes.len();
-    let &(depth, point) = ends.get(listed.div_ceil(2).max(2) - 1)?;
+    // No founding misses both of two disks of five. But an anchor on a majority refutes more, so that is waited for.
+    let half = match survey.is_recovering {
+        true => listed / 2,
+        false => listed.div_ceil(2),
+    };
+    let &(depth, point) = ends.get(half.max(2) - 1)?;
     Some(Anchor {
         point,
         is_on_majority: ends.get(listed / 2).is_some_and(|it| it.0 == depth),
@@ -111,9 +118,10 @@ pub(crate) enum Verdict {
 }
 
 /// Judges the record that this node would found on. A cluster of two has no third disk to wait for, so it
-/// does not wait for a node that has a longer list but hears nobody else.
+/// does not wait for a node that has a longer list but hears nobody else. A spare, which has been given that list as its file, does.
 pub(crate) fn judge_known(survey: &Survey) -> Verdict {
-    judge(survey, survey.known, survey.known.settings.nodes.len() == 2)
+    let is_pair = survey.known.settings.nodes.len() == 2 && !survey.own.has_other_file;
+    judge(survey, survey.known, is_pair)
 }
 
 fn judge(survey: &Survey, record: &Record, is_pair: bool) -> Verdict {

@@ -180,3 +180,57 @@ fn a_spare_captures_no_node_that_restarts_beside_the_cluster() {
         assert!(world.status(3).has_majority);
     }
 }
+
+#[test]
+fn nor_does_it_end_the_generation_of_members_that_miss_their_leader() {
+    let mut world = cluster(&[0, 1, 2, 3, 4], &[0, 1, 2, 3, 4], (1, "confirmed"), 1);
+    (0..4).for_each(|node| world.start(node));
+    world.settle();
+    let mut bench = cluster(&[4, 5, 3], &[4, 5, 3], (1, "foreign"), 99);
+    for _ in 0..4 {
+        (3..6).for_each(|node| bench.start(node));
+        bench.settle();
+    }
+    world.machines[4].disk = bench.machines[4].disk.take();
+    world.start(4);
+    world.run(ms(3000));
+    let said = crate::said::during(|| {
+        for is_paused in [true, false] {
+            (0..2).for_each(|node| world.process(node).paused = is_paused);
+            world.run(ms(3000));
+        }
+    });
+    assert!(!said.contains("afresh"), "{said}");
+}
+
+#[test]
+fn a_spare_from_a_pair_founds_nothing_with_its_partners_namesake() {
+    let mut world = cluster(&[0, 1, 2], &[0, 1, 2], (1, "confirmed"), 1);
+    world.machines[0].disk = foreign_disk(&[0, 1], &[0, 1], 9);
+    boot(&mut world, &[0, 1, 2], 9000, 0);
+}
+
+#[test]
+fn two_survivors_outnumber_a_foreign_one() {
+    let list = [0, 1, 2, 3, 4];
+    let mut world = cluster(&list, &list, (1, "confirmed"), 1);
+    world.machines[2].disk = foreign_disk(&list, &list, 9);
+    (0..3).for_each(|node| world.start(node));
+    world.run(ms(5000));
+    let (now, gone) = (world.now, || [3, 4].map(id).into());
+    world.process(0).member.abandon(gone(), now).unwrap();
+    (1..3).for_each(|node| world.process(node).member.make_way(gone(), now).unwrap());
+    world.settle();
+    assert_eq!(world.map(0).settings.text, "confirmed");
+}
+
+#[test]
+fn a_node_that_refuses_for_its_release_has_not_been_counted() {
+    let mut world = cluster(&[0, 1, 2], &[0, 1, 2], (1, "confirmed"), 1);
+    world.machines[2].disk = foreign_disk(&[0, 1, 2], &[0, 1, 2], 9);
+    [0, 2].into_iter().for_each(|node| world.start(node));
+    let now = world.now;
+    (world.process(0).member).handle_standing(id(1), stratus_cluster::Standing::unknown(), now);
+    world.run(ms(2000));
+    assert_eq!(world.status(0).settings.text, "confirmed");
+}

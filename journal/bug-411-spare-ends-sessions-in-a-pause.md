@@ -1,0 +1,15 @@
+# Bug 411: a spare that waited outside made a short pause end every session
+
+**Who found it.** A tester of the fix of bug 357.
+
+**How it showed.** A spare with a bench's disk linked with two members of five, and stayed out. Two others were paused for 3 s. The first two started afresh, and founded the bench's cluster with it.
+
+**The cause.** A member without a leader took any higher stamp for that of a successor.
+
+**The fix.** There is no successor while a generation has a leader. So the stamp of a process that was already heard then shows none, unless it has since joined another generation.
+
+**The test** is `nor_does_it_end_the_generation_of_…`, and the case `spare_ends_sessions_in_a_pause`.
+
+**The cost.** None.
+
+**What is left.** A spare that starts just while the members have no leader is still taken for a successor. This was only read.

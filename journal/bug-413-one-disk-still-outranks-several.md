@@ -1,0 +1,18 @@
+# Bug 413: one foreign disk can still outrank several sound ones
+
+**Who found it.** A tester of the fix of bug 357.
+
+**How it showed.** A bench's configuration came into force (1) when the bench was a pair, and the spare and its partner's namesake booted first; (2) by `cluster recover` with two sound disks of five;
+(3) when the bench ran protocol 6, and three nodes of four returned; (4) when the cluster was upgraded from protocol 6 in that very start.
+
+**The cause.** (1) A pair waited for no third disk. (2) An anchor took three disks of five. (3) A lineage with a gap yields only to a majority. (4) Disks without a lineage have no say.
+
+**The fix** is of the first two. A pair does wait for a partner with a longer list if its own file has been given other nodes since its last save, as a spare's has. In a recovery an anchor takes half of the disks rounded down, which no founding misses.
+
+**The test** is `a_spare_from_a_pair_…`, `two_survivors_outnumber_…`, and the case `one_disk_still_outranks_several`, also with `pair`. With `half` and `upgrade` it is expected to fail.
+
+**The cost.** A cluster of two stays down if one node has a draft with other nodes, and the other a foreign disk with a longer list.
+
+**What is left.** In (3) the two sound disks look just like one that was off during a way back to protocol 6 and one restored from before it, and the third disk then has the only copy of a confirmed change.
+In (4) nothing on the sound disks says which history they have, though their texts could be compared with the stranger's history. In both the loser is kept and shown.
+A spare from a pair that keeps the bench's file too is believed by a partner that hears nobody else, as that may be the true pair.
