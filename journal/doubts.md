@@ -267,7 +267,7 @@ Leads about the commands became bugs 382 and 386 to 391. These did not show on r
 - `undrain` is not judged by the forecast. We undrained a node that got none of the router's packets while a second of three had the same fault, with doors and under `routed`, and one at 88% of the share. No session ended.
   A node with a smaller budget than the others was not tried, nor `node add`, of whose node nothing is known beforehand.
 
-Only read: a follower of `events` that takes nothing while 8,192 more come is not told that it has missed some, nor of a node that falls silent after it has begun.
+Only read: a follower of `events` is not told of a node that falls silent after it has begun.
 A rollback is not refused for a node that would lack a gateway; `diff` says `May end` for any change of gateways. After `cluster recover`, "a majority of the disks" counts only the nodes that were not given up, so it can be two of five.
 
 ## Leads about export

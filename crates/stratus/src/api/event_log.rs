@@ -291,6 +291,16 @@ impl EventLog {
         lasts.into_iter().flatten().max().unwrap_or_default()
     }
 
+    /// Whether events may have been dropped that a reader had not come to.
+    pub(super) fn has_overtaken(&self, position: Position) -> bool {
+        let lists = [
+            (&self.cluster, CLUSTER_EVENTS),
+            (&self.sessions, SESSION_EVENTS),
+        ];
+        (lists.iter())
+            .any(|(list, limit)| list.len() >= *limit && list.keys().next() > Some(&position.until))
+    }
+
     /// The events up to `until` that a reader has not been told, the oldest first, with at most `limit` from
     /// sessions. It moves `position` on. One that should have come before another about the same peer says so.
     pub(super) fn read(&self, position: &mut Position, until: Stamp, limit: usize) -> Vec<Event> {
@@ -474,6 +484,16 @@ mod tests {
         copy(&mut here, &paused);
         assert_eq!(read(&here, stamps[3]), ["0 (told late)", "3"]);
         assert!(read(&here, stamps[3]).is_empty());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_follower_that_the_lists_have_overtaken_can_be_told_so() {
+        let (mut log, mut position) = (EventLog::default(), Position::default());
+        for (count, is_overtaken) in [(SESSION_EVENTS + 1, true), (SESSION_EVENTS - 1, false)] {
+            write(&mut log, vec![Some(peer(1)); count], "flap");
+            assert_eq!(log.has_overtaken(position), is_overtaken);
+            log.read(&mut position, log.newest(), usize::MAX);
+        }
     }
 
     /// The sender has dropped an old error for a newer one, which is in the part that never comes.

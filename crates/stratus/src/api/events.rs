@@ -337,7 +337,18 @@ pub(super) async fn list(
         query.follow.then_some(())?;
         sleep(POLL_INTERVAL).await;
         let until = api.gather_events().await;
-        let events = lock(&api.events).log.read(&mut position, until, usize::MAX);
+        let events = {
+            let log = &lock(&api.events).log;
+            let gap = log.has_overtaken(position).then(|| {
+                let text = "some events are missing here, as they were not read in time";
+                api.event(Instant::now(), None, text.to_owned(), Effect::None)
+                    .1
+            });
+            Vec::from_iter(
+                gap.into_iter()
+                    .chain(log.read(&mut position, until, usize::MAX)),
+            )
+        };
         Some((events, (api, position)))
     });
     let batches = stream::iter([recent]).chain(following);
