@@ -357,3 +357,22 @@ fn a_peer_that_a_change_puts_too_far_away_is_heard_until_it_has_its_cease() {
     assert!(session.replica.phase.is_closing());
     assert_eq!(session.transport.tcp.acked(), session.replica.written);
 }
+
+#[test]
+fn a_reset_from_further_away_than_its_data_takes_no_cease_from_a_peer_that_is_not_configured() {
+    let mut call = Call::new();
+    call.converse(10);
+    let slots = call.worker.slots();
+    slots
+        .sessions_mut()
+        .for_each(|it| it.replica.apply(Record::Ttl(255)));
+    let mut view = slots.view.clone();
+    view.config = Arc::new(Config::parse(&CONFIG.replace("10.0.0.1", "10.0.0.2")).unwrap());
+    slots.view = view;
+    call.move_slot();
+    call.step();
+    call.deliver(call.peer.abort());
+    let had = call.heard_bytes;
+    call.converse(10);
+    assert!(call.heard_bytes >= had + 21);
+}
