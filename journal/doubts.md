@@ -292,7 +292,7 @@ The fixes' own files say what is left of them. These remainders were tried on re
 | An outage that leaves some peers in reach (289); a node that started while a feed was away (293); the wait for a Cease after a takeover (298) | Each showed, and is mended. |
 | A feed that returns after a node has died | It is closed at 91%, which is bug 205. |
 | Forged resets in the replay buffer | It showed, and is part of bug 249. |
-| `PATH_CHARGE_BYTES` | It showed, and is bug 410. |
+| `PATH_CHARGE_BYTES` | It showed as bug 410, and is mended. |
 | A reader without a closing pass for 36 s (291) | Not shown, in one run with twelve readers at six paces. By reading, it takes two ordinary passes within 5 s, one on each side of the stalled client's withdrawals, and then a closing pass of over 36 s. |
 | Our hold timer 10 s after a takeover | Not shown, with 18 churning peers in six takeovers for the fault of bug 281. |
 

@@ -332,6 +332,16 @@ fn charges(
     for (peer, weight) in holders.shards.charges() {
         charges.entry(peer).or_default().placed += weight;
     }
+    let best = BTreeMap::from_iter(
+        holders
+            .table
+            .accounts()
+            .map(|(peer, it)| (peer, it.prefixes)),
+    );
+    for (peer, bytes) in (holders.shards).overcharges(|peer| best.get(&peer).copied().unwrap_or(0))
+    {
+        charges.entry(peer).or_default().overcharged_bytes += bytes;
+    }
     for (&peer, charge) in &mut charges {
         charge.entry = Entry::of(peer, config);
     }

@@ -44,6 +44,17 @@ impl Shards {
         paths.chain(self.store.set_charges())
     }
 
+    /// What each peer is charged for the entries of routes that are there without it. It has the best
+    /// path to `best` routes of all shards. A peer may be named several times.
+    pub fn overcharges(&self, best: impl Fn(IpAddr) -> usize) -> Vec<(IpAddr, usize)> {
+        let (entry_bytes, held) = (PATH_CHARGE_BYTES - size_of::<Candidate<()>>(), self.held());
+        let sources = self.store.sources().filter(|&(_, paths, _)| paths > 0);
+        Vec::from_iter(sources.map(|(it, paths, _)| {
+            let own = best(it.address) * held / crate::SHARDS;
+            (it.address, paths.saturating_sub(own) * entry_bytes)
+        }))
+    }
+
     /// How many paths each session's peer has added or replaced since the last call, if any.
     pub fn take_announced(&mut self) -> Vec<(IpAddr, usize)> {
         Vec::from_iter(self.store.take_announced().filter(|&(_, paths)| paths > 0))

@@ -62,6 +62,7 @@ pub(super) struct Bytes {
     pub(super) placed: usize,
     /// The part of that which is in Adj-RIBs-In.
     pub(super) received: usize,
+    overcharged: usize,
     tombstones: usize,
     joint: usize,
     effects: Effects,
@@ -77,6 +78,7 @@ impl Bytes {
             everywhere,
             placed: charge.ordinary_bytes() - everywhere,
             received,
+            overcharged: charge.overcharged_bytes,
             tombstones: charge.tombstone_bytes,
             joint: charge.joint_bytes,
             effects: charge.effects,
@@ -90,6 +92,7 @@ impl Bytes {
             everywhere: beyond(self.everywhere, start.everywhere),
             placed: beyond(self.placed, start.placed),
             received: 0,
+            overcharged: 0,
             tombstones: self
                 .tombstones
                 .saturating_sub(start.tombstones + start.everywhere),
@@ -237,6 +240,12 @@ impl Baseline {
         };
         let growths = added.into_iter().zip(shares).map(growth).collect();
         (growths, inherited)
+    }
+
+    /// The part of a peer's growth that takes no memory.
+    pub(super) fn overcharged_bytes(&self, peer: IpAddr, census: &Census) -> usize {
+        let start = self.peers.get(&peer).map_or(0, |it| it.overcharged);
+        (census.charges[&peer].overcharged_bytes).saturating_sub(start)
     }
 
     /// One peer's paths can make many decisions of few, each with its own copy of another's. So this

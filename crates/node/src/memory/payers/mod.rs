@@ -61,6 +61,8 @@ pub(super) struct Charge {
     pub(super) placed: Weight,
     /// The part of that which is in Adj-RIBs-In.
     pub(super) received: Weight,
+    /// The part of `placed` that its paths to others' routes do not really take. It moves with those routes.
+    pub(super) overcharged_bytes: usize,
     /// This node has been getting a copy of its slot since the last census.
     pub(super) is_being_copied: bool,
     /// Its `[[peer]]` entry, if it still has one.
@@ -240,7 +242,10 @@ impl Payers {
             it.uncounted_bytes = (it.uncounted_bytes.min(held_bytes + spare_bytes))
                 .max(held_bytes.saturating_sub(grown_bytes));
             let grown_bytes = grown_bytes.min(held_bytes.saturating_sub(it.uncounted_bytes));
-            if grown_bytes <= free_bytes {
+            // This only lets a peer go on. What it has been allowed stays so when its paths become the best.
+            let overcharged_bytes =
+                (self.baselines[0].as_ref()).map_or(0, |it| it.overcharged_bytes(peer, census));
+            if grown_bytes <= free_bytes + overcharged_bytes.min(grown_bytes / 3 * 2) {
                 *last_bytes = grown_bytes;
             }
             it.most_bytes = (it.most_bytes.min(grown_bytes + spare_bytes)).max(*last_bytes);

@@ -19,6 +19,8 @@ struct Node {
     passing_bytes: usize,
     /// What is used and charged to nobody, such as input.
     overhead_bytes: usize,
+    /// What is charged and not used.
+    unused_bytes: usize,
     announced: Vec<(IpAddr, usize)>,
     is_taking_on_work: bool,
     has_given_up_work: bool,
@@ -71,7 +73,7 @@ impl Node {
         let census = Census {
             room_bytes: 100 * MIB,
             pinned_bytes: 0,
-            used_bytes: self.used_bytes() + output_bytes + self.overhead_bytes,
+            used_bytes: self.used_bytes() + output_bytes + self.overhead_bytes - self.unused_bytes,
             output_bytes,
             slow_output_bytes,
             unread: self.unread.clone(),

@@ -175,3 +175,23 @@ fn it_may_come_back_also_if_the_share_was_never_half_full_while_it_was_there() {
     node.add(&[1], 44 * MIB, MIB / 8, false);
     assert_eq!(node.closed, []);
 }
+
+#[test]
+fn a_feed_of_backup_paths_is_closed_by_what_it_really_takes_and_not_when_they_become_the_best() {
+    let load = |steps| {
+        let mut node = Node::default();
+        node.add(&[1], 66 * MIB, MIB, false);
+        for _ in 0..steps {
+            // Half of its charge takes no memory.
+            node.charge(2).overcharged_bytes += MIB / 8;
+            node.unused_bytes += MIB / 8;
+            node.add(&[2], MIB / 4, MIB / 4, false);
+        }
+        node
+    };
+    let mut node = load(8 * 15);
+    node.charge(2).overcharged_bytes = 0;
+    node.review();
+    assert_eq!(node.closed, []);
+    assert_eq!(load(8 * 19).closed, [(2, Excess::Growth)]);
+}
