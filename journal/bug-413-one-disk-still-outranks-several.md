@@ -9,7 +9,7 @@
 
 **The fix** is of the first two. A pair does wait for a partner with a longer list if its own file has been given other nodes since its last save, as a spare's has. In a recovery an anchor takes half of the disks rounded down, which no founding misses.
 
-**The test** is `a_spare_from_a_pair_…`, `two_survivors_outnumber_…`, and the case `one_disk_still_outranks_several`, also with `pair`. With `half` and `upgrade` it is expected to fail.
+**The test** is `a_spare_from_a_pair_…`, `two_survivors_outnumber_…`, and the case `one_disk_still_outranks_several`, also with `pair`. With `half` and `upgrade` it is expected to fail, as is `disks_without_a_lineage_outnumber_…`.
 
 **The cost.** A cluster of two stays down if one node has a draft with other nodes, and the other a foreign disk with a longer list.
 

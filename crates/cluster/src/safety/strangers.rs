@@ -21,12 +21,20 @@ use crate::settings::Stamp;
 pub(crate) struct Anchor {
     point: Point,
     is_on_majority: bool,
+    /// The sum of the listed nodes' ids.
+    list: u64,
+}
+
+fn list_of(record: &Record) -> u64 {
+    let ids = record.settings.node_ids();
+    ids.fold(0, |sum, it| sum.wrapping_add(it.0))
 }
 
 impl Anchor {
-    /// A lineage with a gap may have had the point. But a majority of the disks cannot all be that old.
+    /// A lineage with a gap may have had the point. But a majority of that record's own nodes cannot all be that old.
     pub(crate) fn is_lacked_by(self, record: &Record) -> bool {
-        !record.lineage.has(self.point) && (self.is_on_majority || record.lineage.is_whole())
+        let is_on_its_majority = self.is_on_majority && self.list == list_of(record);
+        !record.lineage.has(self.point) && (is_on_its_majority || record.lineage.is_whole())
     }
 }
 
@@ -104,6 +112,7 @@ pub(crate) fn anchor(survey: &Survey) -> Option<Anchor> {
     let &(depth, point) = ends.get(half.max(2) - 1)?;
     Some(Anchor {
         point,
+        list: list_of(survey.known),
         is_on_majority: ends.get(listed / 2).is_some_and(|it| it.0 == depth),
     })
 }

@@ -310,6 +310,15 @@ fn what_a_node_keeps_is_known_while_it_is_down_and_until_it_is_gone() {
 }
 
 #[test]
+fn nor_is_such_a_node_removed_unawares() {
+    let mut world = cluster_of(5, 5);
+    world.process(4).member.handle_kept(vec!["its file".into()]);
+    world.run(ms(1500));
+    let refusal = world.configure(0, settings(0..4, "four"));
+    assert!(matches!(refusal, Err(Refusal::Unsafe(it)) if it.contains("its file")));
+}
+
+#[test]
 fn a_node_that_has_only_missed_changes_keeps_nothing() {
     let mut world = cluster_of(5, 5);
     world.configure(0, settings(0..5, "one")).unwrap();

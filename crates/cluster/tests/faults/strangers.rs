@@ -114,20 +114,48 @@ fn survivors_with_two_histories_can_still_be_recovered() {
     }
 }
 
+fn drop_lineage(disk: &mut Option<Bytes>) {
+    let saved = disk.take().unwrap();
+    let sealed = |length: usize| {
+        let checksum = xxhash_rust::xxh3::xxh3_64_with_seed(&saved[..length], 4);
+        Bytes::from([&saved[..length], &checksum.to_le_bytes()].concat())
+    };
+    // The shortest that can be read is all that an earlier release writes.
+    let mut all = (0..saved.len()).map(sealed);
+    *disk = all.find(|it| DiskFile::decode(it).is_ok());
+}
+
+#[test]
+fn most_disks_of_an_earlier_list_outnumber_no_member_whose_lineage_has_a_gap() {
+    for first in [&[0, 1][..], &[0, 1, 2]] {
+        let mut world = cluster(first, first, (1, "first"), 1);
+        let images = [0, 1].map(|node| world.machines[node].disk.clone());
+        let first_file = world.file.clone();
+        first.iter().for_each(|&node| world.start(node));
+        world.settle();
+        world.file = settings(0..4, "confirmed");
+        world.configure(0, world.file.clone()).unwrap();
+        (first.len()..4).for_each(|node| world.start(node));
+        world.settle();
+        world.run(ms(500));
+        (0..4).for_each(|node| world.kill(node));
+        drop_lineage(&mut world.machines[2].disk);
+        world.file = first_file;
+        for (node, image) in images.into_iter().enumerate() {
+            world.machines[node].disk = image;
+        }
+        (0..3).for_each(|node| world.start(node));
+        world.run(ms(10_000));
+        assert!(!world.has_lease(0) || world.map(0).settings.text == "confirmed");
+    }
+}
+
 /// A cluster may have shrunk under a release that kept no lineage, and one disk be from before that.
 #[test]
 fn an_older_disk_that_waits_for_a_longer_list_holds_up_no_disks_without_a_lineage() {
     let mut world = cluster(&[0, 1, 2], &[0, 1, 2], (9, "confirmed"), 1);
     for machine in &mut world.machines[1..3] {
-        let saved = machine.disk.take().unwrap();
-        let sealed = |length: usize| {
-            let checksum = xxhash_rust::xxh3::xxh3_64_with_seed(&saved[..length], 4);
-            Bytes::from([&saved[..length], &checksum.to_le_bytes()].concat())
-        };
-        // The shortest that can be read is all that such a release writes.
-        machine.disk = (0..saved.len())
-            .map(sealed)
-            .find(|it| DiskFile::decode(it).is_ok());
+        drop_lineage(&mut machine.disk);
     }
     world.machines[0].disk = foreign_disk(&[0, 1, 2, 3, 4], &[0, 1, 2, 3, 4], 1);
     boot(&mut world, &[0, 1, 2], 0, 0);
@@ -233,4 +261,17 @@ fn a_node_that_refuses_for_its_release_has_not_been_counted() {
     (world.process(0).member).handle_standing(id(1), stratus_cluster::Standing::unknown(), now);
     world.run(ms(2000));
     assert_eq!(world.status(0).settings.text, "confirmed");
+}
+
+/// A known issue: see journal/bug-413-one-disk-still-outranks-several.md.
+#[test]
+#[should_panic = "bug 413"]
+fn disks_without_a_lineage_outnumber_a_foreign_one() {
+    let list = [0, 1, 2];
+    let mut world = cluster(&list, &list, (1, "confirmed"), 1);
+    (0..2).for_each(|node| drop_lineage(&mut world.machines[node].disk));
+    world.machines[2].disk = foreign_disk(&list, &list, 9);
+    list.iter().for_each(|&node| world.start(node));
+    world.settle();
+    assert_eq!(world.map(0).settings.text, "confirmed", "bug 413");
 }
