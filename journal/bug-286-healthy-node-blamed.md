@@ -32,8 +32,10 @@ If all peers die while a node's port is faulty and no probe passes the router, t
 
 **Wrong guesses.** The first fix took any frame for an answer, and laid any silence to a cut however old. A tester showed four regressions at once: a short outage of the router gave all work to a mute node for good
 (`outage_hands_work_to_a_mute_node`), or to one of three isolated ports (`isolated_ports_crowd_one_node`), whose later faults then had no remedy (`side_on_turn_gets_no_remedy`), and a dead IPv4 peer moved IPv6 sessions to the wrong side (`one_silent_peer_moves_the_other_version`).
+The second took a cut for new when the probes had only forgotten it with their gateway (`reboot_hands_work_to_a_faulty_node`), and gave turns to a drained node (`drained_node_gets_the_turn`).
 
-**What is left.** If an outage of all peers begins within 2 s of a port's fault, or of an election, and the router brings no probe, that port gets a turn. If it loses only large packets, it keeps the work until it is repaired.
+**What is left.** If an outage of all peers begins within 2 s of a port's fault, and the router brings no probe, that port gets a turn. If it loses only large packets, it keeps the work until it is repaired.
+A cut that comes within 2 s of an election, or outlasts a restart of the router, is left to the probes' guess.
  As long as some peer answers, no side is tried. So sessions still end
 
 - if ECMP doors stand on both sides of a cut between equal halves (`NODES=4 DOORS=1`: 1 of 8, in one run of two), and

@@ -2,7 +2,7 @@
 """The port of the last node sends no IP, as behind a wrong ACL; ARP passes. Its sessions and doors have moved, and all is well.
 Then the router forwards nothing for 3 s, a third of the hold time, while it still answers ARP. No session may end (P8), and the sound nodes must keep the work.
 
-PORT=mtu: the port loses its large packets instead, in both directions. OUTAGE=2: so many seconds. CONTROL=1: there is no outage.
+PORT=mtu: the port loses its large packets instead, in both directions. OUTAGE=2: so many seconds. WAIT=15: so long after the first fault. CONTROL=1: there is no outage.
 """
 
 from wiring import *
@@ -17,7 +17,7 @@ def check(net):
     net.boot(segment(net, NODES, 'gateways = ["198.18.0.254", "2001:db8::fe"]'), [f"n{n}" for n in range(NODES)])
     peers = [time.sleep(0.4) or net.peer(it, hold=9) for it in FAR[:8]]
     net.sh(None, "nft -f " + net.write("rules", f"table bridge t {{\nchain c {{ type filter hook forward priority 0; {RULES} }}\n}}\n"))
-    time.sleep(5)
+    time.sleep(float(os.environ.get("WAIT", 5)))
     assert not any(it.ended for it in peers) and f"Faulty: {BAD}" in net.ask("show", "cluster")
     began = time.monotonic()
     net.sh("r", f"echo {int(CONTROL)} >/proc/sys/net/ipv4/ip_forward")

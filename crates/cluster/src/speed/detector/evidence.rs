@@ -69,8 +69,8 @@ pub(crate) struct NodeEvidence {
     pub(crate) sides: [Option<Side>; 2],
     pub(crate) answers: [Answers; 2],
     pub(crate) has_door: bool,
-    /// By IP version: since its side last changed.
-    pub(crate) on_side_for: [Duration; 2],
+    /// By IP version: since this leader last knew it to exchange probes with all others, if ever.
+    pub(crate) cut_for: [Option<Duration>; 2],
     /// It has a vote, a whole Loc-RIB, and nearly all of the log.
     pub(crate) is_caught_up: bool,
     /// The same, but for entries that are slow to reach it.

@@ -91,13 +91,10 @@ fn choose(
                 || evidence.unanswered_for[ip] >= RECENT + RETRY_AFTER
         }
     };
-    // A cut that the peers have gone on answering across is not what silenced them.
-    let lately = evidence.unanswered_for[ip] + RECENT;
-    let may_be_cause = has_begun
-        || evidence
-            .in_service()
-            .any(|(_, it)| it.sides[ip].is_some() && it.on_side_for[ip] < lately);
-    if has_had_time && may_be_cause && may_move_on(evidence, next, ip, timing) {
+    if has_had_time
+        && (has_begun || may_be_cause(evidence, ip))
+        && may_move_on(evidence, next, ip, timing)
+    {
         return Some(next.clone());
     }
     // With no session left, nothing speaks against the probes any more.
@@ -134,13 +131,22 @@ fn idle_for(evidence: &Evidence, side: &BTreeSet<NodeId>) -> Option<Duration> {
     times.min().flatten()
 }
 
-fn may_move_on(evidence: &Evidence, next: &BTreeSet<NodeId>, ip: usize, timing: Timing) -> bool {
+/// Whether the cut may be what silenced the peers. Not if they have gone on answering across it.
+fn may_be_cause(evidence: &Evidence, ip: usize) -> bool {
     let is_beside_cut = |(_, node): (_, &NodeEvidence)| match node.sides[ip] {
         // If the router brings probes to a door, it is the peers that are gone.
         Some(side) => !side.passes_router,
         // One that reaches all others is a way round.
         None => node.paths[ip].0 != PeerPath::Up,
     };
+    let lately = evidence.unanswered_for[ip] + RECENT;
+    let is_new = |(_, node): (_, &NodeEvidence)| {
+        node.sides[ip].is_some() && node.cut_for[ip].is_some_and(|it| it < lately)
+    };
+    evidence.in_service().all(is_beside_cut) && evidence.in_service().any(is_new)
+}
+
+fn may_move_on(evidence: &Evidence, next: &BTreeSet<NodeId>, ip: usize, timing: Timing) -> bool {
     // Where that is cut too, its paths are as much a guess.
     let spares_other_version = evidence.answers(1 - ip) <= Answers::None
         || sides(evidence, 1 - ip).is_empty()
@@ -149,7 +155,6 @@ fn may_move_on(evidence: &Evidence, next: &BTreeSet<NodeId>, ip: usize, timing: 
         && evidence.answers(ip) == Answers::None
         && evidence.unanswered_for[ip] >= timing.hello() + timing.dead_after()
         && evidence.quorum_silence < timing.hello()
-        && evidence.in_service().all(is_beside_cut)
         && spares_other_version
 }
 
