@@ -18,27 +18,25 @@ It was still so after 22 s. 5 of 5 runs. Controls: with one deaf port, n1 is nam
 
 **The cost.** Two more flags in `Report` and `Notice`, in version 8 of the protocol.
 
-## When the deaf nodes hear each other
+**What is left.** If the deaf nodes hear each other, as behind one trunk that loses IPv4 and passes ARP, or cannot send either, the sound node is still blamed. No probe shows which side has the router. The case is `filtered_trunk_blames_sound_node`.
 
-Behind one trunk that loses IPv4 and passes ARP, two nodes outvoted the sound one all the same. No probe shows which side has the router. With two or four nodes nobody was blamed, and the door stayed on the wrong side.
+## Trying the sides in turn, and why that was undone
 
-**The fix.** The probes' choice is a guess, and the peers check it (`detector/sides.rs`). Each node reports its side of a cut, and whether any of its peers answers. While none does anywhere, and the router brings no probe,
-the side that has waited longest gets all doors and sessions, for 2 s at least. It keeps them while any peer answers, until the cut is mended or no session is left. Only a silence that begins within 2 s of the cut is laid to it. TCP already calls for every peer when a way breaks, so long hold times delay nothing.
+Each node reported its side of a cut, and whether its peers answer. While all peers of an IP version were silent, the side that had waited longest got all doors and sessions for 2 s, and kept them once any peer answered.
+That mended the case, on two to five nodes, with ECMP doors, mixed hold times and restarts, after 2 to 5 s of silence. It did not help where some peers still answer (`NODES=5 BEYOND=0,1,2,3 MODE=out`).
 
-**The test.** `sides_of_a_cut` in the detector's table, `nodes_that_exchange_probes_name_the_same_side`, and the case `filtered_trunk_blames_sound_node`. That now also repairs the fault, and has variants with two to five nodes, ECMP doors, mixed hold times and restarts. `isolated_ports_keep_their_work` is the opposite case.
+But a node with a bad port is a side too, and an outage of the router silences the peers just as a wrong guess does. A tester showed these, which pass without it, but for one:
 
-**The cost.** Two more fields in a heartbeat's answer, and one more fault, in version 9 of the protocol. The peers hear nothing for 2 to 5 s, so a hold time of 3 s does not outlast this fault.
-If all peers die while a node's port is faulty and no probe passes the router, their sessions go to and fro every 2 s until they have timed out, for 30 s at most.
+| case | what the turns did |
+| --- | --- |
+| `outage_hands_work_to_a_mute_node` | An outage of 3 s gave all work to a node that was known to be mute. It kept it, as it still got the peers' frames, and every session ended. |
+| `isolated_ports_crowd_one_node`, `isolated_ports_keep_their_work` | With isolated ports, all work stayed on one node, or went round for ever. |
+| `side_on_turn_gets_no_remedy` | That node's later faults had no remedy. |
+| `one_silent_peer_moves_the_other_version` | A dead IPv4 peer moved the IPv6 sessions to the wrong side. This case needs the cut to be mended first, so it fails like the open one. |
+| `reboot_hands_work_to_a_faulty_node` | After the router's restart an old cut counted as new, and the mute node kept the work. |
+| `drained_node_gets_the_turn` | Sound nodes were blamed for the sake of a drained one. |
 
-**Wrong guesses.** The first fix took any frame for an answer, and laid any silence to a cut however old. A tester showed four regressions at once: a short outage of the router gave all work to a mute node for good
-(`outage_hands_work_to_a_mute_node`), or to one of three isolated ports (`isolated_ports_crowd_one_node`), whose later faults then had no remedy (`side_on_turn_gets_no_remedy`), and a dead IPv4 peer moved IPv6 sessions to the wrong side (`one_silent_peer_moves_the_other_version`).
-The second took a cut for new when the probes had only forgotten it with their gateway (`reboot_hands_work_to_a_faulty_node`), and gave turns to a drained node (`drained_node_gets_the_turn`).
+The second version took only acknowledgements for answers, and laid a silence only to a cut of the last 2 s. The third also asked that the leader had seen the segment whole before, and passed all these cases once.
+Nobody had attacked it, and two rounds had each found faults more ordinary than this bug, so it was taken out. It is in the history, as `detector/sides.rs`.
 
-**What is left.** If an outage of all peers begins within 2 s of a port's fault, and the router brings no probe, that port gets a turn. If it loses only large packets, it keeps the work until it is repaired.
-A cut that comes within 2 s of an election, or outlasts a restart of the router, is left to the probes' guess.
- As long as some peer answers, no side is tried. So sessions still end
-
-- if ECMP doors stand on both sides of a cut between equal halves (`NODES=4 DOORS=1`: 1 of 8, in one run of two), and
-- if most of five or more nodes can receive but not send, in one IP version only, and a session has all its copies among them (`NODES=5 BEYOND=0,1,2,3 MODE=out`: 3 of 8).
-
-With no session at all, the probes' guess stands, and new peers may not get in.
+What stays is each node's word on whether its peers answer, which bugs [397](bug-397-damped-node-is-the-only-way.md) and [401](bug-401-trunk-without-ipv6-gets-no-remedy.md) use. It is one more field in version 9 of the protocol.

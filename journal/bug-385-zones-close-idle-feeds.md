@@ -14,4 +14,4 @@ An addition is judged only by where the work comes to rest, since it is the way 
 
 **The cost.** A larger machine that would have had the room is refused too, and no flag overrides that. Add it without a zone, and give it one once it runs.
 
-**What is left.** `config diff` does not foretell the refusal. A rollback is not judged, and nor is what old nodes hold for a moment while work moves to an added one.
+**What is left.** `config diff` does not foretell the refusal. Nodes that are away do not count ([bug 419](bug-419-zones-set-while-a-node-is-away.md)). A rollback is not judged, and nor is what old nodes hold for a moment while work moves to an added one.

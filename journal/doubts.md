@@ -239,18 +239,17 @@ These earlier suspicions were tried.
 | A capped range after a restart; a hold-down that never committed. | Bug 310. The second did not show in 30 tries. |
 | Loss in bursts, pruned attributes, RFC 6608's byte; GoBGP's crash. | Bugs 313, 314, 312 and 311. |
 
-Not tried: a cut cable with two nodes and no gateway; a flapping cable under `routed` when no probes arrive; pinned tombstones as growth;
+Not tried: pinned tombstones as growth;
 the cost of long `remove_community` lists and of `PathIds::number`.
 
 New leads, which were only read or seen once:
 
 - What the files of bugs 216, [230](one-cut.md#what-is-left), 243, 245 and 294 say is left.
 - A rollback of a change of the nodes needs room on the disks.
-- With two of five nodes dead and a cut link, a drained leader was elected again every 0.7 s, and all stalled.
 - An honest peer that changes a flapper's prefix may be held with it. Holds were not tried with over 64 flappers, on 16 nodes, or while all copies of a session are lost.
 - `Missing` may be wrong across an upgrade and back (213). The test `a_stall_where_all_links_lose_a_tenth_…` passes only on its own seeds.
 - Steady markers may switch off the pacing of sweeps.
-- `Detour::is_sought` may stick with hold times under 9 s.
+-
 - IPv6 next hops for IPv4 are refused from a peer that does not itself offer RFC 8950. Expressions have no back-references, unlike FRR's.
 - `dump mrt` needs a folder that it can write.
 - `history.py` only counts needless withdrawals, and repeats with path ids or after a change: there were 147,000, 29,000 and 19,000 in 5.9 million messages. With `STRICT=1`, three runs of four failed for repeats.
@@ -299,14 +298,21 @@ The fixes' own files say what is left of them. These remainders were tried on re
 An eviction goes by address, as P6 says. It can meet a peer's new session only in the 3 s for which the old connection may outlast that, and was not tried.
 A tester saw laggards given up one every 50 ms. That may be right, if each needed the same tombstones, and was not traced.
 
+These leads of the failure detector were tried on real processes.
+
+| lead | what came of it |
+| --- | --- |
+| A drained leader that is elected again and again | It showed as bug 394, and is mended. |
+| `MODE=once damped_last_copy_times_out` | Both sessions that end have all their copies on the three nodes behind the fault, which outlasts their hold time. P1 does not cover them. |
+| All `on_link` peers are dead or away during a fault (282) | No session ended in five runs. The faulty node did get its work back until a peer was heard, which can keep new peers out. |
+| `steering/near.rs` asks for the lowest addresses first, and those may all be dead | Not shown with 100 dead and 60 living peers, in three runs. Probably the sessions that move ask for their own peers, whose answers count. |
+| A cut cable with two nodes and no gateway | Not shown, from either side. |
+| A flapping cable under `routed` | Not shown in eight runs, with periods of 0.4 to 5 s, six of them with no probes. |
+| `Detour::is_sought` sticks | It does not. Dead peers with hold times of 3 and 8 s went after 7.5 and 18 s, within the promised bound. |
+
 These have no test yet, and were only read:
 
-- Racks on trial count as sound for a drain, and `undrain` and `node add` are not judged by the forecast (256). A hung copy's two minutes begin again with each leader (331).
-- If all `on_link` peers are dead during a fault, a faulty node can keep its work (282). Nobody but its author has tried `steering/near.rs`.
-
-Seen once, and not explained:
-
-- `MODE=once damped_last_copy_times_out` ended 2 of 20 sessions. They probably had no copy in the majority, but that was not checked.
+- Racks on trial count as sound for a drain (256). A hung copy's two minutes begin again with each leader (331).
 
 Near the end of these fixes an independent tester ran `history.py` on 43 fresh seeds and three other checkers 17 times, under faults. No session or route was lost, and none stepped back.
 Ten further runs of eleven failed for repeats alone: seven with two changes a second, where prompt clients got a few too (bug 195), and three for slow ADD-PATH clients, some of whose repeated paths were under a second old. The earlier programs do both.

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""The switch passes nothing between the nodes' ports, and the router sends no probe back, so every node is a side of its own. Doors carry the
+"""The switch passes nothing between the nodes' ports, and the router sends no probe back. Doors carry the
 peers' packets over the nodes' own links. After 15 s all peers are silent for 3 s. The cut is not to blame for that, so no node may lose its sessions.
 
-DEAD=1: instead the only peer has no hold time, and dies at once. The sides may be tried, but the cluster must come to rest.
+DEAD=1: instead the only peer has no hold time, and dies at once. The cluster must come to rest.
 """
 
 from wiring import *

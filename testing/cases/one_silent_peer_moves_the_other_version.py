@@ -18,7 +18,10 @@ def check(net):
     time.sleep(3)
     net.sh(None, "nft -f " + net.write("rules", f"table bridge t {{\nchain c {{ type filter hook forward priority 0; {RULES} }}\n}}\n"))
     time.sleep(8)
-    peers = first[1:] + [time.sleep(0.15) or net.peer(it, hold=3) for it in FAR[9:]]
+    try:
+        peers = first[1:] + [time.sleep(0.15) or net.peer(it, hold=3) for it in FAR[9:]]
+    except TimeoutError:
+        return ["the work has not gone to n2, so no peer gets in"]
     before, began = len(net.log("moving the sessions")), time.monotonic()
     if not CONTROL:
         net.sh("p", f"nft 'add table ip t; add chain ip t c {{ type filter hook output priority 0; }}; add rule ip t c ip saddr {FAR[0]} drop'")

@@ -3,7 +3,6 @@
 use std::fmt;
 use std::time::Duration;
 
-use ids::NodeId;
 use serde::{Deserialize, Serialize};
 
 /// What a node is allowed to do. Each step takes more away.
@@ -28,8 +27,6 @@ pub enum Fault {
     NoIngress,
     /// It cannot reach the peers of some family, and another node can.
     PeersUnreachable,
-    /// The segment is cut, and all peers were silent while its side had the work.
-    BeyondCut,
     /// Its interface towards the peers is down, and another node's is up.
     NoCarrier,
     /// Its worker is far behind the log.
@@ -60,7 +57,7 @@ impl Fault {
     pub fn role(self) -> Role {
         match self {
             Fault::Unheard | Fault::NoIngress => Role::NoDoors,
-            Fault::PeersUnreachable | Fault::BeyondCut | Fault::NoCarrier => Role::NoSessions,
+            Fault::PeersUnreachable | Fault::NoCarrier => Role::NoSessions,
             Fault::Lagging
             | Fault::WorkerStuck
             | Fault::WorkerHalted
@@ -79,7 +76,6 @@ impl fmt::Display for Fault {
             Fault::Unheard => "peers were not heard through its doors",
             Fault::NoIngress => "packets for its doors do not reach it",
             Fault::PeersUnreachable => "its packets do not reach the peers",
-            Fault::BeyondCut => "the segment is cut, and no peer answered on its side",
             Fault::NoCarrier => "its link to the peers is down",
             Fault::Lagging => "it lags behind the log",
             Fault::WorkerStuck => "its worker is stuck",
@@ -125,19 +121,8 @@ pub struct PathEvidence {
     pub has_peers: bool,
     /// Since its path was last found faulty, one of those has acknowledged bytes that took no detour.
     pub delivers: bool,
-    /// Where it stands, if some way across the segment is broken.
-    pub side: Option<Side>,
     /// Whether the peers of its sessions answer.
     pub answers: Answers,
-}
-
-/// The nodes with which one exchanges probes across the segment, and itself.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Side {
-    /// The first of them, which stands for all.
-    pub first: NodeId,
-    /// The router brings some node's probes to this node's door.
-    pub passes_router: bool,
 }
 
 /// Whether the peers of some sessions answer. The greatest of several holds for them all.

@@ -32,7 +32,7 @@ mod timing;
 
 pub use api::{Event, Output, Progress, ProofId, Request, Setup, Status};
 pub use change::{Change, Refusal, Ticket};
-pub use health::{Answers, Fault, LinkStats, PathEvidence, PeerPath, PeerPaths, Role, Side};
+pub use health::{Answers, Fault, LinkStats, PathEvidence, PeerPath, PeerPaths, Role};
 pub use ids::{
     Birth, Epoch, Incarnation, LogIndex, MapVersion, NodeId, SHARDS, SLOT_MODULUS, SLOT_MULTIPLIER,
     SLOTS, ShardId, SlotId, Tenure, slot_of,

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;
 
-use cluster::{Answers, Lane, LogIndex, NodeId, PathEvidence, PeerPath, PeerPaths, Progress, Side};
+use cluster::{Answers, Lane, LogIndex, NodeId, PathEvidence, PeerPath, PeerPaths, Progress};
 
 use crate::bus::Threads;
 use crate::bus::messages::ToApplying;
@@ -25,7 +25,6 @@ pub(super) struct Health {
     connected: BTreeSet<(NodeId, Lane)>,
     peer_paths: PeerPaths,
     probes_pass: [Option<bool>; 2],
-    sides: [Option<Side>; 2],
     /// When each path last stopped working.
     failed_at: [Instant; 2],
     /// By group: the indexes that its sessions need, rising, their longest hold time, whether their peers answer, and what they have delivered.
@@ -42,7 +41,6 @@ impl Health {
             connected: BTreeSet::new(),
             peer_paths: [PeerPath::NoCarrier; 2],
             probes_pass: [None; 2],
-            sides: [None; 2],
             failed_at: [now; 2],
             sessions: BTreeMap::new(),
         }
@@ -54,13 +52,13 @@ impl Health {
             ToApplying::Overdue(lane, nodes) => _ = self.overdue.insert(lane, nodes),
             ToApplying::Link(node, lane, true) => _ = self.connected.insert((node, lane)),
             ToApplying::Link(node, lane, false) => _ = self.connected.remove(&(node, lane)),
-            ToApplying::PeerPaths(paths, probes_pass, sides) => {
+            ToApplying::PeerPaths(paths, probes_pass) => {
                 for (ip, was) in self.peer_paths.into_iter().enumerate() {
                     if was == PeerPath::Up && paths[ip] != was {
                         self.failed_at[ip] = now;
                     }
                 }
-                (self.peer_paths, self.probes_pass, self.sides) = (paths, probes_pass, sides);
+                (self.peer_paths, self.probes_pass) = (paths, probes_pass);
             }
             ToApplying::Sessions {
                 group,
@@ -121,7 +119,6 @@ impl Health {
                     probes_pass: self.probes_pass[ip],
                     has_peers: delivered_at.is_some(),
                     delivers: delivered_at.flatten() > Some(self.failed_at[ip]),
-                    side: self.sides[ip],
                     answers: groups()
                         .map(|(_, _, it, _)| it[ip])
                         .max()

@@ -170,11 +170,6 @@ impl State {
     /// How `node` reaches the peers worse than another in service does, or may.
     fn shortfall(&self, node: NodeId) -> Option<Fault> {
         let (reports, own) = (&self.reports, self.reports.grades(node));
-        // Its side of a cut has the work because the peers answer there, whatever the probes say.
-        let mut faults = self.map.in_service().map(|it| self.map.nodes[&it].fault);
-        if faults.any(|it| it == Some(Fault::BeyondCut)) {
-            return None;
-        }
         let shortfall = |ip: usize| match reports.is_in_doubt[ip] {
             true => Some(Grade::Nothing),
             false => (self.map.in_service())

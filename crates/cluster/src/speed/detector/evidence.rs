@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use ids::NodeId;
 
-use crate::health::{Answers, Fault, LinkFault, LinkQuality, PeerPath, Role, Side};
+use crate::health::{Answers, Fault, LinkFault, LinkQuality, PeerPath, Role};
 use crate::timing::Timing;
 
 #[derive(Clone, Debug)]
@@ -42,8 +42,6 @@ pub(crate) struct Evidence {
     pub(crate) is_overloaded: bool,
     /// Under `routed` steering there are none.
     pub(crate) has_doors: bool,
-    /// By IP version: since some peer last answered.
-    pub(crate) unanswered_for: [Duration; 2],
     /// Since a node was last taken out for anything but its death.
     pub(crate) since_removal: Duration,
 }
@@ -65,12 +63,8 @@ pub(crate) struct NodeEvidence {
     pub(crate) paths: [(PeerPath, Duration); 2],
     /// By IP version: its rack was cut off when probes last showed anything, and it has seen none since.
     pub(crate) is_unproven: [bool; 2],
-    /// By IP version: its side of a cut in the segment, and whether its sessions' peers answer.
-    pub(crate) sides: [Option<Side>; 2],
+    /// By IP version: whether its sessions' peers answer.
     pub(crate) answers: [Answers; 2],
-    pub(crate) has_door: bool,
-    /// By IP version: since this leader last knew it to exchange probes with all others, if ever.
-    pub(crate) cut_for: [Option<Duration>; 2],
     /// It has a vote, a whole Loc-RIB, and nearly all of the log.
     pub(crate) is_caught_up: bool,
     /// The same, but for entries that are slow to reach it.

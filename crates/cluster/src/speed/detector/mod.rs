@@ -10,7 +10,6 @@
 //! - The leader is judged like any other node. If its links are the faulty ones, it steps down, and
 //!   leaves the rest of the verdict to a leader that hears better.
 //! - Nodes whose links are proven faulty go together, since each of them holds up all the others.
-//! - Where probes can only guess which of the [`sides`] of a cut has the peers, the peers have the last word.
 //! - A node that keeps failing must be healthy for twice as long each time before it returns.
 //!
 //! Suspicion comes before any remedy, and every node hears of it at once. So no node calls the
@@ -25,7 +24,6 @@ mod peers;
 mod quality;
 #[cfg(test)]
 mod search;
-mod sides;
 #[cfg(test)]
 mod tests;
 
@@ -37,7 +35,6 @@ use ids::NodeId;
 use crate::health::{Fault, PeerPath, Role};
 use crate::timing::{CALM_AFTER, GIVE_UP_AFTER, RECENT, RETRY_AFTER, STUCK_AFTER, Timing};
 use evidence::{Evidence, NodeEvidence, Worker};
-use sides::Turn;
 
 /// What the leader is to do, in rising order of cost.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -75,9 +72,7 @@ pub(crate) fn verdict(evidence: &Evidence, timing: Timing) -> Verdict {
     let has_bad_links = |(&id, it): (_, &Sickness)| it.fault.is_of_links().then_some(id);
     let is_out_for_links = |(id, it): (_, &NodeEvidence)| it.fault?.is_of_links().then_some(id);
     let mut verdict = Verdict {
-        trusts_all: has_no_symptom(evidence, timing)
-            && impaired.is_empty()
-            && !sides::is_in_question(evidence),
+        trusts_all: has_no_symptom(evidence, timing) && impaired.is_empty(),
         unfit: (sick.iter().filter_map(has_bad_links))
             .chain(evidence.all().filter_map(is_out_for_links))
             .collect(),
@@ -102,10 +97,9 @@ pub(crate) fn verdict(evidence: &Evidence, timing: Timing) -> Verdict {
     if evidence.quorum_silence >= timing.hello() || evidence.was_cut_off {
         (verdict.remedies).retain(|remedy| matches!(remedy, Remedy::StepDown(_)));
     }
-    let turn = sides::turn(evidence, timing);
     for (id, node) in evidence.all() {
         match node.is_in_service() {
-            true => judge_paths(evidence, turn.as_ref(), id, timing, &mut verdict),
+            true => judge_paths(evidence, id, node, timing, &mut verdict),
             false => judge_return(evidence, id, awaited, timing, &mut verdict),
         }
     }
@@ -265,16 +259,15 @@ fn worker_sickness(evidence: &Evidence, node: &NodeEvidence, timing: Timing) -> 
 /// Limits a node in service whose path to the peers is worse than another's, or restores it.
 fn judge_paths(
     evidence: &Evidence,
-    turn: Option<&Turn>,
     id: NodeId,
+    node: &NodeEvidence,
     timing: Timing,
     verdict: &mut Verdict,
 ) {
-    let node = &evidence.nodes[&id];
-    let Some(peers::Finding { fault, overdue }) = peers::compare(evidence, turn, id, timing) else {
+    let Some(peers::Finding { fault, overdue }) = peers::compare(evidence, id, timing) else {
         // Damping keeps work on sound nodes, so it has no use where there are none.
         let is_sound = |(other, it): (_, &NodeEvidence)| {
-            it.role == Role::Full && peers::compare(evidence, turn, other, timing).is_none()
+            it.role == Role::Full && peers::compare(evidence, other, timing).is_none()
         };
         let has_waited =
             || node.healthy_for >= hold_down(node, timing) || !evidence.in_service().any(is_sound);
@@ -311,7 +304,7 @@ fn judge_return(
     unreachable.retain(|&other| is_colleague(other));
     // A node that has just started is given the time to connect, and to find its gateways.
     let is_undecided = links::has_new_fault(evidence, id, is_colleague, timing)
-        || peers::compare(evidence, None, id, timing).is_some_and(|it| it.overdue.is_none());
+        || peers::compare(evidence, id, timing).is_some_and(|it| it.overdue.is_none());
     let is_heard =
         !unreachable.contains(&evidence.leader) && orphans::is_within_reach(evidence, id, timing);
     if is_heard && node.is_responsive(timing) && node.is_working() {

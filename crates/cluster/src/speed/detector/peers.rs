@@ -8,7 +8,6 @@ use std::time::Duration;
 use ids::NodeId;
 
 use super::evidence::{Evidence, NodeEvidence};
-use super::sides::Turn;
 use crate::health::{Answers, Fault, PeerPath, Role};
 use crate::timing::{RECENT, Timing};
 
@@ -19,30 +18,13 @@ pub(super) struct Finding {
 }
 
 /// The worst fault of a node's paths for which moving its doors or sessions would help.
-pub(super) fn compare(
-    evidence: &Evidence,
-    turn: Option<&Turn>,
-    id: NodeId,
-    timing: Timing,
-) -> Option<Finding> {
-    if turn.is_some_and(|it| it.others.contains(&id)) {
-        return Some(Finding {
-            fault: Fault::BeyondCut,
-            overdue: Some(Duration::ZERO),
-        });
-    }
+pub(super) fn compare(evidence: &Evidence, id: NodeId, timing: Timing) -> Option<Finding> {
     let versions = 0..evidence.nodes[&id].paths.len();
-    let findings = versions.filter_map(|ip| compare_in(ip, evidence, turn, id, timing));
+    let findings = versions.filter_map(|ip| compare_in(ip, evidence, id, timing));
     findings.max_by_key(|it| (it.overdue.is_some(), it.fault))
 }
 
-fn compare_in(
-    ip: usize,
-    evidence: &Evidence,
-    turn: Option<&Turn>,
-    id: NodeId,
-    timing: Timing,
-) -> Option<Finding> {
+fn compare_in(ip: usize, evidence: &Evidence, id: NodeId, timing: Timing) -> Option<Finding> {
     let node = &evidence.nodes[&id];
     let (path, lasted) = node.paths[ip];
     let mut fault = fault(path)?;
@@ -54,8 +36,7 @@ fn compare_in(
         let is_less_suspect = suspected_for(other).is_none_or(|it| {
             evidence.has_doors && (Some(it), other_id) < (suspected_for(node), id)
         });
-        turn.is_none_or(|it| it.chosen.contains(&other_id))
-            && other.is_responsive(timing)
+        other.is_responsive(timing)
             && other.is_working()
             && is_better(other, ip, path)
             && !other.is_unproven[ip]

@@ -7,7 +7,7 @@ use super::evidence::{Contact, LinkEvidence, Measurement};
 use super::*;
 use crate::health::Fault::{BadLinks, Crashed, Lagging, PeersUnreachable, Silent, WorkerStuck};
 use crate::health::PeerPath::{Down, NoCarrier, NoIngress, Unused, Up};
-use crate::health::{Answers, LinkFault, LinkQuality, Side, Tally};
+use crate::health::{Answers, LinkFault, LinkQuality, Tally};
 
 /// The leader.
 const A: NodeId = NodeId(0);
@@ -35,10 +35,7 @@ pub(super) fn of(count: u64) -> Evidence {
         worker: Worker::Running,
         paths: [(Up, ms(LONG)), (Unused, ms(LONG))],
         is_unproven: [false; 2],
-        sides: [None; 2],
         answers: [Answers::Some, Answers::NotAsked],
-        has_door: false,
-        cut_for: [Some(ms(0)); 2],
         is_caught_up: true,
         is_following: true,
         failures: 0,
@@ -63,7 +60,6 @@ pub(super) fn of(count: u64) -> Evidence {
         copy_sets: Arc::new((0..count).map(copies).collect()),
         is_overloaded: false,
         has_doors: true,
-        unanswered_for: [ms(0), ms(LONG)],
         since_removal: ms(LONG),
     }
 }
@@ -465,59 +461,6 @@ fn paths_to_the_peers() {
         ("and no other reaches the peers", limited(9, 0).path(&[A, C, D, E], IPV4, Down, 0), &[Restore(B)]),
         ("it has recovered", limited(1, 320), &[Restore(B)]),
         ("for the third time", limited(3, 1279), &[]),
-    ]);
-}
-
-/// Bug 286. The segment is cut between C and the other two, which outvote it.
-#[test]
-#[rustfmt::skip]
-fn sides_of_a_cut() {
-    use Fault::BeyondCut;
-    let side = |first, passes_router| move |it: &mut NodeEvidence| it.sides[IPV4] = Some(Side { first, passes_router });
-    let limit = |evidence: Evidence, ids: &[NodeId], fault: Fault, millis| {
-        evidence.each(ids, |it| (it.role, it.fault, it.in_role_for, it.healthy_for) = (fault.role(), Some(fault), ms(millis), ms(0)))
-    };
-    let answer = |evidence: Evidence, answers| {
-        let all = Vec::from_iter(evidence.nodes.keys().copied());
-        evidence.each(&all, |it| it.answers[IPV4] = answers).with(|it| it.unanswered_for[IPV4] = ms(if answers == Answers::None { 240 } else { LONG }))
-    };
-    let cut = || of(3).each(&[A, B], side(A, false)).each(&[C], side(C, false)).path(&[C], IPV4, Down, LONG);
-    let outvoted = |millis| limit(cut(), &[C], PeersUnreachable, millis);
-    let silent = |millis| answer(outvoted(millis), Answers::None);
-    let turned = |millis| limit(cut(), &[A, B], BeyondCut, millis);
-    let restarted = || limit(cut(), &[A], BeyondCut, LONG).each(&[B], |it| it.in_role_for = ms(500));
-    let halves = || of(4).each(&[A, B], side(A, false)).each(&[C, D], side(C, false)).path(&[A, B, C, D], IPV4, Down, LONG);
-    check(vec![
-        ("the probes have the first try", answer(cut(), Answers::None), &[Limit(C, PeersUnreachable)]),
-        ("but not for long", silent(0).with(|it| it.unanswered_for[IPV4] = ms(3000)), &[Limit(A, BeyondCut), Limit(B, BeyondCut), Restore(C)]),
-        ("the peers answer", outvoted(LONG), &[]),
-        ("they have had no time to", silent(999), &[]),
-        ("all are silent", silent(1000), &[Limit(A, BeyondCut), Limit(B, BeyondCut), Restore(C)]),
-        ("all but one", silent(LONG).each(&[B], |it| it.answers[IPV4] = Answers::Some), &[]),
-        ("one may yet answer", silent(LONG).each(&[B], |it| it.answers[IPV4] = Answers::Awaited), &[]),
-        ("there are none", answer(outvoted(LONG), Answers::NotAsked), &[]),
-        ("but the router brings probes", silent(LONG).each(&[A], side(A, true)), &[]),
-        ("but they answered across this cut", silent(LONG).each(&[A, B, C], |it| it.cut_for[IPV4] = Some(ms(2240))), &[]),
-        ("but one node reaches all", silent(LONG).each(&[B], |it| it.sides[IPV4] = None), &[]),
-        ("but those of the other version would be lost", silent(LONG).each(&[A], |it| it.answers[IPV6] = Answers::Some), &[]),
-        ("even if the probes say otherwise", silent(LONG).path(&[A, B, C], IPV6, Up, LONG).each(&[A], |it| it.answers[IPV6] = Answers::Some)
-            .each(&[A, B, C], |it| it.sides[IPV6] = it.sides[IPV4]), &[]),
-        ("the node on turn loses the other version's gateway",
-            turned(LONG).path(&[A, B], IPV6, Up, LONG).path(&[C], IPV6, Down, LONG).each(&[C], |it| it.answers[IPV6] = Answers::Some),
-            &[Restore(A), Restore(B), Limit(C, PeersUnreachable)]),
-        ("between the two commands", limit(silent(1000), &[A, B], BeyondCut, 0), &[Restore(C)]),
-        ("the outvoted node is answered", turned(LONG), &[]),
-        ("its turn is not over", answer(turned(1999), Answers::None), &[]),
-        ("it did no better", answer(turned(2000), Answers::None), &[Restore(A), Restore(B), Limit(C, BeyondCut)]),
-        ("though the router brings it probes", answer(turned(2000), Answers::None).each(&[C], side(C, true)), &[Restore(A), Restore(B), Limit(C, BeyondCut)]),
-        ("the last session has ended", answer(turned(LONG), Answers::NotAsked), &[Restore(A), Restore(B), Limit(C, PeersUnreachable)]),
-        ("or never will", answer(turned(2000), Answers::None).with(|it| it.unanswered_for[IPV4] = ms(30_000)), &[Restore(A), Restore(B), Limit(C, PeersUnreachable)]),
-        ("a node has restarted beyond the cut", restarted(), &[Limit(B, BeyondCut)]),
-        ("or beyond another", restarted().each(&[B], side(B, false)), &[Limit(B, BeyondCut)]),
-        ("and has yet to notice that", restarted().each(&[B], |it| it.sides[IPV4] = None), &[]),
-        ("the cut is mended", limit(of(3), &[A, B], BeyondCut, LONG), &[Restore(A), Restore(B)]),
-        ("the door is in the wrong half",
-            answer(halves(), Answers::None).each(&[D], |it| it.has_door = true), &[Limit(C, BeyondCut), Limit(D, BeyondCut)]),
     ]);
 }
 

@@ -20,7 +20,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::net::IpAddr;
 use std::time::Instant;
 
-use cluster::{Fault, NodeId, PeerPath, Side, Tenure};
+use cluster::{Fault, NodeId, PeerPath, Tenure};
 use config::Mode;
 use serde::{Deserialize, Serialize};
 use wire::Mac;
@@ -141,8 +141,6 @@ pub(crate) struct Prober {
     /// In each IP version, whether the router was last seen to bring a probe to some door. If not, a
     /// door's next holder is not blamed, so trouble at the router moves a door only once.
     router_works: [bool; 2],
-    /// In each IP version, while a way across the segment from or to this node is broken.
-    pub(crate) sides: [Option<Side>; 2],
     /// Under `routed` steering.
     fabric: Option<Fabric>,
 }
@@ -157,7 +155,6 @@ impl Prober {
             ticks: 0,
             doors: [None; 2],
             router_works: [false; 2],
-            sides: [None; 2],
             fabric: None,
         }
     }
@@ -168,7 +165,7 @@ impl Prober {
     }
 
     pub(crate) fn leave(&mut self) {
-        (self.tenure, self.sides) = (None, [None; 2]);
+        self.tenure = None;
         self.others.clear();
     }
 
@@ -200,7 +197,6 @@ impl Prober {
     pub(crate) fn follow(&mut self, view: &View) {
         if std::mem::replace(&mut self.tenure, view.tenure()) != view.tenure() {
             self.others.clear();
-            self.sides = [None; 2];
         }
         (self.others).retain(|&id, other| view.map.tenure(id) == Some(other.tenure));
         for (&id, node) in &view.map.nodes {
@@ -295,7 +291,6 @@ impl Prober {
         }
         self.judge(reach, &mut sending, now);
         self.review_router();
-        (0..2).for_each(|ip| self.review_side(ip, view.me));
         if let Some(fabric) = &mut self.fabric {
             fabric.weigh(&self.others);
         }
@@ -480,22 +475,6 @@ impl Prober {
             PeerPath::NoIngress
         } else {
             PeerPath::Up
-        }
-    }
-
-    /// Finds which side this node is on. One lost probe must not part it from its neighbours.
-    fn review_side(&mut self, ip: usize, me: NodeId) {
-        let both = |it: &Other| [it.ways[direct(ip)].state, it.findings.states[direct(ip)]];
-        let states = || self.others.values().flat_map(both);
-        let near = (self.others.iter()).filter(|(_, it)| both(it) == [State::Working; 2]);
-        if self.fabric.is_some() || !states().any(State::is_broken) {
-            self.sides[ip] = None;
-        } else if states().all(|it| it != State::Doubtful) {
-            self.sides[ip] = Some(Side {
-                first: near.map(|(&id, _)| id).fold(me, NodeId::min),
-                passes_router: (self.others.values())
-                    .any(|it| it.ways[routed(ip)].state == State::Working),
-            });
         }
     }
 

@@ -127,24 +127,6 @@ fn a_version_without_a_gateway_follows_the_other_across_a_cut() {
 }
 
 #[test]
-fn nodes_that_exchange_probes_name_the_same_side() {
-    let mut bench = Bench::new(5);
-    let mut sides = |loses| {
-        bench.run(60, loses);
-        let sides = bench.nodes.iter().map(|(it, _)| it.sides[0]);
-        Vec::from_iter(sides.flatten().map(|it| (it.first.0, it.passes_router)))
-    };
-    assert_eq!(sides(NOTHING), []);
-    let near = sides(|from, to, _| from >= 3 && to < 3);
-    assert_eq!(
-        near,
-        [(0, true), (0, false), (0, false), (3, false), (3, false)]
-    );
-    let far = sides(|from, to, is_routed| is_routed || from >= 3 && to < 3);
-    assert_eq!(far[0], (0, false));
-}
-
-#[test]
 fn a_door_goes_round_a_node_that_it_alone_cannot_reach() {
     let mut bench = Bench::new(7);
     bench.run(60, NOTHING);
