@@ -249,7 +249,6 @@ New leads, which were only read or seen once:
 - An honest peer that changes a flapper's prefix may be held with it. Holds were not tried with over 64 flappers, on 16 nodes, or while all copies of a session are lost.
 - `Missing` may be wrong across an upgrade and back (213). The test `a_stall_where_all_links_lose_a_tenth_…` passes only on its own seeds.
 - Steady markers may switch off the pacing of sweeps.
--
 - IPv6 next hops for IPv4 are refused from a peer that does not itself offer RFC 8950. Expressions have no back-references, unlike FRR's.
 - `dump mrt` needs a folder that it can write.
 - `history.py` only counts needless withdrawals, and repeats with path ids or after a change: there were 147,000, 29,000 and 19,000 in 5.9 million messages. With `STRICT=1`, three runs of four failed for repeats.
