@@ -7,7 +7,7 @@
 **The cause.** The next closing pass went on where the last was left, although that one ran under the former rules.
 
 **The fix.** The cursor names the rules by which its peer holds all that has been dealt with, and no marker goes out under any others (`TableCursor::conclude`). At a change, both rules are run over each decision that the peer
-may have been sent, of the table and of the history (`export/review.rs`). The marker awaits the routes that they treat differently, which are sent as they are then. If those are over 1 MiB, the history is too short, or
+may have been sent, of the table and of the history (`export/review.rs`). The marker awaits the routes that they treat differently, which are announced or withdrawn as they are then. If those are over 1 MiB, the history is too short, or
 the old rules are gone, the closing pass begins again.
 
 The same rule closes two more ways to such a marker: new rules while a cursor that has no group settles, and the end of a pass under a transition that is over.
@@ -21,6 +21,7 @@ closing pass, and so can a takeover while routes are awaited. The cursor has thr
 
 **The limit.** No client that is slower than the changes can hold every route in its present shape, and none of them may keep its marker away (341). So after eight changes that have each put one marker off, it awaits only paths
 that the former rules hid, as far as the table and the history show. It may then follow a route whose attributes are of former rules. It could lack one only if that was hidden in a state which the history has lost, and is not now.
-While every change lets through over 1 MiB of routes that were hidden, and comes before a closing pass has ended, there is no marker. Routes flow all the same.
+While every change lets through over 1 MiB of routes that were hidden, and comes before a closing pass has ended, there is no marker. Nor is there while changes come faster than a node compares its groups, which takes one look at the table for each. Routes flow all the same.
 
-**Wrong guesses.** To begin again at the first two changes. That mends the case, and leaves the bug to the third change.
+**Wrong guesses.** To begin again at the first two changes. That mends the case, and leaves the bug to the third change. That a marker need not await withdrawals: seed 453 of `back_and_forth` had one precede them
+(`a_marker_follows_the_withdrawal_of_what_new_rules_hide`).

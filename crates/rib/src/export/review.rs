@@ -55,7 +55,7 @@ pub(super) struct Review<F: TableFormat> {
     /// The changes in the history that are left to read. They come after the entries, which may change meanwhile.
     unread: Option<Range<usize>>,
     is_over: bool,
-    /// The paths that the newer group is sent and the former was not, or not so. Then only those that it was not sent at all.
+    /// The paths that the two groups are not sent alike. Then only those that the newer is sent, and the former was not.
     found: [Found<F>; 2],
 }
 
@@ -289,8 +289,11 @@ impl<F: TableFormat> Comparison<'_, F> {
             }
             Some(sent)
         });
-        let (former, mut ids) = (former?, Ids::default());
-        for path in newer? {
+        let (former, newer, mut ids) = (former?, newer?, Ids::default());
+        for old in former.iter().filter(|old| !newer.contains(old)) {
+            ids[0] |= 1 << old.0.0;
+        }
+        for path in newer {
             let old = former.iter().find(|old| old.0 == path.0);
             ids[0] |= u128::from(old != Some(&path)) << path.0.0;
             ids[1] |= u128::from(old.is_none()) << path.0.0;

@@ -4,7 +4,7 @@
 //! unproven at every look. So a cursor that has been hastened stays where it is after a complete pass,
 //! and watches those routes alone. Each is announced as soon as it has a path that the peer may see,
 //! or withdrawn as soon as a decision without one has passed the barrier. So are the routes that its marker
-//! awaits after a `review`, but passes withdraw those.
+//! awaits after a `review`, unless a pass has dealt with them since.
 //!
 //! Lists that outgrow their budget are lost, and in a flood those of every pass might. So a closing pass that
 //! has deferred much stops, and settles the routes that are behind it.
@@ -188,10 +188,11 @@ impl<'a, F: TableFormat> View<'a, F> {
                 continue;
             }
             round.cost.read += ROW_BYTES;
-            let (mut is_replaced, withdraws) = (false, line.path_id < WITHHELD);
+            let path_id = line.path_id % AWAITED;
+            let (mut is_replaced, mut withdraws) = (false, line.path_id < WITHHELD);
             if let Some(id) = self.table.find(&line.key) {
                 let entry = self.table.entry(id);
-                let visible = self.visible(entry, line.path_id % AWAITED, &mut round.cost);
+                let visible = self.visible(entry, path_id, &mut round.cost);
                 if visible.is_none() && line.path_id == WITHHELD {
                     round.has_moved = true;
                     continue;
@@ -204,11 +205,10 @@ impl<'a, F: TableFormat> View<'a, F> {
                 }
                 let changed = self.group.changed(entry, self.table.since(id));
                 let is_new = changed > self.from && !self.sent_early.contains(&line.key, changed);
-                is_replaced = (visible.as_ref()).is_some_and(|it| it.1.path_id == line.path_id);
-                if is_new && (visible.is_some() || line.path_id != NO_PATH) {
-                    round.newest = round.newest.max(changed);
-                }
+                is_replaced = (visible.as_ref()).is_some_and(|it| it.1.path_id == path_id);
+                withdraws |= is_new && line.path_id >= AWAITED;
                 if is_new && (visible.is_some() || withdraws) {
+                    round.newest = round.newest.max(changed);
                     // With path ids, the next pass has the other paths to send.
                     let mark = || sent_early::mark::<F>(&line.key, changed);
                     round.marks.extend((!self.group.has_path_ids()).then(mark));
@@ -220,8 +220,9 @@ impl<'a, F: TableFormat> View<'a, F> {
             }
             round.has_moved = true;
             if !is_replaced && withdraws {
-                round.cost.written += len_with_id(line);
-                withdrawn.push(line.clone());
+                let route = Route::named(line.key.clone(), path_id);
+                round.cost.written += len_with_id(&route);
+                withdrawn.push(route);
             }
         }
         round.left.append(&mut waiting);

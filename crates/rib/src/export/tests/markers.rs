@@ -52,7 +52,9 @@ impl Run {
             version if at < self.tagged => (n, tagged(version)),
             version => (n, Some(Route::plain(2, version))),
         };
-        self.log.append(self.hot.iter().enumerate().map(change));
+        if !self.hot.is_empty() {
+            self.log.append(self.hot.iter().enumerate().map(change));
+        }
         self.node.follow(&self.log, usize::MAX);
     }
 
@@ -217,4 +219,26 @@ fn peers_of_one_group_wait_no_longer_for_a_review_than_one_does() {
         (0..1000).find(is_over).unwrap()
     });
     assert!(many <= one + 1, "{many} slices, and {one} for one peer");
+}
+
+/// On a quiet table the judge asks for just what the present rules send.
+#[test]
+fn a_marker_follows_the_withdrawal_of_what_new_rules_hide() {
+    for (chunks, tagged) in [(1, 2), (2, 2), (3, 2), (4, 2), (2, 30), (3, 30), (5, 30)] {
+        for rules in [[Rule::All, Rule::Sieve], [Rule::Sieve, Rule::All]] {
+            let mut run = Run::new(rules[1], by_shard()[..tagged].to_vec(), tagged);
+            run.hot.clear();
+            let is_over = |turn: &usize| {
+                run.peer.set_rule(rules[turn / chunks % 2]);
+                // Like a session, it goes on until it has something to send.
+                while run.peer.slices.is_empty() {
+                    run.step();
+                }
+                run.peer.slices.clear();
+                !run.peer.markers.is_empty()
+            };
+            (0..1000).find(is_over).expect("no marker");
+            run.peer.drain(&mut run.node, &run.log);
+        }
+    }
 }
