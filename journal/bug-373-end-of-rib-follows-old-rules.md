@@ -14,14 +14,14 @@ The same rule closes two more ways to such a marker: new rules while a cursor th
 A third needed no change of rules. A route was hidden and unproven in one part, and the ordinary pass after it left out the path that came next. Its deferred line was dropped, so the marker took the route. Between parts it now stays.
 
 **The test.** `end_of_rib_follows_every_route_that_the_present_rules_allow`, and `export/tests/markers.rs`. At a marker, the judge again allows only the present rules. It still lets a route be as old as the first part of
-its closing pass, which [bug 340](bug-340-bursts-make-closing-pass-long.md) needs: the cursor's last ordinary pass may have left that route out.
+its closing pass, which [bug 340](bug-340-bursts-make-closing-pass-long.md) needs: the cursor's last ordinary pass may have left that route out. The judge notes for itself how early that part can have been.
 
 **The cost.** A client in such a pass is sent nothing while the rules are compared, which is one look at the table and the history for its update group ([bug 414](bug-414-reviews-freeze-slow-clients.md)). The history is kept for it meanwhile, within its budget. A change can put its marker off by one more
 closing pass, and so can a takeover while routes are awaited. The cursor has three more fields (protocol 9).
 
 **The limit.** No client that is slower than the changes can hold every route in its present shape, and none of them may keep its marker away (341). So after eight changes that have each put one marker off, it awaits only paths
-that the former rules hid, as far as the table and the history show. It may then follow a route whose attributes are of former rules. It could lack one only if that was hidden in a state which the history has lost, and is not now.
-While every change lets through over 1 MiB of routes that were hidden, and comes before a closing pass has ended, there is no marker. Nor is there while changes come faster than a node compares its groups, which takes one look at the table for each. Routes flow all the same.
+that the former rules hid, as far as the table and the history show. It may then follow a route whose attributes are of former rules. It could lack one only if that was hidden in a state which the history has lost, and is not now, or if changes come faster than they are compared ([bug 420](bug-420-lost-reviews-starve-markers.md)).
+While every change lets through over 1 MiB of routes that were hidden, and comes before a closing pass has ended, there is no marker. Routes flow all the same.
 
 **Wrong guesses.** To begin again at the first two changes. That mends the case, and leaves the bug to the third change. That a marker need not await withdrawals: seed 453 of `back_and_forth` had one precede them
 (`a_marker_follows_the_withdrawal_of_what_new_rules_hide`).

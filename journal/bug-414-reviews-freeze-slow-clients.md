@@ -3,7 +3,6 @@
 **Who found it.** A tester of the fix of [bug 373](bug-373-end-of-rib-follows-old-rules.md), which caused it.
 
 **How it showed.** 240 clients were in the closing pass of a table of 1,000,000 routes. After one `config apply` they were sent nothing for 33 to 40 s (`reviews_freeze_slow_clients`). That breaks P3.
-With a change every 3 s each comparison was overtaken by the next, so none of 60 got End-of-RIB (`lost_reviews_starve_markers`).
 
 **The cause.** Each session compared the two rules by itself, and ran both for every route.
 

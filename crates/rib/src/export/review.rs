@@ -10,6 +10,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Range,
+    sync::Arc,
 };
 
 use bgp::Route;
@@ -22,7 +23,7 @@ use super::{
     position::Position,
     rows::{Cost, ROW_BYTES},
     table_cursor::TableCursor,
-    table_exporter::{Pulled, TableNotes, Turn},
+    table_exporter::{GroupState, Pulled, TableNotes, Turn},
     update_group::UpdateGroup,
 };
 use crate::{
@@ -41,6 +42,9 @@ type Found<F> = Option<BTreeMap<(<F as bgp::Format>::Key, u32), LogIndex>>;
 pub(super) type Reviews<F> = BTreeMap<[u64; 2], Review<F>>;
 
 const NOT_REPLACED: LogIndex = LogIndex(u64::MAX);
+
+/// A session waits for a review through so many further changes. One command can make two.
+const MOST_OVERTAKEN: u8 = 2;
 
 /// The comparison of two update groups over the table and its history.
 pub(super) struct Review<F: TableFormat> {
@@ -96,19 +100,23 @@ impl<F: TableFormat> Turn<'_, F> {
     /// Does one slice of the review that a cursor needs. Only its end moves the cursor.
     pub(super) fn review(
         &mut self,
-        newer: &UpdateGroup,
+        newer: &Arc<UpdateGroup>,
         cursor: &mut TableCursor<F>,
         notes: &mut TableNotes<F>,
     ) -> Pulled {
         let (table, spent) = (self.table, &mut self.resources.spent);
         cursor.reopen();
+        // The next review needs it, though the cursor may be sent nothing under it before then.
+        GroupState::of(self.groups, newer);
+        let newer = &**newer;
         let has_history = (cursor.reviewed_from()).is_some_and(|it| table.history().reaches(it));
-        // Rules that change faster than they are compared must not keep all routes waiting.
-        let is_wanted =
-            *notes.reviewed_for.get_or_insert(newer.fingerprint()) == newer.fingerprint();
+        let (wanted, overtaken) = notes.reviewed_for.get_or_insert((newer.fingerprint(), 0));
+        *overtaken += u8::from(std::mem::replace(wanted, newer.fingerprint()) != *wanted);
+        // Rules that change faster than they are compared must keep neither routes nor the marker away for good.
+        let is_wanted = *overtaken <= MOST_OVERTAKEN;
         let former = (cursor.closing.rules).and_then(|it| Some(&*self.groups.get(&it)?.group));
         let former = former.filter(|_| is_wanted && (has_history || cursor.closing.is_lenient()));
-        let mut found = None;
+        let mut found = (!is_wanted && cursor.closing.is_lenient()).then(Awaited::<F>::new);
         if let Some(former) = former {
             let name = [former, newer].map(UpdateGroup::fingerprint);
             let review = (self.reviews.entry(name)).or_insert_with(|| Review::new(table));
@@ -236,7 +244,8 @@ struct Comparison<'a, F: TableFormat> {
 impl<F: TableFormat> Comparison<'_, F> {
     fn compare(&mut self, key: &F::Key, held: Option<ChoiceId<F::Payload>>, replaced: LogIndex) {
         guard::progress();
-        self.cost.read += ROW_BYTES;
+        // Entries lie side by side, and most decisions have been met before.
+        self.cost.read += ROW_BYTES / 8;
         let Some(held) = held else {
             return;
         };
@@ -259,6 +268,7 @@ impl<F: TableFormat> Comparison<'_, F> {
         if let Some(&known) = self.known.get(&name) {
             return known;
         }
+        self.cost.read += ROW_BYTES;
         let ids = self.render(groups, key, held);
         self.known.insert(name, ids);
         ids

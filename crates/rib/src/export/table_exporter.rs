@@ -47,8 +47,8 @@ pub enum Pulled {
 pub(super) struct TableNotes<F: TableFormat> {
     pub(super) deferred: Deferred<F>,
     pub(super) sent_early: SentEarly<F>,
-    /// The newer update group of the review that it is waiting for.
-    pub(super) reviewed_for: Option<u64>,
+    /// The newer update group of the review that it is waiting for, and how often that has changed.
+    pub(super) reviewed_for: Option<(u64, u8)>,
     /// The routes that a marker waits for, as reviews have found.
     pub(super) awaited: Awaited<F>,
     /// This table has served the cursor, and would have refused it in a gap.

@@ -242,3 +242,38 @@ fn a_marker_follows_the_withdrawal_of_what_new_rules_hide() {
         }
     }
 }
+
+/// A long policy has each review take many slices, and the rules change after every one.
+#[test]
+fn rules_that_change_faster_than_they_are_compared_keep_no_marker_away() {
+    let mut run = Run::new(Rule::Long, by_shard()[..40].to_vec(), 0);
+    run.enter_closing_pass();
+    let is_over = |turn: &usize| {
+        let (location, send) = (turn % 3, 1);
+        run.peer.set_outlook(world::Outlook { location, send });
+        while run.peer.pull(&mut run.node, &run.log, true) == Pulled::Slices
+            && run.peer.slices.is_empty()
+        {}
+        if !std::mem::take(&mut run.peer.slices).is_empty() {
+            run.churn();
+        }
+        while run.node.exporter.work(&run.node.table) {}
+        run.peer.cursor.hasten();
+        !run.peer.markers.is_empty()
+    };
+    (0..3000).find(is_over).expect("no marker");
+}
+
+/// Between the changes it is only ever sent what two groups have in common.
+#[test]
+fn changes_inside_the_pass_between_two_parts_call_no_marker_off() {
+    let mut run = Run::new(Rule::All, by_shard()[..40].to_vec(), 0);
+    run.enter_closing_pass();
+    run.hot.clear();
+    for rule in [Rule::Sieve, Rule::Long, Rule::All] {
+        run.peer.set_rule(rule);
+        (0..4).for_each(|_| run.step());
+        let cursor = run.peer.cursor.tables.of::<Ipv4>().as_ref().unwrap();
+        assert!(cursor.closing.rules.is_some(), "{rule:?}");
+    }
+}

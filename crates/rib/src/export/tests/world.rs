@@ -349,6 +349,8 @@ pub(super) struct Peer {
     first_table_at: [Option<LogIndex>; Family::COUNT],
     /// It has had a closing pass, and no pass has been exact since.
     was_closing: [bool; Family::COUNT],
+    /// How far it had come when it last pulled with no closing pass begun.
+    before_closing: [LogIndex; Family::COUNT],
     /// It has pulled while the log was beyond its pass, and has had something deferred ever since.
     was_overtaken: bool,
     pub(super) markers: Vec<String>,
@@ -395,6 +397,7 @@ impl Peer {
             stale: BTreeSet::new(),
             first_table_at: Default::default(),
             was_closing: Default::default(),
+            before_closing: Default::default(),
             was_overtaken: false,
             markers: Vec::new(),
             slices: Vec::new(),
@@ -545,6 +548,7 @@ impl Peer {
         });
         let thrift = thrift.map(|it| if log.has_quarantine { Thrift::None } else { it });
         self.note_first_passes(&before);
+        self.note_closing_passes(&before);
         let all = Family::ALL.map(|family| self.progress(family));
         self.was_overtaken |= all
             .iter()

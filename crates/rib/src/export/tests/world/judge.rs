@@ -21,6 +21,17 @@ impl Peer {
         }
     }
 
+    pub(super) fn note_closing_passes(&mut self, before: &Cursor) {
+        for family in Family::ALL {
+            with_format!(family, F => if let Some(it) = before.tables.of::<F>() {
+                let is_closing = it.underway().is_some_and(|it| it.0.is_closing);
+                if !(is_closing || it.closing.done.is_some() || it.is_settling()) {
+                    self.before_closing[family as usize] = it.reached();
+                }
+            });
+        }
+    }
+
     /// It withdraws every prefix that the peer lacks. The peer's stale route may be the last that it
     /// could have been sent before its table began, so only a later state can justify that.
     pub(super) fn judge_end_of_rib(&self, log: &Log, family: Family) {
@@ -68,9 +79,11 @@ impl Peer {
             return self.assert_holds(log, family, reached);
         }
         assert!(self.was_closing[family as usize]);
-        // The first part of a closing pass may have come before its last whole pass.
+        // The first part of a closing pass may have come before its last whole pass, but no earlier than it was seen to.
         let began = with_format!(family, F => self.cursor.tables.of::<F>().as_ref().map(|it| it.complete_to));
-        let reached = began.unwrap_or(reached);
+        let reached = began
+            .unwrap_or(reached)
+            .max(self.before_closing[family as usize]);
         for (&prefix, states) in (log.states.iter()).filter(|it| names::family(*it.0) == family) {
             let [first, last] = [reached, seen].map(|i| states.partition_point(|it| it.0 <= i));
             let since = states[first - 1..last].iter();
