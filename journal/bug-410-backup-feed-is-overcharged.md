@@ -8,9 +8,10 @@ The documents say that this happens once a peer has added more than is left.
 **The cause.** Every path in a shard is charged `PATH_CHARGE_BYTES`, which includes most of a route's entry. A further path to a known route takes under half of that.
 
 **The fix.** The charge stays. But where a peer's growth is held against the room that is left, its paths to routes whose best path is another's count only for what they take, and the whole for a third at least.
+So do those that it has added beyond all new routes, as a tester had a feed closed whose paths won (`better_feed_is_overcharged`).
 That can only let a peer go on. What it has been allowed stays so, also when its paths become the best.
 
-**The test.** `a_feed_of_backup_paths_is_closed_by_what_it_really_takes_and_not_when_they_become_the_best`, and the case.
+**The test.** `a_feed_of_backup_paths_is_closed_by_what_it_really_takes_and_not_when_they_become_the_best`, the test after it, and the two cases.
 
 **The cost.** One more walk over the peers at each census. The rule for seven eighths, and that for ranges, still go by the whole charge.
 

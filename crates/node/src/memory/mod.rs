@@ -338,9 +338,12 @@ fn charges(
             .accounts()
             .map(|(peer, it)| (peer, it.prefixes)),
     );
-    for (peer, bytes) in (holders.shards).overcharges(|peer| best.get(&peer).copied().unwrap_or(0))
+    for (peer, entry_bytes, bytes) in
+        (holders.shards).overcharges(|peer| best.get(&peer).copied().unwrap_or(0))
     {
-        charges.entry(peer).or_default().overcharged_bytes += bytes;
+        let charge = charges.entry(peer).or_default();
+        charge.entry_bytes += entry_bytes;
+        charge.overcharged_bytes += bytes;
     }
     for (&peer, charge) in &mut charges {
         charge.entry = Entry::of(peer, config);

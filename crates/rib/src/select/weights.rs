@@ -44,14 +44,18 @@ impl Shards {
         paths.chain(self.store.set_charges())
     }
 
-    /// What each peer is charged for the entries of routes that are there without it. It has the best
-    /// path to `best` routes of all shards. A peer may be named several times.
-    pub fn overcharges(&self, best: impl Fn(IpAddr) -> usize) -> Vec<(IpAddr, usize)> {
+    /// What each peer is charged for routes' entries, and the part of that for routes that are there without it.
+    /// It has the best path to `best` routes of all shards. A peer may be named several times.
+    pub fn overcharges(&self, best: impl Fn(IpAddr) -> usize) -> Vec<(IpAddr, usize, usize)> {
         let (entry_bytes, held) = (PATH_CHARGE_BYTES - size_of::<Candidate<()>>(), self.held());
         let sources = self.store.sources().filter(|&(_, paths, _)| paths > 0);
         Vec::from_iter(sources.map(|(it, paths, _)| {
             let own = best(it.address) * held / crate::SHARDS;
-            (it.address, paths.saturating_sub(own) * entry_bytes)
+            (
+                it.address,
+                paths * entry_bytes,
+                paths.saturating_sub(own) * entry_bytes,
+            )
         }))
     }
 

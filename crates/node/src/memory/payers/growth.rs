@@ -62,6 +62,7 @@ pub(super) struct Bytes {
     pub(super) placed: usize,
     /// The part of that which is in Adj-RIBs-In.
     pub(super) received: usize,
+    entries: usize,
     overcharged: usize,
     tombstones: usize,
     joint: usize,
@@ -78,6 +79,7 @@ impl Bytes {
             everywhere,
             placed: charge.ordinary_bytes() - everywhere,
             received,
+            entries: charge.entry_bytes,
             overcharged: charge.overcharged_bytes,
             tombstones: charge.tombstone_bytes,
             joint: charge.joint_bytes,
@@ -92,6 +94,7 @@ impl Bytes {
             everywhere: beyond(self.everywhere, start.everywhere),
             placed: beyond(self.placed, start.placed),
             received: 0,
+            entries: 0,
             overcharged: 0,
             tombstones: self
                 .tombstones
@@ -242,10 +245,20 @@ impl Baseline {
         (growths, inherited)
     }
 
-    /// The part of a peer's growth that takes no memory.
-    pub(super) fn overcharged_bytes(&self, peer: IpAddr, census: &Census) -> usize {
-        let start = self.peers.get(&peer).map_or(0, |it| it.overcharged);
-        (census.charges[&peer].overcharged_bytes).saturating_sub(start)
+    /// The part of each peer's growth that takes no memory. It has made no route whose best path is
+    /// another's, and no more routes than have been added in all.
+    pub(super) fn overcharges(&self, census: &Census) -> BTreeMap<IpAddr, usize> {
+        let real = |it: &Bytes| it.entries.saturating_sub(it.overcharged);
+        let all: usize = charged(census).map(|(_, it)| real(&it)).sum();
+        let added = all.saturating_sub(self.peers.values().map(real).sum());
+        BTreeMap::from_iter(charged(census).map(|(peer, now)| {
+            let start = self.peers.get(&peer).copied().unwrap_or_default();
+            let beyond = now.entries.saturating_sub(start.entries + added);
+            (
+                peer,
+                beyond.max(now.overcharged.saturating_sub(start.overcharged)),
+            )
+        }))
     }
 
     /// One peer's paths can make many decisions of few, each with its own copy of another's. So this

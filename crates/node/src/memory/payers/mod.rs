@@ -61,7 +61,9 @@ pub(super) struct Charge {
     pub(super) placed: Weight,
     /// The part of that which is in Adj-RIBs-In.
     pub(super) received: Weight,
-    /// The part of `placed` that its paths to others' routes do not really take. It moves with those routes.
+    /// The part of `placed` that is for the entries of its paths' routes.
+    pub(super) entry_bytes: usize,
+    /// The part of that which its paths to others' routes do not really take. It moves with those routes.
     pub(super) overcharged_bytes: usize,
     /// This node has been getting a copy of its slot since the last census.
     pub(super) is_being_copied: bool,
@@ -233,6 +235,9 @@ impl Payers {
                 it.uncounted_bytes = it.uncounted_bytes.max(charge.ordinary_bytes());
             }
         }
+        let overcharges = (self.baselines[0].as_ref())
+            .map(|it| it.overcharges(census))
+            .unwrap_or_default();
         for (grown_bytes, peer) in all {
             let Allowance {
                 last_bytes,
@@ -243,8 +248,7 @@ impl Payers {
                 .max(held_bytes.saturating_sub(grown_bytes));
             let grown_bytes = grown_bytes.min(held_bytes.saturating_sub(it.uncounted_bytes));
             // This only lets a peer go on. What it has been allowed stays so when its paths become the best.
-            let overcharged_bytes =
-                (self.baselines[0].as_ref()).map_or(0, |it| it.overcharged_bytes(peer, census));
+            let overcharged_bytes = overcharges[&peer];
             if grown_bytes <= free_bytes + overcharged_bytes.min(grown_bytes / 3 * 2) {
                 *last_bytes = grown_bytes;
             }

@@ -195,3 +195,20 @@ fn a_feed_of_backup_paths_is_closed_by_what_it_really_takes_and_not_when_they_be
     assert_eq!(node.closed, []);
     assert_eq!(load(8 * 19).closed, [(2, Excess::Growth)]);
 }
+
+#[test]
+fn so_is_one_whose_paths_win_but_not_one_whose_routes_are_new() {
+    for are_new in [false, true] {
+        let mut node = Node::default();
+        node.charge(1).entry_bytes = 20 * MIB;
+        node.add(&[1], 66 * MIB, MIB, false);
+        for _ in 0..8 * 15 {
+            let known_bytes = usize::from(!are_new) * MIB / 8;
+            node.charge(2).entry_bytes += MIB / 8;
+            node.charge(1).overcharged_bytes += known_bytes;
+            node.unused_bytes += known_bytes;
+            node.add(&[2], MIB / 4, MIB / 4, false);
+        }
+        assert_eq!(node.closed.len(), usize::from(are_new));
+    }
+}
