@@ -183,7 +183,7 @@ fn a_node_stays_if_the_others_have_no_room_for_its_routes() {
     }
 }
 
-/// Bug 385. A node that is alone in its zone gets a copy of every session.
+/// A node that is alone in its zone gets a copy of every session.
 #[test]
 fn zones_that_would_overfill_a_node_are_refused() {
     let zoned = |zones: &str| {

@@ -33,6 +33,7 @@ pub(super) struct History {
     /// The configuration in force is back because its successor was not confirmed.
     pub(super) has_timed_out: bool,
     pub(super) is_rollback: bool,
+    id: Option<u32>,
     /// The newest first. An empty text is the same as that of the version after it.
     earlier: VecDeque<(Revision, String)>,
     /// Those with an empty text, by their place. They are saved apart, as an earlier release would take it for the text.
@@ -81,6 +82,7 @@ impl History {
             confirm_within_s: None,
             has_timed_out: false,
             is_rollback: false,
+            id: Some(self.id.unwrap_or_else(rand::random)),
             earlier,
             repeats: Vec::new(),
             former: self.former.clone(),
@@ -129,6 +131,7 @@ impl History {
             time_s: self.time_s,
             comment: self.comment.clone(),
             is_rollback: self.is_rollback,
+            history_id: self.id,
         }
     }
 

@@ -392,6 +392,9 @@ pub(crate) struct Revision {
     /// A rollback made it, or it only repeats such a version.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(crate) is_rollback: bool,
+    /// Drawn at a cluster's first change, to tell its versions from another's.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) history_id: Option<u32>,
 }
 
 /// A version of the configuration, with passwords hidden.

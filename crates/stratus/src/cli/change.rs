@@ -64,7 +64,7 @@ pub(super) async fn roll_back(
     let outcome = send(api, &mut proposal, no_wait).await?;
     if proposal.dry_run {
         report(api, &proposal, &outcome, no_wait)?;
-        seen.note_dry_run(version, &outcome);
+        seen.note_dry_run(version, (outcome.version, outcome.time_s), &history);
         return Ok(());
     }
     seen.forget_dry_runs(version, &history);

@@ -44,8 +44,8 @@ impl Seen {
         _ = history.iter().all(|it| self.note(stamp(it), ""));
     }
 
-    pub(super) fn note_dry_run(&self, target: Option<u64>, outcome: &Outcome) {
-        self.note((outcome.version, outcome.time_s), &dry_run(target));
+    pub(super) fn note_dry_run(&self, target: Option<u64>, shown: Stamp, history: &[Revision]) {
+        self.write(shown, &dry_run(target), &id(history).unwrap_or_default());
     }
 
     pub(super) fn forget_dry_runs(&self, target: Option<u64>, history: &[Revision]) {
@@ -64,8 +64,11 @@ impl Seen {
             let (time_s, version) = name.to_str()?.strip_suffix(&kind)?.split_once('-')?;
             Some((version.parse().ok()?, Some(time_s.parse().ok()?)))
         }));
-        let is_dropped = |(version, time_s): Stamp| {
-            (history.last()).is_some_and(|it| version < it.version && time_s <= it.time_s)
+        let is_dropped = |shown: Stamp| {
+            let mut notes = self.paths(shown, &kind).into_iter();
+            history.last().is_some_and(|it| shown.0 < it.version)
+                && notes
+                    .any(|it| std::fs::read_to_string(it).is_ok_and(|it| Some(it) == id(history)))
         };
         stamps.retain(|&shown| is_dropped(shown) || history.iter().any(|it| stamp(it) == shown));
         stamps.sort_by(|a, b| b.cmp(a));
@@ -105,6 +108,10 @@ impl Seen {
 
     /// Returns whether it could.
     fn note(&self, stamp: Stamp, kind: &str) -> bool {
+        self.write(stamp, kind, "")
+    }
+
+    fn write(&self, stamp: Stamp, kind: &str, text: &str) -> bool {
         // No rollback undoes the file that the cluster started from.
         let Some(name) = name(stamp, kind) else {
             return true;
@@ -114,7 +121,7 @@ impl Seen {
                 .recursive(true)
                 .mode(0o700)
                 .create(folder);
-            is_ours(folder) && std::fs::write(folder.join(&name), "").is_ok()
+            is_ours(folder) && std::fs::write(folder.join(&name), text).is_ok()
         });
         if !is_noted {
             eprintln!(
@@ -143,6 +150,11 @@ fn stamp(revision: &Revision) -> Stamp {
     (revision.version, revision.time_s)
 }
 
+/// A dry run's note holds this, as its stamp tells its cluster only while the history lists it.
+fn id(history: &[Revision]) -> Option<String> {
+    Some(history.first()?.history_id?.to_string())
+}
+
 fn dry_run(target: Option<u64>) -> String {
     target.map_or("-back".to_owned(), |it| format!("-back-to-{it}"))
 }
@@ -162,6 +174,7 @@ mod tests {
             time_s: (version > 1).then_some(100 + version),
             comment: String::new(),
             is_rollback: false,
+            history_id: Some(1),
         }));
         let named = |target| seen.for_rollback(target, &history).map(|it| it.0);
         assert_eq!([None, Some(1)].map(named), [None, Some(1)]);
@@ -194,13 +207,16 @@ mod tests {
             time_s: Some(100 + version),
             comment: String::new(),
             is_rollback: false,
+            history_id: Some(1),
         });
         let named = || seen.for_rollback(None, &history).map(|it| it.0);
         seen.note_history(&history);
         // That of another cluster.
-        seen.note((3, Some(200)), &dry_run(None));
+        let mut other = history.clone();
+        other[0].history_id = Some(2);
+        seen.note_dry_run(None, (3, Some(103)), &other);
         assert_eq!(named(), Some(5));
-        seen.note((2, Some(102)), &dry_run(None));
+        seen.note_dry_run(None, (2, Some(102)), &history);
         assert_eq!(named(), Some(2));
         seen.note((5, Some(105)), &dry_run(None));
         assert_eq!(named(), Some(5));
