@@ -10,7 +10,6 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Range,
-    sync::Arc,
 };
 
 use bgp::Route;
@@ -23,7 +22,7 @@ use super::{
     position::Position,
     rows::{Cost, ROW_BYTES},
     table_cursor::TableCursor,
-    table_exporter::{GroupState, Pulled, TableNotes, Turn},
+    table_exporter::{Pulled, TableNotes, Turn},
     update_group::UpdateGroup,
 };
 use crate::{
@@ -100,15 +99,12 @@ impl<F: TableFormat> Turn<'_, F> {
     /// Does one slice of the review that a cursor needs. Only its end moves the cursor.
     pub(super) fn review(
         &mut self,
-        newer: &Arc<UpdateGroup>,
+        newer: &UpdateGroup,
         cursor: &mut TableCursor<F>,
         notes: &mut TableNotes<F>,
     ) -> Pulled {
         let (table, spent) = (self.table, &mut self.resources.spent);
         cursor.reopen();
-        // The next review needs it, though the cursor may be sent nothing under it before then.
-        GroupState::of(self.groups, newer);
-        let newer = &**newer;
         let has_history = (cursor.reviewed_from()).is_some_and(|it| table.history().reaches(it));
         let (wanted, overtaken) = notes.reviewed_for.get_or_insert((newer.fingerprint(), 0));
         *overtaken += u8::from(std::mem::replace(wanted, newer.fingerprint()) != *wanted);

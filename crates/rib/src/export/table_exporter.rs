@@ -253,6 +253,10 @@ impl<F: TableFormat> Turn<'_, F> {
             moved.start_no_earlier_than(request.floor.min(table.changed()), group);
         }
         moved.enter_transition(group);
+        // The next review needs it, though the cursor may be sent nothing under it before then.
+        if moved.closing.rules.is_some() {
+            GroupState::of(self.groups, group);
+        }
         self.recall_common(&moved, group);
         let unfinished = self.unfinished(&moved, group);
         let group = unfinished.as_ref().unwrap_or(group);
