@@ -14,5 +14,6 @@ It makes no link that way, takes no call, and believes no answer. So a thief of 
 **The cost.** A thread that reads the certificate once a second, and a key that is no longer in use in the data folder. Whoever answers at such an address under the old authority learns what a removed node does.
 
 **What is left.** It takes a member that ran while its certificate was replaced, and has kept its disk. Once there is none, no member has anything that the old machine could tell from a stranger's word.
+The case's form `stopped` shows that, and is expected to fail. To keep a copy of the present key all along would mend that form, but put a key that is in use into every backup.
 
 **Wrong guesses.** That the members must give up the old key, when they need only give up trusting it. To sign the new authority with the old would need the old one's key, and would change the procedure.

@@ -277,7 +277,7 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 269 | [sessions that end when the cluster starts afresh have no event, no last error and no count](bug-269-lost-sessions-leave-no-trace.md) | mended |
 | 270 | [a slow peer's lag starts again from 0 whenever its session moves](bug-270-lag-after-a-move.md) | mended |
 | 271 | [`show route --from` and `explain` left out the attribute for which import refused the route](bug-271-from-hides-attributes.md) | mended |
-| 272 | [a reader of one node's API can make the operator's commands fail on other nodes](bug-272-reader-shuts-operator-out.md) | **open in part** |
+| 272 | [a reader of one node's API can make the operator's commands fail on other nodes](bug-272-reader-shuts-operator-out.md) | mended |
 | 273 | [while the authority is replaced, curl cannot verify the new certificates](bug-273-curl-fails-with-both-authorities.md) | mended |
 | 274 | [one long AS-path expression on export took node after node out](bug-274-one-long-expression.md) | mended |
 | 275 | [AS-path filters took every node past its memory budget at once, and `apply` did not refuse them](bug-275-path-filters-pass-the-budget.md) | mended |
@@ -309,7 +309,7 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 301 | [slow clients of like update groups were sent routes again](bug-301-private-pass-is-shared.md) | mended |
 | 302 | [an ADD-PATH client that kept up was sent paths again](bug-302-prompt-client-repeats.md) | mended |
 | 303 | [refreshes brought withdrawals of prefixes that the client never held](bug-303-want-overtakes-its-lists.md) | mended |
-| 304 | [an accepted `node add` barred every further change](bug-304-added-node-bars-every-change.md) | **open in part** |
+| 304 | [an accepted `node add` barred every further change](bug-304-added-node-bars-every-change.md) | mended |
 | 305 | [with a configuration of over 2 MiB, `config confirm` destroyed the version that `config rollback` needs](bug-305-confirm-drops-the-way-back.md) | mended |
 | 306 | [a node waited for the hold time of a session that had long ended](bug-306-ended-session-keeps-node-running.md) | mended |
 | 307 | [a peer that went down in a failover kept its routes for two and a half Restart Times](bug-307-restart-time-runs-slow.md) | mended |
@@ -330,20 +330,20 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 322 | [an unforced `node drain` has idle feeds closed, on nodes whose share for routes is under half full](bug-322-drain-closes-long-routes.md) | mended |
 | 323 | [SIGTERM takes a node away although `node drain` is refused for lack of memory, and a feed is closed](bug-323-sigterm-skips-the-memory-check.md) | mended |
 | 324 | [two drains at the same moment both pass the check of memory, and a feed is closed](bug-324-two-drains-pass-the-memory-check.md) | mended |
-| 325 | [the quarantine is lost when two nodes of three restart, although the third runs on](bug-325-quarantine-lost-with-a-majority.md) | **open in part** |
+| 325 | [the quarantine is lost when two nodes of three restart, although the third runs on](bug-325-quarantine-lost-with-a-majority.md) | mended |
 | 326 | [a node that keeps crashing is never damped](bug-326-crash-loop-is-not-damped.md) | mended |
 | 327 | [after its 10 s, the holder of a last copy is taken out and admitted again eight times a second](bug-327-last-copy-goes-in-and-out.md) | mended |
 | 328 | [a `node drain` that fails for lack of `--force` drains the node all the same](bug-328-refused-drain-drains.md) | mended |
 | 329 | [a peer's bursts held up the 360 s for its stale routes](bug-329-stale-timer-under-churn.md) | mended |
 | 330 | [the limit of 4,096 paths to a route is applied only at 4,608](bug-330-crowded-route-passes-its-limit.md) | mended |
 | 331 | [each change of leader begins the 10 s for lost sessions anew, and all withdrawals wait meanwhile](bug-331-new-leader-restarts-the-ten-seconds.md) | mended |
-| 332 | [a minority answers a refresh that was asked for after the cut, with routes that the majority has since been given anew](bug-332-minority-answers-a-refresh.md) | **open in part** |
+| 332 | [a minority began a table that was asked for after the cut](bug-332-minority-answers-a-refresh.md) | mended |
 | 333 | [beside flappers, a hidden withdrawal takes longer than 30 ms](bug-333-flappers-delay-hidden-withdrawals.md) | **open** |
 | 334 | [an accepted AS-path filter let one peer end every session, and took nodes past their budget](bug-334-general-search-takes-nodes-out.md) | mended |
 | 335 | [a filtered peer that joined during a load was sent withdrawals of prefixes that it never held](bug-335-joining-peer-gets-withdrawals.md) | mended |
 | 336 | [a peer that is slowed for its markers is then closed for the burst that the slowing made](bug-336-slowed-peer-is-closed.md) | mended |
 | 337 | [a move ended the session of a peer whose hold-down was over](bug-337-hold-down-outlasts-a-move.md) | mended |
-| 338 | [around a takeover, prompt clients are sent a withdrawal twice](bug-338-takeover-withdraws-twice.md) | **open** |
+| 338 | [around a takeover, prompt clients were sent a withdrawal twice](bug-338-takeover-withdraws-twice.md) | mended |
 | 339 | [ending one busy peer during a change of import stopped everybody's withdrawals](bug-339-busy-peer-ends-in-a-change.md) | mended |
 | 340 | [after churn in bursts, a slow client was still wrong 30 s after input went quiet](bug-340-bursts-make-closing-pass-long.md) | mended |
 | 341 | [while export rules kept changing, a client that was slower than the churn got no End-of-RIB](bug-341-changes-starve-a-slow-client.md) | mended |
@@ -352,8 +352,8 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 344 | [when all peers reconnected at once, the tables took up to 48 s](bug-344-reconnects-take-a-pass-each.md) | mended |
 | 345 | [when input went quiet, a crawling client was closed for prefixes that came and went](bug-345-lull-closes-a-crawler.md) | mended |
 | 346 | [the second of two operators who rolled back one change put it back](bug-346-second-rollback.md) | mended |
-| 347 | [machines whose names had passed to others founded a rival](bug-347-moved-nodes-found-a-rival.md) | **open in part** |
-| 348 | [after a change of authority, former or restored nodes can found a rival](bug-348-new-authority-lets-a-rival-form.md) | **open** |
+| 347 | [machines whose names had passed to others founded a rival](bug-347-moved-nodes-found-a-rival.md) | mended |
+| 348 | [after a change of authority, former or restored nodes could found a rival](bug-348-new-authority-lets-a-rival-form.md) | **open in part** |
 | 349 | [a node still guessed its own entry from a refused file](bug-349-next-entry-spills-into-own.md) | mended |
 | 350 | [a `name` in a `[[peer]]` kept a cluster of one down](bug-350-named-peer-keeps-lone-node-down.md) | mended |
 | 351 | [the release before could not roll back a confirmed change](bug-351-way-back-breaks-rollback.md) | mended |
@@ -362,7 +362,7 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 354 | [one well-formed Prefix-SID crashes GoBGP](bug-354-gobgp-crashes-on-an-srv6-service.md) | **open in part** |
 | 355 | [a draft that was refused as too long took a restarting node past its budget](bug-355-long-draft-passes-the-budget.md) | mended |
 | 356 | [the new program could not disable a peer on nodes of the release before](bug-356-new-command-cannot-disable.md) | mended |
-| 357 | [one old disk outranks four good ones, once a cluster has begun again from its file](bug-357-one-old-disk-outranks-all.md) | **open in part** |
+| 357 | [one old disk outranked four good ones, once a cluster had begun again from its file](bug-357-one-old-disk-outranks-all.md) | mended |
 | 358 | [a command whose node died did not say that it may have been carried out](bug-358-recover-dies-after-founding.md) | mended |
 | 359 | [a graceful restart or a refresh counts a peer's unchanged attribute sets again, and it is closed and held down](bug-359-refresh-doubles-attribute-sets.md) | mended |
 | 360 | [after two overlapping changes, a new session's restart or refresh took its best paths away](bug-360-second-change-drops-paths.md) | mended |
@@ -378,9 +378,53 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 370 | [a node with its first file founded a rival beside a cluster of another protocol](bug-370-other-release-founds-a-rival.md) | mended |
 | 371 | [a graceful restart wipes the timer of an unfinished refresh, and routes that were not sent again outlive their 360 s](bug-371-restart-prolongs-a-refresh.md) | mended |
 | 372 | [after a return to the earlier release, `Missing` advised a configuration that was 22 changes behind](bug-372-way-back-calls-old-disk-missing.md) | mended |
-| 373 | [a slow client's End-of-RIB can lack routes that new export rules allow](bug-373-end-of-rib-follows-old-rules.md) | **open** |
+| 373 | [a slow client's End-of-RIB could lack routes that new export rules allow](bug-373-end-of-rib-follows-old-rules.md) | **open in part** |
 | 374 | [one peer's refresh markers made the shards' work quadratic](bug-374-many-epochs-slow-the-shards.md) | mended |
-| 375 | [one disk that the others disbelieve keeps them from forming the cluster](bug-375-disbelieved-disk-keeps-all-down.md) | **open** |
-| 376 | [after a restart amid thousands of events, one node can lack an old one that another has](bug-376-copy-of-events-breaks-off.md) | **open** |
+| 375 | [one disk that the others disbelieved kept them from forming the cluster](bug-375-disbelieved-disk-keeps-all-down.md) | mended |
+| 376 | [after a restart amid thousands of events, one node can lack an old one that another has](bug-376-copy-of-events-breaks-off.md) | mended |
+| 377 | [a refresh waited for tens of seconds beside a busy peer](bug-377-busy-neighbour-starves-a-refresh.md) | mended |
+| 378 | [a peer that was ceased in mid-table was not dialled for 30 s](bug-378-ceased-feed-is-not-dialled.md) | mended |
+| 379 | [a node that died took up to 0.4 s of its events with it](bug-379-death-loses-older-events.md) | mended |
+| 380 | [while a node was drained, `diff` said "No session is reset" for a change that closed a feed](bug-380-drained-node-blinds-diff.md) | mended |
+| 381 | [a restarting peer showed the last error of an earlier session](bug-381-restart-shows-old-last-error.md) | mended |
+| 382 | [two dumps to one file spoilt each other, and a dump made a private file readable](bug-382-two-dumps-spoil-each-other.md) | mended |
+| 383 | [a change was confirmed by the disks of the nodes that it removed](bug-383-leavers-alone-confirm.md) | mended |
+| 384 | [a record that appeared after the start was overwritten unseen](bug-384-late-mount-is-overwritten.md) | mended |
+| 385 | [a change of zones, or a node that is added in a new zone, has idle feeds closed](bug-385-zones-close-idle-feeds.md) | mended |
+| 386 | [`events --follow` showed a peer's events out of order](bug-386-followed-events-out-of-order.md) | mended |
+| 387 | [`show route --from` refused a restarting peer whose routes were in force](bug-387-restarting-peer-is-not-listed.md) | mended |
+| 388 | [`explain` left out the best path while a change was under way](bug-388-explain-omits-a-kept-path.md) | mended |
+| 389 | [an error showed a password under a misspelt key](bug-389-misspelt-password-in-an-error.md) | mended |
+| 390 | [a difference that could not be printed counted as seen](bug-390-unprinted-diff-counts-as-seen.md) | mended |
+| 391 | [`node drain` waited two minutes for a node that had been removed or undrained](bug-391-drain-meets-another-command.md) | mended |
+| 392 | [`diff` said "No session is reset" when import stopped stripping an attribute, and the feed was closed](bug-392-diff-misses-stripped-attributes.md) | mended |
+| 393 | [an unforced `node drain`, or SIGTERM, had slow clients closed](bug-393-drain-closes-slow-readers.md) | mended |
+| 394 | [a drained node hands the lead to one that has no quorum, again and again, and every session ends](bug-394-drained-leader-is-elected-again.md) | mended |
+| 395 | [one graceful restart held up everybody's withdrawals, beside a busy peer](bug-395-busy-neighbour-starves-a-restart.md) | mended |
+| 396 | [links whose round trip has grown by 125 to 200 ms stay at their least credit](bug-396-longer-way-stays-slow.md) | mended |
+| 397 | [a healthy node sits out its damping while no other reaches the peers, and every session ends](bug-397-damped-node-is-the-only-way.md) | mended |
+| 398 | [nothing said that changes were missing while their keeper was down](bug-398-missing-is-silent-while-down.md) | mended |
+| 399 | [a change of IGP cost said "No session is reset", and the upstream that then won was closed](bug-399-diff-misses-new-winners.md) | mended |
+| 400 | [a session that ended during a hand-over left no trace](bug-400-drain-loses-ends.md) | mended |
+| 401 | [when most nodes lose one IP version, not even its door moves, and all its sessions end](bug-401-trunk-without-ipv6-gets-no-remedy.md) | mended |
+| 402 | [a command went to the local node, and not to the one that `--api` named](bug-402-tunnel-reaches-the-wrong-cluster.md) | mended |
+| 403 | [a second operator's bare rollback undid the first one's](bug-403-other-account-undoes-a-rollback.md) | mended |
+| 404 | [a rollback forgot its dry run once the history had dropped that version](bug-404-dry-run-is-forgotten.md) | mended |
+| 405 | [a flood of hidden routes kept End-of-RIB from prompt clients](bug-405-hidden-flood-keeps-end-of-rib-away.md) | mended |
+| 406 | [`events` left out those of a node that served and did not answer, without a word](bug-406-events-omit-a-silent-node.md) | mended |
+| 407 | [a slow reader got no Cease when `ttl_security` was tightened](bug-407-tighter-ttl-loses-the-cease.md) | mended |
+| 408 | [a spare's disk captured a sound node that restarted](bug-408-spare-captures-a-restarted-node.md) | mended |
+| 409 | [one disk with a lineage kept down a cluster whose disks had none](bug-409-way-back-and-old-disk-keep-all-down.md) | mended |
+| 410 | [a feed of backup paths was closed when it had added about half of what was left](bug-410-backup-feed-is-overcharged.md) | mended |
+| 411 | [a spare that waited outside made a short pause end every session](bug-411-spare-ends-sessions-in-a-pause.md) | mended |
+| 412 | [a sound node learns a stranger's record before the disks are counted](bug-412-sound-node-learns-a-strangers-record.md) | **open in part** |
+| 413 | [one foreign disk can still outrank several sound ones](bug-413-one-disk-still-outranks-several.md) | **open in part** |
+| 414 | [after a change of export rules, many clients in their first table were sent nothing for over 30 s](bug-414-reviews-freeze-slow-clients.md) | mended |
+| 415 | [`events --follow` skipped events for a slow reader, without a word](bug-415-slow-follower-misses-events.md) | mended |
+| 416 | [a forged reset took the Cease from a peer that was disabled in a takeover](bug-416-far-reset-displaces-a-cease.md) | mended |
+| 417 | [removed machines with old images passed a member over, and founded a rival](bug-417-old-images-pass-a-member-over.md) | mended |
+| 418 | [`Missing` went with its keeper, and does not come if that one's disk is full](bug-418-missing-goes-with-its-keeper.md) | **open in part** |
+| 419 | [bug 419, zones that are set while a node is drained pass the check, and `undrain` then has a feed closed](bug-419-zones-set-while-a-node-is-away.md) | **open** |
+| 420 | [with a large table, export rules that kept changing kept End-of-RIB away again](bug-420-lost-reviews-starve-markers.md) | mended |
 
 [Doubts that were tried](doubts.md) have a page of their own.

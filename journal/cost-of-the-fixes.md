@@ -195,3 +195,32 @@ What an operator or a peer notices:
 
 **Version 8 of the protocol links with no earlier one, so a running cluster cannot be upgraded to it.** The log's commands, the heartbeats, the feed, the sessions' journals and cursors, the pieces of a Loc-RIB and the questions between nodes have all changed.
 The format on disk is the same. The history in it has a key more (351), and a lineage can have an entry more (372), which earlier releases pass over.
+
+## From `8aa0b049` on: foreign disks, markers, forecasts and events
+
+The referee ran on 16 nodes and 24 cores of an idle machine, in turns with `c5913ee`, three times each.
+
+| `split-fabric`, median (range), s | `c5913ee` | `92b68675`, with the fix of bug 332 |
+| --- | --- | --- |
+| 394 peers reconnect | 12.7 (12.1 to 13.4) | 12.2 (11.6 to 12.8) |
+| all 1,260 do | 14.1 (13.7 to 16.1) | 13.0 (12.8 to 13.9) |
+| the feeds return | 10.3 (9.9 to 10.7) | 9.8 (9.1 to 10.2) |
+
+| `maintenance-night`, median (range), s | `c5913ee` | `8aa0b049` |
+| --- | --- | --- |
+| the feeds go | 9.1 (7.9 to 10.1) | 9.5 (8.0 to 10.0) |
+| they return | 19.8 (15.6 to 24.3) | 23.2 (16.3 to **26.2**) |
+
+So one run missed the aim of 25 s, though not P3's 30 s. Another run of `8aa0b049` failed because the referee's hook could not kill a node. No session was lost and all tables were right, and the hook's message was not kept.
+That node's restart is due 0.2 s after its kill, and the two hooks run side by side, so they may have met. All six runs of `split-fabric` passed.
+
+What an operator or a peer notices:
+
+- A first table or a refresh waits for a round trip to the majority (332). A slow client's marker can come one closing pass later for each change of export rules (373).
+- `diff` says `May end` from about a fifth of the share, also when a source is disabled (399).
+- Slow readers near their limit bar a drain or SIGTERM that is not forced, and hostile ones can keep that up (393). Zones and additions can be refused for memory (385).
+- A removal waits for the disks that stay (383), and `peer release` for most disks (325). `events` takes 1.2 s while a node is silent (406).
+- A node keeps its key from before a change of authority in its data folder (348).
+
+**Version 9 of the protocol links with no earlier one, so a running cluster cannot be upgraded to it.** Hellos, standings, heartbeats, the log's commands, the feed, the sessions' journals and cursors, and the copies of events have changed.
+The record on disk can have releases (325) and names of kept files (398) at its end, its lineage names every generation (357), and its history has three keys more (347, 403, 404). Real disks went to versions 8 and 6 and back.

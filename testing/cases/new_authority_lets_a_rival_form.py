@@ -5,11 +5,17 @@ them every second, "so that those found no cluster if they come back with old or
 the rest" (docs/guarantees.md).
 
 With `restored` nothing was removed: the cluster grew from two nodes to five, and the first two are restored from images of before.
+With `stopped` each node's files are replaced while it is stopped.
 CONTROL=1 makes the same restarts, and keeps the authority."""
 
 from machines import *
 
 IS_RESTORED = "restored" in sys.argv
+
+
+def stop(site, i):
+    site.signal(signal.SIGTERM, i)
+    site.running[i].wait(30)
 
 
 def replace_authority(site, members):
@@ -26,11 +32,13 @@ def replace_authority(site, members):
                 {it: read(f"{new}/certs/{it}") for it in (f"n{i}.pem", f"n{i}.key")},
                 {"ca.pem": read(f"{new}/certs/ca.pem")},
             ][step]
+            if "stopped" in sys.argv:
+                stop(site, i)
             for name, content in {} if os.environ.get("CONTROL") else files.items():
                 with open(f"{own}/{name}", "w") as file:
                     file.write(content)
-            site.signal(signal.SIGTERM, i)
-            site.running[i].wait(30)
+            if "stopped" not in sys.argv:
+                stop(site, i)
             site.start(i)
             assert site.settle(i)
 
