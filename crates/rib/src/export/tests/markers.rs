@@ -126,6 +126,15 @@ fn rules_that_keep_editing_every_route_have_a_marker_wait_only_for_those_that_ar
     assert_eq!(run.peer.held.len(), PREFIXES);
 }
 
+/// A known issue: see journal/bug-373-end-of-rib-follows-old-rules.md. Unlike the test above, this has the marker judged.
+#[test]
+#[should_panic = "lacks path"]
+fn and_for_those_that_have_a_former_shape() {
+    let mut run = Run::new(Rule::Untagged, by_shard(), 0);
+    run.enter_closing_pass();
+    run.changes_until_marker(5, [Rule::All, Rule::Untagged]);
+}
+
 #[test]
 fn nor_does_a_marker_follow_former_rules_if_they_change_while_it_is_settled_or_the_session_moves() {
     let is_settling =
