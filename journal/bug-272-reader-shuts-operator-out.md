@@ -15,3 +15,6 @@ The first takes the place of a test of the turns, which are gone.
 **The cost.** The answer has no length in its header, and breaks off if its version leaves the history meanwhile. Line ends are now shown as they were written.
 
 **Wrong guesses.** To parse on another thread, for one reader at a time, if a change of that length would fit. A change could use the same room, and finished answers were not counted: 16 readers and a change took a node to 280 of 256 MiB.
+
+**A tester broke it.** Showing the text by its tokens gave a password away if a line ended between it and its key, as one may within braces (the case `wrapped_password_is_shown`).
+A line's end now counts as a space there. `a_password_is_hidden_however_it_is_written_…` has those forms, and failed without that.

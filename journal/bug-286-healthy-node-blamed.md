@@ -37,6 +37,6 @@ But a node with a bad port is a side too, and an outage of the router silences t
 | `drained_node_gets_the_turn` | Sound nodes were blamed for the sake of a drained one. |
 
 The second version took only acknowledgements for answers, and laid a silence only to a cut of the last 2 s. The third also asked that the leader had seen the segment whole before, and passed all these cases once.
-Nobody had attacked it, and two rounds had each found faults more ordinary than this bug, so it was taken out. It is in the history, as `detector/sides.rs`.
+Nobody had attacked it, and two attacks had each found faults more ordinary than this bug, so it was taken out. It is in the history, as `detector/sides.rs`.
 
 What stays is each node's word on whether its peers answer, which bugs [397](bug-397-damped-node-is-the-only-way.md) and [401](bug-401-trunk-without-ipv6-gets-no-remedy.md) use. It is one more field in version 9 of the protocol.

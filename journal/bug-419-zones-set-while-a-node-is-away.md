@@ -1,4 +1,4 @@
-# Open: bug 419, zones that are set while a node is drained pass the check, and `undrain` then has a feed closed
+# Bug 419: zones that are set while a node is drained pass the check, and `undrain` then has a feed closed
 
 **Who found it.** A tester of the fix for [bug 385](bug-385-zones-close-idle-feeds.md).
 

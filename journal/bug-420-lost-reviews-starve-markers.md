@@ -1,4 +1,4 @@
-# Open in part: bug 420, with a large table, export rules that kept changing kept End-of-RIB away again
+# Bug 420: with a large table, export rules that kept changing kept End-of-RIB away again
 
 **Who found it.** A tester of the fix of [bug 373](bug-373-end-of-rib-follows-old-rules.md), which caused it.
 

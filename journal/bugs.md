@@ -424,7 +424,7 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 416 | [a forged reset took the Cease from a peer that was disabled in a takeover](bug-416-far-reset-displaces-a-cease.md) | mended |
 | 417 | [removed machines with old images passed a member over, and founded a rival](bug-417-old-images-pass-a-member-over.md) | mended |
 | 418 | [`Missing` went with its keeper, and does not come if that one's disk is full](bug-418-missing-goes-with-its-keeper.md) | **open in part** |
-| 419 | [bug 419, zones that are set while a node is drained pass the check, and `undrain` then has a feed closed](bug-419-zones-set-while-a-node-is-away.md) | **open** |
-| 420 | [bug 420, with a large table, export rules that kept changing kept End-of-RIB away again](bug-420-lost-reviews-starve-markers.md) | **open in part** |
+| 419 | [zones that are set while a node is drained pass the check, and `undrain` then has a feed closed](bug-419-zones-set-while-a-node-is-away.md) | **open** |
+| 420 | [with a large table, export rules that kept changing kept End-of-RIB away again](bug-420-lost-reviews-starve-markers.md) | **open in part** |
 
 [Doubts that were tried](doubts.md) have a page of their own.

@@ -60,22 +60,28 @@ pub(crate) fn read(path: &Path) -> Result<String, Box<dyn std::error::Error>> {
 /// The beginning of a valid `text` as it may be shown, and how much of the text that stands for: `bytes`
 /// or a little more. The rest can be given to it in turn. It goes by tokens, which takes no memory.
 pub fn public_part(text: &str, bytes: usize) -> (String, usize) {
-    let (mut shown, mut taken, mut is_secret) = (String::new(), 0, false);
+    let (mut shown, mut taken) = (String::new(), 0);
+    let (mut follows_key, mut is_secret) = (false, false);
     for token in Source::new(text).lex() {
-        if taken >= bytes && !is_secret {
+        if taken >= bytes && !follows_key {
             break;
         }
         let word = &text[std::mem::replace(&mut taken, token.span().end())..taken];
         match token.kind() {
             TokenKind::Comment => shown += &public_comment(word),
-            TokenKind::Whitespace | TokenKind::Equals => shown += word,
+            // Within braces, a line may end on either side of the sign.
+            TokenKind::Whitespace | TokenKind::Newline => shown += word,
+            TokenKind::Equals => {
+                shown += word;
+                is_secret = follows_key;
+            }
             _ if is_secret && word.starts_with(['"', '\'']) => {
                 shown += &format!("\"{HIDDEN}\"");
-                is_secret = false;
+                (follows_key, is_secret) = (false, false);
             }
             _ => {
                 shown += word;
-                is_secret = is_password_key(word);
+                (follows_key, is_secret) = (is_password_key(word), false);
             }
         }
     }
@@ -103,12 +109,19 @@ fn public_comment(comment: &str) -> Cow<'_, str> {
 }
 
 #[test]
+fn a_value_that_is_called_password_hides_no_key_after_it() {
+    let text = "import = 'password'\n'export' = 'all'\n";
+    assert_eq!(public_part(text, usize::MAX).0, text);
+}
+
+#[test]
 fn a_password_is_hidden_however_it_is_written_and_wherever_a_part_ends() {
     for written in [
         "password='hunter2'",
         "group.a.'password' \t = \"hunter2\" # password = 'hunter1'",
         r#"a = { "pass\u0077ord" = "hunter2", b = 'password' }"#,
         "password = \'\'\'\nhunter2\n\'\'\'\r\npassword = \"#hunter2\"",
+        "a = { password =\n'hunter2' }\nb = { password # c\n= # d\r\n'hunter2' }",
         "# The old password: \"password\" = 'hunter1'",
     ] {
         let text = format!("\u{feff}a = 'é'\n{written}\n[group.password]\nrole = 'client'\n");

@@ -212,6 +212,19 @@ fn nodes_that_are_short_of_memory_can_be_given_another() {
 }
 
 #[test]
+fn however_full_they_are_and_also_in_place_of_a_dead_one() {
+    for (percent, dies) in (70..130).step_by(6).zip([false, true].into_iter().cycle()) {
+        let mut world = loaded_beside_a_spare(3, table(percent, false));
+        if dies {
+            world.kill(2);
+            world.run(ms(3000));
+        }
+        let result = world.configure(0, settings(0..4, "more"));
+        assert_eq!(result, Ok(()), "{percent}%");
+    }
+}
+
+#[test]
 fn or_for_what_its_slow_readers_have_not_read() {
     let with_unread = |percent| {
         let mut all = table(30, false);

@@ -83,14 +83,19 @@ impl Forecast {
     }
 
     /// Which node would lack room once those that are new in `after` run, with as much as the least of
-    /// the others. An addition is the way out for nodes that are short of memory, so what the old
-    /// ones hold only on the way counts just if `is_rezoned`.
+    /// the others. An addition is the way out for nodes that are short of memory, so it is judged only
+    /// if it brings a new zone, and what the old ones hold only on the way counts just if `is_rezoned`.
     pub(super) fn overfilled_by_addition(
         map: &Map,
         mut after: Map,
         reports: &Reports,
         is_rezoned: bool,
     ) -> Option<String> {
+        let zones =
+            |it: &Map| BTreeSet::from_iter(it.settings.nodes.iter().map(|it| it.zone.clone()));
+        if !is_rezoned && zones(&after).is_subset(&zones(map)) {
+            return None;
+        }
         let (before, mut reports) = (Forecast::of(map, reports, |_| false)?, reports.clone());
         let loads = (map.in_service()).filter_map(|it| Some((it, *reports.nodes.get(&it)?)));
         let (model, load) = loads.min_by_key(|(_, it)| it.room_bytes)?;
@@ -110,6 +115,9 @@ impl Forecast {
         if !is_rezoned {
             let layout = Layout::of(&after)?;
             place(&mut after, &layout, &reports);
+            let owners = Vec::from_iter(after.shards.iter().map(|it| vec![it.owner]));
+            let owners = layout.assign(Work::Shards, &owners, Balance::Even);
+            (after.shards.iter_mut().zip(owners)).for_each(|(it, owner)| it.owner = owner);
         }
         let forecast = Forecast::of(&after, &reports, |_| false)?;
         forecast.lack_of_room(&before, &after, &reports, Stage::Planned)
@@ -191,7 +199,7 @@ impl Forecast {
         };
         Some(format!(
             "routes would take about {percent}% of their share of the memory of {name}{kind}, and \
-             peers would be closed unless `memory.budget_mib` is raised"
+             peers would be closed unless `memory.budget_mib` is raised beforehand"
         ))
     }
 }
