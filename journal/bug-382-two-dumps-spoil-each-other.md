@@ -11,3 +11,5 @@
 **The test.** `one_dump_at_a_time_replaces_a_file_and_keeps_its_mode`, the case `dump_opens_a_private_file`, and the case `two_dumps_spoil_each_other`.
 
 **The cost.** A dump through a link now needs the right to write in its file's folder.
+
+**A tester broke it.** A file that was named as `/dev/fd/3` was replaced, so its holder read nothing. Such a name is written to as it is again (`a_file_that_is_named_by_its_descriptor_is_not_replaced`).

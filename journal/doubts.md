@@ -315,3 +315,22 @@ These have no test yet, and were only read:
 
 Near the end of these fixes an independent tester ran `history.py` on 43 fresh seeds and three other checkers 17 times, under faults. No session or route was lost, and none stepped back.
 Ten further runs of eleven failed for repeats alone: seven with two changes a second, where prompt clients got a few too (bug 195), and three for slow ADD-PATH clients, some of whose repeated paths were under a second old. The earlier programs do both.
+
+## Around the fixes of bugs 377 to 420
+
+At `8aa0b049` all 217 older cases that were run passed. Near the end of these fixes an independent tester ran `history.py` on 54 fresh seeds, with 514 faults and 792 changes, and other checkers 42 times, on three and five nodes.
+No session or route was lost for a fault that the promises cover, and none stepped back. Four runs failed. One killed two nodes of three, and two had repeats for slow ADD-PATH clients (195).
+In one an end marker lacked routes just after a change of *import*, which reaches the shards one by one. The earlier programs do the same. Kestrel's size, floods, zones and real routers were not in that check.
+
+Nobody but their authors has tried the fixes of 325, 394, 396, 397, 401, 408, 411 to 414, 416 to 418 and 420, the end of nominations (280), or the markers' wait for the quarantine.
+
+New leads, which were only read or seen once:
+
+- A slow ADD-PATH client waited 101 s for End-of-RIB under faults and an export change every 2 s. It was not shown that this is bounded (420).
+- A foreign disk from a cluster of two, beside a removed node that still ran, founded rivals in random runs. That was not isolated.
+- A change of authority that is given up half-way leaves a key that is in use in `retired-key-N` (348). 256 generations leave a gap in a lineage, as protocol 6 does (413, 417).
+- `peer clear` of a source can have the next winner closed for memory, and names nobody (399). Hostile slow readers can keep a drain refused (393).
+- Three zones of two were refused on nodes that were 40% full, and did no harm when they were applied by the earlier programs (385).
+- A peer that sends backup paths and withdraws them can then fill 83% of the share, where it was 79% (410).
+- With both `STRATUS_API` and `STRATUS_SOCKET` set, a command fails if the port cannot be reached (402).
+- `init` cannot go on after it has written a key but not its certificate. `peer disable --no-wait` fails against a node of `c5913ee`.

@@ -57,15 +57,21 @@ fn is_at(file: &File, path: &Path) -> bool {
     (file.metadata().map(identity)).is_ok_and(|it| path.metadata().map(identity).ok() == Some(it))
 }
 
+/// A link is followed. A pipe, a device or an open descriptor is written to as it is.
+fn is_replaced(path: &Path) -> bool {
+    let folder = path.parent().and_then(|it| it.canonicalize().ok());
+    let target = path.canonicalize().unwrap_or_else(|_| path.to_owned());
+    !folder.is_some_and(|it| it.starts_with("/proc"))
+        && !target.symlink_metadata().is_ok_and(|it| !it.is_file())
+}
+
 pub(super) async fn mrt(api: &Connection, path: &Path) -> anyhow::Result<()> {
     let name = path.display();
     let cannot = || format!("cannot write {name}");
-    // A link is followed. A pipe or a device is written to as it is.
     let target = path.canonicalize().unwrap_or_else(|_| path.to_owned());
     let is_output =
         (io::stdout().as_fd().try_clone_to_owned()).is_ok_and(|it| is_at(&it.into(), path));
-    let is_plain = !is_output && !target.symlink_metadata().is_ok_and(|it| !it.is_file());
-    let part = is_plain.then(|| Part::beside(&target));
+    let part = (!is_output && is_replaced(path)).then(|| Part::beside(&target));
     let part = part.transpose().with_context(cannot)?;
     let open = part.as_ref().map(|it| it.file.try_clone());
     let mut file = (open.unwrap_or_else(|| File::create(path))).with_context(cannot)?;
@@ -105,4 +111,12 @@ fn one_dump_at_a_time_replaces_a_file_and_keeps_its_mode() {
     assert_eq!(std::fs::read(&target).unwrap(), b"new");
     assert_eq!(target.metadata().unwrap().mode() & 0o777, 0o600);
     assert_eq!(folder.path().read_dir().unwrap().count(), 1);
+}
+
+#[test]
+fn a_file_that_is_named_by_its_descriptor_is_not_replaced() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let descriptor = std::os::fd::AsRawFd::as_raw_fd(&file);
+    assert!(is_replaced(file.path()));
+    assert!(!is_replaced(format!("/dev/fd/{descriptor}").as_ref()));
 }
