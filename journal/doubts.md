@@ -318,7 +318,7 @@ Ten further runs of eleven failed for repeats alone: seven with two changes a se
 
 ## Around the fixes of bugs 377 to 420
 
-At `8aa0b049` all 217 older cases that were run passed. Near the end of these fixes an independent tester ran `history.py` on 54 fresh seeds, with 514 faults and 792 changes, and other checkers 42 times, on three and five nodes.
+At `8aa0b049` all 217 older cases that were run passed. Near the end of these fixes an independent tester ran `history.py` on 54 fresh seeds, with 514 faults and 792 changes, and other checkers over 40 times, on three and five nodes.
 No session or route was lost for a fault that the promises cover, and none stepped back. Four runs failed. One killed two nodes of three, and two had repeats for slow ADD-PATH clients (195).
 In one an end marker lacked routes just after a change of *import*, which reaches the shards one by one. The earlier programs do the same. Kestrel's size, floods, zones and real routers were not in that check.
 
