@@ -38,6 +38,8 @@ pub(super) struct Events {
     /// The last event that was taken from each thread.
     taken: BTreeMap<usize, u64>,
     others: BTreeMap<NodeId, Other>,
+    /// The nodes in service that have been asked in vain, for longer than a death goes unnoticed.
+    silent: Vec<String>,
     /// Held for a copy of several reports. They are kept until the last, so there is room for one such.
     long_copy: Arc<tokio::sync::Mutex<()>>,
     /// The others have been asked for all before this, on behalf of those who follow. It is locked while they are.
@@ -48,11 +50,17 @@ pub(super) struct Events {
 struct Other {
     /// What it had when it last answered, and when that was. None if it has changed since.
     had: Option<(Versions, Instant)>,
+    /// Since when it has been asked in vain.
+    silent_since: Option<Instant>,
     /// Held while it is asked in the background.
     turn: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl Other {
+    fn is_silent(&self) -> bool {
+        (self.silent_since).is_some_and(|it| it.elapsed() >= DEAD_NODE_TIMEOUT)
+    }
+
     fn copy_in_the_background(&self, api: &Api, node: NodeId) {
         if let Ok(turn) = self.turn.clone().try_lock_owned() {
             let api = api.clone();
@@ -82,13 +90,20 @@ pub(super) async fn spread(api: Api) {
         let members = status.map.iter().flat_map(|it| it.nodes.keys().copied());
         let mut nodes = BTreeSet::from_iter(status.settings.node_ids().chain(members));
         nodes.remove(&api.me());
-        let Events { log, others, .. } = &mut *lock(&api.events);
+        let events = &mut *lock(&api.events);
+        let (log, others) = (&events.log, &mut events.others);
         others.retain(|node, _| nodes.contains(node));
+        events.silent.clear();
         for node in nodes {
             let other = others.entry(node).or_default();
+            match (status.map.as_ref()).filter(|it| it.tenure(node).is_some()) {
+                Some(map) if other.is_silent() => events.silent.push(name_of(map, node)),
+                Some(_) => {}
+                None => other.silent_since = None,
+            }
             let agrees = (other.had.as_ref())
                 .is_some_and(|(had, at)| had == log.versions() && at.elapsed() < COMPARE_INTERVAL);
-            if !agrees {
+            if !agrees || other.silent_since.is_some() {
                 other.copy_in_the_background(&api, node);
             }
         }
@@ -261,13 +276,27 @@ impl Api {
             is_urgent,
         };
         let answer = timeout(patience, self.try_to_ask::<Report>(node, question));
-        let report = answer.await.ok()??;
+        let asked_at = Instant::now();
+        let report = answer.await.ok().flatten();
         let Events { log, others, .. } = &mut *lock(&self.events);
-        let progress = log.receive(transfer, report);
+        let other = others.entry(node).or_default();
+        other.silent_since = (report.is_none()).then(|| other.silent_since.unwrap_or(asked_at));
+        let progress = log.receive(transfer, report?);
         if let Progress::Whole(had) = &progress {
-            others.entry(node).or_default().had = Some((had.clone(), Instant::now()));
+            other.had = Some((had.clone(), Instant::now()));
         }
         Some(progress)
+    }
+
+    /// A line for one reader, which is no part of the log.
+    fn remark(&self, text: String) -> Event {
+        self.event(Instant::now(), None, text, Effect::None).1
+    }
+
+    fn warn_of(&self, silent: &str) -> Event {
+        self.remark(format!(
+            "the latest events of {silent} may be missing, as it does not answer"
+        ))
     }
 
     /// Fetches all that has happened until now, but for what nodes have that do not answer.
@@ -329,27 +358,23 @@ pub(super) async fn list(
         let log = &lock(&api.events).log;
         log.read(&mut position, log.newest(), RECENT)
     };
-    recent.extend(poll.silent.iter().map(|name| {
-        let text = format!("the latest events of {name} may be missing, as it does not answer");
-        api.event(Instant::now(), None, text, Effect::None).1
-    }));
-    let following = stream::unfold((api, position), move |(api, mut position)| async move {
+    recent.extend(poll.silent.iter().map(|name| api.warn_of(name)));
+    let start = (api, position, poll.silent);
+    let following = stream::unfold(start, move |(api, mut position, told)| async move {
         query.follow.then_some(())?;
         sleep(POLL_INTERVAL).await;
         let until = api.gather_events().await;
-        let events = {
+        let mut events = {
             let log = &lock(&api.events).log;
-            let gap = log.has_overtaken(position).then(|| {
-                let text = "some events are missing here, as they were not read in time";
-                api.event(Instant::now(), None, text.to_owned(), Effect::None)
-                    .1
-            });
-            Vec::from_iter(
-                gap.into_iter()
-                    .chain(log.read(&mut position, until, usize::MAX)),
-            )
+            let text = "some events are missing here, as they were not read in time";
+            let gap = (log.has_overtaken(position)).then(|| api.remark(text.to_owned()));
+            let read = log.read(&mut position, until, usize::MAX);
+            Vec::from_iter(gap.into_iter().chain(read))
         };
-        Some((events, (api, position)))
+        let silent = lock(&api.events).silent.clone();
+        let untold = silent.iter().filter(|it| !told.contains(it));
+        events.extend(untold.map(|name| api.warn_of(name)));
+        Some((events, (api, position, silent)))
     });
     let batches = stream::iter([recent]).chain(following);
     let lines = batches.map(|events| Ok(json_lines(events)));
