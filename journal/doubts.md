@@ -265,8 +265,12 @@ Leads about the commands became bugs 382 and 386 to 391. These did not show on r
 - `undrain` is not judged by the forecast. We undrained a node that got none of the router's packets while a second of three had the same fault, with doors and under `routed`, and one at 88% of the share. No session ended.
   A node with a smaller budget than the others was not tried, nor `node add`, of whose node nothing is known beforehand.
 
-Only read: a follower of `events` is not told of a node that falls silent after it has begun.
-A rollback is not refused for a node that would lack a gateway; `diff` says `May end` for any change of gateways. After `cluster recover`, "a majority of the disks" counts only the nodes that were not given up, so it can be two of five.
+Two more showed, and are mended: bugs [421](bug-421-follower-misses-a-silent-node.md) and [422](bug-422-lone-survivor-claims-most-disks.md). Two others showed, and break no promise:
+
+- With both `STRATUS_API` and `STRATUS_SOCKET` set, a command is refused if the port cannot be reached, as the two cannot be compared (402). `--socket` alone works, and the error now says so.
+- `peer disable --no-wait` is refused by a node of `c5913ee`, which names the option and changes nothing. Without it the command works, and so does `cluster stop`. Later nodes take it.
+
+Only read: a rollback is not refused for a node that would lack a gateway; `diff` says `May end` for any change of gateways.
 
 ## Leads about export
 
@@ -332,5 +336,4 @@ New leads, which were only read or seen once:
 - `peer clear` of a source can have the next winner closed for memory, and names nobody (399). Hostile slow readers can keep a drain refused (393).
 - Three zones of two were refused on nodes that were 40% full, and did no harm when they were applied by the earlier programs (385).
 - A peer that sends backup paths and withdraws them can then fill 83% of the share, where it was 79% (410).
-- With both `STRATUS_API` and `STRATUS_SOCKET` set, a command fails if the port cannot be reached (402).
-- `init` cannot go on after it has written a key but not its certificate. `peer disable --no-wait` fails against a node of `c5913ee`.
+- `init` cannot go on after it has written a key but not its certificate.

@@ -467,6 +467,9 @@ pub(crate) struct Outcome {
     pub(crate) applied: bool,
     /// A rollback is in force although a majority of the nodes could not save it.
     pub(crate) unsaved: bool,
+    /// Nodes that a recovery gave up have yet to be replaced, so only a majority of the others had to save it.
+    #[serde(default)]
+    pub(crate) saved_by_survivors: bool,
     /// Some prefixes may still follow an earlier version, so take no step that relies on this one yet.
     /// A confirmation, and adding or removing a node, do not look, and leave it false.
     #[serde(default)]

@@ -70,8 +70,11 @@ impl Connection {
     async fn open(&self, changes: bool, is_long: bool) -> anyhow::Result<(Sender, Option<String>)> {
         if let Some(path) = &self.socket {
             if self.names_both {
-                self.require_same(&self.ask_for_socket().await?, path)
-                    .await?;
+                let named = self.ask_for_socket().await.context(
+                    "both an API and a socket are named, and cannot be compared; to use the \
+                     socket alone, give --socket without --api",
+                )?;
+                self.require_same(&named, path).await?;
             }
             return Ok((speak_http(open_socket(path)?).await?, None));
         }

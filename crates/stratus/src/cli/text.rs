@@ -411,6 +411,10 @@ pub(super) fn outcome(outcome: &Outcome) -> String {
             "{diff}Version {version} is in force, but a majority of the nodes has not saved it, so \
              a loss of power may undo it. Look for full disks.\n"
         ),
+        true if outcome.saved_by_survivors => format!(
+            "{diff}Version {version} is in force, and saved, but not on the nodes that `cluster \
+             recover` gave up. Until they are replaced, it may be on one disk only.\n"
+        ),
         true => format!("{diff}Version {version} is in force, and on a majority of the disks.\n"),
         false => format!("{diff}Compared with version {version}, which stays in force.\n"),
     };

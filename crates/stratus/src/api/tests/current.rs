@@ -2,6 +2,7 @@
 
 use axum::body::{Body, to_bytes};
 use axum::extract::Request;
+use futures_util::StreamExt;
 use hyper::service::Service;
 use hyper_util::service::TowerToHyperService;
 use serde_json::Value;
@@ -332,4 +333,88 @@ async fn events_say_so_if_a_node_in_service_has_not_told_its_own() {
     assert!(!get(&mut bench, 0, "/v1/events").await.contains(warning));
     bench.machines[2].is_deaf = true;
     assert!(get(&mut bench, 0, "/v1/events").await.contains(warning));
+}
+
+/// The function gives what a follower at n0 is told in so many further seconds.
+async fn follow(bench: &mut Bench) -> impl AsyncFnMut(&mut Bench, u64) -> String + use<> {
+    let query = Query(from_value(json!({"follow": true})).unwrap());
+    let answer = bench.serve(events::list(bench.api(0), query)).await;
+    let mut pieces = answer.unwrap().into_body().into_data_stream();
+    async move |bench, seconds| {
+        let time = tokio::time::sleep(Duration::from_secs(seconds));
+        let told = (&mut pieces).take_until(time);
+        let told = told.map(|it| String::from_utf8(it.unwrap().into()).unwrap());
+        bench.serve(told.collect()).await
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_follower_is_told_once_of_each_silence_of_a_node_in_service() {
+    let mut bench = with_routes(3).await;
+    let mut told = follow(&mut bench).await;
+    for (is_deaf, seconds) in [(false, 25), (true, 12), (false, 1), (true, 25)] {
+        bench.machines[2].is_deaf = is_deaf;
+        let told = told(&mut bench, seconds).await;
+        assert_eq!(told.matches("missing").count(), usize::from(is_deaf));
+        assert_eq!(told.contains("events of n2 may be missing"), is_deaf);
+    }
+    bench.machines[2].is_deaf = false;
+    bench.kill(1);
+    assert!(!told(&mut bench, 15).await.contains("missing"));
+    bench.start(1);
+    assert!(!told(&mut bench, 15).await.contains("missing"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_follower_is_told_of_events_that_it_did_not_read_in_time() {
+    let mut bench = Bench::running(1).await;
+    let mut told = follow(&mut bench).await;
+    for (count, has_missed) in [(8000, false), (9000, true), (1, false)] {
+        let event = json!({"time_ms": 0, "node": "n0", "peer": PEER, "text": "flap"});
+        let event = |_| {
+            let (now, effect) = (tokio::time::Instant::now(), node::observe::Effect::None);
+            (now, from_value(event.clone()).unwrap(), effect)
+        };
+        lock(&bench.api(0).events).log.write((0..count).map(event));
+        let told = told(&mut bench, 1).await;
+        assert_eq!(told.contains("some events are missing"), has_missed);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_history_marks_rollbacks_and_keeps_its_id() {
+    let mut bench = Bench::running(1).await;
+    for (source, within, is_rollback) in [
+        (json!({"text": file(1) + "[policy.p]\n"}), None, false),
+        (json!({"version": null}), None, true),
+        (json!({"text": file(1) + "[policy.q]\n"}), None, false),
+        (json!({"version": null}), Some(60), true),
+    ] {
+        let asked = json!({"source": source, "force": true, "confirm_within_s": within});
+        let change = settings::propose(bench.api(0), Json(from_value(asked).unwrap()));
+        _ = bench.serve(change).await.unwrap();
+        let history = bench.serve(settings::history(bench.api(0))).await.unwrap();
+        assert_eq!(history[0].is_rollback, is_rollback);
+    }
+    _ = bench.serve(confirm(bench.api(0), 5)).await.unwrap();
+    let history = bench.serve(settings::history(bench.api(0))).await.unwrap();
+    assert!(history[0].is_rollback && history[0].history_id.is_some());
+    assert_eq!(history[0].history_id, history[4].history_id);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_change_says_so_until_the_nodes_that_a_recovery_gave_up_are_replaced() {
+    let mut bench = Bench::new(3);
+    bench.start(0);
+    bench.run(5).await;
+    _ = (bench.serve(recover(bench.api(0), &["n1", "n2"])).await).unwrap();
+    for joined in 0..3 {
+        if joined > 0 {
+            bench.start(joined);
+        }
+        bench.run(10).await;
+        let text = format!("{}# {joined}\n", file(3));
+        let outcome = bench.serve(apply(bench.api(0), &text, None)).await.unwrap();
+        assert_eq!(outcome.saved_by_survivors, joined < 2);
+    }
 }
