@@ -161,6 +161,21 @@ mod tests {
         }
     }
 
+    /// Any more caution fails this, and so does any less.
+    #[test]
+    fn the_warning_begins_exactly_where_the_worst_case_fills_half_of_the_share() {
+        // Each node has 153.3 MB, of which 100 are all that was received.
+        for (new, worst_mb) in [
+            (config("", 0), 153.4 + 200.0),
+            (config("", 100), 153.4 + 200.0 + 2.0 * 1200.0),
+            (config("add_path.send = 2", 0), 153.4 + 200.0 + 112.5 + 80.0),
+        ] {
+            let share_mb = (2.0 * worst_mb) as u64;
+            assert!(may_outgrow(&new, &cluster(3, 1_000_000, share_mb - 1)));
+            assert!(!may_outgrow(&new, &cluster(3, 1_000_000, share_mb + 1)));
+        }
+    }
+
     #[test]
     fn it_is_foreseen_that_decisions_copy_the_attributes_that_routes_share() {
         let (old, new) = (config("", 0), config("add_path.send = 'all'", 0));

@@ -119,3 +119,46 @@ async fn a_reader_of_any_version_holds_one_small_piece_and_no_configuration() {
     }
     assert!(bench.serve(stalled.any(async |it| it.is_err())).await);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_reader_that_stalls_keeps_no_other_reader_and_no_change_waiting() {
+    let mut bench = Bench::running(1).await;
+    let long = file(1) + &terms("large_community = ['1:2:N']", 1000);
+    for text in [&long, &file(1)] {
+        _ = bench.serve(apply(bench.api(0), text, None)).await.unwrap();
+    }
+    let show = |api, version: Option<u64>| async move {
+        let query = Query(from_value(json!({"version": version})).unwrap());
+        let answer = super::super::showing::show(api, query).await;
+        answer.unwrap().into_body().into_data_stream()
+    };
+    let mut stalled = bench.serve(show(bench.api(0), Some(2))).await;
+    assert_eq!(bench.serve((&mut stalled).take(2).count()).await, 2);
+    let began = tokio::time::Instant::now();
+    for (version, text) in [(Some(1), file(1)), (Some(2), long.clone()), (None, file(1))] {
+        let pieces = bench.serve(show(bench.api(0), version)).await;
+        let all = (bench.serve(pieces.map(|it| it.unwrap().to_vec()).concat())).await;
+        let shown: super::super::model::ConfigText = serde_json::from_slice(&all).unwrap();
+        assert!(shown.text == text);
+    }
+    _ = bench.serve(apply(bench.api(0), &long, None)).await.unwrap();
+    assert!(began.elapsed() < Duration::from_secs(5));
+    assert!(bench.serve(stalled.all(async |it| it.is_ok())).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_memory_is_forecast_for_each_change_that_lets_other_paths_win() {
+    let mut bench = super::showing::with_routes(3).await;
+    let (api, text) = (bench.api(0), bench.status(0).settings.text.clone());
+    let old = config::Config::shared(&text).unwrap();
+    let disabled = old.with_peer_disabled(super::super::bench::PEER, "");
+    let costs = format!("{text}[igp.costs]\n'192.0.2.0/24' = 7\n");
+    let mut asks = async |new: &str| {
+        let (new, before) = (config::Config::shared(new).unwrap(), bench.questions.len());
+        _ = bench.serve(api.diff(&old, &new)).await.unwrap();
+        (bench.questions[before..].iter()).any(|it| matches!(it.1, Question::Holdings))
+    };
+    assert!(!asks(&format!("{text}# a comment\n")).await);
+    assert!(asks(&costs).await);
+    assert!(asks(disabled.unwrap().text()).await);
+}
