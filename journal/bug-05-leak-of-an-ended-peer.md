@@ -14,7 +14,7 @@ A slot answers that read only once the sessions that the change has ended are go
 in the same way. Having import compare each session's terms with the configuration would have missed the limits.
 
 **Test.** The story `a_peer_that_is_shut_out_leaks_nothing_when_the_term_that_held_it_back_goes`, with one change and with two. Each part has its own:
-`a_change_that_may_end_a_session_begins_a_policy_version`, `a_read_waits_for_the_end_of_a_session_that_the_configuration_has_shut_out` and
+`every_change_begins_a_policy_version_and_some_may_end_a_session`, `a_read_waits_for_the_end_of_a_session_that_the_configuration_has_shut_out` and
 `a_session_that_ended_while_a_shard_was_read_gets_no_decision_under_the_new_version`.
 
 **Cost.** Such a change, `peer disable` too, has every shard [read again](reimport.md). No peer is sent anything for that, but a node that restarts meanwhile waits for the end.

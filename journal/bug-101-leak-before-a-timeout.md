@@ -8,7 +8,7 @@ The second lasted for its hold time, and did not even begin a policy version.
 
 **Fix.** Both end at once, like all the others, and a change that may leave no way to a peer begins a policy version. Each copy of a session notes what the change has done to it, so a successor ends it too if the owner dies first.
 
-**Test.** `a_session_that_a_change_would_leave_to_time_out_is_shut_out_before_any_read` and `a_change_that_may_end_a_session_begins_a_policy_version`. `HOW=stall leak_of_ended_peer` runs it on real processes, but passed once before the fix too: there the tick came first.
+**Test.** `a_session_that_a_change_would_leave_to_time_out_is_shut_out_before_any_read` and `every_change_begins_a_policy_version_and_some_may_end_a_session`. `HOW=stall leak_of_ended_peer` runs it on real processes, but passed once before the fix too: there the tick came first.
 
 **Cost.** A rollback within the hold time no longer saves the sessions of peers that a change has cut off. `diff` had named them before, too.
 

@@ -18,7 +18,7 @@ The count eases the limits on bytes only as a higher `max_prefixes` would, and t
 **Wrong guess.** That finishing the purge first would do. A standby can also hold dead routes that it may not purge yet.
 
 **A second reader** timed the walk, which was one step: that is [bug 164](bug-164-unsliced-count-of-dead-routes.md). They also ran a peer that revives its dead routes and kills them all again between takeovers.
-It gains `max_prefixes` at each takeover that comes before a purge, and the first purge ends it (`a_peer_that_revives_its_dead_routes_at_each_takeover_is_ended_by_the_first_purge`). So one takeover can double what a peer holds, for one sweep.
+It gains `max_prefixes` at each takeover that comes before a purge, and the first purge ends it. So one takeover could double what a peer holds, for one sweep. It no longer can (`a_peer_gains_no_room_by_reviving_its_dead_routes_after_a_takeover`).
 The rest was only read. A peer cannot put that purge off with more refreshes, as purging goes before the next walk.
 
 **A second reader**, another, showed that a takeover still reset a peer with 768 dead and 768 live paths to one prefix, or with 10 MB of each in one shard. Where the count excuses the number of routes and the peer

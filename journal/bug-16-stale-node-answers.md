@@ -11,7 +11,7 @@ another second for it to catch up, and then answers 503. The request to leave go
 other departures, and a heartbeat tells a node that is out of service that it may exit.
 
 The same measure is taken of the worker. A node that is out of service, so that the log no longer waits for it, lists no routes while its Loc-RIB is a
-second behind (`a_node_that_is_out_for_its_worker_knows_that_its_table_is_stale`).
+second behind. Since [bug 261](bug-261-woken-node-answers.md) it waits for its table instead (`a_table_that_is_behind_the_log_is_not_shown`).
 
 **Test.** `a_node_that_gets_no_log_knows_that_it_is_behind` and `a_node_that_gets_no_log_is_let_go` in `cluster/tests/faults/durability.rs`.
 

@@ -27,8 +27,8 @@ Resets and the send hold timer parse the input first, and the hold timer does no
 **A slot that moved twice.** The owner in between was never asked, so its `CutOff`, or its last routes, could come after the barrier or be lost with it. Now every node in service answers the question that follows a move,
 and a barrier is void if any node leaves service.
 
-**Still open.** A gap remains if every question has a cut-off, two of them for `Cost` and over 2 s apart, and the prefix's only path passes from each of those sessions to the next unseen.
-`so_it_does_if_every_question_has_an_eviction_for_seconds` is expected to fail, and so is the test after it. Where a question takes over 2 s, two such sessions are enough.
+**What was left then.** A gap remained if every question has a cut-off, two of them for `Cost` and over 2 s apart, and the prefix's only path passes from each of those sessions to the next unseen.
+`so_it_does_if_every_question_has_an_eviction_for_seconds` was expected to fail, and so was the test after it. Where a question takes over 2 s, two such sessions are enough.
 
 **No rule closes it within the invariants.** Let an import policy make 64 KB of a small attribute set, and a peer withdraw so many prefixes that one such path for each is past the budget. Addresses of a range announce them all,
 with distinct sets, each just before the last is ended, and go on for ever. Until a session's input is imported, nothing tells it from an honest one, so what is done to it before then is done to honest peers too.

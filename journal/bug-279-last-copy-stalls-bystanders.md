@@ -20,7 +20,7 @@ If the three are wholly deaf, the heartbeat connections' timeout of 2 s rescues 
 that would be the last of a copy set. It stays a standby of other slots, and keeps its shards, and `Followers::committed` waits for every standby. To take it out would not lose
 the last copy: it would be the slot's owner out of service, or a reserve, and `Duties::give_up` waits 10 s for those anyway.
 
-**Elsewhere.** `deaths::missing` has the same exception for a deaf node (`is_last_in`), and `links::worst` (`is_spared`) blames the other side for it. The same wait applies to a stuck or lagging worker.
+**Elsewhere.** `deaths::missing` has the same exception for a deaf node (`is_last_copy`), and `links::worst` (`is_spared`) blames the other side for it. The same wait applies to a stuck or lagging worker.
 
 **The fix.** A node that stalls others, by its links or a stuck worker, goes whether or not it has a last copy. Its copy stays whole as a reserve. It keeps its 10 s more: the leader waits 20 s for it (`waits::limit`).
 A last copy that only lags, or is slow or lossy, is still spared. [Bug 327](bug-327-last-copy-goes-in-and-out.md) has how it returns.

@@ -17,7 +17,7 @@ when the fix is taken out. Where a defect was only suspected, the last column gi
 | A4 | A panic that one route triggered in the parser, in import or in export killed four to seven nodes of seven. | the scenario `planted`; `guard/tests/guard.rs`; `bugs.rs` in the tests of `rib/src/select` and `rib/src/export` |
 | doubt | Workers were reported stuck for seconds on starved cores. | They wait for a processor, while the control thread goes first: [containing-bugs](containing-bugs.md#the-worker-that-was-stuck-for-no-reason) |
 | doubt | A release that could not read the configuration in the log would have crashed in a loop. | `a_worker_that_cannot_read_the_configuration_vouches_for_nothing_until_that_is_mended` |
-| C1 | A prefix could be withdrawn for a moment after eight paths in a row that its shard had not seen. | `paths_that_come_and_go_in_every_round_leave_no_gap...` and `peers_that_never_have_a_path_hold_no_withdrawal_up` in `rib/src/select/tests/barriers.rs`; `a_session_ends_only_after_its_acknowledged_input_has_been_fed` |
+| C1 | A prefix could be withdrawn for a moment after eight paths in a row that its shard had not seen. | `paths_that_come_and_go_in_every_barrier_leave_no_gap...` and `peers_that_never_have_a_path_hold_no_withdrawal_up` in `rib/src/select/tests/barriers.rs`; `a_session_ends_only_after_its_acknowledged_input_has_been_fed` |
 | C9 | Acknowledged input was lost when a peer returned from a graceful restart and reset, or called again, at once. | `node/src/sessions/slot/restart_tests.rs`; the probes `gap: a restarted peer...` |
 | A1-A3 | Chunks were cut by entries, and reached tens of MB. So did one step's work for many groups. | `rib`: `export::tests::bounds`, and a bound on every pull of the export model |
 | doubt | A chunk over 4 GiB would overflow its offsets. | No chunk reaches 1 MiB now: `the_paths_of_one_prefix_are_spread_over_chunks_and_leave_no_gap`, `a_crowded_shard_is_cut_between_any_two_prefixes_and_alike_on_every_node` |
@@ -29,16 +29,16 @@ when the fix is taken out. Where a defect was only suspected, the last column gi
 | D6 | A change of the nodes was accepted with `--confirm-within`, and its rollback refused. | `a_change_is_refused_or_can_be_rolled_back` in `scripts/tutorial.sh` |
 | A5 | The history was counted in entries, so one route with 65 KB of attributes could keep 2 GiB alive on every node, also after its peer had left. | `rib/src/loc_rib/tests.rs`: `large_changes_stay_within_the_budget_of_the_history_and_are_given_back`, and those beside it |
 | B1 | A shard that one peer had filled with tombstones kept other peers' prefixes out. | `a_shard_that_one_peer_has_crowded_takes_the_prefix_of_another`; `noisy-neighbour`, part `full-shard` |
-| B2 | One peer's tombstones got an innocent client closed. | `node/src/memory/tests.rs`: `a_peer_whose_withdrawn_prefixes_pile_up_is_kept_down_until_they_are_forgotten`, `a_full_feed_may_flap_for_ever`; `noisy-neighbour`, part `tombstones` |
+| B2 | One peer's tombstones got an innocent client closed. | `node/src/memory/tests.rs`: `a_peer_keeps_its_session_however_long_its_withdrawn_prefixes_must_be_remembered`, `a_full_feed_may_flap_for_ever`; `noisy-neighbour`, part `tombstones` |
 | D3 | A peer over `max_prefixes` could return at once, and nobody was warned beforehand. | `node/src/memory/tests.rs`: `a_peer_over_its_limit_is_held_down_for_its_time_wherever_its_slot_goes`, and those beside it |
 | A6 | A flood from strangers overflowed the one packet queue, and under `routed` was carried between nodes. | `stratus/src/filter/tests.rs`; `node/src/steering/door/tests.rs`: `a_door_carries_nothing_from_strangers_…`, `a_flooded_connection_is_not_trusted_…` |
 | B5 | Forged SYNs pushed a peer's own handshake out. | `node/src/steering/door/tests.rs`: `a_flood_of_syns_in_a_peers_name_does_not_lock_it_out` |
 | E2 | ARP for another VLAN replaced the gateway's MAC, with no warning. | `stratus/src/filter/tests.rs`: `each_kind_of_frame_has_its_queue_…`; `wire/src/neighbours.rs`: `a_claim_to_a_gateways_address_…` |
-| F | Evenly spaced peers bunched up on a few nodes. | `cluster/src/plan/layout.rs`: `sixty_peers_use_the_nodes_evenly_…` |
+| F | Evenly spaced peers bunched up on a few nodes. | `cluster/src/safety/state/layout.rs`: `sixty_peers_use_the_nodes_evenly_…` |
 | doubt | A range had no limit on sessions, and a hold time no floor. | `node/src/steering/door/tests.rs`: `a_range_has_no_more_sessions_than_its_limit`, `a_hold_time_below_the_floor_…` |
 | D3, D4 | `config diff` said that no session is reset, when a lower `max_prefixes`, a new `ttl_security` or a lost gateway would end some. | `a_tighter_limit_ends_at_once_just_the_sessions_that_diff_lists`; `a_change_of_the_way_to_a_peer_is_named` |
 | doubt | A slot's sessions were searched for each packet and record, and compared pairwise in each step. | `node/src/sessions/slot/sessions.rs`: `only_a_peers_own_sessions_are_looked_at_…` |
-| B4, in part | Loss on some clients' own paths shut the node's common window. [Far clients still slow a clean one](one-window.md#clients-on-lossy-paths). | `tcp/tests/budget.rs`: `clients_on_lossy_paths_do_not_hold_the_window_shut_…` |
+| B4, in part | Loss on some clients' own paths shut the node's common window. [Far clients still slow a clean one](one-window.md#clients-on-lossy-paths). | `tcp/tests/budget`: `clients_on_lossy_paths_do_not_hold_the_window_shut_…` |
 | C11 | One change renamed a community in import and export. Export switched at once, so routes were lost and leaked. | `rib`: `export::tests::rules`; the simulator's `mixed rules`, with the tooth `export-ahead-of-import` |
 | C6 | A client that was slower than the churn never got End-of-RIB or End-of-RR. | `rib`: `a_peer_that_is_slower_than_the_churn_gets_its_end_markers_and_every_route_before_them`, and the export model |
 | C6 | One run of the outside check had steps back that were not explained. | [An argument](outside-check.md#the-run-that-stepped-back), and `a_peer_that_returns_is_given_no_pass_from_before_its_last_session` |

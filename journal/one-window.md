@@ -41,7 +41,7 @@ at most 4,096 frames and 20 ms.
 
 ## Far peers
 
-A namespace here cannot delay packets, so `crates/tcp/tests/budget.rs` has 60 connections behind
+A namespace here cannot delay packets, so `crates/tcp/tests/budget` has 60 connections behind
 200 Mbit/s on virtual time.
 
 | | link used | longest queue, ms | lost |

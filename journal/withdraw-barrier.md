@@ -29,7 +29,7 @@ No peer can void a round any more.
    its KEEPALIVE was among the unparsed input, so the new session never took the routes over.
 2. **A takeover that has replayed routes voids the running round**, and so do routes from a former owner and a new
    configuration. Each costs one round, and only the cluster or its operator can cause it.
-3. **While a prefix waits for a round, a path is decided on before it may go** (`shards/held_back.rs`). The withdrawn route
+3. **While a prefix waits for a round, a path is decided on before it may go** (then in `shards/held_back.rs`). The withdrawn route
    is thereby replaced, and the next round is about the newcomer. The change that waited is one batch late.
 
 ## What else was weighed, on paper
