@@ -7,8 +7,8 @@
 **The cause.** The next closing pass went on where the last was left, although that one ran under the former rules.
 
 **The fix.** The cursor names the rules by which its peer holds all that has been dealt with, and no marker goes out under any others (`TableCursor::conclude`). At a change, both rules are run over each decision that the peer
-may have been sent, of the table and of the history (`export/review.rs`). The marker awaits the routes that they treat differently, which are announced or withdrawn as they are then. If those are over 1 MiB, the history is too short, or
-the old rules are gone, the closing pass begins again.
+may have been sent, of the table and of the history (`export/review.rs`). The marker awaits the routes that they treat differently, which are announced or withdrawn as they are then. If the history is too short, it awaits all that have changed
+([bug 420](bug-420-lost-reviews-starve-markers.md)). If those are over 1 MiB, or the old rules are gone, the closing pass begins again.
 
 The same rule closes two more ways to such a marker: new rules while a cursor that has no group settles, and the end of a pass under a transition that is over.
 A third needed no change of rules. A route was hidden and unproven in one part, and the ordinary pass after it left out the path that came next. Its deferred line was dropped, so the marker took the route. Between parts it now stays.

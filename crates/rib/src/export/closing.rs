@@ -71,10 +71,9 @@ impl<F: TableFormat> Closing<F> {
     }
 
     /// Takes what has been dealt with as held by new `rules`.
-    pub(super) fn pass_review(&mut self, rules: u64, has_found_some: bool) {
+    pub(super) fn pass_review(&mut self, rules: u64, is_setback: bool) {
         self.rules = Some(rules);
-        self.awaits |= has_found_some;
-        self.setbacks = self.setbacks.saturating_add(has_found_some.into());
+        self.setbacks = self.setbacks.saturating_add(is_setback.into());
     }
 
     /// No marker may follow what has been dealt with so far.

@@ -4,6 +4,7 @@
 //! so the peer holds it as a closing pass sent it, perhaps under former rules. To begin again at each change would put
 //! the marker off for as long as changes come. So both rules are run over each decision that the peer may have been sent,
 //! which the history is kept for. The marker then *awaits* only the routes that they treat differently, and `settle` sends those.
+//! Where the history falls short, it also awaits every route that has changed since the pass began.
 //!
 //! All sessions that go from one update group to another share one review.
 
@@ -28,7 +29,7 @@ use super::{
 use crate::{
     family::TableFormat,
     limits::{CHUNK_BYTES, DEFERRED_BYTES, PLANNED_BYTES},
-    loc_rib::{ChoiceId, DecisionId, Table},
+    loc_rib::{ChoiceId, DecisionId, Entry, Table},
 };
 
 /// Routes, each with a path id.
@@ -51,6 +52,8 @@ pub(super) struct Review<F: TableFormat> {
     began: LogIndex,
     /// But not all that were replaced up to here.
     unknown_to: LogIndex,
+    /// All path ids of the routes that have changed after this index, each with its last change.
+    changed: (LogIndex, Found<F>),
     shard: usize,
     offset: usize,
     /// The table's count when that offset was noted.
@@ -67,10 +70,11 @@ fn fits<F: TableFormat>(count: usize) -> bool {
 }
 
 impl<F: TableFormat> Review<F> {
-    fn new(table: &Table<F>) -> Review<F> {
+    fn new(table: &Table<F>, since: LogIndex) -> Review<F> {
         Review {
             began: table.changed(),
             unknown_to: LogIndex(0),
+            changed: (since, Some(BTreeMap::new())),
             shard: 0,
             offset: 0,
             packings: table.packings(),
@@ -80,18 +84,35 @@ impl<F: TableFormat> Review<F> {
         }
     }
 
-    /// What a cursor must await. None if there is no telling, or if that is too much.
-    fn awaited_by(&self, cursor: &TableCursor<F>) -> Option<Awaited<F>> {
+    /// Whether the peer may hold decisions that it has not compared, and the marker must mind those.
+    fn falls_short_for(&self, cursor: &TableCursor<F>) -> bool {
+        let since = cursor.reviewed_from();
+        !cursor.closing.is_lenient() && since.is_some_and(|it| it < self.unknown_to)
+    }
+
+    /// What a cursor must await, and whether that puts its marker off. None if there is no telling, or if that is too much.
+    fn awaited_by(&self, cursor: &TableCursor<F>) -> Option<(Awaited<F>, bool)> {
         let (since, end) = cursor.closing.done.as_ref()?;
         let is_lenient = cursor.closing.is_lenient();
-        (is_lenient || self.unknown_to <= *since).then_some(())?;
         let may_be_held = |key: &F::Key, replaced: &LogIndex| {
             let shard = F::shard(key);
             since < replaced && Position::new(shard.index(), shard, key) < *end
         };
-        let found = self.found[usize::from(is_lenient)].as_ref()?.iter();
-        let awaited = found.filter(|((key, _), replaced)| may_be_held(key, replaced));
-        Some(awaited.map(|(path, _)| path.clone()).collect())
+        let held = |found: &Found<F>| {
+            let found = found.as_ref()?.iter();
+            let held = found.filter(|((key, _), replaced)| may_be_held(key, replaced));
+            Some(Awaited::<F>::from_iter(held.map(|(path, _)| path.clone())))
+        };
+        let mut awaited = held(&self.found[usize::from(is_lenient)])?;
+        let mut is_setback = !awaited.is_empty();
+        if self.falls_short_for(cursor) {
+            (self.unknown_to < NOT_REPLACED && self.changed.0 <= *since).then_some(())?;
+            awaited.append(&mut held(&self.changed.1)?);
+            // None is sent before the end of the pass, so all changes until then count as one.
+            let is_counted = cursor.closing.awaits && *end != Position::END;
+            is_setback |= !is_counted && !awaited.is_empty();
+        }
+        Some((awaited, is_setback))
     }
 }
 
@@ -105,19 +126,19 @@ impl<F: TableFormat> Turn<'_, F> {
     ) -> Pulled {
         let (table, spent) = (self.table, &mut self.resources.spent);
         cursor.reopen();
-        let has_history = (cursor.reviewed_from()).is_some_and(|it| table.history().reaches(it));
+        let since = cursor.reviewed_from().unwrap_or_default();
         let (wanted, overtaken) = notes.reviewed_for.get_or_insert((newer.fingerprint(), 0));
         *overtaken += u8::from(std::mem::replace(wanted, newer.fingerprint()) != *wanted);
         // Rules that change faster than they are compared must keep neither routes nor the marker away for good.
         let is_wanted = *overtaken <= MOST_OVERTAKEN;
         let former = (cursor.closing.rules).and_then(|it| Some(&*self.groups.get(&it)?.group));
-        let former = former.filter(|_| is_wanted && (has_history || cursor.closing.is_lenient()));
-        let mut found = (!is_wanted && cursor.closing.is_lenient()).then(Awaited::<F>::new);
-        if let Some(former) = former {
+        let mut found = (!is_wanted && cursor.closing.is_lenient()).then(Default::default);
+        if let Some(former) = former.filter(|_| is_wanted) {
             let name = [former, newer].map(UpdateGroup::fingerprint);
-            let review = (self.reviews.entry(name)).or_insert_with(|| Review::new(table));
-            if review.began < cursor.seen() {
-                *review = Review::new(table);
+            let review = (self.reviews.entry(name)).or_insert_with(|| Review::new(table, since));
+            let lacks_changes = since < review.changed.0 && review.falls_short_for(cursor);
+            if review.began < cursor.seen() || lacks_changes {
+                *review = Review::new(table, since.min(review.changed.0));
             }
             if !review.is_over && spent.has_room() && spent.planned_bytes < PLANNED_BYTES {
                 let cost = review.go_on([former, newer], table, &self.resources.suspects);
@@ -129,19 +150,16 @@ impl<F: TableFormat> Turn<'_, F> {
                 return Pulled::Later;
             }
             found = review.awaited_by(cursor);
-            let read = ROW_BYTES
-                * review
-                    .found
-                    .iter()
-                    .flatten()
-                    .map(BTreeMap::len)
-                    .sum::<usize>();
+            let changed = (review.falls_short_for(cursor)).then_some(&review.changed.1);
+            let lists = review.found.iter().chain(changed).flatten();
+            let read = ROW_BYTES * lists.map(BTreeMap::len).sum::<usize>();
             spent.add(Cost { written: 0, read });
         }
         notes.reviewed_for = None;
-        match found.filter(|it| fits::<F>(it.len() + notes.awaited.len())) {
-            Some(mut found) => {
-                (cursor.closing).pass_review(newer.fingerprint(), !found.is_empty());
+        match found.filter(|it| fits::<F>(it.0.union(&notes.awaited).count())) {
+            Some((mut found, is_setback)) => {
+                (cursor.closing).pass_review(newer.fingerprint(), is_setback);
+                cursor.closing.awaits |= !found.is_empty();
                 notes.awaited.append(&mut found);
             }
             None => cursor.closing.lose_review(),
@@ -187,6 +205,23 @@ impl<F: TableFormat> Review<F> {
         comparison.cost
     }
 
+    /// The peer may hold any path id that the route's shard has had.
+    fn note_change(&mut self, entry: &Entry<F>, comparison: &mut Comparison<'_, F>) {
+        let Some(changed) = &mut self.changed.1 else {
+            return;
+        };
+        let slab = comparison.table.slab(ShardId(self.shard as u16));
+        let ids = match comparison.groups[1].has_path_ids() {
+            true => 1..=slab.highest_id.max(1).into(),
+            false => 0..=0,
+        };
+        for id in ids {
+            comparison.cost.read += ROW_BYTES;
+            changed.insert((entry.key.clone(), id), entry.index);
+        }
+        self.changed.1.take_if(|it| !fits::<F>(it.len()));
+    }
+
     /// Returns whether it has come to the end.
     fn walk(&mut self, comparison: &mut Comparison<'_, F>) -> bool {
         let (table, history) = (comparison.table, comparison.table.history());
@@ -200,6 +235,9 @@ impl<F: TableFormat> Review<F> {
                     return false;
                 }
                 comparison.compare(&entry.key, entry.decision, NOT_REPLACED);
+                if entry.index > self.changed.0 {
+                    self.note_change(entry, comparison);
+                }
                 self.offset += 1;
             }
             (self.shard, self.offset) = (self.shard + 1, 0);

@@ -252,6 +252,9 @@ impl<F: TableFormat> Turn<'_, F> {
             }
             moved.start_no_earlier_than(request.floor.min(table.changed()), group);
         }
+        if (moved.oldest_needed()).is_some_and(|index| index < table.forgotten()) {
+            return Pulled::BehindHorizon;
+        }
         moved.enter_transition(group);
         // The next review needs it, though the cursor may be sent nothing under it before then.
         if moved.closing.rules.is_some() {
@@ -281,11 +284,7 @@ impl<F: TableFormat> Turn<'_, F> {
         }
         notes.reviewed_for = None;
         let goes_on_in_common = self.leave_rules(&mut moved, group);
-        if moved
-            .oldest_needed()
-            .is_some_and(|index| index < table.forgotten())
-            || moved.held().any(|span| table.has_gap_in(&span))
-        {
+        if moved.held().any(|span| table.has_gap_in(&span)) {
             return Pulled::BehindHorizon;
         }
         if goes_on_in_common {
@@ -434,6 +433,10 @@ impl<F: TableFormat> Turn<'_, F> {
             if *end == Position::END && pass.is_closing && cursor.closing.done.is_some() {
                 notes.leave_closing_pass(cursor, self.table);
                 push_markers(cursor.finish_parts(group), out);
+                // It had been settling already, and gets on with that before the next change can come between.
+                if start == Position::END && cursor.is_settling() && room_bytes.is_none() {
+                    self.settle(group, peer, (cursor, notes), out);
+                }
             } else if *end == Position::END {
                 push_markers(cursor.finish(&pass, [group, newest], self.table), out);
             } else if pass.is_closing

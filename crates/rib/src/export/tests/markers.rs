@@ -286,3 +286,55 @@ fn changes_inside_the_pass_between_two_parts_call_no_marker_off() {
         assert!(cursor.closing.rules.is_some(), "{rule:?}");
     }
 }
+
+/// Has the history forget all but its latest changes, which are of the routes that are hot now.
+fn lose_history(run: &mut Run) {
+    (0..5).for_each(|_| run.churn());
+    (0..2).for_each(|_| run.node.table.keep_history_for([].into_iter()));
+    while run.node.table.tidy() {}
+    let since = run.peer.cursor.reviewed_from().unwrap();
+    assert!(!run.node.table.tables.of::<Ipv4>().history().reaches(since));
+}
+
+fn closing_pass_is_at(peer: &Peer) -> super::super::position::Position<Ipv4> {
+    let cursor = peer.cursor.tables.of::<Ipv4>().as_ref().unwrap();
+    cursor.closing.start()
+}
+
+#[test]
+fn a_history_that_falls_short_has_no_closing_pass_begin_again_and_no_route_lacking() {
+    for number in [0, 12] {
+        let mut run = Run::new(Rule::Sieve, by_shard()[..40].to_vec(), 3);
+        run.peer = Peer::new(number, Rule::Sieve).with_only_ipv4();
+        run.enter_closing_pass();
+        run.tagged = 0;
+        lose_history(&mut run);
+        run.peer.set_rule(Rule::All);
+        run.step();
+        let left_at = closing_pass_is_at(&run.peer);
+        run.step();
+        assert!(is_in_parts(&run.peer) && closing_pass_is_at(&run.peer) == left_at);
+        run.step_until(|it| !it.markers.is_empty());
+        assert_eq!(run.peer.held.len(), PREFIXES);
+    }
+}
+
+#[test]
+fn nor_does_it_keep_the_marker_away_while_rules_keep_changing() {
+    for (number, chunks) in [(0, 3), (0, 8), (12, 3), (12, 8)] {
+        let mut run = Run::new(Rule::Sieve, by_shard()[..60].to_vec(), 3);
+        run.peer = Peer::new(number, Rule::Sieve).with_only_ipv4();
+        run.enter_closing_pass();
+        run.tagged = 0;
+        let is_over = |turn: &usize| {
+            if run.peer.cursor.reviewed_from().is_some() {
+                lose_history(&mut run);
+            }
+            run.peer.set_rule([Rule::All, Rule::Sieve][turn % 2]);
+            (0..chunks).for_each(|_| run.step());
+            !run.peer.markers.is_empty()
+        };
+        (0..200).find(is_over).expect("no marker");
+        assert_eq!(run.peer.held.len(), PREFIXES);
+    }
+}
