@@ -116,13 +116,9 @@ impl Judge {
         self.commands[number].returned.get_or_insert(now);
     }
 
-    /// A first table is never from before the last change of that client's export.
+    /// A first table is never from before the last change.
     pub(super) fn note_session(&mut self, client: usize) {
-        let export = |number: usize| self.commands[number].rules.export(client);
-        let changed = (1..=self.newest()).rfind(|&it| export(it) != export(it - 1));
-        // A change that was undone may not have taken effect anywhere.
-        let is_alike = |&it: &usize| export(it) == export(self.newest());
-        let first = (0..=changed.unwrap_or(0)).find(is_alike).unwrap_or(0);
+        let first = self.newest();
         self.holds[client] = Default::default();
         self.explained[client] = std::array::from_fn(|_| vec![(first, Positions::default())]);
     }

@@ -202,3 +202,9 @@ fn a_change_gets_through_although_a_stale_path_that_loses_comes_back() {
     let back = [Decide, Announce(B, 0, 3), Parse(B, 1), Deliver(B, 1)];
     after_two_upstreams(&[], &[&change, &Vec::from_iter(cut), &back]);
 }
+
+#[test]
+fn a_first_table_waits_for_a_change_of_import() {
+    let change = [Apply(vec![Import(A, Reject)]), Connect(1), Pull(1), Pull(1)];
+    after_two_upstreams(&[], &[&change]);
+}
