@@ -98,3 +98,16 @@ fn only_what_has_been_printed_counts_as_seen() {
         }
     }
 }
+
+#[test]
+fn a_variable_that_names_a_socket_does_not_outrank_the_option_that_names_an_api() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut command = Command::new(env!("CARGO_BIN_EXE_stratus"));
+    command.env("STRATUS_SOCKET", folder.path().join("api.sock"));
+    let mut error = |words: &[&str]| {
+        let done = command.args(words).output().unwrap();
+        String::from_utf8(done.stderr).unwrap()
+    };
+    assert!(error(&["show", "cluster"]).contains("cannot open"));
+    assert!(error(&["--api", "127.0.0.1:1"]).starts_with("error: cannot reach a node"));
+}

@@ -275,3 +275,26 @@ fn disks_without_a_lineage_outnumber_a_foreign_one() {
     world.settle();
     assert_eq!(world.map(0).settings.text, "confirmed", "bug 413");
 }
+
+/// A known issue: see journal/bug-413-one-disk-still-outranks-several.md.
+#[test]
+#[should_panic = "bug 413"]
+fn one_sound_disk_prevails_over_one_foreign_one() {
+    let list = [0, 1];
+    let mut world = cluster(&list, &list, (1, "confirmed"), 1);
+    world.machines[1].disk = foreign_disk(&list, &list, 9);
+    list.iter().for_each(|&node| world.start(node));
+    world.settle();
+    assert_eq!(world.map(0).settings.text, "confirmed", "bug 413");
+}
+
+/// A known issue: see journal/bug-413-one-disk-still-outranks-several.md.
+#[test]
+#[should_panic = "bug 413"]
+fn a_foreign_disk_keeps_no_cluster_of_two_down() {
+    let mut world = cluster(&[0, 1], &[0, 1], (1, "confirmed"), 1);
+    world.machines[1].disk = foreign_disk(&[1, 4, 5], &[1, 4, 5], 9);
+    (0..2).for_each(|node| world.start(node));
+    world.run(ms(60_000));
+    assert!(world.has_lease(0), "bug 413");
+}
