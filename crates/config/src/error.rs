@@ -48,9 +48,7 @@ impl Mistake {
         if let Some(at) = value_of_unknown_key(&excerpt) {
             excerpt.replace_range(at.., HIDDEN);
         }
-        // A value that has slipped to the next line.
-        let above = text[..start].trim_end().strip_suffix('=');
-        if above.is_some_and(|it| it.trim_end().ends_with("password")) {
+        if continues_a_value(text, start) {
             excerpt = HIDDEN.to_owned();
         }
         Error(Box::new(Details {
@@ -124,6 +122,20 @@ fn value_of_unknown_key(line: &str) -> Option<usize> {
     })
 }
 
+/// Whether the line that begins at `start` has a value, or the rest of one, whose key is further up. It may be a password.
+fn continues_a_value(text: &str, start: usize) -> bool {
+    use TokenKind::{Comment, Equals, Newline, Whitespace};
+    let mut follows_sign = false;
+    let tokens = Source::new(text).lex();
+    for token in tokens.filter(|it| !matches!(it.kind(), Comment | Newline | Whitespace)) {
+        if token.span().end() > start {
+            return follows_sign || token.kind() == Equals || token.span().start() < start;
+        }
+        follows_sign = token.kind() == Equals;
+    }
+    false
+}
+
 /// A value that does not fit may be a password in the wrong place. The excerpt shows any other.
 fn without_value(found: &str) -> String {
     let quoted = found.find(['"', '`']);
@@ -151,3 +163,28 @@ impl std::fmt::Display for Error {
 }
 
 impl std::error::Error for Error {}
+
+#[test]
+fn no_excerpt_shows_a_value_whose_key_is_on_an_earlier_line() {
+    let excerpt = |text: &str| {
+        let at = text.find("hunter2").unwrap();
+        let mistake = Mistake {
+            span: at..at,
+            problem: String::new(),
+            remedy: String::new(),
+        };
+        mistake.locate(text).to_string()
+    };
+    for text in [
+        "password =\n'hunter2'",
+        "a = { password = # changed\n\n 'hunter2', b = 2 }",
+        "a = { password\n = 'hunter2' }",
+        "a = { \"password\" =\r\n'hunter2' }",
+        "passwd = \"\"\"\nfirst\nhunter2\\q\"\"\"",
+        "password = \'\'\'\nhunter2",
+    ] {
+        assert!(!excerpt(text).contains("hunter2"), "{text}");
+    }
+    assert!(excerpt("password = 'a'\nrole = 'hunter2'").contains("hunter2"));
+    assert!(excerpt("prefixes = [\n'hunter2',\n]").contains("hunter2"));
+}
