@@ -82,7 +82,7 @@ impl History {
             confirm_within_s: None,
             has_timed_out: false,
             is_rollback: false,
-            id: Some(self.id.unwrap_or_else(rand::random)),
+            id: Some(self.id(version).unwrap_or_else(rand::random)),
             earlier,
             repeats: Vec::new(),
             former: self.former.clone(),
@@ -125,13 +125,18 @@ impl History {
         unix_time.saturating_sub(applied.unwrap_or(unix_time))
     }
 
+    /// The history of an earlier release has none. Its last change then gives it one, which the next keeps.
+    fn id(&self, version: u64) -> Option<u32> {
+        (self.id).or_else(|| Some((self.time_s? ^ (version << 24)) as u32))
+    }
+
     fn current(&self, version: u64) -> Revision {
         Revision {
             version,
             time_s: self.time_s,
             comment: self.comment.clone(),
             is_rollback: self.is_rollback,
-            history_id: self.id,
+            history_id: self.id(version),
         }
     }
 
@@ -376,4 +381,13 @@ mod tests {
         confirmed.confirm_within_s = Some(5);
         assert_eq!(confirmed.before_last_change("new"), Some(2));
     }
+}
+
+#[test]
+fn a_history_that_was_saved_without_an_id_shows_the_one_that_it_will_have() {
+    let mut history = History::default().after(1, "", 100, String::new());
+    history.id = None;
+    let shown = history.revisions(2)[0].history_id;
+    let next = history.after(2, "", 200, String::new());
+    assert!(shown.is_some() && shown == next.revisions(3)[0].history_id);
 }

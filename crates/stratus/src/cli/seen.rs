@@ -45,6 +45,8 @@ impl Seen {
     }
 
     pub(super) fn note_dry_run(&self, target: Option<u64>, shown: Stamp, history: &[Revision]) {
+        // After a restore, an earlier one may have the higher number.
+        self.forget_dry_runs(target, history);
         self.write(shown, &dry_run(target), &id(history).unwrap_or_default());
     }
 
@@ -54,7 +56,7 @@ impl Seen {
         notes.for_each(|it| _ = std::fs::remove_file(it));
     }
 
-    /// The versions that dry runs have shown, the newest first, also those that the history has dropped since.
+    /// The versions that dry runs have shown, the newest first, also those that the history has dropped or lost since.
     fn dry_runs(&self, target: Option<u64>, history: &[Revision]) -> Vec<Stamp> {
         let kind = dry_run(target);
         let ours = self.folders.iter().filter(|it| is_ours(it));
@@ -66,9 +68,7 @@ impl Seen {
         }));
         let is_dropped = |shown: Stamp| {
             let mut notes = self.paths(shown, &kind).into_iter();
-            history.last().is_some_and(|it| shown.0 < it.version)
-                && notes
-                    .any(|it| std::fs::read_to_string(it).is_ok_and(|it| Some(it) == id(history)))
+            notes.any(|it| std::fs::read_to_string(it).is_ok_and(|it| Some(it) == id(history)))
         };
         stamps.retain(|&shown| is_dropped(shown) || history.iter().any(|it| stamp(it) == shown));
         stamps.sort_by(|a, b| b.cmp(a));
@@ -221,6 +221,11 @@ mod tests {
         seen.note((5, Some(105)), &dry_run(None));
         assert_eq!(named(), Some(5));
         seen.forget_dry_runs(None, &history);
+        assert_eq!(named(), Some(5));
+        // The cluster has been restored from a backup since.
+        seen.note_dry_run(None, (6, Some(106)), &history);
+        assert_eq!(named(), Some(6));
+        seen.note_dry_run(None, (5, Some(105)), &history);
         assert_eq!(named(), Some(5));
     }
 }
