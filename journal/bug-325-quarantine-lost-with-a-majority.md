@@ -12,7 +12,7 @@ n0, which never restarted, says "Nothing is quarantined".
 
 **The test.** `the_quarantine_outlasts_a_generation_if_one_node_does`, `a_node_that_has_missed_a_release_does_not_undo_it`, `and_still_brings_the_cases_that_nobody_has_released`,
 `a_release_that_most_disks_lack_is_in_force_but_no_success`, and the cases `quarantine_lost_with_a_majority` and `unsaved_release_is_undone`.
-The last demanded a success with full disks, which nothing can keep: the survivor cannot tell that from no release. It now takes a success that holds, or a failure that says why, and the release must be in force in both.
+The last demanded a success with full disks, which nothing can keep: the survivor cannot tell that from no release. It now demands a failure that says why, and then [a success that holds](changed-tests.md#four-tests-that-a-second-reader-judged-weaker).
 
 **The cost.** A release waits for a save. Protocol 9. A record that has releases is longer, so an earlier release reads it, and keeps a copy before it saves its own.
 

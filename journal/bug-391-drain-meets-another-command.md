@@ -8,6 +8,6 @@
 
 **The fix.** A node that has left holds nothing. If the node takes work again, `drain` and `remove` fail at once, and say not to stop it.
 
-**The test.** The case `drain_meets_another_command`.
+**The test.** `a_drain_ends_when_its_node_has_been_removed_or_undrained`, and the case `drain_meets_another_command`.
 
 **The cost.** None.

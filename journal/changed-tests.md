@@ -113,3 +113,28 @@ a failing test, one that fails in its namespace, a test program that aborts, a c
 All that is newly let off is a counted failure while cargo succeeds. No test can cause one, as each that starts another checks its status or keeps its output.
 
 In 1,000 runs of the four quick tests, all of which passed, the old count was wrong 137 times, and 19 times just as in CI. The new one never was.
+
+## Four tests that a second reader judged weaker
+
+| test | what it had lost | now |
+| --- | --- | --- |
+| The forecast's asserts of no warning (399) | They had been given more memory, by a wide margin. | The old figures cannot come back: for those very nodes a warning is right, as outranked paths may win. `the_warning_begins_exactly_where_…` holds the threshold to 1 MB from both sides, which no older test did. |
+| `unsaved_release_is_undone` (325) | After a failure it asked nothing more. | With full disks the command must fail and say why. If the release is then lost, the same command must succeed with room, and outlast the same cut and restarts. A success with full disks cannot be demanded, as it could not be kept. |
+| `events_omit_a_silent_node` (406) | It took the warning anywhere in the output, and any word on stderr. | The last line must name that node, and no line another. The control must have the event and no warning. It fails at `8aa0b049`. |
+| The test of readers' turns (272) | Nothing showed that a reader who waits holds up no other. | `a_reader_that_stalls_keeps_no_other_reader_and_no_change_waiting` does, for earlier versions too. The turns themselves are gone. |
+
+## Fixes that were taken out, to see their tests fail
+
+Each part of these fixes was taken out alone. Where the last column names a part, it had no quick test, and its new one fails without it.
+
+| fix | parts | had no test |
+| --- | --- | --- |
+| 289 | 6 | A known outage starts the 2 s again: `a_known_outage_does_not_even_make_it_late`. |
+| 348 | 3 | Both calls of the dialer: `the_dialer_turns_to_an_earlier_authority_…`. |
+| 385 | 4 | Shards at rest: `an_addition_in_a_new_zone_is_judged_with_its_shards_at_rest`. |
+| 399 | 4 | That the nodes are asked at all, for IGP costs and for an ended session: `the_memory_is_forecast_for_each_change_…`. |
+| 402 | 3 | An option outranks a variable: `a_variable_that_names_a_socket_…`. |
+| 403, 404 | 3, 2 | The node's marks and its id: `the_history_marks_rollbacks_and_keeps_its_id`. |
+| 415 | 2 | The line itself: `a_follower_is_told_of_events_that_it_did_not_read_in_time`. |
+| 391, 396, 397, 401, 406 | 2, 1, 1, 3, 1 | |
+| A dump to a descriptor | 1 | |

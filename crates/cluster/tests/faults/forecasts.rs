@@ -211,6 +211,26 @@ fn nodes_that_are_short_of_memory_can_be_given_another() {
     }
 }
 
+/// Three nodes have all slots each, and a third of the shards. Four in zones of their own have less of both.
+#[test]
+fn an_addition_in_a_new_zone_is_judged_with_its_shards_at_rest() {
+    let zoned = |nodes| {
+        let mut settings = settings(0..nodes, "zoned");
+        (settings.nodes.iter_mut()).for_each(|it| it.zone = Some(it.name.clone()));
+        settings
+    };
+    for percent in [70, 80, 85] {
+        let mut world = loaded_beside_a_spare(3, table(1, false));
+        world.configure(0, zoned(3)).unwrap();
+        world.settle();
+        let mut table = table(1, false);
+        table.shard_bytes = ROOM_BYTES * percent / 100 / 86;
+        (0..3).for_each(|node| world.process(node).worker.health.table = Some(table));
+        world.run(ms(10_000));
+        assert_eq!(world.configure(0, zoned(4)), Ok(()), "{percent}%");
+    }
+}
+
 #[test]
 fn however_full_they_are_and_also_in_place_of_a_dead_one() {
     for (percent, dies) in (70..130).step_by(6).zip([false, true].into_iter().cycle()) {

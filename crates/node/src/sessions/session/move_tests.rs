@@ -563,3 +563,12 @@ fn time_in_which_a_peer_is_not_heard_does_not_make_it_slow() {
         assert_eq!(cluster.reading_after(1.5), Reading::Slow);
     }
 }
+
+#[test]
+fn a_known_outage_does_not_even_make_it_late() {
+    let mut cluster = with_unread_output(Answer::Nothing);
+    cluster.reading_after(0.1);
+    miss_gateway(&mut cluster, 5.0);
+    assert_eq!(cluster.reading_after(1.5), Reading::Prompt);
+    assert_eq!(cluster.reading_after(1.0), Reading::Unheard);
+}
