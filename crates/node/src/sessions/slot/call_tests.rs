@@ -13,7 +13,8 @@ use super::Slots;
 use super::tests::{churn, lone_node};
 use crate::Worker;
 use crate::segments::{Outbound, tcp_settings};
-use crate::sessions::journal::Record;
+use crate::sessions::journal::{Phase, Record};
+use crate::sessions::session::Session;
 use crate::sessions::session::tests::{CONFIG, taken_over};
 
 const ISN: u32 = 1 << 30;
@@ -24,6 +25,19 @@ pub(super) fn change(slots: &mut Slots, keys: &str, now: Instant) {
     view.config = Arc::new(Config::parse(&CONFIG.replace("max_prefixes = 2000", keys)).unwrap());
     Arc::make_mut(&mut view.map).settings_version += 1;
     slots.follow(&view, now);
+}
+
+fn caller(from: SocketAddr, to: SocketAddr, now: Instant) -> Connection {
+    let settings = tcp_settings(None, 1500);
+    let mut peer = Connection::connect(from, to, ISN, settings, now);
+    let open = Open {
+        asn: 65000,
+        hold_time: 0,
+        router_id: [10, 0, 0, 1].into(),
+        capabilities: Capabilities::usual(Families::ALL),
+    };
+    peer.send([&open.encode(), bgp::KEEPALIVE].concat().into());
+    peer
 }
 
 struct Call {
@@ -40,22 +54,19 @@ impl Call {
     fn new() -> Call {
         let now = Instant::now();
         let ends = taken_over(Vec::new(), now).transport.tcp;
-        let settings = tcp_settings(None, 1500);
-        let mut peer = Connection::connect(ends.remote(), ends.local(), ISN, settings, now);
-        let open = Open {
-            asn: 65000,
-            hold_time: 0,
-            router_id: [10, 0, 0, 1].into(),
-            capabilities: Capabilities::usual(Families::ALL),
-        };
-        peer.send([&open.encode(), bgp::KEEPALIVE].concat().into());
         Call {
             worker: lone_node(now),
-            peer,
+            peer: caller(ends.remote(), ends.local(), now),
             password: None,
             heard_bytes: 0,
             now,
         }
+    }
+
+    fn call_from(&mut self, port: u16) {
+        let from = SocketAddr::new(self.peer.local().ip(), port);
+        (self.peer, self.heard_bytes) = (caller(from, self.peer.remote(), self.now), 0);
+        self.converse(20);
     }
 
     fn deliver(&mut self, transmit: Transmit) {
@@ -375,4 +386,41 @@ fn a_reset_from_further_away_than_its_data_takes_no_cease_from_a_peer_that_is_no
     let had = call.heard_bytes;
     call.converse(10);
     assert!(call.heard_bytes >= had + 21);
+}
+
+/// We dialled the old connection. Its resets fail a check, and come before or after the peer's first call.
+#[test]
+fn a_peer_that_has_rebooted_gets_in_although_its_reset_is_refused() {
+    for (is_after_call, is_heard, gets_in) in [
+        (true, false, true),
+        (false, false, false),
+        (true, true, false),
+    ] {
+        let mut call = Call::new();
+        let mut replica = taken_over(Vec::new(), call.now).replica;
+        let mut agreed = replica.phase.agreement().unwrap().clone();
+        agreed.graceful_restart = Some(bgp::GracefulRestart {
+            families: Families::ALL,
+            restart_time: 120,
+            ..Default::default()
+        });
+        (replica.phase, replica.origin.dialed) = (Phase::Established(agreed), true);
+        let slots = call.worker.slots();
+        let old = Session::resume(replica, &slots.view.config, 1500, call.now);
+        slots.insert(old);
+        let (reset, ack) = (call.bare(1, Flags::RST), call.bare(1, Flags::ACK));
+        if is_after_call {
+            call.call_from(50_001);
+        }
+        call.password = Some(b"wrong");
+        call.deliver(reset);
+        call.password = None;
+        if is_heard {
+            call.deliver(ack);
+        }
+        call.step();
+        assert_eq!(call.established(), [0]);
+        call.call_from(50_002);
+        assert_eq!(call.established(), [if gets_in { ISN } else { 0 }]);
+    }
 }
