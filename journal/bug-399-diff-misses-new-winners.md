@@ -14,4 +14,4 @@ The older tests of the forecast still demand every warning that they did. Those 
 
 **The cost.** On three nodes `May end` comes from about a fifth of the share on, and earlier on more nodes. A change that ends a session asks every node once more.
 
-**What is left.** `peer clear` of a source has the same effect, as has any end of its session, and says nothing.
+**What is left.** Any end of a source's session has the same effect. `peer clear` said nothing of it, which was [bug 423](bug-423-clear-lets-heavy-paths-win.md).

@@ -6,10 +6,19 @@
 
 Another tester added a zone of three nodes in one change. The first of them to start got a copy of every session, and four idle feeds were closed.
 
-**The cause.** The forecast for a change of zones counts only the nodes that work now, and `undrain` has none. That for an addition takes all new nodes to start together.
+**The cause.** The forecast for a change of zones counted only the nodes that work now, and `undrain` had none. That for an addition took all new nodes to start together.
 
-**The fix.** None was tried. The forecast could count every configured node as working, as it does an added one.
+**The fix.** The forecast is also asked what happens when nodes begin to work (`check_arrivals`): the one that is undrained, and after a change of zones those that are new or down, all together and each as the first.
+It refuses only if some node would lack room once the work has come to rest, and be fuller than any is now. So a node that relieves the others can always come back.
+`undrain --force` overrides that. `apply --force` is about unseen changes and is often given from habit, so it does not. Starting a whole zone at once did no harm in our runs, and `apply --start-together` still allows it.
 
-**The test.** The cases `zones_set_while_a_node_is_away` and `new_zone_starts_one_by_one`.
+The node that takes the command asks this, and not the log. Nodes of an earlier release with the same protocol would otherwise apply an entry that the others refuse.
 
-**The cost.** None.
+**The test.** `any_node_of_a_new_zone_may_be_the_first_to_start` and the three after it in `tests/faults/forecasts.rs`, and the cases `zones_set_while_a_node_is_away` and `new_zone_starts_one_by_one`.
+
+**The cost.** A node that is down is taken to have the least room of any, so a larger machine can be refused.
+
+**What is left.** Two commands at the same moment are each judged without the other. `config diff` does not foretell the refusal, and a rollback is not judged.
+A zone that loses all nodes but one, or whose nodes return one by one after a fault, gets a copy of every session on that one, as no command is there to refuse.
+
+**Wrong guesses.** Our first refusal advised adding the nodes to the old zones, and giving them their own later. That second step moves nearly all work, and was refused too.

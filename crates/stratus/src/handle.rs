@@ -154,6 +154,18 @@ impl Handle {
         self.await_ticket(CHANGE_TIMEOUT, submit).await
     }
 
+    /// Gives `change` back, if it [leaves room](Member::check_arrivals) for the work.
+    pub(crate) async fn check_arrivals(
+        &self,
+        change: Change,
+        start_together: bool,
+    ) -> Result<Result<Change, Refusal>, NoAnswer> {
+        let check = move |member: &mut Member, _| {
+            (member.check_arrivals(&change, start_together)).map(|()| change)
+        };
+        self.on_member(check).await
+    }
+
     /// Whether this node has [proved](Member::prove) itself current as of this call.
     pub(crate) async fn prove(&self) -> Result<bool, NoAnswer> {
         let proof = self.await_ticket(ANSWER_TIMEOUT, Member::prove);

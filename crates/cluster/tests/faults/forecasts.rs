@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use rand::Rng;
-use stratus_cluster::{Change, Map, NodeId, NodeState, PeerPath, Refusal, RouteBytes};
+use stratus_cluster::{Change, Map, NodeId, NodeState, PeerPath, Refusal, RouteBytes, Settings};
 
 use crate::worker::Table;
 use crate::world::{World, id, ms, settings};
@@ -183,23 +183,105 @@ fn a_node_stays_if_the_others_have_no_room_for_its_routes() {
     }
 }
 
+fn zoned(zones: &str) -> Settings {
+    let mut settings = settings(0..zones.len(), zones);
+    (settings.nodes.iter_mut().zip(zones.chars()))
+        .for_each(|(it, zone)| it.zone = Some(zone.into()));
+    settings
+}
+
+/// Each node has room for its share of the sessions, but not for a copy of all.
+fn full_in_zones(zones: &str) -> World {
+    let mut world = loaded_beside_a_spare(zones.len(), table(20, false));
+    world.configure(0, zoned(zones)).unwrap();
+    world.settle();
+    for node in 0..zones.len() {
+        world.process(node).worker.health.table = Some(table(100, false));
+    }
+    world.run(ms(10_000));
+    world
+}
+
 /// A node that is alone in its zone gets a copy of every session.
 #[test]
 fn zones_that_would_overfill_a_node_are_refused() {
-    let zoned = |zones: &str| {
-        let mut settings = settings(0..zones.len(), zones);
-        (settings.nodes.iter_mut().zip(zones.chars()))
-            .for_each(|(it, zone)| it.zone = Some(zone.into()));
-        settings
-    };
-    let mut world = loaded_beside_a_spare(6, table(20, false));
-    world.configure(0, zoned("aaabbb")).unwrap();
-    world.settle();
-    (0..6).for_each(|node| world.process(node).worker.health.table = Some(table(100, false)));
-    world.run(ms(10_000));
+    let mut world = full_in_zones("aaabbb");
     assert_refused(world.configure(0, zoned("aaabbc")), "memory of n5");
     assert_refused(world.configure(0, zoned("aaabbbc")), "memory of n6");
     world.configure(0, zoned("aaabbbb")).unwrap();
+}
+
+fn check_zones(world: &mut World, zones: &str, start_together: bool) -> Result<(), Refusal> {
+    let change = Change::Configure {
+        settings: zoned(zones),
+        replaces_version: world.map(0).settings_version,
+    };
+    (world.process(0).member).check_arrivals(&change, start_together)
+}
+
+fn check_undrain(world: &mut World, node: usize) -> Result<(), Refusal> {
+    (world.process(0).member).check_arrivals(&Change::Undrain(id(node)), false)
+}
+
+#[test]
+fn any_node_of_a_new_zone_may_be_the_first_to_start() {
+    let world = &mut full_in_zones("aaabbb");
+    assert_refused(check_zones(world, "aaabbbccc", false), "n6 is the first");
+    assert_eq!(check_zones(world, "aaabbbccc", true), Ok(()));
+    assert_eq!(check_zones(world, "aaabbbaba", false), Ok(()));
+
+    let mut settings = zoned("aaabbbc");
+    settings.nodes.remove(5);
+    let swap = Change::Configure {
+        settings,
+        replaces_version: world.map(0).settings_version,
+    };
+    let result = world.process(0).member.check_arrivals(&swap, false);
+    assert_refused(result, "memory of n6");
+}
+
+#[test]
+fn a_node_that_is_down_is_not_given_a_zone_that_it_has_no_room_for() {
+    let world = &mut full_in_zones("aaaabbbba");
+    world.kill(8);
+    world.run(ms(20_000));
+    for start_together in [false, true] {
+        let result = check_zones(world, "aaaabbbbc", start_together);
+        assert_refused(result, "memory of n8");
+    }
+    assert_eq!(check_zones(world, "aaaabbbbb", false), Ok(()));
+}
+
+#[test]
+fn nor_is_one_undrained_in_such_a_zone() {
+    for is_down in [false, true] {
+        let world = &mut full_in_zones("aaaabbbba");
+        world.change(0, Change::Drain(id(8))).unwrap();
+        world.run(ms(20_000));
+        if is_down {
+            world.kill(8);
+            world.run(ms(3000));
+        }
+        assert_eq!(check_undrain(world, 8), Ok(()));
+        assert_eq!(check_zones(world, "aaaabbbbc", false), Ok(()));
+        world.configure(0, zoned("aaaabbbbc")).unwrap();
+        assert_refused(check_undrain(world, 8), "memory of n8");
+    }
+}
+
+#[test]
+fn nodes_that_are_short_of_memory_can_have_a_drained_one_back() {
+    for nodes in 3..8 {
+        let mut world = World::running(nodes, 5);
+        world.change(0, Change::Drain(id(1))).unwrap();
+        for percent in [26, 30, 34].map(|it| it * nodes as u64) {
+            let table = Some(table(percent, false));
+            (0..nodes).for_each(|node| world.process(node).worker.health.table = table);
+            world.run(ms(5000));
+            let result = check_undrain(&mut world, 1);
+            assert_eq!(result, Ok(()), "{nodes} nodes, {percent}%");
+        }
+    }
 }
 
 #[test]

@@ -159,13 +159,20 @@ pub(super) async fn drain(
     change(&api, Change::Drain(NodeId::of(&name)), asked.force).await
 }
 
-pub(super) async fn undrain(State(api): State<Api>, Path(name): Path<String>) -> Reply<Cluster> {
-    change(&api, Change::Undrain(NodeId::of(&name)), false).await
+pub(super) async fn undrain(
+    State(api): State<Api>,
+    Path(name): Path<String>,
+    Query(asked): Query<Force>,
+) -> Reply<Cluster> {
+    change(&api, Change::Undrain(NodeId::of(&name)), asked.force).await
 }
 
 async fn change(api: &Api, change: Change, forced: bool) -> Reply<Cluster> {
     api.view().await?;
     api.handle.submit(Change::CheckDisks).await??;
+    if !forced {
+        api.handle.check_arrivals(change.clone(), false).await??;
+    }
     api.handle.order(change, forced).await??;
     // The change is made, and this node has applied it, whatever has become of the majority since.
     let status = api.handle.status_after_election().await?;

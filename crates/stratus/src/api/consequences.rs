@@ -4,6 +4,7 @@
 //! it, and only their owners know which those are.
 
 use std::collections::BTreeSet;
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -32,6 +33,12 @@ impl Api {
             risk.into_iter().for_each(|it| diff.add_risk(old, it));
         }
         Ok(diff)
+    }
+
+    /// Whose sessions may end for memory when that of `peer` does. A slow node does not hold this up for long.
+    pub(super) async fn at_risk_without(&self, config: &Config, peer: IpAddr) -> Vec<Reset> {
+        let holdings = tokio::time::timeout(DEAD_NODE_TIMEOUT, self.holdings()).await;
+        at_risk_without(config, peer, holdings.ok().and_then(Result::ok).flatten())
     }
 
     /// Those of each node, so with each route once, however many copies it has. None if the routes of
@@ -81,6 +88,18 @@ impl Api {
             tokio::time::sleep(node::TICK).await;
         }
     }
+}
+
+fn at_risk_without(config: &Config, peer: IpAddr, holdings: Option<Vec<Holdings>>) -> Vec<Reset> {
+    let mut diff = Diff::default();
+    diff.resets.push(Reset {
+        peers: peer.into(),
+        reason: String::new(),
+    });
+    if let Some(risk) = why_short(config, &diff, false, holdings) {
+        diff.add_risk(config, risk);
+    }
+    diff.at_risk
 }
 
 /// Why a change may have peers closed for memory. Other paths win if import changes, or a source's session ends.

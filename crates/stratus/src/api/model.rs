@@ -215,6 +215,16 @@ pub(crate) struct Peer {
     pub(crate) hold_down: Option<HoldDownInfo>,
 }
 
+/// A peer that has been cleared.
+#[derive(Serialize, Deserialize, JsonSchema)]
+pub(crate) struct Cleared {
+    #[serde(flatten)]
+    pub(crate) peer: Peer,
+    /// The sessions that may end for memory, as other paths now win.
+    #[serde(default)]
+    pub(crate) at_risk: Vec<config::Reset>,
+}
+
 /// A peer whose routes have triggered a bug in the reflector.
 #[derive(Serialize, Deserialize, JsonSchema)]
 pub(crate) struct Quarantined {
@@ -433,6 +443,9 @@ pub(crate) struct Proposal {
     /// Allow the change to take nodes out of the cluster.
     #[serde(default)]
     pub(crate) remove_nodes: bool,
+    /// All nodes that do not run will be started at the same moment.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) start_together: bool,
     /// For the history.
     pub(crate) comment: Option<String>,
 }

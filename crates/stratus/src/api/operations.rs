@@ -67,7 +67,7 @@ fn operations() -> Vec<Operation> {
         op("get /v1/peers/{address}", "Any address, with or without a session", peers::one)
             .gives::<Peer>(),
         op("post /v1/peers/{address}/clear", "End a session, or lift a hold-down", peers::clear)
-            .query::<ShutdownMessage>().gives::<Peer>(),
+            .query::<ShutdownMessage>().gives::<Cleared>(),
         op("post /v1/peers/{address}/disable", "Keep a peer down", reach::disable)
             .query::<Disabling>().gives::<Outcome>(),
         op("post /v1/peers/{address}/enable", "Let a peer up again", reach::enable)
@@ -97,7 +97,7 @@ fn operations() -> Vec<Operation> {
         op("post /v1/nodes/{name}/drain", "Begin to move everything off a node", cluster::drain)
             .query::<Force>().gives::<Cluster>(),
         op("post /v1/nodes/{name}/undrain", "Let a node work again", cluster::undrain)
-            .gives::<Cluster>(),
+            .query::<Force>().gives::<Cluster>(),
         op("post /v1/cluster/stop", "Stop every node, and end every session", last_resort::stop)
             .query::<Force>().gives::<Stopped>(),
         op("post /v1/cluster/recover", "Go on without nodes that are gone", last_resort::recover)

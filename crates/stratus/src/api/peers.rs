@@ -11,7 +11,7 @@ use config::Config;
 use node::Clearing;
 use node::observe::PeerInfo;
 
-use super::model::{Peer, PeerQuery, Peers, ShutdownMessage};
+use super::model::{Cleared, Peer, PeerQuery, Peers, ShutdownMessage};
 use super::questions::{Question, owns};
 use super::{Api, Failure, Reply, lock, name_of};
 use crate::handle::{ANSWER_TIMEOUT, STATUS_POLL};
@@ -83,7 +83,9 @@ pub(super) async fn clear(
     State(api): State<Api>,
     Path(address): Path<IpAddr>,
     Query(shutdown): Query<ShutdownMessage>,
-) -> Reply<Peer> {
+) -> Reply<Cleared> {
+    let running = api.in_force().await?;
+    let at_risk = api.at_risk_without(&running.config, address).await;
     let map = api.view().await?.map;
     let (owner, question) = (
         owner(&map, address)?,
@@ -115,7 +117,8 @@ pub(super) async fn clear(
     // It is done, whatever has become of the majority since.
     let info = api.try_to_ask(owner, Question::Peer(address)).await;
     _ = api.catch_up_on_events(&map).await;
-    describe(&api, &map, &api.running(&map)?.config, address, info).map(Json)
+    let peer = describe(&api, &map, &api.running(&map)?.config, address, info)?;
+    Ok(Json(Cleared { peer, at_risk }))
 }
 
 fn slot(map: &Map, address: IpAddr) -> Result<&cluster::Slot, Failure> {

@@ -561,7 +561,11 @@ async fn restarts_and_drains_do_not_put_off_the_end_of_a_trial() {
         _ = (bench.serve(apply(bench.api(0), &text, Some(40))).await).unwrap();
         let began = Instant::now();
         for n in 0..nodes {
-            let undrain = cluster::undrain(bench.api(n), Path("n0".into()));
+            let undrain = cluster::undrain(
+                bench.api(n),
+                Path("n0".into()),
+                Query(Force { force: false }),
+            );
             _ = bench.serve(undrain).await.unwrap();
             bench.start(n);
             bench.settle().await;

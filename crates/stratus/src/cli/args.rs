@@ -223,6 +223,9 @@ pub(super) struct ChangeOptions {
     /// Allow the change to take nodes out of the cluster
     #[arg(long)]
     pub(super) remove_nodes: bool,
+    /// All nodes that do not run will be started at the same moment, so none needs the memory to be the first of its zone
+    #[arg(long)]
+    pub(super) start_together: bool,
     #[command(flatten)]
     pub(super) waiting: Waiting,
     /// A note for the history
@@ -281,10 +284,13 @@ pub(super) enum Node {
         #[arg(long)]
         force: bool,
     },
-    /// Let a drained node work again
+    /// Let a drained node work again. Refused if a node would then lack the memory
     Undrain {
         /// The node's name
         name: String,
+        /// Let it even so, although peers may be closed
+        #[arg(long)]
+        force: bool,
     },
     /// Add a node to the configuration in force
     Add {

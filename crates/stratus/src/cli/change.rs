@@ -120,6 +120,7 @@ fn proposal(source: Source, options: Option<ChangeOptions>) -> Proposal {
         force: options.force,
         confirm_within_s: options.confirm_within,
         remove_nodes: options.remove_nodes,
+        start_together: options.start_together,
         comment: options.comment,
     }
 }

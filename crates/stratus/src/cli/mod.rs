@@ -176,7 +176,10 @@ async fn peer(api: &Connection, what: Peer) -> anyhow::Result<()> {
     let call = |address, verb| api.post(format!("/v1/peers/{address}/{verb}"));
     match what {
         Peer::Clear { address, message } => {
-            let text = |_: &model::Peer| format!("Cleared {address}. It may connect again.\n");
+            let text = |done: &model::Cleared| {
+                let risks = done.at_risk.iter().map(|it| format!("May end {it}.\n"));
+                format!("Cleared {address}. It may connect again.\n") + &String::from_iter(risks)
+            };
             let clear = call(address, "clear").query(model::ShutdownMessage { message })?;
             clear.show(text).await
         }

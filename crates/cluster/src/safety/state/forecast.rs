@@ -13,6 +13,7 @@ use super::reports::{Grade, Reports};
 use crate::health::{Fault, Role};
 use crate::load::RouteBytes;
 use crate::map::{Holder, Map, Node};
+use crate::settings::Settings;
 
 /// The reports may be off by a node's room divided by this.
 const MARGIN: u64 = 32;
@@ -91,36 +92,43 @@ impl Forecast {
         reports: &Reports,
         is_rezoned: bool,
     ) -> Option<String> {
-        let zones =
-            |it: &Map| BTreeSet::from_iter(it.settings.nodes.iter().map(|it| it.zone.clone()));
-        if !is_rezoned && zones(&after).is_subset(&zones(map)) {
+        if !is_rezoned && !brings_a_zone(&map.settings, &after.settings) {
             return None;
         }
-        let (before, mut reports) = (Forecast::of(map, reports, |_| false)?, reports.clone());
-        let loads = (map.in_service()).filter_map(|it| Some((it, *reports.nodes.get(&it)?)));
-        let (model, load) = loads.min_by_key(|(_, it)| it.room_bytes)?;
-        for it in after.settings.nodes.clone() {
-            let id = NodeId::of(&it.name);
-            if !map.settings.node_ids().any(|old| old == id) {
-                let node = Node {
-                    name: it.name,
-                    draining: false,
-                    fault: None,
-                    ..map.nodes[&model].clone()
-                };
-                after.nodes.insert(id, node);
-                reports.nodes.insert(id, load);
-            }
-        }
+        let is_new = |id: &NodeId| map.settings.node_ids().all(|old| old != *id);
+        let added = Vec::from_iter(after.settings.node_ids().filter(is_new));
+        let before = Forecast::of(map, reports, |_| false)?;
+        let reports = start(&added, map, &mut after, reports)?;
         if !is_rezoned {
-            let layout = Layout::of(&after)?;
-            place(&mut after, &layout, &reports);
-            let owners = Vec::from_iter(after.shards.iter().map(|it| vec![it.owner]));
-            let owners = layout.assign(Work::Shards, &owners, Balance::Even);
-            (after.shards.iter_mut().zip(owners)).for_each(|(it, owner)| it.owner = owner);
+            come_to_rest(&mut after, &reports)?;
         }
         let forecast = Forecast::of(&after, &reports, |_| false)?;
         forecast.lack_of_room(&before, &after, &reports, Stage::Planned)
+    }
+
+    /// Which node would lack room in `after`, once those that are `starting` run too and the work has come to
+    /// rest. More nodes are the way out of a shortage, so they pass unless some node gets fuller than any is now.
+    pub(super) fn overfilled_by_start(
+        map: &Map,
+        mut after: Map,
+        reports: &Reports,
+        starting: &[NodeId],
+    ) -> Option<String> {
+        let reports = start(starting, map, &mut after, reports)?;
+        come_to_rest(&mut after, &reports)?;
+        let before = Forecast::of(map, &reports, |_| false)?;
+        let forecast = Forecast::of(&after, &reports, |_| false)?;
+        (forecast.lack_of_room(&before, &after, &reports, Stage::Planned))
+            .filter(|_| forecast.fullest(&reports) > before.fullest(&reports))
+    }
+
+    /// The percent of its room that the fullest node needs.
+    fn fullest(&self, reports: &Reports) -> Option<u64> {
+        let percents = self.peaks.iter().filter_map(|(node, peak)| {
+            let bytes = peak.bytes.saturating_add(peak.unread_bytes);
+            (bytes.saturating_mul(100)).checked_div(reports.nodes.get(node)?.room_bytes)
+        });
+        percents.max()
     }
 
     /// Why sessions may end in this one, that would not in the one `before`.
@@ -202,6 +210,42 @@ impl Forecast {
              peers would be closed unless `memory.budget_mib` is raised beforehand"
         ))
     }
+}
+
+pub(super) fn brings_a_zone(old: &Settings, new: &Settings) -> bool {
+    let is_known = |zone: &Option<String>| old.nodes.iter().any(|it| it.zone == *zone);
+    !new.nodes.iter().all(|it| is_known(&it.zone))
+}
+
+/// Puts these nodes into service in `after`, with the least room that any has in `map`.
+fn start(nodes: &[NodeId], map: &Map, after: &mut Map, reports: &Reports) -> Option<Reports> {
+    let loads = (map.in_service()).filter_map(|it| Some((it, *reports.nodes.get(&it)?)));
+    let (model, load) = loads.min_by_key(|(_, it)| it.room_bytes)?;
+    let mut reports = reports.clone();
+    for it in &after.settings.nodes {
+        let id = NodeId::of(&it.name);
+        if nodes.contains(&id) {
+            let node = Node {
+                name: it.name.clone(),
+                draining: false,
+                fault: None,
+                ..map.nodes[&model].clone()
+            };
+            after.nodes.insert(id, node);
+            reports.nodes.insert(id, load);
+        }
+    }
+    Some(reports)
+}
+
+/// Moves all slots and shards to where they will end.
+fn come_to_rest(map: &mut Map, reports: &Reports) -> Option<()> {
+    let layout = Layout::of(map)?;
+    place(map, &layout, reports);
+    let owners = Vec::from_iter(map.shards.iter().map(|it| vec![it.owner]));
+    let owners = layout.assign(Work::Shards, &owners, Balance::Even);
+    (map.shards.iter_mut().zip(owners)).for_each(|(it, owner)| it.owner = owner);
+    Some(())
 }
 
 fn grades(map: &Map, reports: &Reports, node: NodeId) -> [Grade; 3] {

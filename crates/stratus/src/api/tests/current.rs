@@ -267,6 +267,23 @@ async fn a_node_that_gets_no_other_nodes_events_lists_none() {
     assert_eq!(status, StatusCode::SERVICE_UNAVAILABLE);
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_clear_names_the_sessions_at_risk_and_is_done_even_if_a_node_cannot_be_asked() {
+    for is_deaf in [false, true] {
+        let mut bench = with_routes(3).await;
+        let text = bench.status(0).settings.text.clone()
+            + "\n[[peer]]\naddress = '10.9.9.9'\ngroup = 'g'\n";
+        _ = bench.serve(apply(bench.api(0), &text, None)).await.unwrap();
+        bench.run(2).await;
+        let (owner, other) = (bench.copies()[0], bench.copies()[1]);
+        bench.machines[other].is_deaf = is_deaf;
+        let path = format!("/v1/peers/{PEER}/clear");
+        let (status, text) = call(&mut bench, owner, "post", &path).await;
+        assert_eq!(status, StatusCode::OK);
+        assert_eq!(text.contains("10.9.9.9"), is_deaf, "{text}");
+    }
+}
+
 async fn with_a_restarting_peer() -> Bench {
     let mut bench = with_routes(3).await;
     call(&mut bench, 0, "post", &format!("/v1/peers/{PEER}/clear")).await;

@@ -96,7 +96,7 @@ impl Command {
                 verdict(&settings::disable(api, Path([10, 1, 0, it].into()), message).await)
             }
             Command::Drain(n, true) => verdict(&drain(api, n).await),
-            Command::Drain(n, false) => verdict(&cluster::undrain(api, name(n)).await),
+            Command::Drain(n, false) => verdict(&cluster::undrain(api, name(n), force).await),
             Command::Member(n, true) => {
                 let node = json!({"name": name(n).0, "address": format!("10.0.0.{n}:7179")});
                 verdict(&settings::add_node(api, Json(from_value(node).unwrap())).await)
