@@ -9,10 +9,10 @@ use std::{
     io::Write,
     net::{IpAddr, Ipv4Addr},
     os::unix::fs::OpenOptionsExt,
-    path::Path,
+    path::{Path, PathBuf},
 };
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use config::{Config, Node};
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
@@ -57,12 +57,11 @@ pub(crate) fn make_certificates<'a>(
     folder: &Path,
     nodes: impl Iterator<Item = (&'a str, Vec<IpAddr>)>,
 ) -> anyhow::Result<()> {
-    if !folder.join("ca.pem").exists() {
+    if !has_certificate(folder, "ca")? {
         make_authority(folder)?;
     }
     for (name, addresses) in nodes {
-        let certificate_path = folder.join(format!("{name}.pem"));
-        if certificate_path.exists() {
+        if has_certificate(folder, name)? {
             continue;
         }
         let authority = load_authority(folder)?;
@@ -79,10 +78,55 @@ pub(crate) fn make_certificates<'a>(
         ];
         let key = KeyPair::generate()?;
         let certificate = params.signed_by(&key, &authority)?;
-        let key_path = folder.join(format!("{name}.key"));
-        create(&key_path, &key.serialize_pem(), SECRET)?;
-        create(&certificate_path, &certificate.pem(), PUBLIC)?;
+        create_pair(folder, name, &key, &certificate.pem())?;
     }
+    Ok(())
+}
+
+/// A key and its certificate, each with the name that it has until both are written.
+fn pair(folder: &Path, name: &str) -> [(PathBuf, PathBuf); 2] {
+    let path = |ending| folder.join(format!("{name}.{ending}"));
+    [
+        (path("key"), path("key.new")),
+        (path("pem"), path("pem.new")),
+    ]
+}
+
+/// Whether there is one, after finishing or undoing what an earlier run has left half done.
+/// No other key is certified anew, as its certificate may have been deleted because it was stolen.
+fn has_certificate(folder: &Path, name: &str) -> anyhow::Result<bool> {
+    let [(key, new_key), (certificate, new_certificate)] = pair(folder, name);
+    if certificate.exists() {
+        return Ok(true);
+    }
+    if !key.exists() {
+        _ = [new_key, new_certificate].map(fs::remove_file);
+        return Ok(false);
+    }
+    ensure!(
+        new_certificate.exists(),
+        "there is a key in {}, but no {}; put that back, or move the key away to have both made anew",
+        key.display(),
+        certificate.display()
+    );
+    rename(&new_certificate, &certificate).map(|()| true)
+}
+
+fn create_pair(folder: &Path, name: &str, key: &KeyPair, certificate: &str) -> anyhow::Result<()> {
+    let paths = pair(folder, name);
+    write_new(&paths[0].1, &key.serialize_pem(), SECRET)?;
+    write_new(&paths[1].1, certificate, PUBLIC)?;
+    paths.iter().try_for_each(|(path, new)| rename(new, path))
+}
+
+fn rename(new: &Path, path: &Path) -> anyhow::Result<()> {
+    ensure!(
+        path.symlink_metadata().is_err(),
+        "{} is in the way",
+        path.display()
+    );
+    fs::rename(new, path).with_context(|| format!("cannot write {}", path.display()))?;
+    say(&format!("Wrote {}", path.display()));
     Ok(())
 }
 
@@ -95,8 +139,7 @@ fn make_authority(folder: &Path) -> anyhow::Result<()> {
     params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
     let key = KeyPair::generate()?;
     let certificate = params.self_signed(&key)?;
-    create(&folder.join("ca.key"), &key.serialize_pem(), SECRET)?;
-    create(&folder.join("ca.pem"), &certificate.pem(), PUBLIC)
+    create_pair(folder, "ca", &key, &certificate.pem())
 }
 
 fn load_authority(folder: &Path) -> anyhow::Result<Issuer<'static, KeyPair>> {
@@ -113,19 +156,25 @@ fn load_authority(folder: &Path) -> anyhow::Result<Issuer<'static, KeyPair>> {
     })
 }
 
-/// Writes a new file. Nothing is ever overwritten, least of all a key.
 fn create(path: &Path, text: &str, mode: u32) -> anyhow::Result<()> {
+    write_new(path, text, mode)?;
+    say(&format!("Wrote {}", path.display()));
+    Ok(())
+}
+
+/// Nothing is ever overwritten, least of all a key.
+fn write_new(path: &Path, text: &str, mode: u32) -> anyhow::Result<()> {
     let write = || {
         path.parent().map_or(Ok(()), fs::create_dir_all)?;
         let mut options = File::options();
         let mut file = options.write(true).create_new(true).mode(mode).open(path)?;
         // The next run would take what is there for whole.
-        let written = file.write_all(text.as_bytes());
+        let written = file
+            .write_all(text.as_bytes())
+            .and_then(|()| file.sync_all());
         written.inspect_err(|_| _ = fs::remove_file(path))
     };
-    write().with_context(|| format!("cannot write {}", path.display()))?;
-    say(&format!("Wrote {}", path.display()));
-    Ok(())
+    write().with_context(|| format!("cannot write {}", path.display()))
 }
 
 /// A reader that has left must not stop us between a key and its certificate.
@@ -152,6 +201,23 @@ mod tests {
         };
         let [old, new] = [(); 2].map(name);
         assert_ne!(old, new);
+    }
+
+    #[test]
+    fn a_run_that_fails_between_a_key_and_its_certificate_is_finished_by_the_next() {
+        for blocked in ["ca.pem", "a.pem"] {
+            let folder = tempfile::tempdir().unwrap();
+            let (folder, link) = (folder.path(), folder.path().join(blocked));
+            let run = || make_certificates(folder, [("a", Vec::new())].into_iter());
+            std::os::unix::fs::symlink("nowhere", &link).unwrap();
+            assert!(run().is_err());
+            fs::remove_file(&link).unwrap();
+            run().unwrap();
+            assert_eq!(fs::read_dir(folder).unwrap().count(), 4);
+            crate::links::Tls::load(folder, "a").unwrap();
+            fs::remove_file(&link).unwrap();
+            assert!(run().unwrap_err().to_string().contains("move the key away"));
+        }
     }
 
     #[test]
