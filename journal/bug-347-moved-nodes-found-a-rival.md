@@ -21,3 +21,4 @@
 (`also_after_an_earlier_release_…`, and the case `way_back_forgets_removed_nodes`, which needs the earlier program).
 
 **What is left.** Those texts go back 20 versions, or 4 MiB. A node that was removed before that, and then dropped by the earlier release, is on no disk any more.
+`even_if_no_text_that_is_kept_names_them` shows that, and is expected to fail. The earlier release writes only what it knows, so this needs a new mechanism: a file of former nodes beside the record, which members pass to each other.

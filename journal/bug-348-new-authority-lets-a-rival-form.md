@@ -14,6 +14,13 @@ It makes no link that way, takes no call, and believes no answer. So a thief of 
 **The cost.** A thread that reads the certificate once a second, and a key that is no longer in use in the data folder. Whoever answers at such an address under the old authority learns what a removed node does.
 
 **What is left.** It takes a member that ran while its certificate was replaced, and has kept its disk. Once there is none, no member has anything that the old machine could tell from a stranger's word.
-The case's form `stopped` shows that, and is expected to fail. To keep a copy of the present key all along would mend that form, but put a key that is in use into every backup.
+The case's form `stopped` shows that, and is expected to fail.
+
+No mend is possible within the promises. The old machine trusts only the old authority, and a stranger must hold nobody, so a member needs something that was signed under that. A stopped node cannot see its files go,
+so it must have put that aside while the key was in use. Its data folder is the only place where it may write, and is backed up. A copy of the key there lets any backup join the cluster.
+A second key that may only give notice is a new mechanism, which the old machines would have to know, and any backup could keep a first start from happening with it.
+So the procedure now says to install first and restart afterwards, and how to write the file for a node that is down. The case with `stopped by_hand` shows that this works.
+
+**A second fix.** A change that was given up left the key in use in that file. A node now deletes a kept certificate that is installed again (`and_only_until_it_is_in_use_again`).
 
 **Wrong guesses.** That the members must give up the old key, when they need only give up trusting it. To sign the new authority with the old would need the old one's key, and would change the procedure.

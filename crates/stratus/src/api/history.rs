@@ -333,6 +333,25 @@ mod tests {
         assert_eq!(names(&history), "n3n4");
     }
 
+    /// A known issue: see journal/bug-347-moved-nodes-found-a-rival.md.
+    #[test]
+    #[should_panic = "bug 347"]
+    fn even_if_no_text_that_is_kept_names_them() {
+        let config = |nodes| Config::parse(&crate::api::bench::file(nodes)).unwrap();
+        let mut history = History::decode("").after(1, config(4).text(), 0, String::new());
+        history.note_nodes(&config(4), &config(3));
+        for version in (2..).take(KEPT_VERSIONS) {
+            history = history.after(version, config(3).text(), 0, String::new());
+        }
+        // An earlier release writes only the fields that it knows.
+        (history.former, history.has_all_former) = (Vec::new(), false);
+        let settings = Settings {
+            history: history.encode(),
+            ..node::settings(&config(3))
+        };
+        assert_eq!(former_nodes(&settings).len(), 1, "bug 347");
+    }
+
     #[test]
     fn and_the_address_that_a_name_has_left() {
         let text = crate::api::bench::file(3);

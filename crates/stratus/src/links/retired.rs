@@ -31,8 +31,10 @@ const MOST_USED: usize = 4;
 pub(crate) struct Credentials {
     certificate_path: PathBuf,
     data_dir: PathBuf,
-    /// Its key, its certificate and the authorities. None once that has been kept.
+    /// Its key, its certificate and the authorities.
     pem: Option<String>,
+    /// The certificate that it found when it last looked.
+    found: Option<CertificateDer<'static>>,
 }
 
 impl Credentials {
@@ -47,6 +49,7 @@ impl Credentials {
             certificate_path: folder.join(&names[1]),
             data_dir: data_dir.to_owned(),
             pem: names.iter().map(text).collect(),
+            found: None,
         }
     }
 
@@ -55,20 +58,40 @@ impl Credentials {
         let Ok(new) = CertificateDer::from_pem_file(&self.certificate_path) else {
             return;
         };
-        let is_retired = |pem: &mut String| {
+        if self.found.replace(new.clone()).as_ref() == Some(&new) {
+            return;
+        }
+        self.forget(&new);
+        let is_retired = |pem: &&str| {
             let (own, authorities) = certificates(pem).unwrap_or_else(|| (new.clone(), Vec::new()));
             own != new
                 && (authorities.iter()).any(|it| has_signed(it, &own) && !has_signed(it, &new))
         };
-        let Some(pem) = self.pem.take_if(is_retired) else {
+        let Some(pem) = self.pem.as_deref().filter(is_retired) else {
             return;
         };
-        match self.keep(&pem) {
+        if kept(&self.data_dir).any(|(_, it)| it == pem) {
+            return;
+        }
+        match self.keep(pem) {
             Ok(path) => info!(
                 "the old certificate is kept as {}, for machines that trust no other",
                 path.display()
             ),
             Err(error) => warn!(%error, "cannot keep the old certificate"),
+        }
+    }
+
+    /// A change of authority may be given up, and a certificate that was kept be `in_use` again.
+    fn forget(&self, in_use: &CertificateDer) {
+        let is_back = |pem: &str| certificates(pem).is_some_and(|(own, _)| own == *in_use);
+        for (path, _) in kept(&self.data_dir).filter(|(_, pem)| is_back(pem)) {
+            match fs::remove_file(&path) {
+                Ok(()) => info!("{} is deleted, as its key is in use again", path.display()),
+                Err(error) => {
+                    warn!(%error, "cannot delete {}, whose key is in use again", path.display())
+                }
+            }
         }
     }
 
@@ -93,6 +116,14 @@ fn numbers(data_dir: &Path) -> Vec<u64> {
     numbers
 }
 
+/// Each file with its text, likewise.
+fn kept(data_dir: &Path) -> impl Iterator<Item = (PathBuf, String)> {
+    numbers(data_dir).into_iter().filter_map(|number| {
+        let path = data_dir.join(format!("{RETIRED}{number}"));
+        fs::read_to_string(&path).ok().map(|pem| (path, pem))
+    })
+}
+
 /// A node's own, and those of the authorities.
 fn certificates(pem: &str) -> Option<(CertificateDer<'static>, Vec<CertificateDer<'static>>)> {
     let mut all = CertificateDer::pem_slice_iter(pem.as_bytes()).flatten();
@@ -111,16 +142,14 @@ fn has_signed(authority: &CertificateDer, certificate: &CertificateDer) -> bool 
 
 /// Those that are kept in a data folder, the newest first.
 pub(crate) fn load(data_dir: &Path, node: &str) -> Vec<Tls> {
-    let load = |number| {
-        let pem = fs::read_to_string(data_dir.join(format!("{RETIRED}{number}"))).ok()?;
+    let load = |(_, pem): (_, String)| {
         let (own, authorities) = certificates(&pem).filter(|it| tls::names(&it.0, node))?;
         let mut roots = RootCertStore::empty();
         roots.add_parsable_certificates(authorities);
         let key = PrivateKeyDer::from_pem_slice(pem.as_bytes()).ok()?;
         Tls::new(roots, (own, key), node).ok()
     };
-    let all = numbers(data_dir).into_iter().filter_map(load);
-    all.take(MOST_USED).collect()
+    kept(data_dir).filter_map(load).take(MOST_USED).collect()
 }
 
 #[test]
@@ -140,4 +169,23 @@ fn a_key_is_kept_only_once_another_authority_has_replaced_it() {
     assert_eq!(kept(), 0);
     fs::copy(new.join("a.pem"), old.join("a.pem")).unwrap();
     assert_eq!([kept(), kept()], [1, 1]);
+}
+
+#[test]
+fn and_only_until_it_is_in_use_again() {
+    let [old, new, data] = [(); 3].map(|()| tempfile::tempdir().unwrap());
+    let [old, new, data] = [&old, &new, &data].map(|it| it.path());
+    let issue = |folder| crate::init::make_certificates(folder, [("a", Vec::new())].into_iter());
+    [old, new].into_iter().for_each(|it| issue(it).unwrap());
+    let [first, second] = [old, new].map(|it| fs::read(it.join("a.pem")).unwrap());
+    let install = |certificate, running: &mut Credentials| {
+        fs::write(old.join("a.pem"), certificate).unwrap();
+        running.keep_if_retired();
+        load(data, "a").len()
+    };
+    let mut running = Credentials::read(old, "a", data);
+    let kept = [&second, &first, &second].map(|it| install(it, &mut running));
+    assert_eq!(kept, [1, 0, 1]);
+    fs::write(old.join("a.pem"), &first).unwrap();
+    assert_eq!(install(&first, &mut Credentials::read(old, "a", data)), 0);
 }
