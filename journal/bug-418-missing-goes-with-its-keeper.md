@@ -6,10 +6,8 @@
 
 **The cause.** A removal dropped the node's names from the record. And only a text that has been written is named.
 
-**The fix** is of the first. Such a removal is refused unless it is forced.
+**The fix.** Such a removal is refused unless it is forced (see also [bug 426](bug-426-kept-file-bars-its-own-return.md)). A node that cannot write the text names `state` itself, and `Missing` then says to keep that and mend the disk.
 
-**The test** is `nor_is_such_a_node_removed_unawares`, and the case `missing_goes_with_its_keeper`. With `full` that is expected to fail.
+**The test** is `nor_is_such_a_node_removed_unawares`, `changes_that_the_cluster_lacks_are_named_…`, and the case `missing_goes_with_its_keeper`, also with `full`.
 
-**The cost.** A node with kept files must be rid of them first, or removed by force.
-
-**Left to try.** The full disk keeps its record, its log says that nothing can be saved, and the line comes once there is room. To show it sooner needs a line that names no command.
+**The cost.** A node with kept files must be rid of them first, or removed by force. An earlier program shows the new line as `Kept`.

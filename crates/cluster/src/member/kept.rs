@@ -2,6 +2,8 @@
 //!
 //! The operator must be told of them also while that node is down.
 
+use std::time::Duration;
+
 use ids::NodeId;
 
 use crate::change::Change;
@@ -11,6 +13,8 @@ use crate::timing::clock::Moment;
 
 /// The node itself names the rest.
 const MOST_NAMED: usize = 8;
+/// Time enough for the change that a name was withdrawn for.
+const WITHDRAWN_FOR: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct Kept {
@@ -23,6 +27,11 @@ impl Kept {
     pub(super) fn set(&mut self, mut paths: Vec<String>) {
         paths.truncate(MOST_NAMED);
         self.paths = Some(paths);
+    }
+
+    /// Leaves the names alone for a while, as others have been submitted.
+    pub(super) fn pause(&mut self, now: Moment) {
+        self.next_try = now + WITHDRAWN_FOR;
     }
 
     /// What to submit, if the record says something else of this `node`.

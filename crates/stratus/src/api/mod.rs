@@ -291,3 +291,16 @@ pub(crate) async fn saved_by_three() -> bytes::Bytes {
     let bench = bench::Bench::running(3).await;
     bench.machines[0].disk.clone().unwrap()
 }
+
+/// The same, once it has been changed.
+#[cfg(test)]
+#[tokio::main(flavor = "current_thread", start_paused = true)]
+pub(crate) async fn saved_after_a_change() -> bytes::Bytes {
+    let mut bench = bench::Bench::running(3).await;
+    let text = bench::file(3) + "[policy.p]\n";
+    _ = bench
+        .serve(tests::apply(bench.api(0), &text, None))
+        .await
+        .unwrap();
+    bench.machines[0].disk.clone().unwrap()
+}

@@ -172,7 +172,7 @@ pub(crate) struct KeptFile {
     pub(crate) node: String,
     /// On that node's machine.
     pub(crate) path: String,
-    /// It is a configuration for `config apply`. Otherwise it could not be read.
+    /// It is a configuration for `config apply`. Otherwise it could not be read, or it is `state` itself, on a disk that takes no save.
     pub(crate) can_be_applied: bool,
 }
 

@@ -14,7 +14,7 @@ use super::model::{Force, Outcome, Recovered};
 use super::questions::Question;
 use super::*;
 
-async fn apply(api: State<Api>, text: &str, within: Option<u64>) -> Reply<Outcome> {
+pub(super) async fn apply(api: State<Api>, text: &str, within: Option<u64>) -> Reply<Outcome> {
     let asked = json!({"source": {"text": text}, "force": true, "confirm_within_s": within});
     settings::propose(api, Json(from_value(asked).unwrap())).await
 }
@@ -313,6 +313,26 @@ async fn a_displaced_record_is_kept_with_a_text_that_lasts_until_it_is_applied()
 #[tokio::test(start_paused = true)]
 async fn so_is_one_that_has_undone_a_change_which_old_disks_bring_back() {
     a_record_is_displaced(file(5), true).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_kept_text_may_remove_its_keeper_but_no_other_may() {
+    let (folder, mut bench) = (tempfile::tempdir().unwrap(), Bench::running(5).await);
+    let (path, kept) = (folder.path().join("a.toml"), file(4) + "[policy.p]\n");
+    std::fs::write(&path, &kept).unwrap();
+    let (paths, handle) = (
+        vec![path.display().to_string()],
+        bench.api(4).handle.clone(),
+    );
+    lock(&handle.kept).clone_from(&paths);
+    let note = handle.on_member(|it, _| it.handle_kept(paths));
+    bench.serve(note).await.unwrap();
+    bench.run(2).await;
+    for (text, is_applied) in [(file(4), false), (kept, true)] {
+        let asked = json!({"source": {"text": text}, "force": true, "remove_nodes": true});
+        let change = settings::propose(bench.api(4), Json(from_value(asked).unwrap()));
+        assert_eq!(bench.serve(change).await.is_ok(), is_applied);
+    }
 }
 
 #[tokio::test(start_paused = true)]

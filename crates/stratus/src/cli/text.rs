@@ -104,6 +104,10 @@ pub(super) fn summary(summary: &Summary) -> String {
                 "Missing: {node} had saved changes that the cluster lacks; put them back by running \
                  `stratus config apply {path}` there, or delete that file\n"
             ),
+            false if crate::disk::is_stuck(path) => format!(
+                "Missing: {node} has changes that the cluster lacks in {path}, but can write nothing \
+                 there; keep that file, and mend the disk or make room on it\n"
+            ),
             false => format!(
                 "Kept: {node} could not read its saved configuration; if `stratus config history` \
                  lacks no change, delete {path} there\n"
