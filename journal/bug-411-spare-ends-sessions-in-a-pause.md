@@ -12,4 +12,5 @@
 
 **The cost.** None.
 
-**What is left.** A spare that starts just while the members have no leader is still taken for a successor. This was only read.
+**A second fix.** A spare that started during the pause still ended every session. Any one disk may be foreign, so it now takes two such nodes, or one that is in another generation. One is enough only after the longest hold time, and 30 s at least
+(`not_even_if_it_starts_just_then`, `one_disk_of_a_successor_…`, and the case with `late`). A member that has missed a whole generation, and hears only one sound disk of it, may wait that long before it helps to found the next.

@@ -14,5 +14,13 @@ And a node that set aside a record which it had only learned forgot its own too.
 
 **The cost.** None.
 
-**Left to try.** The first story has two disks that the restored cluster never wrote. Two of five could be an anchor, as no founding misses both, beside a second anchor on a majority for lineages with a gap.
-A common ancestor must then back neither side, and still end the wait of a record that rests on one disk. We did not try that.
+**A second fix** is of the first story. Once as many disks are heard as a founding takes, a record with no more disks behind it than against it loses if half of the disks, rounded down, end at one point that it lacks, and no such group is on its side.
+No founding misses such a group. Each node sees that from the ends in the hellos, so no message has changed and nothing waits longer. The tests are `a_common_ancestor_decides_nothing_…` in the model, `a_disk_that_is_older_than_both_…`, and the case.
+Its cost is with two bad disks: two copies of one foreign record now win, whatever their stamp, over two sound disks of which one lags, if the fifth node is not there yet.
+So do two disks with an unconfirmed change that `cluster recover` gave up, if they return unwiped and were never removed.
+
+**Wrong guesses.** To make two of five the anchor. That refutes the stranger, but the ancestor still backs it, and a stranger with a gap would no longer meet an anchor on a majority.
+
+**What is left.** The stamp still decides if the stranger's history has a removal (`nor_after_a_removal` is expected to fail), if the sound disks end at different points, or if fewer than half of the disks are sound and newer than the backups.
+The rule cannot cover the first: seven nodes can found without two that have an unconfirmed change, and shrink to five. Those two, a sound disk and an older one are then the same four disks, and the other side is right.
+All three need a new mechanism: disks that tell each other their whole lineages, with the list at each point. One sound disk against one foreign cannot be decided even so.

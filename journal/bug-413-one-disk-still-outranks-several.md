@@ -9,10 +9,17 @@
 
 **The fix** is of the first two. A pair does wait for a partner with a longer list if its own file has been given other nodes since its last save, as a spare's has. In a recovery an anchor takes half of the disks rounded down, which no founding misses.
 
-**The test** is `a_spare_from_a_pair_…`, `two_survivors_outnumber_…`, and the case `one_disk_still_outranks_several`, also with `pair`. With `half` and `upgrade` it is expected to fail, as is `disks_without_a_lineage_outnumber_…`.
+**A second fix** is of (4), and needs no texts. That a lineage began with a gap is now a point, which all its descendants have and no whole lineage has. So disks of protocol 6 have an end, and can be an anchor.
+They refute no record that was itself upgraded, so an upgrade waits no longer. The model's random stories now also begin with that release, or go back to it.
+
+**The test** is `a_spare_from_a_pair_…`, `two_survivors_outnumber_…`, `disks_without_a_lineage_outnumber_…`, and the case `one_disk_still_outranks_several`, also with `pair` or `upgrade`. With `half` it is expected to fail.
 
 **The cost.** A cluster of two stays down if one node has a draft with other nodes, and the other a foreign disk with a longer list.
 
-**What is left.** In (3) the two sound disks look just like one that was off during a way back to protocol 6 and one restored from before it, and the third disk then has the only copy of a confirmed change.
-In (4) nothing on the sound disks says which history they have, though their texts could be compared with the stranger's history. In both the loser is kept and shown.
-A spare from a pair that keeps the bench's file too is believed by a partner that hears nobody else, as that may be the true pair.
+**What is left** is a foreign record that has a gap itself. In (3) the two sound disks look just like one that was off during a way back to protocol 6 and one restored from before it, and the third disk then has the only copy of a confirmed change.
+We let a gap yield to half of the disks, and `but_two_old_disks_of_four_…` lost that change. Against disks of protocol 6 such a record has their point, as its own ancestors would. The loser is kept and shown.
+
+The texts could tell the two apart, for 20 versions. But only a node that is sent the record could compare them, and the stranger is sent none, as its stamp is the highest. It founds on its own record.
+So that needs a new mechanism: a digest of each disk's text and version in the hello, and a history that the cluster's core can read.
+
+A spare from a pair that keeps the bench's file too is believed by a partner that hears nobody else, as that may be the true pair. See also [bug 424](bug-424-removed-node-joins-a-spare.md).

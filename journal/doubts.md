@@ -331,9 +331,8 @@ Nobody but their authors has tried the fixes of 325, 394, 396, 397, 401, 408, 41
 New leads, which were only read or seen once:
 
 - A slow ADD-PATH client waited 101 s for End-of-RIB under faults and an export change every 2 s. It was not shown that this is bounded (420).
-- A foreign disk from a cluster of two, beside a removed node that still ran, founded rivals in random runs. That was not isolated.
-- A change of authority that is given up half-way leaves a key that is in use in `retired-key-N` (348). 256 generations leave a gap in a lineage, as protocol 6 does (413, 417).
+- A foreign disk from a cluster of two, beside a removed node that still ran, founded rivals in random runs. That is [bug 424](bug-424-removed-node-joins-a-spare.md).
+- 256 generations leave a gap in a lineage, as protocol 6 does (413, 417).
 - `peer clear` of a source can have the next winner closed for memory, and names nobody (399). Hostile slow readers can keep a drain refused (393).
 - Three zones of two were refused on nodes that were 40% full, and did no harm when they were applied by the earlier programs (385).
 - A peer that sends backup paths and withdraws them can then fill 83% of the share, where it was 79% (410).
-- `init` cannot go on after it has written a key but not its certificate.

@@ -3,7 +3,7 @@
 out. Later n0 and n2, the leader, are paused for 3 s. "Sessions go on if the same processes regain" a majority within the hold time, and "no one disk decides which
 cluster this is" (docs/guarantees.md).
 
-CONTROL=1 leaves the spare switched off."""
+With `late` the spare starts during the pause. CONTROL=1 leaves the spare switched off."""
 
 from machines import *
 
@@ -44,13 +44,16 @@ def check(site):
     clients = [Speaker(f"198.19.0.{i}") for i in range(1, 9)]
     site.kill(4)
     put(site, 4, disk)
-    if not IS_CONTROL:
+    if not IS_CONTROL and "late" not in sys.argv:
         site.start(4)
     time.sleep(8)
     assert re.search("led by n[02]", site.tell(0, "show", "cluster")[1])
     paused = 0, 2
     site.signal(signal.SIGSTOP, *paused)
-    time.sleep(3)
+    time.sleep(0.5)
+    if not IS_CONTROL and "late" in sys.argv:
+        site.start(4)
+    time.sleep(2.5)
     site.signal(signal.SIGCONT, *paused)
     time.sleep(15)
     print(*site.lab.log("afresh|aside|founding a"), sep="\n")

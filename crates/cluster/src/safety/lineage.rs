@@ -75,8 +75,10 @@ impl Lineage {
     }
 
     /// Its last point. The beginning is none, as any cluster may have begun with the same file.
+    /// But that it began with a gap is one, which all that follow from it have, and no whole lineage.
     pub(crate) fn end(&self) -> Option<Point> {
-        self.points().skip(1).last()
+        let gap = self.begins_after(0).then_some(Point(UNKNOWN, 0));
+        self.points().skip(1).last().or(gap)
     }
 
     pub(crate) fn has(&self, point: Point) -> bool {

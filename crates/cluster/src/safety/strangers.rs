@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::safety::disk::Record;
 use crate::safety::formation::{Survey, founders_needed};
 use crate::safety::lineage::Point;
+use crate::safety::refusals;
 use crate::settings::Stamp;
 
 /// The last point of a lineage that half of the listed disks have, and two at least.
@@ -61,6 +62,7 @@ pub(crate) struct Backing {
     pub(crate) lacks: Option<Anchor>,
     /// It hears as many of its list as a founding takes, or an operator has said that no more will come.
     /// Nodes that have a leader do not say what their disks hold, so it is never enough while one is heard.
+    /// Nor do those that refuse it, so it is not while they hold it.
     has_heard_enough: bool,
     has_several_links: bool,
 }
@@ -74,7 +76,8 @@ impl Backing {
                 || survey.refusals.is_fresh(node, now)
         };
         let heard = listed.node_ids().filter(is_heard).count();
-        let is_enough = survey.is_recovering || heard >= founders_needed(listed.nodes.len());
+        let is_enough = survey.is_recovering
+            || heard >= founders_needed(listed.nodes.len()) && !refusals::is_held_now(survey);
         Backing {
             end: survey.own.end,
             refused: survey.own.refused,
@@ -137,8 +140,8 @@ fn judge(survey: &Survey, record: &Record, is_pair: bool) -> Verdict {
     let others = survey.neighbours.all_present(survey.now);
     let others = others.filter_map(|(_, hello)| Some((hello.known, hello.backing?)));
     let (mut backers, mut others_disks, mut is_refuted, mut is_early) = (0, 0, false, false);
-    // Disks that are empty, or have no lineage, may be of the record's history for all that is known.
-    let mut blanks = 0;
+    // Disks that are empty may be of the record's history for all that is known.
+    let (mut blanks, mut ends) = (0, Vec::new());
     for (known, it) in others.chain([(survey.known.stamp, Backing::of(survey))]) {
         let refutes = |anchor: Anchor| {
             anchor.is_lacked_by(record) || anchor.is_on_majority && it.has_refused(record)
@@ -149,21 +152,38 @@ fn judge(survey: &Survey, record: &Record, is_pair: bool) -> Verdict {
         );
         if !refutes && has_end == Some(true) {
             backers += 1;
+            ends.extend(it.end);
         } else if known <= record.stamp && (refutes || has_end == Some(false)) {
             others_disks += 1;
+            ends.extend(it.end);
             is_refuted |= refutes;
             is_early |= !it.has_heard_enough && (it.has_several_links || !is_pair);
         } else if has_end.is_none() {
             blanks += 1;
         }
     }
-    if is_refuted && others_disks > backers.max(1) {
+    let listed = record.settings.nodes.len();
+    let is_tied =
+        others_disks >= backers && backers + others_disks + blanks >= founders_needed(listed);
+    if is_refuted && others_disks > backers.max(1) || is_tied && loses_a_tie(record, &ends) {
         Verdict::Outnumbered
     } else if is_refuted && backers < 2 || is_early && backers + blanks < 2 {
         Verdict::Doubted
     } else {
         Verdict::Stands
     }
+}
+
+/// A disk that is older than both histories backs either, so in a tie only disks that end alike count. No founding
+/// misses half of them, rounded down. One with a longer list can, so this holds only if no node was ever removed.
+fn loses_a_tie(record: &Record, ends: &[Point]) -> bool {
+    let half = (record.settings.nodes.len() / 2).max(2);
+    let is_shared = |end: &&Point| ends.iter().filter(|it| it == end).count() >= half;
+    let mut shared = ends.iter().filter(is_shared).peekable();
+    record.lineage.is_whole()
+        && record.secrets.are_needless()
+        && shared.peek().is_some()
+        && shared.all(|&it| !record.lineage.has(it))
 }
 
 /// The records of the neighbours that have a leader.

@@ -209,8 +209,8 @@ fn a_spare_captures_no_node_that_restarts_beside_the_cluster() {
     }
 }
 
-#[test]
-fn nor_does_it_end_the_generation_of_members_that_miss_their_leader() {
+/// Four nodes of five serve, and the fifth is off, with the disk of a bench that was often restarted.
+fn with_a_spare() -> World {
     let mut world = cluster(&[0, 1, 2, 3, 4], &[0, 1, 2, 3, 4], (1, "confirmed"), 1);
     (0..4).for_each(|node| world.start(node));
     world.settle();
@@ -220,6 +220,12 @@ fn nor_does_it_end_the_generation_of_members_that_miss_their_leader() {
         bench.settle();
     }
     world.machines[4].disk = bench.machines[4].disk.take();
+    world
+}
+
+#[test]
+fn nor_does_it_end_the_generation_of_members_that_miss_their_leader() {
+    let mut world = with_a_spare();
     world.start(4);
     world.run(ms(3000));
     let said = crate::said::during(|| {
@@ -229,6 +235,41 @@ fn nor_does_it_end_the_generation_of_members_that_miss_their_leader() {
         }
     });
     assert!(!said.contains("afresh"), "{said}");
+}
+
+#[test]
+fn not_even_if_it_starts_just_then() {
+    let mut world = with_a_spare();
+    let said = crate::said::during(|| {
+        (0..2).for_each(|node| world.process(node).paused = true);
+        world.run(ms(1500));
+        world.start(4);
+        world.run(ms(8000));
+        (0..2).for_each(|node| world.process(node).paused = false);
+        world.run(ms(3000));
+    });
+    assert!(!said.contains("afresh"), "{said}");
+    assert!((0..4).all(|node| world.has_lease(node)));
+}
+
+/// The others have shrunk to three meanwhile, so by the old list nothing is lost, and nothing can be founded.
+#[test]
+fn one_disk_of_a_successor_ends_the_wait_once_no_session_is_left() {
+    let mut world = World::running(5, 1);
+    world.isolate(&[0]);
+    world.run(ms(3000));
+    (1..5).for_each(|node| world.start(node));
+    world.wait("a successor", ms(20_000), |it| {
+        (1..5).all(|node| it.has_lease(node) && it.status(node).settled)
+    });
+    world.configure(1, settings(0..3, "confirmed")).unwrap();
+    world.run(ms(500));
+    (1..5).for_each(|node| world.kill(node));
+    world.machines[2].disk = None;
+    (1..3).for_each(|node| world.start(node));
+    world.heal();
+    world.wait("a cluster", ms(200_000), |it| it.has_lease(0));
+    assert_eq!(world.map(0).settings.text, "confirmed");
 }
 
 #[test]
@@ -263,17 +304,140 @@ fn a_node_that_refuses_for_its_release_has_not_been_counted() {
     assert_eq!(world.status(0).settings.text, "confirmed");
 }
 
-/// A known issue: see journal/bug-413-one-disk-still-outranks-several.md.
 #[test]
-#[should_panic = "bug 413"]
 fn disks_without_a_lineage_outnumber_a_foreign_one() {
-    let list = [0, 1, 2];
-    let mut world = cluster(&list, &list, (1, "confirmed"), 1);
-    (0..2).for_each(|node| drop_lineage(&mut world.machines[node].disk));
-    world.machines[2].disk = foreign_disk(&list, &list, 9);
-    list.iter().for_each(|&node| world.start(node));
+    for (nodes, apart_ms) in [(3, 0), (3, 4000), (4, 500), (5, 0), (5, 4000)] {
+        let list = Vec::from_iter(0..nodes);
+        let mut world = cluster(&list, &list, (1, "confirmed"), 1);
+        (1..nodes).for_each(|node| drop_lineage(&mut world.machines[node].disk));
+        world.machines[0].disk = foreign_disk(&list, &list, 9);
+        boot(&mut world, &list, apart_ms, 0);
+        world.settle();
+    }
+}
+
+/// To let a lineage with a gap yield to half of the disks would lose this change.
+#[test]
+fn but_two_old_disks_of_four_do_not_outnumber_the_last_copy_of_a_change() {
+    for has_way_back in [false, true] {
+        let list = [0, 1, 2, 3];
+        let mut world = cluster(&list, &list, (1, "older"), 1);
+        if !has_way_back {
+            (0..4).for_each(|node| drop_lineage(&mut world.machines[node].disk));
+        }
+        let image = world.machines[1].disk.clone();
+        (1..4).for_each(|node| drop_lineage(&mut world.machines[node].disk));
+        (1..4).for_each(|node| world.start(node));
+        world.settle();
+        world.configure(1, settings(list, "confirmed")).unwrap();
+        (1..4).for_each(|node| world.kill(node));
+        world.machines[1].disk = image;
+        boot(&mut world, &[0, 1, 2], 0, 1);
+    }
+}
+
+/// Node 3 has been removed, and the disk of node 2 is that of a pair with its namesake.
+fn boot_beside_a_removed_partner(bench: &[usize], is_wiped: bool, seed: u64) -> World {
+    let mut world = cluster(&[0, 1, 2, 3], &[0, 1, 2], (1, "confirmed"), seed);
+    world.former = vec![3];
+    world.machines[2].disk = foreign_disk(bench, &[2, 3], 9);
+    world.machines[3].disk.take_if(|_| is_wiped);
+    world.start(3);
+    world.file = settings(0..3, "file");
+    for node in [2, 0, 1] {
+        world.start(node);
+        world.run(ms(seed * 50));
+    }
+    world.run(ms(10_000));
+    world
+}
+
+#[test]
+fn a_spare_from_a_pair_founds_nothing_with_a_removed_node() {
+    for (bench, is_wiped) in [(&[2, 3][..], false), (&[2, 3, 4], false), (&[2, 3], true)] {
+        for seed in [1, 3, 5] {
+            let world = boot_beside_a_removed_partner(bench, is_wiped, seed);
+            let serves =
+                |node, text| world.has_lease(node) && world.map(node).settings.text == text;
+            let is_right = serves(0, "confirmed") && !serves(2, "foreign");
+            assert!(is_right, "{bench:?}, {is_wiped}, {seed}");
+        }
+    }
+}
+
+#[test]
+fn in_any_order_of_booting_if_that_node_has_its_disk() {
+    boot_at_random_beside_a_removed_partner(false);
+}
+
+fn boot_at_random_beside_a_removed_partner(is_wiped: bool) {
+    for seed in 0..24 {
+        let (mut rng, removed) = (StdRng::seed_from_u64(seed), 3 + seed as usize % 3);
+        let mut all = Vec::from_iter(0..=removed);
+        let mut world = cluster(&all, &all[..removed], (1, "confirmed"), seed * 2 + 1);
+        world.former = vec![removed];
+        let bench = &[removed - 1, removed, 0][..rng.random_range(2..4)];
+        world.machines[removed - 1].disk = foreign_disk(bench, &bench[..2], 9);
+        world.machines[removed].disk.take_if(|_| is_wiped);
+        all.shuffle(&mut rng);
+        for node in all {
+            world.file = settings(0..removed.max(node + 1), "file");
+            world.start(node);
+            world.run(ms([0, 50, 200, 4000][seed as usize % 4]));
+        }
+        world.wait("a cluster", ms(20_000), |it| it.has_lease(0));
+        world.run(ms(5000));
+        assert!(!world.has_lease(removed), "seed {seed}");
+        assert_eq!(world.map(0).settings.text, "confirmed");
+    }
+}
+
+/// A known issue: see journal/bug-424-removed-node-joins-a-spare.md.
+#[test]
+#[should_panic = "two generations hold leases"]
+fn nor_with_a_wiped_one() {
+    boot_at_random_beside_a_removed_partner(true);
+}
+
+/// Node 3 is off from before the restore until after the loss of power, and node 4 has its disk from before.
+fn restored_but_for_one(first: &[usize]) -> World {
+    let list = [0, 1, 2, 3, 4];
+    let mut world = cluster(first, &list, (1, "older"), 1);
+    let backups = list.map(|node| world.machines[node].disk.clone());
+    let change = |world: &mut World, running: &[usize], text| {
+        running.iter().for_each(|&node| world.start(node));
+        world.settle();
+        world.configure(0, settings(list, text)).unwrap();
+        world.run(ms(500));
+        running.iter().for_each(|&node| world.kill(node));
+        world.run(ms(3000));
+    };
+    (0..2).for_each(|_| change(&mut world, &list, "foreign"));
+    let foreign = world.machines[4].disk.clone();
+    (0..5).for_each(|node| world.machines[node].disk = backups[node].clone());
+    change(&mut world, &[0, 1, 2, 4], "confirmed");
+    world.machines[4].disk = foreign;
+    world
+}
+
+#[test]
+fn a_disk_that_is_older_than_both_histories_does_not_save_the_stranger() {
+    for order in [[0, 1, 3, 4], [4, 3, 0, 1], [0, 4, 1, 3], [3, 0, 1, 4]] {
+        for apart_ms in [0, 3000] {
+            let mut world = restored_but_for_one(&[0, 1, 2, 3, 4]);
+            boot(&mut world, &order, apart_ms, 4);
+        }
+    }
+}
+
+/// A known issue: see journal/bug-412-sound-node-learns-a-strangers-record.md.
+#[test]
+#[should_panic = "bug 412"]
+fn nor_after_a_removal() {
+    let mut world = restored_but_for_one(&[0, 1, 2, 3, 4, 5]);
+    [0, 1, 3, 4].into_iter().for_each(|node| world.start(node));
     world.settle();
-    assert_eq!(world.map(0).settings.text, "confirmed", "bug 413");
+    assert_eq!(world.map(0).settings.text, "confirmed", "bug 412");
 }
 
 /// A known issue: see journal/bug-413-one-disk-still-outranks-several.md.

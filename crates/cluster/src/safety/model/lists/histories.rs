@@ -217,11 +217,68 @@ fn by_stamps_alone_one_disk_outranks_all_or_keeps_them_down() {
     }
 }
 
+/// Five nodes are restored, and one stays off. Its disk is then of both histories.
+#[test]
+fn a_common_ancestor_decides_nothing_in_any_order_of_booting() {
+    let (model, listed) = (Histories(Lists::default()), 0b11111);
+    let begin = |it: &Site| it.world.list == listed;
+    let mut site = model.init_states().into_iter().find(begin).unwrap();
+    for step in [Step::BackUp, Step::Reboot, Step::Change, Step::Reboot] {
+        site = model.next_state(&site, step).unwrap();
+    }
+    let (mut world, backups) = (site.world, site.backups.unwrap().1);
+    let foreign = world.machines[0].disk.clone();
+    each(listed).for_each(|n| world.put_disk(n, backups[n].clone()));
+    model.begin_anew(&mut world, 0b01111);
+    model.0.configure(&mut world, 0, listed, false).unwrap();
+    let confirmed = world.read(0).known().settings.clone();
+    world.restart(ALL, false);
+    world.put_disk(0, foreign);
+    for (early, off) in (0..=listed).flat_map(|it| [0, 2, 4, 16].map(|off| (it, off))) {
+        let mut world = world.clone();
+        for set in [early & !off, listed & !off & !early] {
+            world.restart(set, true);
+            model.0.settle(&mut world);
+        }
+        assert_eq!(world.members(), listed & !off, "{FORMS}");
+        assert!(world.read(0).known().settings == confirmed, "{COMES_BACK}");
+    }
+}
+
 /// One history, in which any disk misses any save, and one goes back to any of its own records. Changes and
 /// generations that were never confirmed then lie on some disks, and must outnumber nothing.
 #[test]
 fn no_confirmed_change_is_taken_for_a_strangers() {
-    let (model, mut rng) = (Lists::default(), StdRng::seed_from_u64(1));
+    tell_stories_of_one_history(|_| 0..0);
+}
+
+#[test]
+fn nor_if_the_cluster_began_with_a_release_that_kept_no_lineage() {
+    tell_stories_of_one_history(|story| 1..2 + story as u64 % 7);
+}
+
+#[test]
+fn nor_if_it_went_back_to_one() {
+    tell_stories_of_one_history(|story| 2 + story as u64 % 5..3 + story as u64 % 7);
+}
+
+/// What such a release writes is the shortest that can be read.
+fn without_lineage(saved: &[u8]) -> Option<Bytes> {
+    let sealed = |length: usize| {
+        let checksum = xxhash_rust::xxh3::xxh3_64_with_seed(&saved[..length], 4);
+        Bytes::from([&saved[..length], &checksum.to_le_bytes()].concat())
+    };
+    let mut all = (0..saved.len()).map(sealed);
+    all.find(|it| DiskFile::decode(it).is_ok())
+}
+
+/// `earlier` gives the generations of each story that such a release runs.
+fn tell_stories_of_one_history(earlier: fn(usize) -> std::ops::Range<u64>) {
+    let (current, mut rng) = (Lists::default(), StdRng::seed_from_u64(1));
+    let by_stamps = Lists {
+        rule: Some(Broken::RanksStrangers),
+        sought: None,
+    };
     for story in 0..4000 {
         let listed = LISTS[story % LISTS.len()];
         let nodes = Vec::from_iter(each(listed));
@@ -229,6 +286,8 @@ fn no_confirmed_change_is_taken_for_a_strangers() {
         world.install(listed, listed);
         let bad_at = rng.random_range(1..8);
         for generation in 1..8 {
+            let is_earlier = earlier(story).contains(&generation);
+            let model = if is_earlier { &by_stamps } else { &current };
             if generation == bad_at {
                 world.put_disk(nodes[0], images.choose(&mut rng).cloned());
             }
@@ -257,6 +316,10 @@ fn no_confirmed_change_is_taken_for_a_strangers() {
                 let count = rng.random_range(1..=founders.len());
                 let savers = Vec::from_iter(founders.choose_multiple(&mut rng, count).copied());
                 model.save(&mut world, set_of(|n| savers.contains(&n)), &record);
+                for &n in savers.iter().filter(|_| is_earlier) {
+                    let disk = &mut world.machines[n].disk;
+                    *disk = disk.as_deref().and_then(without_lineage);
+                }
                 images.extend(world.machines[nodes[0]].disk.clone());
                 if count * 2 <= nodes.len() {
                     break;
