@@ -13,4 +13,4 @@
 **The cost.** None.
 
 **A second fix.** A spare that started during the pause still ended every session. Any one disk may be foreign, so it now takes two such nodes, or one that is in another generation. One is enough only after the longest hold time, and 30 s at least
-(`not_even_if_it_starts_just_then`, `one_disk_of_a_successor_…`, and the case with `late`). A member that has missed a whole generation, and hears only one sound disk of it, may wait that long before it helps to found the next.
+(`not_even_if_it_starts_just_then`, `one_disk_of_a_successor_…`, the case with `late`, and `joining_spare_ends_sessions_in_a_pause`, where the pause itself gave the spare a new incarnation). A member that has missed a whole generation, and hears only one sound disk of it, may wait that long before it helps to found the next.
