@@ -67,6 +67,7 @@ is slowed or closed when the bound is reached.
 | Output that peers have not read | `node/src/memory/payers` | An eighth of the share for routes, and half of what routes leave | The slow readers with most of it are closed. |
 | Lists of withdrawals that are put off | `rib/src/export/deferred.rs` | 1 MiB for a session, and its group shares most of them | The session: it drops its lists, and later takes one pass with some needless withdrawals |
 | Weighing such a list | `rib/src/export/overdue.rs` | 1 MiB of attributes in one pull, and the history since the barrier | The session: the rest waits for its next pull |
+| routes that end markers await, and what reviews have found | `rib/export/review.rs` | 1 MiB of routes in a list, and 24 MiB for all | the slow client: its closing pass begins again |
 | routes that a closing pass sent early | `rib/export/sent_early.rs` | 8 bytes each, and an eighth of the chunks' budget for all sessions. Their standbys keep the same, and do not count it | the slow client: the rest are sent to it twice |
 | Bytes in flight on a link, for each lane | `cluster/src/links/credit.rs` | What it delivers in its round trip and 25 to 50 ms: 16 KiB to 4 MiB | Whoever produces them waits, as below |
 | A message between nodes | `node/src/replication/outbox.rs`, `feed.rs`, `cluster/src/links/pipes.rs` | Parts of 8 KiB, and in the feed up to two attribute sets more | Nobody: there are more parts |

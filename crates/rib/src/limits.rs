@@ -43,6 +43,8 @@ pub(crate) const READ_PER_WRITTEN: usize = 4;
 pub(crate) const SHARED_CHUNK_BYTES: usize = 4 * CHUNK_BYTES;
 /// The lists of deferred withdrawals that one session may keep, most of which its group shares.
 pub(crate) const DEFERRED_BYTES: usize = sized(1 << 20, 6_000);
+/// What all reviews have found, and all sessions' end markers await.
+pub(crate) const AWAITED_BYTES: usize = sized(24 << 20, 32_000);
 /// No further chunk is encoded once so much has been between two slices of work.
 pub(crate) const STEP_BYTES: usize = 4 * CHUNK_BYTES;
 /// A decision of this size is encoded for one update group at a time, and one path at a time.

@@ -48,8 +48,13 @@ pub(super) struct ChunkMeter(Arc<AtomicUsize>);
 
 impl ChunkMeter {
     pub(super) fn chunk(&self, bytes: Bytes) -> Chunk {
-        self.0.fetch_add(bytes.len(), Relaxed);
-        Chunk::new(Bytes::from_owner(Metered(bytes, self.clone())))
+        let _charge = self.charge(bytes.len());
+        Chunk::new(Bytes::from_owner(Metered { bytes, _charge }))
+    }
+
+    pub(super) fn charge(&self, bytes: usize) -> Charge {
+        self.0.fetch_add(bytes, Relaxed);
+        Charge(bytes, self.clone())
     }
 
     pub(super) fn live_bytes(&self) -> usize {
@@ -57,18 +62,24 @@ impl ChunkMeter {
     }
 }
 
-struct Metered(Bytes, ChunkMeter);
+struct Metered {
+    bytes: Bytes,
+    _charge: Charge,
+}
 
 impl AsRef<[u8]> for Metered {
     fn as_ref(&self) -> &[u8] {
-        &self.0
+        &self.bytes
     }
 }
 
-impl Drop for Metered {
+/// Bytes that a meter counts until this is dropped.
+pub(super) struct Charge(usize, ChunkMeter);
+
+impl Drop for Charge {
     fn drop(&mut self) {
-        let Metered(bytes, ChunkMeter(live)) = self;
-        live.fetch_sub(bytes.len(), Relaxed);
+        let Charge(bytes, ChunkMeter(live)) = self;
+        live.fetch_sub(*bytes, Relaxed);
     }
 }
 

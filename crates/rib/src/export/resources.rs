@@ -4,7 +4,7 @@ use bgp::Family;
 use bytes::Bytes;
 
 use super::{chunk::ChunkMeter, rows::Cost};
-use crate::limits::{CHUNK_BUDGET_BYTES, EXPORT_BYTES, STEP_BYTES};
+use crate::limits::{AWAITED_BYTES, CHUNK_BUDGET_BYTES, EXPORT_BYTES, STEP_BYTES};
 
 #[derive(Default)]
 pub(super) struct Resources {
@@ -13,6 +13,8 @@ pub(super) struct Resources {
     pub(super) meter: ChunkMeter,
     /// Counts the part of that memory which holds the marks of routes that were sent early.
     marks: ChunkMeter,
+    /// Counts the routes that reviews have found, and those that markers await.
+    pub(super) awaited: ChunkMeter,
     /// Each family's plans when they were last counted.
     pub(super) plans: [PlanRoom; Family::COUNT],
     /// By how much a node with little memory has cut the budgets of chunks and plans together.
@@ -45,6 +47,11 @@ impl Resources {
     #[inline]
     pub(super) fn scaled(&self, budget_bytes: usize) -> usize {
         budget_bytes * (EXPORT_BYTES - self.cut_bytes) / EXPORT_BYTES
+    }
+
+    /// How many bytes more reviews and the sessions that await routes may take together.
+    pub(super) fn room_for_awaited(&self) -> usize {
+        (self.scaled(AWAITED_BYTES)).saturating_sub(self.awaited.live_bytes())
     }
 
     /// A copy of a list of marks that counts against the budget, unless sessions keep too many.

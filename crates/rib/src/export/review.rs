@@ -20,7 +20,9 @@ use hashbrown::HashMap;
 use ids::{LogIndex, SHARDS, ShardId};
 
 use super::{
+    chunk::Charge,
     position::Position,
+    resources::Resources,
     rows::{Cost, ROW_BYTES},
     table_cursor::TableCursor,
     table_exporter::{Pulled, TableNotes, Turn},
@@ -63,6 +65,12 @@ pub(super) struct Review<F: TableFormat> {
     is_over: bool,
     /// The paths that the two groups are not sent alike. Then only those that the newer is sent, and the former was not.
     found: [Found<F>; 2],
+    charge: Option<Charge>,
+}
+
+/// What so many routes take in a tree.
+pub(super) fn bytes_of<F: TableFormat>(count: usize) -> usize {
+    count * size_of::<Route<F>>() * 5 / 4
 }
 
 fn fits<F: TableFormat>(count: usize) -> bool {
@@ -81,7 +89,24 @@ impl<F: TableFormat> Review<F> {
             unread: None,
             is_over: false,
             found: [Some(BTreeMap::new()), Some(BTreeMap::new())],
+            charge: None,
         }
+    }
+
+    /// Counts its lists, and gives up the longest while they do not fit. Each line also has an index.
+    fn pay(&mut self, resources: &Resources) {
+        self.charge = None;
+        let len = |it: &Found<F>| it.as_ref().map_or(0, BTreeMap::len);
+        let mut lists = Vec::from_iter(self.found.iter_mut().chain([&mut self.changed.1]));
+        lists.sort_by_key(|it| len(it));
+        let (mut bytes, room) = (0, resources.room_for_awaited());
+        for list in lists {
+            match bytes + 2 * bytes_of::<F>(len(list)) {
+                sum if sum <= room => bytes = sum,
+                _ => *list = None,
+            }
+        }
+        self.charge = Some(resources.awaited.charge(bytes));
     }
 
     /// Whether the peer may hold decisions that it has not compared, and the marker must mind those.
@@ -124,7 +149,7 @@ impl<F: TableFormat> Turn<'_, F> {
         cursor: &mut TableCursor<F>,
         notes: &mut TableNotes<F>,
     ) -> Pulled {
-        let (table, spent) = (self.table, &mut self.resources.spent);
+        let table = self.table;
         cursor.reopen();
         let since = cursor.reviewed_from().unwrap_or_default();
         let (wanted, overtaken) = notes.reviewed_for.get_or_insert((newer.fingerprint(), 0));
@@ -140,11 +165,14 @@ impl<F: TableFormat> Turn<'_, F> {
             if review.began < cursor.seen() || lacks_changes {
                 *review = Review::new(table, since.min(review.changed.0));
             }
+            let spent = &mut self.resources.spent;
             if !review.is_over && spent.has_room() && spent.planned_bytes < PLANNED_BYTES {
                 let cost = review.go_on([former, newer], table, &self.resources.suspects);
                 spent.add(cost);
                 spent.planned_bytes += cost.bytes();
+                review.pay(self.resources);
             }
+            let spent = &mut self.resources.spent;
             if !review.is_over || !spent.has_room() {
                 spent.is_awaited = true;
                 return Pulled::Later;
@@ -156,11 +184,17 @@ impl<F: TableFormat> Turn<'_, F> {
             spent.add(Cost { written: 0, read });
         }
         notes.reviewed_for = None;
-        match found.filter(|it| fits::<F>(it.0.union(&notes.awaited).count())) {
+        let has_room = |found: &Awaited<F>| {
+            let new = found.difference(&notes.awaited).count();
+            fits::<F>(new + notes.awaited.len())
+                && bytes_of::<F>(new) <= self.resources.room_for_awaited()
+        };
+        match found.filter(|it| has_room(&it.0)) {
             Some((mut found, is_setback)) => {
                 (cursor.closing).pass_review(newer.fingerprint(), is_setback);
                 cursor.closing.awaits |= !found.is_empty();
-                notes.awaited.append(&mut found);
+                found.append(&mut notes.awaited);
+                notes.set_awaited(found, self.resources);
             }
             None => cursor.closing.lose_review(),
         }
@@ -234,7 +268,7 @@ impl<F: TableFormat> Review<F> {
                 if comparison.cost.bytes() >= CHUNK_BYTES {
                     return false;
                 }
-                comparison.compare(&entry.key, entry.decision, NOT_REPLACED);
+                comparison.compare(entry, entry.decision, NOT_REPLACED);
                 if entry.index > self.changed.0 {
                     self.note_change(entry, comparison);
                 }
@@ -252,7 +286,7 @@ impl<F: TableFormat> Review<F> {
             if comparison.cost.bytes() >= CHUNK_BYTES {
                 return false;
             }
-            comparison.compare(&table.entry(undo.entry).key, undo.old, undo.index);
+            comparison.compare(table.entry(undo.entry), undo.old, undo.index);
             unread.start += 1;
         }
         true
@@ -262,6 +296,13 @@ impl<F: TableFormat> Review<F> {
 /// A bit for each path id, in the order of [`Review::found`].
 type Ids = [u128; 2];
 
+#[derive(Clone, Copy)]
+struct Compared {
+    differing: Ids,
+    /// The path ids that the former group is sent, and the newer.
+    sent: [u128; 2],
+}
+
 /// One slice of a review.
 struct Comparison<'a, F: TableFormat> {
     table: &'a Table<F>,
@@ -269,29 +310,48 @@ struct Comparison<'a, F: TableFormat> {
     /// The former and the newer.
     groups: [&'a UpdateGroup; 2],
     /// What a decision has come to, for a class of key in each group and a length of NLRI.
-    known: HashMap<(DecisionId, [u64; 2], usize), Option<Ids>, FixedState>,
+    known: HashMap<(DecisionId, [u64; 2], usize), Option<Compared>, FixedState>,
     differing: Vec<(F::Key, LogIndex, Ids)>,
     unknown_to: LogIndex,
     cost: Cost,
 }
 
 impl<F: TableFormat> Comparison<'_, F> {
-    fn compare(&mut self, key: &F::Key, held: Option<ChoiceId<F::Payload>>, replaced: LogIndex) {
+    fn compare(
+        &mut self,
+        entry: &Entry<F>,
+        held: Option<ChoiceId<F::Payload>>,
+        replaced: LogIndex,
+    ) {
         guard::progress();
         // Entries lie side by side, and most decisions have been met before.
         self.cost.read += ROW_BYTES / 8;
         let Some(held) = held else {
             return;
         };
-        match self.ids(key, held) {
-            None => self.unknown_to = self.unknown_to.max(replaced),
-            Some([0, _]) => {}
-            Some(ids) => self.differing.push((key.clone(), replaced, ids)),
+        let Some(Compared {
+            mut differing,
+            sent,
+        }) = self.ids(&entry.key, held)
+        else {
+            self.unknown_to = self.unknown_to.max(replaced);
+            return;
+        };
+        // New rules may let a path through only as the route has been decided again under them.
+        let version = |it: ChoiceId<F::Payload>| self.table.decision(it.id).version();
+        let renewed =
+            (entry.decision).filter(|&it| it.id != held.id && version(it) > version(held));
+        if let Some(present) = renewed.and_then(|it| self.ids(&entry.key, it)) {
+            differing[0] |= present.sent[1] & !sent[0];
+        }
+        if differing[0] != 0 {
+            self.differing
+                .push((entry.key.clone(), replaced, differing));
         }
     }
 
     /// None if the decision has been let go, or has a quarantined path.
-    fn ids(&mut self, key: &F::Key, held: ChoiceId<F::Payload>) -> Option<Ids> {
+    fn ids(&mut self, key: &F::Key, held: ChoiceId<F::Payload>) -> Option<Compared> {
         self.table.remembers(held.id).then_some(())?;
         let groups = (self.groups).map(|it| it.for_decision(key, held.id, self.table));
         self.cost.read += groups.iter().map(|it| it.cost_of_key()).sum::<usize>();
@@ -314,7 +374,7 @@ impl<F: TableFormat> Comparison<'_, F> {
         groups: [&UpdateGroup; 2],
         key: &F::Key,
         held: ChoiceId<F::Payload>,
-    ) -> Option<Ids> {
+    ) -> Option<Compared> {
         let [former, newer] = groups.map(|group| {
             let mut sent = Vec::new();
             for (path_id, path, payload) in group.select(self.table.choice(held)) {
@@ -334,6 +394,7 @@ impl<F: TableFormat> Comparison<'_, F> {
             Some(sent)
         });
         let (former, newer, mut ids) = (former?, newer?, Ids::default());
+        let sent = [&former, &newer].map(|it| it.iter().fold(0, |ids, path| ids | 1 << path.0.0));
         for old in former.iter().filter(|old| !newer.contains(old)) {
             ids[0] |= 1 << old.0.0;
         }
@@ -342,6 +403,9 @@ impl<F: TableFormat> Comparison<'_, F> {
             ids[0] |= u128::from(old != Some(&path)) << path.0.0;
             ids[1] |= u128::from(old.is_none()) << path.0.0;
         }
-        Some(ids)
+        Some(Compared {
+            differing: ids,
+            sent,
+        })
     }
 }

@@ -107,7 +107,8 @@ impl<F: TableFormat> Turn<'_, F> {
         cursor.run_ahead(round.newest, self.table);
         let (awaited, left): (Vec<_>, _) =
             (round.left.into_iter()).partition(|it| it.path_id >= AWAITED);
-        notes.awaited = (awaited.into_iter().map(|it| (it.key, it.path_id - AWAITED))).collect();
+        let awaited = awaited.into_iter().map(|it| (it.key, it.path_id - AWAITED));
+        notes.set_awaited(awaited.collect(), self.resources);
         cursor.closing.awaits = !notes.awaited.is_empty();
         notes.deferred.replace(left, peer, cursor);
         if is_over && is_in_a_pass {

@@ -11,7 +11,7 @@ use ids::LogIndex;
 
 use super::{
     cache::Cache,
-    chunk::{Chunk, Slice},
+    chunk::{Charge, Chunk, Slice},
     closing,
     deferred::Deferred,
     overdue::Overdue,
@@ -20,7 +20,7 @@ use super::{
     plan::Span,
     position::Position,
     resources::Resources,
-    review::{Awaited, Reviews},
+    review::{self, Awaited, Reviews},
     sent_early::SentEarly,
     table_cursor::TableCursor,
     update_group::UpdateGroup,
@@ -51,11 +51,24 @@ pub(super) struct TableNotes<F: TableFormat> {
     pub(super) reviewed_for: Option<(u64, u8)>,
     /// The routes that a marker waits for, as reviews have found.
     pub(super) awaited: Awaited<F>,
+    awaited_charge: Option<Charge>,
     /// This table has served the cursor, and would have refused it in a gap.
     pub(super) has_served: bool,
 }
 
 impl<F: TableFormat> TableNotes<F> {
+    pub(super) fn set_awaited(&mut self, awaited: Awaited<F>, resources: &Resources) {
+        let bytes = review::bytes_of::<F>(awaited.len());
+        self.awaited_charge = Some(resources.awaited.charge(bytes));
+        self.awaited = awaited;
+    }
+
+    fn await_nothing(&mut self) {
+        if self.awaited_charge.take().is_some() {
+            self.awaited.clear();
+        }
+    }
+
     /// Remembers what a parcel has deferred for `peer`, and what it has sent early.
     fn take(
         &mut self,
@@ -233,6 +246,7 @@ impl<F: TableFormat> Turn<'_, F> {
         notes.has_served = true;
         if released.is_none() && before.is_at_rest(table.changed(), group) {
             notes.sent_early.clear();
+            notes.await_nothing();
             return self.admit(group, request.peer).unwrap_or(Pulled::UpToDate);
         }
         (notes.deferred).restore(before.lists.clone(), &mut self.overdue.decoded);
@@ -271,7 +285,7 @@ impl<F: TableFormat> Turn<'_, F> {
             return Pulled::Slices;
         }
         if !moved.closing.awaits {
-            notes.awaited.clear();
+            notes.await_nothing();
         } else if notes.awaited.is_empty() {
             moved.closing.call_off_marker();
         }

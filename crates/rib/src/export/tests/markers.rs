@@ -338,3 +338,67 @@ fn nor_does_it_keep_the_marker_away_while_rules_keep_changing() {
         assert_eq!(run.peer.held.len(), PREFIXES);
     }
 }
+
+/// Both groups treat each decision alike, as a transition and its newest rules do.
+#[test]
+fn a_marker_awaits_a_route_that_is_let_through_as_it_is_decided_under_a_new_version() {
+    let mut run = Run::new(Rule::Sieve, by_shard()[..40].to_vec(), 3);
+    run.enter_closing_pass();
+    let (location, send) = (1, 2);
+    run.peer.set_outlook(world::Outlook { location, send });
+    run.step();
+    run.tagged = 0;
+    run.churn();
+    for n in &run.hot[..3] {
+        (run.log).repeat_as(prefix(3 * n + 1), crate::PolicyVersion(1));
+    }
+    run.node.follow(&run.log, usize::MAX);
+    run.step_until(|it| !it.markers.is_empty());
+    assert_eq!(run.peer.held.len(), PREFIXES);
+}
+
+#[test]
+fn what_all_markers_await_stays_within_its_budget_and_is_given_back() {
+    let mut run = Run::new(Rule::All, by_shard()[..40].to_vec(), 0);
+    run.enter_closing_pass();
+    run.peer.set_rule(Rule::Untagged);
+    let taken = |run: &Run| run.node.exporter.resources.awaited.live_bytes();
+    let mut all = Vec::from_iter((0..200).map(|_| (run.peer.cursor.clone(), Notes::default())));
+    for (cursor, notes) in &mut all {
+        let (groups, node) = (&run.peer.groups, &mut run.node);
+        for _ in 0..20 {
+            let (peer, pace, out) = (world::address(0), crate::Pace::AT_ONCE, &mut Vec::new());
+            (node.exporter).pull(&node.table, groups, peer, (cursor, notes), pace, out);
+            node.exporter.work(&node.table);
+            let cursor = cursor.tables.of::<Ipv4>().as_ref().unwrap();
+            if cursor.closing.awaits || cursor.closing.rules.is_none() {
+                break;
+            }
+        }
+    }
+    let each = all.iter().map(|it| it.1.tables.of::<Ipv4>().awaited.len());
+    let (bytes, most) = (
+        each.sum::<usize>() * size_of::<bgp::Route<Ipv4>>(),
+        crate::limits::AWAITED_BYTES,
+    );
+    assert!((most / 2..=most).contains(&bytes), "{bytes}");
+    drop(all);
+    run.step_until(|it| !it.markers.is_empty());
+    run.peer.drain(&mut run.node, &run.log);
+    run.node.exporter.trim([&run.peer.cursor].into_iter());
+    assert_eq!(taken(&run), 0);
+}
+
+/// A known issue: see journal/bug-373-end-of-rib-follows-old-rules.md.
+#[test]
+#[should_panic = "bug 373"]
+fn rules_that_keep_letting_many_routes_through_keep_no_marker_away() {
+    let mut run = Run::new(Rule::Sieve, by_shard(), PREFIXES / 2);
+    run.enter_closing_pass();
+    let is_over = |turn: usize| {
+        run.peer.set_rule([Rule::Odd, Rule::Sieve][turn % 2]);
+        (0..5).for_each(|_| run.step());
+        !run.peer.markers.is_empty()
+    };
+    assert!((0..200).any(is_over), "bug 373: no marker");
+}

@@ -216,14 +216,15 @@ impl Log {
 
     /// Replaces a decision that nobody has been sent by the same as a provisional one.
     pub(super) fn repeat_provisionally(&mut self, prefix: Prefix) {
+        self.repeat_as(prefix, PolicyVersion(0).provisional());
+    }
+
+    pub(super) fn repeat_as(&mut self, prefix: Prefix, label: PolicyVersion) {
         let (index, mut batch) = (LogIndex(self.last().0 + 2), BatchWriter::default());
         let (states, mut writer) = (&self.states[&prefix], DecisionWriter::default());
         let hash = write(&mut writer, prefix, &states[states.len() - 1].1);
         let key = crate::family::typed::<bgp::Ipv4>(&names::key(prefix));
-        let (label, choice) = (
-            PolicyVersion(0).provisional(),
-            Choice::of(writer.moved_to(hash)),
-        );
+        let choice = Choice::of(writer.moved_to(hash));
         (batch.parts.of_mut::<bgp::Ipv4>()).announce(label, key, choice);
         (self.states.get_mut(&prefix).and_then(|it| it.last_mut()))
             .unwrap()
