@@ -21,7 +21,10 @@ closing pass, and so can a takeover while routes are awaited. The cursor has thr
 
 **The limit.** No client that is slower than the changes can hold every route in its present shape, and none of them may keep its marker away (341). So after eight changes that have each put one marker off, it awaits only paths
 that the former rules hid, as far as the table and the history show. It may then follow a route whose attributes are of former rules. It could lack one only if that was hidden in a state which the history has lost, and is not now, or if changes come faster than they are compared ([bug 420](bug-420-lost-reviews-starve-markers.md)).
-While every change lets through over 1 MiB of routes that were hidden, and comes before a closing pass has ended, there is no marker. Routes flow all the same.
+While changes keep letting hidden routes through faster than the client takes those, there is no marker. Routes flow all the same. Each change costs up to two ordinary passes before more of them are settled, so this needs far less than 1 MiB a change.
+With a change every 2 s, ADD-PATH clients at 100 kB/s waited for up to 147 s, and 184 s under faults, mostly until the changes paused. Changes that hid nothing took 77 s (`opening_changes_keep_markers_away`, and its control).
+That wait has no bound, and `rules_that_keep_letting_many_routes_through_keep_no_marker_away` is expected to fail. A takeover while routes are awaited costs one more closing pass each time.
+To settle without those passes would hold all other routes up. To strike off what an ordinary pass has sent would need a list with each chunk. Neither was built.
 So the bug stays open in part, and `and_for_those_that_have_a_former_shape` is expected to fail. The test before that one has the judge of markers switched off, and asks only that no route is lacking.
 
 **Wrong guesses.** To begin again at the first two changes. That mends the case, and leaves the bug to the third change. That a marker need not await withdrawals: seed 453 of `back_and_forth` had one precede them

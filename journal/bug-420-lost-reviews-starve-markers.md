@@ -13,12 +13,12 @@ A route that has not changed since the pass began needs no history. So where the
 All such changes before the end of one closing pass count as one of the eight. A cursor that a change took out of settling settles some routes in the very pull that brings it back, or changes could keep in step with it for ever.
 
 **The test.** `changes_inside_the_pass_between_two_parts_call_no_marker_off`, `rules_that_change_faster_than_they_are_compared_keep_no_marker_away`, and `a_history_that_falls_short_has_no_closing_pass_begin_again_and_no_route_lacking`.
-`nor_does_it_keep_the_marker_away_while_rules_keep_changing` guards the bound. In the case, the 60 markers come after 170 to 265 s. Before the fix of bug 373 they took 2 to 4 minutes.
+`nor_does_it_keep_the_marker_away_while_rules_keep_changing` guards the bound. In the case, the 60 markers come after 170 to 300 s. Before the fix of bug 373 they took 2 to 4 minutes.
 
 **The cost.** If changes overtake their reviews, the marker can come before routes that only those let through, as in bug 373. They follow in later passes.
 A review keeps one more list, of 1 MiB of routes at most. An awaited route that is hidden or gone may be withdrawn needlessly. No format changes.
 
-**What is left.** If over 1 MiB of routes (some 100,000 paths) have changed and the history is lost too, the pass still begins again, eight times at most. The marker is then late, and not wrong.
+**What is left.** If over 1 MiB of routes (65,536 paths of IPv4) have changed and the history is lost too, or [the lists have no room](bug-435-reviews-pass-the-budget.md), the pass still begins again, eight times at most. The marker is then late, and not wrong.
 
 **Wrong guesses.** That [sharing the reviews](bug-414-reviews-freeze-slow-clients.md) would mend this too. That the pass should simply begin again less often: a marker could then lack a route after a single change.
 That a cursor behind the horizon is always refused at its first pull. It waited for its review first, which a model found once that took longer.

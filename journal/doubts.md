@@ -277,7 +277,7 @@ Only read: a rollback is not refused for a node that would lack a gateway; `diff
 | suspicion | what came of it |
 | --- | --- |
 | Over 1 MiB of deferred lines puts a marker off for good. | [Bug 405](bug-405-hidden-flood-keeps-end-of-rib-away.md). |
-| Markers do not wait for a prefix that the quarantine withholds. | True in `end_of_rib_waits_for_the_path_that_replaces_a_quarantined_one`, and mended. It was not tried on real processes. A marker still does not wait once it is hastened, or for over 512 KiB of such lines. |
+| Markers do not wait for a prefix that the quarantine withholds. | True in `end_of_rib_waits_for_the_path_that_replaces_a_quarantined_one`, and mended. It holds on real processes (`marker_waits_for_the_quarantine`). A marker still does not wait once it is hastened, or for over 512 KiB of such lines, which is [bug 437](bug-437-marker-precedes-many-quarantined.md). |
 | A decider that rejoins takes old sessions for new ones. Provisional decisions with ADD-PATH or locations. | The search of changes now has all three, and found nothing. By reading, a session that is taken for new only has its shards read again. |
 | `node add` in the middle of a change. | Twice on real processes, while import and export of 600,000 routes were swapped together. Three clients saw no leak and no withdrawal, and ended right. |
 | `settle.rs` announces only one new path id before it withdraws the old ones. | It does, and the next pass sends the others. The peer is never without a path, which is what I8 asks, and `export/tests/slow.rs` judges that. Left as it is. |
@@ -324,13 +324,13 @@ Ten further runs of eleven failed for repeats alone: seven with two changes a se
 
 At `8aa0b049` all 217 older cases that were run passed. Near the end of these fixes an independent tester ran `history.py` on 54 fresh seeds, with 514 faults and 792 changes, and other checkers over 40 times, on three and five nodes.
 No session or route was lost for a fault that the promises cover, and none stepped back. Four runs failed. One killed two nodes of three, and two had repeats for slow ADD-PATH clients (195).
-In one an end marker lacked routes just after a change of *import*, which reaches the shards one by one. The earlier programs do the same. Kestrel's size, floods, zones and real routers were not in that check.
+In one an end marker lacked routes just after a change of *import*, which reaches the shards one by one. The earlier programs do the same, and that led to [bug 425](bug-425-first-table-of-old-import.md). Kestrel's size, floods, zones and real routers were not in that check.
 
 Nobody but their authors has tried the fixes of 325, 394, 396, 397, 401, 408, 411 to 414, 416 to 418 and 420, the end of nominations (280), or the markers' wait for the quarantine.
 
 New leads, which were only read or seen once:
 
-- A slow ADD-PATH client waited 101 s for End-of-RIB under faults and an export change every 2 s. It was not shown that this is bounded (420).
+- A slow ADD-PATH client waited 101 s for End-of-RIB under faults and an export change every 2 s. It is not bounded while the changes let hidden routes through ([bug 373](bug-373-end-of-rib-follows-old-rules.md)).
 - A foreign disk from a cluster of two, beside a removed node that still ran, founded rivals in random runs. That is [bug 424](bug-424-removed-node-joins-a-spare.md).
 - 256 generations leave a gap in a lineage, as protocol 6 does (413, 417).
 - `peer clear` of a source can have the next winner closed for memory, and names nobody (399). Hostile slow readers can keep a drain refused (393).
