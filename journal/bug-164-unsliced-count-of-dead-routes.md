@@ -8,7 +8,7 @@ it took 0.25 s if each was a tenth past its limit, and 2.6 s if all had to be co
 **Fix.** It is done in slices of at least a shard, out of the session's share of a step. The peer's input waits meanwhile, and so does the end of the refeed, so no verdict changes. A step for those 80 peers now takes 10 ms.
 
 **Test.** `dead_routes_are_counted_in_slices_before_a_new_owner_serves` and `a_peers_input_waits_while_its_dead_routes_are_counted` fail without it. They count steps, and time nothing.
-The walk has since gone, and these tests with it. Their successors are `a_new_owner_holds_the_live_routes_against_the_limit_in_one_slice`, `a_peers_input_waits_for_a_purge_that_its_markers_have_outrun` and `a_peer_at_its_limit_cannot_have_its_dead_routes_walked`.
+The walk has since gone, and these tests with it. Their successors are `a_new_owner_holds_the_live_routes_against_the_limit_in_one_slice` and `a_peer_at_its_limit_cannot_have_its_dead_routes_walked`.
 
 **Cost.** The work is the same, and a slot that is being taken over, and so any withdraw barrier, still waits for it. The UPDATE that passed the limit stands for up to 256 steps longer.
 
