@@ -6,6 +6,7 @@
 
 use std::{
     cmp::Reverse,
+    collections::BinaryHeap,
     fmt,
     net::{IpAddr, Ipv4Addr},
 };
@@ -117,6 +118,40 @@ pub(crate) fn eliminate(paths: &mut Vec<Contender>, lost: impl FnMut(&Contender,
     running.keep_lowest(Step::PathId, |path| (path.path_id, Reverse(path.session)));
 }
 
+/// The offsets of the first `count` paths that [`eliminate`] would leave, if each were then taken away. It reads
+/// the others only once. `paths` must be in the order of their merit, neighbouring AS and MED.
+pub(crate) fn first_few(paths: &[Contender], count: usize) -> Vec<usize> {
+    let after_med = |path: &Contender| {
+        let ties = path.ties;
+        let nearness = (!ties.external, ties.igp_cost, ties.originator.to_bits());
+        let name = (path.peer, path.path_id, Reverse(path.session));
+        (nearness, ties.cluster_list_len, name)
+    };
+    let mut picks = Vec::new();
+    for equals in paths.chunk_by(|a, b| a.merit == b.merit) {
+        // For each AS: how many of its paths are running, and those that wait behind their MED.
+        let by_as = equals.chunk_by(|a, b| a.ties.neighbour_as == b.ties.neighbour_as);
+        let mut neighbours = Vec::from_iter(by_as.map(|it| (0, it)));
+        let (mut running, mut vacant) = (BinaryHeap::new(), 0..neighbours.len());
+        while picks.len() < count {
+            for number in vacant {
+                let (_, waiting) = neighbours[number];
+                let lowest = waiting.partition_point(|it| it.ties.med == waiting[0].ties.med);
+                let entry = |it: &Contender| Reverse((after_med(it), number, it.offset));
+                running.extend(waiting[..lowest].iter().map(entry));
+                neighbours[number] = (lowest, &waiting[lowest..]);
+            }
+            let Some(Reverse((_, number, offset))) = running.pop() else {
+                break;
+            };
+            picks.push(offset);
+            neighbours[number].0 -= 1;
+            vacant = number..number + usize::from(neighbours[number].0 == 0);
+        }
+    }
+    picks
+}
+
 struct Running<'a, F> {
     paths: &'a mut Vec<Contender>,
     lost: F,
@@ -148,5 +183,43 @@ impl<F: FnMut(&Contender, Step)> Running<'_, F> {
             }
             stays
         });
+    }
+}
+
+#[test]
+fn the_first_few_are_those_that_elimination_leaves_in_turn() {
+    use rand::{Rng, SeedableRng, rngs::StdRng};
+    let rng = &mut StdRng::seed_from_u64(0);
+    for _ in 0..3000 {
+        let (len, count) = (rng.random_range(1..60), rng.random_range(1..40));
+        let mut draw = |most: u8| rng.random_range(0..most);
+        let mut paths = Vec::from_iter((0..len).map(|offset| Contender {
+            merit: Merit {
+                local_pref: Reverse(100),
+                as_path_len: draw(2).into(),
+                origin: Origin::Igp,
+            },
+            ties: Ties {
+                neighbour_as: draw(3).into(),
+                med: draw(3).into(),
+                external: draw(2) == 0,
+                igp_cost: draw(2).into(),
+                originator: [draw(2), 0, 0, draw(2)].into(),
+                cluster_list_len: draw(2).into(),
+            },
+            peer: [10, 0, 0, draw(2)].into(),
+            session: SessionId(offset as u64),
+            path_id: draw(2).into(),
+            offset,
+        }));
+        paths.sort_by_key(|it| (it.merit, it.ties.neighbour_as, it.ties.med));
+        let picks = first_few(&paths, count);
+        assert_eq!(picks.len(), count.min(len));
+        for pick in picks {
+            let mut running = paths.clone();
+            eliminate(&mut running, |_, _| {});
+            assert_eq!(running[0].offset, pick);
+            paths.retain(|it| it.offset != pick);
+        }
     }
 }

@@ -96,11 +96,9 @@ impl PathIds {
         path: impl Fn(usize) -> (Path<'p>, P),
         received_as: impl Fn(usize) -> u32,
     ) {
-        let before = || {
-            self.0
-                .iter()
-                .filter(|given| given.location == ranking.location)
-        };
+        let mut each = self.0.chunk_by(|a, b| a.location == b.location);
+        let own = each.find(|it| it[0].location == ranking.location);
+        let before = || own.unwrap_or_default().iter();
         let by_next_hop = before().any(|given| matches!(given.path.name, Name::NextHop(_)));
         let mut likenesses = [None; MOST_PATHS as usize];
         for (pick, likeness) in ranking.picks.iter_mut().zip(&mut likenesses) {

@@ -18,7 +18,7 @@ use crate::{
     DecisionWriter, Step,
     best::{self, Contender},
     decision::{Choice, Pick, RANK_BITS, Ranking},
-    limits::KNOWN_NEXT_HOPS,
+    limits::{KNOWN_NEXT_HOPS, MANY_CONTENDERS},
     secret::SecretHash,
 };
 
@@ -199,7 +199,14 @@ impl Ranker {
         (self.left.iter_mut().zip(costs)).for_each(|(path, &cost)| path.ties.igp_cost = cost);
         let picks = &mut self.rankings[number].picks;
         picks.clear();
-        while picks.len() < locations[number].depth.into()
+        let depth = usize::from(locations[number].depth);
+        if depth > 1 && self.left.len() > MANY_CONTENDERS {
+            guard::progress();
+            self.effort += self.left.len() + depth;
+            let first = best::first_few(&self.left, depth).into_iter();
+            return picks.extend(first.map(|path| Pick { id: 1, path }));
+        }
+        while picks.len() < depth
             && let Some(first) = self.left.first()
         {
             guard::progress();

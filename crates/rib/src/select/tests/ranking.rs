@@ -128,3 +128,16 @@ fn an_entry_stays_old_for_a_location_whose_best_path_stays() {
         assert_eq!(since, [first, owner.table.applied()]);
     }
 }
+
+#[test]
+fn the_depth_does_not_multiply_the_work_of_ranking_many_equal_paths() {
+    let mut owner = Owner::with("[group.all]\nrole = 'client'\nadd_path.send = 64");
+    owner.settle();
+    let both = ["20.0.0.0/24", "20.0.1.0/24"].map(prefix);
+    for (prefix, path_id) in (0..80).map(|n| (both[n % 2], n as u32)) {
+        let nlri = Nlri { prefix, path_id };
+        owner.send(&source(Role::Client, 1), nlri, Some(&through(&[1])));
+    }
+    owner.decide(100);
+    assert!(both.iter().all(|&it| owner.best(it).is_some()));
+}
