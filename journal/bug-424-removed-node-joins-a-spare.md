@@ -14,6 +14,5 @@
 
 **The cost.** A cluster of two with one foreign disk waits while the nodes of that disk's list run and refuse it.
 
-**What is left.** If the removed node's disk is empty too, the two still found a rival when they boot over a second before the members, or when the bench had removed a node. They then look just like a true pair with one empty disk,
-which must form, and whose callers may be removed nodes. We tried 200 random stories, and all that failed were of these two kinds. To tell them apart needs a new mechanism: a name of the cluster in each certificate or file.
-`nor_with_a_wiped_one`, and the case with both `wiped` and `secret`, are expected to fail.
+**What is left.** If the removed node's disk is empty too, the fix of [bug 442](bug-442-early-node-and-spare-found-a-rival.md) holds it, but only if the members boot within a second or so. Until then the two look just like a true pair with one empty disk and an old file,
+which must form. To tell them apart needs a new mechanism: a name of the cluster in each certificate or file. `nor_with_a_wiped_one_…`, and the case with `wiped early`, are expected to fail.

@@ -2,7 +2,8 @@
 """n3 has been removed, and runs on. After a loss of power n2 has a disk from a bench, where it was a pair with a namesake of n3. No link is cut. A rival takes nodes
 that are "all cut off from the rest", and "no one disk decides which cluster this is" (docs/guarantees.md).
 
-With `wiped` n3 boots with the others, and has an empty disk and its old file. With `secret` the bench had also removed a third node. CONTROL=1 leaves n3 off."""
+With `wiped` n3 boots with the others, and has an empty disk and its old file. With `secret` the bench had also removed a third node. With `early` the other two boot 8 s later.
+CONTROL=1 leaves n3 off."""
 
 from machines import *
 
@@ -37,7 +38,9 @@ def check(site):
     time.sleep(0 if "wiped" in sys.argv else 3)
     site.wipe(2)
     shutil.move(site.path(2, "bench"), site.path(2, "data"))
-    site.start(2, 0, 1)
+    site.start(2)
+    time.sleep(8 * ("early" in sys.argv))
+    site.start(0, 1)
     has_formed = site.settle(0, 20, whole=False)
     time.sleep(5)
     print(*site.lab.log("afresh|aside|founding a")[-4:], sep="\n")

@@ -197,8 +197,19 @@ pub(crate) fn may_learn(survey: &Survey, record: &Record) -> bool {
     match in_force(survey).next() {
         _ if (record.stamp.generations, record.stamp.edits) == (0, 0) => false,
         Some(_) => in_force(survey).any(|it| it == record.stamp),
-        None => judge(survey, record, false) == Verdict::Stands,
+        None => judge(survey, record, false) == Verdict::Stands && !leads_astray(survey, record),
     }
+}
+
+/// Whether an empty disk would forget nodes of its file on the word of one disk, although those may be the cluster.
+/// It would then neither call nor heed them.
+fn leads_astray(survey: &Survey, record: &Record) -> bool {
+    let is_dropped = |node| record.settings.node_ids().all(|it| it != node);
+    let ends = (survey.neighbours.all_present(survey.now)).filter_map(|(_, it)| it.backing?.end);
+    survey.own.end.is_none()
+        && survey.known.settings.node_ids().any(is_dropped)
+        && ends.filter(|&it| record.lineage.has(it)).count() < 2
+        && (!survey.has_listened || refusals::is_held_by_two(survey))
 }
 
 /// Whether a fresh node must set its record aside.

@@ -367,10 +367,15 @@ fn a_spare_from_a_pair_founds_nothing_with_a_removed_node() {
 
 #[test]
 fn in_any_order_of_booting_if_that_node_has_its_disk() {
-    boot_at_random_beside_a_removed_partner(false);
+    boot_at_random_beside_a_removed_partner(false, [0, 50, 200, 4000]);
 }
 
-fn boot_at_random_beside_a_removed_partner(is_wiped: bool) {
+#[test]
+fn or_if_all_boot_within_a_second() {
+    boot_at_random_beside_a_removed_partner(true, [0, 50, 100, 150]);
+}
+
+fn boot_at_random_beside_a_removed_partner(is_wiped: bool, apart_ms: [u64; 4]) {
     for seed in 0..24 {
         let (mut rng, removed) = (StdRng::seed_from_u64(seed), 3 + seed as usize % 3);
         let mut all = Vec::from_iter(0..=removed);
@@ -383,7 +388,7 @@ fn boot_at_random_beside_a_removed_partner(is_wiped: bool) {
         for node in all {
             world.file = settings(0..removed.max(node + 1), "file");
             world.start(node);
-            world.run(ms([0, 50, 200, 4000][seed as usize % 4]));
+            world.run(ms(apart_ms[seed as usize % 4]));
         }
         world.wait("a cluster", ms(20_000), |it| it.has_lease(0));
         world.run(ms(5000));
@@ -394,9 +399,16 @@ fn boot_at_random_beside_a_removed_partner(is_wiped: bool) {
 
 /// A known issue: see journal/bug-424-removed-node-joins-a-spare.md.
 #[test]
-#[should_panic = "two generations hold leases"]
-fn nor_with_a_wiped_one() {
-    boot_at_random_beside_a_removed_partner(true);
+#[should_panic = "bug 424"]
+fn nor_with_a_wiped_one_before_the_members_boot() {
+    let mut world = cluster(&[0, 1, 2, 3], &[0, 1, 2], (1, "confirmed"), 1);
+    world.machines[2].disk = foreign_disk(&[2, 3], &[2, 3], 9);
+    world.machines[3].disk = None;
+    world.start(3);
+    world.file = settings(0..3, "file");
+    world.start(2);
+    world.run(ms(8000));
+    assert!(!world.has_lease(2), "bug 424");
 }
 
 /// Node 3 is off from before the restore until after the loss of power, and node 4 has its disk from before.
@@ -461,4 +473,48 @@ fn a_foreign_disk_keeps_no_cluster_of_two_down() {
     (0..2).for_each(|node| world.start(node));
     world.run(ms(60_000));
     assert!(world.has_lease(0), "bug 413");
+}
+
+/// Three nodes serve. Two others have the file of all five, and the `tried` ones their disks from a bench.
+fn start_two_early(bench: &[usize], tried: &[usize], order: [usize; 2], apart_ms: u64) {
+    let mut world = cluster(&[0, 1, 2], &[0, 1, 2], (1, "confirmed"), 1);
+    (0..3).for_each(|node| world.start(node));
+    world.settle();
+    let mut bench = cluster(bench, &[3, 4], (1, "foreign"), 99);
+    for &node in tried {
+        world.machines[node].disk = bench.machines[node].disk.take();
+    }
+    world.file = settings(0..5, "file");
+    for node in order {
+        world.start(node);
+        world.run(ms(apart_ms));
+    }
+    world.run(ms(12_000));
+    assert!(!world.has_lease(3));
+}
+
+#[test]
+fn a_spare_founds_nothing_with_a_new_node_that_waits_to_be_added() {
+    for bench in [&[3, 4][..], &[3, 4, 5]] {
+        for (order, apart_ms) in [([3, 4], 0), ([3, 4], 4600), ([4, 3], 4600)] {
+            start_two_early(bench, &[3], order, apart_ms);
+        }
+    }
+}
+
+/// A known issue: see journal/bug-443-tried-new-nodes-found-a-rival.md.
+#[test]
+#[should_panic = "two generations hold leases"]
+fn nor_do_two_spares() {
+    start_two_early(&[3, 4], &[3, 4], [3, 4], 0);
+}
+
+#[test]
+fn but_one_removed_node_keeps_no_pair_with_an_empty_disk_down() {
+    let mut world = cluster(&[0, 1, 2], &[0, 1], (1, "confirmed"), 1);
+    world.machines[1].disk = None;
+    world.machines[2].disk = foreign_disk(&[2, 3, 4], &[2, 3, 4], 1);
+    [2, 1].into_iter().for_each(|node| world.start(node));
+    world.run(ms(4000));
+    boot(&mut world, &[0], 0, 1);
 }
