@@ -143,8 +143,16 @@ pub(super) fn node(map: &Map, id: NodeId) -> Node {
 
 fn remedy(map: &Map, id: NodeId) -> Option<&'static str> {
     map.nodes.get(&id)?.fault?;
+    let mut better = map
+        .in_service()
+        .filter(|&it| map.role(it) < map.role(id))
+        .peekable();
+    let is_in_vain = better.peek().is_some() && better.all(|it| map.nodes[&it].draining);
     match map.role(id) {
         Role::Full => None,
+        Role::NoDoors | Role::NoSessions if is_in_vain && !map.nodes[&id].draining => {
+            Some("nothing has moved, as only drained nodes are better off; undrain one")
+        }
         Role::NoDoors => Some("its doors have moved"),
         Role::NoSessions => Some("its doors and sessions have moved"),
         Role::OutOfService => Some("it is out of service"),
