@@ -5,7 +5,6 @@ use std::net::IpAddr;
 use std::time::Instant;
 
 use cluster::{Fault, NodeId, Role, slot_of};
-use tcp::Transmit;
 use wire::{Frame, Mac, Port};
 
 use crate::bus::messages::{ToSteering, Ways};
@@ -13,17 +12,12 @@ use crate::bus::{Address, Bus};
 use crate::segments::{Outbound, TTL, layout};
 use crate::view::View;
 
-/// What a group's detours may put on the nodes' links in a tick. Beyond it, all but single segments go
-/// out of our own port, so peers that stall on purpose cannot fill those links.
-const DETOUR_BYTES_PER_TICK: usize = 512 << 10;
-
 pub(super) struct Outlet {
     mac: Mac,
     /// It holds no door, and asks for no gateway.
     pub(super) port: Port,
     ways: Ways,
     wakes_peers: bool,
-    detoured_bytes: usize,
     /// Emptied after every step, which bounds what is put in.
     pub(super) frames: VecDeque<Frame>,
 }
@@ -35,7 +29,6 @@ impl Outlet {
             port: Port::new(layout(mac, Vec::new(), &view.config)),
             ways: Ways::default(),
             wakes_peers: false,
-            detoured_bytes: 0,
             frames: VecDeque::new(),
         }
     }
@@ -58,23 +51,9 @@ impl Outlet {
         !self.ways.has_carrier || self.port.misses_gateway_to(peer)
     }
 
-    pub(super) fn tick(&mut self) {
-        self.detoured_bytes = 0;
-    }
-
-    /// The node that is to send this, unless it is our own port's turn.
-    fn relay_for(&mut self, turn: usize, transmit: &Transmit, view: &View) -> Option<NodeId> {
-        let relays = relays(transmit.dst.ip(), view);
-        let relay = *relays.get(turn % (relays.len() + 1))?;
-        let bytes = transmit.payload_len();
-        self.detoured_bytes += bytes;
-        (self.detoured_bytes <= DETOUR_BYTES_PER_TICK || bytes <= transmit.mss.into())
-            .then_some(relay)
-    }
-
     pub(super) fn send(&mut self, outbound: Outbound, view: &View, bus: &mut Bus, now: Instant) {
         let standby = match &outbound {
-            Outbound::Detour(turn, transmit, _) => self.relay_for(*turn, transmit, view),
+            Outbound::Detour(turn, transmit, _) => relay_for(*turn, transmit.dst.ip(), view),
             _ => None,
         };
         let standby = standby.filter(|_| bus.has_room(Address::Steering));
@@ -116,10 +95,34 @@ impl Outlet {
     }
 }
 
+/// The node that is to send this, unless it is our own port's turn. The link's credit bounds what that costs.
+///
+/// After our own port come all other nodes, as a session's copies may all be behind one faulty link.
+fn relay_for(turn: usize, peer: IpAddr, view: &View) -> Option<NodeId> {
+    let relays = relays(peer, view);
+    if turn <= relays.len() {
+        return relays.get(turn).copied();
+    }
+    let is_left = |id: &NodeId| *id != view.me && !relays.contains(id) && is_fit(*id, view);
+    let mut rest = Vec::from_iter(view.map.in_service().filter(is_left));
+    let first = usize::from(slot_of(peer).0) % rest.len().max(1);
+    rest.rotate_left(first);
+    let mut ways = relays
+        .iter()
+        .map(Some)
+        .chain([None])
+        .chain(rest.iter().map(Some));
+    ways.nth(turn % (relays.len() + 1 + rest.len()))?.copied()
+}
+
+fn is_fit(node: NodeId, view: &View) -> bool {
+    view.map.role(node) < Role::NoSessions
+}
+
 /// The nodes that a stalled session is tried from, in turn: its standbys, and if those all name our own
 /// gateways, a node that names others. A router that has lost its uplink still answers every probe.
 fn relays(peer: IpAddr, view: &View) -> Vec<NodeId> {
-    let is_fit = |id: &NodeId| view.map.role(*id) < Role::NoSessions;
+    let is_fit = |id: &NodeId| is_fit(*id, view);
     let standbys = view.slot(slot_of(peer)).standbys.iter().map(|it| it.node);
     let mut relays = Vec::from_iter(standbys.filter(is_fit));
     let nodes = view.config.nodes.iter().map(|node| {
@@ -167,7 +170,7 @@ mod tests {
     fn a_stalled_session_is_tried_behind_another_router_if_no_standby_is() {
         let peer = IpAddr::from([10, 0, 0, 1]);
         let id = |n| NodeId::of(&format!("n{n}"));
-        let tried_without = |routers: [u8; 5], deaf: &[usize]| {
+        let view_of = |routers: [u8; 5], deaf: &[usize]| {
             let mut text =
                 "router = { asn = 1, router_id = '1.1.1.1', addresses = ['1.1.1.1'] }\nsteering = { interface = 'eth1' }".to_owned();
             for (n, router) in routers.iter().enumerate() {
@@ -186,13 +189,21 @@ mod tests {
                 map.nodes.get_mut(&id(n)).unwrap().fault = Some(Fault::NoIngress);
             }
             view.me = id(0);
-            relays(peer, &view)
+            view
         };
+        let tried_without = |routers, deaf: &[usize]| relays(peer, &view_of(routers, deaf));
         assert_eq!(tried_without([7; 5], &[0, 1, 3]), [2, 1].map(id));
         assert_eq!(tried_without([7; 5], &[0, 1, 2, 3]), [4, 1, 2].map(id));
         let tried = |routers| tried_without(routers, &[]);
         assert_eq!(tried([7, 7, 7, 7, 7]), [1, 2].map(id));
         assert_eq!(tried([7, 7, 8, 8, 8]), [1, 2].map(id));
         assert_eq!(tried([7, 7, 7, 7, 8]), [1, 4, 2].map(id));
+
+        // Our own port's turn comes next, and then that of each other node.
+        let view = view_of([7; 5], &[]);
+        let ways = Vec::from_iter((0..10).map(|turn| relay_for(turn, peer, &view)));
+        assert_eq!(ways[..3], [Some(id(1)), Some(id(2)), None]);
+        assert!([3, 4].iter().all(|&n| ways[3..5].contains(&Some(id(n)))));
+        assert_eq!(ways[..5], ways[5..]);
     }
 }

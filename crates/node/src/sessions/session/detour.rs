@@ -17,6 +17,8 @@ use crate::segments::{Outbound, Silence};
 
 /// After so many stalls without a packet, a standby and the nodes' own links have both been tried.
 const SILENT_AFTER: u32 = 2;
+/// Two standbys and our own port.
+const USUAL_WAYS: u32 = 3;
 /// By then the peer has resent its data twice, and has been told of both smaller MTUs.
 const MISSING_AFTER: Duration = tcp::MIN_RTO.saturating_mul(5);
 /// Reports that an outage has ended are of the same one if they are closer than this.
@@ -79,7 +81,9 @@ impl Detour {
         if has_stalled {
             self.silent_stalls = self.silent_stalls.saturating_add(1);
             let turn = self.turn(now).map_or(0, |turn| turn + 1);
-            self.turn = Some((turn, now + DETOUR_TIME));
+            // Doors that are tried one after another must not keep it to the first few ways.
+            let least = if stalls > USUAL_WAYS { stalls - 1 } else { 0 };
+            self.turn = Some((turn.max(least as usize), now + DETOUR_TIME));
         }
         has_stalled
     }
@@ -210,6 +214,18 @@ mod tests {
         assert!(!is_delivered(0, 10, 0) && is_delivered(0, 20, 1));
         assert!(!is_delivered(1, 20, 2) && !is_delivered(0, 30, 3));
         assert!(!is_delivered(0, 30, 20) && is_delivered(0, 40, 21));
+    }
+
+    #[test]
+    fn doors_that_keep_moving_do_not_keep_a_session_to_its_first_ways() {
+        let (mut detour, start) = (Detour::default(), Instant::now());
+        let turns = [1, 2, 3, 4, 5].map(|stalls| {
+            let now = start + SAME_OUTAGE * stalls;
+            detour.end(now);
+            detour.review(stalls, now);
+            detour.turn(now).unwrap()
+        });
+        assert_eq!(turns, [0, 0, 0, 3, 4]);
     }
 
     #[test]
