@@ -138,3 +138,11 @@ Each part of these fixes was taken out alone. Where the last column names a part
 | 415 | 2 | The line itself: `a_follower_is_told_of_events_that_it_did_not_read_in_time`. |
 | 391, 396, 397, 401, 406 | 2, 1, 1, 3, 1 | |
 | A dump to a descriptor | 1 | |
+
+## `history.py` took a table that was never acknowledged for one that had come
+
+With `WIDE=6`, seed 94002 failed `order`, `gap` and `eor` in two runs of three. In both logs a source had restarted, sent its table again, and restarted once more before that was acknowledged.
+The routes that were still stale then go, as RFC 4724 and S7 say. The checker knew that only for a source that had not sent its End-of-RIB.
+
+It now allows that loss for just those routes of which the session has had nothing acknowledged, and only while its repeated table is unacknowledged. The workload, the draws and all other checks are the same.
+With every restart doubled, the old checker failed three runs of three, and the new one none. `SPOIL=gap`, `order` and `eor` still fail.
