@@ -285,6 +285,25 @@ fn nodes_that_are_short_of_memory_can_have_a_drained_one_back() {
 }
 
 #[test]
+fn a_zone_in_which_no_node_works_is_judged_like_a_new_one() {
+    let world = &mut full_in_zones("aaabbbccc");
+    assert_eq!(check_zones(world, "aaabbbcccc", false), Ok(()));
+    (6..9).for_each(|node| world.kill(node));
+    world.run(ms(20_000));
+    assert_refused(check_zones(world, "aaabbbcccc", false), "the first");
+    assert_eq!(check_zones(world, "aaabbbccca", false), Ok(()));
+    assert_eq!(check_zones(world, "aaabbbccc", false), Ok(()));
+}
+
+#[test]
+fn and_yet_a_zone_of_one_of_three_nodes_gets_its_replacement() {
+    let world = &mut full_in_zones("abc");
+    world.kill(2);
+    world.run(ms(20_000));
+    assert_eq!(check_zones(world, "abcc", false), Ok(()));
+}
+
+#[test]
 fn nodes_that_are_short_of_memory_can_be_given_another() {
     for nodes in 3..9 {
         let mut world = loaded_beside_a_spare(nodes, table(32 * nodes as u64, false));

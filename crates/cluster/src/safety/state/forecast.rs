@@ -212,7 +212,7 @@ impl Forecast {
     }
 }
 
-pub(super) fn brings_a_zone(old: &Settings, new: &Settings) -> bool {
+fn brings_a_zone(old: &Settings, new: &Settings) -> bool {
     let is_known = |zone: &Option<String>| old.nodes.iter().any(|it| it.zone == *zone);
     !new.nodes.iter().all(|it| is_known(&it.zone))
 }
