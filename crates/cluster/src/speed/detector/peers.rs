@@ -70,13 +70,16 @@ fn compare_in(ip: usize, evidence: &Evidence, id: NodeId, timing: Timing) -> Opt
 
 /// Whether a node that is out of service has a path to the peers of some sessions, which those in service have not.
 pub(super) fn is_only_hope(evidence: &Evidence, node: &NodeEvidence) -> bool {
-    // The silence of one IP version alone may be that of its only peer.
-    let are_all_silent = (0..node.paths.len()).all(|ip| evidence.answers(ip) <= Answers::None);
     (0..node.paths.len()).any(|ip| {
         let mut serving = evidence.in_service().map(|(_, it)| it);
         node.paths[ip].0 == PeerPath::Up
-            && evidence.answers(ip) != Answers::NotAsked
-            && (are_all_silent || serving.all(|it| proven_role(it, ip) != Role::Full))
+            && match evidence.answers(ip) {
+                Answers::NotAsked => false,
+                Answers::None => true,
+                Answers::Awaited | Answers::Some => {
+                    serving.all(|it| proven_role(it, ip) != Role::Full)
+                }
+            }
     })
 }
 

@@ -482,7 +482,6 @@ fn returns_to_service() {
         ("but a new process is needed for a second copy", of(5).out(B, 5, 0).last_copy(C), &[Admit(B)]),
         ("or no other reaches the peers", of(3).out(B, 9, 2000).path(&[A, C], IPV4, Down, 0), &[Admit(B)]),
         ("or is answered by any", of(3).out(B, 9, 2000).each(&[A, C], |it| it.answers[IPV4] = Answers::None), &[Admit(B)]),
-        ("but not for one IP version's silence", of(3).out(B, 9, 2000).path(&all, IPV6, Up, LONG).each(&[A, C], |it| it.answers = [Answers::Some, Answers::None]), &[]),
         ("but one other does", of(3).out(B, 9, 2000).path(&[A], IPV4, Down, 0), &[]),
         ("or it does not either", of(3).out(B, 9, 2000).path(&all, IPV4, Down, LONG), &[]),
         ("or there are none", of(3).out(B, 9, 2000).path(&[B], IPV6, Up, LONG).path(&[A, C], IPV6, Down, 0), &[]),
