@@ -48,7 +48,7 @@ impl Mistake {
         if let Some(at) = value_of_unknown_key(&excerpt) {
             excerpt.replace_range(at.., HIDDEN);
         }
-        if continues_a_value(text, start) {
+        if continues_a_value(text, start) || may_end_a_password(&text[..start], &excerpt) {
             excerpt = HIDDEN.to_owned();
         }
         Error(Box::new(Details {
@@ -136,6 +136,13 @@ fn continues_a_value(text: &str, start: usize) -> bool {
     false
 }
 
+/// The tokens cannot tell that if its key is commented out, or a line has been broken inside it.
+fn may_end_a_password(above: &str, line: &str) -> bool {
+    let last = above.trim_end().lines().last().unwrap_or_default();
+    let stands_alone = line.contains('=') || line.starts_with('[');
+    last.contains("password") && (last.ends_with('=') || !stands_alone)
+}
+
 /// A value that does not fit may be a password in the wrong place. The excerpt shows any other.
 fn without_value(found: &str) -> String {
     let quoted = found.find(['"', '`']);
@@ -177,6 +184,8 @@ fn no_excerpt_shows_a_value_whose_key_is_on_an_earlier_line() {
     };
     for text in [
         "password =\n'hunter2'",
+        "a = { # password =\n\n'hunter2', b = 2 }",
+        "password = 'correct horse\n hunter2'",
         "a = { password = # changed\n\n 'hunter2', b = 2 }",
         "a = { password\n = 'hunter2' }",
         "a = { \"password\" =\r\n'hunter2' }",
