@@ -111,3 +111,16 @@ fn a_variable_that_names_a_socket_does_not_outrank_the_option_that_names_an_api(
     assert!(error(&["show", "cluster"]).contains("cannot open"));
     assert!(error(&["--api", "127.0.0.1:1"]).starts_with("error: cannot reach a node"));
 }
+
+#[test]
+fn a_dump_to_a_descriptor_keeps_what_its_file_has() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("archive");
+    std::fs::write(&path, "1").unwrap();
+    for (answers, expected) in [(vec![], "1"), (vec![json!(2)], "12")] {
+        let stdout = std::fs::File::options().append(true).open(&path).unwrap();
+        let words = ["dump", "mrt", "/dev/stdout"];
+        run(folder.path(), &words, answers, stdout.into());
+        assert_eq!(std::fs::read_to_string(&path).unwrap(), expected);
+    }
+}

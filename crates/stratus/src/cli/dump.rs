@@ -74,7 +74,9 @@ pub(super) async fn mrt(api: &Connection, path: &Path) -> anyhow::Result<()> {
     let part = (!is_output && is_replaced(path)).then(|| Part::beside(&target));
     let part = part.transpose().with_context(cannot)?;
     let open = part.as_ref().map(|it| it.file.try_clone());
-    let mut file = (open.unwrap_or_else(|| File::create(path))).with_context(cannot)?;
+    // Whoever opened a descriptor has emptied its file, if that was meant.
+    let append = || File::options().append(true).create(true).open(path);
+    let mut file = (open.unwrap_or_else(append)).with_context(cannot)?;
     let mut bytes = 0;
     let write = |piece: &[u8]| {
         bytes += piece.len();
