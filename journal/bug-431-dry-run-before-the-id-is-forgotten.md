@@ -12,4 +12,4 @@
 
 **The cost.** None.
 
-**What is left.** A backup from before the history had its id, or a fresh start, makes another cluster as far as the note can tell.
+**What is left.** A backup from before the history had its id, or a fresh start, makes another cluster as far as the note can tell ([bug 451](bug-451-first-backup-forgets-a-dry-run.md)).
