@@ -2,7 +2,7 @@
 """480 new clients (CLIENTS) on three nodes with 256 MiB read more slowly than a feed changes 1,000 routes. The table has 64,000 further routes (ROUTES).
 When the clients are far into the closing pass of their first table, one `config apply` changes the MED that export gives those. No node fails.
 Those routes lie in the first 32 shards, which only spares the script from aiming at the end of the pass. SHARDS=256 FAR=150 spreads them over all, and aims there.
-DRAIN=1 drains a node first.
+DRAIN=1 drains a node first. OWN=1 CLIENTS=150 gives each client an export policy of its own, which refuses those routes until the change.
 
 No node may take more than its budget. CONTROL=1 changes a term that matches no route instead."""
 
@@ -22,6 +22,19 @@ then = { med = 10, action = "accept" }
 match = { community = ["1:2"] }
 then = { med = 20, action = "accept" }
 """
+if ENV("OWN"):
+    OWN = """[policy.p{n}]
+default = "accept"
+term = [{{ match.community = ["2:{n}"], then.action = "reject" }}, {{ match.community = ["1:1"], then.action = "reject" }}]
+[group.g{n}]
+role = "client"
+hold_time = 180
+export = "p{n}"
+[[peer]]
+address = "198.19.1.{n}/32"
+group = "g{n}"
+"""
+    POLICY += "".join(OWN.format(n=1 + n) for n in range(CLIENTS)).replace('role = "client"', 'role = "client"\npassive = true')
 
 
 class Client(Speaker):
@@ -59,7 +72,8 @@ def check(lab):
     state = lambda: say(f"closing {closing()}, End-of-RIB {sum(it.has_end for it in clients)}, ended {sum(bool(it.ended) for it in clients)}, MiB {lab.memory_mib()}")
     assert wait_for(lambda: time.sleep(1) or state() or closing() > 0.6 * CLIENTS, 120), "no closing pass"
     before = lab.memory_mib("VmHWM")
-    apply(lab, edited(lab, lambda text: re.sub("med = 20" if CONTROL else "med = 10", "med = 30", text)))
+    old, new = ('"2:' if CONTROL else '"1:', '"3:') if ENV("OWN") else ("med = 20" if CONTROL else "med = 10", "med = 30")
+    apply(lab, edited(lab, lambda text: text.replace(old, new)))
     for _ in range(12):
         time.sleep(2)
         state()
