@@ -8,6 +8,6 @@
 
 **The fix.** Beyond 128 paths, a location reads them once into a heap, which holds only the lowest MED of each neighbouring AS (`best::first_few`). The choice is the same. Path ids are looked for among the location's own.
 
-**The test.** `the_depth_does_not_multiply_the_work_of_ranking_many_equal_paths`. `the_first_few_are_those_that_elimination_leaves_in_turn` compares the two ways, and the crate's tests take the new one from four paths on.
+**The test.** `the_depth_does_not_multiply_the_work_of_ranking_many_equal_paths`. `the_first_few_are_those_that_elimination_leaves_in_turn` compares the two ways, and the crate's tests take the new one from nine paths on.
 
 **The cost.** The order of the later steps is written twice, side by side. One such decision is still one step, of locations times paths. No format changes.

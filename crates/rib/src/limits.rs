@@ -73,7 +73,7 @@ pub(crate) const IDLE_TRIMS: usize = sized(16, 4);
 /// Beyond so many paths to one route, which take a few milliseconds to rank, peers are closed.
 pub(crate) const CROWDED_ROUTE: usize = 4096;
 /// Beyond so many paths that may be chosen, a location does not compare them all again for each that it takes.
-pub(crate) const MANY_CONTENDERS: usize = sized(128, 3);
+pub(crate) const MANY_CONTENDERS: usize = sized(128, 8);
 /// Searching so many paths for a change takes as long as importing one byte of attributes.
 pub(crate) const SEARCHED_PER_BYTE: usize = 2;
 /// How much of AS paths an import policy's expressions read at a time: some 15 ms.

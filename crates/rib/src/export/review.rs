@@ -339,8 +339,12 @@ impl<F: TableFormat> Comparison<'_, F> {
         };
         // New rules may let a path through only as the route has been decided again under them.
         let version = |it: ChoiceId<F::Payload>| self.table.decision(it.id).version();
-        let renewed =
-            (entry.decision).filter(|&it| it.id != held.id && version(it) > version(held));
+        let may_have_more = |it: ChoiceId<F::Payload>| {
+            let newer = self.groups[1].for_decision(&entry.key, it.id, self.table);
+            (newer.select(self.table.choice(it))).any(|(id, ..)| sent[0] >> id & 1 == 0)
+        };
+        let renewed = (entry.decision)
+            .filter(|&it| it.id != held.id && version(it) > version(held) && may_have_more(it));
         if let Some(present) = renewed.and_then(|it| self.ids(&entry.key, it)) {
             differing[0] |= present.sent[1] & !sent[0];
         }
