@@ -41,3 +41,5 @@ The README said that only a newer copy needs the history. No copy keeps the grou
 By reading, a shard keeps at most 20 statements more than before, and neither `latest` nor what is in force depends on them.
 
 **What is still open, in short.** A client that was behind in a change of policy can be sent routes again that it holds. It takes a takeover by a node that cannot read the old configuration from the history within 2 s. If only export rules changed, a copy that saw the change does not need it.
+
+**A last look.** Nothing was tried, as the old rules would have to move with the session, which takes a new message.

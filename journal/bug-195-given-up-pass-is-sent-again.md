@@ -49,3 +49,5 @@ where it had 11,200 in 236,000 (one run each). It still fails. Left are routes t
 and a closing pass sends routes ahead of any index. Only a record of what each peer holds would end all repeats, and that is a table for each session, which I9 forbids.
 
 **What is still open, in short.** A client that is partway through a table or a backlog when its location or export policy changes can be sent routes again that it holds, at worst the whole table. It takes a second change before the client has caught up, a change of import or costs that is still under way, ADD-PATH, a refresh, an End-of-RIB that churn has delayed, or a takeover by a node of an earlier release.
+
+**A last look.** Nothing was tried, as no small correction was seen: each case left needs nested common groups, or a record of what each peer holds.

@@ -17,3 +17,5 @@ goes by the slowest. To look at each report would go through all of a session's 
 For the same reason a prefix that keeps changing switches to its backup one barrier or hold late, and 200 ms at most.
 
 **The test.** `nor_for_any_longer_than_without_it` is expected to fail. `a_flapper_puts_no_report_off_for_long` bounds the wait at 60 ms.
+
+**A last look.** Nothing was tried, as no small correction was seen: each way left needs a new kind of proof or of report.

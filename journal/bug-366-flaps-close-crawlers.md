@@ -27,3 +27,5 @@ of each moment, although the pass left them out. Each client has its own dozens 
 The cause is that nodes disagree on when a route was born. If the log said which tombstones are forgotten, no moments would be needed at all.
 
 **The test** is the case `flaps_close_crawlers`, which is expected to fail.
+
+**A last look.** Nothing was tried, as the way that is left takes a new kind of entry in the log.

@@ -8,7 +8,7 @@ and End-of-RIB without as many of the others (`first_table_of_old_import`). O46 
 **The cause.** A first table waited only while its update group was in a transition, which takes a change of export rules. The search's judge read the promise in the same way.
 
 **The fix.** No first table begins until all shards have stated the policy version that was the newest at the session's first turn (`node/exporting/subscriber.rs`).
-That holds for every change, as one of costs or of peers alters routes too. Later changes are not waited for, so no series of them keeps a table away. A peer that is sent nothing does not wait.
+That holds for every change, as one of costs or of peers alters routes too. This does not wait for later changes. The older wait for a transition still does ([bug 453](bug-453-overlapping-changes-keep-first-tables-away.md)). A peer that is sent nothing does not wait.
 
 **The test.** `a_first_table_waits_for_a_change_of_import`. The judge of changes is stricter: a session gets no configuration from before the last change. Without the fix that fails in 4% of its runs.
 
