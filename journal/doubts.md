@@ -332,6 +332,7 @@ New leads, which were only read or seen once:
 
 - A slow ADD-PATH client waited 101 s for End-of-RIB under faults and an export change every 2 s. It is not bounded while the changes let hidden routes through ([bug 373](bug-373-end-of-rib-follows-old-rules.md)).
 - A foreign disk from a cluster of two, beside a removed node that still ran, founded rivals in random runs. That is [bug 424](bug-424-removed-node-joins-a-spare.md).
+- A spare whose bench had removed a node, and which knows only one member, stays `joining`, and the cluster is not `settled` until it is wiped or stopped. It refuses the state for its secret, as a member must that hears a removed node.
 - 256 generations leave a gap in a lineage, as protocol 6 does (413, 417).
 - `peer clear` of a source can have the next winner closed for memory, and names nobody (399). Hostile slow readers can keep a drain refused (393).
 - Three zones of two were refused on nodes that were 40% full, and did no harm when they were applied by the earlier programs (385).

@@ -518,3 +518,15 @@ fn but_one_removed_node_keeps_no_pair_with_an_empty_disk_down() {
     world.run(ms(4000));
     boot(&mut world, &[0], 0, 1);
 }
+
+#[test]
+fn nor_do_spares_that_are_too_few_to_found_keep_a_pair_down() {
+    let mut world = cluster(&[0, 1], &[0, 1], (9, "confirmed"), 1);
+    let mut bench = cluster(&[0, 1, 2, 3], &[0, 1, 2, 3], (1, "foreign"), 99);
+    world.machines[1].disk = None;
+    for node in [2, 3] {
+        world.machines[node].disk = bench.machines[node].disk.take();
+        world.start(node);
+    }
+    boot(&mut world, &[0, 1], 0, 1);
+}

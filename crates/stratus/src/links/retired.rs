@@ -6,6 +6,7 @@
 //! and no answer is believed, so whoever has stolen the old authority gains nothing.
 
 use std::{
+    collections::BTreeSet,
     fs,
     io::{self, Write},
     os::unix::fs::OpenOptionsExt,
@@ -31,8 +32,8 @@ const MOST_USED: usize = 4;
 pub(crate) struct Credentials {
     certificate_path: PathBuf,
     data_dir: PathBuf,
-    /// Its key, its certificate and the authorities.
-    pem: Option<String>,
+    /// Its key, its certificate and the authorities. Likewise those that it has deleted, as they may be retired again.
+    pems: BTreeSet<String>,
     /// The certificate that it found when it last looked.
     found: Option<CertificateDer<'static>>,
 }
@@ -48,7 +49,7 @@ impl Credentials {
         Credentials {
             certificate_path: folder.join(&names[1]),
             data_dir: data_dir.to_owned(),
-            pem: names.iter().map(text).collect(),
+            pems: BTreeSet::from_iter(names.iter().map(text).collect::<Option<String>>()),
             found: None,
         }
     }
@@ -62,30 +63,30 @@ impl Credentials {
             return;
         }
         self.forget(&new);
-        let is_retired = |pem: &&str| {
+        let is_retired = |pem: &&String| {
             let (own, authorities) = certificates(pem).unwrap_or_else(|| (new.clone(), Vec::new()));
             own != new
                 && (authorities.iter()).any(|it| has_signed(it, &own) && !has_signed(it, &new))
         };
-        let Some(pem) = self.pem.as_deref().filter(is_retired) else {
-            return;
-        };
-        if kept(&self.data_dir).any(|(_, it)| it == pem) {
-            return;
-        }
-        match self.keep(pem) {
-            Ok(path) => info!(
-                "the old certificate is kept as {}, for machines that trust no other",
-                path.display()
-            ),
-            Err(error) => warn!(%error, "cannot keep the old certificate"),
+        for pem in self.pems.iter().filter(is_retired) {
+            if kept(&self.data_dir).any(|(_, it)| it == *pem) {
+                continue;
+            }
+            match self.keep(pem) {
+                Ok(path) => info!(
+                    "the old certificate is kept as {}, for machines that trust no other",
+                    path.display()
+                ),
+                Err(error) => warn!(%error, "cannot keep the old certificate"),
+            }
         }
     }
 
     /// A change of authority may be given up, and a certificate that was kept be `in_use` again.
-    fn forget(&self, in_use: &CertificateDer) {
+    fn forget(&mut self, in_use: &CertificateDer) {
         let is_back = |pem: &str| certificates(pem).is_some_and(|(own, _)| own == *in_use);
-        for (path, _) in kept(&self.data_dir).filter(|(_, pem)| is_back(pem)) {
+        for (path, pem) in kept(&self.data_dir).filter(|(_, pem)| is_back(pem)) {
+            self.pems.insert(pem);
             match fs::remove_file(&path) {
                 Ok(()) => info!("{} is deleted, as its key is in use again", path.display()),
                 Err(error) => {
@@ -177,6 +178,8 @@ fn and_only_until_it_is_in_use_again() {
     let [old, new, data] = [&old, &new, &data].map(|it| it.path());
     let issue = |folder| crate::init::make_certificates(folder, [("a", Vec::new())].into_iter());
     [old, new].into_iter().for_each(|it| issue(it).unwrap());
+    let authorities = [old, new].map(|it| fs::read(it.join("ca.pem")).unwrap());
+    fs::write(old.join("ca.pem"), authorities.concat()).unwrap();
     let [first, second] = [old, new].map(|it| fs::read(it.join("a.pem")).unwrap());
     let install = |certificate, running: &mut Credentials| {
         fs::write(old.join("a.pem"), certificate).unwrap();
@@ -186,6 +189,13 @@ fn and_only_until_it_is_in_use_again() {
     let mut running = Credentials::read(old, "a", data);
     let kept = [&second, &first, &second].map(|it| install(it, &mut running));
     assert_eq!(kept, [1, 0, 1]);
+    let mut restarted = Credentials::read(old, "a", data);
+    for (installed, retired) in [(&first, &second), (&second, &first)] {
+        fs::write(old.join("a.pem"), installed).unwrap();
+        restarted.keep_if_retired();
+        let has = |(_, pem): (_, String)| pem.contains(str::from_utf8(retired).unwrap());
+        assert!(self::kept(data).any(has));
+    }
     fs::write(old.join("a.pem"), &first).unwrap();
     assert_eq!(install(&first, &mut Credentials::read(old, "a", data)), 0);
 }
