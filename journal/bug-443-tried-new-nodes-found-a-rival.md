@@ -12,5 +12,8 @@
 
 **The cost.** That of bug 442.
 
-**What is left.** Two that keep their disks look just like a real pair whose file is a draft with three more nodes, while those serve on a bench. That pair must start, as a saved record is enough. So to call the file's other nodes, and heed them, would keep real clusters down.
-It needs a new mechanism: a name of the cluster in each certificate or file. The procedure now says to empty the data folder of a machine that has been tried.
+**Wrong guesses.** We had a node call the other nodes of a new file, if those are most of it, and heed them if they serve. That passed `BOTH=1`. But a call tells the caller's standing too, and such a word outlasts silence.
+After a loss of power the pair then held the real members for good, as a tester showed (the case `tried_pair_holds_the_first_member`). So it was undone.
+
+**What is left.** Machines that all keep their disks form their old cluster again. They look just like a real cluster whose file is a draft, which must start. This needs a new mechanism: a call that asks and tells nothing, or a name of the cluster in each certificate or file.
+The procedure now says to empty the data folder of a machine that has been tried.
