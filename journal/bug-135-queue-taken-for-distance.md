@@ -92,3 +92,18 @@ Those figures are for all links. But the log's then took longer to show a fault 
 
 **The story's end is a matter of luck too.** At one commit after the fix of bug 396, seven runs of 96 took a node out. In one of them that came 0.2 s after the cards had widened, on round trips that were measured before.
 That is this bug, but the test counts it as another promise broken, and failed. Any change of timing can bring such a run, or take it away. The test was left as it is.
+
+## On other seeds, and two more attempts
+
+On 89 fresh seeds a node was taken out in 18 of 178 runs, and the test allows one in eight. In ten it was for slow links, and otherwise for silence. All came 16 to 21 s into the run, and the cards widen at about 22 s.
+In the two runs that we traced, that was when the restarted node came back into service. So a return that is a little later puts the remedy just behind the story's end.
+
+The queue is there long before. The two nodes that are left flood each other, and each one's acknowledgements wait behind the other's data. Whichever has little in flight takes that for distance, and keeps the figure for as long as it stays full.
+Their round trip stood at 150 ms. Two nodes cannot be compared, so nothing happens until the third is back, and its links then add to the queue.
+
+| a round trip tells the distance only if | runs in which a node is taken out |
+| --- | --- |
+| the node's other links of that kind had little in flight too | two of the first eight, both as before |
+| little came the other way meanwhile | 5 of 42, and in the run that we traced one direction stayed at its least credit |
+
+Neither was kept, and the test is as it was.

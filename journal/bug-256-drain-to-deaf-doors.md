@@ -19,7 +19,7 @@ Where probes stop passing between racks, departures wait for a KEEPALIVE, and th
 So does the last node whose door has not failed, if the others have held none since.
 
 **What is left.** A fault that no probe sees is known only while its node is on trial. After that, a drain can move a door back there.
-Racks on trial count as sound throughout, or any peer could bar the drain of the last one.
+Racks on trial count as sound throughout, or any peer could bar the drain of the last one ([bug 434](bug-434-drain-to-racks-on-trial.md)).
 
 **Wrong guesses.** Our first fix took a node that sees no probe for sound (the cases `deaf_in_one_version_is_drained_to` and `restart_lifts_the_doubt`).
 It let no node go once a router dropped the probes (`lost_probes_bar_every_restart`), and it barred the drain of the last rack while others were on trial. A tester and the simulator found these.

@@ -26,3 +26,5 @@ It gets probes again once it has been heard, and one after 51 s, 102 s and so on
 
 **What is left.** Probes still go to a gateway that ignores the alias or has never answered, in the first 250 ms of an outage, by ill luck in the second before a router's own first probe, and to `on_link` peers. A node may have no address on the segment, and a service address as the sender would move a door.
 The deployment guide says so, and `nor_is_a_gateway_that_ignores_the_alias_probed_for` is expected to fail.
+
+We looked again for a small correction, and tried none. The alias cannot replace probes where it goes unanswered. `on_link` peers would each need the gateways' test of whether it is answered.

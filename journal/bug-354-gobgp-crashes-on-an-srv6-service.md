@@ -13,3 +13,4 @@
 **The cost.** A group that relied on sending them to eBGP peers must now allow them.
 
 **What is left.** GoBGP clients still crash. A reflector must pass unknown sub-TLVs on (RFC 9252 section 2), so only `attributes.discard` helps, as the documents now say.
+We looked again for a small correction. To strip the attribute or its unknown parts by default would break SRv6 for every other client, and no OPEN says which program a peer runs.

@@ -14,7 +14,7 @@ An addition is judged only by where the work comes to rest, since it is the way 
 
 **The cost.** A larger machine that would have had the room is refused too, and no flag overrides that. Add it without a zone, and give it one once it runs.
 
-**What is left.** `config diff` does not foretell the refusal. Nodes that are away do not count ([bug 419](bug-419-zones-set-while-a-node-is-away.md)). A rollback is not judged, and nor is what old nodes hold for a moment while work moves to an added one.
+**What is left.** `config diff` does not foretell the refusal. Nodes that were away did not count ([bug 419](bug-419-zones-set-while-a-node-is-away.md)). A rollback is not judged, and nor is what old nodes hold for a moment while work moves to an added one ([bug 454](bug-454-growth-closes-idle-feeds.md)).
 
 **A tester broke it.** A cluster that was over 70% full could not be given a node, nor a dead one's replacement (the case `full_cluster_cannot_be_given_a_node`). The old nodes were charged for their old shards and their new ones.
 Now only an addition that brings a new zone is judged, and with its shards at rest. `however_full_they_are_…` failed without that.

@@ -262,7 +262,7 @@ No route was lost, none stepped back, and no session ended. That was on three an
 Leads about the commands became bugs 382 and 386 to 391. These did not show on real processes:
 
 - A rollback of a `node add`, on four nodes at 76% of their share, was refused for memory, also with `--force`.
-- `undrain` is not judged by the forecast. We undrained a node that got none of the router's packets while a second of three had the same fault, with doors and under `routed`, and one at 88% of the share. No session ended.
+- `undrain` is judged only for memory, since [bug 419](bug-419-zones-set-while-a-node-is-away.md). Before that we undrained a node that got none of the router's packets while a second of three had the same fault, with doors and under `routed`, and one at 88% of the share. No session ended.
   A node with a smaller budget than the others was not tried, nor `node add`, of whose node nothing is known beforehand.
 
 Two more showed, and are mended: bugs [421](bug-421-follower-misses-a-silent-node.md) and [422](bug-422-lone-survivor-claims-most-disks.md). Two others showed, and break no promise:
@@ -270,7 +270,7 @@ Two more showed, and are mended: bugs [421](bug-421-follower-misses-a-silent-nod
 - With both `STRATUS_API` and `STRATUS_SOCKET` set, a command is refused if the port cannot be reached, as the two cannot be compared (402). `--socket` alone works, and the error now says so.
 - `peer disable --no-wait` is refused by a node of `c5913ee`, which names the option and changes nothing. Without it the command works, and so does `cluster stop`. Later nodes take it.
 
-Only read: a rollback is not refused for a node that would lack a gateway; `diff` says `May end` for any change of gateways.
+A rollback is not refused for a node that would lack a gateway. We rolled six nodes back to a first file in which three had none for IPv6. The command said `May end`, those three lost their sessions to the others, and none of 64 ended.
 
 ## Leads about export
 
@@ -315,7 +315,7 @@ These leads of the failure detector were tried on real processes.
 
 These have no test yet, and were only read:
 
-- Racks on trial count as sound for a drain (256). A hung copy's two minutes begin again with each leader (331).
+- A hung copy's two minutes begin again with each leader (331).
 
 Near the end of these fixes an independent tester ran `history.py` on 43 fresh seeds and three other checkers 17 times, under faults. No session or route was lost, and none stepped back.
 Ten further runs of eleven failed for repeats alone: seven with two changes a second, where prompt clients got a few too (bug 195), and three for slow ADD-PATH clients, some of whose repeated paths were under a second old. The earlier programs do both.
@@ -334,6 +334,13 @@ New leads, which were only read or seen once:
 - A foreign disk from a cluster of two, beside a removed node that still ran, founded rivals in random runs. That is [bug 424](bug-424-removed-node-joins-a-spare.md).
 - A spare whose bench had removed a node, and which knows only one member, stays `joining`, and the cluster is not `settled` until it is wiped or stopped. It refuses the state for its secret, as a member must that hears a removed node.
 - 256 generations leave a gap in a lineage, as protocol 6 does (413, 417).
-- `peer clear` of a source can have the next winner closed for memory, and names nobody (399). Hostile slow readers can keep a drain refused (393).
-- Three zones of two were refused on nodes that were 40% full, and did no harm when they were applied by the earlier programs (385).
 - A peer that sends backup paths and withdraws them can then fill 83% of the share, where it was 79% (410).
+
+These were then tried on real processes:
+
+| lead | what came of it |
+| --- | --- |
+| `peer clear` of a source has the next winner closed (399) | It showed as [bug 423](bug-423-clear-lets-heavy-paths-win.md). |
+| Racks on trial count as sound for a drain (256) | It showed as [bug 434](bug-434-drain-to-racks-on-trial.md), which is open. |
+| Slow readers keep a drain refused (393) | 260 did, in four tries over 36 s. The refusal was right: `--force` went through, and 29 were closed. |
+| Three zones of two are refused needlessly (385) | They were not applied on nodes that were 43% full. `8aa0b049` applied them, peaked at 48% and closed nobody. The forecast takes a node to hold all its old and new copies at once, which is a bound. It stays, as releases that link must refuse alike. |
