@@ -11,3 +11,5 @@
 **The test.** `a_dump_to_a_descriptor_keeps_what_its_file_has`, and the case `failed_dump_empties_an_appended_file`.
 
 **The cost.** None. A dump that breaks off leaves its beginning there, as in a pipe.
+
+**What is left.** A whole dump to `/dev/stderr`, or through a link to a descriptor, still replaces the file, as if that had been named. In 31 ways to name it, a tester saw no failed dump empty one.

@@ -12,4 +12,4 @@
 
 **The cost.** None.
 
-**What is left.** A password that stands where nothing says that it is one cannot be told from any other mistake.
+**What is left.** A password that stands where nothing says that it is one cannot be told from any other mistake. Of 6,163 edits of one character, a tester found one that still shows it: `password =[` before the end of a line.

@@ -146,3 +146,5 @@ The routes that were still stale then go, as RFC 4724 and S7 say. The checker kn
 
 It now allows that loss for just those routes of which the session has had nothing acknowledged, and only while its repeated table is unacknowledged. The workload, the draws and all other checks are the same.
 With every restart doubled, the old checker failed three runs of three, and the new one none. `SPOIL=gap`, `order` and `eor` still fail.
+
+**A second reader** found it **as strict** as S7 allows. The allowance was used in none of 70 ordinary restarts, and a source whose restarts really lose its routes failed 2,394 times.
