@@ -1,4 +1,4 @@
-# Open: bug 433, when the service address changes, a peer that has anything left to read gets no Cease
+# Bug 433: when the service address changes, a peer that has anything left to read gets no Cease
 
 **Who found it.** A tester of the clients.
 

@@ -1,4 +1,4 @@
-# Open: bug 434, the only rack that gets the peers' packets can be drained, if no probe sees the others' fault
+# Bug 434: the only rack that gets the peers' packets can be drained, if no probe sees the others' fault
 
 **Who found it.** The author, from what was left of [bug 256](bug-256-drain-to-deaf-doors.md).
 

@@ -1,4 +1,4 @@
-# Open: bug 439, sessions end while a drained node is the only one that reaches the peers
+# Bug 439: sessions end while a drained node is the only one that reaches the peers
 
 **Who found it.** A tester of faults.
 

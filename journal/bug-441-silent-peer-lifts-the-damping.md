@@ -1,4 +1,4 @@
-# Open: bug 441, while the only IPv6 peer is silent, a failing node is not damped
+# Bug 441: while the only IPv6 peer is silent, a failing node is not damped
 
 **Who found it.** A tester of faults.
 

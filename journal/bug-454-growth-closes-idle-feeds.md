@@ -1,4 +1,4 @@
-# Open: bug 454, adding nodes to a cluster that is nearly full can have idle feeds closed
+# Bug 454: adding nodes to a cluster that is nearly full can have idle feeds closed
 
 **Who found it.** A tester of the operator's tools. [Bug 385](bug-385-zones-close-idle-feeds.md) had left it.
 

@@ -423,8 +423,42 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 415 | [`events --follow` skipped events for a slow reader, without a word](bug-415-slow-follower-misses-events.md) | mended |
 | 416 | [a forged reset took the Cease from a peer that was disabled in a takeover](bug-416-far-reset-displaces-a-cease.md) | mended |
 | 417 | [removed machines with old images passed a member over, and founded a rival](bug-417-old-images-pass-a-member-over.md) | mended |
-| 418 | [`Missing` went with its keeper, and does not come if that one's disk is full](bug-418-missing-goes-with-its-keeper.md) | **open in part** |
-| 419 | [zones that are set while a node is drained pass the check, and `undrain` then has a feed closed](bug-419-zones-set-while-a-node-is-away.md) | **open** |
-| 420 | [with a large table, export rules that kept changing kept End-of-RIB away again](bug-420-lost-reviews-starve-markers.md) | **open in part** |
+| 418 | [`Missing` went with its keeper, and does not come if that one's disk is full](bug-418-missing-goes-with-its-keeper.md) | mended |
+| 419 | [zones that are set while a node is drained pass the check, and `undrain` then has a feed closed](bug-419-zones-set-while-a-node-is-away.md) | mended |
+| 420 | [with a large table, export rules that kept changing kept End-of-RIB away again](bug-420-lost-reviews-starve-markers.md) | mended |
+| 421 | [`events --follow` did not say that a node had fallen silent](bug-421-follower-misses-a-silent-node.md) | mended |
+| 422 | [a lone survivor said that a change was on a majority of the disks](bug-422-lone-survivor-claims-most-disks.md) | mended |
+| 423 | [`peer clear` of a source has the next winner closed for memory, and names nobody](bug-423-clear-lets-heavy-paths-win.md) | mended |
+| 424 | [a spare from a pair founded a rival with a removed node](bug-424-removed-node-joins-a-spare.md) | **open in part** |
+| 425 | [a first table did not wait for a change of import](bug-425-first-table-of-old-import.md) | mended |
+| 426 | [the command of a `Missing` line was refused if it removed the keeper](bug-426-kept-file-bars-its-own-return.md) | mended |
+| 427 | [sorting the `[[node]]` entries has idle feeds closed](bug-427-reordered-nodes-close-idle-feeds.md) | mended |
+| 428 | [with `ttl_security`, a peer that we had dialled and that reboots is refused until our hold timer runs out](bug-428-rebooted-peer-is-refused-under-gtsm.md) | mended |
+| 429 | [`init` could not go on after writing a key](bug-429-init-cannot-go-on.md) | mended |
+| 430 | [an error quoted a password that stood on the line after its key](bug-430-wrapped-password-in-an-error.md) | mended |
+| 431 | [a rollback forgot its dry run just after an upgrade, and across a restore](bug-431-dry-run-before-the-id-is-forgotten.md) | mended |
+| 432 | [a file that removes one node and adds another in a new zone passes the memory check](bug-432-swap-into-a-new-zone.md) | mended |
+| 433 | [when the service address changes, a peer that has anything left to read gets no Cease](bug-433-new-address-loses-the-cease.md) | **open** |
+| 434 | [the only rack that gets the peers' packets can be drained, if no probe sees the others' fault](bug-434-drain-to-racks-on-trial.md) | **open** |
+| 435 | [one change of export policy took nodes past their budget, if many slow clients waited for End-of-RIB](bug-435-reviews-pass-the-budget.md) | mended |
+| 436 | [after one change of both import and export, End-of-RIB lacked routes that the new rules allow](bug-436-end-of-rib-follows-old-version.md) | mended |
+| 437 | [an end marker does not wait for very many prefixes whose best paths are quarantined](bug-437-marker-precedes-many-quarantined.md) | **open** |
+| 438 | [detoured sessions share 10 MB/s for each node, so tables are wrong long after 30 s](bug-438-detoured-clients-starve.md) | mended |
+| 439 | [sessions end while a drained node is the only one that reaches the peers](bug-439-drained-node-is-the-only-way.md) | **open in part** |
+| 440 | [a link that loses some flows ends each session whose three copies are behind it](bug-440-standbys-share-a-lossy-trunk.md) | mended |
+| 441 | [while the only IPv6 peer is silent, a failing node is not damped](bug-441-silent-peer-lifts-the-damping.md) | **open** |
+| 442 | [a spare founded a rival with a new node that was started early](bug-442-early-node-and-spare-found-a-rival.md) | mended |
+| 443 | [two new nodes that had been tried as a pair founded a rival](bug-443-tried-new-nodes-found-a-rival.md) | **open in part** |
+| 444 | [with many locations that send all paths, one prefix with many equal paths had every node taken out](bug-444-many-locations-take-nodes-out.md) | mended |
+| 445 | [a flood of hidden routes takes nodes past their memory budget, beside many slow clients](bug-445-hidden-flood-passes-the-budget.md) | **open** |
+| 446 | [while one of three nodes is drained, a door's trial ends at once, and one port's fault ends sessions](bug-446-trial-ends-at-once-beside-a-drain.md) | mended |
+| 447 | [two idle spares kept a cluster of two down](bug-447-idle-spares-keep-a-pair-down.md) | mended |
+| 448 | [an old certificate that was put back for a moment lost the retired key](bug-448-reverted-certificate-loses-the-retired-key.md) | mended |
+| 449 | [a dump to an appending descriptor emptied its file](bug-449-failed-dump-empties-an-appended-file.md) | mended |
+| 450 | [an error quoted a password whose key was commented out](bug-450-commented-key-shows-its-password.md) | mended |
+| 451 | [a rollback forgets its dry run across a restore from a backup of version 1](bug-451-first-backup-forgets-a-dry-run.md) | **open** |
+| 452 | [a node that is added to a zone in which no node works is not judged](bug-452-added-node-in-an-idle-zone.md) | mended |
+| 453 | [overlapping changes of export keep first tables away for as long as they come](bug-453-overlapping-changes-keep-first-tables-away.md) | **open** |
+| 454 | [adding nodes to a cluster that is nearly full can have idle feeds closed](bug-454-growth-closes-idle-feeds.md) | **open** |
 
 [Doubts that were tried](doubts.md) have a page of their own.
