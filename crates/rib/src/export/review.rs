@@ -161,8 +161,8 @@ impl<F: TableFormat> Turn<'_, F> {
         if let Some(former) = former.filter(|_| is_wanted) {
             let name = [former, newer].map(UpdateGroup::fingerprint);
             let review = (self.reviews.entry(name)).or_insert_with(|| Review::new(table, since));
-            let lacks_changes = since < review.changed.0 && review.falls_short_for(cursor);
-            if review.began < cursor.seen() || lacks_changes {
+            let lacks_changes = |it: &Review<F>| since < it.changed.0 && it.falls_short_for(cursor);
+            if review.began < cursor.seen() || lacks_changes(review) {
                 *review = Review::new(table, since.min(review.changed.0));
             }
             let spent = &mut self.resources.spent;
@@ -173,7 +173,7 @@ impl<F: TableFormat> Turn<'_, F> {
                 review.pay(self.resources);
             }
             let spent = &mut self.resources.spent;
-            if !review.is_over || !spent.has_room() {
+            if !review.is_over || !spent.has_room() || lacks_changes(review) {
                 spent.is_awaited = true;
                 return Pulled::Later;
             }
