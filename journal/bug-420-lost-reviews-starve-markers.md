@@ -13,7 +13,8 @@ A route that has not changed since the pass began needs no history. So where the
 All such changes before the end of one closing pass count as one of the eight. A cursor that a change took out of settling settles some routes in the very pull that brings it back, or changes could keep in step with it for ever.
 
 **The test.** `changes_inside_the_pass_between_two_parts_call_no_marker_off`, `rules_that_change_faster_than_they_are_compared_keep_no_marker_away`, and `a_history_that_falls_short_has_no_closing_pass_begin_again_and_no_route_lacking`.
-`nor_does_it_keep_the_marker_away_while_rules_keep_changing` guards the bound. In the case, the 60 markers come after 170 to 300 s. Before the fix of bug 373 they took 2 to 4 minutes.
+`nor_does_it_keep_the_marker_away_while_rules_keep_changing` guards the bound. In the case, the first of the 60 markers comes after some 180 s, and the last after 260 to 400 s. Before the fix of bug 373 they took 2 to 4 minutes.
+It needs its cores. On a machine with a load of about 200, two runs of three had not finished after 420 s. In the third, a log showed that the last clients had each lost a review, some as three changes overtook it.
 
 **The cost.** If changes overtake their reviews, the marker can come before routes that only those let through, as in bug 373. They follow in later passes.
 A review keeps one more list, of 1 MiB of routes at most. An awaited route that is hidden or gone may be withdrawn needlessly. No format changes.

@@ -62,3 +62,6 @@ which the report would have needed anyway, and must propose nothing after that e
 
 On the code of c5913ee, `select/tests/gaps` finds gaps in 153 of 8,000 plain runs (210, 237, 238), steps back (240), early markers in 699 of 8,000 (236), and routes that stay alive at a slow client in 182 of 200 (234).
 With the quiet barrier, 1,021,500 fresh runs had no failure: `GAPS_SEED=1000000000`, and `GAPS_RUNS=140000` for each of the seven quick kinds. Its holds are modelled, and always of all peers.
+
+After bug 444, 1,001,000 more had none (`GAPS_SEED=5000000000`, `GAPS_RUNS=143000`), in 27 minutes of one core. Of another 56,000, seed 4000005267 fails `no_flapping_keeps_a_withdrawn_route_alive`.
+The search gives a withdrawn route 12 turns of its schedule to go, and there it takes 14. The limit was left as it is.
