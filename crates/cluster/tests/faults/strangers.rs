@@ -530,3 +530,30 @@ fn nor_do_spares_that_are_too_few_to_found_keep_a_pair_down() {
     }
     boot(&mut world, &[0, 1], 0, 1);
 }
+
+#[test]
+fn nor_do_two_removed_nodes_with_empty_disks() {
+    let mut world = cluster(&[0, 2, 3], &[2, 3], (1, "confirmed"), 1);
+    world.former = vec![0, 1];
+    (0..3).for_each(|node| world.machines[node].disk = None);
+    world.file = settings(0..2, "file");
+    (0..2).for_each(|node| world.start(node));
+    world.file = settings(0..4, "file");
+    boot(&mut world, &[2, 3], 0, 2);
+}
+
+/// A known issue: see journal/bug-455-two-removed-nodes-keep-a-pair-down.md.
+#[test]
+#[should_panic = "bug 455"]
+fn nor_do_two_with_their_first_disks() {
+    let mut world = cluster(&[0, 2, 3], &[2, 3], (9, "confirmed"), 1);
+    let mut first = cluster(&[0, 1], &[0, 1], (1, "first"), 2);
+    world.former = vec![0, 1];
+    (0..3).for_each(|node| world.machines[node].disk = first.machines[node].disk.take());
+    world.file = settings(0..2, "file");
+    (0..2).for_each(|node| world.start(node));
+    world.file = settings(0..4, "file");
+    (2..4).for_each(|node| world.start(node));
+    world.run(ms(20_000));
+    assert!(world.has_lease(3), "bug 455");
+}
