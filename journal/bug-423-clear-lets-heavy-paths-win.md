@@ -10,6 +10,6 @@
 
 **The test.** `a_clear_names_the_sessions_at_risk_and_is_done_even_if_a_node_cannot_be_asked`, and the case `clear_lets_heavy_paths_win`.
 
-**The cost.** Each `clear` asks every node once, and waits up to a second longer if one does not answer. The API's answer has a further field, `at_risk`.
+**The cost.** Each `clear` asks every node once, and waits up to a second longer if one does not answer. If some routes cannot be counted, as during a takeover, it names every session however empty the cluster is, as `disable` does. The API's answer has a further field, `at_risk`.
 
 **What is left.** The sessions are named with the answer, as neither command has a dry run. The heavy peer is still closed, as it is if the winner's session ends by itself.

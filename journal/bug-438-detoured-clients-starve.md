@@ -12,5 +12,9 @@ That budget was to keep peers from filling the nodes' links, which their credit 
 **The test.** The case `detoured_clients_starve`, also with `FAULT=trunk`.
 
 **The cost.** Detours can take all the credit of their lane, as carried packets can. A session that stalled for a reason of its own sends all by a standby for 10 s, where the excess used its own port.
+So after a drop of one second on one port, a tester's large table took 13 s, and 7 s before.
+
+**What was tried against it,** on real processes, once each. With 50 sessions detoured in bulk over a link of 200 Mbit/s, all had their tables after 19 s. With 266 detoured on fast links it was 15 s.
+150 clients that stalled on purpose for 0.8 s in every two, on links of 100 and 200 Mbit/s, were detoured only at times, and did not fill those links. No node was taken out in any run, and no session ended.
 
 **What is left.** The sessions stay on their node, and are as fast as its link to their standbys.

@@ -12,4 +12,4 @@
 
 **The cost.** With two nodes at work, a silent peer can have all doors on one of them for 5 s, or for 20 s if it then answers.
 
-**What is left.** If both are accused at the same moment, both keep their doors for 5 s, which a hold time under 9 s may not outlast.
+**What is left.** If both are accused at the same moment, both keep their doors for 5 s. In one run of a tester, with ECMP doors, that ended eight sessions whose hold time was 9 s. It is part of [bug 196](bug-196-all-nodes-accused-at-once.md), which is open.
