@@ -17,7 +17,7 @@ All such changes before the end of one closing pass count as one of the eight. A
 It needs its cores. On a machine with a load of about 200, two runs of three had not finished after 420 s. In the third, a log showed that the last clients had each lost a review, some as three changes overtook it.
 
 **The cost.** If changes overtake their reviews, the marker can come before routes that only those let through, as in bug 373. They follow in later passes.
-A review keeps one more list, of 1 MiB of routes at most. An awaited route that is hidden or gone may be withdrawn needlessly. No format changes.
+A review keeps one more list, of 1 MiB of routes at most. Under heavy churn and 11 changes, a tester saw markers after 80 to 123 s, where the earlier programs took 54 to 76. An awaited route that is hidden or gone may be withdrawn needlessly. No format changes.
 
 **What is left.** If over 1 MiB of routes (65,536 paths of IPv4) have changed and the history is lost too, or [the lists have no room](bug-435-reviews-pass-the-budget.md), the pass still begins again, eight times at most. The marker is then late, and not wrong.
 

@@ -12,7 +12,8 @@ That holds for every change, as one of costs or of peers alters routes too. This
 
 **The test.** `a_first_table_waits_for_a_change_of_import`. The judge of changes is stricter: a session gets no configuration from before the last change. Without the fix that fails in 4% of its runs.
 
-**The cost.** A peer that connects during any change gets its first route only when `apply` returns. That is a barrier's time, or seconds if shards are read again. No format changes.
+**The cost.** A peer that connects during any change gets its first route only when `apply` returns. That is a barrier's time, or seconds if shards are read again.
+With all nodes 53 ms apart, a tester saw 21.7 s where it was 0.2. No format changes.
 
 **Wrong guesses.** That the tester's `apply` had waited. The cases set `STRATUS_NO_WAIT`. With a command that waits, 108 markers under 36 changes and 23 faults lacked routes twice.
 Both were of slow clients, whose table had begun while import still refused those routes. To such a table they are new routes, which may follow the marker ([bug 340](bug-340-bursts-make-closing-pass-long.md)),
