@@ -6,10 +6,10 @@
 
 **The cause.** A trial ended unless two other nodes could take doors. That is to free a node for a third trial, but it also held where there were only two.
 
-**The fix.** Two are wanted only while another node is on trial too. A trial still ends at once if no other node can take doors.
+**What was tried.** To want two only while another node is on trial too. The case passed, but `so_it_is_while_another_peer_pretends` then lost a session in a cluster of two, where a peer keeps falling silent
+beside a real fault. So that was undone. To allow it only beside a drained node would leave the same fault where no story looks. Even with the change, a tester once had both nodes accused at the same moment, and eight sessions
+with a hold time of 9 s ended ([bug 196](bug-196-all-nodes-accused-at-once.md)).
 
-**The test.** `the_only_trial_lasts_while_one_other_node_takes_the_doors`, and the case `trial_ends_at_once_beside_a_drain`.
+**The test.** The case `trial_ends_at_once_beside_a_drain` is expected to fail. It did not show with one door, or with all three nodes at work.
 
-**The cost.** With two nodes at work, a silent peer can have all doors on one of them for 5 s, or for 20 s if it then answers.
-
-**What is left.** If both are accused at the same moment, both keep their doors for 5 s. In one run of a tester, with ECMP doors, that ended eight sessions whose hold time was 9 s. It is part of [bug 196](bug-196-all-nodes-accused-at-once.md), which is open.
+**The cost.** None.

@@ -451,7 +451,7 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 443 | [two new nodes that had been tried as a pair founded a rival](bug-443-tried-new-nodes-found-a-rival.md) | **open in part** |
 | 444 | [with many locations that send all paths, one prefix with many equal paths had every node taken out](bug-444-many-locations-take-nodes-out.md) | mended |
 | 445 | [a flood of hidden routes takes nodes past their memory budget, beside many slow clients](bug-445-hidden-flood-passes-the-budget.md) | **open** |
-| 446 | [while one of three nodes is drained, a door's trial ends at once, and one port's fault ends sessions](bug-446-trial-ends-at-once-beside-a-drain.md) | mended |
+| 446 | [while one of three nodes is drained, a door's trial ends at once, and one port's fault ends sessions](bug-446-trial-ends-at-once-beside-a-drain.md) | **open** |
 | 447 | [two idle spares kept a cluster of two down](bug-447-idle-spares-keep-a-pair-down.md) | mended |
 | 448 | [an old certificate that was put back for a moment lost the retired key](bug-448-reverted-certificate-loses-the-retired-key.md) | mended |
 | 449 | [a dump to an appending descriptor emptied its file](bug-449-failed-dump-empties-an-appended-file.md) | mended |

@@ -224,3 +224,43 @@ What an operator or a peer notices:
 
 **Version 9 of the protocol links with no earlier one, so a running cluster cannot be upgraded to it.** Hellos, standings, heartbeats, the log's commands, the feed, the sessions' journals and cursors, and the copies of events have changed.
 The record on disk can have releases (325) and names of kept files (398) at its end, its lineage names every generation (357), and its history has three keys more (347, 403, 404). Real disks went to versions 8 and 6 and back.
+
+## All fixes from bug 210 to bug 455
+
+`c5913ee` and `1983696c` took turns on an otherwise idle virtual machine with 32 processors (AMD EPYC), three times each, with no run to warm up. All twelve runs passed, lost no session, and took no healthy node out.
+Only the fix of bug 446 was undone afterwards.
+
+| median (range) | `c5913ee` | `1983696c` |
+| --- | --- | --- |
+| `kestrel`: `load`, s | 7.91 (7.78 to 10.08) | 8.24 (8.06 to 8.25) |
+| `join`, s | 2.26 (2.26 to 2.41) | 2.31 (2.26 to 2.42) |
+| `burst`, p50, ms | 18.6 (17.2 to 21.4) | **27.1** (26.4 to 28.9) |
+| `burst`, p99, ms | 31.9 (29.9 to 39.4) | **50.9** (48.5 to 55.0) |
+| `burst-wide`, p99, ms | 31.0 (28.8 to 61.2) | 35.5 (34.1 to 37.0) |
+| `withdraw`, s | 7.37 (6.95 to 8.40) | 7.45 (7.39 to 7.46) |
+| `announce`, s | 6.35 (5.86 to 6.49) | 6.36 (6.26 to 6.54) |
+| peak memory of a node, MiB | 333 (332 to 335) | 337 (335 to 339) |
+| `kestrel-kill`: a follower dies, p50, ms | 18.5 (16.8 to 20.0) | **25.4** (24.5 to 26.5) |
+| p99 around that death, ms | 213 (169 to 249) | 228 (215 to 247) |
+| p99 around the leader's, ms | 217 (204 to 239) | 230 (228 to 235) |
+| longest takeover, s | 0.26 (0.26 to 0.39) | 0.26 (0.26 to 0.26) |
+| peak memory of a node, MiB | 334 (333 to 334) | 338 (337 to 339) |
+
+So a prefix that keeps changing arrives about half as late again, as it has since [the barrier](one-quiet-barrier.md#the-cost) came, and a node takes 4 MiB more. The rest is within the older commit's range.
+
+`kestrel-flap` ran likewise against `9ba22774`, and all six runs passed. So did all six of the referee's `maintenance-night` on 24 cores, whose limit is 30 s. The times of its phases were not kept.
+
+| `kestrel-flap`, median (range) | `c5913ee` | `9ba22774` |
+| --- | --- | --- |
+| `back-to-back`, s | 25.8 (25.2 to 29.6) | 26.6 (26.2 to 29.1) |
+| `death`, s | 21.0 (20.1 to 21.6) | 19.7 (19.7 to 22.8) |
+
+What an operator or a peer notices of the fixes from bug 411 on:
+
+- A peer that connects during any change gets its first table only when that is through: after 22 s instead of 0.2, with nodes 53 ms apart (425).
+- Under heavy churn and a dozen changes, slow clients' markers took 80 to 123 s instead of 54 to 76, in three runs each (420).
+- After a port dropped all for a second, a large table took 13 s instead of 7. Detours can take all of their lane's credit (438).
+- `undrain`, and changes of zones, can be refused for memory. `undrain --force` and `apply --start-together` override that (419).
+- A node that is left behind waits for the hold time, and 30 s at least, before it believes one lone disk that the cluster was formed anew (411). A cluster of two waits in more cases (424, 455).
+
+They change no format and not the protocol, which stays at version 9. The API's JSON has `saved_by_survivors` (422), `at_risk` (423), and `start_together` and `force` (419).

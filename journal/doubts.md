@@ -326,7 +326,7 @@ At `8aa0b049` all 217 older cases that were run passed. Near the end of these fi
 No session or route was lost for a fault that the promises cover, and none stepped back. Four runs failed. One killed two nodes of three, and two had repeats for slow ADD-PATH clients (195).
 In one an end marker lacked routes just after a change of *import*, which reaches the shards one by one. The earlier programs do the same, and that led to [bug 425](bug-425-first-table-of-old-import.md). Kestrel's size, floods, zones and real routers were not in that check.
 
-Nobody but their authors has tried the fixes of 325, 394, 396, 397, 401, 408, 411 to 414, 416 to 418 and 420, the end of nominations (280), or the markers' wait for the quarantine.
+Nobody but their authors has aimed at the fixes of 325, 394, 396 and 416, the end of nominations (280), or the markers' wait for the quarantine.
 
 New leads, which were only read or seen once:
 
@@ -344,3 +344,21 @@ These were then tried on real processes:
 | Racks on trial count as sound for a drain (256) | It showed as [bug 434](bug-434-drain-to-racks-on-trial.md), which is open. |
 | Slow readers keep a drain refused (393) | 260 did, in four tries over 36 s. The refusal was right: `--force` went through, and 29 were closed. |
 | Three zones of two are refused needlessly (385) | They were not applied on nodes that were 43% full. `8aa0b049` applied them, peaked at 48% and closed nobody. The forecast takes a node to hold all its old and new copies at once, which is a bound. It stays, as releases that link must refuse alike. |
+
+## Around the fixes of bugs 421 to 455
+
+Testers attacked these fixes and found six regressions, of which one is open in part (455). Two fixes were undone, as sessions ended for them (441, 446). Nobody attacked the last change for 455, or the mends of 447 to 450 beyond their finders' runs.
+Each fresh attack has still found new bugs, so the search is not over. These leads were only read, or seen once:
+
+- Stalled clients may hold all the room for awaited routes, so that others' closing passes begin again (435). `settle` copies that list in every round.
+- With 150 update groups and a million routes, clients were right 22 s after a change. More groups may pass 30 s.
+- With 255 locations, a peer that sent 64 paths to each of 2,400 prefixes kept others stale for over 30 s. That may be bug 80.
+- With the fault of bug 401 on five nodes, 17 of 40 IPv6 sessions with a hold time of 3 s ended before the remedy. In four trials a new peer did not get in while a port dropped TCP beside a drain or a restart.
+- Hostile peers that stall on purpose took no node out once detours had lost their budget (438), but they did not manage to fill the links either.
+- A takeover applies a changed `tcp_mss` to old connections. Repeats of an unknown Prefix-SID TLV stay, and `rt:*:*` is refused.
+- A refused `apply` hides `Missing` for 10 s, or longer if its keeper dies just then (426). A node that hangs and is killed within 12 s may lose events without a word (421).
+- A whole dump to `/dev/stderr` still replaces a file that is open for appending (449), and an error still quotes a password after `password =[` and a line's end (450).
+- One first start logged that a node was not in the configuration, and then formed the cluster. One random run of the operator's procedures reported a step back, which was probably its harness, and was not repeated.
+
+**Not searched:** BFD and the web page beyond reading them, output of the real `bgpq4`, GoBGP as a restarting source, the quarantine by anyone but its authors, mixed releases after nodes were reordered,
+and anything on separate machines or real switches.
