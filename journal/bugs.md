@@ -461,5 +461,6 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 453 | [overlapping changes of export keep first tables away for as long as they come](bug-453-overlapping-changes-keep-first-tables-away.md) | **open** |
 | 454 | [adding nodes to a cluster that is nearly full can have idle feeds closed](bug-454-growth-closes-idle-feeds.md) | **open** |
 | 455 | [two removed machines kept a cluster of two down](bug-455-two-removed-nodes-keep-a-pair-down.md) | **open in part** |
+| 456 | [under attack, restarts and changes of policy, bystanders are sent routes twice](bug-456-repeats-under-attack.md) | **open** |
 
 [Doubts that were tried](doubts.md) have a page of their own.

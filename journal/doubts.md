@@ -360,5 +360,5 @@ Each fresh attack has still found new bugs, so the search is not over. These lea
 - A whole dump to `/dev/stderr` still replaces a file that is open for appending (449), and an error still quotes a password after `password =[` and a line's end (450).
 - One first start logged that a node was not in the configuration, and then formed the cluster. One random run of the operator's procedures reported a step back, which was probably its harness, and was not repeated.
 
-**Not searched:** BFD and the web page beyond reading them, output of the real `bgpq4`, GoBGP as a restarting source, the quarantine by anyone but its authors, mixed releases after nodes were reordered,
+**Not searched:** the web page beyond reading it, output of the real `bgpq4`, GoBGP as a restarting source, the quarantine by anyone but its authors, mixed releases after nodes were reordered,
 and anything on separate machines or real switches.

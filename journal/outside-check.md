@@ -82,6 +82,38 @@ versions of the rules while more than one may be in force. A withdrawal to a sou
 
 ## The latest result
 
+These ran on `1983696c`. The only later change of the program undoes the fix of [bug 446](bug-446-trial-ends-at-once-beside-a-drain.md), in `f7c586b0`. They all shared one machine, at load averages of 35 to 175 on 32 cores.
+
+| check | result |
+| --- | --- |
+| all 520 cases, once each | 484 passed, 31 were of open bugs, and 5 failed. Of the 31, those of 207, 209, 249 (`put_off_reset_is_lost`) and 373 did not show their bugs this time |
+| the audit's 55 parts | 53 passed. `attacks` and **`all-at-once`** failed |
+| `history.py`, seeds 810000 to 810099, run by an independent tester | all passed, with 1,319 faults, 1,853 changes and 21.8 million messages. So did 25 more without an operator |
+| that tester's 26 other runs, with capture, VPN routes, ADD-PATH and 43 losses of power | all passed |
+| the simulator, seeds 52000000 to 52009999, on `f7c586b0` | all passed |
+| the searches of the barrier and of changes, 1,001,000 and 1,002,000 fresh cases | all passed. [One case](one-quiet-barrier.md#the-search) of an earlier search did not |
+| `make demo` in a fresh clone, on `f7c586b0` | passed |
+
+Each failure was run again with less load, to tell starvation from a bug:
+
+| failure | what it showed | with less load |
+| --- | --- | --- |
+| `all-at-once` | a healthy node taken out, bystanders closed, and routes sent twice | **The repeats stay: [bug 456](bug-456-repeats-under-attack.md).** The rest did not recur. `c5913ee` also had a node taken out and a session lost when it was starved |
+| `attacks` | a healthy node taken out, and routes sent twice | passed |
+| `PART=1 outage_evicts_prompt_readers` | some 185 clients closed, in three runs on shared cores | passed once on free cores. It is probably the rule for an overdrawn node ([bug 289](bug-289-outage-evicts-prompt-readers.md)) |
+| `narrow_paced_takeover` | two sessions with a hold time of 3 s ended | passed three times, as did `9ba22774` beside it |
+| `paced_takeover` | trouble before any fault | passed |
+| `shard_overflow` | a node taken out | passed |
+| `long_path_filter_restart`, for open bug 47 | could not run | failed, as is expected |
+
+The scenario `planted` and the audit's part of that name each failed once on a starved machine, a little before this commit: a worker of the unoptimised build was taken for stuck.
+
+**`history.py` has two blind spots,** which that tester found by spoiling records. After `peer disable` and `enable`, the old configuration can excuse a lost route: 42 of 174 forged losses passed that way.
+And without `STRICT`, any repeat after a change is excused. There were 15,025 of those, 77,439 with path ids, and 528,078 needless withdrawals. Neither excuse applies to the 25 runs without an operator.
+That tester's check left out hostile peers, Kestrel's size, zones and real routers. [The doubts](doubts.md#around-the-fixes-of-bugs-421-to-455) say what nobody searched, and the README lists every open bug.
+
+## The result at `3fb0f75`
+
 At `3fb0f75` a second reader ran all 55 parts, 169 cases and 18 scenarios, once each. [The list of promises](../docs/promises.md) has the result for each row.
 **All parts and scenarios passed. Six cases failed, all of open bugs and all as expected.** No new bug showed.
 

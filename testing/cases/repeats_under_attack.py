@@ -1,0 +1,19 @@
+#!/usr/bin/env python3
+"""The audit's `all-at-once: growth`, up to three times: peers fill the memory while two nodes of five restart and policy changes twice.
+
+No bystander may be sent a route twice (P1). It needs Go, as the audit does."""
+
+import pathlib
+import subprocess
+import sys
+
+AUDIT = pathlib.Path(__file__).resolve().parent.parent / "audit" / "run"
+
+for _ in range(3):
+    run = subprocess.run([AUDIT, "all-at-once: growth"], stdout=subprocess.PIPE, text=True, timeout=600)
+    print(run.stdout)
+    if repeats := [it for it in run.stdout.splitlines() if " twice: " in it]:
+        print("FAIL:", repeats[0].split("P1: ")[1])
+        sys.exit(1)
+    if run.returncode:
+        sys.exit(2)
