@@ -5,10 +5,10 @@
 **Who found it.** The author, in the last run of the whole audit, which had not been run since those fixes began.
 
 **How it showed.** In `all-at-once: growth` peers fill the memory, two nodes of five restart, and policy changes twice. Bystanders got 860 to 10,000 announcements that changed nothing (P1).
-That was so in three runs of four on a machine that was not starved, one of them with `9ba22774`. `c5913ee` passed four of four. Its tables were also right after 0.6 to 1.6 s, and the newer programs' after 7.5 to 8.7 s.
+That was so in three runs of four on a machine that was not starved, one of them with `9ba22774`. `c5913ee` passed four of four. Its tables were right after 0.6 to 1.6 s, and the newer programs' after 0.6 to 8.7 s, under unlike loads.
 No session ended in those runs, and no route was wrong. On a starved machine both fail, and bystanders are closed.
 
-**The cause** is not known. The repeats follow the changes of policy, and the clients are further behind than they were, so it may be [bug 195](bug-195-given-up-pass-is-sent-again.md) made likelier.
+**The cause** is not known. The attack has changes of policy, so it may be [bug 195](bug-195-given-up-pass-is-sent-again.md) made likelier.
 
 **The fix.** None was tried. The next step is to search the commits with this case.
 
