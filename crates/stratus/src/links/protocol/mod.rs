@@ -14,8 +14,8 @@ pub(super) struct Protocol {
 }
 
 pub(super) const PROTOCOL: Protocol = Protocol {
-    version: 10,
-    oldest: 10,
+    version: 11,
+    oldest: 11,
 };
 
 impl Protocol {
