@@ -420,7 +420,7 @@ Not tried: merged frames, a real bond, service families at scale in the preview,
 | nor while a shard waits for its review, or is under it | 0 of 11 |
 
 So the cause lies in `PathTable::decide`, and not in export. A new owner reviews a shard in slices, in no useful order. The old route's barrier can end, and its withdrawal go out, before the new route's slice
-has been decided. The last build is no fix, as steady input would keep all withdrawals away. A withdrawal should wait only for what its own shard had queued, or had yet to review, when its barrier ended.
+has been decided. The last build is no fix, as steady input would keep all withdrawals away. A withdrawal should wait only for what its own shard had queued, or had yet to review, when its barrier ended. That is the fix of [bug 570](bugs/bug-570-withdrawal-overtakes-a-moved-mac.md).
 
 ## The audit after the exact export
 

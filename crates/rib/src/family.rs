@@ -17,6 +17,14 @@ pub(crate) trait TableFormat: Format {
     /// Keys that are likely to share attributes should share a shard, so that they travel together.
     fn shard(key: &Self::Key) -> ShardId;
 
+    /// Whether another key of its shard can take its place, as when a MAC moves to another route
+    /// distinguisher. Its withdrawal must then follow the announcements that were acknowledged before it.
+    /// All keys of a family answer alike.
+    #[inline]
+    fn can_move(_key: &Self::Key) -> bool {
+        false
+    }
+
     /// The small form of a key, if it fits that.
     fn pack(key: &Self::Key) -> Option<Self::Packed>;
 
@@ -94,6 +102,11 @@ impl TableFormat for Opaque {
             Err(_) => ipv6_block(Ipv6Prefix::masked(prefix.bits(), prefix.len())),
         });
         shard_of_block(hash.wrapping_add(block))
+    }
+
+    #[inline]
+    fn can_move(key: &OpaqueKey) -> bool {
+        key.family() == Family::Evpn
     }
 
     #[inline]
