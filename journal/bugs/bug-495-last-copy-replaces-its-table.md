@@ -14,4 +14,19 @@ another home gets a retired row.
 
 **Left.** Such a node has two tables for a moment, and the second is not counted in its budget. A session still ends if the former table had not reached its newest view. If export rules changed in the skipped part, the peer can be sent routes again,
 and a key that moved and was withdrawn in the skipped part is a move only on the other nodes. A new standby that still has its row then asks for the transfer again until that is freed.
-One that itself still knows the very view can, after a further takeover, leave out that withdrawal. The last was only reasoned.
+A session ends if it is taken over, before its peer has caught up, by a node whose past of that view is another (below).
+
+## Two pasts of one view
+
+The fix left a wrong answer. A node that has skipped dates the moves of that part all alike, and does not see a key that moved and was withdrawn, or moved and came back. A node that followed the log does.
+Export takes every row that was retired up to the peer's newest view as withdrawn. So if one node had served the peer, and the other took over with the same view from its own table, it left out a withdrawal or an announcement, or
+repeated one. That goes both ways: a slow bystander that held the same index was as exposed on the node that had skipped. The search had hidden it, as its `skip` replaced all tables. With the other nodes kept, two of its three kinds failed within 150 seeds.
+
+| option | why not, or why |
+| --- | --- |
+| Retire every key that is gone | A key that moved and came back still differs. |
+| The joiner always fetches the owner's past | A table has one value for a row and an index, and its own sessions may need theirs. |
+| The joiner does not count until the peer has moved on | It costs every join a round trip, and a stalled peer would leave its slot without a standby. |
+| **The session records which past it was served by** | One number in each delta, zero but after a skip. A table with another past gives a Cease. |
+
+A skip matters only once the peer has heard of an index after its start, so any node may serve a peer that has not. A joiner that lacks the view gets its skips with the old values, and keeps the session (`loc_rib/skips.rs`).

@@ -17,6 +17,7 @@ struct TableDelta {
     family: Family,
     ranges: SmallVec<[Range; 1]>,
     moved_up_to: LogIndex,
+    skips: u64,
     owed: Owed,
     /// None leaves it as it is, so that a request survives which came while the delta was on its way.
     wants_refresh: Option<bool>,
@@ -77,6 +78,7 @@ impl TableHolds {
             family: self.family,
             ranges: changed.collect(),
             moved_up_to: self.moved_up_to,
+            skips: self.skips,
             owed: self.owed,
             wants_refresh: (self.wants_refresh != old.wants_refresh).then_some(self.wants_refresh),
         }
@@ -95,6 +97,7 @@ impl TableHolds {
             self.ranges.set(span, view);
         }
         (self.moved_up_to, self.owed) = (delta.moved_up_to, delta.owed);
+        self.skips = delta.skips;
         self.wants_refresh = delta.wants_refresh.unwrap_or(self.wants_refresh);
     }
 }

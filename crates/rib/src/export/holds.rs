@@ -9,7 +9,8 @@ use ids::LogIndex;
 use serde::{Deserialize, Serialize};
 use smallvec::{SmallVec, smallvec};
 
-use crate::{Pin, PolicyVersion, Position, Span};
+use super::source;
+use crate::{LocRib, Pin, PolicyVersion, Position, Span};
 
 /// Names the export rules of one update group at one moment, on any node.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -120,6 +121,8 @@ pub(super) struct TableHolds {
     pub(super) ranges: Ranges,
     /// The rows that moves have retired up to here are withdrawn. Zero once a view is as new.
     pub(super) moved_up_to: LogIndex,
+    /// [`TableHolds::skips_in`] the table that last served it.
+    pub(super) skips: u64,
     pub(super) owed: Owed,
     pub(super) wants_refresh: bool,
 }
@@ -130,6 +133,7 @@ impl TableHolds {
             family,
             ranges: Ranges::default(),
             moved_up_to: LogIndex(0),
+            skips: 0,
             owed: Owed::EndOfRib,
             wants_refresh: false,
         }
@@ -144,6 +148,15 @@ impl TableHolds {
     /// The newest state of the table that the peer has heard of.
     pub(super) fn newest(&self) -> LogIndex {
         self.ranges.newest().max(self.moved_up_to)
+    }
+
+    /// Tables that differ in this may disagree on which moved routes the peer still holds.
+    pub(super) fn skips_in(&self, loc_rib: &LocRib) -> u64 {
+        let newest = self.newest();
+        let older = self.pins().filter(|pin| pin.index < newest);
+        older.fold(0, |all, pin| {
+            all ^ source::of(loc_rib, self.family).skips(pin.span, pin.index, newest)
+        })
     }
 
     pub(super) fn pins(&self) -> impl Iterator<Item = Pin> {

@@ -416,9 +416,11 @@ impl Lane<'_> {
         spans: &'a [Span],
         changed: LogIndex,
     ) -> Step<'a> {
+        let span = hull(spans).expect("a step has some positions");
         let name = Name {
             family: self.holds.family,
-            span: hull(spans).expect("a step has some positions"),
+            span,
+            skips: self.source.skips(span, past.view.index, self.now.index),
             holes: match spans {
                 [_] => 0,
                 _ => FixedState::default().hash_one(spans),

@@ -76,6 +76,10 @@ pub(super) trait Source {
     fn highest_id(&self) -> u8;
     fn knows(&self, span: Span, index: LogIndex) -> bool;
 
+    /// Stands for the skipped parts of the log that a view has come through, as far as they matter to a peer that has
+    /// heard of the table up to `newest`. Those of several ranges are combined by XOR.
+    fn skips(&self, span: Span, index: LogIndex, newest: LogIndex) -> u64;
+
     /// Whether no more than so many changes have followed an index.
     fn has_few_changes(&self, after: LogIndex, most: usize) -> bool;
 
@@ -125,6 +129,10 @@ impl<F: TableFormat> Source for Table<F> {
 
     fn knows(&self, span: Span, index: LogIndex) -> bool {
         self.knows(span, index)
+    }
+
+    fn skips(&self, span: Span, index: LogIndex, newest: LogIndex) -> u64 {
+        self.skips(span, index, newest)
     }
 
     fn has_few_changes(&self, after: LogIndex, most: usize) -> bool {

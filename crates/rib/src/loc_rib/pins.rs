@@ -7,7 +7,10 @@ use bgp::Family;
 use ids::LogIndex;
 use serde::{Deserialize, Serialize};
 
-use super::position::Span;
+use super::{
+    position::Span,
+    skips::{Skip, Skips},
+};
 
 /// A range of one table as of one index.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -122,6 +125,8 @@ pub(super) struct Known {
     pinned: Views,
     /// Those of them that may not be shed.
     exact: Views,
+    /// What the earlier ones have come through.
+    pub(super) skips: Skips,
 }
 
 impl Known {
@@ -161,7 +166,18 @@ impl Known {
             whole_from,
             pinned: kept.iter().map(|it| it.0).collect(),
             exact: kept.iter().filter(|it| !it.1).map(|it| it.0).collect(),
+            skips: std::mem::take(&mut self.skips),
         };
+        self.forget_skips();
+    }
+
+    /// A view that has been forgotten may be told again with another past.
+    fn forget_skips(&mut self) {
+        let kept =
+            self.skips.0.iter().flat_map(|it| {
+                (self.pinned.parts(it.span, it.view)).map(|span| Skip { span, ..*it })
+            });
+        self.skips = Skips(kept.collect());
     }
 
     /// Adds a view that another node has told.
@@ -181,6 +197,7 @@ impl Known {
     pub(super) fn give_up(&mut self, up_to: LogIndex) {
         let later = self.pinned.0.iter().filter(|it| it.0 > up_to);
         self.pinned = later.chain(&self.exact.0).copied().collect();
+        self.forget_skips();
     }
 
     /// The pins that overlap a span, by rising index.

@@ -75,7 +75,7 @@ impl Home {
 }
 
 /// The same on every node. A peer needs 2^32 tries for each route that it wants at one position.
-fn hash(value: &impl Hash) -> u64 {
+pub(super) fn hash(value: &impl Hash) -> u64 {
     let mut hasher = SipHasher13::new();
     value.hash(&mut hasher);
     std::hash::Hasher::finish(&hasher)

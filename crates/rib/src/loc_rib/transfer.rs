@@ -12,6 +12,7 @@ use super::{
     page::{Seen, Undo},
     portable::{Route, Routes, Writer},
     position::{Home, Position, Span},
+    skips::{Skip, Skips},
     table::Table,
     values::Value,
 };
@@ -38,6 +39,7 @@ struct Head {
     index: LogIndex,
     base: LogIndex,
     highest_id: u8,
+    skips: Skips,
 }
 
 /// Names a row on every node.
@@ -70,8 +72,15 @@ impl<F: TableFormat> Table<F> {
         let Some(end) = former.write_view((gap, index), true, RECALLED_BYTES, &mut bytes) else {
             return (former.known.missing(gap, index)).map_or(gap.end, |it| it.end);
         };
-        let merged = self.merge_view(&bytes, self.changed > former.applied);
+        let has_skipped = self.changed > former.applied;
+        let merged = self.merge_view(&bytes, has_skipped);
         assert_eq!(merged, Ok(Merged::Done), "it is ready, and needs no base");
+        self.known.skips.0.extend(has_skipped.then_some(Skip {
+            span: Span::new(gap.start, end),
+            view: index,
+            after: former.applied,
+            until: self.changed,
+        }));
         end
     }
 
@@ -121,6 +130,7 @@ impl<F: TableFormat> Table<F> {
             index,
             base: if is_whole { LogIndex(0) } else { self.changed },
             highest_id: self.highest_id,
+            skips: Skips(self.known.skips.of(span, index).collect()),
         };
         *out = postcard::to_extend(&head, std::mem::take(out)).expect("plain values serialise");
         routes.finish(out);
@@ -154,6 +164,7 @@ impl<F: TableFormat> Table<F> {
             self.highest_id = self.highest_id.max(head.highest_id);
             self.fill(gap, &head, &routes);
             self.known.add(gap, head.index);
+            self.known.skips.0.extend(head.skips.of(gap, head.index));
             routes.all = rest;
         }
         Ok(Merged::Done)

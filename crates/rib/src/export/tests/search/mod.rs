@@ -65,6 +65,8 @@ struct Session {
     client: Client,
     /// How often it reads when its turn comes.
     speed: f64,
+    /// Its owner has taken it over, and has not served it yet.
+    is_taken_over: bool,
 }
 
 impl Session {
@@ -87,6 +89,8 @@ struct World<'a> {
     nodes: Vec<Node>,
     sessions: Vec<Session>,
     quarantine: Arc<Quarantine>,
+    /// One node has recalled a view that another may know by itself.
+    has_two_pasts: bool,
     counts: &'a mut Counts,
 }
 
@@ -103,6 +107,7 @@ impl<'a> World<'a> {
             nodes: (0..NODES).map(|_| Node::new(&mut rng)).collect(),
             sessions: Vec::new(),
             quarantine: Arc::default(),
+            has_two_pasts: false,
             rng,
             counts,
         };
@@ -157,6 +162,7 @@ impl<'a> World<'a> {
             oldest: None,
             client,
             speed: 1.0,
+            is_taken_over: false,
         }
     }
 
@@ -166,7 +172,7 @@ impl<'a> World<'a> {
         node.exporter.begin_step();
         node.exporter.suspects().follow(&self.quarantine, false);
         while self.rng.random_bool(0.9) && node.exporter.work(&node.table) {}
-        let mut due = Vec::new();
+        let (mut due, mut ended) = (Vec::new(), Vec::new());
         for &peer in peers {
             let Session {
                 dialect, replicas, ..
@@ -192,6 +198,11 @@ impl<'a> World<'a> {
             );
             let pulled =
                 (node.exporter).pull(&node.table, &node.rules, recipient, holds, pace, &mut out);
+            if pulled == Pulled::Unknown && self.has_two_pasts && session.is_taken_over {
+                ended.push(peer);
+                return pulled;
+            }
+            session.is_taken_over &= pulled == Pulled::Later;
             assert!(
                 !matches!(pulled, Pulled::Unknown | Pulled::Unencodable),
                 "{pulled:?}"
@@ -224,7 +235,12 @@ impl<'a> World<'a> {
             session.journal(Floor::default());
             pulled
         };
-        due.into_iter().map(pull).collect()
+        let pulled = due.into_iter().map(pull).collect();
+        for peer in ended {
+            self.counts.add("sessions that end for another past");
+            self.sessions[peer] = self.connect(peer);
+        }
+        pulled
     }
 
     fn serve_one(&mut self, peer: usize, pace: Pace) -> Option<Pulled> {
@@ -276,7 +292,8 @@ impl<'a> World<'a> {
             .unwrap();
         let choice = self.rng.random_range(0..NODES);
         self.nodes[dead] = Node::copy_of(&self.nodes[donor], &self.log, &mut self.rng);
-        for session in &mut self.sessions {
+        let mut unjoined = Vec::new();
+        for (peer, session) in self.sessions.iter_mut().enumerate() {
             let replicas = &mut session.replicas;
             let Some(lost) = replicas.iter().position(|it| it.node == dead) else {
                 continue;
@@ -284,6 +301,7 @@ impl<'a> World<'a> {
             replicas.remove(lost);
             replicas[0].follow(usize::MAX);
             if lost == 0 {
+                session.is_taken_over = true;
                 let is_level = replicas[0].holds.is_level();
                 self.counts.add(if is_level {
                     "other takeovers"
@@ -300,11 +318,10 @@ impl<'a> World<'a> {
             let index = begun.fold(index, Index::max);
             owner.apply(&self.log, index);
             joiner.apply(&self.log, index);
-            joiner.learn(
-                owner,
-                &session.journalled,
-                *[1, 1 << 20].choose(&mut self.rng).unwrap(),
-            );
+            let piece_bytes = *[1, 1 << 20].choose(&mut self.rng).unwrap();
+            if !joiner.learn(owner, &session.journalled, piece_bytes) {
+                unjoined.push(peer);
+            }
             session.journal(floor_of(owner));
             session.oldest = None;
             let copy = session.replicas[0].clone();
@@ -313,39 +330,66 @@ impl<'a> World<'a> {
                 ..copy
             });
         }
+        self.replace_unjoined(unjoined);
+    }
+
+    /// A joiner that has seen a move which the owner has skipped must wait until it has freed that row. The search
+    /// has no sessions with fewer copies, so it begins these anew.
+    fn replace_unjoined(&mut self, peers: Vec<usize>) {
+        for peer in peers {
+            assert!(self.has_two_pasts, "a transfer that is refused");
+            self.counts.add("joiners that must wait");
+            self.sessions[peer] = self.connect(peer);
+        }
     }
 
     /// A node with the last copies of its sessions skips part of the log, and recalls their views from its
-    /// former table. The other nodes have never known those, and get them as new standbys.
+    /// former table. It and the other nodes then join each other's sessions anew. Those either have never known
+    /// the views, or may still know them by themselves.
     fn skip(&mut self, last: usize) {
         let is_owned = |it: &Session| it.replicas[0].node == last;
         let owned = self.sessions.iter().filter(|it| is_owned(it));
         let newest = owned.map(|it| it.replicas[0].holds.newest().0).max();
         self.apply(last, newest.unwrap_or(0));
-        let donor = (last + 1) % NODES;
-        self.apply(donor, self.log.head());
-        let copy = |_| Node::copy_of(&self.nodes[donor], &self.log, &mut self.rng);
-        let copies = Vec::from_iter((0..NODES).map(copy));
-        let former = std::mem::replace(&mut self.nodes, copies).swap_remove(last);
+        for _ in 0..self.rng.random_range(0..8) {
+            self.log.decide(30, &mut self.rng);
+        }
+        let (donor, are_all_new) = ((last + 1) % NODES, self.rng.random_bool(0.5));
+        for other in (1..NODES).map(|it| (last + it) % NODES) {
+            self.apply(other, Index::MAX);
+            if are_all_new {
+                self.nodes[other] = Node::copy_of(&self.nodes[donor], &self.log, &mut self.rng);
+            }
+        }
+        let copy = Node::copy_of(&self.nodes[donor], &self.log, &mut self.rng);
+        let former = std::mem::replace(&mut self.nodes[last], copy);
+        for session in self.sessions.iter().filter(|it| is_owned(it)) {
+            self.nodes[last].recall(&former, &session.replicas[0].holds);
+        }
+        self.has_two_pasts |= !are_all_new;
+        let mut unjoined = Vec::new();
         for peer in 0..PEERS {
-            if !is_owned(&self.sessions[peer]) {
+            if are_all_new && !is_owned(&self.sessions[peer]) {
                 self.sessions[peer] = self.connect(peer);
                 continue;
             }
             let session = &mut self.sessions[peer];
-            self.nodes[last].recall(&former, &session.replicas[0].holds);
-            session.journal(floor_of(&self.nodes[last]));
+            let owner = session.replicas[0].node;
+            session.journal(floor_of(&self.nodes[owner]));
             session.oldest = None;
             for standby in 1..session.replicas.len() {
                 let node = session.replicas[standby].node;
-                let [owner, joiner] = self.nodes.get_disjoint_mut([last, node]).unwrap();
-                joiner.learn(owner, &session.journalled, 1 << 20);
+                let [owner, joiner] = self.nodes.get_disjoint_mut([owner, node]).unwrap();
+                if !joiner.learn(owner, &session.journalled, 1 << 20) {
+                    unjoined.push(peer);
+                }
                 session.replicas[standby] = Replica {
                     node,
                     ..session.replicas[0].clone()
                 };
             }
         }
+        self.replace_unjoined(unjoined);
     }
 
     fn ask_for_refresh(&mut self, peer: usize) {
@@ -396,7 +440,14 @@ impl<'a> World<'a> {
             145..155 => self.sessions[peer].replicas[1 + few as usize % 2].follow(pace.room_bytes),
             155..170 => self.tidy(node, true),
             170..176 => self.raise_floors(),
-            176 if few == 0 => self.skip(node),
+            176 if few < 2 => {
+                self.skip(node);
+                // A takeover before the peers have caught up.
+                if few == 0 {
+                    (0..NODES).for_each(|it| _ = self.serve(it, &readers, pace));
+                    self.kill(self.sessions[peer].replicas[0].node);
+                }
+            }
             176..179 => self.kill(node),
             179..182 => self.log.configure(rng),
             182..192 => self.log.follow_version(rng),
@@ -515,7 +566,13 @@ fn every_message_is_right_and_needed() {
 
 #[test]
 fn also_while_routes_return_under_other_origins() {
-    search(Kind::Moving, &["late withdrawals of a route that moved"]);
+    search(
+        Kind::Moving,
+        &[
+            "late withdrawals of a route that moved",
+            "sessions that end for another past",
+        ],
+    );
 }
 
 #[test]

@@ -79,16 +79,19 @@ impl Node {
         self.rules.follow(&self.table);
     }
 
-    /// Gets from a session's owner all that it needs to serve that session.
-    pub(super) fn learn(&mut self, owner: &Node, holds: &Holds, piece_bytes: usize) {
+    /// Gets from a session's owner all that it needs to serve that session. Returns false if it would have to ask again.
+    pub(super) fn learn(&mut self, owner: &Node, holds: &Holds, piece_bytes: usize) -> bool {
         for pin in holds.pins() {
             while let Some(span) = self.table.missing(pin.family, pin.span, pin.index) {
                 let old = (owner.table).write_old_values(pin.family, span, pin.index, piece_bytes);
                 let merged = self.table.merge_old_values(&old.unwrap()).unwrap();
-                assert!(matches!(merged, Merged::Done));
+                if merged != Merged::Done {
+                    return false;
+                }
             }
         }
         self.learn_rules(owner, holds);
+        true
     }
 
     /// The same, from what this node was before it skipped part of the log.
