@@ -15,6 +15,7 @@ scenarios=(
     agree "agree --target bird" agree-dump "agree-dump --target bird"
     "takeover --tcp $other_tcp" "restart --tcp $other_tcp"
     roles "agree-roles --target bird"
+    blackout
     "rack-loss --fabric frr-racks,frr-spine,two-routers"
     "half-broken --part door-deaf --part follower-large --part one-connection"
     "half-broken --nodes 6 --part leaders-zone-deaf --part between-zones"

@@ -33,6 +33,8 @@ pub struct Dialect {
     pub most_labels: ByFamily<u8>,
     /// A route refresh is marked at both ends (RFC 7313).
     pub enhanced_refresh: bool,
+    /// The peer ranks routes with LLGR_STALE last, and so may be sent them (RFC 9494).
+    pub takes_stale: bool,
     /// The peer is in another AS.
     pub external: bool,
 }
@@ -85,6 +87,7 @@ impl Default for Dialect {
             extended_next_hop: Families::NONE,
             most_labels: ByFamily::all(0),
             enhanced_refresh: false,
+            takes_stale: false,
             external: false,
         }
     }

@@ -19,8 +19,8 @@ mod update;
 
 pub use attributes::{
     AsPath, AttrView, Attributes, BadAttributes, ExtendedCommunity, INTERNAL_ATTRIBUTES,
-    NO_ADVERTISE, NO_EXPORT, NO_EXPORT_SUBCONFED, Origin, OtherAttribute, Segment, SegmentKind,
-    is_of_a_route, is_removable,
+    LLGR_STALE, NO_ADVERTISE, NO_EXPORT, NO_EXPORT_SUBCONFED, NO_LLGR, Origin, OtherAttribute,
+    Segment, SegmentKind, is_of_a_route, is_removable,
 };
 pub use dialect::{Dialect, MAX_EXTENDED_MESSAGE, MAX_MESSAGE};
 pub use family::{ByFamily, Families, Family};
@@ -32,7 +32,7 @@ pub use nlri::{
 };
 pub use notification::{Cease, Notification, OpenError};
 pub use open::{
-    Agreement, Capabilities, ExpectedAs, GracefulRestart, Open, Relation, negotiate,
+    Agreement, Capabilities, ExpectedAs, GracefulRestart, LongLived, Open, Relation, negotiate,
     we_win_collision,
 };
 pub use prefix::{BadPrefix, Prefix};

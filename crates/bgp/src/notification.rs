@@ -51,6 +51,10 @@ pub enum Cease {
     Collision = 7,
     /// The session costs more than we can spare.
     OutOfResources = 8,
+    /// Neither side is to keep the other's routes. The data is the reason's NOTIFICATION (RFC 8538).
+    HardReset = 9,
+    /// BFD has found the path dead (RFC 9384).
+    BfdDown = 10,
 }
 
 #[derive(Clone, Copy)]
@@ -140,6 +144,17 @@ impl Notification {
     /// We end the session for a reason of our own.
     pub fn cease(reason: Cease) -> Notification {
         Notification::new(CEASE, reason as u8, &[])
+    }
+
+    /// The same reason, for a peer that would otherwise keep our routes (RFC 8538 section 3).
+    pub fn as_hard_reset(&self) -> Notification {
+        let data = [&[self.code, self.subcode], &self.data[..]].concat();
+        Notification::new(CEASE, Cease::HardReset as u8, &data)
+    }
+
+    /// Whether it ends graceful restart too.
+    pub fn is_hard_reset(&self) -> bool {
+        (self.code, self.subcode) == (CEASE, Cease::HardReset as u8)
     }
 
     /// Whether it refuses an OPEN for this reason.
@@ -257,6 +272,12 @@ impl fmt::Display for Notification {
             Some(name) => write!(f, ": {name}")?,
             None if self.subcode != 0 => write!(f, ": subcode {}", self.subcode)?,
             None => {}
+        }
+        // One inside another is not shown, as a peer could nest thousands.
+        if self.is_hard_reset()
+            && let Some(reason) = Notification::decode(&self.data).filter(|it| !it.is_hard_reset())
+        {
+            write!(f, " ({reason})")?;
         }
         // Quoted with escapes, so that a peer cannot forge lines in our log.
         self.text().map_or(Ok(()), |text| write!(f, " {text:?}"))

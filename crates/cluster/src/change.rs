@@ -37,6 +37,8 @@ pub enum Change {
     /// Adds the quarantine of an earlier generation, but for what has been released besides these.
     /// Only members ask for this.
     Inherit(Quarantine, Releases),
+    /// Begins a restart, or brings its end nearer. Only workers ask for this.
+    Restart(crate::RestartReport),
 }
 
 /// Why a change was not made, or not confirmed.

@@ -12,7 +12,7 @@
 //! - `safety` is what the promises rest on: the Raft log, the replicated state, leases, and the
 //!   forming of a generation.
 //! - `links` has flow control, and what was last heard from each node.
-//! - `change`, `health`, `map` and `settings` are plain data.
+//! - `change`, `health`, `map`, `restart` and `settings` are plain data.
 //! - `timing` has the clock, and the durations that derive from the configuration.
 
 mod api;
@@ -25,6 +25,7 @@ mod local;
 mod map;
 mod member;
 mod message;
+mod restart;
 mod safety;
 mod settings;
 mod speed;
@@ -43,6 +44,7 @@ pub use links::pipes::{Parcel, Pipes};
 pub use load::{Load, NodeLoad, RouteBytes};
 pub use map::{Content, Holder, Map, Node, NodeState, Shard, Slot};
 pub use member::Member;
+pub use restart::{Restart, RestartFinding, RestartReport};
 pub use safety::admission::Admitted;
 pub use safety::formation::Notice;
 pub use safety::record::{DiskFile, Unreadable};

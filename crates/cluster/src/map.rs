@@ -43,6 +43,8 @@ pub struct Map {
     pub policy_version: u32,
     /// The routes and peers that have triggered bugs, and that no node may touch (I13).
     pub quarantine: Arc<Quarantine>,
+    /// Whether the router is restarting, as its peers see it.
+    pub restart: crate::Restart,
 }
 
 /// A node, and its current process.

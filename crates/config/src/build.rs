@@ -53,6 +53,7 @@ pub(crate) fn config(file: &File, text: &str, age: Age, most_bytes: usize) -> Ch
         .certificates
         .as_deref()
         .unwrap_or(DEFAULT_CERTIFICATES);
+    let peers = peers(&file.peer, &groups, &router)?;
     Ok(Config {
         steering: steering(file, &router)?,
         nodes: nodes(file, &router)?,
@@ -61,8 +62,9 @@ pub(crate) fn config(file: &File, text: &str, age: Age, most_bytes: usize) -> Ch
         is_standalone: file.cluster.standalone,
         certificates: certificates.into(),
         timing: timing::timing(&file.cluster)?,
+        restart: crate::restart::of_router(&file.router, peers.iter().map(|(_, it)| &*it.group)),
         memory_budget_bytes: memory::budget_bytes(&file.memory)?,
-        peers: peers(&file.peer, &groups, &router)?,
+        peers,
         router,
         footprint: Footprint::of_text(text).with(file, compiler.bytes),
         text: text.to_owned(),
@@ -469,7 +471,7 @@ fn group(
         tcp_mss: written.tcp_mss.as_deref().copied(),
         send_hold_time: send_hold_time(written)?,
         extended_messages: written.extended_messages.unwrap_or(true),
-        graceful_restart: written.graceful_restart,
+        graceful_restart: crate::restart::offer(written, families)?,
         max_restart_time: *written.max_restart_time.as_deref().unwrap_or(&u16::MAX),
         local_role: written.local_role.as_deref().copied(),
         accept_flowspec: (written.accept_flowspec).unwrap_or(written.role != Role::Ebgp),

@@ -114,6 +114,9 @@ pub(crate) struct Router {
     /// What disabled peers are told when their sessions end (RFC 9003), by address.
     #[serde(default)]
     pub(crate) shutdown_messages: BTreeMap<At<String>, String>,
+    /// After a restart of the whole cluster, for how many seconds at most peers with graceful restart are
+    /// sent nothing, while the peers that had routes send those again. Default: 180.
+    pub(crate) deferral_time: Option<u16>,
 }
 
 /// How the nodes trust and watch each other.
@@ -308,12 +311,21 @@ pub(crate) struct Group {
     pub(crate) send_hold_time: Option<At<u32>>,
     /// Offer messages of up to 65,535 bytes (RFC 8654) on new connections. Default: true.
     pub(crate) extended_messages: Option<bool>,
-    /// Keep the routes of a peer that restarts (RFC 4724).
+    /// Keep the routes of a peer that restarts, and ask peers to keep ours if the whole cluster is lost
+    /// (RFC 4724, RFC 8538).
     #[serde(default)]
     pub(crate) graceful_restart: bool,
     /// Keep them for at most so many seconds, if the peer asks for longer. It applies to new
     /// connections. Default: what the peer asks for.
     pub(crate) max_restart_time: Option<At<u16>>,
+    /// For how many seconds peers are to keep our routes as they are. Default: 60.
+    pub(crate) restart_time: Option<At<u16>>,
+    /// For how many seconds more either side may keep the other's routes as a last resort (RFC 9494). Default: 0.
+    pub(crate) long_lived_stale_time: Option<At<u32>>,
+    /// The same for single families, by their names, as in `{ vpnv4 = 86_400 }`.
+    #[serde(default)]
+    #[schemars(with = "BTreeMap<String, u32>")]
+    pub(crate) long_lived_stale_time_in: BTreeMap<Family, At<u32>>,
     /// What we are to these eBGP peers. It stops route leaks (RFC 9234).
     #[schemars(with = "Option<String>", extend("enum" = [
         "provider", "customer", "peer", "route-server", "route-server-client",

@@ -157,8 +157,8 @@ pub struct Group {
     pub send_hold_time: u32,
     /// Whether we offer extended messages (RFC 8654).
     pub extended_messages: bool,
-    /// Whether the routes of a peer that restarts are kept (RFC 4724).
-    pub graceful_restart: bool,
+    /// What we offer, if the routes of a peer that restarts are kept (RFC 4724).
+    pub graceful_restart: Option<bgp::GracefulRestart>,
     /// The longest Restart Time that they are granted, in seconds.
     pub max_restart_time: u16,
     /// What we are to its peers, which are external (RFC 9234).

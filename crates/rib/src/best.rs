@@ -46,6 +46,8 @@ pub(crate) struct Contender {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Step {
+    /// It has LLGR_STALE, and another does not.
+    LongLivedStale,
     /// Another EVPN path is a default gateway's, is static, or has a higher sequence number.
     MacMobility,
     /// Another has a higher LOCAL_PREF.
@@ -75,6 +77,7 @@ pub enum Step {
 impl fmt::Display for Step {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.pad(match self {
+            Step::LongLivedStale => "long-lived stale",
             Step::MacMobility => "lower MAC mobility",
             Step::LocalPref => "lower LOCAL_PREF",
             Step::Aigp => "higher AIGP",
@@ -96,6 +99,7 @@ pub(crate) fn eliminate(paths: &mut Vec<Contender>, lost: impl FnMut(&Contender,
     (paths.iter()).for_each(|path| planted::spring(Site::BestPath, &path.ties.med.to_be_bytes()));
     let steps = paths.first().map(|path| path.merit.leading_steps());
     let mut running = Running { paths, lost };
+    running.keep_lowest(Step::LongLivedStale, |path| path.merit.is_stale());
     // Section 9.1.1: the degree of preference, and what the family compares before or after that.
     for (at, step) in steps.into_iter().flatten().enumerate() {
         running.keep_lowest(step, |path| path.merit.leading[at]);

@@ -9,15 +9,19 @@ const MAC_MOBILITY: u64 = 0x0600;
 const DEFAULT_GATEWAY: u64 = 0x030d;
 const STICKY: u64 = 1 << 40;
 
+const IS_EVPN: u8 = 1;
+const IS_STALE: u8 = 2;
+
 /// What the first steps compare, in their order. Lower is better.
 ///
 /// One family has a step before LOCAL_PREF, and others have one after it. None has both, so they share two words.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Merit {
+    /// The first step shares a byte with the family, as a shard holds millions of these.
+    flags: u8,
     pub(crate) leading: [u32; 2],
     pub(crate) as_path_len: u16,
     pub(crate) origin: Origin,
-    is_evpn: bool,
 }
 
 impl Merit {
@@ -36,13 +40,23 @@ impl Merit {
             },
             as_path_len,
             origin: attrs.origin,
-            is_evpn: family == Family::Evpn,
+            flags: IS_EVPN * u8::from(family == Family::Evpn),
         }
+    }
+
+    /// RFC 9494 section 4.4: a long-lived stale path loses to any other.
+    pub(crate) fn last_if(mut self, is_stale: bool) -> Merit {
+        self.flags |= IS_STALE * u8::from(is_stale);
+        self
+    }
+
+    pub(crate) fn is_stale(self) -> bool {
+        self.flags & IS_STALE != 0
     }
 
     /// The steps that its leading words stand for.
     pub(crate) fn leading_steps(self) -> [Step; 2] {
-        match self.is_evpn {
+        match self.flags & IS_EVPN != 0 {
             true => [Step::MacMobility, Step::LocalPref],
             false => [Step::LocalPref, Step::Aigp],
         }

@@ -74,6 +74,7 @@ fn dialect(choices: u8) -> Dialect {
         },
         most_labels: bgp::ByFamily::all(bgp::MOST_LABELS * u8::from(chosen(6))),
         enhanced_refresh: chosen(4),
+        takes_stale: false,
         external: chosen(5),
     }
 }

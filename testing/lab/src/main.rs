@@ -206,6 +206,7 @@ fn run_kind(args: &RunArgs, text: &str) -> Result<Report> {
         Some("hostile") => hostile::run(args, &keys.try_into()?),
         Some("planted") => planted::run(args, &keys.try_into()?),
         Some("interop") => interop::run(args, &keys.try_into()?),
+        Some("blackout") => interop::blackout::run(args, &keys.try_into()?),
         Some("vpn") => interop::vpn::run(args, &keys.try_into()?),
         Some("interop-services") => interop::services::run(args, &keys.try_into()?),
         _ => bail!("unknown kind of scenario {kind}"),

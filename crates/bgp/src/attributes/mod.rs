@@ -13,6 +13,7 @@ pub(crate) mod as_path;
 pub(crate) mod by_type;
 mod extended;
 mod leaks;
+mod stale;
 mod view;
 pub(crate) mod wire;
 
@@ -38,6 +39,10 @@ pub const NO_EXPORT: u32 = 0xffff_ff01;
 pub const NO_ADVERTISE: u32 = 0xffff_ff02;
 /// Keeps a route from every external peer.
 pub const NO_EXPORT_SUBCONFED: u32 = 0xffff_ff03;
+/// The route's source has been gone for longer than its Restart Time (RFC 9494).
+pub const LLGR_STALE: u32 = 0xffff_0006;
+/// The route must not be kept for longer than that.
+pub const NO_LLGR: u32 = 0xffff_0007;
 
 /// Bytes that are not a canonical attribute set.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

@@ -4,7 +4,7 @@ use std::net::Ipv4Addr;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Capabilities, GracefulRestart, Open};
+use super::{Capabilities, GracefulRestart, LongLived, Open};
 use crate::{
     ByFamily, Dialect, MAX_EXTENDED_MESSAGE, MAX_MESSAGE, Notification, notification::OpenError,
 };
@@ -31,7 +31,8 @@ pub struct Agreement {
     pub peer_router_id: Ipv4Addr,
     /// The families that the peer has offered, which may be more than the dialect has.
     pub peer_families: crate::Families,
-    /// The peer's graceful restart capability, if we sent one too.
+    /// The peer's graceful restart capability, if we sent one too. It has the N bit only if ours does,
+    /// and no long-lived stale time beyond ours.
     pub graceful_restart: Option<GracefulRestart>,
 }
 
@@ -80,8 +81,17 @@ pub fn negotiate(
         peer_asn: theirs.asn,
         peer_router_id: theirs.router_id,
         peer_families: they.families,
-        graceful_restart: we.graceful_restart.and(they.graceful_restart),
+        graceful_restart: (we.graceful_restart.zip(they.graceful_restart)).map(granted),
     })
+}
+
+fn granted((ours, mut asked): (GracefulRestart, GracefulRestart)) -> GracefulRestart {
+    asked.notification &= ours.notification;
+    asked.long_lived = ours.long_lived.and(asked.long_lived);
+    if let Some(LongLived { stale_time, .. }) = &mut asked.long_lived {
+        *stale_time = ByFamily::from_fn(|it| stale_time[it].min(ours.stale_time(it)));
+    }
+    asked
 }
 
 fn common_dialect(we: &Capabilities, they: &Capabilities, external: bool) -> Dialect {
@@ -109,6 +119,7 @@ fn common_dialect(we: &Capabilities, they: &Capabilities, external: bool) -> Dia
             they.most_labels[it] * u8::from(families.contains(it) && we.most_labels[it] > 1)
         }),
         enhanced_refresh: we.enhanced_refresh && they.enhanced_refresh,
+        takes_stale: (they.graceful_restart).is_some_and(|it| it.long_lived.is_some()),
         external,
     }
 }

@@ -3,6 +3,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::restart::{GracefulRestart, LongLived};
 use crate::{ByFamily, Families, Family, MOST_LABELS, Reader};
 
 const MULTIPROTOCOL: u8 = 1;
@@ -15,12 +16,10 @@ const GRACEFUL_RESTART: u8 = 64;
 const FOUR_BYTE_AS: u8 = 65;
 const ADD_PATH: u8 = 69;
 const ENHANCED_REFRESH: u8 = 70;
+const LONG_LIVED_RESTART: u8 = 71;
 
 const RECEIVES_PATHS: u8 = 1;
 const SENDS_PATHS: u8 = 2;
-const RESTARTING: u16 = 0x8000;
-const RESTART_TIME: u16 = 0x0fff;
-const FORWARDING_KEPT: u8 = 0x80;
 
 /// What a speaker says that it can do. The default is nothing at all.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,23 +42,10 @@ pub struct Capabilities {
     pub add_path_send: Families,
     /// How many labels it takes on one route, or zero if it does not say (RFC 8277).
     pub most_labels: ByFamily<u8>,
-    /// RFC 4724.
+    /// RFC 4724, 8538 and 9494.
     pub graceful_restart: Option<GracefulRestart>,
     /// RFC 9234.
     pub role: Option<Relation>,
-}
-
-/// The graceful restart capability. The default is that of a speaker that only helps others.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct GracefulRestart {
-    /// The speaker has just restarted.
-    pub restarting: bool,
-    /// How long its routes should be kept when the session drops, at most 4,095 seconds.
-    pub restart_time: u16,
-    /// The families whose routes should be kept.
-    pub families: Families,
-    /// Those of them that it went on forwarding while it restarted.
-    pub forwarding: Families,
 }
 
 /// What a speaker is to its external peer (RFC 9234 section 4.1).
@@ -166,6 +152,9 @@ impl Capabilities {
         let add_path = self.encode_add_path();
         offer(!add_path.is_empty(), ADD_PATH, &add_path);
         offer(self.enhanced_refresh, ENHANCED_REFRESH, &[]);
+        if let Some(long_lived) = self.graceful_restart.and_then(|it| it.long_lived) {
+            offer(true, LONG_LIVED_RESTART, &long_lived.encode());
+        }
         out
     }
 
@@ -197,30 +186,6 @@ impl Capabilities {
     }
 }
 
-impl GracefulRestart {
-    fn encode(self) -> Vec<u8> {
-        let head = (u16::from(self.restarting) * RESTARTING) | self.restart_time.min(RESTART_TIME);
-        let mut value = head.to_be_bytes().to_vec();
-        for family in self.families.iter() {
-            value.extend(family.numbers());
-            value.push(u8::from(self.forwarding.contains(family)) * FORWARDING_KEPT);
-        }
-        value
-    }
-
-    fn decode(value: &[u8]) -> Option<GracefulRestart> {
-        let mut reader = Reader::new(value);
-        let head = reader.u16()?;
-        let entries = family_entries(reader.rest())?;
-        Some(GracefulRestart {
-            restarting: head & RESTARTING != 0,
-            restart_time: head & RESTART_TIME,
-            families: entries.clone().filter_map(|(family, _)| family).collect(),
-            forwarding: families_with(entries, FORWARDING_KEPT, Families::NONE),
-        })
-    }
-}
-
 /// The families to which RFC 8950 applies.
 fn extensible() -> impl Iterator<Item = Family> {
     (Family::ALL.into_iter()).filter(|it| it.spec().next_hop.is_extensible())
@@ -233,7 +198,9 @@ fn over_ipv6(family: Family) -> [u8; 6] {
 }
 
 /// A list of AFI, SAFI and one byte of flags.
-fn family_entries(value: &[u8]) -> Option<impl Iterator<Item = (Option<Family>, u8)> + Clone> {
+pub(super) fn family_entries(
+    value: &[u8],
+) -> Option<impl Iterator<Item = (Option<Family>, u8)> + Clone> {
     let (entries, left_over) = value.as_chunks();
     left_over.is_empty().then(|| {
         entries.iter().map(|&[high, low, safi, flags]| {
@@ -246,7 +213,7 @@ fn family_entries(value: &[u8]) -> Option<impl Iterator<Item = (Option<Family>, 
 }
 
 /// Adds to `known` the families whose entries have `flag`.
-fn families_with(
+pub(super) fn families_with(
     entries: impl Iterator<Item = (Option<Family>, u8)>,
     flag: u8,
     known: Families,
@@ -261,6 +228,7 @@ pub(super) struct Offers {
     capabilities: Capabilities,
     multiprotocol: bool,
     asn: Option<u32>,
+    long_lived: Option<LongLived>,
 }
 
 impl Offers {
@@ -310,6 +278,8 @@ impl Offers {
             FOUR_BYTE_AS => self.asn = Some(u32::from_be_bytes(value.try_into().ok()?)),
             ADD_PATH => offered.read_add_path(value)?,
             ENHANCED_REFRESH => offered.enhanced_refresh = true,
+            // A value of another shape costs only the long life, not the session.
+            LONG_LIVED_RESTART => self.long_lived = LongLived::decode(value),
             _ => {}
         }
         Some(())
@@ -321,6 +291,10 @@ impl Offers {
             self.capabilities.families = Families::only(Family::Ipv4);
         }
         self.capabilities.four_byte_as = self.asn.is_some();
+        // RFC 9494 section 4.1: it counts only together with graceful restart.
+        if let Some(restart) = &mut self.capabilities.graceful_restart {
+            restart.long_lived = self.long_lived;
+        }
         (self.capabilities, self.asn)
     }
 }

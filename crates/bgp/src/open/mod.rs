@@ -5,6 +5,7 @@
 
 mod agreement;
 mod capabilities;
+mod restart;
 
 use std::net::Ipv4Addr;
 
@@ -13,7 +14,8 @@ use serde::{Deserialize, Serialize};
 use self::capabilities::Offers;
 pub use self::{
     agreement::{Agreement, ExpectedAs, negotiate, we_win_collision},
-    capabilities::{Capabilities, GracefulRestart, Relation},
+    capabilities::{Capabilities, Relation},
+    restart::{GracefulRestart, LongLived},
 };
 use crate::{
     Notification, Reader,

@@ -24,6 +24,7 @@ const INTERNAL: Dialect = Dialect {
     extended_next_hop: Families::NONE,
     most_labels: ByFamily::all(0),
     enhanced_refresh: false,
+    takes_stale: false,
     external: false,
 };
 const TWO_BYTE: Dialect = Dialect {

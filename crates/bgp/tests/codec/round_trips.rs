@@ -86,16 +86,18 @@ fn announcement(most: usize) -> impl Strategy<Value = (Dialect, Attributes, Vec<
 prop_compose! {
     fn open()(
         (short_asn, long_asn, hold_time, router_id) in any::<(u16, Option<u32>, u16, Ipv4Addr)>(),
-        [route_refresh, enhanced_refresh, extended_message, restarting] in any::<[bool; 4]>(),
+        [route_refresh, enhanced_refresh, extended_message, restarting, notification] in any::<[bool; 5]>(),
         extended in subsequence(&[Family::Ipv4, Family::Vpnv4][..], 0..=2),
         [add_path_receive, add_path_send, kept, forwarding] in [families(), families(), families(), families()],
         carried in subsequence(&Family::ALL[..], 1..=Family::COUNT),
         restart_time in option::of(0..4096_u16),
+        stale_time in option::of(1..1_u32 << 24),
         stacks in select(&[0_u8, 2, 255][..]),
         role in option::of(select(&[Relation::Provider, Relation::Peer][..])),
     ) -> Open {
         let forwarding = forwarding.intersection(kept);
-        let graceful_restart = restart_time.map(|restart_time| GracefulRestart { restarting, restart_time, families: kept, forwarding });
+        let long_lived = stale_time.map(|time| LongLived { stale_time: ByFamily::from_fn(|it| time * u32::from(kept.contains(it))), forwarding });
+        let graceful_restart = restart_time.map(|restart_time| GracefulRestart { restarting, notification, restart_time, families: kept, forwarding, long_lived });
         let capabilities = Capabilities {
             families: carried.into(), four_byte_as: long_asn.is_some(), route_refresh, enhanced_refresh,
             extended_message, extended_next_hop: extended.into(), add_path_receive, add_path_send, graceful_restart, role,

@@ -9,10 +9,12 @@ use std::net::Ipv4Addr;
 use bgp::Attributes;
 use serde::Serialize;
 
-const WELL_KNOWN: [(&str, u32); 5] = [
+const WELL_KNOWN: [(&str, u32); 7] = [
     ("no-export", bgp::NO_EXPORT),
     ("no-advertise", bgp::NO_ADVERTISE),
     ("no-export-subconfed", bgp::NO_EXPORT_SUBCONFED),
+    ("llgr-stale", bgp::LLGR_STALE),
+    ("no-llgr", bgp::NO_LLGR),
     ("graceful-shutdown", 0xffff_0000),
     ("blackhole", 0xffff_029a),
 ];

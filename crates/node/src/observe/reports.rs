@@ -44,6 +44,8 @@ pub struct Stats {
     pub memory: MemoryStats,
     /// The peers of its slots that are held down.
     pub held_down_peers: u64,
+    /// The known peers whose tables it still awaits after a restart of the cluster.
+    pub awaited_peers: u64,
     /// Its sessions whose peers have answered only since a standby has been sending for them.
     pub detoured_sessions: u64,
     /// The ways on which other nodes' probes do not reach it.
@@ -82,7 +84,7 @@ impl Stats {
         for part in parts {
             add_up!(sum, part, Stats {
                 sessions, copied_sessions, received_routes, paths, prefixes, tombstones, update_groups,
-                held_down_peers, detoured_sessions, unshared_route_bytes;
+                held_down_peers, awaited_peers, detoured_sessions, unshared_route_bytes;
                 release, longest_lag_s, counters, memory, broken_ways, has_unpinned_gateways
             });
             sum.broken_ways.extend(broken_ways);
@@ -273,6 +275,12 @@ pub struct SessionInfo {
     pub lag_s: f64,
     /// UPDATEs that RFC 7606 had to mend, since its last move.
     pub faulty_updates: u64,
+    /// In how many seconds its last stale route goes, unless it is announced again.
+    pub stale_left_s: Option<u32>,
+    /// The families in which its stale routes are long-lived, and so rank last.
+    pub long_lived_stale: Vec<String>,
+    /// Its first table waits, as the cluster has restarted and known peers have yet to send theirs.
+    pub deferred: bool,
     /// What its group's limits are compared with.
     pub conduct: config::Conduct,
 }

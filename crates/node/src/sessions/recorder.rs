@@ -60,7 +60,7 @@ impl Recorder {
                 tracing::warn!(%peer, "connection lost; its routes stay while it restarts: {reason}");
                 self.counters.sessions_ended += 1;
                 let text = format!("connection lost; its routes stay: {reason}");
-                log.note(peer, text, now).effect = Effect::Restarting(reason.to_owned());
+                log.note(peer, text, now).effect = Effect::Restarting(reason);
             }
             Event::Ended { reason, last_state } => {
                 self.note_end((peer, life), reason, last_state, log, now)

@@ -18,13 +18,26 @@ use crate::{
 impl AdjIn {
     /// A shard's routes, stale or not, with those that share their attributes next to each other.
     pub fn list_shard(&self, shard: ShardId) -> RouteList {
+        self.list_if(shard, |_, _| true)
+    }
+
+    pub(super) fn list_if(
+        &self,
+        shard: ShardId,
+        is_wanted: impl Fn(bgp::Family, RefreshEpoch) -> bool,
+    ) -> RouteList {
         let (mut list, mut buffer) = (RouteList::default(), Vec::new());
         if let Some(Routes { parts, totals, .. }) = self.routes.as_deref() {
             each_table!(parts, parts => {
                 let dated = |(set, route)| ((*totals.sets.extra(set), set), route);
                 let mut all = Vec::from_iter(parts.routes(shard).map(dated));
                 all.sort_unstable_by_key(|&(order, _)| order);
-                all.iter().for_each(|(_, route)| list.push(route.to_wire(&mut buffer)));
+                for ((epoch, _), route) in &all {
+                    let route = route.to_wire(&mut buffer);
+                    if is_wanted(route.family, *epoch) {
+                        list.push(route);
+                    }
+                }
             });
         }
         list
@@ -45,7 +58,7 @@ impl AdjIn {
                     epoch,
                     is_unfinished: false,
                 });
-                out.announce(attrs, route);
+                out.announce(&attrs, route);
                 if out.len() >= most_bytes.saturating_add(attrs.len()) {
                     return;
                 }

@@ -3,8 +3,10 @@
 //! Every route carries the refresh epoch in which it was last announced. When the peer has sent a
 //! family again, that family's routes of earlier epochs are stale. They count as withdrawn at once,
 //! but stay until they are purged, so that any copy can still list them.
+//!
+//! Long-lived stale routes (RFC 9494) are stored as they came, and get their mark as they are read.
 
-use bgp::{Format, Key, with_format};
+use bgp::{Attributes, Format, Key, with_format};
 use ids::ShardId;
 
 use super::{AdjIn, RefreshEpoch, Routes, StaleBelow};
@@ -12,6 +14,14 @@ use crate::{
     family::{TableFormat, typed},
     tables::each_table,
 };
+
+/// The attributes of a long-lived stale route, unless it must not be kept.
+#[cold]
+pub(super) fn marked(attrs: &[u8]) -> Option<Vec<u8>> {
+    let mut attrs = Attributes::parse(attrs).ok()?;
+    attrs.mark_stale();
+    (!attrs.communities.contains(&bgp::NO_LLGR)).then(|| attrs.to_bytes())
+}
 
 impl AdjIn {
     /// Routes that are announced from now on belong to `epoch`. One that was last announced in
@@ -25,6 +35,18 @@ impl AdjIn {
     pub fn set_stale_below(&mut self, stale_below: StaleBelow) {
         self.stale_below = stale_below;
         self.discount_below(stale_below);
+    }
+
+    /// Routes of earlier epochs are long-lived stale from now on.
+    pub fn set_long_lived_below(&mut self, below: StaleBelow) {
+        self.long_lived_below = below;
+    }
+
+    /// Those of one shard, unless they count as withdrawn, with equal attributes next to each other.
+    pub fn list_long_lived(&self, shard: ShardId) -> crate::RouteList {
+        self.list_if(shard, |family, epoch| {
+            (self.stale_below[family]..self.long_lived_below[family]).contains(&epoch)
+        })
     }
 
     /// The routes of earlier epochs that it now has no longer count towards `max_prefixes`.

@@ -142,6 +142,10 @@ fn broken_ways(node: &Node) -> String {
         let (from, to, ip, time) = (&way.from, &way.to, way.ip_version, duration(way.for_s));
         text += &format!("Broken: IPv{ip} from {from} {by} {to}, for {time}{remedy}\n");
     }
+    if stats.awaited_peers > 0 {
+        let (count, name) = (stats.awaited_peers, &node.name);
+        text += &format!("Restarting: {name} awaits the tables of {count} known peers\n");
+    }
     if stats.detoured_sessions > 0 {
         let (count, name) = (stats.detoured_sessions, &node.name);
         text +=
@@ -333,6 +337,26 @@ fn session(session: &SessionInfo) -> Vec<Vec<String>> {
         ],
         row!["Faulty UPDATEs", session.faulty_updates],
     ]
+    .into_iter()
+    .chain(restart(session))
+    .collect()
+}
+
+fn restart(session: &SessionInfo) -> impl Iterator<Item = Vec<String>> {
+    let stale = session.stale_left_s.map(|left_s| {
+        let mut text = format!("kept for another {}", duration(left_s.into()));
+        if !session.long_lived_stale.is_empty() {
+            text += &format!("; long-lived in {}", session.long_lived_stale.join(", "));
+        }
+        row!["Stale routes", text]
+    });
+    let deferred = row![
+        "First table",
+        "waits until the known peers have sent theirs"
+    ];
+    stale
+        .into_iter()
+        .chain(session.deferred.then_some(deferred))
 }
 
 /// A listing streams, so its columns cannot wait for the widest cell.

@@ -6,5 +6,6 @@ pub(crate) mod bfd;
 pub(crate) mod control;
 pub(crate) mod filter;
 pub(crate) mod forwarder;
+pub(crate) mod known_peers;
 pub(crate) mod pins;
 pub(crate) mod worker;

@@ -93,6 +93,12 @@ fn configuration(router: &Router, prefixes: &[String]) -> String {
         tuple(router.community()),
         tuple(router.large_community()),
     );
+    let graceful = match router.is_graceful {
+        true => {
+            "graceful restart on; long lived graceful restart on; error wait time 1, 1; connect retry time 1;"
+        }
+        false => "",
+    };
     for Session {
         family,
         local,
@@ -107,7 +113,7 @@ fn configuration(router: &Router, prefixes: &[String]) -> String {
             "protocol static {family}_routes {{ {family}; {routes}}}\n\
              protocol bgp {family}_session {{\n  local {local} as {}; strict bind on;\n  \
              neighbor {reflector} as {REFLECTOR_AS}; passive {}; hold time {HOLD_TIME_S};\n  \
-             connect delay time 1;\n  \
+             connect delay time 1; {graceful}\n  \
              {family} {{ import all; export filter own; next hop address {local}; }};\n}}\n",
             router.asn(),
             if passive { "on" } else { "off" },

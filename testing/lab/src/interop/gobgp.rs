@@ -155,8 +155,14 @@ fn configuration(router: &Router) -> String {
             "[[neighbors]]\n\
              config = {{ neighbor-address = \"{reflector}\", peer-as = {REFLECTOR_AS} }}\n\
              transport.config = {{ local-address = \"{local}\", passive-mode = {passive} }}\n\
-             timers.config = {{ hold-time = {HOLD_TIME_S}, connect-retry = 1 }}\n\
-             afi-safis = [{{ config = {{ afi-safi-name = \"{family}-unicast\" }} }}]\n"
+             timers.config = {{ hold-time = {HOLD_TIME_S}, connect-retry = 1, idle-hold-time-after-reset = 1 }}\n\
+             graceful-restart.config = {{ enabled = {graceful}, notification-enabled = {graceful}, \
+             long-lived-enabled = {graceful} }}\n\
+             [[neighbors.afi-safis]]\n\
+             config.afi-safi-name = \"{family}-unicast\"\n\
+             mp-graceful-restart.config.enabled = {graceful}\n\
+             long-lived-graceful-restart.config = {{ enabled = {graceful}, restart-time = 3600 }}\n",
+            graceful = router.is_graceful
         );
     }
     text

@@ -6,6 +6,7 @@
 //! Then each node in turn is killed, so every session loses its owner, while the routes change.
 
 mod bird;
+pub(crate) mod blackout;
 mod edge;
 mod frr;
 mod gobgp;
@@ -15,8 +16,8 @@ pub(crate) mod services;
 pub(crate) mod vpn;
 
 use std::collections::BTreeSet;
+use std::thread;
 use std::time::Duration;
-use std::{fs, thread};
 
 use anyhow::{Context, Result, bail, ensure};
 use rig::{NodeRef, Plan, Rig};
@@ -88,12 +89,11 @@ impl<'a> Stepwise<'a> for Run<'a> {
             let held = BTreeSet::from_iter(daemon.routes().context(*router)?);
             let (missing, extra) = (expected.difference(&held), held.difference(&expected));
             if held != expected {
-                let log = fs::read_to_string(router.folder(self.rig).join("log"))?;
                 bail!(
                     "{router} lacks {:?} and has {:?}; it last logged: {:?}",
                     Vec::from_iter(missing.take(2)),
                     Vec::from_iter(extra.take(2)),
-                    Vec::from_iter(log.lines().rev().take(3)),
+                    router.last_logged(self.rig),
                 );
             }
             checked += held.len() as u64;

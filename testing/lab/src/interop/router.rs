@@ -47,6 +47,8 @@ pub(super) struct Router {
     software: Software,
     pub(super) ebgp: bool,
     pub(super) number: u8,
+    /// It keeps our routes as RFC 4724, 8538 and 9494 allow, and reconnects at once.
+    pub(super) is_graceful: bool,
 }
 
 /// One of a router's two sessions.
@@ -67,6 +69,7 @@ impl Router {
             software,
             ebgp,
             number,
+            is_graceful: false,
         };
         kinds.zip(1..).map(router).collect()
     }
@@ -82,6 +85,12 @@ impl Router {
 
     pub(super) fn folder(&self, rig: &Rig) -> PathBuf {
         rig.dir().join(format!("router{}", self.number))
+    }
+
+    /// The last lines of its log, the latest first.
+    pub(super) fn last_logged(&self, rig: &Rig) -> Vec<String> {
+        let log = fs::read_to_string(self.folder(rig).join("log")).unwrap_or_default();
+        log.lines().rev().take(5).map(String::from).collect()
     }
 
     /// The outside ASes need four bytes.
@@ -101,18 +110,19 @@ impl Router {
 
     pub(super) fn sessions(&self) -> [Session; 2] {
         let ipv6 = Ipv6Addr::new(0x2001, 0xdb8, 1, 0, 0, 0, 0, self.number.into());
+        let is_slow_to_call = self.is_graceful && self.software == Software::GoBgp;
         [
             Session {
                 family: "ipv4",
                 local: self.id().into(),
                 reflector: SERVICE_V4.into(),
-                passive: self.ebgp,
+                passive: self.ebgp || is_slow_to_call,
             },
             Session {
                 family: "ipv6",
                 local: ipv6.into(),
                 reflector: SERVICE_V6.into(),
-                passive: !self.ebgp,
+                passive: !self.ebgp || is_slow_to_call,
             },
         ]
     }

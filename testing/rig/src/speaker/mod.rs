@@ -53,6 +53,8 @@ pub struct Group {
     pub password: Option<String>,
     /// What the reflector is to its eBGP peers (RFC 9234).
     pub local_role: Option<Relation>,
+    /// Further lines of its section. They are written only for Stratus.
+    pub keys: String,
 }
 
 /// One peer.
@@ -118,6 +120,7 @@ impl Group {
             families: None,
             password: None,
             local_role: None,
+            keys: String::new(),
         }
     }
 

@@ -43,6 +43,7 @@ fn group_sections(group: &Group) -> String {
         "\n[group.{}]\nrole = \"{role}\"\nhold_time = {}\npassive = {}\nnext_hop = \"{next_hop}\"\n",
         group.name, group.hold_time, group.passive
     );
+    text += &group.keys;
     if let Some(families) = group.families {
         text += &format!("families = {families:?}\n");
     }

@@ -102,6 +102,7 @@ impl Extras {
                 restart_time: RESTART_TIME_S,
                 families: self.families(),
                 forwarding: self.families(),
+                ..Default::default()
             }),
             ..Capabilities::usual(self.families())
         }

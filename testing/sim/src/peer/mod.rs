@@ -118,6 +118,7 @@ impl Peer {
             external: self.profile.role == Role::External,
             extended_next_hop: self.profile.extras.extended_next_hop(),
             enhanced_refresh: self.profile.extras.enhanced_refresh,
+            takes_stale: false,
             accepts_extended: false,
             max_message: match self.profile.extras.extended_messages {
                 true => bgp::MAX_EXTENDED_MESSAGE,

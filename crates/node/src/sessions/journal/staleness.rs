@@ -1,4 +1,4 @@
-//! Which of a peer's routes are stale, and until when: graceful restart (RFC 4724 section 4.2) and
+//! Which of a peer's routes are stale, and until when: graceful restart (RFC 4724 section 4.2, RFC 9494) and
 //! enhanced route refresh (RFC 7313 section 4).
 //!
 //! Both say: what is not announced again between here and an end marker is gone. No route is ever
@@ -14,7 +14,9 @@ use rib::{RefreshEpoch, SessionId, StaleBelow};
 use serde::{Deserialize, Serialize};
 
 /// How long a connected peer may take over sending its routes again.
-const RESEND_TIME_S: u16 = 360;
+const RESEND_TIME_S: u32 = 360;
+/// Refreshes overtake no more than so many of a family. Restarts can come faster than seconds are counted.
+const MOST_OVERTAKEN: usize = 2 + RESEND_TIME_S as usize;
 
 /// What ends the wait for a family's routes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,7 +43,13 @@ pub(crate) struct Staleness {
     /// The connection is lost, and all its input has been parsed.
     pub(crate) lost: bool,
     /// Counted down in the journal, so that no takeover prolongs the wait.
-    left_s: ByFamily<u16>,
+    left_s: ByFamily<u32>,
+    /// The long-lived stale time that follows that wait, while the connection is lost.
+    then_s: ByFamily<u32>,
+    /// Routes of earlier epochs have outlasted a Restart Time. They have LLGR_STALE, and rank last.
+    pub(crate) long_lived_below: StaleBelow,
+    /// The families whose End-of-RIB has come on this connection.
+    pub(crate) whole: Families,
     /// How many seconds have been counted.
     counted_s: u32,
     /// Changes whenever a second of waiting begins.
@@ -89,7 +97,7 @@ impl Staleness {
         let position = self.base + offset;
         if position > self.handled && self.awaited[family] != Some(Marker::EndOfRib) {
             // What is left of a second that is running counts for nothing.
-            self.left_s[family] = RESEND_TIME_S + u16::from(self.is_waiting());
+            self.left_s[family] = RESEND_TIME_S + u32::from(self.is_waiting());
             if !self.is_waiting() {
                 self.begin_second();
             }
@@ -100,6 +108,9 @@ impl Staleness {
 
     /// A marker ends at `offset`. One that nobody waits for is ignored.
     pub(crate) fn end(&mut self, family: Family, marker: Marker, offset: u64) {
+        if marker == Marker::EndOfRib {
+            self.whole.insert(family);
+        }
         let position = self.base + offset;
         if position > self.handled && self.awaited[family] == Some(marker) {
             self.handled = position;
@@ -118,10 +129,12 @@ impl Staleness {
         }
     }
 
-    /// The connection was lost after `length` bytes. What is still stale from the last restart goes.
+    /// The connection was lost after `length` bytes. What is still stale from the last restart goes, unless
+    /// RFC 8538 section 4.1 or RFC 9494 section 4.2 lets it keep its deadline.
     pub(crate) fn lose(&mut self, length: u64, promised: GracefulRestart) {
         for family in Family::ALL {
-            if self.awaited[family] == Some(Marker::EndOfRib) {
+            let stays = promised.notification || promised.stale_time(family) > 0;
+            if self.awaited[family] == Some(Marker::EndOfRib) && !stays {
                 self.give_up(family);
             }
         }
@@ -129,9 +142,39 @@ impl Staleness {
         self.handled = self.base + length;
         self.begun = ByFamily::all(self.handled + 1);
         self.awaited = ByFamily::all(Some(Marker::EndOfRib));
-        self.keep_only(promised.families);
-        (self.lost, self.left_s) = (true, ByFamily::all(promised.restart_time));
+        (self.lost, self.left_s) = (true, ByFamily::all(promised.restart_time.into()));
+        self.then_s = ByFamily::from_fn(|it| promised.stale_time(it));
+        for family in Family::ALL
+            .into_iter()
+            .filter(|&it| !promised.families.contains(it))
+        {
+            self.end_wait(family);
+        }
         self.begin_second();
+    }
+
+    /// The family's stale routes become long-lived, or else die.
+    fn end_wait(&mut self, family: Family) {
+        match std::mem::take(&mut self.then_s[family]) {
+            0 => self.give_up(family),
+            seconds => {
+                (self.left_s[family], self.long_lived_below[family]) = (seconds, self.begun[family])
+            }
+        }
+    }
+
+    /// The families whose awaited routes are long-lived stale.
+    pub(crate) fn long_lived(&self) -> Families {
+        let has_some = |&it: &Family| self.dead_below[it] < self.long_lived_below[it];
+        Family::ALL.into_iter().filter(has_some).collect()
+    }
+
+    /// In how many seconds the last stale route dies, if there are any.
+    pub(crate) fn longest_wait_s(&self) -> Option<u32> {
+        let awaited = Family::ALL
+            .into_iter()
+            .filter(|&it| self.awaited[it].is_some());
+        awaited.map(|it| self.left_s[it] + self.then_s[it]).max()
     }
 
     /// The state for the peer's next connection, on which it says that it kept `forwarding`.
@@ -141,7 +184,12 @@ impl Staleness {
             source: Some(source),
             base: self.begun[Family::Ipv4],
             lost: false,
-            left_s: ByFamily::all(RESEND_TIME_S),
+            left_s: ByFamily::from_fn(|it| match self.long_lived_below[it] == self.begun[it] {
+                true => self.left_s[it].min(RESEND_TIME_S),
+                false => RESEND_TIME_S,
+            }),
+            then_s: ByFamily::all(0),
+            whole: Families::NONE,
             ..self
         }
     }
@@ -152,8 +200,8 @@ impl Staleness {
         for family in Family::ALL {
             self.left_s[family] = self.left_s[family].saturating_sub(1);
             if self.left_s[family] == 0 && (self.lost || self.awaited[family].is_some()) {
-                self.give_up(family);
-                is_over = true;
+                self.end_wait(family);
+                is_over |= self.awaited[family].is_none();
             }
         }
         self.counted_s += 1;
@@ -166,12 +214,12 @@ impl Staleness {
         Wait {
             family,
             begun: self.begun[family],
-            due_s: self.counted_s + u32::from(self.left_s[family]),
+            due_s: self.counted_s + self.left_s[family],
         }
     }
 }
 
-/// The refreshes that a later one, or a restart, has overtaken without an end. Each keeps its own deadline.
+/// The refreshes and restarts that a later one has overtaken without an end. Each keeps its own deadline.
 ///
 /// A family adds one a second at most. They have a record of their own, or each marker would send them all again.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -197,18 +245,24 @@ impl Overtaken {
                 *dead_below < it.begun
             });
         }
-        let kept = self.0.len();
+        let mut has_grown = false;
         for family in Family::ALL {
             let (old, new) = (before.wait(family), state.wait(family));
-            let is_overtaken = before.awaited[family] == Some(Marker::EndOfRefresh)
+            let is_overtaken = before.awaited[family].is_some()
                 && state.dead_below[family] < old.begun
                 && old.begun < new.begun;
             // A restart's own deadline moves when the peer is back.
             if is_overtaken && (old.due_s != new.due_s || state.lost) {
                 self.0.push(old);
+                has_grown = true;
+                let mut own = (0..self.0.len()).filter(|&at| self.0[at].family == family);
+                if let Some(oldest) = own.nth_back(MOST_OVERTAKEN) {
+                    let begun = self.0.remove(oldest).begun;
+                    state.dead_below[family] = begun.max(state.dead_below[family]);
+                }
             }
         }
-        kept != len || self.0.len() != kept
+        has_grown || self.0.len() != len
     }
 }
 
@@ -298,9 +352,71 @@ mod tests {
             self.1.follow(&before, &mut self.0);
         }
 
-        fn wait(&mut self, seconds: u16) {
+        fn wait(&mut self, seconds: u32) {
             (0..seconds).for_each(|_| self.change(Staleness::count_second));
         }
+    }
+
+    fn long_lived(restart_time: u16, families: Families) -> GracefulRestart {
+        GracefulRestart {
+            families,
+            restart_time,
+            long_lived: Some(bgp::LongLived {
+                stale_time: ByFamily::from_fn(|it| if it == Ipv4 { 100_000 } else { 0 }),
+                forwarding: Families::NONE,
+            }),
+            ..GracefulRestart::default()
+        }
+    }
+
+    #[test]
+    fn the_long_lived_stale_time_follows_the_restart_time_or_begins_at_once_without_one() {
+        for (families, first_s) in [(Families::ALL, 5), (Families::NONE, 0)] {
+            let mut state = Timed::default();
+            state.change(|it| it.lose(1000, long_lived(5, families)));
+            for _ in 0..first_s {
+                assert!(state.0.long_lived().is_empty());
+                state.wait(1);
+            }
+            assert_eq!(state.0.long_lived(), Families::only(Ipv4));
+            state.wait(99_999);
+            assert_eq!(
+                (dead(&state.0, 0), state.0.longest_wait_s()),
+                ([false, true], Some(1))
+            );
+            state.wait(1);
+            assert_eq!(
+                (dead(&state.0, 0), state.0.longest_wait_s()),
+                ([true, true], None)
+            );
+        }
+    }
+
+    #[test]
+    fn with_the_n_bit_stale_routes_outlast_further_restarts_but_keep_their_deadline() {
+        let promised = GracefulRestart {
+            notification: true,
+            long_lived: None,
+            ..long_lived(120, Families::ALL)
+        };
+        let mut state = Timed::default();
+        for _ in 0..RESEND_TIME_S {
+            state.change(|it| it.lose(1000, promised));
+            state.0 = state.0.resumed(SessionId(1), Families::ALL);
+            assert_eq!(dead(&state.0, 0), [false, false]);
+            state.wait(1);
+        }
+        assert_eq!(dead(&state.0, 0), [true, true]);
+    }
+
+    #[test]
+    fn a_peer_that_restarts_many_times_a_second_cannot_lengthen_the_list_without_end() {
+        let mut state = Timed::default();
+        for _ in 0..10_000 {
+            state.change(|it| it.lose(1000, long_lived(120, Families::ALL)));
+            state.0 = state.0.resumed(SessionId(1), Families::ALL);
+        }
+        assert!(state.1.0.len() <= MOST_OVERTAKEN && dead(&state.0, 0)[0]);
     }
 
     /// Bug 248.
@@ -336,7 +452,7 @@ mod tests {
             {
                 assert_eq!(state.0.dead_below[Ipv4], 10 * due + 9);
             }
-            assert!(state.1.0.len() <= 2 + usize::from(RESEND_TIME_S));
+            assert!(state.1.0.len() <= 2 + RESEND_TIME_S as usize);
         }
     }
 

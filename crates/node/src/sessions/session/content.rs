@@ -18,6 +18,8 @@ pub(super) struct RouteDetector {
     body_bytes: usize,
     has_seen_route: bool,
     is_in_notification: bool,
+    /// Its code and subcode.
+    error: Vec<u8>,
 }
 
 impl RouteDetector {
@@ -40,6 +42,19 @@ impl RouteDetector {
         self.is_in_notification && self.body_bytes == 0
     }
 
+    /// Whether that is one after which RFC 8538 keeps routes.
+    pub(super) fn is_end_graceful(&self) -> bool {
+        let (&[code, subcode], data) = (&self.error[..], Vec::new()) else {
+            return false;
+        };
+        !bgp::Notification {
+            code,
+            subcode,
+            data,
+        }
+        .is_hard_reset()
+    }
+
     pub(super) fn scan(&mut self, mut bytes: &[u8]) {
         while !self.is_in_notification && bytes.len() > self.body_bytes {
             let rest = &bytes[std::mem::take(&mut self.body_bytes)..];
@@ -53,6 +68,9 @@ impl RouteDetector {
                 self.body_bytes = len.saturating_sub(HEADER_LEN);
                 self.header.clear();
             }
+        }
+        if self.is_in_notification {
+            (self.error).extend(bytes.iter().take(2 - self.error.len()));
         }
         self.body_bytes = self.body_bytes.saturating_sub(bytes.len());
     }

@@ -10,7 +10,7 @@ pub(crate) enum Event {
     /// It was established on another owner.
     TakenOver,
     /// The connection is gone, and the routes stay while the peer restarts.
-    ConnectionLost(&'static str),
+    ConnectionLost(String),
     Ended {
         reason: String,
         last_state: LastState,
@@ -55,11 +55,11 @@ impl Event {
         }
     }
 
-    pub(super) fn of_transition(from: &Phase, to: &Phase, why_lost: &'static str) -> Option<Event> {
+    pub(super) fn of_transition(from: &Phase, to: &Phase, why_lost: &str) -> Option<Event> {
         match to {
             Phase::OpenSent | Phase::OpenConfirm(_) => None,
             Phase::Established(_) => Some(Event::Established),
-            Phase::Restarting(_) => Some(Event::ConnectionLost(why_lost)),
+            Phase::Restarting(_) => Some(Event::ConnectionLost(why_lost.to_owned())),
             Phase::Closing(reason) => Some(Event::Ended {
                 reason: reason.clone(),
                 last_state: match from {

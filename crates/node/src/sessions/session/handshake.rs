@@ -22,6 +22,7 @@ use wire::Packet;
 use crate::directory::TAGGING_SLOT;
 use crate::segments::{BGP_PORT, Outbound, mtu_for, password, tcp_settings};
 use crate::sessions::journal::{Batch, Origin, Record};
+use crate::view::View;
 
 /// So many incoming handshakes are remembered at once. Every step looks at each.
 const PER_PEER: usize = 4;
@@ -232,18 +233,19 @@ impl Handshakes {
     pub(crate) fn poll_records(
         &mut self,
         batch: &mut Batch,
-        config: &Config,
+        view: &View,
         mut admit: impl FnMut(&tcp::Opened) -> bool,
         rng: &mut StdRng,
         now: Instant,
     ) {
+        let config = &*view.config;
         self.list.retain_mut(|handshake| {
             if handshake.session.is_some() {
                 return true;
             }
             let origin = match handshake.tcp.poll_event() {
                 None => return now < handshake.started + CONNECT_RETRY,
-                Some(Event::Opened(tcp)) => origin(tcp, handshake.dialed, config),
+                Some(Event::Opened(tcp)) => origin(tcp, handshake.dialed, view),
                 Some(_) => None,
             };
             let spent = self.spent[0].len();
@@ -318,8 +320,8 @@ impl Handshakes {
     }
 }
 
-fn origin(tcp: tcp::Opened, dialed: bool, config: &Config) -> Option<Origin> {
-    let address = tcp.remote.ip();
+fn origin(tcp: tcp::Opened, dialed: bool, view: &View) -> Option<Origin> {
+    let (address, config) = (tcp.remote.ip(), &view.config);
     let terms = config.session_fingerprint(address)?;
     let peer = config.peer(address)?;
     let (router, group) = (&config.router, &peer.group);
@@ -327,7 +329,7 @@ fn origin(tcp: tcp::Opened, dialed: bool, config: &Config) -> Option<Origin> {
         asn: router.asn,
         hold_time: group.hold_time,
         router_id: router.router_id,
-        capabilities: super::opening::capabilities(group),
+        capabilities: super::opening::capabilities(group, view.is_restarting()),
     };
     Some(Origin {
         tcp,

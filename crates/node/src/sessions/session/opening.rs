@@ -3,7 +3,7 @@
 use bgp::{Agreement, Capabilities, ExpectedAs, Families, Notification, Open, OpenError};
 use config::{Group, Peer, Role};
 
-pub(super) fn capabilities(group: &Group) -> Capabilities {
+pub(super) fn capabilities(group: &Group, restarting: bool) -> Capabilities {
     let offered = |wanted| {
         if wanted {
             group.add_path.families
@@ -15,8 +15,8 @@ pub(super) fn capabilities(group: &Group) -> Capabilities {
         role: group.local_role,
         enhanced_refresh: true,
         extended_message: group.extended_messages,
-        // With no families and no time, we help others and ask for nothing ourselves.
-        graceful_restart: group.graceful_restart.then(Default::default),
+        graceful_restart: (group.graceful_restart)
+            .map(|it| bgp::GracefulRestart { restarting, ..it }),
         add_path_receive: offered(group.add_path.receive),
         add_path_send: offered(group.add_path.send.is_some()),
         ..Capabilities::usual(group.families)

@@ -32,6 +32,10 @@ impl Replayed {
     pub(super) fn add(&mut self, update: &Update, numbered: Families) {
         let mut names = RouteList::default();
         names.push_all(update);
+        self.add_all(names, numbered);
+    }
+
+    pub(super) fn add_all(&mut self, mut names: RouteList, numbered: Families) {
         while let Some(name) = names.pop() {
             guard::progress();
             if numbered.contains(name.family)
@@ -72,7 +76,7 @@ impl Replayed {
                     epoch: epoch.unwrap_or(out.label.epoch),
                     is_unfinished: !path_ids.is_empty(),
                 };
-                out.push(shard, route, attrs);
+                out.push(shard, route, attrs.as_deref());
             }
         }
         out.end_step();

@@ -14,7 +14,7 @@ use crate::view::View;
 /// One session's two copies, and the shards. Its routes are the paths to one prefix.
 pub(super) struct Pair {
     pub(super) owner: Session,
-    standby: Replica,
+    pub(super) standby: Replica,
     pub(super) feed: Changes,
     pub(super) shards: rib::Shards,
     /// The path ids that the shards have.
@@ -37,6 +37,7 @@ fn replica(now: Instant) -> Replica {
             restart_time: 60,
             families: Families::ALL,
             forwarding: Families::ALL,
+            ..GracefulRestart::default()
         });
     }
     replica

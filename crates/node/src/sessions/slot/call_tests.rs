@@ -505,6 +505,7 @@ fn restart(keys: &str, restart_time: u16, keeps_route: bool) -> u16 {
             restart_time,
             families: Families::ALL,
             forwarding: Families::ALL,
+            ..Default::default()
         }),
         ..Capabilities::usual(Families::ALL)
     };

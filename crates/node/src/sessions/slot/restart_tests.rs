@@ -40,6 +40,7 @@ fn connection(
         restart_time: 60,
         families: Families::ALL,
         forwarding: Families::ALL,
+        ..Default::default()
     });
     replica.origin.open.capabilities = Capabilities::usual(Families::ALL);
     replica.id = SessionId(id);

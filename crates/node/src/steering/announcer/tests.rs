@@ -50,6 +50,7 @@ impl Rack {
             doors: Vec::new(),
             departures: 0,
             doors_stay: false,
+            restart: Default::default(),
             quarantine: Arc::default(),
             settings: Arc::new(crate::settings(&config)),
             settings_version: 1,

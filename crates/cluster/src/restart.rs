@@ -1,0 +1,155 @@
+//! Whether the router is restarting, as its peers see it (RFC 4724 section 4.1).
+//!
+//! A restart begins with each generation, and when a node finds that the cluster has been silent for a hold
+//! time. It ends when the Loc-RIB has the routes of the peers that the nodes remember. Each node answers
+//! for its own list of those, and for its own shards. A majority must, so one empty disk does no harm.
+
+use std::collections::BTreeMap;
+
+use ids::{MapVersion, NodeId};
+use serde::{Deserialize, Serialize};
+
+use crate::map::Map;
+
+/// The latest restart. The default is one that is over.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Restart {
+    /// Counts those of a generation.
+    pub number: u32,
+    /// While it lasts: the nodes that are ready, each with the map under which it found so.
+    ready: Option<BTreeMap<NodeId, MapVersion>>,
+}
+
+/// What a worker says of the restart in its map. It counts only for that one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RestartReport {
+    generation: u64,
+    number: u32,
+    seen: MapVersion,
+    finding: RestartFinding,
+}
+
+/// What it has found.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RestartFinding {
+    /// Sessions may have timed out for want of a majority, so another restart begins.
+    Outage,
+    /// This node's shards have decided on the tables of all the peers that it knows.
+    Ready(NodeId),
+    /// The deferral time is over.
+    Timeout,
+}
+
+impl Restart {
+    pub(crate) fn begin(number: u32) -> Restart {
+        let ready = Some(BTreeMap::new());
+        Restart { number, ready }
+    }
+
+    /// Whether it has yet to end.
+    pub fn is_running(&self) -> bool {
+        self.ready.is_some()
+    }
+}
+
+impl RestartReport {
+    /// A finding about the restart of `map`.
+    pub fn new(map: &Map, finding: RestartFinding) -> RestartReport {
+        RestartReport {
+            generation: map.generation,
+            number: map.restart.number,
+            seen: map.version,
+            finding,
+        }
+    }
+
+    /// What the log does with it.
+    pub fn apply(self, map: &mut Map) {
+        if (self.generation, self.number) != (map.generation, map.restart.number) {
+            return;
+        }
+        match (self.finding, map.restart.ready.take()) {
+            (RestartFinding::Outage, _) => {
+                map.restart = Restart::begin(self.number.wrapping_add(1))
+            }
+            (RestartFinding::Timeout, _) | (_, None) => {}
+            (RestartFinding::Ready(node), Some(mut ready)) => {
+                // A node that has been given a shard since must answer for that too.
+                let is_current = |node: NodeId, seen: MapVersion| {
+                    (map.shards.iter()).all(|it| it.owner != node || seen.includes(it.epoch))
+                };
+                ready.retain(|&node, seen| is_current(node, *seen));
+                if is_current(node, self.seen) {
+                    ready.entry(node).or_insert(self.seen);
+                }
+                let is_over = 2 * ready.len() > map.nodes.len()
+                    && map.in_service().all(|it| ready.contains_key(&it));
+                map.restart.ready = (!is_over).then_some(ready);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ids::{Epoch, LogIndex, Tenure};
+
+    use super::RestartFinding::{Outage, Ready, Timeout};
+    use super::*;
+    use crate::safety::record::Record;
+    use crate::safety::state::State;
+    use crate::{NodeSettings, Settings};
+
+    const NAMES: [&str; 3] = ["a", "b", "c"];
+
+    fn first_map(in_service: &[&str]) -> Map {
+        let node = |name: &str| NodeSettings {
+            name: name.into(),
+            zone: None,
+        };
+        let record = Record::from_file(Settings {
+            text: String::new(),
+            nodes: NAMES.map(node).into(),
+            doors: 1,
+            timing: Default::default(),
+            import_fingerprint: 0,
+            history: String::new(),
+        });
+        let mut map = Map::clone(&State::genesis(7, (&record, record.stamp), &[], 1, 1).map);
+        for name in in_service {
+            map.nodes.get_mut(&NodeId::of(name)).unwrap().tenure = Some(Tenure(1));
+        }
+        map
+    }
+
+    fn runs_after(map: &mut Map, ready: &str) -> bool {
+        RestartReport::new(map, Ready(NodeId::of(ready))).apply(map);
+        map.restart.is_running()
+    }
+
+    #[test]
+    fn it_ends_when_a_majority_and_all_nodes_in_service_are_ready() {
+        assert!(runs_after(&mut first_map(&["a"]), "a"));
+        let map = &mut first_map(&["a", "b"]);
+        assert_eq!(["a", "b"].map(|it| runs_after(map, it)), [true, false]);
+        let map = &mut first_map(&NAMES);
+        assert_eq!(NAMES.map(|it| runs_after(map, it)), [true, true, false]);
+    }
+
+    #[test]
+    fn a_node_that_is_given_a_shard_must_answer_again() {
+        let map = &mut first_map(&["a", "b"]);
+        assert!(runs_after(map, "a"));
+        map.version = MapVersion::at(LogIndex(9));
+        (map.shards[0].owner, map.shards[0].epoch) = (NodeId::of("a"), Epoch::at(LogIndex(9)));
+        assert_eq!(["b", "a"].map(|it| runs_after(map, it)), [true, false]);
+    }
+
+    #[test]
+    fn a_report_from_before_an_outage_does_not_end_its_restart() {
+        let map = &mut first_map(&NAMES);
+        let reports = [Outage, Outage, Timeout].map(|it| RestartReport::new(map, it));
+        reports.into_iter().for_each(|it| it.apply(map));
+        assert_eq!(map.restart, Restart::begin(1));
+    }
+}
