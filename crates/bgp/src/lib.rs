@@ -23,7 +23,7 @@ pub use attributes::{
     Segment, SegmentKind, is_of_a_route, is_removable,
 };
 pub use dialect::{Dialect, MAX_EXTENDED_MESSAGE, MAX_MESSAGE};
-pub use family::{ByFamily, Families, Family};
+pub use family::{ByFamily, Families, Family, Membership};
 pub use message::{Decoder, HEADER_LEN, KEEPALIVE, Message, may_hold_update, message_len};
 pub use nlri::{
     BadKey, Format, Ipv4, Ipv4Prefix, Ipv6, Ipv6Prefix, Key, MOST_LABELS, Nlri, Opaque, OpaqueKey,

@@ -55,6 +55,7 @@ pub(crate) fn config(file: &File, text: &str, age: Age, most_bytes: usize) -> Ch
         .unwrap_or(DEFAULT_CERTIFICATES);
     let peers = peers(&file.peer, &groups, &router)?;
     Ok(Config {
+        reflects_memberships: (groups.values()).any(|it| it.rt_constrain.sends_memberships),
         steering: steering(file, &router)?,
         nodes: nodes(file, &router)?,
         locations: location::locations(&file.igp, &groups, age)?,
@@ -476,6 +477,7 @@ fn group(
         local_role: written.local_role.as_deref().copied(),
         accept_flowspec: (written.accept_flowspec).unwrap_or(written.role != Role::Ebgp),
         require_role: written.require_role.as_deref() == Some(&true),
+        rt_constrain: crate::RtConstrain::of(written, families)?,
         add_path: location::add_path(&written.add_path, families)?,
         location: match &written.location {
             Some(name) => resolve("igp.location", name, locations)?,

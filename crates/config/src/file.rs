@@ -289,7 +289,7 @@ pub(crate) struct Group {
     pub(crate) next_hop: Option<NextHop>,
     /// A peer that sends more prefixes than this loses its session. Default: 8,000,000.
     pub(crate) max_prefixes: Option<At<u32>>,
-    /// The same for single families, by their names, as in `{ evpn = 50_000 }`.
+    /// The same for single families, by their names, as in `{ evpn = 50_000 }`. Default: 50,000 for "rt-constrain".
     #[serde(default)]
     #[schemars(with = "BTreeMap<String, u32>")]
     pub(crate) max_prefixes_in: BTreeMap<Family, At<u32>>,
@@ -335,6 +335,8 @@ pub(crate) struct Group {
     pub(crate) require_role: Option<At<bool>>,
     #[serde(default)]
     pub(crate) add_path: AddPath,
+    #[serde(default)]
+    pub(crate) rt_constrain: crate::rt_constrain::Written,
     /// The entry of `igp.location` whose best paths its peers are sent. Default: those by `igp` itself.
     #[serde(alias = "place")]
     pub(crate) location: Option<At<String>>,

@@ -43,7 +43,10 @@ pub(crate) fn max_prefixes_in(
         require(families.contains(family), limit, &problem, remedy)?;
         Ok((family, **limit))
     };
-    group.max_prefixes_in.iter().map(check).collect()
+    let unlisted = Some(bgp::Family::RtConstrain)
+        .filter(|it| families.contains(*it) && !group.max_prefixes_in.contains_key(it));
+    let usual = unlisted.map(|it| Ok((it, crate::rt_constrain::DEFAULT_MEMBERSHIPS)));
+    (group.max_prefixes_in.iter().map(check).chain(usual)).collect()
 }
 
 pub(crate) fn warn_at_prefixes(group: &file::Group) -> Checked<u32> {

@@ -169,6 +169,8 @@ pub struct Group {
     pub require_role: bool,
     /// Whether several paths to a prefix may cross its sessions.
     pub add_path: AddPath,
+    /// What holds for those of its peers that have the family `rt-constrain`.
+    pub rt_constrain: crate::RtConstrain,
     /// The location whose best paths its peers are sent.
     pub location: LocationId,
 }

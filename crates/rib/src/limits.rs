@@ -21,6 +21,8 @@ pub(crate) const SPARE_KEYS: usize = sized(256, 8);
 pub(crate) const PAGE_ROWS: usize = sized(4096, 16);
 /// Otherwise it is split once it has so many. Each half of a home needs its own UPDATEs.
 pub(crate) const HOME_ROWS: usize = sized(32_768, 32);
+/// A decision with so many route targets makes every filter look at its home.
+pub(crate) const INDEXED_TARGETS: usize = sized(64, 5);
 
 /// The most that the old values of slow peers may take before they are shed.
 pub const HISTORY_BYTES: usize = 96 << 20;

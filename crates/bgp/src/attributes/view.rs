@@ -71,8 +71,14 @@ impl<'a> AttrView<'a> {
 
     /// The route targets among its extended communities (RFC 4360 section 4, RFC 5668).
     pub fn route_targets(&self) -> impl Iterator<Item = u64> + use<'a> {
+        self.import_targets().filter(|it| it >> 56 <= 2)
+    }
+
+    /// Those, and its ES-Import targets (RFC 7432 section 7.6): all that a membership can ask for.
+    #[inline]
+    pub fn import_targets(&self) -> impl Iterator<Item = u64> + use<'a> {
         let (all, _) = self.value(code::EXTENDED_COMMUNITIES).as_chunks::<8>();
-        let targets = all.iter().filter(|it| matches!(it, [0..=2, 2, ..]));
+        let targets = all.iter().filter(|it| matches!(it, [0..=2 | 6, 2, ..]));
         targets.map(|&it| u64::from_be_bytes(it))
     }
 

@@ -8,6 +8,7 @@ mod evpn;
 mod flowspec;
 mod labelled;
 mod link_state;
+mod membership;
 mod mvpn;
 mod parts;
 mod spec;
@@ -19,8 +20,8 @@ use std::{fmt, net::IpAddr};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
-pub use self::by_family::ByFamily;
 pub(crate) use self::spec::{Codec, Field, Flaw, OwnAttribute, Spec};
+pub use self::{by_family::ByFamily, membership::Membership};
 
 macro_rules! families {
     ($($(#[$doc:meta])* $Family:ident = $spec:path,)*) => {
@@ -78,6 +79,8 @@ families! {
     Ipv6Mvpn = mvpn::IPV6,
     /// Virtual private LANs (RFC 4761).
     Vpls = vpls::VPLS,
+    /// Route target memberships (RFC 4684).
+    RtConstrain = membership::RT_CONSTRAIN,
 }
 
 /// Evaluates an expression in which the given type name stands for the [`Format`](crate::Format)
@@ -122,6 +125,16 @@ impl Family {
     /// Whether its routes are rules that filter traffic.
     pub fn is_flowspec(self) -> bool {
         matches!(self.spec().safi, 133 | 134)
+    }
+
+    /// Whether a peer with RT-constrain is sent only the routes whose targets it has asked for: those of any kind of VPN.
+    #[inline]
+    pub fn is_constrained(self) -> bool {
+        use Family::*;
+        matches!(
+            self,
+            Vpnv4 | Vpnv6 | Evpn | Vpnv4Flowspec | Vpnv6Flowspec | Ipv4Mvpn | Ipv6Mvpn | Vpls
+        )
     }
 
     /// The family that has this name in the configuration.

@@ -142,6 +142,12 @@ fn samples() -> Vec<(Family, String, &'static str, &'static [u32])> {
         (Vpls, format!("0011 {RD} 0005 0001 0008 029ce1"), "vpls:rd=65000:1,edge=5,offset=1", &[10_702]),
         (Vpls, format!("0015 {RD} 0006 0001 0002 029ce1 01000200"), "vpls:rd=65000:1,edge=6,offset=1", &[10_702]),
         (Vpls, format!("000c {RD} c0000201"), "vpls:rd=65000:1,pe=192.0.2.1", &[]),
+        (RtConstrain, "60 0000fde8 0002fde8 00000001".into(), "rt-constrain:as=65000,target=rt:65000:1", &[]),
+        (RtConstrain, "60 00000001 0102c000 02010007".into(), "rt-constrain:as=1,target=rt:192.0.2.1:7", &[]),
+        (RtConstrain, "60 0000fde8 06020200 5e005301".into(), "rt-constrain:as=65000,target=0x060202005e005301", &[]),
+        (RtConstrain, "41 0000fde8 0002fde8 80".into(), "rt-constrain:as=65000,target=rt:65000:2147483648/65", &[]),
+        (RtConstrain, "20 0000fde8".into(), "rt-constrain:as=65000,target=0x0000000000000000/32", &[]),
+        (RtConstrain, "00".into(), "rt-constrain:default", &[]),
     ]
 }
 
@@ -259,6 +265,12 @@ fn a_flawed_route_costs_only_itself() {
         (Ipv4Mvpn, typed(9, RD), unknown),
         (Ipv4Mvpn, typed(1, RD), dropped),
         (Vpls, format!("0008 {RD}"), dropped),
+        (RtConstrain, "10 0000".into(), dropped),
+        (
+            RtConstrain,
+            "61 0000fde8 0002fde8 00000001 00".into(),
+            dropped,
+        ),
     ] {
         let (_, good, text, _) = samples().into_iter().find(|it| it.0 == family).unwrap();
         let heard = said(&reach(family, &format!("{nlri} {good} {nlri}"))).unwrap();
@@ -287,7 +299,8 @@ fn a_flawed_route_costs_only_itself() {
 
 #[test]
 fn a_route_that_overruns_its_attribute_resets_the_session() {
-    for (family, nlri, text, _) in samples() {
+    // The default target has only its length.
+    for (family, nlri, text, _) in samples().into_iter().filter(|it| it.1 != "00") {
         let cut = &nlri[..nlri.len() - 2];
         assert_eq!(said(&reach(family, cut)).err(), Some((3, 9)), "{text}");
     }

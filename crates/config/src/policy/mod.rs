@@ -208,7 +208,8 @@ impl Policy {
         terms(false).map(added).sum::<usize>() + terms(true).map(added).max().unwrap_or(0)
     }
 
-    pub(crate) fn always(verdict: Verdict) -> Policy {
+    /// The policy that gives every route this verdict.
+    pub fn always(verdict: Verdict) -> Policy {
         Policy::new(Vec::new(), verdict)
     }
 

@@ -5,12 +5,19 @@ use ids::LogIndex;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::holds::{Holds, Owed, RulesId, TableHolds, View};
+use super::{
+    filters::{FilterId, Filters},
+    holds::{Holds, Owed, RulesId, TableHolds, View},
+};
 use crate::{Position, Span};
 
 /// The difference between two [`Holds`]. For a peer that keeps up it is a dozen bytes a family.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Delta(SmallVec<[TableDelta; 2]>);
+pub struct Delta {
+    tables: SmallVec<[TableDelta; 2]>,
+    /// As [`Filters::toggled`] gives them, if they have changed.
+    filters: Option<Box<Filters>>,
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct TableDelta {
@@ -29,14 +36,14 @@ struct Range {
     /// None is the end of the table.
     end: Option<Position>,
     index: LogIndex,
-    /// With whether it is stale. None keeps those that `start` has.
-    rules: Option<(RulesId, bool)>,
+    /// With whether it is stale, and its filter. None keeps those that `start` has.
+    rules: Option<(RulesId, bool, FilterId)>,
 }
 
 impl Delta {
     /// Whether it changes nothing.
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.tables.is_empty() && self.filters.is_none()
     }
 }
 
@@ -50,12 +57,19 @@ impl Holds {
                 Some(old) => (old != new).then(|| new.since(old)),
                 None => Some(new.since(&TableHolds::new(new.family))),
             });
-        Delta(changed.collect())
+        Delta {
+            tables: changed.collect(),
+            filters: (self.filters != old.filters)
+                .then(|| self.filters().toggled(old.filters()).into()),
+        }
     }
 
     /// Follows a delta that was taken from this.
     pub fn apply(&mut self, delta: &Delta) {
-        for table in &delta.0 {
+        if let Some(filters) = &delta.filters {
+            self.filters = Some(filters.toggled(self.filters()).into());
+        }
+        for table in &delta.tables {
             self.of_mut(table.family).apply(table);
         }
     }
@@ -65,13 +79,13 @@ impl TableHolds {
     fn since(&self, old: &TableHolds) -> TableDelta {
         let changed = self.ranges.within(Span::ALL).filter_map(|(span, view)| {
             let was = old.ranges.at(span.start);
-            let rules = (view.rules, view.is_stale);
+            let rules = (view.rules, view.is_stale, view.filter);
             let differs = old.ranges.within(span).any(|(_, was)| was != view);
             differs.then(|| Range {
                 start: span.start,
                 end: (span.end != Span::ALL.end).then_some(span.end),
                 index: view.index,
-                rules: (rules != (was.rules, was.is_stale)).then_some(rules),
+                rules: (rules != (was.rules, was.is_stale, was.filter)).then_some(rules),
             })
         });
         TableDelta {
@@ -87,11 +101,13 @@ impl TableHolds {
     fn apply(&mut self, delta: &TableDelta) {
         for range in &delta.ranges {
             let was = self.ranges.at(range.start);
-            let (rules, is_stale) = range.rules.unwrap_or((was.rules, was.is_stale));
+            let (rules, is_stale, filter) =
+                range.rules.unwrap_or((was.rules, was.is_stale, was.filter));
             let view = View {
                 index: range.index,
                 rules,
                 is_stale,
+                filter,
             };
             let span = Span::new(range.start, range.end.unwrap_or(Span::ALL.end));
             self.ranges.set(span, view);

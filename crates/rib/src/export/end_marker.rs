@@ -40,8 +40,10 @@ impl Pull<'_> {
 
     pub(super) fn awaited(&mut self, lane: &Lane<'_>) -> Awaited {
         let ranges = &lane.holds.ranges;
-        let is_unsent = |view: View| view != lane.now && (view.is_empty() || view.is_stale);
-        if ranges.views().any(is_unsent) {
+        let is_unsent = |view: View| {
+            view != lane.now && (view.is_empty() || view.is_stale || view.filter != lane.now.filter)
+        };
+        if ranges.views().any(is_unsent) || lane.filters.delay_end_of_rib(lane.holds.family) {
             return Awaited::Round;
         }
         let others = ranges
@@ -77,6 +79,9 @@ impl Pull<'_> {
 
     pub(super) fn send_marker_if_due(&mut self, lane: &mut Lane<'_>) {
         if lane.holds.owed != Owed::Nothing && matches!(self.awaited(lane), Awaited::Nothing) {
+            if let Some(update) = lane.rules.group.default_target() {
+                self.send_message(update);
+            }
             match std::mem::replace(&mut lane.holds.owed, Owed::Nothing) {
                 Owed::EndOfRib => self.send_message(end_of_rib(lane.holds.family)),
                 _ => self.send_refresh(RefreshKind::End, &lane.rules.group),

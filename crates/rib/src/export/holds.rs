@@ -4,11 +4,14 @@
 //! [`View`]. The table can say what any route was at an index that some range names, so the ranges
 //! stand for the peer's whole Adj-RIB-Out. A peer that keeps up has one range in each family.
 
+use std::sync::Arc;
+
 use bgp::Family;
 use ids::LogIndex;
 use serde::{Deserialize, Serialize};
 use smallvec::{SmallVec, smallvec};
 
+use super::filters::{FilterId, Filters};
 use super::source;
 use crate::{LocRib, Pin, PolicyVersion, Position, Span};
 
@@ -29,6 +32,7 @@ pub(super) struct View {
     pub(super) rules: RulesId,
     /// A refresh has begun since, so all of it is to be sent again.
     pub(super) is_stale: bool,
+    pub(super) filter: FilterId,
 }
 
 impl View {
@@ -176,6 +180,8 @@ impl TableHolds {
 pub struct Holds {
     /// In order of family.
     pub(super) tables: SmallVec<[TableHolds; 2]>,
+    /// None unless the session has RT-constrain.
+    pub(super) filters: Option<Arc<Filters>>,
 }
 
 impl Holds {
@@ -232,7 +238,7 @@ impl Holds {
         self.views().all(View::is_empty)
     }
 
-    fn views(&self) -> impl Iterator<Item = View> {
+    pub(super) fn views(&self) -> impl Iterator<Item = View> {
         self.tables.iter().flat_map(|it| it.ranges.views())
     }
 

@@ -16,7 +16,7 @@ use super::chunk::{Chunk, ChunkMeter, Slice};
 
 /// A slice keeps its whole chunk alive, here and on the standbys. A peer that takes less than this
 /// fraction of a parcel gets a copy, so that what it pins is bounded by what it has to be sent.
-const MOST_PINNED_PER_BYTE: usize = 4;
+pub(super) const MOST_PINNED_PER_BYTE: usize = 4;
 
 /// No route is in two of its parts.
 #[derive(Clone)]
@@ -85,7 +85,12 @@ impl Parcel {
 impl Part {
     /// Calls `take` with each stretch of the announcements, or the withdrawals, that is for `peer`.
     #[inline]
-    fn for_each_range(&self, peer: IpAddr, withdraws: bool, mut take: impl FnMut(Range<u32>)) {
+    pub(super) fn for_each_range(
+        &self,
+        peer: IpAddr,
+        withdraws: bool,
+        mut take: impl FnMut(Range<u32>),
+    ) {
         let mut take = |range: Range<u32>| {
             if !range.is_empty() {
                 take(range);
@@ -112,7 +117,7 @@ impl Part {
         take(usual);
     }
 
-    fn bytes(&self) -> usize {
+    pub(super) fn bytes(&self) -> usize {
         self.chunk.bytes().len() + size_of_val(&*self.exceptions) + 2 * size_of::<Self>()
     }
 }

@@ -14,23 +14,24 @@ use ids::LogIndex;
 use smallvec::{SmallVec, smallvec};
 
 use super::{
-    Limits, Pace, Recipient,
-    cache::{Made, Name, Verdict},
+    Limits, Pace, Recipient, by_target,
+    cache::{Made, Name, Takers, Verdict},
     chunk::Slice,
     end_marker::Awaited,
+    filters::{Filtering, Filters},
     holds::{Owed, Ranges, TableHolds, View},
-    parcel::Parcel,
     rules::{ExportRules, Rules},
-    source::{Scope, Source},
+    source::{Extent, Scope, Source},
     steps::{Step, Steps, Work},
     update_group::UpdateGroup,
 };
-use crate::{Position, Span, limits::CHUNK_BYTES};
+use crate::{Position, Span, TargetFilter, limits::CHUNK_BYTES};
 
 /// One family of the session.
 pub(super) struct Lane<'a> {
     pub(super) source: &'a dyn Source,
     pub(super) rules: &'a Rules,
+    pub(super) filters: &'a Filters,
     pub(super) holds: &'a mut TableHolds,
     pub(super) now: View,
 }
@@ -43,6 +44,9 @@ pub(super) struct Past {
     pub(super) scope: Scope,
     /// Only a few changes lie between it and the present.
     is_near: bool,
+    /// That of its view, or zero if its filter passes nothing.
+    index: LogIndex,
+    filtering: Option<Filtering>,
 }
 
 /// The views of a lane that are still to be dealt with, the oldest last, and how far that one has been.
@@ -238,19 +242,18 @@ impl Pull<'_> {
         within: Span,
         work: Work,
     ) -> Option<Position> {
-        let (source, from) = (lane.source, past.view.index);
+        let (source, from) = (lane.source, past.index);
         let mut spans =
             SmallVec::<[Span; 2]>::from_iter(lane.holds.ranges.having(past.view, within));
         let Some(all) = hull(&spans) else {
             return Some(within.end);
         };
-        let (mut end, changed) = match past.is_near {
-            true => (all.end, source.changed()),
-            false => {
-                let extent = source.extent(all, from, past.scope, self.limits.step_changes);
-                (extent.end, extent.changed)
-            }
-        };
+        let Extent {
+            mut end,
+            changed,
+            lacks_targets,
+        } = self.extent(source, past, all);
+        let mut takers = past.takers(!lacks_targets);
         let is_paced = past.is_near && !self.pace.may_begin && lane.holds.ranges.len() == 1;
         // Finding a cut may use the budget up, and is in vain if the page changes before its first part is sent.
         let may_encode = !is_paced && self.steps.may_spend(work);
@@ -260,25 +263,36 @@ impl Pull<'_> {
             if let Some(last) = spans.last_mut() {
                 last.end = last.end.min(end);
             }
-            if past.scope == Scope::Changed && changed <= from {
+            if (past.scope == Scope::Changed || lacks_targets) && changed <= from
+                || lacks_targets && from == LogIndex(0)
+            {
                 break;
             }
-            let step = lane.step(past, past.scope, &spans, changed);
+            let step = lane.step(past, (past.scope, takers), &spans, changed);
             let mut verdict = self.steps.cached(&step);
             // A refresh is of the table after its request.
             if verdict.is_none()
                 && lane.holds.owed != Owed::EndOfRefresh
-                && let Some((span, index)) = self.follow(&step, first)
+                && let Some((span, index)) = self.follow(&step, first, past.view.index)
             {
                 (spans, end, to.index) = (smallvec![span], span.end, index);
                 break;
+            }
+            if verdict.is_none()
+                && may_encode
+                && takers == Takers::Filtered
+                && !self.steps.is_in_demand(&step)
+            {
+                takers = past.takers(false);
+                continue;
             }
             verdict = verdict.or_else(|| may_encode.then(|| self.steps.encode(&step, work))?);
             self.tally.is_cut_short |= verdict.is_none() && !is_paced;
             match verdict? {
                 Verdict::Cut(at) => end = at,
                 Verdict::Wait(_) => return Some(if end < all.end { end } else { within.end }),
-                Verdict::Send(parcel) => break self.send(&parcel),
+                encoded if self.send(&encoded, step.filtering) => break,
+                _ => takers = past.takers(false),
             }
         }
         (spans.into_iter()).for_each(|span| lane.holds.ranges.set(span, to));
@@ -288,18 +302,37 @@ impl Pull<'_> {
         Some(if end < all.end { end } else { within.end })
     }
 
+    fn extent(&self, source: &dyn Source, past: &Past, all: Span) -> Extent {
+        let (from, most) = (past.index, self.limits.step_changes);
+        let sought = past.filtering.as_ref().map(|it| &it.touched);
+        let lacks_targets = sought.is_some_and(TargetFilter::is_nothing);
+        match sought {
+            _ if past.is_near || lacks_targets => Extent {
+                end: all.end,
+                changed: source.changed(),
+                lacks_targets,
+            },
+            Some(sought) if past.scope == Scope::Whole => {
+                source.extent_for(all, from, sought, most)
+            }
+            _ => source.extent(all, from, past.scope, most),
+        }
+    }
+
     /// Sends what another peer was lately sent from where a step begins, if that lies inside `range`.
     /// Returns its positions, and the index that it brings them to.
-    fn follow(&mut self, step: &Step<'_>, range: Span) -> Option<(Span, LogIndex)> {
-        let (parcel, made, end) = self.steps.cache.last_from(&step.name)?;
+    fn follow(&mut self, step: &Step<'_>, range: Span, held: LogIndex) -> Option<(Span, LogIndex)> {
+        let (verdict, made, end) = self.steps.cache.last_from(&step.name)?;
         let span = Span::new(range.start, end);
         // Nothing is sent under a configuration that has ended.
         let is_allowed = end <= range.end
-            && made.index >= self.pace.oldest.max(step.source.whole_from())
+            && made.index >= self.pace.oldest.max(step.source.whole_from()).max(held)
             && made.versions == step.now.versions
             && !step.source.has_moves(span, made.index);
-        let parcel = is_allowed.then(|| parcel.clone())?;
-        self.send(&parcel);
+        // A filter passes over most pages, which get the present view. Each page between them would be a range.
+        let is_scattered = step.filtering.is_some() && step.name.scope == Scope::Whole;
+        let verdict = (is_allowed && !is_scattered).then(|| verdict.clone())?;
+        self.send(&verdict, step.filtering).then_some(())?;
         let oldest = self.tally.oldest_followed.get_or_insert(made.index);
         *oldest = made.index.min(*oldest);
         Some((span, made.index))
@@ -330,7 +363,9 @@ impl Pull<'_> {
                 self.tally.is_cut_short = true;
                 return false;
             };
-            parcels.iter().for_each(|parcel| self.send(parcel));
+            parcels
+                .iter()
+                .for_each(|parcel| _ = self.send(parcel, None));
             lane.holds.moved_up_to = until;
         }
     }
@@ -340,16 +375,21 @@ impl Pull<'_> {
         lane: &Lane<'_>,
         after: LogIndex,
         until: LogIndex,
-    ) -> Option<Vec<Parcel>> {
+    ) -> Option<Vec<Verdict>> {
         let mut parcels = Vec::new();
         for (span, view) in lane.holds.ranges.within(Span::ALL) {
             if view.is_empty() || !lane.source.has_moves(span, after) {
                 continue;
             }
             let (past, spans) = (self.past(lane, view), [span]);
-            let step = lane.step(&past, Scope::Moved(after, until), &spans, until);
+            let step = lane.step(
+                &past,
+                (Scope::Moved(after, until), past.takers(false)),
+                &spans,
+                until,
+            );
             let cached = self.steps.cached(&step);
-            let Verdict::Send(parcel) =
+            let parcel @ Verdict::Send(_) =
                 cached.or_else(|| self.steps.encode(&step, Work::Urgent))?
             else {
                 unreachable!("withdrawals are neither cut nor kept waiting");
@@ -359,16 +399,34 @@ impl Pull<'_> {
         Some(parcels)
     }
 
+    /// Returns false if the verdict has no bytes for this peer's filter.
     #[inline]
-    fn send(&mut self, parcel: &Parcel) {
-        self.tally.sent_bytes += parcel.cut_for(self.peer.address, &self.steps.meter, self.out);
-        self.tally.needless_routes += parcel.needless();
+    fn send(&mut self, verdict: &Verdict, filtering: Option<&Filtering>) -> bool {
+        let (peer, meter) = (self.peer.address, &self.steps.meter);
+        let (bytes, needless) = match (verdict, filtering) {
+            (Verdict::Send(parcel), _) => {
+                (parcel.cut_for(peer, meter, self.out), parcel.needless())
+            }
+            (Verdict::Choose(all), Some(filtering)) => {
+                let Some(parts) = all.parts_for(&filtering.after) else {
+                    return false;
+                };
+                let needless = parts.iter().map(|it| it.needless).sum();
+                (by_target::cut_for(&parts, peer, meter, self.out), needless)
+            }
+            _ => return false,
+        };
+        self.tally.sent_bytes += bytes;
+        self.tally.needless_routes += needless;
         self.tally.has_stepped = true;
+        true
     }
 
     pub(super) fn past(&mut self, lane: &Lane<'_>, view: View) -> Past {
         let (present, fingerprint) = (lane.rules, view.rules.fingerprint);
-        let group = if view.is_empty() {
+        let [before, after] = [view, lane.now].map(|it| lane.filters.get(it.filter));
+        let is_first = view.is_empty() || before.is_some_and(TargetFilter::is_nothing);
+        let group = if is_first {
             None
         } else if fingerprint == present.id.fingerprint {
             Some(Arc::clone(&present.group))
@@ -382,7 +440,16 @@ impl Pull<'_> {
         };
         let is_kept =
             (group.as_ref()).is_some_and(|former| present.continue_from(view.rules, former));
-        let scope = match is_kept && !view.is_stale {
+        let (is_kept, keeps_filter) = (is_kept && !view.is_stale, view.filter == lane.now.filter);
+        let filtering = match is_first || keeps_filter {
+            true => after.map(|it| Filtering::steady(it, is_first)),
+            false => {
+                let filtering = Filtering::between([before, after], is_kept);
+                self.steps.spent_bytes[Work::Urgent as usize] += filtering.bytes() / 8;
+                Some(filtering)
+            }
+        };
+        let scope = match is_kept && keeps_filter {
             true => Scope::Changed,
             false => Scope::Whole,
         };
@@ -396,6 +463,20 @@ impl Pull<'_> {
             group,
             scope,
             is_near,
+            index: if is_first { LogIndex(0) } else { view.index },
+            filtering,
+        }
+    }
+}
+
+impl Past {
+    /// Whom a step from here is encoded for, if it `may_share` with other filters or not.
+    #[inline]
+    fn takers(&self, may_share: bool) -> Takers {
+        match &self.filtering {
+            None => Takers::Unfiltered,
+            Some(Filtering { before: None, .. }) if may_share => Takers::Filtered,
+            Some(filtering) => Takers::Own(filtering.fingerprint()),
         }
     }
 }
@@ -412,7 +493,7 @@ impl Lane<'_> {
     fn step<'a>(
         &'a self,
         past: &'a Past,
-        scope: Scope,
+        (scope, takers): (Scope, Takers),
         spans: &'a [Span],
         changed: LogIndex,
     ) -> Step<'a> {
@@ -425,11 +506,12 @@ impl Lane<'_> {
                 [_] => 0,
                 _ => FixedState::default().hash_one(spans),
             },
-            from: past.view.index,
+            from: past.index,
             scope,
             is_stale: past.view.is_stale,
             before: past.group.as_ref().map(|it| it.fingerprint()),
             after: self.rules.id.fingerprint,
+            takers,
         };
         Step {
             source: self.source,
@@ -437,6 +519,7 @@ impl Lane<'_> {
             spans,
             before: past.group.as_deref(),
             after: &self.rules.group,
+            filtering: past.filtering.as_ref(),
             is_near: past.is_near,
             now: Made {
                 index: self.now.index,

@@ -92,11 +92,13 @@ impl Comparison {
                     ..Terms::of_first_table(&self.present)
                 },
                 groups: slice::from_ref(&self.present),
+                filtering: None,
+                is_by_target: false,
             };
             match table.encode(&job, suspects).1 {
                 Encoded::Cut(at) => span.end = at,
                 Encoded::Parts(parts) => break !parts[0].1.chunk.bytes().is_empty(),
-                Encoded::Waits | Encoded::NotTogether => break true,
+                Encoded::Waits | Encoded::NotTogether | Encoded::ByTarget(_) => break true,
                 // Each page could meet that bug again, so the marker waits for all that is left.
                 Encoded::Failed(_) => {
                     span = rest;

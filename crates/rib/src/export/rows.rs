@@ -84,6 +84,14 @@ impl Cost {
         self.written > most.written || self.read > most.read
     }
 
+    /// What is left of it after `spent`.
+    pub(super) fn less(self, spent: Cost) -> Cost {
+        Cost {
+            written: self.written.saturating_sub(spent.written),
+            read: self.read.saturating_sub(spent.read),
+        }
+    }
+
     /// The time that it takes, as so many bytes written.
     pub(super) fn bytes(self) -> usize {
         self.written.max(self.read / 4)

@@ -7,14 +7,17 @@ use guard::Suspects;
 use ids::LogIndex;
 
 use super::{
+    by_target::ByTarget,
     encoder::{Encoder, Stop, Terms},
+    filters::Filtering,
     isolate::{self, Failure},
+    retarget,
     rows::{Cost, Level, ROW_BYTES, Row, Rows},
     shared_encoder::{self, Parts},
     update_group::UpdateGroup,
 };
 use crate::{
-    LocRib, Position, Span,
+    LocRib, Position, Span, TargetFilter,
     decision::Choice,
     depths::Depths,
     family::TableFormat,
@@ -47,14 +50,24 @@ pub(super) struct Job<'a> {
     pub(super) terms: Terms<'a>,
     /// The group of the terms, or several of one sharing class in their order.
     pub(super) groups: &'a [Arc<UpdateGroup>],
+    pub(super) filtering: Option<&'a Filtering>,
+    /// It is for all filters, and not only for that one.
+    pub(super) is_by_target: bool,
+}
+
+impl Job<'_> {
+    fn own_filtering(&self) -> Option<&Filtering> {
+        self.filtering.filter(|_| !self.is_by_target)
+    }
 }
 
 /// What came of a job.
 pub(super) enum Encoded {
     Parts(Parts),
+    ByTarget(ByTarget),
     /// It must be taken in two, and the first ends here.
     Cut(Position),
-    /// It lies in one page, which has a quarantined path.
+    /// It lies in one page, which has a quarantined path. Or its routes cannot take a new filter yet.
     Waits,
     /// The groups cannot share it.
     NotTogether,
@@ -66,6 +79,8 @@ pub(super) struct Extent {
     pub(super) end: Position,
     /// None of its routes has changed after this index.
     pub(super) changed: LogIndex,
+    /// None of its routes now has a target that is sought.
+    pub(super) lacks_targets: bool,
 }
 
 pub(super) trait Source {
@@ -97,6 +112,9 @@ pub(super) trait Source {
 
     /// One page, or several that have no more than so many changes together.
     fn extent(&self, span: Span, from: LogIndex, scope: Scope, most: usize) -> Extent;
+
+    /// The same for a whole walk that seeks some targets. In the pages that have none, only changes count.
+    fn extent_for(&self, span: Span, from: LogIndex, sought: &TargetFilter, most: usize) -> Extent;
 
     fn encode(&self, job: &Job<'_>, suspects: &mut Suspects) -> (Cost, Encoded);
 }
@@ -178,7 +196,34 @@ impl<F: TableFormat> Source for Table<F> {
             (end, changed, rows) = (page.span().end, changed.max(page.changed()), rows + more);
         }
         let end = end.min(span.end);
-        Extent { end, changed }
+        Extent {
+            end,
+            changed,
+            lacks_targets: false,
+        }
+    }
+
+    fn extent_for(&self, span: Span, from: LogIndex, sought: &TargetFilter, most: usize) -> Extent {
+        // A peer that holds nothing has missed no change.
+        let from = if from == LogIndex(0) {
+            self.changed()
+        } else {
+            from
+        };
+        let mut changes = 0;
+        let passed = self.pages(span).take_while(|page| {
+            changes <= most && !page.may_have(sought) && {
+                changes += page.changes_since(from);
+                true
+            }
+        });
+        match passed.last().map(|page| page.span().end.min(span.end)) {
+            None => self.extent(span, from, Scope::Whole, most),
+            Some(end) => Extent {
+                lacks_targets: true,
+                ..self.extent(Span::new(span.start, end), from, Scope::Changed, most)
+            },
+        }
     }
 
     fn encode(&self, job: &Job<'_>, suspects: &mut Suspects) -> (Cost, Encoded) {
@@ -188,13 +233,33 @@ impl<F: TableFormat> Source for Table<F> {
             written: 0,
             read: scanned * ROW_BYTES / 8,
         };
+        let (before, after);
+        if let Some(filtering) = job.own_filtering() {
+            if let Some(span) = retarget::unproven(self, &rows, (terms.after, filtering)) {
+                cost.read += rows.rows.len() * ROW_BYTES;
+                return (
+                    cost,
+                    cut_out(job, span).map_or(Encoded::Waits, Encoded::Cut),
+                );
+            }
+            before = terms.before.map(|it| it.filtered(filtering.before()));
+            after = terms.after.filtered(&filtering.after);
+            (terms.before, terms.after) = (before.as_ref(), &after);
+        }
         loop {
             let encoded = isolate::encode(job.groups, &mut rows, suspects, |held, rows, some| {
+                if job.is_by_target {
+                    let is_first = job.from == LogIndex(0);
+                    let (cost, all) = ByTarget::encode((terms, is_first), held, rows, some);
+                    return (cost, all.map(Encoded::ByTarget));
+                }
                 if !is_alone {
-                    return shared_encoder::encode((terms, job.groups), held, rows, some);
+                    let (cost, parts) =
+                        shared_encoder::encode((terms, job.groups), held, rows, some);
+                    return (cost, parts.map(Encoded::Parts));
                 }
                 let (cost, part) = Encoder::encode(terms, held, rows, some);
-                (cost, part.map(|part| vec![(0..1, part)]))
+                (cost, part.map(|part| Encoded::Parts(vec![(0..1, part)])))
             });
             let (spent, parts) = match encoded {
                 Ok(encoded) => encoded,
@@ -202,7 +267,7 @@ impl<F: TableFormat> Source for Table<F> {
             };
             cost += spent;
             let stop = match parts {
-                Ok(parts) => return (cost, Encoded::Parts(parts)),
+                Ok(encoded) => return (cost, encoded),
                 Err(stop) => stop,
             };
             let cut = match (stop, is_alone) {
@@ -236,6 +301,14 @@ fn gather<'t, F: TableFormat>(table: &'t Table<F>, job: &Job<'_>) -> (Rows<'t, F
         for page in table.pages(span) {
             let mut add = |key: &F::Key, old: &_, new: &_| found.push((key.clone(), [*old, *new]));
             match job.scope {
+                Scope::Whole if job.own_filtering().is_some() => {
+                    let sought = &job.filtering.expect("it has one").touched;
+                    scanned += match page.may_have(sought) {
+                        true => page.len(),
+                        false => page.changes_since(job.from),
+                    };
+                    page.diff_for(span, job.from, sought, &mut seen, add);
+                }
                 Scope::Whole => {
                     scanned += page.len();
                     page.diff(span, job.from, true, &mut seen, add);
@@ -251,6 +324,20 @@ fn gather<'t, F: TableFormat>(table: &'t Table<F>, job: &Job<'_>) -> (Rows<'t, F
                 }
             }
         }
+    }
+    if let Some(filtering) = job.own_filtering() {
+        let may_pass = |value, filter: &TargetFilter| {
+            let mut paths = table
+                .levels(value)
+                .flat_map(|it| table.decision(it.0).paths());
+            paths.any(|path| filter.passes(path.attrs))
+        };
+        let wanted = found.iter().filter(|(_, [old, new])| {
+            old.is_shed() || may_pass(new, &filtering.after) || may_pass(old, filtering.before())
+        });
+        // Reading a route's targets costs about half of what encoding it does.
+        scanned += 4 * found.len();
+        found = wanted.cloned().collect();
     }
     found.sort_unstable_by(|a, b| a.0.cmp(&b.0));
     let values = found.iter().flat_map(|(_, values)| values);
@@ -317,8 +404,13 @@ fn cut_around<F: TableFormat>(table: &Table<F>, job: &Job<'_>, key: &F::Key) -> 
         .pages(Span::new(position, position + 1))
         .next()?
         .span();
+    cut_out(job, page)
+}
+
+/// Where to end a job so that a span is taken by itself. None if it is.
+fn cut_out(job: &Job<'_>, span: Span) -> Option<Position> {
     let (start, end) = (job.spans[0].start, job.spans[job.spans.len() - 1].end);
-    [page.start, page.end]
+    [span.start, span.end]
         .into_iter()
         .find(|&at| start < at && at < end)
 }

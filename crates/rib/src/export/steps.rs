@@ -2,13 +2,16 @@
 
 use std::sync::Arc;
 
+use foldhash::fast::FixedState;
 use guard::Suspects;
+use hashbrown::HashMap;
 use ids::LogIndex;
 
 use super::{
-    cache::{Cache, Made, Name, Verdict},
+    cache::{Cache, Made, Name, Takers, Verdict},
     chunk::ChunkMeter,
     encoder::{Sending, Terms},
+    filters::Filtering,
     groups::{Groups, Health},
     isolate::Failure,
     parcel::Parcel,
@@ -38,6 +41,7 @@ pub(super) struct Step<'a> {
     pub(super) spans: &'a [Span],
     pub(super) before: Option<&'a UpdateGroup>,
     pub(super) after: &'a Arc<UpdateGroup>,
+    pub(super) filtering: Option<&'a Filtering>,
     /// It is of a few changes.
     pub(super) is_near: bool,
     pub(super) now: Made,
@@ -50,6 +54,8 @@ pub(super) struct Steps {
     pub(super) cache: Cache,
     pub(super) groups: Groups,
     pub(super) comparisons: Comparisons,
+    /// The filter that last asked for a step from each beginning, and the last change of its routes then.
+    pub(super) askers: HashMap<Name, (u64, LogIndex), FixedState>,
     pub(super) suspects: Suspects,
     /// Counts all chunks, be they in the cache or kept by sessions.
     pub(super) meter: ChunkMeter,
@@ -66,6 +72,7 @@ impl Default for Steps {
             cache: Cache::default(),
             groups: Groups::default(),
             comparisons: Comparisons::default(),
+            askers: HashMap::default(),
             suspects: Suspects::default(),
             meter: ChunkMeter::default(),
             budget_bytes: EXPORT_BYTES,
@@ -83,6 +90,19 @@ impl Steps {
         let is_released =
             matches!(verdict, Verdict::Wait(then) if *then != self.suspects.releases());
         (!is_released).then(|| verdict.clone())
+    }
+
+    /// Whether a step is worth encoding for all filters, which may be far more than one peer takes: it is from the
+    /// second peer on. Nobody follows another through a whole table, so there the routes must be the same still.
+    pub(super) fn is_in_demand(&mut self, step: &Step<'_>) -> bool {
+        let asker = (
+            step.filtering.map_or(0, Filtering::fingerprint),
+            step.changed,
+        );
+        step.is_near
+            || (self.askers.insert(step.name.ending_at(0), asker)).is_some_and(|last| {
+                last.0 != asker.0 && (step.name.scope != Scope::Whole || last.1 == asker.1)
+            })
     }
 
     pub(super) fn may_spend(&self, work: Work) -> bool {
@@ -105,6 +125,11 @@ impl Steps {
             self.spent_bytes[work as usize] += cost.bytes();
             match encoded {
                 Encoded::Parts(parts) => break self.parcels(parts, groups.len()),
+                Encoded::ByTarget(mut all) => {
+                    self.unsendable_routes += all.meter(&self.meter) as u64;
+                    self.chunks_encoded += 1;
+                    break vec![Verdict::Choose(Arc::new(all))];
+                }
                 Encoded::Cut(at) => break vec![Verdict::Cut(at); groups.len()],
                 Encoded::Waits => break vec![Verdict::Wait(self.suspects.releases())],
                 Encoded::NotTogether => groups = vec![Arc::clone(step.after)],
@@ -115,7 +140,7 @@ impl Steps {
             }
         };
         for (group, verdict) in groups.iter().zip(&verdicts) {
-            if let Verdict::Send(_) = verdict {
+            if let (Verdict::Send(_), None) = (verdict, step.filtering) {
                 self.groups.meet(group).frontier = (step.name.from, step.name.span.end);
             }
             (self.cache).insert(
@@ -134,7 +159,7 @@ impl Steps {
         let Name { before, after, .. } = step.name;
         let keeps_rules = step.name.from == LogIndex(0) || before == Some(after);
         let is_plain = step.name.holes == 0 && !matches!(step.name.scope, Scope::Moved(..));
-        let mut groups = match keeps_rules && is_plain {
+        let mut groups = match keeps_rules && is_plain && step.filtering.is_none() {
             true => self.groups.companions(step.after, &step.name),
             false => Vec::new(),
         };
@@ -221,6 +246,8 @@ impl Step<'_> {
                 },
             },
             groups,
+            filtering: self.filtering,
+            is_by_target: self.name.takers == Takers::Filtered,
         }
     }
 

@@ -105,6 +105,10 @@ impl Importer {
             Refused::Policy(term) => {
                 return format!("refused on import by {}", group.import.describe_term(term));
             }
+            Refused::Membership => {
+                return "it counts for its peer's filter, and is passed on to no other peer"
+                    .to_owned();
+            }
             Refused::Unreadable => "its attributes cannot be read".to_owned(),
             Refused::OwnAs => format!("its AS path has our own AS {}", router.asn),
             Refused::OwnRouterId => "its ORIGINATOR_ID is our own router id".to_owned(),

@@ -13,6 +13,7 @@ use ids::LogIndex;
 
 use super::{
     position::{Home, Position, Span},
+    targets::Targets,
     values::Value,
 };
 use crate::{
@@ -103,6 +104,7 @@ pub(crate) struct Page<F: TableFormat> {
     /// With so many rows it tries to split.
     pub(super) most_rows: usize,
     pub(super) tidied: Tidied,
+    pub(super) targets: Targets,
 }
 
 /// Pages fill at one pace. They differ in this, so that they do not all split in one batch.
@@ -127,6 +129,7 @@ impl<F: TableFormat> Page<F> {
             last_move: LogIndex(0),
             most_rows: most_rows(span),
             tidied: Tidied::default(),
+            targets: Targets::default(),
         }
     }
 
@@ -220,16 +223,32 @@ impl<F: TableFormat> Page<F> {
         from: LogIndex,
         is_whole: bool,
         seen: &mut Seen,
+        each: impl FnMut(&'a F::Key, &Value<F::Payload>, &'a Value<F::Payload>),
+    ) {
+        self.diff_in(span, from, (is_whole, |_| true), seen, each);
+    }
+
+    /// The same, where it is whole only in some homes.
+    #[inline]
+    pub(super) fn diff_in<'a>(
+        &'a self,
+        span: Span,
+        from: LogIndex,
+        (is_whole, is_meant): (bool, impl Fn(Home) -> bool),
+        seen: &mut Seen,
         mut each: impl FnMut(&'a F::Key, &Value<F::Payload>, &'a Value<F::Payload>),
     ) {
         if from == LogIndex(0) {
             let (is_all, absent) = (span.within(self.span) == Some(self.span), Value::default());
-            let live = self.rows.iter().filter(|it| !it.value.is_absent());
+            let live = self
+                .rows
+                .iter()
+                .filter(|it| !it.value.is_absent() && is_meant(it.home));
             let inside = live.filter(|it| is_all || span.has::<F>(it.home, &it.key));
             return inside.for_each(|it| each(&it.key, &absent, &it.value));
         }
         self.rows_at(span, (from, is_whole), seen, |number, row, old| {
-            let is_wanted = *old != row.value || is_whole && !old.is_absent();
+            let is_wanted = *old != row.value || is_whole && !old.is_absent() && is_meant(row.home);
             if is_wanted && self.retired_at(number) == LogIndex(0) {
                 each(&row.key, old, &row.value);
             }
@@ -296,6 +315,7 @@ impl<F: TableFormat> Page<F> {
     pub(super) fn rows_bytes(&self) -> usize {
         size_of::<Self>()
             + self.rows.capacity() * size_of::<Row<F>>()
+            + self.targets.bytes()
             + self.vacant.capacity() * size_of::<u32>()
     }
 }

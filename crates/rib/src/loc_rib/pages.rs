@@ -278,6 +278,7 @@ impl<F: TableFormat> Pages<F> {
         });
         new.undo.sort_by_key(|it| it.index);
         new.changed = new.changed.max(old.changed);
+        new.take_targets(old);
         // Both are counted afresh in the next round of tidying.
         (old.tidied, new.tidied) = (Tidied::default(), Tidied::default());
     }

@@ -71,6 +71,8 @@ pub(crate) struct Clocks {
     pub(crate) send_hold: Option<(u64, Elapsed)>,
     /// Since the present second of the wait for stale routes began. The journal counts the whole ones.
     pub(crate) stale: Elapsed,
+    /// Since the connection was opened. It bounds the wait for the peer's memberships.
+    pub(crate) age: Duration,
     /// How much longer the peer may be backing off: as long again as we were deaf (RFC 6298).
     back_off: Duration,
 }
@@ -109,6 +111,7 @@ impl Clocks {
         };
         self.back_off = back_off;
         let passed = Elapsed { counted, total };
+        self.age += total;
         self.hold.add(passed);
         self.stale.add(passed);
         if let Some((_, stuck)) = &mut self.send_hold {

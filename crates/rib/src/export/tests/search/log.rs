@@ -57,6 +57,13 @@ pub(super) struct Log {
     variety: Range<u64>,
 }
 
+/// How many route targets there are.
+pub(super) const TARGETS: u32 = 8;
+
+pub(super) fn target(n: u32) -> u64 {
+    0x0002_fde8 << 32 | u64::from(n)
+}
+
 fn owner_of(shard: ShardId) -> usize {
     shard.index() % OWNERS
 }
@@ -135,6 +142,13 @@ impl Log {
         } else {
             ids[0]
         };
+        // Most routes keep one target. Some have others too, or none, or so many that the index gives up.
+        let targets = |rng: &mut StdRng| match (self.kind, rng.random_range(0..12)) {
+            (_, 0..7) => vec![target(home)],
+            (_, 7..10) => vec![target(home), target(rng.random_range(5..TARGETS))],
+            (Kind::Steady, _) | (_, 10) => Vec::from_iter((home..TARGETS).map(target)),
+            _ => Vec::new(),
+        };
         let path = |id| {
             let source = own.random_range(0..=PEERS);
             let community = *[0, 0, 0, 1, 2, 3].choose(own).unwrap();
@@ -147,6 +161,7 @@ impl Log {
                 } else {
                     1 << 16 | community
                 }],
+                extended_communities: targets(own),
                 ..Attributes::new([9; 4].into())
             };
             TestPath {

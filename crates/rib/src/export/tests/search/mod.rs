@@ -1,5 +1,5 @@
 //! A seeded search. Four nodes apply one log at their own pace, and serve six peers that read at theirs.
-//! Rules change, peers ask for refreshes, and nodes die and come back knowing nothing of the past.
+//! Rules and memberships change, peers ask for refreshes, and nodes die and come back knowing nothing of the past.
 //!
 //! `RUNS` sets the number of runs of each kind, and `SEED` the first.
 
@@ -23,13 +23,13 @@ use rand::{
 };
 
 use self::{
-    log::{Index, Log},
+    log::{Index, Log, TARGETS, target},
     nodes::{Floor, Node, Replica},
     oracle::{Client, Moment},
     policies::{PEERS, address},
 };
 use super::{bench::ONE_STEP, wire};
-use crate::{Holds, LogIndex, Pace, Pins, Pulled, Recipient, limits::FLOOR_LAG};
+use crate::{Holds, LogIndex, Pace, Pins, Pulled, Recipient, TargetFilter, limits::FLOOR_LAG};
 
 const NODES: usize = 4;
 const STEPS: usize = 500;
@@ -67,6 +67,7 @@ struct Session {
     speed: f64,
     /// Its owner has taken it over, and has not served it yet.
     is_taken_over: bool,
+    has_rt_constrain: bool,
 }
 
 impl Session {
@@ -91,6 +92,8 @@ struct World<'a> {
     quarantine: Arc<Quarantine>,
     /// One node has recalled a view that another may know by itself.
     has_two_pasts: bool,
+    /// How many of the sessions have RT-constrain.
+    constrained_share: f64,
     counts: &'a mut Counts,
 }
 
@@ -108,6 +111,7 @@ impl<'a> World<'a> {
             sessions: Vec::new(),
             quarantine: Arc::default(),
             has_two_pasts: false,
+            constrained_share: [0.0, 0.7, 1.0][seed as usize % 3],
             rng,
             counts,
         };
@@ -135,12 +139,6 @@ impl<'a> World<'a> {
             .map(|&it| floor_of(&self.nodes[it]))
             .max()
             .unwrap();
-        let replica = |node| Replica {
-            node,
-            holds: Holds::default(),
-            floor,
-            on_its_way: VecDeque::new(),
-        };
         let families = Families::from_iter(FAMILIES.into_iter().take(self.rng.random_range(1..6)));
         let drawn = Dialect {
             families,
@@ -155,10 +153,23 @@ impl<'a> World<'a> {
             .iter()
             .map(|it| (it, (floor.0.0, true)))
             .collect();
+        let (mut holds, has_rt_constrain) = (
+            Holds::default(),
+            self.rng.random_bool(self.constrained_share),
+        );
+        has_rt_constrain.then(|| holds.await_memberships(dialect.families));
+        (client.asked, client.owes_memberships) = (has_rt_constrain.then_some(0), has_rt_constrain);
+        let replica = |node| Replica {
+            node,
+            holds: holds.clone(),
+            floor,
+            on_its_way: VecDeque::new(),
+        };
         Session {
+            has_rt_constrain,
             dialect,
             replicas: nodes.into_iter().map(replica).collect(),
-            journalled: Holds::default(),
+            journalled: holds,
             oldest: None,
             client,
             speed: 1.0,
@@ -211,6 +222,7 @@ impl<'a> World<'a> {
                 log: &self.log,
                 kind: self.kind,
                 peer,
+                asked: session.client.asked,
                 has_ids: !session.dialect.add_path_out.is_empty(),
                 oldest: node.exporter.oldest_given().0,
                 index: node.index(),
@@ -405,6 +417,42 @@ impl<'a> World<'a> {
         session.journal(Floor::default());
     }
 
+    /// A peer mostly adds or drops one target. If it `is_complete`, it has sent End-of-RIB.
+    fn change_memberships(&mut self, peer: usize, is_complete: bool) {
+        let (session, rng) = (&mut self.sessions[peer], &mut self.rng);
+        let (holds, client) = (&mut session.replicas[0].holds, &mut session.client);
+        if !session.has_rt_constrain {
+            return;
+        }
+        if !holds.has_room_for_filter() {
+            return self.counts.add("filters that must wait");
+        }
+        let one = client.asked.unwrap_or(0) ^ 1 << rng.random_range(0..TARGETS);
+        let some = Some(rng.random());
+        client.asked = *[
+            Some(one),
+            Some(one),
+            Some(one),
+            some,
+            some,
+            some,
+            Some(0),
+            None,
+        ]
+        .choose(rng)
+        .unwrap();
+        client.owes_memberships &= !is_complete;
+        let filter = client.asked.map_or_else(TargetFilter::everything, |bits| {
+            let asked = (0..TARGETS).filter(|n| bits >> n & 1 == 1).map(target);
+            asked.map(|it| it..=it).collect()
+        });
+        if holds.has_first_table() && !holds.is_level() {
+            self.counts.add("new filters in mid-table");
+        }
+        holds.set_filter(filter, is_complete);
+        session.journal(Floor::default());
+    }
+
     fn toggle_quarantine(&mut self, peer: usize) {
         let quarantine = Arc::make_mut(&mut self.quarantine);
         let held = quarantine.cases().next().map(|it| it.first.peer);
@@ -431,7 +479,7 @@ impl<'a> World<'a> {
         };
         let readers =
             Vec::from_iter((0..PEERS).filter(|&it| rng.random_bool(self.sessions[it].speed)));
-        match rng.random_range(0..200) {
+        match rng.random_range(0..216) {
             0..30 => self.log.decide([1, 2, 6, 30][few as usize], rng),
             30..40 => self.log.prove(head.saturating_sub(few)),
             40..80 => self.apply(node, head.saturating_sub(few / 2)),
@@ -455,12 +503,19 @@ impl<'a> World<'a> {
             193..195 => self.ask_for_refresh(peer),
             195..199 => self.sessions[peer].speed = [0.0, 0.2, 1.0, 1.0][few as usize],
             199 => self.sessions[peer] = self.connect(peer),
+            200.. => self.change_memberships(peer, few > 0),
             _ => {}
         }
     }
 
     /// All routes change between any two steps of one peer's refresh. Its markers must come all the same.
     fn outrun(&mut self) {
+        // A route takes a new filter only at a proof, and those that follow never get one.
+        if self.sessions[0].has_rt_constrain {
+            self.log.prove(self.log.head());
+            self.apply(self.sessions[0].replicas[0].node, Index::MAX);
+            assert!((0..200).any(|_| self.serve_one(0, Pace::AT_ONCE) == Some(Pulled::UpToDate)));
+        }
         self.ask_for_refresh(0);
         for pulls in 0.. {
             let Session {
@@ -503,6 +558,7 @@ impl<'a> World<'a> {
                 log: &self.log,
                 kind: self.kind,
                 peer,
+                asked: client.asked,
                 has_ids: !dialect.add_path_out.is_empty(),
                 oldest: self.log.head(),
                 index: self.log.head(),
@@ -539,6 +595,14 @@ fn search(kind: Kind, reached: &[&str]) {
             if !world.quarantine.is_empty() {
                 world.toggle_quarantine(0);
             }
+            for peer in 0..PEERS {
+                while world.sessions[peer].client.owes_memberships {
+                    world.change_memberships(peer, true);
+                    if world.sessions[peer].client.owes_memberships {
+                        world.sessions[peer] = world.connect(peer);
+                    }
+                }
+            }
             if seed % 4 == 0 {
                 world.outrun();
             }
@@ -560,6 +624,7 @@ fn every_message_is_right_and_needed() {
             "takeovers in mid-table",
             "markers among changing rules",
             "pulls that follow another",
+            "new filters in mid-table",
         ],
     );
 }

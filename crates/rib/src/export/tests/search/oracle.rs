@@ -7,7 +7,7 @@ use bgp::{Family, NO_ADVERTISE, Nlri, Prefix};
 use super::{
     super::wire::{Event, Held},
     Counts, Kind,
-    log::{Chosen, Index, Log},
+    log::{Chosen, Index, Log, TARGETS, target},
     policies::address,
 };
 use crate::test_names as names;
@@ -15,12 +15,16 @@ use crate::test_names as names;
 /// By path id.
 pub(super) type Paths = BTreeMap<u32, Held>;
 
+/// A bit for each target that a peer asks for. None is the default target, or a peer without RT-constrain.
+pub(super) type Asked = Option<u8>;
+
 /// What the judge knows of one pull.
 pub(super) struct Moment<'a> {
     pub(super) log: &'a Log,
     pub(super) kind: Kind,
     pub(super) peer: usize,
     pub(super) has_ids: bool,
+    pub(super) asked: Asked,
     /// Its messages may be of any state from here to `index`.
     pub(super) oldest: Index,
     pub(super) index: Index,
@@ -37,7 +41,10 @@ impl Moment<'_> {
         let mut paths = Paths::new();
         for path in (0..chosen.paths.len().min(depth)).map(|n| &chosen.paths[order(n)]) {
             let community = path.attrs.communities[0];
+            let has = |n: &u32| path.attrs.extended_communities.contains(&target(*n));
+            let is_unasked = |bits| (0..TARGETS).filter(has).all(|n| bits >> n & 1 == 0);
             let is_refused = policy.refuses_all
+                || names::family(name) != Family::Ipv4 && self.asked.is_some_and(is_unasked)
                 || policy.refuses_short && names::prefix_in(name).len() == 23
                 || policy.refused_community.map(|it| 1 << 16 | it) == Some(community);
             if !is_refused && community != NO_ADVERTISE && path.source != address(self.peer) {
@@ -86,6 +93,9 @@ pub(super) struct Client {
     /// Since when it has waited for a marker, and whether that is End-of-RIB.
     pub(super) waits: BTreeMap<Family, (Index, bool)>,
     pub(super) wants_refresh: BTreeSet<Family>,
+    pub(super) asked: Asked,
+    /// It has RT-constrain, and has not sent End-of-RIB in that.
+    pub(super) owes_memberships: bool,
 }
 
 impl Client {
@@ -178,6 +188,10 @@ impl Client {
             .remove(&family)
             .expect("a marker that was not owed");
         assert_eq!(is_first, was_first, "the wrong marker");
+        assert!(
+            !self.owes_memberships || family == Family::Ipv4,
+            "End-of-RIB ahead of the memberships"
+        );
         for name in now.log.of_family(family) {
             let held = self.holds.get(&name).cloned().unwrap_or_default();
             let is_stale = held.keys().any(|&id| self.stale.contains(&(name, id)));

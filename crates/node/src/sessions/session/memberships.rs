@@ -1,0 +1,101 @@
+//! From a peer's route target memberships to the filter that export applies (RFC 4684).
+//!
+//! The filter is made afresh from the Adj-RIB-In, so repeats, overlaps and stale memberships need no rules of their own.
+//! It is journalled with what the peer holds. A new owner goes on with that one until its replay is over.
+
+use std::time::{Duration, Instant};
+
+use bgp::{Family, Update};
+use rib::RefreshEpoch;
+
+use super::{Fsm, Session};
+
+const FAMILY: Family = Family::RtConstrain;
+/// After a filter has been made, the next waits so long for each membership: a hundred times what that took (I11).
+const REST: Duration = Duration::from_micros(10);
+/// A new filter makes the want that is out void. The want after that has so long to be answered.
+const WANT_TIME: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(super) struct Memberships {
+    /// The epoch below which they were dead, and their number, when the filter was made. None if some have changed since.
+    made_of: Option<(RefreshEpoch, usize)>,
+    has_end_of_rib: bool,
+    rests_until: Option<Instant>,
+    /// The number of the first want with the last filter, and when that was set.
+    asked: Option<(u64, Instant)>,
+}
+
+impl Memberships {
+    /// The session has just proposed to be established.
+    pub(super) fn begin(fsm: &mut Fsm) {
+        let families = fsm.established().map(|it| it.dialect.families);
+        if let Some(families) = families.filter(|it| it.contains(FAMILY))
+            && let Some(proposals) = fsm.proposals()
+        {
+            let mut holds = proposals.holds().clone();
+            holds.await_memberships(families);
+            proposals.move_views(holds);
+            proposals.note_holds();
+        }
+    }
+
+    #[inline]
+    pub(super) fn note(&mut self, update: &Update) {
+        self.has_end_of_rib |= update.end_of_rib == Some(FAMILY);
+        let mut routes = update.withdrawn().chain(update.received().map(|it| it.1));
+        if routes.any(|it| it.family() == FAMILY) {
+            self.made_of = None;
+        }
+    }
+}
+
+fn is_agreed(fsm: &Fsm) -> bool {
+    (fsm.established()).is_some_and(|it| it.dialect.families.contains(FAMILY))
+}
+
+impl Session {
+    /// Whether it may ask export for anything. If its tables wait for the end of our restart, our memberships still
+    /// go out, as the peer would otherwise never send the routes for which that restart waits.
+    pub(crate) fn may_ask(&mut self, is_deferred: bool) -> bool {
+        if !is_agreed(&self.fsm) {
+            return !is_deferred;
+        }
+        if std::mem::replace(&mut self.subscription.is_deferred, is_deferred) != is_deferred {
+            self.subscription.cancel();
+        }
+        true
+    }
+
+    /// Gives export the filter of the input so far. No replay may be under way.
+    pub(crate) fn follow_memberships(&mut self, now: Instant) {
+        let Some(peer) = self.peer.as_ref().filter(|_| is_agreed(&self.fsm)) else {
+            return;
+        };
+        let (state, replica) = (&mut self.reader.memberships, &self.replica);
+        let (holds, dead_below) = (self.fsm.proposed().holds(), self.reader.stale.dead_below());
+        let count = replica.routes.live_len_of(FAMILY);
+        let is_complete =
+            state.has_end_of_rib || replica.clocks.age >= peer.group.rt_constrain.wait;
+        let ends_wait = is_complete && holds.awaits_memberships();
+        let is_due = state.made_of != Some((dead_below[FAMILY], count))
+            && state.rests_until.is_none_or(|it| it <= now)
+            && (state.asked)
+                .is_none_or(|(want, at)| want < self.subscription.number || at + WANT_TIME <= now);
+        let is_whole = replica.unparsed_bytes() == 0 && self.reader.stale.is_certain(replica);
+        if !((ends_wait || is_due) && is_whole && holds.has_room_for_filter()) {
+            return;
+        }
+        let mut new = holds.clone();
+        new.set_filter(replica.routes.target_filter(dead_below), is_complete);
+        state.made_of = Some((dead_below[FAMILY], count));
+        state.rests_until = Some(now + REST * count as u32);
+        if new != *holds
+            && let Some(proposals) = self.fsm.proposals()
+        {
+            state.asked = Some((self.subscription.number + 1, now));
+            proposals.move_views(new);
+            proposals.note_holds();
+        }
+    }
+}

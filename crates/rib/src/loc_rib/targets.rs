@@ -1,0 +1,149 @@
+//! Each page's index from route targets to homes, by which a filter finds its routes (RFC 4684).
+//!
+//! A route lies in the home of the lowest target with which it appeared, and may have others. The index covers the
+//! present values, with their fallbacks. Old values need none, as the undo log leads to them. It may name too much, and
+//! is made afresh whenever it has doubled. It never has many more entries than its page has rows (I9).
+
+use hashbrown::HashSet;
+use ids::LogIndex;
+
+use super::{
+    page::{Page, Row, Seen},
+    pages::RowId,
+    position::{Home, Span},
+    table::Table,
+    values::{Value, Values},
+};
+use crate::{
+    Decision, TargetFilter, family::TableFormat, limits::INDEXED_TARGETS, secret::SecretHash,
+    target_filter::targets_of,
+};
+
+/// Stands for all targets. No route target has this value, and it sorts first.
+const ANY: u64 = 0;
+
+#[derive(Clone, Default)]
+pub(super) struct Targets {
+    /// In order.
+    entries: Vec<(u64, Home)>,
+    /// How many there were when it was last made afresh.
+    needed: usize,
+}
+
+impl Targets {
+    fn add(&mut self, entry: (u64, Home)) {
+        if let Err(at) = self.entries.binary_search(&entry) {
+            self.entries.insert(at, entry);
+        }
+    }
+
+    fn of(mut entries: Vec<(u64, Home)>) -> Targets {
+        entries.sort_unstable();
+        entries.dedup();
+        entries.shrink_to_fit();
+        let needed = entries.len();
+        Targets { entries, needed }
+    }
+
+    /// Some come more than once.
+    fn homes<'a>(&'a self, filter: &'a TargetFilter) -> impl Iterator<Item = Home> {
+        let any = self.entries.iter().take_while(|it| it.0 == ANY);
+        (any.map(|it| it.1)).chain(filter.select(&self.entries).copied())
+    }
+
+    pub(super) fn bytes(&self) -> usize {
+        self.entries.capacity() * size_of::<(u64, Home)>()
+    }
+}
+
+/// A path without a target is passed by the default target, which no entry could say.
+#[inline]
+fn for_each_entry(decision: Decision<'_>, home: Home, mut each: impl FnMut((u64, Home))) {
+    let mut count = 0;
+    for path in decision.paths() {
+        let before = count;
+        for target in targets_of(path.attrs).take(INDEXED_TARGETS - count) {
+            each((target, home));
+            count += 1;
+        }
+        if count == before || count == INDEXED_TARGETS {
+            return each((ANY, home));
+        }
+    }
+}
+
+impl<F: TableFormat> Table<F> {
+    /// Enters the value that a row has just been given.
+    #[inline]
+    pub(super) fn index_targets(&mut self, id: RowId) {
+        let page = self.pages.page_mut(id.page);
+        let Row { key, home, value } = &page.rows[id.row as usize];
+        if !F::family(key).is_constrained() {
+            return;
+        }
+        // Only a copy brings fallbacks that have not been this row's decision.
+        let new_levels = self.copying.as_ref().map_or(1, |_| usize::MAX);
+        for (decision, _) in self.values.levels(value).take(new_levels) {
+            let decision = self.values.decisions.get(decision);
+            for_each_entry(decision, *home, |it| page.targets.add(it));
+        }
+        if page.targets.entries.len() > 2 * page.targets.needed + page.len() / 4 + INDEXED_TARGETS {
+            page.index_afresh(&self.values);
+        }
+    }
+}
+
+impl<F: TableFormat> Page<F> {
+    #[cold]
+    fn index_afresh(&mut self, values: &Values<F::Payload>) {
+        let mut entries = HashSet::with_hasher(SecretHash);
+        for Row { home, value, .. } in &self.rows {
+            for (decision, _) in values.levels(value) {
+                let decision = values.decisions.get(decision);
+                match entries.len() > self.len() + INDEXED_TARGETS {
+                    true => _ = entries.insert((ANY, *home)),
+                    false => for_each_entry(decision, *home, |it| _ = entries.insert(it)),
+                }
+            }
+        }
+        self.targets = Targets::of(entries.into_iter().collect());
+    }
+
+    /// Follows the rows that have moved here from `old`.
+    pub(super) fn take_targets(&mut self, old: &mut Page<F>) {
+        self.targets.entries.extend(&old.targets.entries);
+        for page in [self, old] {
+            let mut entries = std::mem::take(&mut page.targets.entries);
+            if !entries.is_empty() {
+                let homes = HashSet::<_, SecretHash>::from_iter(page.rows.iter().map(|it| it.home));
+                entries.retain(|it| homes.contains(&it.1));
+            }
+            if entries.len() > 4 * (page.len() + INDEXED_TARGETS) {
+                entries.iter_mut().for_each(|it| it.0 = ANY);
+            }
+            page.targets = Targets::of(entries);
+        }
+    }
+
+    /// False if none of its routes now has a target that is in `filter`.
+    #[inline]
+    pub(crate) fn may_have(&self, filter: &TargetFilter) -> bool {
+        self.targets.homes(filter).next().is_some()
+    }
+
+    /// Like a whole [`Page::diff`], but it leaves out most unchanged routes that have no target in `filter`.
+    pub(crate) fn diff_for<'a>(
+        &'a self,
+        span: Span,
+        from: LogIndex,
+        filter: &TargetFilter,
+        seen: &mut Seen,
+        each: impl FnMut(&'a F::Key, &Value<F::Payload>, &'a Value<F::Payload>),
+    ) {
+        let mut homes = Vec::from_iter(self.targets.homes(filter));
+        homes.sort_unstable();
+        homes.dedup();
+        let is_meant = |home| homes.binary_search(&home).is_ok();
+        self.diff_in(span, from, (!homes.is_empty(), is_meant), seen, each);
+    }
+}
