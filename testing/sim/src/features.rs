@@ -32,6 +32,8 @@ pub enum Feature {
     Vpn,
     /// At the end ports or links lose some of their packets: by size, direction, family or flow.
     Partial,
+    /// With `vpn`, routes have targets, and most peers ask for some, which change (RFC 4684).
+    Memberships,
 }
 
 impl Feature {
@@ -43,7 +45,7 @@ impl Feature {
             // Such a run takes several times as long.
             Self::Sieves => 8,
             Self::Overload => 12,
-            Self::Threads => 50,
+            Self::Threads | Self::Memberships => 50,
         };
         let mut dice = Dice::new(seed.rotate_left(32) ^ SALT);
         (0..self as usize).for_each(|_| _ = dice.any());

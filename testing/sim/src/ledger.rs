@@ -86,6 +86,9 @@ pub(crate) fn draw_attributes(peer: &Profile, family: Family, dice: &mut Dice) -
         attributes.local_pref = Some(dice.pick(&[90, 100, 100, 100, 110]));
     }
     attributes.communities = (1..dice.pick(&[1, 3, 30])).collect();
+    if peer.extras.has_targets {
+        crate::memberships::draw_targets(&mut attributes, dice);
+    }
     if peer.extras.varies {
         crate::backbone::vary(&mut attributes, peer, dice);
     }

@@ -11,6 +11,7 @@ mod check;
 mod features;
 mod ledger;
 mod machine;
+mod memberships;
 mod network;
 mod peer;
 mod plan;

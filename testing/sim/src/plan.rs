@@ -290,6 +290,11 @@ impl Plan {
             plan.prefixes = (0..prefixes).map(vpn::prefix_or_vpn).collect();
             for (number, peer) in plan.peers.iter_mut().enumerate() {
                 peer.extras.vpn = number != sources;
+                peer.extras.has_targets = has(Feature::Memberships);
+                if peer.extras.has_targets && peer.extras.vpn && dice.percent(80) {
+                    peer.extras.memberships =
+                        Some(crate::memberships::draw(dice) * u8::from(dice.percent(70)));
+                }
             }
         }
         plan

@@ -54,6 +54,11 @@ impl World {
         if self.plan.backbone {
             self.backbone_churn(source, anybody)?;
         }
+        if let Some(kept) = self.plan.peers[anybody].extras.memberships
+            && self.dice.percent(15)
+        {
+            self.act(anybody, |peer, at| peer.toggle_membership(kept, at))?;
+        }
         let prefixes = self.draw_prefixes();
         match self.dice.within(0..400) {
             0..2 => self.leave(anybody)?,

@@ -42,6 +42,10 @@ pub(crate) struct Extras {
     pub(crate) must_read: bool,
     /// It speaks VPNv4 and EVPN.
     pub(crate) vpn: bool,
+    /// Its routes have route targets.
+    pub(crate) has_targets: bool,
+    /// None unless it has RT-constrain.
+    pub(crate) memberships: Option<u8>,
 }
 
 impl Extras {
@@ -69,7 +73,8 @@ impl Extras {
         let keys = [
             self.signs.then(|| format!("\npassword = '{KEY}'")),
             (self.ttl_security).then(|| format!("\nttl_security = {}", u8::MAX - TTL + 1)),
-            (self.vpn).then(|| "\nfamilies = ['ipv4', 'ipv6', 'vpnv4', 'evpn']".into()),
+            (self.vpn)
+                .then(|| "\nfamilies = ['ipv4', 'ipv6', 'vpnv4', 'evpn', 'rt-constrain']".into()),
             self.graceful.then(|| "\ngraceful_restart = true".into()),
             (self.must_read).then(|| format!("\nsend_hold_time = {}", SEND_HOLD_TIME.as_secs())),
             (self.cluster_is).map(|role| format!("\nlocal_role = '{role}'")),
@@ -79,7 +84,10 @@ impl Extras {
 
     pub(crate) fn families(&self) -> Families {
         match self.vpn {
-            true => vpn::FAMILIES.into_iter().collect(),
+            true => (vpn::FAMILIES
+                .into_iter()
+                .chain(self.memberships.map(|_| Family::RtConstrain)))
+            .collect(),
             false => Families::UNICAST,
         }
     }

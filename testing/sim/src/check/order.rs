@@ -20,7 +20,10 @@ use crate::{
 pub(super) type Chosen = [Vec<(u32, Version)>; LOCATIONS];
 
 pub(crate) struct Order {
+    /// With the memberships that they always have.
     peers: Vec<Profile>,
+    /// With all that they may have at times.
+    unconstrained: Vec<Profile>,
     /// The other locations and numbers of paths that peers have been given.
     moved: BTreeMap<usize, Vec<Profile>>,
     decisions: BTreeMap<Prefix, Vec<Chosen>>,
@@ -31,7 +34,10 @@ pub(crate) struct Order {
 
 impl Order {
     pub(super) fn new(peers: Vec<Profile>) -> Self {
+        let mut unconstrained = peers.clone();
+        (unconstrained.iter_mut()).for_each(|it| it.extras.memberships = None);
         Self {
+            unconstrained,
             peers,
             moved: BTreeMap::new(),
             decisions: BTreeMap::new(),
@@ -51,6 +57,7 @@ impl Order {
         let (peer, mut sources) = (&self.peers[peer], self.peers.iter().filter(|p| p.source));
         !peer.source
             && peer.sieve == Sieve::Nothing
+            && peer.extras.memberships.is_none()
             && !peer.extras.plain_next_hops
             && peer.extras.vpn == self.peers[0].extras.vpn
             && (extended(peer) || !sources.any(extended))
@@ -104,7 +111,12 @@ impl Order {
         let position = self.positions.entry((peer, prefix)).or_default();
         let visible = |version: &Version| {
             let path = &ledger[*version];
-            is_sent(&self.peers, path, prefix, peer)
+            is_sent(
+                read.map_or(&self.peers, |_| &self.unconstrained),
+                path,
+                prefix,
+                peer,
+            )
         };
         let moved = self.moved.get(&peer).into_iter().flatten();
         let profiles = moved.chain([&self.peers[peer]]);

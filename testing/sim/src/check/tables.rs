@@ -21,6 +21,7 @@ pub(super) fn is_sent(peers: &[Profile], path: &Announcement, prefix: Prefix, pe
         && Audience::of(&neighbour(to, prefix))
             .takes(Barred::of(&path.route, &neighbour(from, prefix)))
         && !to.sieve.catches(prefix, &path.attributes)
+        && crate::memberships::is_asked_for(to, prefix, &path.attributes)
         && !backbone::is_beyond(to, prefix, &path.route)
 }
 

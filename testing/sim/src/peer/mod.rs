@@ -65,7 +65,7 @@ enum Phase {
 }
 
 pub(crate) struct Peer {
-    number: usize,
+    pub(crate) number: usize,
     pub(crate) profile: Profile,
     session: Option<Session>,
     connect_at: Time,
@@ -108,7 +108,7 @@ impl Peer {
         (session.phase == Phase::Established).then_some(session.heard)
     }
 
-    fn dialect(&self) -> Dialect {
+    pub(crate) fn dialect(&self) -> Dialect {
         Dialect {
             most_labels: bgp::ByFamily::all(0),
             families: self.profile.extras.families(),
@@ -439,6 +439,7 @@ impl Peer {
         info!("p{} is established", self.number);
         // Its first table is yet to come, also if the routes that it has kept are right.
         at.checks.quiet.last_update = at.now;
+        self.send_memberships(self.profile.extras.memberships.unwrap_or(0), at);
         // A version stands for a path that has been there ever since.
         let resumes = self.session.as_ref().is_some_and(|s| s.markers.resumes);
         match resumes && !at.checks.sessions.may_be_lost {
@@ -459,6 +460,9 @@ impl Peer {
             return Err(bad(format!("a faulty UPDATE: {fault}")));
         }
         at.checks.quiet.update(number, at.now)?;
+        if (update.announced()).any(|(_, routes)| routes.family() == Family::RtConstrain) {
+            return Ok(());
+        }
         let named =
             |routes| vpn::read(routes).ok_or_else(|| bad("a route in the wrong table".into()));
         let withdrawn: Result<Vec<_>, _> = update.withdrawn().map(named).collect();

@@ -85,6 +85,9 @@ impl Peer {
 
     /// Sends its routes again as they are.
     pub(super) fn resend(&mut self, families: &[Family], at: &mut Surroundings) {
+        if families.contains(&Family::RtConstrain) {
+            self.send_memberships(self.profile.extras.memberships.unwrap_or(0), at);
+        }
         let wanted = self
             .routes
             .iter()

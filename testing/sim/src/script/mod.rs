@@ -87,6 +87,12 @@ impl Script {
             self.world.withdraw_all(source)?;
             self.converge()?;
         }
+        for peer in 0..self.world.peers.len() {
+            if let Some(had) = self.world.peers[peer].profile.extras.memberships {
+                self.world.peers[peer].profile.extras.memberships = Some(0);
+                (self.world).act(peer, |peer, at| peer.send_memberships(had, at))?;
+            }
+        }
         self.wait_until(bounds::nothing_left)
     }
 
