@@ -14,6 +14,7 @@ scenarios=(
     smoke "smoke --nodes 1" "smoke --nodes 16"
     agree "agree --target bird" agree-dump "agree-dump --target bird"
     "takeover --tcp $other_tcp" "restart --tcp $other_tcp"
+    services-small
     roles "agree-roles --target bird"
     blackout
     "rack-loss --fabric frr-racks,frr-spine,two-routers"

@@ -24,6 +24,7 @@ mod planted;
 mod raw_peer;
 mod reflector;
 mod report;
+mod services;
 mod stepwise;
 mod traffic;
 mod wait;
@@ -205,6 +206,7 @@ fn run_kind(args: &RunArgs, text: &str) -> Result<Report> {
         Some("bystanders") => bystanders::run(args, &keys.try_into()?),
         Some("hostile") => hostile::run(args, &keys.try_into()?),
         Some("planted") => planted::run(args, &keys.try_into()?),
+        Some("services") => services::run(args, &keys.try_into()?),
         Some("interop") => interop::run(args, &keys.try_into()?),
         Some("blackout") => interop::blackout::run(args, &keys.try_into()?),
         Some("vpn") => interop::vpn::run(args, &keys.try_into()?),

@@ -1,5 +1,6 @@
 //! GoBGP, FRR and BIRD as provider edges, each with one session that has every service family that it knows.
 
+use std::collections::BTreeSet;
 use std::net::Ipv4Addr;
 use std::path::PathBuf;
 
@@ -29,9 +30,9 @@ const NAMES: [[&str; 6]; 9] = [
     ["vpnv6-flowspec", "l3vpn-ipv6-flowspec",   "ipv6-l3vpn-flowspec", "",                     "",          ""],
 ];
 
-pub(super) const FAMILIES: [&str; NAMES.len() + relay::FAMILIES.len()] = {
-    let (mut all, mut at) = ([""; _], 0);
-    while at < all.len() {
+pub(super) const FAMILIES: [&str; NAMES.len() + relay::FAMILIES.len() + 1] = {
+    let (mut all, mut at) = (["rt-constrain"; _], 0);
+    while at < all.len() - 1 {
         all[at] = match at.checked_sub(NAMES.len()) {
             None => NAMES[at][0],
             Some(later) => relay::FAMILIES[later].0,
@@ -50,12 +51,21 @@ pub(super) trait Edge {
     fn originate(&self, gone: &[&Route], new: &[&Route]) -> Result<()>;
     /// A text for each route of a family that it has from the reflector.
     fn learned(&self, family: &str) -> Result<Vec<String>>;
+    /// Deletes the VRFs that import some route targets, and makes one for each of some others.
+    fn import(&self, gone: &BTreeSet<String>, new: &BTreeSet<String>) -> Result<()> {
+        anyhow::ensure!(gone.is_empty() && new.is_empty(), "it has no VRFs");
+        Ok(())
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub(super) enum Software {
     GoBgp,
+    /// GoBGP with RT-constrain. It keeps its first VRFs, as 3.10 crashes if it deletes one while it has our default target.
+    Constrained,
+    /// The same, but it is sent memberships instead, and its VRFs come and go.
+    Changing,
     Frr,
     Bird,
     /// GoBGP with a client behind it.
@@ -67,6 +77,9 @@ impl Software {
         let [_, gobgp, _, frr, bird, _] = names(family);
         match self {
             Software::GoBgp => !gobgp.is_empty(),
+            Software::Constrained | Software::Changing => {
+                ["vpnv4", "vpnv6", "evpn"].contains(&family)
+            }
             Software::Frr => !frr.is_empty(),
             Software::Bird => !bird.is_empty(),
             Software::Relay => relay::FAMILIES.iter().any(|it| it.0 == family),
@@ -80,12 +93,11 @@ impl Software {
         address: Ipv4Addr,
     ) -> Result<Box<dyn Edge + '_>> {
         Ok(match self {
-            Software::GoBgp => {
-                let (number, text) = (
-                    address.octets()[3],
-                    gobgp_configuration(address, &NAMES.map(|it| it[1])),
-                );
-                Box::new(GoBgpd::start(rig, &folder, number, &text)?)
+            Software::GoBgp | Software::Constrained | Software::Changing => {
+                let own = NAMES.iter().filter(|it| self.has(it[0])).map(|it| it[1]);
+                let own = Vec::from_iter(own.chain((self != Software::GoBgp).then_some("rtc")));
+                let text = gobgp_configuration(address, &own);
+                Box::new(GoBgpd::start(rig, &folder, address.octets()[3], &text)?)
             }
             Software::Relay => Box::new(Relay::start(rig, &folder, address)?),
             Software::Frr => {
@@ -120,6 +132,14 @@ pub(super) fn gobgp_configuration(address: Ipv4Addr, families: &[&str]) -> Strin
 }
 
 impl Edge for GoBgpd<'_> {
+    fn import(&self, gone: &BTreeSet<String>, new: &BTreeSet<String>) -> Result<()> {
+        let deletions = gone.iter().map(|it| format!("vrf del {it}"));
+        let additions = new
+            .iter()
+            .map(|it| format!("vrf add {it} rd {it} rt both {it}"));
+        (deletions.chain(additions)).try_for_each(|it| self.ask(&it).map(drop).context(it))
+    }
+
     fn originate(&self, gone: &[&Route], new: &[&Route]) -> Result<()> {
         for (verb, routes) in [("del", gone), ("add", new)] {
             for Route { family, add, .. } in routes {

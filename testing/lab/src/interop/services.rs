@@ -4,6 +4,7 @@
 //! each route changes its key or only its payload. Every other router of its family must then show it with
 //! the right words, and show nothing else. So must `show route`, which is also asked for each by its text.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::net::Ipv4Addr;
 
@@ -25,6 +26,8 @@ pub(crate) struct Scenario {
     nodes: usize,
     routers: Vec<Software>,
     route: Vec<Route>,
+    /// The route targets for which constrained routers have VRFs, with `#` as in a route.
+    imports: Vec<String>,
 }
 
 /// In its texts, `#` stands for the number of the round.
@@ -42,6 +45,22 @@ pub(super) struct Route {
     shown: String,
     /// Only these routers get it. Default: all that have its family.
     to: Option<Vec<Software>>,
+    /// A constrained router gets it only while it imports one of these.
+    #[serde(default)]
+    targets: Vec<String>,
+}
+
+impl Scenario {
+    /// The targets that a router asks for in a round, if it has RT-constrain.
+    fn imports_of(&self, software: Software, round: u8) -> Option<BTreeSet<String>> {
+        let round = match software {
+            Software::Constrained => round.min(1),
+            Software::Changing => round,
+            _ => return None,
+        };
+        let all = self.imports.iter().filter(|_| round > 0);
+        Some(all.map(|it| it.replace('#', &round.to_string())).collect())
+    }
 }
 
 impl Route {
@@ -78,16 +97,24 @@ pub(crate) fn run(args: &RunArgs, scenario: &Scenario) -> Result<Report> {
         families: Some(&edge::FAMILIES),
         ..Group::new("edges", Role::Client)
     };
-    let peer = |(number, _)| Peer {
+    let changing = Group {
+        name: "changing".into(),
+        sends_memberships: true,
+        ..group.clone()
+    };
+    let groups = vec![group, changing];
+    let peer = |(number, software)| Peer {
         address: address(number).into(),
         asn: REFLECTOR_AS,
-        group: group.name.clone(),
+        group: groups[usize::from(software == Software::Changing)]
+            .name
+            .clone(),
     };
     let rig = Rig::start(Plan {
         target: args.target.playing(Speaker {
             asn: REFLECTOR_AS,
             peers: numbered().map(peer).collect(),
-            groups: vec![group],
+            groups,
             igp_costs: Vec::new(),
         }),
         nodes: args.nodes.unwrap_or(scenario.nodes),
@@ -133,11 +160,15 @@ impl<'a> Stepwise<'a> for Run<'a> {
 
     fn check_routes(&mut self) -> Result<()> {
         for (number, software, edge) in &self.edges {
+            let imports = self.scenario.imports_of(*software, self.round);
             for family in edge::FAMILIES.into_iter().filter(|it| software.has(it)) {
                 let mut held = edge.learned(family)?;
                 let is_for_it = |it: &&Route| {
                     (it.family == family && it.from != *number)
                         && it.to.as_ref().is_none_or(|to| to.contains(software))
+                        && imports
+                            .as_ref()
+                            .is_none_or(|all| it.targets.iter().any(|it| all.contains(it)))
                 };
                 for route in self.routes.iter().filter(is_for_it) {
                     let found = held.iter().position(|it| route.is_shown_in(it));
@@ -179,6 +210,9 @@ impl Run<'_> {
         let next = self.scenario.route.iter().map(|it| it.in_round(self.round));
         let old = std::mem::replace(&mut self.routes, next.collect());
         for (number, software, edge) in &self.edges {
+            let [had, has] = [self.round - 1, self.round]
+                .map(|it| self.scenario.imports_of(*software, it).unwrap_or_default());
+            edge.import(&(&had - &has), &(&has - &had))?;
             let is_own = |it: &&Route| it.from == *number;
             let new = Vec::from_iter(self.routes.iter().filter(is_own));
             let is_gone = |old: &&Route| new.iter().all(|it| it.key != old.key);
@@ -198,7 +232,8 @@ impl Run<'_> {
             };
             lines.lines().map(key).collect()
         };
-        let listed = keys("")?;
+        let mut listed = keys("")?;
+        listed.retain(|it| !it.starts_with("rt-constrain:"));
         for Route { key, .. } in &self.routes {
             ensure!(listed.contains(key), "`{key}` is not among {listed:?}");
             let escaped = String::from_iter(key.bytes().map(|it| format!("%{it:02x}")));

@@ -26,7 +26,7 @@ pub(crate) use host::serve;
 pub(crate) use recording::{Ack, Messages, Recording, Trace};
 pub(crate) use script::{Cue, Script};
 pub(crate) use session::Identity;
-pub(crate) use sys::{now_us, sign, use_labs_congestion_control};
+pub(crate) use sys::{cpu_us, now_us, sign, unacknowledged, use_labs_congestion_control};
 
 /// A peer's index in the list of all peers.
 pub(crate) type PeerId = u16;

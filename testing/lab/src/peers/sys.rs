@@ -12,7 +12,7 @@ pub(crate) fn now_us() -> u64 {
 }
 
 /// The processor time that this process has used.
-pub(super) fn cpu_us() -> u64 {
+pub(crate) fn cpu_us() -> u64 {
     read_us(libc::CLOCK_PROCESS_CPUTIME_ID)
 }
 
@@ -27,7 +27,7 @@ fn read_us(clock: libc::clockid_t) -> u64 {
 }
 
 /// How many of the bytes written to a TCP socket the other end has not acknowledged yet.
-pub(super) fn unacknowledged(socket: &impl AsRawFd) -> io::Result<usize> {
+pub(crate) fn unacknowledged(socket: &impl AsRawFd) -> io::Result<usize> {
     let mut count: libc::c_int = 0;
     // SAFETY: this request writes one `int`, and `count` is one.
     match unsafe { libc::ioctl(socket.as_raw_fd(), libc::TIOCOUTQ, &mut count) } {

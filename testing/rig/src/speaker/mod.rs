@@ -49,6 +49,8 @@ pub struct Group {
     pub add_path: Option<usize>,
     /// The families that it is offered, if not IPv4 and IPv6 unicast. It is written only for Stratus.
     pub families: Option<&'static [&'static str]>,
+    /// Under RT-constrain it is sent memberships, and not the default target. It is written only for Stratus.
+    pub sends_memberships: bool,
     /// The TCP-MD5 key.
     pub password: Option<String>,
     /// What the reflector is to its eBGP peers (RFC 9234).
@@ -118,6 +120,7 @@ impl Group {
             igp_costs: None,
             add_path: None,
             families: None,
+            sends_memberships: false,
             password: None,
             local_role: None,
             keys: String::new(),

@@ -47,6 +47,9 @@ fn group_sections(group: &Group) -> String {
     if let Some(families) = group.families {
         text += &format!("families = {families:?}\n");
     }
+    if group.sends_memberships {
+        text += "rt_constrain.send = \"memberships\"\n";
+    }
     if let Some(password) = &group.password {
         text += &format!("password = {password:?}\n");
     }
