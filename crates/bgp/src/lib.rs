@@ -18,9 +18,9 @@ mod refresh;
 mod update;
 
 pub use attributes::{
-    AsPath, AttrView, Attributes, BadAttributes, ExtendedCommunity, INTERNAL_ATTRIBUTES,
-    LLGR_STALE, NO_ADVERTISE, NO_EXPORT, NO_EXPORT_SUBCONFED, NO_LLGR, Origin, OtherAttribute,
-    Segment, SegmentKind, is_of_a_route, is_removable,
+    ACCEPT_OWN, AsPath, AttrView, Attributes, BadAttributes, ExtendedCommunity,
+    INTERNAL_ATTRIBUTES, LLGR_STALE, NO_ADVERTISE, NO_EXPORT, NO_EXPORT_SUBCONFED, NO_LLGR, Origin,
+    OtherAttribute, Segment, SegmentKind, is_of_a_route, is_removable,
 };
 pub use dialect::{Dialect, MAX_EXTENDED_MESSAGE, MAX_MESSAGE};
 pub use family::{ByFamily, Families, Family, Membership};

@@ -1,4 +1,4 @@
-//! Prefix lists in the JSON that `bgpq4 -j` writes.
+//! Lists of prefixes and of AS numbers, in the JSON that `bgpq4 -j` writes.
 
 use std::collections::BTreeMap;
 use std::fmt::Write;
@@ -43,4 +43,10 @@ pub(crate) fn read(path: &Path) -> Result<String, Box<dyn std::error::Error>> {
         out.push('"');
     }
     Ok(out + "]")
+}
+
+/// A file of AS numbers, as `bgpq4 -j -t` writes it, as a list in TOML.
+pub(crate) fn read_asns(path: &Path) -> Result<String, Box<dyn std::error::Error>> {
+    let lists: BTreeMap<String, Vec<u32>> = serde_json::from_slice(&std::fs::read(path)?)?;
+    Ok(format!("{:?}", Vec::from_iter(lists.values().flatten())))
 }

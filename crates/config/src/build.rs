@@ -14,10 +14,11 @@ use crate::error::Mistake;
 use crate::file::{self, At, File};
 use crate::location::{self, LocationId};
 use crate::longest::Longest;
-use crate::policy::{Age, Compiler, Filter};
+use crate::overrides::Overrides;
+use crate::policy::{Age, Filter, Policies, Strictness, Vars};
 use crate::secret::{HIDDEN, Secret};
 use crate::{Config, Group, Mode, NextHop, Node, Peer, Policy, Role, Router, Steering, Verdict};
-use crate::{Footprint, memory, timing};
+use crate::{Footprint, PrivateAs, default_route, memory, timing};
 
 pub(crate) const DEFAULT_CERTIFICATES: &str = "certs";
 
@@ -31,8 +32,23 @@ const AS_TRANS: u32 = 23456;
 
 pub(crate) type Checked<T> = Result<T, Mistake>;
 
+/// What groups are made of.
+struct Parts<'a> {
+    policies: Policies<'a>,
+    locations: BTreeMap<&'a str, LocationId>,
+    strictness: Strictness,
+    router: &'a Router,
+    /// Those made so far: the file's, and the copies for peers that differ.
+    groups: Vec<Arc<Group>>,
+}
+
 /// `most_bytes` is what its policies may take once compiled.
-pub(crate) fn config(file: &File, text: &str, age: Age, most_bytes: usize) -> Checked<Config> {
+pub(crate) fn config(
+    (file, overrides): (&File, &Overrides),
+    text: &str,
+    age: Age,
+    most_bytes: usize,
+) -> Checked<Config> {
     let router = router(&file.router)?;
     require(
         router.addresses.iter().all(|&it| bgp::is_host(it)) || age == Age::Saved,
@@ -40,25 +56,32 @@ pub(crate) fn config(file: &File, text: &str, age: Age, most_bytes: usize) -> Ch
         "a service address is sent as a next hop, and no router can forward to one of these",
         "use unicast addresses that are not reserved, loopback or link-local",
     )?;
-    let mut compiler = Compiler::new(age, most_bytes);
-    let policies = compiler.policies(file)?;
-    let locations = location::ids(&file.igp)?;
-    let mut groups = BTreeMap::new();
-    for (name, written) in &file.group {
-        let group = group(name, written, &policies, &locations)?;
-        groups.insert(name.as_str(), Arc::new(group));
-    }
+    let has_roles = file.group.values().any(|it| it.local_role.is_some());
+    let strictness = Strictness {
+        age,
+        has_roles: has_roles || overrides.have("local_role"),
+    };
+    let mut parts = Parts {
+        policies: Policies::new(file, text, strictness, most_bytes)?,
+        locations: location::ids(&file.igp)?,
+        strictness,
+        router: &router,
+        groups: Vec::new(),
+    };
+    let (steering, nodes) = (steering(file, &router)?, nodes(file, &router)?);
+    let peers = peers(file, overrides, &mut parts)?;
+    let own_ids = peers.values().filter_map(|it| it.group.import.cluster_id());
     let certificates = file
         .cluster
         .certificates
         .as_deref()
         .unwrap_or(DEFAULT_CERTIFICATES);
-    let peers = peers(&file.peer, &groups, &router)?;
     Ok(Config {
-        reflects_memberships: (groups.values()).any(|it| it.rt_constrain.sends_memberships),
-        steering: steering(file, &router)?,
-        nodes: nodes(file, &router)?,
-        locations: location::locations(&file.igp, &groups, age)?,
+        reflects_memberships: (parts.groups.iter()).any(|it| it.rt_constrain.sends_memberships),
+        steering,
+        nodes,
+        reflector_ids: own_ids.chain([router.cluster_id]).collect(),
+        locations: location::locations(&file.igp, &parts.groups, age)?,
         cluster_id: crate::identity::cluster_id(&file.cluster)?,
         is_standalone: file.cluster.standalone,
         certificates: certificates.into(),
@@ -66,8 +89,8 @@ pub(crate) fn config(file: &File, text: &str, age: Age, most_bytes: usize) -> Ch
         restart: crate::restart::of_router(&file.router, peers.iter().map(|(_, it)| &*it.group)),
         memory_budget_bytes: memory::budget_bytes(&file.memory)?,
         peers,
+        footprint: Footprint::of_text(text).with(file, parts.groups.len(), parts.policies.bytes()),
         router,
-        footprint: Footprint::of_text(text).with(file, compiler.bytes),
         text: text.to_owned(),
     })
 }
@@ -128,7 +151,7 @@ fn as_number(asn: &At<u32>) -> Checked<u32> {
     Ok(**asn)
 }
 
-fn one_of_each_family(addresses: &At<Vec<IpAddr>>) -> Checked<Vec<IpAddr>> {
+pub(crate) fn one_of_each_family(addresses: &At<Vec<IpAddr>>) -> Checked<Vec<IpAddr>> {
     let ipv4 = addresses.iter().filter(|address| address.is_ipv4()).count();
     require(
         ipv4 <= 1 && addresses.len() - ipv4 <= 1,
@@ -432,12 +455,13 @@ fn check_local_role(group: &file::Group) -> Checked<()> {
     Ok(())
 }
 
+/// Without a `peer`, it is the group as its plain peers have it.
 fn group(
     name: &str,
     written: &file::Group,
-    policies: &BTreeMap<&str, Arc<Policy>>,
-    locations: &BTreeMap<&str, LocationId>,
-) -> Checked<Group> {
+    peer: Option<&file::Peer>,
+    parts: &mut Parts,
+) -> Checked<Arc<Group>> {
     check_limits(written)?;
     check_local_role(written)?;
     // RFC 8212: eBGP exchanges nothing until a policy says so.
@@ -445,21 +469,37 @@ fn group(
         Role::Ebgp => Verdict::Reject,
         Role::Client | Role::NonClient => Verdict::Accept,
     };
-    let policy = |name: &Option<At<String>>| match name {
-        Some(name) => resolve("policy", name, policies),
-        None => Ok(Arc::new(Policy::always(unfiltered))),
+    let (locations, vars) = (&parts.locations, peer.map(|it| Vars::new(written, it)));
+    let mut policy = |chain: Option<&At<file::Names>>, otherwise| match chain {
+        Some(chain) => parts.policies.chain(chain, vars.as_ref()),
+        None => Ok(Arc::new(Policy::always(otherwise))),
     };
+    let of_default = (written.default_originate.as_ref()).and_then(|it| it.policy.as_ref());
+    let of_default = policy(of_default, Verdict::Accept)?;
+    if let Some(accepts) = &written.accept_own {
+        let fits = written.role != Role::Ebgp || !**accepts;
+        require(
+            fits,
+            accepts,
+            "routes are reflected only to iBGP peers",
+            "remove it",
+        )?;
+    }
     let listed_families = written.families.as_deref().cloned();
     let families = listed_families.map_or(Families::UNICAST, Families::from);
-    Ok(Group {
+    let group = Arc::new(Group {
         name: name.to_owned(),
         role: written.role,
         hold_time: *written.hold_time.as_deref().unwrap_or(&DEFAULT_HOLD_TIME_S),
         min_hold_time: *written.min_hold_time.as_deref().unwrap_or(&0),
         families,
         passive: written.passive,
-        import: policy(&written.import)?.behind(Filter::of(written)?),
-        export: policy(&written.export)?,
+        import: policy(written.import.as_ref(), unfiltered)?
+            .behind(Filter::of(written, parts.strictness)?),
+        export: policy(written.export.as_ref(), unfiltered)?,
+        private_as: PrivateAs::of(written, peer)?,
+        default_routes: default_route::of(written, &of_default, parts.router)?,
+        accept_own: written.accept_own.as_deref() == Some(&true),
         withheld: crate::policy::withheld(written),
         // We forward nothing, so not even eBGP peers get our address (RFC 7947 section 2.2.1).
         next_hop: written.next_hop.unwrap_or(NextHop::Keep),
@@ -483,16 +523,26 @@ fn group(
             Some(name) => resolve("igp.location", name, locations)?,
             None => LocationId::OWN,
         },
-    })
+    });
+    parts.groups.push(Arc::clone(&group));
+    Ok(group)
 }
 
-fn peers(
-    listed: &[file::Peer],
-    groups: &BTreeMap<&str, Arc<Group>>,
-    router: &Router,
-) -> Checked<Longest<Peer>> {
+/// Whether a group's settings come out differently for this peer, though it overrides none.
+fn depends_on_peer(group: &file::Group, peer: &file::Peer, policies: &Policies) -> Checked<bool> {
+    let of_default = group.default_originate.iter().flat_map(|it| &it.policy);
+    let mut chains = group.import.iter().chain(&group.export).chain(of_default);
+    Ok(chains.any(|it| policies.have_variables(it))
+        || PrivateAs::of(group, Some(peer))? != PrivateAs::of(group, None)?)
+}
+
+fn peers(file: &File, overrides: &Overrides, parts: &mut Parts) -> Checked<Longest<Peer>> {
+    let (router, mut groups) = (parts.router, BTreeMap::new());
+    for (name, written) in &file.group {
+        groups.insert(name.as_str(), (written, group(name, written, None, parts)?));
+    }
     let mut peers = Longest::default();
-    for written in listed {
+    for (number, written) in file.peer.iter().enumerate() {
         let address = &written.address;
         let range = range(address, address)?;
         let ours = router.address_for(range.addr()).ok_or_else(|| {
@@ -501,7 +551,19 @@ fn peers(
         })?;
         let problem = "this is our own service address";
         require(range != ours.into(), address, problem, "give the peer's")?;
-        let group = resolve("group", &written.group, groups)?;
+        let (name, (inherited, shared)) =
+            (&written.group, resolve("group", &written.group, &groups)?);
+        let own = overrides.merged(number, name)?;
+        let group = match own.is_some() || depends_on_peer(inherited, written, &parts.policies)? {
+            true => group(
+                name,
+                own.as_ref().unwrap_or(inherited),
+                Some(written),
+                parts,
+            )
+            .map_err(|mistake| mistake.for_peer(address))?,
+            false => shared,
+        };
         if let Some(limit) = &written.max_sessions {
             let remedy = "raise it, or leave it out";
             require(**limit > 0, limit, "this allows no session at all", remedy)?;

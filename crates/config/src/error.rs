@@ -32,6 +32,12 @@ pub(crate) struct Mistake {
 }
 
 impl Mistake {
+    /// Its line may be one that is right for the other peers of the group.
+    pub(crate) fn for_peer(mut self, address: &str) -> Mistake {
+        self.problem = format!("for the peer {address}, {}", self.problem);
+        self
+    }
+
     pub(crate) fn locate(self, text: &str) -> Error {
         self.locate_showing(text, text.len())
     }

@@ -6,14 +6,16 @@
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
-use std::ops::{Deref, DerefMut, Range};
+use std::ops::{Deref, Range};
 
-use bgp::{Family, Origin};
+use bgp::Family;
 use schemars::{JsonSchema, Schema, SchemaGenerator};
 use serde::Deserialize;
 
-use crate::error::{Error, Mistake};
-use crate::{Mode, NextHop, Role, Secret, Verdict};
+use crate::error::Mistake;
+use crate::policy::written::{AsSet, CommunitySet, Policy, PrefixSet};
+use crate::private_as::Removal;
+use crate::{Mode, NextHop, Role, Secret};
 
 /// A value and its place in the text.
 #[derive(Deserialize, PartialEq, Eq, PartialOrd, Ord)]
@@ -23,6 +25,11 @@ pub(crate) struct At<T>(toml::Spanned<T>);
 impl<T> At<T> {
     pub(crate) fn span(&self) -> Range<usize> {
         self.0.span()
+    }
+
+    /// Another value, for whose mistakes this place is to blame.
+    pub(crate) fn with<U>(&self, value: U) -> At<U> {
+        At(toml::Spanned::new(self.span(), value))
     }
 
     pub(crate) fn mistake(&self, problem: impl Into<String>, remedy: impl Into<String>) -> Mistake {
@@ -42,12 +49,6 @@ impl<T> Deref for At<T> {
     }
 }
 
-impl<T> DerefMut for At<T> {
-    fn deref_mut(&mut self) -> &mut T {
-        self.0.get_mut()
-    }
-}
-
 impl<T: JsonSchema> JsonSchema for At<T> {
     fn inline_schema() -> bool {
         true
@@ -63,6 +64,47 @@ impl<T: JsonSchema> JsonSchema for At<T> {
 }
 
 pub(crate) type Texts = Vec<At<String>>;
+
+/// A number, or text in quotes.
+#[derive(Deserialize, JsonSchema)]
+#[serde(
+    untagged,
+    expecting = "this is neither a whole number nor text in quotes"
+)]
+pub(crate) enum Word {
+    Number(i64),
+    Text(String),
+}
+
+impl std::fmt::Display for Word {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self {
+            Word::Number(number) => number.fmt(f),
+            Word::Text(text) => text.fmt(f),
+        }
+    }
+}
+
+/// A name, or a list of names.
+#[derive(Deserialize, JsonSchema)]
+#[serde(
+    untagged,
+    expecting = "this is neither a name in quotes nor a list of them"
+)]
+pub(crate) enum Names {
+    One(String),
+    Several(Vec<String>),
+}
+
+impl At<Names> {
+    pub(crate) fn each(&self) -> At<Texts> {
+        let names = match &**self {
+            Names::One(name) => std::slice::from_ref(name),
+            Names::Several(names) => names,
+        };
+        self.with(names.iter().map(|it| self.with(it.clone())).collect())
+    }
+}
 
 /// The configuration of a whole Stratus cluster.
 #[derive(Deserialize, JsonSchema)]
@@ -87,13 +129,11 @@ pub(crate) struct File {
     #[serde(default)]
     pub(crate) prefix_set: BTreeMap<At<String>, PrefixSet>,
     #[serde(default)]
+    pub(crate) as_set: BTreeMap<At<String>, AsSet>,
+    #[serde(default)]
+    pub(crate) community_set: BTreeMap<At<String>, CommunitySet>,
+    #[serde(default)]
     pub(crate) policy: BTreeMap<String, Policy>,
-}
-
-impl File {
-    pub(crate) fn parse(text: &str) -> Result<File, Error> {
-        toml::from_str(text).map_err(|error| Error::from_toml(&error, text))
-    }
 }
 
 /// The one router that peers see.
@@ -258,6 +298,16 @@ pub(crate) struct AttributeFilter {
     pub(crate) allow: Vec<u8>,
 }
 
+/// Default routes that are sent whatever the table has and the export policy says.
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct DefaultOriginate {
+    /// Their next hops, at most one of each IP version. Stratus forwards no traffic, so name a router.
+    pub(crate) next_hops: At<Vec<IpAddr>>,
+    /// A policy, or a chain of them, that sets their attributes. It must accept them.
+    pub(crate) policy: Option<At<Names>>,
+}
+
 /// Settings that peers share.
 #[derive(Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
@@ -273,10 +323,23 @@ pub(crate) struct Group {
     /// Only wait for peers to connect. Ranges are always passive.
     #[serde(default)]
     pub(crate) passive: bool,
-    /// The policy for what peers send. Default: everything from iBGP, nothing from eBGP.
-    pub(crate) import: Option<At<String>>,
-    /// The policy for what peers are sent. Default: everything to iBGP, nothing to eBGP.
-    pub(crate) export: Option<At<String>>,
+    /// The policy, or a chain of them, for what peers send. Default: everything from iBGP, nothing from eBGP.
+    pub(crate) import: Option<At<Names>>,
+    /// The same for what peers are sent. Default: everything to iBGP, nothing to eBGP.
+    pub(crate) export: Option<At<Names>>,
+    /// What `${NAME}` stands for in those policies.
+    #[serde(default)]
+    pub(crate) vars: BTreeMap<String, Word>,
+    /// Accept an AS path that has our own AS up to so many times, 10 at most. Default: 0.
+    pub(crate) allowas_in: Option<At<u8>>,
+    /// Send a VPN route back to the peer that announced it, if it has the community `accept-own` (RFC 7611).
+    pub(crate) accept_own: Option<At<bool>>,
+    /// What goes in CLUSTER_LIST of the routes from these peers. Default: the router's.
+    pub(crate) cluster_id: Option<At<Ipv4Addr>>,
+    /// What becomes of private AS numbers in the paths that eBGP peers are sent. Default: "keep".
+    pub(crate) remove_private_as: Option<At<Removal>>,
+    /// Send these peers a default route of our own.
+    pub(crate) default_originate: Option<DefaultOriginate>,
     #[serde(default)]
     pub(crate) attributes: AttributeFilter,
     /// Refuse a route whose AS path does not begin with the peer's AS. Default: true for eBGP,
@@ -342,9 +405,10 @@ pub(crate) struct Group {
     pub(crate) location: Option<At<String>>,
 }
 
-/// A peer, or a range from which any address may connect.
+/// A peer, or a range from which any address may connect. It may also set any key of its group.
 #[derive(Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
+#[schemars(transform = crate::overrides::add_group_keys)]
 pub(crate) struct Peer {
     /// An address or a prefix; the longest match counts.
     pub(crate) address: At<String>,
@@ -356,93 +420,4 @@ pub(crate) struct Peer {
     pub(crate) max_sessions: Option<At<u32>>,
     /// A note for people.
     pub(crate) description: Option<String>,
-}
-
-/// A named list of prefixes. It has either `prefixes` or `file`.
-#[derive(Deserialize, JsonSchema)]
-#[serde(deny_unknown_fields)]
-pub(crate) struct PrefixSet {
-    /// Such as "203.0.113.0/24", "16.0.0.0/8 le 24" or "2001:db8::/32 ge 40 le 48".
-    pub(crate) prefixes: Option<Texts>,
-    /// The output of `bgpq4 -j`, relative to this file.
-    pub(crate) file: Option<At<String>>,
-}
-
-/// Terms that are tried in order, until one accepts or rejects.
-#[derive(Deserialize, JsonSchema)]
-#[serde(deny_unknown_fields)]
-pub(crate) struct Policy {
-    /// What becomes of a route that no term accepts or rejects. Default: "reject".
-    pub(crate) default: Option<Verdict>,
-    #[serde(default)]
-    pub(crate) term: Vec<Term>,
-}
-
-/// Conditions, and what is done to a route that meets them all.
-#[derive(Deserialize, JsonSchema)]
-#[serde(deny_unknown_fields)]
-pub(crate) struct Term {
-    /// A name for people.
-    pub(crate) name: Option<At<String>>,
-    #[serde(default, rename = "match")]
-    pub(crate) conditions: Match,
-    pub(crate) then: At<Then>,
-}
-
-/// Every condition that is given must hold. A list holds if any of its items does.
-#[derive(Default, Deserialize, JsonSchema)]
-#[serde(deny_unknown_fields)]
-pub(crate) struct Match {
-    /// The route's address family.
-    #[schemars(with = "Option<Vec<String>>", extend("items" = {"enum": Family::ALL}))]
-    pub(crate) family: Option<At<Vec<Family>>>,
-    /// The name of a prefix set. A VPN route is matched by the prefix after its route distinguisher.
-    pub(crate) prefix_set: Option<At<String>>,
-    /// Written like the entries of a prefix set.
-    pub(crate) prefix: Option<At<Texts>>,
-    /// Such as "65000:80", "65000:*" or "no-export".
-    pub(crate) community: Option<At<Texts>>,
-    /// Such as "65000:1:2" or "65000:*:*".
-    pub(crate) large_community: Option<At<Texts>>,
-    /// Such as "rt:65000:2", "ro:192.0.2.1:7", "rt:65000:*", or any as `show route` writes it.
-    pub(crate) extended_community: Option<At<Texts>>,
-    /// A regular expression over the path, "64500 64501", in which `_` is the edge of a number. A range
-    /// may stand for a number: "_64512-65534_".
-    pub(crate) as_path: Option<At<String>>,
-    /// Addresses or prefixes that hold the next hop.
-    pub(crate) next_hop: Option<At<Texts>>,
-    #[schemars(with = "Option<String>", extend("enum" = ["igp", "egp", "incomplete"]))]
-    pub(crate) origin: Option<Origin>,
-    /// Addresses or prefixes that hold the peer from which the route came.
-    pub(crate) peer: Option<At<Texts>>,
-    /// Type codes of path attributes, such as 40 for Prefix-SID.
-    pub(crate) attribute: Option<At<Vec<At<u8>>>>,
-    /// The value of one of those attributes, or else of any, has more bytes than this.
-    pub(crate) attribute_longer_than: Option<u16>,
-}
-
-/// Changes to the route, and perhaps a verdict.
-#[derive(Deserialize, JsonSchema)]
-#[serde(deny_unknown_fields)]
-pub(crate) struct Then {
-    /// Sets LOCAL_PREF.
-    pub(crate) local_pref: Option<u32>,
-    /// Sets MED.
-    pub(crate) med: Option<u32>,
-    /// Sets the next hop of unicast routes of this address's family.
-    pub(crate) next_hop: Option<IpAddr>,
-    /// Puts our AS in front of the path this many times.
-    #[serde(default)]
-    pub(crate) prepend: u8,
-    /// Communities of any of the three kinds. They are added after any are removed.
-    #[serde(default)]
-    pub(crate) add_community: Texts,
-    /// Communities of any of the three kinds; a part may be `*`.
-    #[serde(default)]
-    pub(crate) remove_community: Texts,
-    /// Type codes of path attributes. They are removed before any other change is made.
-    #[serde(default)]
-    pub(crate) remove_attribute: Vec<At<u8>>,
-    /// Without an action, the route goes on to the next term.
-    pub(crate) action: Option<Verdict>,
 }

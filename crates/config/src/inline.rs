@@ -1,4 +1,4 @@
-//! The files that a configuration names: prefix lists and passwords.
+//! The files that a configuration names: lists and passwords.
 //!
 //! Only the machine on which the operator works may have them, so they are written into the text
 //! of the configuration before it goes to the cluster. Each replaces its key on the same line,
@@ -22,7 +22,7 @@ struct Reference {
     remedy: &'static str,
 }
 
-const REFERENCES: [Reference; 3] = [
+const REFERENCES: [Reference; 5] = [
     Reference {
         section: "prefix_set",
         key: "file",
@@ -30,7 +30,15 @@ const REFERENCES: [Reference; 3] = [
         read: bgpq4::read,
         remedy: "make it with `bgpq4 -j`; its name is relative to this file",
     },
+    Reference {
+        section: "as_set",
+        key: "file",
+        becomes: "asns",
+        read: bgpq4::read_asns,
+        remedy: "make it with `bgpq4 -j -t`; its name is relative to this file",
+    },
     password_file("group"),
+    password_file("peer"),
     password_file("steering"),
 ];
 
@@ -50,8 +58,10 @@ pub(crate) fn inline(text: &str, folder: &Path, most_bytes: usize) -> Result<Str
     let mut edits = Vec::new();
     for reference in &REFERENCES {
         let section = document.get_ref().get(reference.section);
+        let listed = section.and_then(|section| section.get_ref().as_array());
         let section = section.and_then(|section| section.get_ref().as_table());
-        let entries = section.into_iter().flat_map(DeTable::values);
+        let named = section.into_iter().flat_map(DeTable::values);
+        let entries = named.chain(listed.into_iter().flatten());
         for entry in entries
             .filter_map(|entry| entry.get_ref().as_table())
             .chain(section)

@@ -113,11 +113,11 @@ pub(crate) fn ids(written: &file::Igp) -> Checked<BTreeMap<&str, LocationId>> {
 /// choices are there before a group moves to it.
 pub(crate) fn locations(
     written: &file::Igp,
-    groups: &BTreeMap<&str, Arc<Group>>,
+    groups: &[Arc<Group>],
     age: Age,
 ) -> Checked<Vec<Location>> {
     let location = |id, default_cost, costs| {
-        let here = groups.values().filter(|group| group.location == id);
+        let here = groups.iter().filter(|group| group.location == id);
         let depth = here.filter_map(|group| group.add_path.send).max();
         Ok(Location {
             id,

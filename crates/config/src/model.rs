@@ -10,7 +10,7 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::longest::Longest;
-use crate::{AddPath, LocationId, Policy, Secret};
+use crate::{AddPath, LocationId, Policy, PrivateAs, Secret};
 
 /// The one router that peers see.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -110,7 +110,7 @@ pub struct Peer {
     pub max_sessions: u32,
     /// The AS that an eBGP peer must have; `None` for any but ours, and always for iBGP.
     pub asn: Option<u32>,
-    /// The settings that it shares with others.
+    /// The settings of its group. A peer that differs from them has a copy, under the same name.
     pub group: Arc<Group>,
     /// The operator's note.
     pub description: Option<String>,
@@ -135,6 +135,12 @@ pub struct Group {
     pub import: Arc<Policy>,
     /// Applied to what they are sent.
     pub export: Arc<Policy>,
+    /// What is done about private AS numbers in the paths that they are sent.
+    pub private_as: Option<PrivateAs>,
+    /// The attributes of the default routes that they are sent in place of the table's.
+    pub default_routes: Vec<(bgp::Family, Arc<[u8]>)>,
+    /// Each is sent its own VPN routes if those have ACCEPT_OWN (RFC 7611).
+    pub accept_own: bool,
     /// The type codes of the attributes that its peers are never sent.
     pub withheld: Vec<u8>,
     /// The next hop of what they are sent.
@@ -176,6 +182,12 @@ pub struct Group {
 }
 
 impl Group {
+    /// The attributes of the default route that we originate for its peers in a family.
+    pub fn default_route(&self, family: bgp::Family) -> Option<&Arc<[u8]>> {
+        let found = self.default_routes.iter().find(|it| it.0 == family);
+        found.map(|it| &it.1)
+    }
+
     /// Whether a session that is within the limits of `other` may be past one of its own.
     pub fn has_a_tighter_limit_than(&self, other: &Group) -> bool {
         let hops = |group: &Group| group.ttl_security.map_or(u32::MAX, u32::from);

@@ -5,7 +5,7 @@ use toml_parser::lexer::TokenKind;
 
 /// By how the library's message begins: the problem, and the remedy unless the message has a better one.
 #[rustfmt::skip]
-const MESSAGES: [(&str, &str, Option<&str>); 19] = [
+const MESSAGES: [(&str, &str, Option<&str>); 21] = [
     ("invalid type: string", "this value is text", None),
     ("invalid type: integer", "this value is a number", None),
     ("invalid type: floating point", "this number has a point in it", None),
@@ -22,6 +22,8 @@ const MESSAGES: [(&str, &str, Option<&str>); 19] = [
     ("unexpected key or value", "something follows the value on this line", Some("give each key a line, write numbers without commas, and begin a comment with #")),
     ("key with no value", "this line is not a setting", Some("write `key = value`, or begin a comment with #")),
     ("carriage return", "a line ends in a carriage return alone", Some("save the file with Unix or Windows line ends")),
+    ("this is neither a name", "", Some("write text in \"quotes\", or a list of such in [brackets]")),
+    ("this is neither a whole number", "", Some("write a whole number, or text in \"quotes\"")),
     ("missing key `router`", "there is no [router] section", Some("add one, or begin with the file that `stratus init` writes")),
     ("missing key", "", Some("add it here")),
     ("duplicate", "this key or section is there twice", Some("keep one of them; each peer, node and term begins with [[double brackets]]")),
@@ -38,6 +40,9 @@ pub(crate) fn reword(message: &str) -> (String, String) {
     let problem = known.map(|it| it.1).filter(|it| !it.is_empty());
     let remedy = match (known.and_then(|it| it.2), wanted) {
         (Some(remedy), _) => remedy.to_owned(),
+        (None, Some(wanted)) if wanted.contains("`max_sessions`") => {
+            format!("write {wanted}, or a key of a group")
+        }
         (None, Some(wanted)) => format!("write {}", in_words(wanted)),
         (None, None) => "see docs/configuration.md for the form".to_owned(),
     };

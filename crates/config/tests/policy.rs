@@ -64,6 +64,36 @@ fn each_condition() {
         ),
         ("prefix", "['16.0.0.0/8 ge 24']", "['16.0.0.0/8 ge 25']"),
         ("community", "['1:1', '65000:80']", "['65000:81']"),
+        (
+            "community",
+            "['9:9', '8:8', '7:7', '65000:80', '5:5', '4:4', '3:3', '2:2', '1:1']",
+            "['9:9', '8:8', '7:7', '65000:79', '5:5', '4:4', '3:3', '2:2', '1:1']",
+        ),
+        ("community", "['64512-65534:80-90']", "['65000:81-90']"),
+        ("extended_community", "['rt:*:5']", "['ro:*:5']"),
+        ("first_as", "['64496-64511']", "[174]"),
+        ("not", "{ origin_as = [8] }", "{ as_path_contains = [8] }"),
+        ("as_path_length", "4", "'ge 5'"),
+        (
+            "not",
+            "{ prefix_length = 24, origin = 'egp' }",
+            "{ prefix_length = 24, origin = 'igp' }",
+        ),
+        (
+            "all",
+            "[{ community = ['65000:80'] }, { community = ['no-export'] }]",
+            "[{ community = ['65000:80'] }, { community = ['1:1'] }]",
+        ),
+        (
+            "route_target",
+            "['target:65000:7']",
+            "['65000L:7', '192.0.2.1:9']",
+        ),
+        (
+            "all",
+            "[{ as_path = '^64500_' }, { as_path = '_174_' }]",
+            "[{ as_path = '^64500_' }, { as_path = '_17_' }]",
+        ),
         ("community", "['no-export']", "['no-advertise']"),
         ("community", "['*:80']", "['65001:*']"),
         ("large_community", "['65000:*:2']", "['65000:2:1']"),
@@ -92,6 +122,15 @@ fn each_condition() {
             assert_eq!(got, verdict, "{key} = {value}");
         }
     }
+}
+
+#[test]
+fn prefixes_that_a_nested_condition_tells_apart_are_of_different_classes() {
+    let policy = policy(&[("any = [{ prefix_length = 24 }, { origin = 'egp' }]", ACCEPT)]);
+    let [long, short] = ["16.0.0.0/24", "16.0.0.0/8"].map(|it| it.parse::<Prefix>().unwrap());
+    assert_eq!([long, short].map(|it| run(&policy, it).0), [Accept, Reject]);
+    assert!(policy.is_selective() && policy.class(long.into()) != policy.class(short.into()));
+    assert!(policy.may_accept(short.into()));
 }
 
 #[test]

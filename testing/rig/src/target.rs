@@ -213,14 +213,28 @@ fn read_with_absolute_paths(file: &Path) -> Result<String> {
         ensure!(!given, "remove its [{section}]: the lab adds its own");
     }
     let file = std::path::absolute(file)?;
-    for (section, key) in [("prefix_set", "file"), ("group", "password_file")] {
-        let entries = document.as_table_mut().get_mut(section);
-        let entries = entries.and_then(|entries| entries.as_table_like_mut());
-        for (_, entry) in entries.into_iter().flat_map(|entries| entries.iter_mut()) {
+    for (section, key) in [
+        ("prefix_set", "file"),
+        ("as_set", "file"),
+        ("group", "password_file"),
+        ("peer", "password_file"),
+    ] {
+        let entries: Vec<&mut dyn toml_edit::TableLike> = match document.get_mut(section) {
+            Some(toml_edit::Item::ArrayOfTables(all)) => all.iter_mut().map(|it| it as _).collect(),
+            named => {
+                let named = named.and_then(|it| it.as_table_like_mut()).into_iter();
+                named
+                    .flat_map(|it| it.iter_mut())
+                    .filter_map(|it| it.1.as_table_like_mut())
+                    .collect()
+            }
+        };
+        for entry in entries {
             if let (Some(name), Some(folder)) =
                 (entry.get(key).and_then(|name| name.as_str()), file.parent())
             {
-                entry[key] = toml_edit::value(folder.join(name).display().to_string());
+                let path = folder.join(name).display().to_string();
+                entry.insert(key, toml_edit::value(path));
             }
         }
     }

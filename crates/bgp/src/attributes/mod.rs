@@ -43,6 +43,8 @@ pub const NO_EXPORT_SUBCONFED: u32 = 0xffff_ff03;
 pub const LLGR_STALE: u32 = 0xffff_0006;
 /// The route must not be kept for longer than that.
 pub const NO_LLGR: u32 = 0xffff_0007;
+/// The community with which a VPN route may return to the router that announced it (RFC 7611).
+pub const ACCEPT_OWN: u32 = 0xffff_0001;
 
 /// Bytes that are not a canonical attribute set.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

@@ -200,6 +200,22 @@ impl Codec for Evpn {
         true
     }
 
+    fn route_type(&self, key: &[u8]) -> Option<u8> {
+        key.get(8).copied()
+    }
+
+    fn route_type_name(&self, number: u8) -> Option<&'static str> {
+        Some(route_type(number)?.name)
+    }
+
+    fn host(&self, key: &[u8]) -> Option<([u8; 6], Option<std::net::IpAddr>)> {
+        let [MAC_IP, _, _, _, _, 48, rest @ ..] = key.get(8..)? else {
+            return None;
+        };
+        let (mac, address) = rest.split_first_chunk()?;
+        Some((*mac, address.get(1..).and_then(parts::address)))
+    }
+
     /// A MAC that moves is announced under one route distinguisher and withdrawn under another. In one
     /// shard, those two keep their order.
     fn shard_by<'k>(&self, key: &'k [u8]) -> (&'k [u8], Option<Prefix>) {

@@ -80,6 +80,14 @@ impl Codec for LinkState {
         Some([vec![0, kind], parse_hex(body)?].concat())
     }
 
+    fn route_type(&self, key: &[u8]) -> Option<u8> {
+        key.strip_prefix(&[0])?.first().copied()
+    }
+
+    fn route_type_name(&self, number: u8) -> Option<&'static str> {
+        TYPES.get(usize::from(number).checked_sub(1)?).copied()
+    }
+
     /// It is not transitive, but holds all that the route has to say.
     fn own_attribute(&self) -> Option<OwnAttribute> {
         Some(OwnAttribute {

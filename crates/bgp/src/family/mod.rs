@@ -106,6 +106,16 @@ macro_rules! with_format {
 }
 
 impl Family {
+    /// Whether every one of its routes begins with a route distinguisher.
+    pub fn has_rd(self) -> bool {
+        self.spec().codec.is_some_and(|it| it.has_rd())
+    }
+
+    /// The name of one of its route types, which are numbered from one.
+    pub fn route_type_name(self, number: u8) -> Option<&'static str> {
+        self.spec().codec?.route_type_name(number)
+    }
+
     /// The two whose routes are plain IP prefixes.
     pub const UNICAST: [Family; 2] = [Family::Ipv4, Family::Ipv6];
 

@@ -8,7 +8,7 @@ use super::{
     parts::{self, Kind::*, Part},
 };
 use crate::{
-    OpaquePayload, Reader,
+    OpaquePayload, Reader, RouteDistinguisher,
     nlri::{NextHop, parse_hex, show_hex},
 };
 
@@ -95,6 +95,20 @@ impl Codec for Mvpn {
             all => parts::parse(all, text)?,
         };
         Some([vec![at as u8 + 1], body].concat())
+    }
+
+    fn rd(&self, key: &[u8]) -> Option<RouteDistinguisher> {
+        let (&number, body) = key.split_first()?;
+        RouteDistinguisher::of_key(body)
+            .filter(|_| route_type(number).is_some_and(|it| !it.1.is_empty()))
+    }
+
+    fn route_type(&self, key: &[u8]) -> Option<u8> {
+        key.first().copied()
+    }
+
+    fn route_type_name(&self, number: u8) -> Option<&'static str> {
+        Some(route_type(number)?.0)
     }
 
     fn own_attribute(&self) -> Option<OwnAttribute> {

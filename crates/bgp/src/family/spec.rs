@@ -5,7 +5,8 @@
 //! its functions may panic on any bytes.
 
 use crate::{
-    Dialect, Family, OpaquePayload, Prefix, Reader, Verdict, attributes::wire, nlri::NextHop,
+    Dialect, Family, OpaquePayload, Prefix, Reader, RouteDistinguisher, Verdict, attributes::wire,
+    nlri::NextHop,
 };
 
 /// One family.
@@ -128,6 +129,26 @@ pub(crate) trait Codec: Sync {
     /// Whether its keys begin with a route distinguisher.
     fn has_rd(&self) -> bool {
         false
+    }
+
+    /// The route distinguisher in a key.
+    fn rd(&self, key: &[u8]) -> Option<RouteDistinguisher> {
+        RouteDistinguisher::of_key(key).filter(|_| self.has_rd())
+    }
+
+    /// A key's route type, in a family that has such.
+    fn route_type(&self, _key: &[u8]) -> Option<u8> {
+        None
+    }
+
+    /// The name of a route type. They are numbered from one, without gaps.
+    fn route_type_name(&self, _number: u8) -> Option<&'static str> {
+        None
+    }
+
+    /// The MAC address that a key announces, and any IP address with it.
+    fn host(&self, _key: &[u8]) -> Option<([u8; 6], Option<std::net::IpAddr>)> {
+        None
     }
 
     /// Whether that text is told from other families' without the family's name in front.

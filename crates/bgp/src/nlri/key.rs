@@ -56,6 +56,21 @@ impl Key {
         }
     }
 
+    /// The default route of IPv4 or IPv6 unicast. Other families have none.
+    pub fn default_route(family: Family) -> Option<Key> {
+        match family {
+            Family::Ipv4 => Some(Key::Ipv4(Ipv4Prefix::default())),
+            Family::Ipv6 => Some(Key::Ipv6(Ipv6Prefix::default())),
+            _ => None,
+        }
+    }
+
+    /// Whether it is that.
+    #[inline]
+    pub fn is_default_route(&self) -> bool {
+        Key::default_route(self.family()).as_ref() == Some(self)
+    }
+
     /// The key inside, if it is of this format.
     pub fn of<F: Format>(&self) -> Option<F::Key> {
         F::key_in(self)

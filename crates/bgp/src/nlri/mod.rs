@@ -98,8 +98,8 @@ pub trait Format: Copy + Default + Ord + Hash + fmt::Debug + Send + Sync + 'stat
 
     /// Whether other routes depend on this one, so that it should overtake bulk.
     #[inline]
-    fn is_urgent(_: &Self::Key) -> bool {
-        false
+    fn is_urgent(key: &Self::Key) -> bool {
+        Self::is_default_route(key)
     }
 
     /// A route's labels, to show to an operator.
@@ -112,6 +112,24 @@ pub trait Format: Copy + Default + Ord + Hash + fmt::Debug + Send + Sync + 'stat
 
     /// The IP prefix that a policy's prefix conditions are matched against, if the key has one.
     fn prefix(key: &Self::Key) -> Option<Prefix>;
+
+    /// The route distinguisher in a key.
+    #[inline]
+    fn rd(_: &Self::Key) -> Option<RouteDistinguisher> {
+        None
+    }
+
+    /// A key's route type, in a family that has such.
+    #[inline]
+    fn route_type(_: &Self::Key) -> Option<u8> {
+        None
+    }
+
+    /// Whether it is the default route of IPv4 or IPv6 unicast, which is also the default key there.
+    #[inline]
+    fn is_default_route(key: &Self::Key) -> bool {
+        !Self::carries(Family::Vpnv4) && *key == Self::Key::default()
+    }
 }
 
 /// The part of an NLRI that is not its key. Each path has its own, beside the attributes that it

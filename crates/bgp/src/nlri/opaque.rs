@@ -102,6 +102,16 @@ impl Format for Opaque {
     }
 
     #[inline]
+    fn rd(key: &OpaqueKey) -> Option<super::RouteDistinguisher> {
+        key.codec().rd(key.bytes())
+    }
+
+    #[inline]
+    fn route_type(key: &OpaqueKey) -> Option<u8> {
+        key.codec().route_type(key.bytes())
+    }
+
+    #[inline]
     fn without_rd(key: &OpaqueKey) -> impl Hash + Ord {
         let rd_len = if key.codec().has_rd() { 8 } else { 0 };
         key.bytes().get(rd_len..).unwrap_or_default()
@@ -217,6 +227,11 @@ impl OpaqueKey {
     #[inline]
     pub fn shard_by(&self) -> (&[u8], Option<Prefix>) {
         self.codec().shard_by(self.bytes())
+    }
+
+    /// The MAC address that it announces, and any IP address with it.
+    pub fn host(&self) -> Option<([u8; 6], Option<std::net::IpAddr>)> {
+        self.codec().host(self.bytes())
     }
 
     #[inline]

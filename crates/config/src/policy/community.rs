@@ -1,25 +1,30 @@
-//! Communities of all three kinds, and patterns over them.
+//! Communities of all three kinds, and sets of them.
 //!
 //! The kind follows from the spelling: `65000:80`, `65000:1:2` (large) or `rt:65000:2` (extended, as
-//! [`bgp::ExtendedCommunity`] shows them). Each is taken as one number, so a pattern is a value and a mask.
+//! [`bgp::ExtendedCommunity`] shows them). Each is taken as three numbers, so a pattern is three ranges.
 
 use std::collections::HashSet;
 use std::net::Ipv4Addr;
 
-use bgp::Attributes;
+use bgp::{Attributes, RouteDistinguisher};
 use serde::Serialize;
 
-const WELL_KNOWN: [(&str, u32); 7] = [
+use super::numbers::Range;
+
+const WELL_KNOWN: [(&str, u32); 8] = [
     ("no-export", bgp::NO_EXPORT),
     ("no-advertise", bgp::NO_ADVERTISE),
     ("no-export-subconfed", bgp::NO_EXPORT_SUBCONFED),
     ("llgr-stale", bgp::LLGR_STALE),
     ("no-llgr", bgp::NO_LLGR),
     ("graceful-shutdown", 0xffff_0000),
+    ("accept-own", bgp::ACCEPT_OWN),
     ("blackhole", 0xffff_029a),
 ];
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize)]
+const SHORT: u32 = u16::MAX as u32;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize)]
 pub(crate) enum Kind {
     Standard,
     Large,
@@ -27,6 +32,8 @@ pub(crate) enum Kind {
 }
 
 impl Kind {
+    pub(crate) const ALL: [Kind; 3] = [Kind::Standard, Kind::Large, Kind::Extended];
+
     pub(crate) fn examples(self) -> &'static str {
         match self {
             Kind::Standard => "65000:80 or no-export",
@@ -36,125 +43,240 @@ impl Kind {
     }
 }
 
-#[derive(Clone, Copy, Debug, Serialize)]
-pub(crate) struct Pattern {
-    pub(crate) kind: Kind,
-    value: u128,
-    /// The bits that may be anything. They are zero in `value`.
-    wild: u128,
+type Parts = [u32; 3];
+
+/// Up to so many, a plain search is quicker than a binary one.
+const FEW: usize = 8;
+
+fn joined([first, second, third]: Parts) -> u128 {
+    u128::from(first) << 64 | u128::from(second) << 32 | u128::from(third)
 }
 
-impl Pattern {
-    pub(crate) fn parse(text: &str) -> Option<Pattern> {
-        let of = |kind, value| Pattern {
-            kind,
-            value,
-            wild: 0,
-        };
-        match text.split(':').collect::<Vec<_>>()[..] {
-            [hex] if hex.starts_with("0x") => {
-                let digits = &hex[2..];
-                let is_whole =
-                    digits.len() == 16 && digits.bytes().all(|it| it.is_ascii_hexdigit());
-                let value = u128::from_str_radix(digits, 16).ok().filter(|_| is_whole)?;
-                Some(of(Kind::Extended, value))
-            }
-            [name] => {
-                let (_, value) = WELL_KNOWN.iter().find(|known| known.0 == name)?;
-                Some(of(Kind::Standard, (*value).into()))
-            }
-            [asn, local] => of(Kind::Standard, 0).then(asn, 16)?.then(local, 16),
-            [name @ ("rt" | "ro"), global, local] => {
-                // RFC 4360 and RFC 5668: the type says how six bytes are split.
-                let (kind, global, local_bits) = match global.parse::<Ipv4Addr>() {
-                    Ok(address) => (1, address.to_bits(), 16),
-                    Err(_) => match global.strip_suffix('L').unwrap_or(global).parse().ok()? {
-                        asn @ ..=0xffff if !global.ends_with('L') => (0, asn, 32),
-                        asn => (2, asn, 16),
-                    },
-                };
-                let header: u128 = kind << 8 | if name == "rt" { 2 } else { 3 };
-                let fixed = header << (48 - local_bits) | u128::from(global);
-                of(Kind::Extended, fixed).then(local, local_bits)
-            }
-            [global, first, second] => {
-                let global = of(Kind::Large, 0).then(global, 32)?;
-                global.then(first, 32)?.then(second, 32)
-            }
-            _ => None,
-        }
-    }
+fn standard(community: u32) -> Parts {
+    [0, community >> 16, community & SHORT]
+}
 
-    /// Appends a field of `bits` bits.
-    fn then(self, field: &str, bits: u32) -> Option<Pattern> {
-        let all = (1 << bits) - 1;
-        let (value, wild) = match field {
-            "*" => (0, all),
-            number => (number.parse().ok().filter(|number| *number <= all)?, 0),
-        };
-        Some(Pattern {
-            kind: self.kind,
-            value: self.value << bits | value,
-            wild: self.wild << bits | wild,
-        })
-    }
+/// RFC 4360 and RFC 5668: the type says how the other six bytes are split.
+fn local_bits(header: u32) -> u32 {
+    if header >> 8 == 0 { 32 } else { 16 }
+}
 
-    pub(crate) fn is_exact(&self) -> bool {
-        self.wild == 0
-    }
+fn extended(community: u64) -> Parts {
+    let (header, value) = ((community >> 48) as u32, community << 16 >> 16);
+    let bits = local_bits(header);
+    let local = value & ((1 << bits) - 1);
+    [header, (value >> bits) as u32, local as u32]
+}
 
-    fn fits(&self, community: impl Into<u128>) -> bool {
-        community.into() & !self.wild == self.value
-    }
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize)]
+pub(crate) struct Community(Kind, Parts);
 
-    pub(crate) fn is_in(&self, attrs: &Attributes) -> bool {
-        match self.kind {
-            Kind::Standard => attrs.communities.iter().any(|c| self.fits(*c)),
-            Kind::Large => attrs.large_communities.iter().any(|c| self.fits(join(c))),
-            Kind::Extended => attrs.extended_communities.iter().any(|c| self.fits(*c)),
-        }
-    }
-
-    pub(crate) fn remove_from(&self, attrs: &mut Attributes) {
-        match self.kind {
-            Kind::Standard => attrs.communities.retain(|c| !self.fits(*c)),
-            Kind::Large => attrs.large_communities.retain(|c| !self.fits(join(c))),
-            Kind::Extended => attrs.extended_communities.retain(|c| !self.fits(*c)),
-        }
-    }
-
-    /// Appends an exact community, unless the route has it.
-    pub(crate) fn add_to(&self, attrs: &mut Attributes) {
-        if !self.is_in(attrs) {
+impl Community {
+    /// Appends it, unless the route has it.
+    pub(crate) fn add_to(self, attrs: &mut Attributes) {
+        if !has(attrs, self.0, |parts| parts == self.1) {
             self.append_to(attrs);
         }
     }
 
     /// Does that for each of many, without searching the route's lists again for each.
-    pub(crate) fn add_all_to(patterns: impl Iterator<Item = Pattern>, attrs: &mut Attributes) {
-        let standard = attrs.communities.iter();
-        let mut present: HashSet<_> = standard.map(|&c| (Kind::Standard, c.into())).collect();
-        present.extend((attrs.large_communities.iter()).map(|c| (Kind::Large, join(c))));
-        present.extend((attrs.extended_communities.iter()).map(|&c| (Kind::Extended, c.into())));
-        for pattern in patterns.filter(|it| present.insert((it.kind, it.value))) {
-            pattern.append_to(attrs);
+    pub(crate) fn add_all_to(all: &[Community], attrs: &mut Attributes) {
+        let mut present = HashSet::new();
+        for kind in Kind::ALL {
+            has(attrs, kind, |parts| {
+                present.insert(Community(kind, parts));
+                false
+            });
+        }
+        for community in all.iter().filter(|it| present.insert(**it)) {
+            community.append_to(attrs);
         }
     }
 
-    fn append_to(&self, attrs: &mut Attributes) {
-        let parts = [64, 32, 0].map(|shift| (self.value >> shift) as u32);
-        match self.kind {
-            Kind::Standard => attrs.communities.push(self.value as u32),
+    fn append_to(self, attrs: &mut Attributes) {
+        let Community(kind, parts @ [header, global, local]) = self;
+        match kind {
+            Kind::Standard => attrs.communities.push(global << 16 | local),
             Kind::Large => attrs.large_communities.push(parts),
-            Kind::Extended => attrs.extended_communities.push(self.value as u64),
+            Kind::Extended => attrs.extended_communities.push(
+                u64::from(header) << 48
+                    | u64::from(global) << local_bits(header)
+                    | u64::from(local),
+            ),
         }
     }
 }
 
-fn join(parts: &[u32; 3]) -> u128 {
-    parts
-        .iter()
-        .fold(0, |all, part| all << 32 | u128::from(*part))
+#[inline(always)]
+fn has(attrs: &Attributes, kind: Kind, mut fits: impl FnMut(Parts) -> bool) -> bool {
+    match kind {
+        Kind::Standard => attrs.communities.iter().any(|&it| fits(standard(it))),
+        Kind::Large => attrs.large_communities.iter().any(|&it| fits(it)),
+        Kind::Extended => (attrs.extended_communities.iter()).any(|&it| fits(extended(it))),
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Pattern {
+    pub(crate) kind: Kind,
+    ranges: [Range; 3],
+}
+
+impl Pattern {
+    /// An extended community may take several, as its type depends on what its first part is.
+    pub(crate) fn parse(text: &str) -> Option<Vec<Pattern>> {
+        let (kind, ranges) = match text.split(':').collect::<Vec<_>>()[..] {
+            [hex] if hex.starts_with("0x") => {
+                let digits = &hex[2..];
+                let is_whole =
+                    digits.len() == 16 && digits.bytes().all(|it| it.is_ascii_hexdigit());
+                let value = u64::from_str_radix(digits, 16).ok().filter(|_| is_whole)?;
+                (Kind::Extended, extended(value).map(Range::only))
+            }
+            [name] => {
+                let (_, value) = WELL_KNOWN.iter().find(|known| known.0 == name)?;
+                (Kind::Standard, standard(*value).map(Range::only))
+            }
+            [asn, local] => {
+                let ranges = [Range::only(0), part(asn, SHORT)?, part(local, SHORT)?];
+                (Kind::Standard, ranges)
+            }
+            ["rt", global, local] => return Pattern::extended(2, global, local),
+            ["ro", global, local] => return Pattern::extended(3, global, local),
+            [global, first, second] => {
+                let [global, first, second] = [global, first, second].map(|it| part(it, u32::MAX));
+                (Kind::Large, [global?, first?, second?])
+            }
+            _ => return None,
+        };
+        Some(vec![Pattern { kind, ranges }])
+    }
+
+    fn extended(subtype: u32, global: &str, local: &str) -> Option<Vec<Pattern>> {
+        let globals = match (global, global.parse::<Ipv4Addr>()) {
+            ("*", _) => [SHORT, u32::MAX, u32::MAX].map(|most| Range::new(0, most)),
+            (_, Ok(address)) => [None, Some(Range::only(address.to_bits())), None],
+            _ if global.ends_with('L') => [None, None, Range::dashed(&global[..global.len() - 1])],
+            (_, Err(_)) => {
+                let asns = Range::dashed(global)?;
+                [
+                    asns.within(0, SHORT),
+                    None,
+                    asns.within(SHORT + 1, u32::MAX),
+                ]
+            }
+        };
+        let of_type = |(kind, global): (u32, Option<Range>)| {
+            let header = kind << 8 | subtype;
+            let local = part(local, u32::MAX)?.within(0, u32::MAX >> (32 - local_bits(header)))?;
+            Some(Pattern {
+                kind: Kind::Extended,
+                ranges: [Range::only(header), global?, local],
+            })
+        };
+        let patterns: Vec<_> = (0..).zip(globals).filter_map(of_type).collect();
+        (!patterns.is_empty()).then_some(patterns)
+    }
+
+    /// The one community that fits, if there is just one.
+    pub(crate) fn exact(&self) -> Option<Community> {
+        let [first, second, third] = self.ranges.map(Range::single);
+        Some(Community(self.kind, [first?, second?, third?]))
+    }
+}
+
+fn part(text: &str, most: u32) -> Option<Range> {
+    match text {
+        "*" => Range::new(0, most),
+        _ => Range::dashed(text).filter(|range| range.within(0, most) == Some(*range)),
+    }
+}
+
+/// A search takes a step for each pattern with a range, and few for all the rest.
+#[derive(Debug, Default, Serialize)]
+pub(crate) struct CommunitySet([OfKind; 3]);
+
+#[derive(Debug, Default, Serialize)]
+struct OfKind {
+    /// In order.
+    exact: Vec<u128>,
+    ranged: Vec<[Range; 3]>,
+}
+
+impl OfKind {
+    fn is_empty(&self) -> bool {
+        self.exact.is_empty() && self.ranged.is_empty()
+    }
+
+    #[inline(always)]
+    fn contains(&self, parts: Parts) -> bool {
+        let fits = |ranges: &[Range; 3]| (0..3).all(|at| ranges[at].contains(parts[at]));
+        let is_exact = match self.exact.len() {
+            ..=FEW => self.exact.iter().any(|&it| it == joined(parts)),
+            _ => self.exact.binary_search(&joined(parts)).is_ok(),
+        };
+        if self.ranged.len() > FEW {
+            guard::progress();
+        }
+        is_exact || self.ranged.iter().any(fits)
+    }
+}
+
+impl CommunitySet {
+    pub(crate) fn new(patterns: impl IntoIterator<Item = Pattern>) -> CommunitySet {
+        let mut set = CommunitySet::default();
+        for pattern in patterns {
+            let of_kind = &mut set.0[pattern.kind as usize];
+            match pattern.exact() {
+                Some(Community(_, parts)) => of_kind.exact.push(joined(parts)),
+                None => of_kind.ranged.push(pattern.ranges),
+            }
+        }
+        set.0.iter_mut().for_each(|it| it.exact.sort_unstable());
+        set
+    }
+
+    pub(crate) fn ranged_count(&self) -> usize {
+        self.0.iter().map(|it| it.ranged.len()).sum()
+    }
+
+    /// About how many comparisons one community takes.
+    pub(crate) fn steps(&self) -> usize {
+        self.ranged_count()
+            + self
+                .0
+                .iter()
+                .map(|it| it.exact.len().min(FEW))
+                .sum::<usize>()
+    }
+
+    pub(crate) fn bytes(&self) -> usize {
+        let bytes = |it: &OfKind| {
+            it.exact.capacity() * size_of::<u128>() + it.ranged.capacity() * size_of::<[Range; 3]>()
+        };
+        size_of::<CommunitySet>() + self.0.iter().map(bytes).sum::<usize>()
+    }
+
+    /// A route distinguisher is laid out like the route target that is spelt the same.
+    pub(crate) fn has_rd(&self, RouteDistinguisher(rd): RouteDistinguisher) -> bool {
+        let (kind, body) = (rd >> 48, rd << 16 >> 16);
+        kind <= 2 && self.0[Kind::Extended as usize].contains(extended(kind << 56 | 2 << 48 | body))
+    }
+
+    pub(crate) fn is_in(&self, attrs: &Attributes) -> bool {
+        let has_any = |kind: Kind| {
+            let set = &self.0[kind as usize];
+            !set.is_empty() && has(attrs, kind, |parts| set.contains(parts))
+        };
+        has_any(Kind::Standard) || has_any(Kind::Large) || has_any(Kind::Extended)
+    }
+
+    pub(crate) fn remove_from(&self, attrs: &mut Attributes) {
+        let [standards, large, extendeds] = &self.0;
+        (attrs.communities).retain(|&it| !standards.contains(standard(it)));
+        (attrs.large_communities).retain(|&it| !large.contains(it));
+        (attrs.extended_communities).retain(|&it| !extendeds.contains(extended(it)));
+    }
 }
 
 #[test]
@@ -170,8 +292,10 @@ fn an_extended_community_typed_as_it_is_shown_names_its_bytes() {
     ];
     for value in (0..=0xffff).flat_map(|head: u64| bodies.map(|body| head << 48 | body)) {
         let text = bgp::ExtendedCommunity(value).to_string();
-        let typed = Pattern::parse(&text).map(|it| (it.kind, it.value, it.wild));
-        assert_eq!(typed, Some((Kind::Extended, value.into(), 0)), "{text}");
+        let typed = Pattern::parse(&text).unwrap();
+        let mut attrs = Attributes::default();
+        (typed.iter()).for_each(|it| it.exact().unwrap().add_to(&mut attrs));
+        assert_eq!(attrs.extended_communities, [value], "{text}");
     }
     let shown = bgp::ExtendedCommunity(0x0202_0000_fde8_0007).to_string();
     assert_eq!(shown, "rt:65000L:7");

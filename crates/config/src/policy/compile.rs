@@ -1,368 +1,365 @@
-//! From policies as written to policies that run.
+//! From a term as it is written to one that runs.
 
-use std::collections::{BTreeMap, BTreeSet, btree_map};
+use std::collections::BTreeMap;
+use std::fmt::Display;
 use std::sync::Arc;
 
-use bgp::{Families, Prefix};
+use bgp::Family;
 
-use super::as_path::Expression;
-use super::as_ranges::{self, Unclear};
-use super::community::{Kind, Pattern};
+use super::community::{CommunitySet, Kind};
+use super::expressions::Expressions;
+use super::numbers::{Adjustment, AsSet, Range};
 use super::prefix_set::{Entry, PrefixSet};
-use super::{Condition, Edit, Policy, Term, Verdict};
-use crate::build::{Checked, host_range, range, require, resolve};
-use crate::error::Mistake;
-use crate::file::{self, At, File, Texts};
+use super::sets::{self, Sets, Shared};
+use super::term::{Condition, Edit, Place, Quantity, Scope, Term, Verdict};
+use super::written::{self, Match};
+use super::{Age, Strictness, variables};
+use crate::build::{Checked, require, resolve};
+use crate::file::{At, Texts, Word};
 
-type Sets<'a> = BTreeMap<&'a str, Arc<PrefixSet>>;
-
-/// A node must be able to read what it has saved, so some things are refused only in a new text.
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Age {
-    New,
-    Saved,
+/// Compiles the terms of one file.
+pub(super) struct Compiler<'a> {
+    pub(super) sets: Sets<'a>,
+    pub(super) expressions: Expressions,
+    pub(super) strictness: Strictness,
+    /// The whole file.
+    text: &'a str,
+    /// The value of each variable of the term in hand.
+    values: BTreeMap<String, String>,
 }
 
-/// So many expressions of a configuration may try for a large table.
-const SPARE_TABLES: usize = 16;
-/// A policy's expressions that take more steps than these for a character may take only so many together.
-/// The index does not help, as one path can have an AS for each of them.
-const FEW_STEPS: usize = 128;
-const MOST_STEPS: usize = 16_384;
+/// The conditions of one table, all of which must hold.
+#[derive(Default)]
+struct Conjunction {
+    scopes: Vec<Scope>,
+    conditions: Vec<Condition>,
+}
 
-/// Compiles the policies of one file, and counts the memory that they keep.
-pub(crate) struct Compiler<'a> {
-    pub(crate) age: Age,
-    pub(crate) bytes: usize,
-    /// It gives up once it has made more.
-    most_bytes: usize,
-    spare_tables: usize,
-    sets: Sets<'a>,
-    expressions: BTreeMap<&'a str, Expression>,
+impl Conjunction {
+    fn into_conditions(self) -> Vec<Condition> {
+        let scopes = self.scopes.into_iter().map(Condition::Scope);
+        scopes.chain(self.conditions).collect()
+    }
 }
 
 impl<'a> Compiler<'a> {
-    pub(crate) fn new(age: Age, most_bytes: usize) -> Compiler<'a> {
+    pub(super) fn new(sets: Sets<'a>, text: &'a str, strictness: Strictness) -> Compiler<'a> {
         Compiler {
-            age,
-            bytes: 0,
-            most_bytes,
-            spare_tables: SPARE_TABLES,
-            sets: Sets::new(),
-            expressions: BTreeMap::new(),
+            sets,
+            expressions: Expressions::new(strictness.age),
+            strictness,
+            text,
+            values: BTreeMap::new(),
         }
     }
 
-    /// Every policy of the file, by name.
-    pub(crate) fn policies(&mut self, file: &'a File) -> Checked<BTreeMap<&'a str, Arc<Policy>>> {
-        for (name, written) in &file.prefix_set {
-            let set = named_set(name, written)?;
-            self.bytes += set.bytes();
-            self.sets.insert(name, Arc::new(set));
-        }
-        let mut policies = BTreeMap::new();
-        for (name, written) in &file.policy {
-            let mut policy = self.policy(written)?;
-            policy.name = Some(name.as_str().into());
-            policies.insert(name.as_str(), Arc::new(policy));
-        }
-        Ok(policies)
+    pub(super) fn term(
+        &mut self,
+        written: &written::Term,
+        values: BTreeMap<String, String>,
+    ) -> Checked<Term> {
+        self.values = values;
+        let all = written.conditions.as_ref().map(|it| self.conjunction(it));
+        let Conjunction { scopes, conditions } = all.transpose()?.unwrap_or_default();
+        let (name, edits) = (
+            written.name.as_ref().map(|it| it.as_str()),
+            self.edits(&written.then)?,
+        );
+        Ok(Term::new(
+            name,
+            (scopes, conditions),
+            edits,
+            written.then.action,
+        ))
     }
 
-    pub(super) fn policy(&mut self, written: &'a file::Policy) -> Checked<Policy> {
-        let mut terms: Vec<Term> = Vec::with_capacity(written.term.len());
-        let (mut names, mut steps) = (BTreeSet::new(), 0);
-        for term in &written.term {
-            if let Some(name) = &term.name {
-                let problem = "two terms of this policy have this name";
-                require(
-                    names.insert(name.as_str()),
-                    name,
-                    problem,
-                    "rename one of them",
-                )?;
-            }
-            require(
-                !terms.last().is_some_and(decides_everything),
-                &term.then,
-                "no route reaches this term, because the one before it decides every route",
-                "move this term up, or give that one a `match`",
-            )?;
-            let mut compiled = Term {
-                name: term.name.as_ref().map(|name| name.as_str().into()),
-                families: families(&term.conditions)?,
-                prefixes: prefixes(&term.conditions, &self.sets)?,
-                conditions: conditions(&term.conditions)?,
-                edits: edits(&term.then, self.age)?,
-                verdict: term.then.action,
-            };
-            if let Some(text) = &term.conditions.as_path {
-                let expression = self.expression(text, &mut steps)?;
-                compiled.conditions.push(Condition::AsPath(expression));
-            }
-            compiled.conditions.shrink_to_fit();
-            self.bytes += compiled.bytes();
-            require(
-                self.bytes <= self.most_bytes,
-                &term.then,
-                "by this term the policies take more memory than some node's budget has for them",
-                "raise `memory.budget_mib` by itself first, or shorten the filters",
-            )?;
-            terms.push(compiled);
-        }
-        let policy = Policy::new(terms, written.default.unwrap_or(Verdict::Reject));
-        self.bytes += size_of::<Policy>() + policy.index.as_ref().map_or(0, |it| it.bytes());
-        Ok(policy)
+    fn fill(&self, value: &At<impl Display>) -> At<String> {
+        value.with(variables::fill(&value.to_string(), &self.values))
     }
 
-    /// `steps` is what the policy's costly expressions take so far.
-    fn expression(&mut self, text: &'a At<String>, steps: &mut usize) -> Checked<Expression> {
-        let expanded = match (as_ranges::expand(text), self.age) {
-            (Ok(expanded), _) => expanded,
-            (Err(_), Age::Saved) => text.as_str().into(),
-            (Err(unclear), Age::New) => return Err(unclear_expression(text, unclear)),
+    fn list(&self, list: &At<Vec<At<impl Display>>>) -> Checked<Texts> {
+        Ok(items(list)?.iter().map(|it| self.fill(it)).collect())
+    }
+
+    fn conjunction(&mut self, written: &Match) -> Checked<Conjunction> {
+        let mut all = Conjunction {
+            scopes: self.scopes(written)?,
+            conditions: self.conditions(written)?,
         };
-        require(
-            self.age == Age::Saved || !Expression::is_outsized(&expanded),
-            text,
-            "this AS-path expression cannot be compiled in bounded time",
-            "count fewer repeats with `{}`, and leave the flag `u` out",
-        )?;
-        let expression = match self.expressions.entry(text) {
-            btree_map::Entry::Occupied(known) => known.into_mut(),
-            btree_map::Entry::Vacant(place) => {
-                let new = Expression::with_spares(&expanded, &mut self.spare_tables);
-                let new = new.or_else(|why| match self.age {
-                    // It was accepted before ranges were read.
-                    Age::Saved => Expression::with_spares(text, &mut self.spare_tables),
-                    Age::New => Err(why),
-                });
-                let new = new.map_err(|why| {
-                    let remedy =
-                        "write a regular expression such as \"^64500_\" or \"_6450[0-9]$\"";
-                    text.mistake(format!("this AS-path expression is wrong: {why}"), remedy)
-                })?;
-                self.bytes += new.bytes();
-                place.insert(new)
+        for table in (written.all.as_ref().map(items).transpose()?).unwrap_or_default() {
+            let mut inner = self.conjunction(table)?;
+            all.scopes.append(&mut inner.scopes);
+            // Only a term's own expression is looked up in the index, so others stay nested.
+            let has_any = !inner.conditions.is_empty();
+            (all.conditions).extend(has_any.then(|| Condition::Any(vec![inner.conditions])));
+        }
+        if let Some(table) = &written.not {
+            match self.conjunction(table)? {
+                it if it.conditions.is_empty() && it.scopes.is_empty() => {
+                    return Err(
+                        table.mistake("an empty `not` matches nothing", "fill it, or leave it out")
+                    );
+                }
+                it if it.conditions.is_empty() => all.scopes.push(Scope::Not(it.scopes)),
+                it => all.conditions.push(Condition::Not(it.into_conditions())),
             }
-        };
-        require(
-            self.age == Age::Saved || !expression.is_ambiguous(),
-            text,
-            "routers read the `?` after a repeat in this AS-path expression differently",
-            "leave the `?` out, or put the repeat in parentheses to make it optional",
-        )?;
-        require(
-            self.age == Age::Saved || expression.can_match(),
-            text,
-            "no AS path can match this, as a path has only digits, spaces, commas and braces",
-            "write plain AS numbers, as in \"_174_\" or \"_64512-65534_\"",
-        )?;
-        let own = expression.automaton().cost_of_character();
-        *steps += if own > FEW_STEPS { own } else { 0 };
-        require(
-            (expression.automaton().is_bounded() && *steps <= MOST_STEPS) || self.age == Age::Saved,
-            text,
-            "this AS-path expression, alone or with those before it, has too many cases to be \
-             matched in bounded time",
-            "give each alternative a term of its own, or count fewer repeats with `{}`",
-        )?;
-        Ok(expression.clone())
+        }
+        if let Some(tables) = &written.any {
+            let each = items(tables)?.iter().map(|table| self.conjunction(table));
+            let each = each.collect::<Checked<Vec<_>>>()?;
+            if each.iter().all(|it| it.conditions.is_empty()) {
+                let scopes = each.into_iter().map(|it| it.scopes);
+                all.scopes.push(Scope::Any(scopes.collect()));
+            } else {
+                let conditions = each.into_iter().map(Conjunction::into_conditions);
+                all.conditions.push(Condition::Any(conditions.collect()));
+            }
+        }
+        Ok(all)
     }
-}
 
-fn unclear_expression(text: &At<String>, unclear: Unclear) -> Mistake {
-    match unclear {
-        Unclear::Bounds => text.mistake(
-            "this AS-path expression has a range that holds no AS numbers",
-            "write it like 64512-65534, with the lower number first and none over 4294967295",
-        ),
-        Unclear::Dialect => text.mistake(
-            "this AS-path expression matches other paths on Junos than on FRR and IOS",
-            "mark the edges of numbers with `_`: \"_174_\" is anywhere in the path, \"^174_\" first \
-             and \"_174$\" last; a range such as 64512-65534 may stand for the number",
-        ),
+    fn scopes(&self, written: &Match) -> Checked<Vec<Scope>> {
+        let mut all = Vec::new();
+        if let Some(list) = &written.family {
+            all.push(Scope::Families(items(list)?.iter().copied().collect()));
+        }
+        if let Some(lengths) = &written.prefix_length {
+            all.push(Scope::Length(self.range(lengths)?));
+        }
+        if let Some(list) = &written.route_type {
+            let each = self.list(list)?.into_iter().map(|it| route_types(&it));
+            all.push(Scope::RouteTypes(
+                each.collect::<Checked<Vec<_>>>()?.concat(),
+            ));
+        }
+        if let Some(list) = &written.rd {
+            let each = self
+                .list(list)?
+                .into_iter()
+                .map(|it| as_target(it, "route distinguisher"));
+            let set = sets::communities(&each.collect::<Checked<Texts>>()?, &[Kind::Extended])?;
+            all.push(Scope::Rd(Shared::new(set)));
+        }
+        if let Some(list) = &written.prefix {
+            let set = self.prefixes(list, sets::entry)?;
+            all.push(Scope::Prefixes(vec![Arc::new(set)]));
+        }
+        if let Some(names) = &written.prefix_set {
+            let named = |name| resolve("prefix_set", &name, &self.sets.prefixes);
+            let sets = self.list(&names.each())?.into_iter().map(named);
+            all.push(Scope::Prefixes(sets.collect::<Checked<_>>()?));
+        }
+        Ok(all)
     }
-}
 
-impl Term {
-    /// Without its expression and its named set, which others may share.
-    fn bytes(&self) -> usize {
-        let own_sets = self.prefixes.iter().filter(|it| Arc::strong_count(it) == 1);
-        let of_condition = |condition: &Condition| match condition {
-            Condition::Peer(set) | Condition::NextHop(set) => set.bytes(),
-            Condition::Community(patterns) => patterns.capacity() * size_of::<Pattern>(),
-            Condition::Attribute { codes, .. } => codes.capacity(),
-            Condition::Origin(_) | Condition::AsPath(_) => 0,
-        };
-        size_of::<Term>()
-            + self.name.as_deref().map_or(0, str::len)
-            + size_of_val(&self.conditions[..])
-            + self.edits.capacity() * size_of::<Edit>()
-            + self.prefixes.capacity() * size_of::<usize>()
-            + own_sets.map(|it| it.bytes()).sum::<usize>()
-            + self.conditions.iter().map(of_condition).sum::<usize>()
-    }
-}
-
-fn named_set(name: &At<String>, written: &file::PrefixSet) -> Checked<PrefixSet> {
-    match (&written.prefixes, &written.file) {
-        (Some(prefixes), None) => set_of(prefixes, entry),
-        (Some(_), Some(file)) => Err(file.mistake(
-            "this set has both `prefixes` and `file`",
-            "keep one of them",
-        )),
-        (None, Some(file)) => Err(file.mistake(
-            "a configuration that is given as text cannot name a file",
-            "use `stratus config apply FILE`, which reads the list in",
-        )),
-        (None, None) => Err(name.mistake("this set has no content", "add `prefixes` or `file`")),
-    }
-}
-
-fn set_of(texts: &Texts, read: fn(&At<String>) -> Checked<Entry>) -> Checked<PrefixSet> {
-    Ok(PrefixSet::new(
-        texts.iter().map(read).collect::<Checked<_>>()?,
-    ))
-}
-
-/// `PREFIX [ge N] [le N]`, which means what it does in a router's prefix list.
-fn entry(text: &At<String>) -> Checked<Entry> {
-    let mut words = text.split_whitespace();
-    let prefix = Prefix::from(range(words.next().unwrap_or_default(), text)?);
-    let (own, most) = (prefix.len(), prefix.max_len());
-    let (shortest, longest) = match words.collect::<Vec<_>>()[..] {
-        [] => (Some(own), Some(own)),
-        ["ge", low] => (low.parse().ok(), Some(most)),
-        ["le", high] => (Some(own), high.parse().ok()),
-        ["ge", low, "le", high] => (low.parse().ok(), high.parse().ok()),
-        _ => (None, None),
-    };
-    match shortest.zip(longest) {
-        Some((shortest, longest)) if [own, shortest, longest, most].is_sorted() => Ok(Entry {
-            prefix,
-            shortest,
-            longest,
-        }),
-        _ => Err(text.mistake(
-            format!("`{}` does not give a range of lengths", **text),
-            format!(
-                "write `{prefix} ge A le B`, or only one bound, with {own} <= A <= B <= {most}"
+    fn conditions(&mut self, written: &Match) -> Checked<Vec<Condition>> {
+        let mut all = Vec::from_iter(written.origin.map(Condition::Origin));
+        for (range, quantity) in [
+            (&written.med, Quantity::Med),
+            (&written.local_pref, Quantity::LocalPref),
+            (&written.as_path_length, Quantity::PathLength),
+            (&written.community_count, Quantity::Communities),
+            (&written.large_community_count, Quantity::LargeCommunities),
+            (
+                &written.extended_community_count,
+                Quantity::ExtendedCommunities,
             ),
-        )),
+        ] {
+            let Some(range) = range else { continue };
+            all.push(Condition::Number(quantity, self.range(range)?));
+        }
+        if let Some(list) = &written.peer {
+            all.push(Condition::Peer(self.prefixes(list, sets::hosts)?));
+        }
+        if let Some(list) = &written.next_hop {
+            all.push(Condition::NextHop(self.prefixes(list, sets::hosts)?));
+        }
+        for (list, place) in [
+            (&written.first_as, Place::First),
+            (&written.origin_as, Place::Last),
+            (&written.as_path_contains, Place::Anywhere),
+        ] {
+            let Some(list) = list else { continue };
+            all.push(Condition::As(place, self.asns(self.list(list)?)?));
+        }
+        for (list, kind) in [
+            (&written.community, Kind::Standard),
+            (&written.large_community, Kind::Large),
+            (&written.extended_community, Kind::Extended),
+        ] {
+            let Some(list) = list else { continue };
+            all.push(Condition::Community(
+                self.communities(self.list(list)?, &[kind])?,
+            ));
+        }
+        if let Some(list) = &written.route_target {
+            let each = self
+                .list(list)?
+                .into_iter()
+                .map(|it| match sets::is_name(&it) {
+                    true => Ok(it),
+                    false => as_target(it, "route target"),
+                });
+            let targets = each.collect::<Checked<_>>()?;
+            all.push(Condition::Community(
+                self.communities(targets, &[Kind::Extended])?,
+            ));
+        }
+        if written.attribute.is_some() || written.attribute_longer_than.is_some() {
+            let codes = written.attribute.as_ref().map(items).transpose()?;
+            let longest = written.attribute_longer_than.map(usize::from);
+            all.push(Condition::Attribute {
+                codes: self.strictness.matchable(codes.unwrap_or_default())?,
+                least_bytes: longest.map_or(0, |bytes| bytes + 1),
+            });
+        }
+        if let Some(text) = &written.as_path {
+            let text = self.fill(text);
+            all.push(Condition::AsPath(self.expressions.get(&text)?));
+        }
+        Ok(all)
+    }
+
+    fn range(&self, word: &At<Word>) -> Checked<Range> {
+        let text = self.fill(word);
+        Range::bounded(&text).ok_or_else(|| {
+            let remedy = "write it like 24, \"ge 25\", \"le 7\" or \"ge 8 le 24\"";
+            text.mistake(format!("`{}` is not a number or a range", *text), remedy)
+        })
+    }
+
+    fn prefixes(
+        &self,
+        list: &At<Texts>,
+        read: fn(&At<String>) -> Checked<Entry>,
+    ) -> Checked<PrefixSet> {
+        let entries = self.list(list)?.iter().map(read).collect::<Checked<_>>()?;
+        Ok(PrefixSet::new(entries))
+    }
+
+    fn asns(&self, items: Texts) -> Checked<Vec<Shared<AsSet>>> {
+        named_and_own(items, "as_set", &self.sets.asns, |own| {
+            Ok(AsSet::new(
+                own.iter().map(sets::asns).collect::<Checked<_>>()?,
+            ))
+        })
+    }
+
+    fn communities(&self, items: Texts, kinds: &[Kind]) -> Checked<Vec<Shared<CommunitySet>>> {
+        named_and_own(items, "community_set", &self.sets.communities, |own| {
+            sets::communities(own, kinds)
+        })
+    }
+
+    fn adjustment(&self, word: &At<Word>) -> Checked<Adjustment> {
+        let remedy = "write a number to set it, or \"+10\" or \"-10\", in quotes, to change it";
+        // To TOML, +10 is 10.
+        let is_signed = self.text[word.span()].starts_with(['+', '-']);
+        require(
+            !is_signed || self.strictness.age == Age::Saved,
+            word,
+            "a sign needs quotes",
+            remedy,
+        )?;
+        let text = self.fill(word);
+        let problem = || format!("`{}` is not a number from 0 to {}", *text, u32::MAX);
+        Adjustment::parse(&text).ok_or_else(|| text.mistake(problem(), remedy))
+    }
+
+    fn edits(&self, then: &At<written::Then>) -> Checked<Vec<Edit>> {
+        let removed = self.strictness.removable(&then.remove_attribute)?;
+        // Routers end their sessions over a bad one, so a saved text is read as if it set none.
+        let next_hop = then.next_hop.filter(|&address| bgp::is_host(address));
+        require(
+            next_hop == then.next_hop || self.strictness.age == Age::Saved,
+            then,
+            "no router can forward to this `next_hop`, and some end the session that sends it",
+            "use a unicast address; to drop traffic, one that your routers discard, such as 192.0.2.1",
+        )?;
+
+        let adjustment = |word: &Option<_>| word.as_ref().map(|it| self.adjustment(it)).transpose();
+        let simple = [
+            (!removed.is_empty()).then_some(Edit::RemoveAttributes(removed)),
+            adjustment(&then.local_pref)?.map(Edit::LocalPref),
+            adjustment(&then.med)?.map(Edit::Med),
+            then.origin.map(Edit::Origin),
+            next_hop.map(Edit::NextHop),
+            (then.prepend > 0).then_some(Edit::Prepend(then.prepend)),
+        ];
+        let mut all: Vec<Edit> = simple.into_iter().flatten().collect();
+        let unwanted = then.remove_community.iter().map(|it| self.fill(it));
+        let unwanted = self.communities(unwanted.collect(), &Kind::ALL)?;
+        all.extend(unwanted.into_iter().map(Edit::RemoveCommunities));
+        let exact = |text: &At<String>| {
+            let exact = sets::patterns(&self.fill(text), &Kind::ALL)?;
+            let exact = exact[0].exact().filter(|_| exact.len() == 1);
+            let remedy = "put a number for `*` or the range";
+            exact.ok_or_else(|| text.mistake("a pattern cannot be added to a route", remedy))
+        };
+        if !then.add_community.is_empty() {
+            let added = then.add_community.iter().map(exact);
+            all.push(Edit::AddCommunities(added.collect::<Checked<_>>()?));
+        }
+        require(
+            all.is_empty() || then.action != Some(Verdict::Reject),
+            then,
+            "this term changes a route that it rejects",
+            "drop the changes, or accept the route",
+        )?;
+        Ok(all)
     }
 }
 
-/// The hosts inside an address or a prefix.
-fn hosts(text: &At<String>) -> Checked<Entry> {
-    let prefix = Prefix::from(host_range(text)?);
-    let length = prefix.max_len();
-    Ok(Entry {
-        prefix,
-        shortest: length,
-        longest: length,
-    })
+/// `65000:1` as `rt:65000:1`. Routers write a target with that word in front, or with `target:`.
+fn as_target(text: At<String>, what: &str) -> Checked<At<String>> {
+    let bare = ["rt:", "target:"]
+        .iter()
+        .find_map(|it| text.strip_prefix(it));
+    let target = text.with(format!("rt:{}", bare.unwrap_or(&text)));
+    let problem = format!("`{}` is not a {what}", *text);
+    let remedy = "write it like 65000:1 or 192.0.2.1:7; a part may be `*` or a range";
+    require(
+        sets::patterns(&target, &[Kind::Extended]).is_ok(),
+        &text,
+        &problem,
+        remedy,
+    )?;
+    Ok(target)
 }
 
-fn decides_everything(term: &Term) -> bool {
-    !term.is_selective() && term.conditions.is_empty() && term.verdict.is_some()
+/// A name is that of one family's type. A number stands for that type in every family that has it.
+fn route_types(text: &At<String>) -> Checked<Vec<(Family, u8)>> {
+    let of_family =
+        |family: Family| (1..).map_while(move |it| Some((family, it, family.route_type_name(it)?)));
+    let all = || Family::ALL.into_iter().flat_map(of_family);
+    let meant = all().filter(|&(_, number, name)| **text == name || text.parse() == Ok(number));
+    let meant = Vec::from_iter(meant.map(|(family, number, _)| (family, number)));
+    if meant.is_empty() {
+        let names = std::collections::BTreeSet::from_iter(all().map(|it| it.2));
+        let remedy = format!(
+            "write its number, or one of: {}",
+            Vec::from_iter(names).join(", ")
+        );
+        return Err(text.mistake(format!("`{}` is not a route type", **text), remedy));
+    }
+    Ok(meant)
 }
 
-fn items<T>(list: &At<Vec<T>>) -> Checked<&Vec<T>> {
+fn items<T>(list: &At<Vec<T>>) -> Checked<&[T]> {
     let problem = "an empty list matches nothing";
     require(!list.is_empty(), list, problem, "fill it, or leave it out")?;
     Ok(list)
 }
 
-fn families(written: &file::Match) -> Checked<Families> {
-    match &written.family {
-        Some(list) => Ok(items(list)?.iter().copied().collect()),
-        None => Ok(Families::ALL),
-    }
-}
-
-fn prefixes(written: &file::Match, sets: &Sets) -> Checked<Vec<Arc<PrefixSet>>> {
-    let mut all = Vec::new();
-    if let Some(list) = &written.prefix {
-        all.push(Arc::new(set_of(items(list)?, entry)?));
-    }
-    if let Some(name) = &written.prefix_set {
-        all.push(resolve("prefix_set", name, sets)?);
-    }
-    Ok(all)
-}
-
-/// All but that on the AS path.
-fn conditions(written: &file::Match) -> Checked<Vec<Condition>> {
-    let mut all = Vec::from_iter(written.origin.map(Condition::Origin));
-    if let Some(list) = &written.peer {
-        all.push(Condition::Peer(set_of(items(list)?, hosts)?));
-    }
-    if let Some(list) = &written.next_hop {
-        all.push(Condition::NextHop(set_of(items(list)?, hosts)?));
-    }
-    for (list, kind) in [
-        (&written.community, Kind::Standard),
-        (&written.large_community, Kind::Large),
-        (&written.extended_community, Kind::Extended),
-    ] {
-        let Some(list) = list else { continue };
-        let patterns = items(list)?.iter().map(|text| pattern(text, &[kind]));
-        all.push(Condition::Community(patterns.collect::<Checked<_>>()?));
-    }
-    if written.attribute.is_some() || written.attribute_longer_than.is_some() {
-        let codes = written.attribute.as_ref().map(items).transpose()?;
-        let longest = written.attribute_longer_than.map(usize::from);
-        all.push(Condition::Attribute {
-            codes: codes.into_iter().flatten().map(|code| **code).collect(),
-            least_bytes: longest.map_or(0, |bytes| bytes + 1),
-        });
-    }
-    Ok(all)
-}
-
-fn pattern(text: &At<String>, kinds: &[Kind]) -> Checked<Pattern> {
-    let fitting = Pattern::parse(text).filter(|pattern| kinds.contains(&pattern.kind));
-    fitting.ok_or_else(|| {
-        let examples: Vec<_> = kinds.iter().map(|kind| kind.examples()).collect();
-        let problem = format!("`{}` is not a community that can stand here", **text);
-        text.mistake(problem, format!("write it like {}", examples.join(", ")))
-    })
-}
-
-fn edits(then: &At<file::Then>, age: Age) -> Checked<Vec<Edit>> {
-    const ANY: [Kind; 3] = [Kind::Standard, Kind::Large, Kind::Extended];
-    let removed = super::filter::removable(&then.remove_attribute)?;
-    // Routers end their sessions over a bad one, so a saved text is read as if it set none.
-    let next_hop = then.next_hop.filter(|&address| bgp::is_host(address));
-    require(
-        next_hop == then.next_hop || age == Age::Saved,
-        then,
-        "no router can forward to this `next_hop`, and some end the session that sends it",
-        "use a unicast address; to drop traffic, one that your routers discard, such as 192.0.2.1",
-    )?;
-    let simple = [
-        (!removed.is_empty()).then_some(Edit::RemoveAttributes(removed)),
-        then.local_pref.map(Edit::LocalPref),
-        then.med.map(Edit::Med),
-        next_hop.map(Edit::NextHop),
-        (then.prepend > 0).then_some(Edit::Prepend(then.prepend)),
-    ];
-    let mut all: Vec<Edit> = simple.into_iter().flatten().collect();
-    for text in &then.remove_community {
-        all.push(Edit::RemoveCommunity(pattern(text, &ANY)?));
-    }
-    for text in &then.add_community {
-        let community = pattern(text, &ANY)?;
-        let problem = "a pattern cannot be added to a route";
-        require(community.is_exact(), text, problem, "put a number for `*`")?;
-        all.push(Edit::AddCommunity(community));
-    }
-    require(
-        all.is_empty() || then.action != Some(Verdict::Reject),
-        then,
-        "this term changes a route that it rejects",
-        "drop the changes, or accept the route",
-    )?;
-    Ok(all)
+/// The sets that a list names, and one made of its other items.
+fn named_and_own<T: serde::Serialize>(
+    items: Texts,
+    kind: &str,
+    known: &BTreeMap<&str, Shared<T>>,
+    own: impl FnOnce(&[At<String>]) -> Checked<T>,
+) -> Checked<Vec<Shared<T>>> {
+    let (names, others): (Texts, Texts) = items.into_iter().partition(|it| sets::is_name(it));
+    let own = (!others.is_empty()).then(|| own(&others).map(Shared::new));
+    let named = names.iter().map(|name| resolve(kind, name, known));
+    own.into_iter().chain(named).collect()
 }

@@ -1,8 +1,11 @@
 //! What a group checks of every route from its peers, before its import policy sees the route.
 
-use bgp::{Attributes, SegmentKind};
+use std::net::Ipv4Addr;
+
+use bgp::Attributes;
 use serde::Serialize;
 
+use super::term::first_as;
 use crate::Role;
 use crate::build::{Checked, require};
 use crate::file::{self, At};
@@ -10,6 +13,8 @@ use crate::file::{self, At};
 /// The checks of one group. The default one lets everything through.
 #[derive(Debug, Default, PartialEq, Serialize)]
 pub(crate) struct Filter {
+    pub(super) allowas_in: u8,
+    pub(super) cluster_id: Option<Ipv4Addr>,
     enforce_first_as: bool,
     withdraw: Vec<u8>,
     discard: Vec<u8>,
@@ -18,24 +23,38 @@ pub(crate) struct Filter {
 }
 
 impl Filter {
-    pub(crate) fn of(group: &file::Group) -> Checked<Filter> {
+    pub(crate) fn of(group: &file::Group, strictness: Strictness) -> Checked<Filter> {
         let (written, external) = (&group.attributes, group.role == Role::Ebgp);
         if let Some(enforce) = &group.enforce_first_as {
             let problem = "only an eBGP peer puts its AS in front of the path";
             require(external || !**enforce, enforce, problem, "remove it")?;
         }
+        if let Some(times) = &group.allowas_in {
+            let problem = "a path that has our AS so often is a loop";
+            require(**times <= 10, times, problem, "use 0 to 10")?;
+        }
+        if let Some(id) = &group.cluster_id {
+            require(
+                !external,
+                id,
+                "routes from eBGP get no cluster id",
+                "remove it",
+            )?;
+        }
         // A route server leaves its own AS out (RFC 7947 section 2.2.2).
         let from_route_server =
             group.local_role.as_deref() == Some(&bgp::Relation::RouteServerClient);
         let by_default = external && !from_route_server;
-        let mut discard = removable(&written.discard)?;
+        let mut discard = strictness.removable(&written.discard)?;
         if external {
             let internal = bgp::INTERNAL_ATTRIBUTES.into_iter();
             discard.extend(internal.filter(|code| !written.allow.contains(code)));
         }
         Ok(Filter {
             enforce_first_as: *group.enforce_first_as.as_deref().unwrap_or(&by_default),
-            withdraw: written.withdraw.iter().map(|code| **code).collect(),
+            withdraw: strictness.matchable(&written.withdraw)?,
+            allowas_in: *group.allowas_in.as_deref().unwrap_or(&0),
+            cluster_id: group.cluster_id.as_deref().copied(),
             discard,
             discard_internal_communities: external
                 && !written.allow.contains(&EXTENDED_COMMUNITIES),
@@ -45,7 +64,7 @@ impl Filter {
 
     /// Judges and edits a route from a peer in `peer_asn`. What is discarded has no size.
     pub(super) fn run(&self, peer_asn: u32, attrs: &mut Attributes) -> Result<(), Filtered> {
-        if self.enforce_first_as && first_as(attrs) != Some(peer_asn) {
+        if self.enforce_first_as && first_as(&attrs.as_path) != Some(peer_asn) {
             return Err(Filtered::FirstAs);
         }
         let is_unwanted = |(code, _): &(u8, usize)| self.withdraw.contains(code);
@@ -78,21 +97,58 @@ pub enum Filtered {
 const EXTENDED_COMMUNITIES: u8 = 16;
 const ONLY_TO_CUSTOMER: u8 = 35;
 
-/// RFC 4271 section 6.3. An empty path has none, and nor has one that begins with a set.
-fn first_as(attrs: &Attributes) -> Option<u32> {
-    let first = attrs.as_path.segments.first()?;
-    let ordered = first.kind == SegmentKind::Sequence;
-    first.asns.first().copied().filter(|_| ordered)
+/// A node must be able to read what it has saved, so some things are refused only in a new text.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Age {
+    New,
+    Saved,
 }
 
-/// Type codes, none of which a route needs.
-pub(super) fn removable(codes: &[At<u8>]) -> Checked<Vec<u8>> {
-    let check = |code: &At<u8>| {
-        let problem = "a route cannot do without this attribute";
-        let remedy = "refuse such routes instead";
-        require(bgp::is_removable(**code), code, problem, remedy).map(|()| **code)
-    };
-    codes.iter().map(check).collect()
+/// What decides which filters and terms a file may have.
+#[derive(Clone, Copy)]
+pub(crate) struct Strictness {
+    pub(crate) age: Age,
+    /// Some peer has `local_role`. Any counts, as a route may be marked at one border and checked at another.
+    pub(crate) has_roles: bool,
+}
+
+impl Strictness {
+    /// Type codes, none of which a route needs. Nor may one hide a leak from the roles (RFC 9234
+    /// section 5). A saved text cannot be refused for that, so it is read as if it kept the attribute.
+    pub(super) fn removable(self, codes: &[At<u8>]) -> Checked<Vec<u8>> {
+        let mut kept = Vec::new();
+        for code in codes {
+            let problem = "a route cannot do without this attribute";
+            require(
+                bgp::is_removable(**code),
+                code,
+                problem,
+                "refuse such routes instead",
+            )?;
+            let hides_leaks = self.has_roles && **code == ONLY_TO_CUSTOMER;
+            let problem = "a group has `local_role`, which needs ONLY_TO_CUSTOMER to stop leaks";
+            let remedy = "keep this attribute, or remove `local_role` from every group";
+            require(
+                !hides_leaks || self.age == Age::Saved,
+                code,
+                problem,
+                remedy,
+            )?;
+            kept.extend((!hides_leaks).then_some(**code));
+        }
+        Ok(kept)
+    }
+
+    /// Type codes, each of which some route can have.
+    pub(super) fn matchable(self, codes: &[At<u8>]) -> Checked<Vec<u8>> {
+        let check = |code: &At<u8>| {
+            let problem = "this attribute carries routes or their next hop, and no route has it";
+            let remedy = "match on `family` or `next_hop` in a policy";
+            let fits = bgp::is_of_a_route(**code) || self.age == Age::Saved;
+            require(fits, code, problem, remedy).map(|()| **code)
+        };
+        codes.iter().map(check).collect()
+    }
 }
 
 /// Tunnel Encapsulation (RFC 9012 section 11) and Prefix-SID (RFC 8669 section 8) do not leave the AS by default.
@@ -100,49 +156,4 @@ pub(crate) fn withheld(group: &file::Group) -> Vec<u8> {
     let is_withheld =
         |code: &u8| group.role == Role::Ebgp && !group.attributes.allow.contains(code);
     Vec::from_iter([23, 40].into_iter().filter(is_withheld))
-}
-
-/// Refuses a filter or a term that names an attribute which no route has.
-pub(crate) fn check_matchable(file: &file::File) -> Checked<()> {
-    let of_groups = file.group.values().map(|group| &group.attributes.withdraw);
-    let terms = file.policy.values().flat_map(|policy| &policy.term);
-    let of_terms = terms.filter_map(|term| term.conditions.attribute.as_deref());
-    of_groups.chain(of_terms).flatten().try_for_each(|code| {
-        let problem = "this attribute carries routes or their next hop, and no route has it";
-        let remedy = "match on `family` or `next_hop` in a policy";
-        require(bgp::is_of_a_route(**code), code, problem, remedy)
-    })
-}
-
-/// Refuses a filter or a term that would hide a leak from the roles (RFC 9234 section 5). Any group
-/// counts, as a route may be marked at one border and checked at another.
-pub(crate) fn check_roles(file: &file::File) -> Checked<()> {
-    let has_roles = has_roles(file);
-    let of_groups = file.group.values().map(|group| &group.attributes.discard);
-    let terms = file.policy.values().flat_map(|policy| &policy.term);
-    let of_terms = terms.map(|term| &term.then.remove_attribute);
-    of_groups.chain(of_terms).flatten().try_for_each(|code| {
-        let problem = "a group has `local_role`, which needs ONLY_TO_CUSTOMER to stop leaks";
-        let remedy = "keep this attribute, or remove `local_role` from every group";
-        require(
-            !has_roles || **code != ONLY_TO_CUSTOMER,
-            code,
-            problem,
-            remedy,
-        )
-    })
-}
-
-/// A text that is in force already cannot be refused for that, so it is read as if it kept the attribute.
-pub(crate) fn protect_roles(file: &mut file::File) {
-    if has_roles(file) {
-        let of_groups = file.group.values_mut().map(|it| &mut it.attributes.discard);
-        let terms = file.policy.values_mut().flat_map(|policy| &mut policy.term);
-        let of_terms = terms.map(|term| &mut term.then.remove_attribute);
-        (of_groups.chain(of_terms)).for_each(|all| all.retain(|code| **code != ONLY_TO_CUSTOMER));
-    }
-}
-
-fn has_roles(file: &file::File) -> bool {
-    file.group.values().any(|group| group.local_role.is_some())
 }

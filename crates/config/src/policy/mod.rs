@@ -8,43 +8,41 @@
 mod as_path;
 mod as_ranges;
 mod automaton;
+mod chains;
 mod community;
 mod compile;
+mod cost;
+mod expressions;
 mod filter;
 mod misses;
 mod names;
+mod numbers;
 mod path_index;
 mod prefix_set;
 mod search;
+mod sets;
+mod term;
+mod variables;
+pub(crate) mod written;
 
-use std::net::IpAddr;
+use std::net::{IpAddr, Ipv4Addr};
 use std::sync::Arc;
 
-use bgp::{AsPath, Attributes, Families, Family, Format, Origin, Prefix};
-use schemars::JsonSchema;
-use serde::{Deserialize, Serialize};
+use bgp::{AsPath, Attributes, Family};
 
 use as_path::{Expression, Text};
 pub(crate) use as_ranges::most_growth as growth_by_ranges;
-use community::Pattern;
-pub(crate) use compile::{Age, Compiler};
+pub(crate) use chains::Policies;
 pub use filter::Filtered;
-pub(crate) use filter::{Filter, check_matchable, check_roles, protect_roles, withheld};
+pub(crate) use filter::{Age, Filter, Strictness, withheld};
 pub use misses::Misses;
 use misses::{LEAST_MISSES, Streak};
+pub use names::Chain;
 use path_index::{Candidates, PathIndex};
-use prefix_set::PrefixSet;
 pub use search::Search;
-
-/// What becomes of a route.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
-#[serde(rename_all = "lowercase")]
-pub enum Verdict {
-    /// It passes, with the changes made so far.
-    Accept,
-    /// It is treated as withdrawn.
-    Reject,
-}
+use term::{Condition, Edit, Scope, Term};
+pub use term::{DEFAULT_LOCAL_PREF, Destination, Verdict};
+pub(crate) use variables::Vars;
 
 /// The attributes that some term has set, even if only to what they were.
 #[derive(Clone, Copy, Debug, Default)]
@@ -55,47 +53,13 @@ pub struct HasSet {
     pub med: bool,
 }
 
-/// What a policy can see of a route's key.
-#[derive(Clone, Copy, Debug)]
-pub struct Destination {
-    family: Family,
-    /// A key without one matches no prefix condition.
-    prefix: Option<Prefix>,
-}
-
-impl Destination {
-    /// That of a key.
-    #[inline]
-    pub fn of<F: Format>(key: &F::Key) -> Destination {
-        Destination {
-            family: F::family(key),
-            prefix: F::prefix(key),
-        }
-    }
-
-    /// Its family.
-    pub fn family(self) -> Family {
-        self.family
-    }
-}
-
-impl From<Prefix> for Destination {
-    fn from(prefix: Prefix) -> Destination {
-        Destination {
-            family: prefix.family(),
-            prefix: Some(prefix),
-        }
-    }
-}
-
-/// A compiled policy.
+/// A compiled policy, or a chain of them as one list of terms.
 #[derive(Debug)]
 pub struct Policy {
-    /// Its name in the file. That of a group which names no policy has none.
-    name: Option<Arc<str>>,
+    chain: Chain,
     /// Only a group's import policy has one.
     filter: Filter,
-    terms: Arc<[Term]>,
+    terms: Arc<[Arc<Term>]>,
     index: Option<Arc<PathIndex>>,
     default: Verdict,
     constant: Option<Verdict>,
@@ -103,66 +67,30 @@ pub struct Policy {
     has_many_expressions: bool,
     /// How often its conditions go through a route's attributes, at worst.
     readings: usize,
+    /// For how many plain terms its terms count.
+    weight: usize,
     fingerprint: u64,
 }
 
-#[derive(Debug, Serialize)]
-struct Term {
-    #[serde(skip)]
-    name: Option<Box<str>>,
-    families: Families,
-    /// The prefix must be in all of these.
-    prefixes: Vec<Arc<PrefixSet>>,
-    /// The cheapest come first.
-    conditions: Vec<Condition>,
-    edits: Vec<Edit>,
-    verdict: Option<Verdict>,
-}
-
-#[derive(Debug, Serialize)]
-enum Condition {
-    Origin(Origin),
-    Peer(PrefixSet),
-    NextHop(PrefixSet),
-    Community(Vec<Pattern>),
-    AsPath(Expression),
-    /// With no codes, any attribute counts.
-    Attribute {
-        codes: Vec<u8>,
-        least_bytes: usize,
-    },
-}
-
-#[derive(Clone, Debug, Serialize)]
-enum Edit {
-    LocalPref(u32),
-    Med(u32),
-    NextHop(IpAddr),
-    Prepend(u8),
-    RemoveCommunity(Pattern),
-    AddCommunity(Pattern),
-    RemoveAttributes(Vec<u8>),
-}
-
 impl Policy {
-    fn new(terms: Vec<Term>, default: Verdict) -> Policy {
+    fn new(chain: Chain, terms: Vec<Arc<Term>>, default: Verdict) -> Policy {
         let uniform = terms.iter().all(|term| match term.verdict {
             Some(verdict) if verdict != default => false,
             _ => default == Verdict::Reject || term.edits.is_empty(),
         });
-        let expressions = Vec::from_iter(terms.iter().map(Term::expression));
+        let expressions = Vec::from_iter(terms.iter().map(|it| it.expression()));
         Policy {
-            name: None,
+            chain,
             index: PathIndex::new(&expressions).map(Arc::new),
             constant: uniform.then_some(default),
-            is_selective: terms.iter().any(Term::is_selective),
+            is_selective: terms.iter().any(|it| it.is_selective()),
             has_many_expressions: expressions.iter().flatten().count() >= LEAST_MISSES,
-            readings: terms
-                .iter()
-                .flat_map(|it| &it.conditions)
-                .map(Condition::readings)
-                .sum(),
-            fingerprint: crate::fingerprint(&(&terms, default)),
+            readings: terms.iter().map(|it| it.readings()).sum(),
+            weight: terms.iter().map(|it| it.weight()).sum(),
+            fingerprint: crate::fingerprint(&(
+                Vec::from_iter(terms.iter().map(|it| it.fingerprint)),
+                default,
+            )),
             filter: Filter::default(),
             terms: terms.into(),
             default,
@@ -178,7 +106,7 @@ impl Policy {
             constant: self.constant.filter(|&verdict| verdict == Verdict::Reject),
             fingerprint: crate::fingerprint(&(self.fingerprint, &filter)),
             filter,
-            name: self.name.clone(),
+            chain: self.chain.clone(),
             terms: self.terms.clone(),
             index: self.index.clone(),
             ..*self
@@ -191,14 +119,26 @@ impl Policy {
         self.filter.run(peer_asn, attrs)
     }
 
+    /// How often an AS path may have our own AS. Only a group's import policy allows any.
+    #[inline]
+    pub fn allowas_in(&self) -> usize {
+        self.filter.allowas_in.into()
+    }
+
+    /// The cluster id for the routes that a group's import policy lets in, if not the router's.
+    #[inline]
+    pub fn cluster_id(&self) -> Option<Ipv4Addr> {
+        self.filter.cluster_id
+    }
+
     /// The most by which it can lengthen a route's attributes.
     pub fn most_added_bytes(&self) -> usize {
         let bytes = |edit: &Edit| match edit {
-            Edit::AddCommunity(_) => 12,
+            Edit::AddCommunities(all) => 12 * all.len(),
             Edit::Prepend(times) => 4 * usize::from(*times),
             _ => 0,
         };
-        let added = |term: &Term| term.edits.iter().map(bytes).sum::<usize>();
+        let added = |term: &Arc<Term>| term.edits.iter().map(bytes).sum::<usize>();
         // A route meets only one of the terms that have a verdict.
         let terms = |is_last| {
             self.terms
@@ -210,7 +150,7 @@ impl Policy {
 
     /// The policy that gives every route this verdict.
     pub fn always(verdict: Verdict) -> Policy {
-        Policy::new(Vec::new(), verdict)
+        Policy::new(Chain::default(), Vec::new(), verdict)
     }
 
     /// Judges and edits a route that came from `peer`. A term sees the edits of those before it.
@@ -306,7 +246,7 @@ impl Policy {
         own_asn: u32,
         mut matched: impl FnMut(usize),
     ) -> (Verdict, HasSet) {
-        let (family, mut has_set) = (to.family, HasSet::default());
+        let mut has_set = HasSet::default();
         let mut path = Text::new();
         let (mut next, mut candidates) = (0, self.candidates(&attrs.as_path, &mut path));
         let (mut misses, mut streak) = (Some(misses), Streak::default());
@@ -318,7 +258,7 @@ impl Policy {
             next = number + 1;
             let fails = |it: &&Condition| match (it, found.get(number)) {
                 (Condition::AsPath(_), Some(&matches)) => !matches,
-                _ => !it.holds(peer, attrs, &mut path),
+                _ => !it.holds((to, peer), attrs, &mut path),
             };
             let is_covered = term.covers(to);
             let failed = is_covered
@@ -331,17 +271,8 @@ impl Policy {
                 continue;
             }
             matched(number);
-            for edits in (term.edits).chunk_by(|a, b| a.added().and(b.added()).is_some()) {
-                if edits.len() > FEW_COMMUNITIES {
-                    Pattern::add_all_to(edits.iter().filter_map(Edit::added), attrs);
-                    continue;
-                }
-                for edit in edits {
-                    edit.apply(family, attrs, own_asn);
-                    has_set.med |= matches!(edit, Edit::Med(_));
-                    has_set.next_hop |=
-                        matches!(*edit, Edit::NextHop(address) if Family::of(address) == family);
-                }
+            for edit in &term.edits {
+                edit.apply(to, attrs, own_asn, &mut has_set);
             }
             if let Some(verdict) = term.verdict {
                 return (verdict, has_set);
@@ -359,24 +290,20 @@ impl Policy {
     /// with the edits which no such route escapes.
     pub fn ways_to_accept(&self, family: Family) -> impl Iterator<Item = Policy> {
         let accept = move |edits: Vec<Edit>| {
-            let term = Term {
-                name: None,
-                families: Families::ALL,
-                prefixes: Vec::new(),
-                conditions: Vec::new(),
-                edits,
-                verdict: None,
-            };
-            Policy::new(vec![term], Verdict::Accept)
+            let term = Term::new(None, Default::default(), edits, None);
+            Policy::new(Chain::default(), vec![Arc::new(term)], Verdict::Accept)
         };
+        let lacks_it =
+            move |it: &Scope| matches!(it, Scope::Families(all) if !all.contains(family));
         let terms = self
             .terms
             .iter()
-            .filter(move |it| it.families.contains(family));
+            .filter(move |it| !it.scopes.iter().any(lacks_it));
         // The default is a last term.
         let terms = terms.map(|it| {
             (
-                it.prefixes.is_empty() && it.conditions.is_empty(),
+                it.scopes.iter().all(|it| matches!(it, Scope::Families(_)))
+                    && it.conditions.is_empty(),
                 &it.edits[..],
                 it.verdict,
             )
@@ -415,7 +342,7 @@ impl Policy {
     /// What finding a destination's class costs, as so many bytes read.
     #[inline]
     pub fn cost_of_class(&self) -> usize {
-        4 * self.terms.len()
+        4 * self.weight
     }
 
     /// What a run over attributes of this length costs at worst, as so many bytes read.
@@ -433,6 +360,7 @@ impl Policy {
     pub fn most_growth(&self) -> usize {
         let growth = |edit: &Edit| match *edit {
             Edit::Prepend(times) => 4 + 4 * usize::from(times),
+            Edit::AddCommunities(ref all) => 16 * all.len(),
             _ => 16,
         };
         let edits = self.terms.iter().flat_map(|term| &term.edits);
@@ -457,20 +385,22 @@ impl Policy {
 
     /// Destinations of one family and class get the same result, given the same attributes and peer.
     pub fn class(&self, to: Destination) -> u64 {
-        let mut class = 0_u64;
-        let selective = self.terms.iter().filter(|term| term.is_selective());
-        for (position, term) in (1u64..).zip(selective) {
+        // One bit for each test while there are bits left, and a hash after that.
+        let with = |class: u64, position: u64| match position {
+            ..64 => class | 1 << position,
+            // As a seed, the position would cancel out against some of those bits.
+            _ => xxhash_rust::xxh3::xxh3_64([class, position].map(u64::to_le_bytes).as_flattened()),
+        };
+        let (mut class, mut next) = (0, 1);
+        for term in self.terms.iter().filter(|term| term.is_selective()) {
+            let position = next;
+            next += 1 + term.inner_scopes.len() as u64;
             if !term.covers(to) {
                 continue;
             }
-            // One bit for each term while there are bits left, and a hash after that.
-            class = match position {
-                ..64 => class | 1 << position,
-                // As a seed, the position would cancel out against some of those bits.
-                _ => xxhash_rust::xxh3::xxh3_64(
-                    [class, position].map(u64::to_le_bytes).as_flattened(),
-                ),
-            };
+            let inner = (position + 1..).zip(&term.inner_scopes);
+            let held = inner.filter(|(_, scope)| scope.holds(to)).map(|it| it.0);
+            class = held.fold(with(class, position), with);
             if term.conditions.is_empty() && term.verdict.is_some() {
                 break;
             }
@@ -480,7 +410,7 @@ impl Policy {
 
     /// False if the destination is rejected whatever its attributes and its peer.
     pub fn may_accept(&self, to: Destination) -> bool {
-        let decisive = |term: &Term| match term.verdict? {
+        let decisive = |term: &Arc<Term>| match term.verdict? {
             Verdict::Reject if !term.conditions.is_empty() => None,
             verdict => term.covers(to).then_some(verdict),
         };
@@ -490,79 +420,5 @@ impl Policy {
     /// Equal for policies that are written alike, whatever their names, and on every node.
     pub fn fingerprint(&self) -> u64 {
         self.fingerprint
-    }
-}
-
-impl Term {
-    /// Whether it tells destinations apart.
-    fn is_selective(&self) -> bool {
-        !self.prefixes.is_empty() || self.families != Families::ALL
-    }
-
-    fn expression(&self) -> Option<&Expression> {
-        self.conditions.iter().find_map(|it| match it {
-            Condition::AsPath(expression) => Some(expression),
-            _ => None,
-        })
-    }
-
-    fn covers(&self, to: Destination) -> bool {
-        let is_in = |set: &Arc<PrefixSet>| to.prefix.is_some_and(|prefix| set.contains(prefix));
-        self.families.contains(to.family) && self.prefixes.iter().all(is_in)
-    }
-}
-
-impl Condition {
-    fn readings(&self) -> usize {
-        match self {
-            Condition::Origin(_) | Condition::Peer(_) | Condition::NextHop(_) => 0,
-            Condition::Community(patterns) => patterns.len().div_ceil(4),
-            // The path's text is three times as long.
-            Condition::AsPath(expression) => 4 * expression.automaton().cost_of_character(),
-            Condition::Attribute { .. } => 1,
-        }
-    }
-
-    fn holds(&self, peer: IpAddr, attrs: &Attributes, path: &mut Text) -> bool {
-        match self {
-            Condition::Origin(origin) => attrs.origin == *origin,
-            Condition::Peer(ranges) => ranges.contains(peer.into()),
-            Condition::NextHop(ranges) => ranges.contains(attrs.next_hop.to_canonical().into()),
-            Condition::Community(patterns) => patterns.iter().any(|pattern| {
-                guard::progress();
-                pattern.is_in(attrs)
-            }),
-            Condition::AsPath(expression) => expression.matches(&attrs.as_path, path),
-            Condition::Attribute { codes, least_bytes } => (attrs.lengths().chain(attrs.dropped()))
-                .any(|(code, len)| {
-                    len >= *least_bytes && (codes.is_empty() || codes.contains(&code))
-                }),
-        }
-    }
-}
-
-/// Up to so many, searching a route's lists for each community to add is quicker than hashing them.
-const FEW_COMMUNITIES: usize = 32;
-
-impl Edit {
-    fn added(&self) -> Option<Pattern> {
-        match *self {
-            Edit::AddCommunity(pattern) => Some(pattern),
-            _ => None,
-        }
-    }
-
-    fn apply(&self, family: Family, attrs: &mut Attributes, own_asn: u32) {
-        match *self {
-            Edit::LocalPref(preference) => attrs.local_pref = Some(preference),
-            Edit::Med(metric) => attrs.med = Some(metric),
-            Edit::NextHop(address) if Family::of(address) == family => attrs.next_hop = address,
-            // A label is valid only at the next hop that gave it out, so VPN routes keep theirs.
-            Edit::NextHop(_) => {}
-            Edit::Prepend(times) => (0..times).for_each(|_| attrs.as_path.prepend(own_asn)),
-            Edit::RemoveCommunity(pattern) => pattern.remove_from(attrs),
-            Edit::AddCommunity(pattern) => pattern.add_to(attrs),
-            Edit::RemoveAttributes(ref codes) => attrs.remove(codes),
-        }
     }
 }

@@ -5,8 +5,9 @@ use std::net::{IpAddr, Ipv4Addr};
 use bgp::{Attributes, Prefix};
 use toml::Value;
 
-use super::{Age, Compiler, Policy, Verdict};
-use crate::file;
+use super::compile::Compiler;
+use super::sets::Sets;
+use super::{Age, Chain, Destination, Policy, Strictness, Verdict, written};
 
 /// Any reader may search, so the work for a route is bounded far below what a policy may take.
 const MOST_COMMUNITIES: usize = 16;
@@ -15,7 +16,10 @@ const MOST_READINGS: usize = 64;
 
 /// What a route must have: a policy for each condition.
 #[derive(Default)]
-pub struct Search(Vec<Policy>);
+pub struct Search {
+    of_keys: Vec<Policy>,
+    of_paths: Vec<Policy>,
+}
 
 impl Search {
     /// Asks for all of these communities, which may be of any kinds and have commas between them.
@@ -51,33 +55,76 @@ impl Search {
         self.add("peer", vec![range.trim()].into())
     }
 
+    /// Asks for a route target.
+    pub fn route_target(&mut self, text: &str) -> Result<(), String> {
+        // A bare word would be taken for the name of a set.
+        let kind = if text.contains(':') { "" } else { "rt:" };
+        self.add(
+            "route_target",
+            vec![format!("{kind}{}", text.trim())].into(),
+        )
+    }
+
+    /// Asks for a route distinguisher.
+    pub fn rd(&mut self, text: &str) -> Result<(), String> {
+        self.add("rd", vec![text.trim()].into())
+    }
+
+    /// Asks for a route type, by its name or number.
+    pub fn route_type(&mut self, text: &str) -> Result<(), String> {
+        self.add("route_type", vec![text.trim()].into())
+    }
+
+    /// Asks for one of these families, which have commas between them.
+    pub fn families(&mut self, list: &str) -> Result<(), String> {
+        self.add(
+            "family",
+            Vec::from_iter(list.split(',').map(str::trim)).into(),
+        )
+    }
+
     fn add(&mut self, key: &str, value: Value) -> Result<(), String> {
         let too_much = || "this is too long or too intricate for a search; simplify it".to_owned();
-        let text = format!("[[term]]\nthen.action = 'accept'\nmatch.{key} = {value}");
+        let text = format!("then.action = 'accept'\nmatch.{key} = {value}");
         if text.len() > LONGEST_TEXT {
             return Err(too_much());
         }
-        let written: file::Policy = toml::from_str(&text).map_err(|it| it.message().to_owned())?;
-        let policy = Compiler::new(Age::New, usize::MAX).policy(&written);
-        let policy = policy.map_err(|it| format!("{}; {}", it.problem, it.remedy))?;
+        let written: written::Term = toml::from_str(&text).map_err(|it| it.message().to_owned())?;
+        let strictness = Strictness {
+            age: Age::New,
+            has_roles: false,
+        };
+        let term =
+            Compiler::new(Sets::default(), &text, strictness).term(&written, Default::default());
+        let term = term.map_err(|it| format!("{}; {}", it.problem, it.remedy))?;
+        let policy = Policy::new(Chain::default(), vec![term.into()], Verdict::Reject);
         if policy.readings() > MOST_READINGS {
             return Err(too_much());
         }
-        self.0.push(policy);
+        match policy.is_selective() {
+            true => self.of_keys.push(policy),
+            false => self.of_paths.push(policy),
+        }
         Ok(())
     }
 
     /// Whether it asks for nothing.
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.of_keys.is_empty() && self.of_paths.is_empty()
     }
 
-    /// Whether a route from `peer` with this canonical attribute set has all that is asked for.
+    /// Whether a route's key has all that is asked of it.
+    pub fn matches_key(&self, to: impl Fn() -> Destination) -> bool {
+        self.of_keys.iter().all(|it| it.may_accept(to()))
+    }
+
+    /// Whether a route from `peer` with this canonical attribute set has all that is asked of its path.
     pub fn matches(&self, peer: IpAddr, attrs: &[u8], scratch: &mut Attributes) -> bool {
         let anywhere = Prefix::from(IpAddr::from(Ipv4Addr::UNSPECIFIED)).into();
-        self.is_empty()
+        self.of_paths.is_empty()
             || scratch.read(attrs).is_ok()
-                && (self.0.iter()).all(|it| it.run(anywhere, peer, scratch, 0) == Verdict::Accept)
+                && (self.of_paths.iter())
+                    .all(|it| it.run(anywhere, peer, scratch, 0) == Verdict::Accept)
     }
 }
 

@@ -158,7 +158,7 @@ impl<'a, F: TableFormat> Encoder<'a, F> {
         let too_long = std::mem::take(&mut self.too_long);
         old.clear();
         let is_known = match (&row.old, before) {
-            (Some(levels), _) if levels.is_empty() => true,
+            (Some(levels), None) => levels.is_empty(),
             (Some(levels), Some(before)) => {
                 (self.offer(before, key, rows.levels(levels), old)).is_ok()
             }
@@ -185,6 +185,9 @@ impl<'a, F: TableFormat> Encoder<'a, F> {
         offers: &mut Vec<Offer<F::Payload>>,
     ) -> Result<(), Quarantined> {
         offers.clear();
+        if F::is_default_route(key) && self.offer_own_default(group, levels, offers) {
+            return Ok(());
+        }
         // The one peer that has been offered nothing so far, once all others have.
         let mut left_out: Option<Source> = None;
         for level in levels {
@@ -224,6 +227,24 @@ impl<'a, F: TableFormat> Encoder<'a, F> {
         Ok(())
     }
 
+    /// Returns false if the group originates none.
+    #[cold]
+    fn offer_own_default(
+        &mut self,
+        group: &UpdateGroup,
+        levels: &[Level<'a, F::Payload>],
+        offers: &mut Vec<Offer<F::Payload>>,
+    ) -> bool {
+        let own = group.own_default::<F>(levels.first().map(|it| it.choice.decision));
+        offers.extend(own.map(|attrs| Offer {
+            audience: Audience::AllBut(0),
+            form: self.draft.form(attrs.to_vec().into()),
+            path_id: group.has_path_ids().into(),
+            payload: F::Payload::default(),
+        }));
+        own.is_some()
+    }
+
     fn has_only_paths_of(
         &self,
         peer: Source,
@@ -231,14 +252,17 @@ impl<'a, F: TableFormat> Encoder<'a, F> {
         level: &Level<'a, F::Payload>,
     ) -> bool {
         let address = self.draft.address_of(peer);
-        (group.select(level.choice)).all(|(_, path, _)| path.source == address)
+        !group.accepts_own()
+            && (group.select(level.choice)).all(|(_, path, _)| path.source == address)
     }
 
     /// Lists every path id that the peers can hold of a route whose old value is lost.
     #[cold]
     fn offer_anything(&self, key: &F::Key, offers: &mut Vec<Offer<F::Payload>>) {
         offers.clear();
-        if (self.terms.before).is_some_and(|before| !before.may_send::<F>(key)) {
+        if (self.terms.before).is_some_and(|before| !before.may_send::<F>(key))
+            && !F::is_default_route(key)
+        {
             return;
         }
         let ids = match self.terms.after.has_path_ids() {
@@ -312,7 +336,9 @@ impl<'a, F: TableFormat> Encoder<'a, F> {
                 false => self.form_once(group, key, (path, class)),
             };
             if let Some(form) = form {
-                let source = match group.may_include_source(&path) {
+                let is_hidden =
+                    group.may_include_source(&path) && !group.returns_to_source::<F>(key, &path);
+                let source = match is_hidden {
                     true => self.draft.source(path.source),
                     false => 0,
                 };

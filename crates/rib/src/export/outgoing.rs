@@ -2,11 +2,11 @@
 
 use std::borrow::Cow;
 
-use bgp::{Attributes, Family, Route, with_format};
+use bgp::{Attributes, Family, Key, Route, with_format};
 use config::Destination;
 
 use super::UpdateGroups;
-use crate::Path;
+use crate::{Path, family::typed};
 
 /// What a path id adds to an NLRI.
 const PATH_ID_BYTES: usize = 4;
@@ -20,6 +20,13 @@ impl UpdateGroups {
         scratch: &mut Attributes,
     ) -> Option<Cow<'a, [u8]>> {
         self.of(to.family())?.attributes(to, path, scratch)
+    }
+
+    /// Whether a path is also sent to the peer that it came from.
+    pub(crate) fn return_to_source(&self, key: &Key, path: &Path<'_>) -> bool {
+        self.of(key.family()).is_some_and(|group| {
+            with_format!(key.family(), F => group.returns_to_source::<F>(&typed::<F>(key), path))
+        })
     }
 
     /// The longest NLRI that fits an UPDATE with these attributes. Zero if they cannot be sent.

@@ -359,8 +359,34 @@ fn gather<'t, F: TableFormat>(table: &'t Table<F>, job: &Job<'_>) -> (Rows<'t, F
         old: (!old.is_shed()).then(|| list(&old)),
         new: list(&new),
     });
-    let rows = rows.collect();
+    let mut rows = Vec::from_iter(rows);
+    add_default_route(job, &mut rows);
     (Rows { rows, levels }, scanned)
+}
+
+/// Groups may originate a default route, so that has a row also if the table has none. Its position is fixed, as it is urgent.
+fn add_default_route<F: TableFormat>(job: &Job<'_>, rows: &mut Vec<Row<F>>) {
+    let key = F::Key::default();
+    if job.scope != Scope::Whole
+        || !F::is_default_route(&key)
+        || !job.spans.iter().any(|it| it.has_urgent::<F>(&key))
+    {
+        return;
+    }
+    if rows.first().is_none_or(|it| it.key != key) {
+        rows.insert(
+            0,
+            Row {
+                key,
+                old: Some(0..0),
+                new: 0..0,
+            },
+        );
+    }
+    // Only the former rules could tell whether the peer holds one of ours.
+    if job.terms.before.is_none() && job.from > LogIndex(0) {
+        rows[0].old = None;
+    }
 }
 
 /// The positions of some of the rows, in order.

@@ -4,6 +4,7 @@
 use std::{collections::BTreeMap, net::IpAddr, task::Poll};
 
 use bgp::{Family, Key};
+use config::Chain;
 use hashbrown::HashMap;
 
 use super::{Excerpt, Importer, Outbound, Row, class_of};
@@ -74,8 +75,8 @@ pub struct ImportCensus {
     importer: Importer,
     /// How many routes each peer has sent of each family, and how many of them are accepted.
     pub routes: BTreeMap<(IpAddr, Family), (u64, u64)>,
-    /// By the name of the group.
-    pub hits: BTreeMap<String, Hits>,
+    /// By the name of the group, and the chain that its peers have.
+    pub hits: BTreeMap<String, BTreeMap<Chain, Hits>>,
 }
 
 impl ImportCensus {
@@ -106,9 +107,11 @@ impl ImportCensus {
             *accepted += count * u64::from(outcome.is_ok());
             if let Some(group) = group(row) {
                 if !self.hits.contains_key(&group.name) {
-                    (self.hits).insert(group.name.clone(), vec![0; group.import.term_count() + 1]);
+                    (self.hits).insert(group.name.clone(), BTreeMap::new());
                 }
                 let hits = self.hits.get_mut(&group.name).expect("it was just added");
+                let hits = (hits.entry(group.import.chain().clone()))
+                    .or_insert_with(|| vec![0; group.import.term_count() + 1]);
                 terms.drain(..).for_each(|term| hits[term] += count);
             }
             Poll::Ready(())
@@ -154,7 +157,11 @@ impl ExportCensus {
                 if !self.hits.is_empty() {
                     rules.trace(key, &path, |term| self.hits[term] += count);
                 } else if rules.sends(key, &nlri, &path) {
-                    for source in [None, Some(path.source)] {
+                    let is_own = rules.is_own(path.source, key, &path);
+                    for source in [None]
+                        .into_iter()
+                        .chain(is_own.then_some(Some(path.source)))
+                    {
                         *self.sent.entry((key.family(), source)).or_default() += count;
                     }
                 }
@@ -168,9 +175,11 @@ impl ExportCensus {
         )
     }
 
-    /// How many routes of a family one peer with these rules is sent, which is none of its own.
+    /// How many routes of a family one peer with these rules is sent.
     pub fn sent(&self, peer: IpAddr, family: Family) -> u64 {
         let of = |source| self.sent.get(&(family, source)).copied().unwrap_or(0);
-        of(None) - of(Some(peer))
+        let has_own_default =
+            Key::default_route(family).is_some_and(|it| self.rules.own_default(&it).is_some());
+        of(None) - of(Some(peer)) + u64::from(has_own_default)
     }
 }

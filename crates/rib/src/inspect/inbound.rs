@@ -110,10 +110,14 @@ impl Importer {
                     .to_owned();
             }
             Refused::Unreadable => "its attributes cannot be read".to_owned(),
+            Refused::OwnAs if group.import.allowas_in() > 0 => format!(
+                "its AS path has our own AS {} more often than `allowas_in` allows",
+                router.asn
+            ),
             Refused::OwnAs => format!("its AS path has our own AS {}", router.asn),
             Refused::OwnRouterId => "its ORIGINATOR_ID is our own router id".to_owned(),
-            Refused::OwnClusterId => {
-                format!("its CLUSTER_LIST has our cluster id {}", router.cluster_id)
+            Refused::OwnClusterId(id) => {
+                format!("its CLUSTER_LIST has our cluster id {id}")
             }
             Refused::OwnNextHop => "its next hop is our own service address".to_owned(),
             Refused::Filtered(Filtered::FirstAs) => format!(

@@ -26,13 +26,16 @@ use config::{Destination, Policy};
 
 use crate::family::typed;
 
-fn destination(key: &Key) -> Destination {
+/// What a policy can see of a key.
+pub fn destination(key: &Key) -> Destination {
     with_format!(key.family(), F => Destination::of::<F>(&typed::<F>(key)))
 }
 
 /// Keys of one family and class fare alike under `policy`, given the same path.
 pub fn class_of(key: &Key, policy: &Policy) -> u64 {
     match policy.is_selective() {
+        // A group may originate its own in place of this one.
+        _ if key.is_default_route() => u64::MAX,
         true => policy.class(destination(key)),
         false => 0,
     }

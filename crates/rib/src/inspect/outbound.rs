@@ -2,7 +2,7 @@
 //!
 //! Whether a path is sent is always export's own verdict. Only the reason is worked out here.
 
-use std::{borrow::Cow, sync::Arc};
+use std::{borrow::Cow, net::IpAddr, sync::Arc};
 
 use bgp::{
     AttrView, Attributes, Dialect, Family, Key, NO_ADVERTISE, NO_EXPORT, NO_EXPORT_SUBCONFED,
@@ -26,6 +26,8 @@ pub struct Outbound {
 pub enum Withheld {
     /// The session does not carry its family.
     Family,
+    /// The peer is sent a default route of our own in its place.
+    OwnDefault,
     /// Both ends are non-clients (RFC 4456 section 6).
     NonClients,
     /// It has this well-known community (RFC 1997).
@@ -89,6 +91,17 @@ impl Outbound {
         (self.group.location, send.unwrap_or(1).into())
     }
 
+    /// The attributes of the default route that we originate, if `key` is that route.
+    pub fn own_default(&self, key: &Key) -> Option<&[u8]> {
+        let is_it = key.is_default_route() && self.carries(key.family());
+        Some(self.group.default_route(key.family()).filter(|_| is_it)?)
+    }
+
+    /// Whether a path is kept from `peer` because it came from there.
+    pub fn is_own(&self, peer: IpAddr, key: &Key, path: &Path<'_>) -> bool {
+        path.source == peer && !self.groups.return_to_source(key, path)
+    }
+
     /// The attributes with which a path is sent, and the longest NLRI that fits beside them.
     pub(super) fn outgoing<'a>(
         &self,
@@ -97,6 +110,7 @@ impl Outbound {
         scratch: &mut Attributes,
     ) -> Option<(Cow<'a, [u8]>, usize)> {
         guard::progress();
+        self.own_default(key).is_none().then_some(())?;
         let attrs = self.groups.outgoing(destination(key), path, scratch)?;
         let room = self.groups.room(key.family(), &attrs);
         Some((attrs, room))
@@ -142,6 +156,9 @@ impl Outbound {
         if !self.carries(key.family()) {
             return Some(Withheld::Family);
         }
+        if self.own_default(key).is_some() {
+            return Some(Withheld::OwnDefault);
+        }
         if (path.role, group.role) == (Role::NonClient, Role::NonClient) {
             return Some(Withheld::NonClients);
         }
@@ -176,6 +193,9 @@ impl Outbound {
                 format!("the session does not carry {family}, which the peer has not agreed to")
             }
             Withheld::Family => format!("{family} is not among the `families` of group {name}"),
+            Withheld::OwnDefault => format!(
+                "our own default route is sent in its place (`default_originate` of group {name})"
+            ),
             Withheld::NonClients => {
                 "a non-client's routes are not reflected to other non-clients".to_owned()
             }

@@ -16,7 +16,9 @@ use crate::{
     shard_of,
 };
 
-const TERMS: [&str; 7] = [
+const TERMS: [&str; 9] = [
+    "{ match.any = [{ prefix_length = 22 }, { origin_as = [6] }], then.med = '+${step}' }",
+    "{ match.not = { prefix_length = 'le 23', as_path_length = 1 }, then.local_pref = '-5' }",
     "{ name = 'long', match.prefix = ['0.0.0.0/0 ge 24'], then.action = 'reject' }",
     "{ match.community = ['1:1'], then.local_pref = 200 }",
     "{ match.community = ['1:2'], then.action = 'reject' }",
@@ -40,16 +42,20 @@ fn random_config(rng: &mut StdRng) -> Arc<Config> {
     let families = ["'ipv4', 'ipv6'", "'ipv4', 'ipv6'", "'ipv6'", "'vpnv4'"]
         .choose(rng)
         .unwrap();
+    let own_default = ["", "", "'10.8.8.1'", "'10.8.8.2', '2001:db8::8'"]
+        .choose(rng)
+        .unwrap();
     let text = format!(
         "router = {{ asn = 65000, router_id = '192.0.2.1', addresses = ['192.0.2.1'], disabled_peers = ['10.0.0.{disabled}'] }}
         igp = {{ default_cost = 1, location.west = {{ default_cost = 1, costs = {{ '10.9.9.1' = {cost} }} }} }}
-        policy = {{ in = {import}, out = {export}, outside = {outside} }}
-        group.clients = {{ role = 'client', import = 'in', export = 'out', location = 'west', add_path.send = {send} }}
+        policy = {{ in = {import}, out = {export}, outside = {outside}, first.term = [{}] }}
+        group.clients = {{ role = 'client', import = 'in', export = 'out', location = 'west', add_path.send = {send}, vars.step = 1, default_originate.next_hops = [{own_default}] }}
         group.core = {{ role = 'non-client' }}
         group.watchers = {{ role = 'client', families = [{families}] }}
-        group.outside = {{ role = 'ebgp', import = 'outside', export = 'out', enforce_first_as = false }}
+        group.outside = {{ role = 'ebgp', import = 'outside', export = 'out', enforce_first_as = false, vars.step = 2 }}
         peer = [{{ address = '10.0.0.0/24', group = 'clients' }}, {{ address = '10.0.1.0/24', group = 'core' }},
-            {{ address = '10.0.2.0/24', group = 'outside' }}, {{ address = '10.0.3.1', group = 'watchers' }}]"
+            {{ address = '10.0.2.0/24', group = 'outside' }}, {{ address = '10.0.3.1', group = 'watchers' }},
+            {{ address = '10.0.0.2', group = 'clients', vars.step = 3, import = ['first', 'in'], export = ['first', 'out'] }}]", TERMS.choose(rng).unwrap()
     );
     Arc::new(Config::parse(&text).unwrap())
 }
@@ -75,7 +81,9 @@ fn random_session(net: u8, host: u8, rng: &mut StdRng) -> (Source, Dialect, AdjI
         let (block, len) = (rng.random_range(0..12), rng.random_range(22..26));
         let mut attrs = Attributes::new([10, 9, 9, rng.random_range(1..3)].into());
         let mut prefix = format!("10.{block}.0.0/{len}");
-        if rng.random_bool(0.2) {
+        if rng.random_bool(0.005) {
+            prefix = "0.0.0.0/0".to_owned();
+        } else if rng.random_bool(0.2) {
             (prefix, attrs.next_hop) = (
                 format!("2001:db8:{block}::/48"),
                 "2001:db8::1".parse().unwrap(),
@@ -163,6 +171,13 @@ fn sent(
         assert!(!judged.contains(&Err(Withheld::Other)));
         assert_eq!(BTreeSet::from_iter(judged.into_iter().flatten()), paths);
         all.extend((!paths.is_empty()).then_some((decided.key, paths)));
+    }
+    for key in families.iter().filter_map(Key::default_route) {
+        all.extend(
+            rules
+                .own_default(&key)
+                .map(|it| (key, BTreeSet::from([it.to_vec()]))),
+        );
     }
     all
 }

@@ -122,6 +122,11 @@ impl Span {
         (both.start < both.end).then_some(both)
     }
 
+    /// Whether an urgent route lies in it, or would if the table had it.
+    pub(crate) fn has_urgent<F: TableFormat>(self, key: &F::Key) -> bool {
+        self.has::<F>(Home::URGENT, key)
+    }
+
     /// Whether a route lies in it. The key is hashed only if the span cuts through its home.
     #[inline]
     pub(super) fn has<F: TableFormat>(self, home: Home, key: &F::Key) -> bool {

@@ -210,13 +210,17 @@ pub(super) async fn hits(
     api.await_table(&view).await?;
     let (map, config) = (&view.map, &api.running(&view.map)?.config);
     let groups = groups_of(config, query.peer)?;
-    let is_asked = |policy: &Policy| {
-        (policy.name()).is_some_and(|name| query.policy.as_ref().is_none_or(|it| it == name))
-    };
-    let importing = Vec::from_iter(groups.values().filter(|it| is_asked(&it.import)));
-    let exporting = groups.values().filter(|it| is_asked(&it.export));
+    let is_wanted = |name: &str| query.policy.as_ref().is_none_or(|it| it == name);
+    let is_asked = |policy: &Policy| policy.chain().names().any(is_wanted);
+    // Peers that differ from their group in other things than policy are counted together.
+    let importing = groups.iter().filter(|it| is_asked(&it.import));
+    let importing = BTreeMap::from_iter(importing.map(|it| ((&it.name, it.import.chain()), it)));
+    let exporting = groups.iter().filter(|it| is_asked(&it.export));
+    let exporting =
+        exporting.map(|it| ((&it.name, it.export.chain(), it.export.fingerprint()), it));
+    let exports = BTreeMap::from_iter(exporting).into_values();
     let exports =
-        Vec::from_iter(exporting.map(|it| ExportCensus::of_hits(Outbound::usual(config, it))));
+        Vec::from_iter(exports.map(|it| ExportCensus::of_hits(Outbound::usual(config, it))));
     if let Some(name) = query
         .policy
         .as_ref()
@@ -239,33 +243,52 @@ pub(super) async fn hits(
     };
     let ((imports, received_percent), (exports, sent_percent)) =
         tokio::try_join!(imports, api.count_sent(map, exports, deadline))?;
-    let mut terms = Vec::new();
-    for group in importing {
-        let hits = imports.get(&group.name).map_or(&[][..], Vec::as_slice);
-        terms.extend(rows(&group.name, "import", &group.import, hits));
+    let mut all = Vec::new();
+    for ((name, chain), group) in importing {
+        let hits = imports.get(name).and_then(|it| it.get(chain));
+        all.extend(rows(
+            name,
+            "import",
+            &group.import,
+            hits.map_or(&[], Vec::as_slice),
+        ));
     }
     for ExportCensus { rules, hits, .. } in &exports {
-        terms.extend(rows(&rules.group.name, "export", &rules.group.export, hits));
+        all.extend(rows(&rules.group.name, "export", &rules.group.export, hits));
     }
+    let terms = summed(all.into_iter().filter(|it| is_wanted(&it.policy)));
     Ok(Json(PolicyHits {
         counted_percent: received_percent.min(sent_percent),
         terms,
     }))
 }
 
-/// By name: that of one peer, or all that have peers.
+/// That of one peer, or those of all.
 fn groups_of(
     config: &Config,
     peer: Option<IpAddr>,
-) -> Result<BTreeMap<&str, &std::sync::Arc<config::Group>>, Failure> {
-    let groups = match peer {
+) -> Result<Vec<&std::sync::Arc<config::Group>>, Failure> {
+    Ok(match peer {
         Some(peer) => vec![super::explain::group_of(config, peer)?],
         None => config.peers().map(|(_, peer)| &peer.group).collect(),
-    };
-    Ok(groups
-        .into_iter()
-        .map(|it| (it.name.as_str(), it))
-        .collect())
+    })
+}
+
+/// The peers of one group may have a policy in different chains.
+fn summed(rows: impl Iterator<Item = TermHits>) -> Vec<TermHits> {
+    let (mut places, mut sums) = (BTreeMap::new(), Vec::<TermHits>::new());
+    for row in rows {
+        let name = (
+            [&row.group, &row.direction, &row.policy].map(String::clone),
+            row.term.clone(),
+        );
+        let place = *places.entry(name).or_insert(sums.len());
+        match sums.get_mut(place) {
+            Some(sum) => sum.routes += row.routes,
+            None => sums.push(row),
+        }
+    }
+    sums
 }
 
 fn rows(
@@ -277,7 +300,7 @@ fn rows(
     (0..=policy.term_count()).map(move |term| TermHits {
         group: group.to_owned(),
         direction: direction.to_owned(),
-        policy: policy.name().unwrap_or_default().to_owned(),
+        policy: policy.policy_name(term).unwrap_or_default().to_owned(),
         term: policy.term_name(term),
         routes: hits.get(term).copied().unwrap_or(0),
     })

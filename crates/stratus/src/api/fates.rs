@@ -63,8 +63,10 @@ impl Api {
         let (excerpt, mut chosen) = (&piece.excerpts[0], Vec::new());
         for decided in excerpt.rows.iter().map(|row| excerpt.decided(row)) {
             for (path, nlri) in decided.ranking(recipient.rules.takes(key.family())) {
-                let judge =
-                    || recipient.fate(key, path.source, recipient.rules.judge(key, &nlri, &path));
+                let judge = || match recipient.rules.is_own(address, key, &path) {
+                    true => Fate::new(Cause::OwnRoute, "a peer is not sent its own path"),
+                    false => recipient.fate(key, recipient.rules.judge(key, &nlri, &path)),
+                };
                 let fate = show_guarded((key, path.source, path.attrs), judge);
                 let route = RawRoute {
                     key: key.clone(),
@@ -102,11 +104,8 @@ impl Api {
 
 impl Recipient {
     /// That of a path which was chosen for it, and of which export has made this.
-    fn fate(&self, key: &Key, from: IpAddr, exported: Result<Vec<u8>, Withheld>) -> Fate {
+    fn fate(&self, key: &Key, exported: Result<Vec<u8>, Withheld>) -> Fate {
         let attrs = match exported {
-            _ if from == self.peer.address => {
-                return Fate::new(Cause::OwnRoute, "a peer is not sent its own path");
-            }
             Err(withheld) => {
                 return Fate::new(
                     cause_of(withheld),
@@ -159,6 +158,13 @@ impl Recipient {
         }
         if let Some(version) = self.changing_to {
             return changing(version);
+        }
+        if self.rules.own_default(&paths.key).is_some() {
+            let Fate { cause, reason } = delivery(session);
+            return Fate::new(
+                cause,
+                format!("our own route (`default_originate`): {reason}"),
+            );
         }
         let is_sent =
             |it: &&(RawRoute, Fate)| matches!(it.1.cause, Cause::Sent | Cause::NotYetSent);
@@ -243,6 +249,8 @@ fn cause_of(withheld: Withheld) -> Cause {
         Withheld::Community(_) => Cause::Community,
         Withheld::NextHop => Cause::NextHop,
         Withheld::TooLong | Withheld::Labels => Cause::TooLong,
-        Withheld::Policy(_) | Withheld::Leak | Withheld::Other => Cause::RefusedOnExport,
+        Withheld::Policy(_) | Withheld::Leak | Withheld::OwnDefault | Withheld::Other => {
+            Cause::RefusedOnExport
+        }
     }
 }

@@ -17,9 +17,10 @@ use config::{Config, Policy, Search};
 use futures_util::stream;
 use node::Threads;
 use node::observe::{PAGE_BYTES, PeerInfo, ROUTE_BYTES, RawRoute};
-use rib::inspect::{Excerpt, Importer, Keys, Outbound, Row, Window, class_of};
+use rib::inspect::{Excerpt, Importer, Keys, Outbound, Row, Window, class_of, destination};
 use rib::{Decision, UpdateGroups};
 
+use super::lookup::Lookup;
 use super::model::{Match, Route, RouteQuery};
 use super::quarantine::show_guarded;
 use super::questions::Question;
@@ -52,7 +53,7 @@ enum Import {
 struct Listing {
     table: Table,
     search: Search,
-    within: Option<Key>,
+    within: Option<Lookup>,
 }
 
 /// The rules that make the routes of a listing from a piece of its table.
@@ -217,7 +218,7 @@ impl<'a> Page<'a> {
             Rules::Withheld(peer, rules) => {
                 let decided = excerpt.decided(row);
                 for (path, nlri) in decided.ranking(rules.takes(key.family())) {
-                    if path.source != *peer
+                    if !rules.is_own(*peer, key, &path)
                         && matches(path.source, path.attrs)
                         && let Err(withheld) = rules.judge(key, &nlri, &path)
                     {
@@ -238,7 +239,12 @@ impl<'a> Page<'a> {
 impl Listing {
     fn of(table: Table, query: &RouteQuery) -> Result<Listing, Failure> {
         type Add = fn(&mut Search, &str) -> Result<(), String>;
-        let conditions: [(_, Add); 4] = [
+        let families = query.family.clone().filter(|it| it != "all");
+        let conditions: [(_, Add); 8] = [
+            (&families, Search::families),
+            (&query.rd, Search::rd),
+            (&query.route_target, Search::route_target),
+            (&query.route_type, Search::route_type),
             (&query.community, Search::communities),
             (&query.as_path, Search::as_path),
             (&query.next_hop, Search::next_hop),
@@ -253,6 +259,44 @@ impl Listing {
             search,
             within: None,
         })
+    }
+
+    fn wants(&self, key: &Key) -> bool {
+        self.within.as_ref().is_none_or(|it| it.finds(key))
+            && self.search.matches_key(|| destination(key))
+    }
+
+    /// The default routes that we originate for the peer whose routes are listed, if `keys` begin with them.
+    fn own_defaults(&self, config: &Config, keys: &Keys) -> Vec<(RawRoute, Option<String>)> {
+        let Table::Sent(peer, dialect) = self.table else {
+            return Vec::new();
+        };
+        let of_family = |family| {
+            let (key, from) = (
+                Key::default_route(family)?,
+                config.router.address_for(peer)?,
+            );
+            let attrs = config.peer(peer)?.group.default_route(family)?.to_vec();
+            let is_due = match keys {
+                Keys::One(one) => *one == key,
+                Keys::After(shards, after) => shards.start == 0 && after.is_none(),
+            };
+            let is_listed = is_due
+                && self.wants(&key)
+                && self
+                    .search
+                    .matches(from, &attrs, &mut Attributes::default());
+            is_listed.then_some((
+                RawRoute {
+                    key,
+                    labels: Vec::new(),
+                    from,
+                    attrs,
+                },
+                None,
+            ))
+        };
+        dialect.families.iter().filter_map(of_family).collect()
     }
 
     /// One that lists most routes reads no more than a page at a time.
@@ -304,10 +348,14 @@ impl Api {
         }
     }
 
-    async fn read(&self, listing: &Listing, keys: Keys) -> Result<(Piece, Rules), Failure> {
-        let map = self.view_again().await?.map;
+    async fn read(
+        &self,
+        listing: &Listing,
+        keys: Keys,
+        map: &cluster::Map,
+    ) -> Result<(Piece, Rules), Failure> {
         let (config, mut window) = (
-            self.running(&map)?.config.clone(),
+            self.running(map)?.config.clone(),
             listing.window(keys.clone(), 1),
         );
         Ok(match listing.table {
@@ -354,12 +402,12 @@ impl Api {
     /// The first page of `keys` as text, and the keys that follow.
     async fn page(&self, listing: &Listing, keys: Keys) -> Result<(Bytes, Option<Keys>), Failure> {
         let _turn = self.listing.lock().await;
-        let (piece, rules) = self.read(listing, keys.clone()).await?;
+        let map = self.view_again().await?.map;
+        let (piece, rules) = self.read(listing, keys.clone(), &map).await?;
         let all = piece.excerpts.iter().enumerate();
         let all = all.flat_map(|(number, it)| it.rows.iter().map(move |row| (number, row)));
-        let is_within = |key| (listing.within.as_ref()).is_none_or(|outer| outer.contains(key));
         let mut rows =
-            Vec::from_iter(all.filter(|(_, it)| piece.covers(&it.key) && is_within(&it.key)));
+            Vec::from_iter(all.filter(|(_, it)| piece.covers(&it.key) && listing.wants(&it.key)));
         rows.sort_unstable_by(|(_, a), (_, b)| (&b.key, b.path_id).cmp(&(&a.key, a.path_id)));
         let page = Page {
             listing,
@@ -368,7 +416,7 @@ impl Api {
             known: HashMap::default(),
             barren: HashSet::default(),
             scratch: Attributes::default(),
-            routes: Vec::new(),
+            routes: listing.own_defaults(&self.running(&map)?.config, &keys),
             bytes: 0,
             key: None,
             failure: None,
@@ -404,13 +452,29 @@ pub(super) async fn list(
     Query(query): Query<RouteQuery>,
 ) -> Result<Response, Failure> {
     let mut listing = Listing::of(api.table(&query).await?, &query)?;
+    listing.within = query.prefix.as_deref().and_then(Lookup::of_mac);
+    if listing.within.is_some() {
+        return Ok(every_shard(api, listing));
+    }
+    let is_of_services = [
+        &query.family,
+        &query.rd,
+        &query.route_target,
+        &query.route_type,
+    ]
+    .iter()
+    .any(|it| it.is_some());
     let asked = query.prefix.as_deref().map(parse).transpose()?;
     let asked = asked.map(|(key, implied)| (key, query.matching.unwrap_or(implied)));
     let candidates = match asked {
+        Some((key @ (Key::Ipv4(_) | Key::Ipv6(_)), matching)) if is_of_services => {
+            listing.within = key.prefix().map(|it| Lookup::Prefix(it, matching));
+            return Ok(every_shard(api, listing));
+        }
         Some((key, Match::Exact)) => vec![key],
         Some((key, Match::Longest)) => key.covering(),
         _ => {
-            listing.within = asked.map(|(key, _)| key);
+            listing.within = asked.map(|(key, _)| Lookup::Inside(key));
             return Ok(every_shard(api, listing));
         }
     };

@@ -21,6 +21,7 @@ mod identity;
 mod lags;
 mod last_resort;
 mod listing;
+mod lookup;
 mod metrics;
 pub(crate) mod model;
 mod mrt;

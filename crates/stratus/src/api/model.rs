@@ -243,7 +243,7 @@ pub(crate) struct Quarantined {
 #[serde(deny_unknown_fields)]
 pub(crate) struct RouteQuery {
     /// A prefix, or an address for its longest match, after a route distinguisher for a VPN route.
-    /// Default: all routes.
+    /// A MAC address finds its EVPN routes. Default: all routes.
     pub(crate) prefix: Option<String>,
     #[serde(rename = "match")]
     pub(crate) matching: Option<Match>,
@@ -265,6 +265,15 @@ pub(crate) struct RouteQuery {
     pub(crate) next_hop: Option<String>,
     /// The same for the peer that they came from.
     pub(crate) peer: Option<String>,
+    /// Only those of these families, with commas between them, or `all`. With this or any of the next
+    /// three, a plain `prefix` is looked for under every route distinguisher.
+    pub(crate) family: Option<String>,
+    /// Only those with this route distinguisher, such as `65000:1` or `192.0.2.1:*`.
+    pub(crate) rd: Option<String>,
+    /// The same for a route target.
+    pub(crate) route_target: Option<String>,
+    /// Only EVPN, MVPN or BGP-LS routes of this type, such as `mac-ip` or `2`.
+    pub(crate) route_type: Option<String>,
 }
 
 /// How routes are compared with the prefix that was asked for.

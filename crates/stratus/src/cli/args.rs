@@ -165,7 +165,7 @@ pub(super) enum Show {
     },
     /// The Loc-RIB, or one peer's Adj-RIB-In or Adj-RIB-Out
     Route {
-        /// A prefix, or an address for its longest match. Default: every route
+        /// A prefix, an address for its longest match, or a MAC address for its EVPN routes. Default: every route
         prefix: Option<String>,
         /// Which routes count as matching it
         #[arg(long = "match", value_name = "HOW", requires = "prefix")]
@@ -183,7 +183,7 @@ pub(super) enum Show {
         #[arg(long)]
         refused: bool,
         #[command(flatten)]
-        search: Search,
+        search: Box<Search>,
     },
     /// The nodes, and each one's sessions, standby copies, shards, and doors (VIPs or ECMP next hops)
     Cluster,
@@ -206,6 +206,18 @@ pub(super) struct Search {
     /// Only those that came from this peer, or from peers inside this prefix
     #[arg(long, value_name = "ADDRESS")]
     pub(super) peer: Option<String>,
+    /// Only those of these families, such as vpnv4,evpn, or `all`. With this or any of the next three, a plain prefix is looked for under every route distinguisher
+    #[arg(long, value_name = "FAMILY")]
+    pub(super) family: Option<String>,
+    /// Only those with this route distinguisher, such as 65000:1 or '192.0.2.1:*'
+    #[arg(long, value_name = "RD")]
+    pub(super) rd: Option<String>,
+    /// Only those with this route target, such as 65000:100
+    #[arg(long, visible_alias = "rt", value_name = "TARGET")]
+    pub(super) route_target: Option<String>,
+    /// Only EVPN, MVPN or BGP-LS routes of this type, such as mac-ip or 2
+    #[arg(long, value_name = "TYPE")]
+    pub(super) route_type: Option<String>,
 }
 
 #[derive(Subcommand)]

@@ -141,6 +141,10 @@ async fn show(api: &Connection, what: Show) -> anyhow::Result<()> {
                 as_path: search.as_path,
                 next_hop: search.next_hop,
                 peer: search.peer,
+                family: search.family,
+                rd: search.rd,
+                route_target: search.route_target,
+                route_type: search.route_type,
             };
             let mut heading = Some(text::route_heading());
             let line = |route: &_| heading.take().unwrap_or_default() + &text::route(route);

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, net::IpAddr};
 
-use bgp::{Attributes, Family};
+use bgp::{Attributes, Family, Key};
 use config::LocationId;
 use hashbrown::HashMap;
 use xxhash_rust::xxh3::xxh3_64;
@@ -35,7 +35,8 @@ pub(super) struct Audience {
 /// A path that an audience is sent.
 struct Sent {
     offer: usize,
-    from: IpAddr,
+    /// The peer that is not sent it, as it is its own.
+    from: Option<IpAddr>,
     /// A hash of its attributes.
     attrs: u64,
 }
@@ -49,6 +50,31 @@ impl Audience {
             sent: Default::default(),
             scratch: Attributes::default(),
         }
+    }
+
+    /// What becomes of the default routes that we originate for it, if the table has none.
+    pub(super) fn of_own_defaults(&self) -> Tally {
+        let mut tally = Tally::default();
+        for key in Family::UNICAST.into_iter().filter_map(Key::default_route) {
+            let [old, new] = [OLD, NEW].map(|side| self.rules.as_ref()?[side].own_default(&key));
+            let change = match (old, new) {
+                _ if old == new => None,
+                (Some(old), Some(new)) => Some((Kind::Changed, differences(old, new).join(", "))),
+                (Some(_), None) => Some((Kind::Lost, "we no longer originate it".to_owned())),
+                (None, _) => Some((Kind::Gained, "we originate it".to_owned())),
+            };
+            tally
+                .common
+                .add(Counts::of(old.is_some(), change.as_ref().map(|it| it.0)), 1);
+            let peer = self.peers.first().copied();
+            tally.examples.extend(change.map(|(kind, detail)| Example {
+                kind,
+                key,
+                peer,
+                detail,
+            }));
+        }
+        tally
     }
 
     fn takes(&self, side: usize, family: Family) -> (LocationId, usize) {
@@ -74,9 +100,13 @@ impl Audience {
             });
             let nlri = &field.row(offer).nlri;
             let fitting = made.filter(|&(_, room)| rules.is_none_or(|it| it.fits(key, nlri, room)));
+            let is_own = |from: &IpAddr| {
+                (rules.zip(field.path(side, offer).ok()))
+                    .is_none_or(|(it, path)| it.is_own(*from, key, &path))
+            };
             self.sent[side].extend(fitting.map(|(attrs, _)| Sent {
                 offer,
-                from: field.source(offer).address,
+                from: Some(field.source(offer).address).filter(is_own),
                 attrs,
             }));
         }
@@ -92,15 +122,19 @@ impl Audience {
         self.export(OLD, field, exported);
         self.export(NEW, field, exported);
         let all = || self.sent.iter().flatten();
-        let is_source = |peer: &IpAddr| all().any(|it| it.from == *peer);
+        let is_source = |peer: &IpAddr| all().any(|it| it.from == Some(*peer));
         let other = self.peers.iter().find(|it| !is_source(it)).copied();
         let is_real = other.is_some() || self.rules.is_none();
         let common = self.compare(other, field, is_real.then_some(tally));
         tally.common.add(common, 1);
         for (at, Sent { from, .. }) in all().enumerate() {
-            if self.peers.contains(from) && all().take(at).all(|it| it.from != *from) {
+            if let Some(from) = from
+                && self.peers.contains(from)
+                && all().take(at).all(|it| it.from != Some(*from))
+            {
                 let mut own = self.compare(Some(*from), field, Some(tally));
-                own.lost_to_own = own.lost * i64::from(self.is_own_path_chosen(*from, field));
+                own.lost_to_own =
+                    own.lost.max(0) * i64::from(self.is_own_path_chosen(*from, field));
                 let deviation = tally.deviations.entry(*from).or_default();
                 deviation.add(own, 1);
                 deviation.add(common, -1);
@@ -120,7 +154,11 @@ impl Audience {
         field: &mut Field<'_>,
         examples: Option<&mut Tally>,
     ) -> Counts {
-        let sent = |side: usize| self.sent[side].iter().filter(|it| Some(it.from) != peer);
+        let sent = |side: usize| {
+            self.sent[side]
+                .iter()
+                .filter(|it| peer.is_none() || it.from != peer)
+        };
         let content = |it: &Sent| (it.attrs, &field.row(it.offer).nlri);
         let only_on = |side: usize| {
             let is_lacking = |it: &&Sent| sent(1 - side).all(|other| content(other) != content(it));
@@ -133,6 +171,19 @@ impl Audience {
             (false, true) => Some(Kind::Gained),
             _ => gone.or(come).map(|_| Kind::Changed),
         };
+        let is_ours = |side: usize| {
+            (self.rules.as_ref()).is_some_and(|it| it[side].own_default(field.key).is_some())
+        };
+        if had && is_ours(NEW) || has && is_ours(OLD) {
+            let counted = examples.into_iter().flat_map(|it| &mut it.examples);
+            (counted.filter(|it| it.key == *field.key)).for_each(|it| it.kind = Kind::Changed);
+            // It has been counted as gained or lost, but it takes turns with the table's.
+            return Counts {
+                gained: -i64::from(had),
+                lost: -i64::from(has),
+                ..Counts::of(had, Some(Kind::Changed))
+            };
+        }
         if let Some((kind, tally)) = kind.zip(examples).filter(|(it, to)| to.wants_example(*it)) {
             tally.examples.push(Example {
                 kind,

@@ -23,7 +23,6 @@ pub use self::findings::{Counts, Example, Findings, Kind};
 use self::{
     audience::{Audience, Exported},
     field::{Field, Offer, Rankings},
-    findings::Tally,
 };
 use super::{Accepted, Excerpt, Importer, Outbound, Refusal, class_of, inbound::Cause};
 use crate::{Source, import::Import, secret::SecretHash};
@@ -92,7 +91,13 @@ impl Preview {
                 continue;
             }
             // Groups may have equal rules, but the reasons that are given name their own policies.
-            let both = [&old, &new].map(|it| (it.fingerprint(), it.group.name.clone()));
+            let both = [&old, &new].map(|it| {
+                (
+                    it.fingerprint(),
+                    it.group.name.clone(),
+                    it.group.export.chain().clone(),
+                )
+            });
             let at = *offsets.entry(both).or_insert_with(|| {
                 audiences.push(Audience::new(Some([old, new])));
                 audiences.len() - 1
@@ -100,7 +105,7 @@ impl Preview {
             audiences[at].peers.insert(*peer);
             findings.peers.insert(*peer, at);
         }
-        findings.tallies = vec![Tally::default(); audiences.len()];
+        findings.tallies = audiences.iter().map(Audience::of_own_defaults).collect();
         Preview {
             importers: configs.map(|it| Importer::new(it, quarantine)),
             is_common_import_same: configs[OLD].common_import() == configs[NEW].common_import(),

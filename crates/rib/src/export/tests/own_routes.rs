@@ -1,0 +1,83 @@
+//! The default routes that we originate, and routes that return to their source. Peers fail on any repeat.
+
+use bgp::{Family, Prefix};
+use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+
+use super::bench::*;
+use crate::{Exporter, test_names as names};
+
+#[test]
+fn our_default_route_and_the_tables_take_turns_without_a_gap_or_a_repeat() {
+    let default: Prefix = "0.0.0.0/0".parse().unwrap();
+    let settings = [
+        ("", None),
+        ("export = 'nothing'", None),
+        ("default_originate.next_hops = ['1.1.1.1']", Some(1)),
+        (
+            "default_originate.next_hops = ['2.2.2.2'], export = 'nothing'",
+            Some(2),
+        ),
+    ];
+    for seed in 0..60 {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let (mut setting, mut is_in_table) = (*settings.choose(rng).unwrap(), false);
+        let mut bench = Bench::new(config("", &[setting.0]));
+        let mut peer = if seed % 2 == 0 {
+            Peer::new(1)
+        } else {
+            Peer::new(1).with_ids()
+        };
+        for step in 0..30 {
+            match rng.random_range(0..6) {
+                0 | 1 => {
+                    setting = *settings.choose(rng).unwrap();
+                    bench.configure(config("", &[setting.0]));
+                }
+                2 => bench.decide(table(0..40, step)),
+                3 if is_in_table => (_, is_in_table) = (bench.withdraw([default]), false),
+                3 => is_in_table = true,
+                4 => peer.holds.request_refresh(Family::Ipv4),
+                _ => bench.exporter = Exporter::default(),
+            }
+            if is_in_table {
+                bench.decide([(default, path(SOURCE, step, 0))]);
+            }
+            bench.pull(&mut peer, ONE_STEP);
+            bench.confirm();
+            let has_gone = withdrawn(&bench.drain(&mut peer)).contains(&default);
+            bench.tidy(&[&peer]);
+            let due = setting
+                .1
+                .or((is_in_table && setting.0.is_empty()).then_some(9));
+            let held = peer.routes.iter().filter(|it| it.0.0 == default);
+            let held = Vec::from_iter(held.map(|it| it.1.0.next_hop));
+            assert_eq!(
+                held,
+                Vec::from_iter(due.map(|it| std::net::IpAddr::from([it; 4]))),
+                "{seed} {step}"
+            );
+            assert!(!has_gone || due.is_none(), "a gap: {seed} {step}");
+        }
+        assert_eq!(bench.exporter.needless_routes(), 0);
+    }
+}
+
+#[test]
+fn a_vpn_route_returns_to_its_source_only_with_accept_own() {
+    let marks = "{ match.med = 1, then.add_community = ['accept-own'] }";
+    let mut bench = Bench::new(config(marks, &["accept_own = true"]));
+    let mut peer = bench.joined(Peer::new(1).with_vpn());
+    let (vpn, plain) = (names::vpn(1, prefix(0)), prefix(0));
+    let mut announce = |bench: &mut Bench, med| {
+        bench.decide([vpn, plain].map(|name| (name, path(1, 0, med))));
+        bench.confirm();
+        let events = bench.drain(&mut peer);
+        (announced(&events), withdrawn(&events))
+    };
+    assert_eq!(announce(&mut bench, 0), (vec![], vec![]));
+    assert_eq!(announce(&mut bench, 1), (vec![vpn], vec![]));
+    assert_eq!(announce(&mut bench, 2), (vec![], vec![vpn]));
+    announce(&mut bench, 1);
+    bench.configure(config(marks, &[""]));
+    assert_eq!(announce(&mut bench, 1), (vec![], vec![vpn]));
+}
