@@ -492,5 +492,6 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 496 | [a cached step repeated the withdrawal of a route that had moved](bugs/bug-496-cached-withdrawal-of-a-moved-route.md) | mended |
 | 497 | [peers that grow get lagging bystanders shed and closed](bugs/bug-497-growers-get-bystanders-closed.md) | **open in part** |
 | 570 | [a withdrawal overtook the route of a MAC that had moved](bugs/bug-570-withdrawal-overtakes-a-moved-mac.md) | mended |
+| 555 | [`why`, listings, counts and `config diff` ignored a peer's filter](rt-constrain.md#the-operators-questions) | mended |
 
 [Doubts that were tried](doubts.md) have a page of their own.

@@ -85,8 +85,11 @@ impl TargetFilter {
     }
 
     pub(crate) fn union(&self, other: &TargetFilter) -> TargetFilter {
-        let pairs = self.0.edges.chunks(2).chain(other.0.edges.chunks(2));
-        (pairs.map(|it| it[0]..=it.get(1).map_or(u64::MAX, |end| end - 1))).collect()
+        self.ranges().chain(other.ranges()).collect()
+    }
+
+    pub(crate) fn ranges(&self) -> impl Iterator<Item = RangeInclusive<u64>> {
+        (self.0.edges.chunks(2)).map(|it| it[0]..=it.get(1).map_or(u64::MAX, |end| end - 1))
     }
 
     /// Names it in this process. No peer can make its own filter have the name of another's.
@@ -98,6 +101,11 @@ impl TargetFilter {
     pub(crate) fn bytes(&self) -> usize {
         size_of_val(&*self.0.edges)
     }
+}
+
+/// Whether a peer's filter, if it has one, keeps a path of this family from it.
+pub(crate) fn hides(filter: Option<&TargetFilter>, family: bgp::Family, attrs: &[u8]) -> bool {
+    family.is_constrained() && filter.is_some_and(|it| !it.passes(attrs))
 }
 
 /// What memberships are matched against in a canonical attribute set.

@@ -215,6 +215,8 @@ pub struct PeerInfo {
     pub session: Option<SessionInfo>,
     /// How its established session speaks.
     pub dialect: Option<Dialect>,
+    /// The route targets that it has asked for, unless it takes all. Lists for other nodes leave it out, as it can be long.
+    pub filter: Option<rib::TargetFilter>,
     /// Set while it is refused for having passed a limit.
     pub hold_down: Option<HoldDownInfo>,
     /// Why its SYN has lately been dropped, while it has no established session.
@@ -228,6 +230,7 @@ impl PeerInfo {
             address,
             session: None,
             dialect: None,
+            filter: None,
             hold_down: None,
             refused_connection: None,
         }
@@ -281,6 +284,12 @@ pub struct SessionInfo {
     pub long_lived_stale: Vec<String>,
     /// Its first table waits, as the cluster has restarted and known peers have yet to send theirs.
     pub deferred: bool,
+    /// How many route target memberships it has sent, if it has RT-constrain.
+    pub memberships: Option<u64>,
+    /// It is sent only the VPN routes that those ask for, as none of them is the default target.
+    pub constrained: bool,
+    /// Our End-of-RIB in the VPN families waits for its own in `rt-constrain`.
+    pub awaits_memberships: bool,
     /// What its group's limits are compared with.
     pub conduct: config::Conduct,
 }

@@ -79,7 +79,7 @@ impl Pull<'_> {
 
     pub(super) fn send_marker_if_due(&mut self, lane: &mut Lane<'_>) {
         if lane.holds.owed != Owed::Nothing && matches!(self.awaited(lane), Awaited::Nothing) {
-            if let Some(update) = lane.rules.group.default_target() {
+            if let Some(update) = lane.rules.group.default_target_update() {
                 self.send_message(update);
             }
             match std::mem::replace(&mut lane.holds.owed, Owed::Nothing) {

@@ -22,6 +22,10 @@ impl UpdateGroups {
         self.of(to.family())?.attributes(to, path, scratch)
     }
 
+    pub(crate) fn default_target(&self) -> Option<Vec<u8>> {
+        self.of(Family::RtConstrain)?.default_target()
+    }
+
     /// Whether a path is also sent to the peer that it came from.
     pub(crate) fn return_to_source(&self, key: &Key, path: &Path<'_>) -> bool {
         self.of(key.family()).is_some_and(|group| {

@@ -7,8 +7,12 @@ use bgp::{Family, Key};
 use config::Chain;
 use hashbrown::HashMap;
 
-use super::{Excerpt, Importer, Outbound, Row, class_of};
+use super::{Excerpt, Importer, Outbound, Row, by_targets::ByTargets, class_of, own_key};
 use crate::secret::SecretHash;
+use crate::{
+    TargetFilter,
+    target_filter::{hides, targets_of},
+};
 
 /// How many routes match each term of a policy, and last how many are left to its default.
 pub type Hits = Vec<u64>;
@@ -128,6 +132,9 @@ pub struct ExportCensus {
     pub hits: Hits,
     /// The paths of each family that are let out: all, and those of each source.
     sent: BTreeMap<(Family, Option<IpAddr>), u64>,
+    /// Those of the peers that have one. They must be known before the first step.
+    pub filters: BTreeMap<IpAddr, TargetFilter>,
+    by_targets: BTreeMap<Family, ByTargets<u64>>,
 }
 
 impl ExportCensus {
@@ -137,6 +144,8 @@ impl ExportCensus {
             rules,
             hits: Hits::new(),
             sent: BTreeMap::new(),
+            filters: BTreeMap::new(),
+            by_targets: BTreeMap::new(),
         }
     }
 
@@ -157,7 +166,12 @@ impl ExportCensus {
                 if !self.hits.is_empty() {
                     rules.trace(key, &path, |term| self.hits[term] += count);
                 } else if rules.sends(key, &nlri, &path) {
-                    let is_own = rules.is_own(path.source, key, &path);
+                    let is_own = rules.is_own(path.source, key, &path)
+                        && !hides(self.filters.get(&path.source), key.family(), path.attrs);
+                    if key.family().is_constrained() && !self.filters.is_empty() {
+                        let sums = self.by_targets.entry(key.family()).or_default();
+                        *sums.of(targets_of(path.attrs).collect()) += count;
+                    }
                     for source in [None]
                         .into_iter()
                         .chain(is_own.then_some(Some(path.source)))
@@ -179,7 +193,11 @@ impl ExportCensus {
     pub fn sent(&self, peer: IpAddr, family: Family) -> u64 {
         let of = |source| self.sent.get(&(family, source)).copied().unwrap_or(0);
         let has_own_default =
-            Key::default_route(family).is_some_and(|it| self.rules.own_default(&it).is_some());
-        of(None) - of(Some(peer)) + u64::from(has_own_default)
+            own_key(family).is_some_and(|it| self.rules.own_default(&it).is_some());
+        let all = match self.by_targets.get(&family).zip(self.filters.get(&peer)) {
+            Some((sums, filter)) => sums.passed_by(filter).sum(),
+            None => of(None),
+        };
+        all - of(Some(peer)) + u64::from(has_own_default)
     }
 }

@@ -5,6 +5,7 @@
 //! the decision process between them, under two configurations; `census` counts. So routing keeps no record of what it
 //! has refused, and counts nothing for each route.
 
+mod by_targets;
 mod census;
 mod excerpt;
 mod inbound;
@@ -21,7 +22,7 @@ pub use self::{
     preview::{Batch, Counts, Example, Findings, Kind, Preview},
 };
 
-use bgp::{Key, with_format};
+use bgp::{Family, Key, Membership, with_format};
 use config::{Destination, Policy};
 
 use crate::family::typed;
@@ -29,6 +30,12 @@ use crate::family::typed;
 /// What a policy can see of a key.
 pub fn destination(key: &Key) -> Destination {
     with_format!(key.family(), F => Destination::of::<F>(&typed::<F>(key)))
+}
+
+/// The one route of a family that we may originate: a default route, or the default target.
+pub fn own_key(family: Family) -> Option<Key> {
+    Key::default_route(family)
+        .or((family == Family::RtConstrain).then(|| Membership::DEFAULT.key().into()))
 }
 
 /// Keys of one family and class fare alike under `policy`, given the same path.

@@ -9,8 +9,8 @@ use bgp::{
 };
 use config::{Config, Group, LocationId, Misses, Role, Verdict};
 
-use super::{Nlri, destination};
-use crate::{Path, UpdateGroups};
+use super::{Nlri, destination, own_key};
+use crate::{Path, TargetFilter, UpdateGroups, target_filter::hides};
 
 /// The export rules of one session, under one configuration.
 pub struct Outbound {
@@ -19,6 +19,8 @@ pub struct Outbound {
     pub group: Arc<Group>,
     dialect: Dialect,
     asn: u32,
+    default_target: Option<Vec<u8>>,
+    filter: Option<TargetFilter>,
 }
 
 /// Why a path that was chosen for a peer is not sent to it.
@@ -28,6 +30,10 @@ pub enum Withheld {
     Family,
     /// The peer is sent a default route of our own in its place.
     OwnDefault,
+    /// It is a membership, and the peer is sent only the default target.
+    DefaultTarget,
+    /// The peer has asked for none of its route targets (RFC 4684).
+    NotAskedFor,
     /// Both ends are non-clients (RFC 4456 section 6).
     NonClients,
     /// It has this well-known community (RFC 1997).
@@ -53,8 +59,11 @@ impl Outbound {
             families: dialect.families.intersection(group.families),
             ..*dialect
         };
+        let groups = UpdateGroups::new(config, group, &dialect);
         Outbound {
-            groups: UpdateGroups::new(config, group, &dialect),
+            default_target: groups.default_target(),
+            filter: None,
+            groups,
             group: Arc::clone(group),
             dialect,
             asn: config.router.asn,
@@ -74,7 +83,12 @@ impl Outbound {
         Outbound::new(config, group, &dialect)
     }
 
-    /// Equal for sessions that are sent the same.
+    /// The same under the session's filter of route targets.
+    pub fn under(self, filter: Option<TargetFilter>) -> Outbound {
+        Outbound { filter, ..self }
+    }
+
+    /// Equal for sessions that are sent the same, but for their filters.
     pub fn fingerprint(&self) -> u64 {
         self.groups.fingerprint()
     }
@@ -93,6 +107,10 @@ impl Outbound {
 
     /// The attributes of the default route that we originate, if `key` is that route.
     pub fn own_default(&self, key: &Key) -> Option<&[u8]> {
+        if key.family() == Family::RtConstrain {
+            return (self.default_target.as_deref())
+                .filter(|_| own_key(key.family()).as_ref() == Some(key));
+        }
         let is_it = key.is_default_route() && self.carries(key.family());
         Some(self.group.default_route(key.family()).filter(|_| is_it)?)
     }
@@ -110,7 +128,8 @@ impl Outbound {
         scratch: &mut Attributes,
     ) -> Option<(Cow<'a, [u8]>, usize)> {
         guard::progress();
-        self.own_default(key).is_none().then_some(())?;
+        let is_hidden = hides(self.filter.as_ref(), key.family(), path.attrs);
+        (self.own_default(key).is_none() && !is_hidden).then_some(())?;
         let attrs = self.groups.outgoing(destination(key), path, scratch)?;
         let room = self.groups.room(key.family(), &attrs);
         Some((attrs, room))
@@ -156,6 +175,12 @@ impl Outbound {
         if !self.carries(key.family()) {
             return Some(Withheld::Family);
         }
+        if key.family() == Family::RtConstrain && self.default_target.is_some() {
+            return Some(Withheld::DefaultTarget);
+        }
+        if hides(self.filter.as_ref(), key.family(), path.attrs) {
+            return Some(Withheld::NotAskedFor);
+        }
         if self.own_default(key).is_some() {
             return Some(Withheld::OwnDefault);
         }
@@ -196,6 +221,12 @@ impl Outbound {
             Withheld::OwnDefault => format!(
                 "our own default route is sent in its place (`default_originate` of group {name})"
             ),
+            Withheld::DefaultTarget => format!(
+                "the peer is sent only the default target (`rt_constrain.send` of group {name})"
+            ),
+            Withheld::NotAskedFor => {
+                "the peer has asked for none of its route targets (RT-constrain)".to_owned()
+            }
             Withheld::NonClients => {
                 "a non-client's routes are not reflected to other non-clients".to_owned()
             }

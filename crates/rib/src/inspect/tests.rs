@@ -193,8 +193,13 @@ fn a_preview_counts_what_the_shards_and_export_then_do() {
         sessions.retain(|it| configs[0].peer(it.0.address).is_some());
         let mut peers = Vec::from_iter(sessions.iter().map(|it| (it.0.address, it.1)));
         peers.push(([10, 0, 3, 1].into(), peers[0].1));
-        let mut preview =
-            Preview::new(configs.each_ref(), &Arc::default(), &peers, BTreeSet::new());
+        let mut preview = Preview::new(
+            configs.each_ref(),
+            &Arc::default(),
+            &peers,
+            Default::default(),
+            BTreeSet::new(),
+        );
         let mut after = None;
         loop {
             let excerpts = Vec::from_iter(sessions.chunks(4).map(|some| {
@@ -306,7 +311,13 @@ fn a_preview_adds_the_new_igp_costs_to_aigp() {
         ..Dialect::default()
     };
     let peers = [([10, 0, 0, 3].into(), dialect)];
-    let mut preview = Preview::new(configs.each_ref(), &Arc::default(), &peers, BTreeSet::new());
+    let mut preview = Preview::new(
+        configs.each_ref(),
+        &Arc::default(),
+        &peers,
+        Default::default(),
+        BTreeSet::new(),
+    );
     let mut batch = preview.batch(excerpts.into(), None);
     assert!(preview.step(&mut batch, || false));
     let findings = preview.finish();

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::extract::{Path, Query, State};
-use bgp::{Dialect, Families};
+use bgp::Families;
 use cluster::Map;
 use config::{Config, Policy};
 use node::observe::PeerInfo;
@@ -101,18 +101,25 @@ impl Api {
     async fn count_routes(
         &self,
         map: &Map,
-        (whose, sessions): (Whose, &[(IpAddr, Option<Dialect>)]),
+        (whose, sessions): (Whose, &[PeerInfo]),
         deadline: Option<Instant>,
     ) -> Result<Share<BTreeMap<IpAddr, Vec<FamilyCount>>>, Failure> {
         let (config, mut exports) = (&self.running(map)?.config, Vec::new());
         let (mut places, mut place_of) = (BTreeMap::new(), BTreeMap::new());
-        for &(address, dialect) in sessions {
+        for &PeerInfo {
+            address,
+            dialect,
+            ref filter,
+            ..
+        } in sessions
+        {
             if let Some((peer, dialect)) = config.peer(address).zip(dialect) {
                 let rules = Outbound::new(config, &peer.group, &dialect);
                 let place = *places.entry(rules.fingerprint()).or_insert_with(|| {
                     exports.push(ExportCensus::of_routes(rules));
                     exports.len() - 1
                 });
+                (exports[place].filters).extend(filter.clone().map(|it| (address, it)));
                 place_of.insert(address, place);
             }
         }
@@ -120,7 +127,8 @@ impl Api {
             self.count_received(map, whose, deadline),
             self.count_sent(map, exports, deadline)
         )?;
-        let of_session = |&(peer, dialect): &(IpAddr, Option<Dialect>)| {
+        let of_session = |info: &PeerInfo| {
+            let (peer, dialect) = (info.address, info.dialect);
             let count = |family| {
                 let counted = imports.routes.get(&(peer, family));
                 let is_agreed = dialect.is_some_and(|it| it.families.contains(family));
@@ -147,11 +155,7 @@ impl Api {
             return;
         }
         counted.is_counting = true;
-        let sessions = Vec::from_iter(
-            own.iter()
-                .filter(|it| has_routes(it))
-                .map(|it| (it.address, it.dialect)),
-        );
+        let sessions = Vec::from_iter(own.iter().filter(|it| has_routes(it)).cloned());
         let api = self.clone();
         tokio::spawn(async move {
             let began = Instant::now();
@@ -192,7 +196,7 @@ pub(super) async fn of_peer(
         )));
     }
     api.await_table(&view).await?;
-    let (sessions, deadline) = ([(address, info.dialect)], Instant::now() + COUNTING_TIME);
+    let (sessions, deadline) = ([info], Instant::now() + COUNTING_TIME);
     let count = api.count_routes(&view.map, (Whose::Peer(address), &sessions), Some(deadline));
     let (mut peers, counted_percent) = count.await?;
     Ok(Json(RouteCounts {

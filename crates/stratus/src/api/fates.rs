@@ -53,7 +53,8 @@ impl Api {
         let info: Option<PeerInfo> = self.try_to_ask(owner, Question::Peer(address)).await;
         let recipient = Recipient {
             rules: match info.as_ref().and_then(|it| it.dialect) {
-                Some(dialect) => Outbound::new(config, group, &dialect),
+                Some(dialect) => Outbound::new(config, group, &dialect)
+                    .under(info.as_ref().and_then(|it| it.filter.clone())),
                 None => Outbound::usual(config, group),
             },
             peer: peers::describe(self, map, config, address, info)?,
@@ -161,10 +162,11 @@ impl Recipient {
         }
         if self.rules.own_default(&paths.key).is_some() {
             let Fate { cause, reason } = delivery(session);
-            return Fate::new(
-                cause,
-                format!("our own route (`default_originate`): {reason}"),
-            );
+            let setting = match paths.key.family() {
+                bgp::Family::RtConstrain => "rt_constrain.send",
+                _ => "default_originate",
+            };
+            return Fate::new(cause, format!("our own route (`{setting}`): {reason}"));
         }
         let is_sent =
             |it: &&(RawRoute, Fate)| matches!(it.1.cause, Cause::Sent | Cause::NotYetSent);
@@ -246,11 +248,14 @@ fn cause_of(withheld: Withheld) -> Cause {
     match withheld {
         Withheld::Family => Cause::Family,
         Withheld::NonClients => Cause::NonClient,
+        Withheld::NotAskedFor => Cause::NotAskedFor,
         Withheld::Community(_) => Cause::Community,
         Withheld::NextHop => Cause::NextHop,
         Withheld::TooLong | Withheld::Labels => Cause::TooLong,
-        Withheld::Policy(_) | Withheld::Leak | Withheld::OwnDefault | Withheld::Other => {
-            Cause::RefusedOnExport
-        }
+        Withheld::Policy(_)
+        | Withheld::Leak
+        | Withheld::OwnDefault
+        | Withheld::DefaultTarget
+        | Withheld::Other => Cause::RefusedOnExport,
     }
 }

@@ -33,13 +33,12 @@ const NO_RULES: &str = "this node is still copying the Loc-RIB, or this peer's r
 const CHANGING: &str = "a change of the configuration has not reached every prefix yet; try again";
 
 /// Which table is listed.
-#[derive(Clone, Copy)]
 enum Table {
     Best,
     /// What one peer has sent, or all.
     Received(Option<IpAddr>, Import),
-    Sent(IpAddr, Dialect),
-    Withheld(IpAddr, Dialect),
+    Sent(IpAddr, Dialect, Option<rib::TargetFilter>),
+    Withheld(IpAddr, Dialect, Option<rib::TargetFilter>),
 }
 
 /// What import must have made of a route for it to be listed.
@@ -62,7 +61,12 @@ enum Rules {
     Received,
     Import(Box<Importer>, Arc<Config>, Import),
     /// With the export policy, unless the table has decisions of several versions.
-    Sent(IpAddr, Arc<UpdateGroups>, Option<Arc<Policy>>),
+    Sent(
+        IpAddr,
+        Option<rib::TargetFilter>,
+        Arc<UpdateGroups>,
+        Option<Arc<Policy>>,
+    ),
     Withheld(IpAddr, Outbound),
 }
 
@@ -203,11 +207,12 @@ impl<'a> Page<'a> {
                 }
             }
             // No table is kept of what each peer was sent, so the export rules are run again.
-            Rules::Sent(peer, groups, _) => {
+            Rules::Sent(peer, filter, groups, _) => {
                 let Some(best) = best() else {
                     return Ok(Poll::Ready(()));
                 };
-                let preview = || groups.preview(*peer, &excerpt.decided(row));
+                let preview =
+                    || groups.preview_under(filter.as_ref(), *peer, &excerpt.decided(row));
                 let sent = show_guarded((key, best.source, best.attrs), preview);
                 for path in sent.map_err(Failure::bug)? {
                     if matches(path.source, &path.attrs) {
@@ -268,15 +273,16 @@ impl Listing {
 
     /// The default routes that we originate for the peer whose routes are listed, if `keys` begin with them.
     fn own_defaults(&self, config: &Config, keys: &Keys) -> Vec<(RawRoute, Option<String>)> {
-        let Table::Sent(peer, dialect) = self.table else {
+        let Table::Sent(peer, dialect, _) = self.table else {
             return Vec::new();
         };
+        let rules = (config.peer(peer)).map(|it| Outbound::new(config, &it.group, &dialect));
         let of_family = |family| {
             let (key, from) = (
-                Key::default_route(family)?,
+                rib::inspect::own_key(family)?,
                 config.router.address_for(peer)?,
             );
-            let attrs = config.peer(peer)?.group.default_route(family)?.to_vec();
+            let attrs = rules.as_ref()?.own_default(&key)?.to_vec();
             let is_due = match keys {
                 Keys::One(one) => *one == key,
                 Keys::After(shards, after) => shards.start == 0 && after.is_none(),
@@ -342,8 +348,10 @@ impl Api {
             (Some(_), dialect) if dialect.is_some() || is_restarting => {
                 Ok(Table::Received(Some(peer), import))
             }
-            (None, Some(dialect)) if query.refused => Ok(Table::Withheld(peer, dialect)),
-            (None, Some(dialect)) => Ok(Table::Sent(peer, dialect)),
+            (None, Some(dialect)) if query.refused => {
+                Ok(Table::Withheld(peer, dialect, info.filter))
+            }
+            (None, Some(dialect)) => Ok(Table::Sent(peer, dialect, info.filter)),
             _ => Err(no_session(peer)),
         }
     }
@@ -375,7 +383,7 @@ impl Api {
                     rules,
                 )
             }
-            Table::Sent(peer, dialect) => {
+            Table::Sent(peer, dialect, ref filter) => {
                 // During a change of policy, the rules fit only the decisions of the same moment.
                 let read = move |worker: &mut node::Worker, _| {
                     (worker.export_rules(peer, &dialect)).zip(worker.decisions(window))
@@ -386,14 +394,20 @@ impl Api {
                     (config.peer(peer)).map(|it| Outbound::new(&config, &it.group, &dialect));
                 let rules = rules.filter(|it| it.fingerprint() == groups.fingerprint());
                 let policy = rules.map(|it| it.group.export.clone());
-                (Piece::of(vec![excerpt])?, Rules::Sent(peer, groups, policy))
+                (
+                    Piece::of(vec![excerpt])?,
+                    Rules::Sent(peer, filter.clone(), groups, policy),
+                )
             }
-            Table::Withheld(peer, dialect) => {
+            Table::Withheld(peer, dialect, ref filter) => {
                 if !self.has_reached(map.policy_version).await {
                     return Err(Failure::unavailable(CHANGING));
                 }
                 let group = &config.peer(peer).ok_or_else(|| no_session(peer))?.group;
-                let rules = Rules::Withheld(peer, Outbound::new(&config, group, &dialect));
+                let rules = Rules::Withheld(
+                    peer,
+                    Outbound::new(&config, group, &dialect).under(filter.clone()),
+                );
                 (self.decisions(window).await?, rules)
             }
         })

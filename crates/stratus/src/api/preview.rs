@@ -3,21 +3,23 @@
 //! The node that is asked fetches the routes from the sessions' owners, and runs both configurations on
 //! them. So no other node has to read a file that may never come into force.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use config::Config;
+use node::observe::PeerInfo;
 use rib::SHARDS;
 use rib::inspect::{Counts, Findings, Kind, Preview};
 use tokio::time::Instant;
 
 use super::consequences::tightened;
 use super::model::{Effect, Effects, Example, PeerEffect};
+use super::questions::Question;
 use super::reading::aside;
 use super::tables::{TAKEOVER_TIME, Table, Whose, in_slices};
-use super::{Api, Failure};
+use super::{Api, Failure, peers};
 
 /// A change is refused if the table or some peer would lose more of its prefixes, unless that is allowed.
 pub(super) const MOST_LOSS_PERCENT: u8 = 10;
@@ -42,19 +44,28 @@ impl Api {
             return Ok(None);
         }
         let (mut sessions, mut leaving) = (Vec::new(), BTreeSet::new());
-        for peer in self.all_peers(TAKEOVER_TIME).await? {
+        let (all, mut filters) = (self.all_peers(TAKEOVER_TIME).await?, BTreeMap::new());
+        let map = self.view_again().await?.map;
+        for peer in all {
             sessions.extend(peer.dialect.map(|dialect| (peer.address, dialect)));
             let Some(session) = peer.session else {
                 continue;
             };
+            if session.constrained {
+                let (owner, question) = (
+                    peers::owner(&map, peer.address)?,
+                    Question::Peer(peer.address),
+                );
+                let info: PeerInfo = self.ask(&map, owner, question).await?;
+                filters.extend(info.filter.map(|it| (peer.address, it)));
+            }
             let is_cut_off = old.reaches(peer.address.into()) && !new.reaches(peer.address.into());
             if is_cut_off || new.why_unfit(peer.address, &session.conduct).is_some() {
                 leaving.insert(peer.address);
             }
         }
-        let map = self.view_again().await?.map;
         let (both, quarantine) = ([old.clone(), new.clone()], map.quarantine.clone());
-        let begin = move || Preview::new(both.each_ref(), &quarantine, &sessions, leaving);
+        let begin = move || Preview::new(both.each_ref(), &quarantine, &sessions, filters, leaving);
         let (mut preview, mut tried) = (aside(begin).await?, 0);
         let deadline = Instant::now() + PREVIEW_TIME;
         let mut pieces = self.pieces(Table::Received(Whose::All), &map);

@@ -107,7 +107,10 @@ pub(super) async fn answer(api: &Api, question: &[u8]) -> Bytes {
             let whole = |(stats, slots)| (pins::with_failure(with_resident(stats)), slots);
             encode_answer(handle.stats().await.map(whole))
         }
-        Question::PeersOfSlots => encode_answer(handle.peers().await),
+        Question::PeersOfSlots => encode_answer(handle.peers().await.map(|(mut peers, slots)| {
+            peers.iter_mut().for_each(|it| it.filter = None);
+            (peers, slots)
+        })),
         Question::Peer(peer) => {
             let info = handle.on_worker(handle.thread_of(peer), move |w, now| {
                 Some(w.peer(peer, now)).filter(|it| it.session.is_some() || w.knows_slot_of(peer))

@@ -295,6 +295,19 @@ pub(super) fn peer(peer: &Peer) -> String {
     table(rows)
 }
 
+fn constraint(session: &SessionInfo) -> Option<String> {
+    let notes = [
+        (!session.constrained, ", which ask for all routes"),
+        (session.awaits_memberships, "; its End-of-RIB is awaited"),
+    ];
+    let notes = String::from_iter(
+        notes
+            .into_iter()
+            .filter_map(|(is_so, it)| is_so.then_some(it)),
+    );
+    Some(format!("{} memberships{notes}", session.memberships?))
+}
+
 /// The families that only one side has offered.
 fn unagreed(session: &SessionInfo) -> Option<String> {
     let ours = (session.families_only_we_offer.iter()).map(|it| format!("{it} (only we offer it)"));
@@ -329,6 +342,7 @@ fn session(session: &SessionInfo) -> Vec<Vec<String>> {
             "Received",
             format!("{routes} routes, {received_bytes} bytes")
         ],
+        row!["RT-constrain", or_dash(constraint(session))],
         row!["Adj-RIB-In", format!("{} bytes", session.adj_rib_in_bytes)],
         row!["Sent", format!("{sent_bytes} bytes")],
         row![

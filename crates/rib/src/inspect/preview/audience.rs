@@ -1,6 +1,9 @@
 //! What peers that are treated alike are sent of one prefix, before a change and after it.
 
-use std::{collections::BTreeSet, net::IpAddr};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    net::IpAddr,
+};
 
 use bgp::{Attributes, Family, Key};
 use config::LocationId;
@@ -13,8 +16,10 @@ use super::{
     findings::{Tally, differences},
 };
 use crate::{
-    inspect::{Outbound, class_of},
+    TargetFilter,
+    inspect::{Outbound, by_targets::Targets, class_of},
     secret::SecretHash,
+    target_filter::targets_of,
 };
 
 /// What export has made, by its rules, the outcome of import, the family and the class: the hash of
@@ -27,6 +32,8 @@ pub(super) struct Audience {
     rules: Option<[Outbound; 2]>,
     fingerprints: [Option<u64>; 2],
     pub(super) peers: BTreeSet<IpAddr>,
+    /// Of all its peers, or of none.
+    pub(super) filters: BTreeMap<IpAddr, TargetFilter>,
     /// What it is sent of the present prefix.
     sent: [Vec<Sent>; 2],
     scratch: Attributes,
@@ -39,6 +46,8 @@ struct Sent {
     from: Option<IpAddr>,
     /// A hash of its attributes.
     attrs: u64,
+    /// None unless filters apply to it.
+    targets: Option<Targets>,
 }
 
 impl Audience {
@@ -47,6 +56,7 @@ impl Audience {
             fingerprints: [OLD, NEW].map(|side| rules.as_ref().map(|it| it[side].fingerprint())),
             rules,
             peers: BTreeSet::new(),
+            filters: BTreeMap::new(),
             sent: Default::default(),
             scratch: Attributes::default(),
         }
@@ -104,10 +114,14 @@ impl Audience {
                 (rules.zip(field.path(side, offer).ok()))
                     .is_none_or(|(it, path)| it.is_own(*from, key, &path))
             };
+            let is_filtered = family.is_constrained() && !self.filters.is_empty();
+            let path = is_filtered.then(|| field.path(side, offer).ok()).flatten();
+            let targets = path.map(|it| targets_of(it.attrs).collect());
             self.sent[side].extend(fitting.map(|(attrs, _)| Sent {
                 offer,
                 from: Some(field.source(offer).address).filter(is_own),
                 attrs,
+                targets,
             }));
         }
     }
@@ -122,6 +136,9 @@ impl Audience {
         self.export(OLD, field, exported);
         self.export(NEW, field, exported);
         let all = || self.sent.iter().flatten();
+        if let Some(targets) = all().find_map(|it| it.targets.as_ref()) {
+            return self.count_filtered(targets, field, tally);
+        }
         let is_source = |peer: &IpAddr| all().any(|it| it.from == Some(*peer));
         let other = self.peers.iter().find(|it| !is_source(it)).copied();
         let is_real = other.is_some() || self.rules.is_none();
@@ -132,14 +149,47 @@ impl Audience {
                 && self.peers.contains(from)
                 && all().take(at).all(|it| it.from != Some(*from))
             {
-                let mut own = self.compare(Some(*from), field, Some(tally));
-                own.lost_to_own =
-                    own.lost.max(0) * i64::from(self.is_own_path_chosen(*from, field));
-                let deviation = tally.deviations.entry(*from).or_default();
-                deviation.add(own, 1);
-                deviation.add(common, -1);
+                self.count_apart(*from, common, field, tally);
             }
         }
+    }
+
+    /// Nearly always all paths have the same `targets`, and then the prefix is counted once for all filters.
+    fn count_filtered(&self, targets: &Targets, field: &mut Field<'_>, tally: &mut Tally) {
+        let all = || self.sent.iter().flatten();
+        let is_taker = |peer: &IpAddr| all().any(|it| self.passes(Some(*peer), it));
+        let takers = || self.peers.iter().copied().filter(is_taker);
+        let (mut common, mut apart) = (Counts::default(), BTreeSet::new());
+        if all().all(|it| it.targets.as_ref() == Some(targets)) {
+            apart.extend(all().filter_map(|it| it.from).filter(is_taker));
+            common = self.compare(None, field, None);
+            let sum = tally.by_targets.of(targets.clone());
+            let changes = |it: Counts| it.lost + it.changed + it.gained;
+            let is_first_change = changes(*sum) == 0 && changes(common) > 0;
+            sum.add(common, 1);
+            if is_first_change && let Some(peer) = takers().find(|it| !apart.contains(it)) {
+                self.compare(Some(peer), field, Some(tally));
+            }
+        } else {
+            apart.extend(takers());
+        }
+        for peer in apart {
+            self.count_apart(peer, common, field, tally);
+        }
+    }
+
+    fn count_apart(&self, peer: IpAddr, common: Counts, field: &mut Field<'_>, tally: &mut Tally) {
+        let mut own = self.compare(Some(peer), field, Some(tally));
+        own.lost_to_own = own.lost.max(0) * i64::from(self.is_own_path_chosen(peer, field));
+        let deviation = tally.deviations.entry(peer).or_default();
+        deviation.add(own, 1);
+        deviation.add(common, -1);
+    }
+
+    fn passes(&self, peer: Option<IpAddr>, sent: &Sent) -> bool {
+        let filter = peer.and_then(|it| self.filters.get(&it));
+        (filter.zip(sent.targets.as_ref()))
+            .is_none_or(|(filter, all)| all.iter().any(|&it| filter.has(it)))
     }
 
     fn is_own_path_chosen(&self, peer: IpAddr, field: &mut Field<'_>) -> bool {
@@ -157,7 +207,7 @@ impl Audience {
         let sent = |side: usize| {
             self.sent[side]
                 .iter()
-                .filter(|it| peer.is_none() || it.from != peer)
+                .filter(|it| (peer.is_none() || it.from != peer) && self.passes(peer, it))
         };
         let content = |it: &Sent| (it.attrs, &field.row(it.offer).nlri);
         let only_on = |side: usize| {

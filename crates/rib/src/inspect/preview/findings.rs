@@ -4,6 +4,8 @@ use std::{collections::BTreeMap, net::IpAddr};
 
 use bgp::{Attributes, Key};
 
+use crate::{TargetFilter, inspect::by_targets::ByTargets};
+
 /// So many of each kind are kept for the table, and for each audience.
 const EXAMPLES: usize = 3;
 const LONGEST_VALUE: usize = 80;
@@ -76,6 +78,8 @@ pub(super) struct Tally {
     pub(super) common: Counts,
     /// What must be added for a peer that has, as it is not sent its own routes.
     pub(super) deviations: BTreeMap<IpAddr, Counts>,
+    /// What must be added for a peer whose filter passes these targets.
+    pub(super) by_targets: ByTargets<Counts>,
     pub(super) examples: Vec<Example>,
 }
 
@@ -92,6 +96,7 @@ pub struct Findings {
     pub(super) tallies: Vec<Tally>,
     /// The offset of each peer's.
     pub(super) peers: BTreeMap<IpAddr, usize>,
+    pub(super) filters: BTreeMap<IpAddr, TargetFilter>,
 }
 
 impl Findings {
@@ -106,6 +111,14 @@ impl Findings {
             let tally = &self.tallies[at];
             let mut counts = tally.deviations.get(&peer).copied().unwrap_or_default();
             counts.add(tally.common, 1);
+            let passed = self
+                .filters
+                .get(&peer)
+                .map(|it| tally.by_targets.passed_by(it));
+            passed
+                .into_iter()
+                .flatten()
+                .for_each(|it| counts.add(*it, 1));
             (peer, counts)
         })
     }

@@ -72,11 +72,12 @@ struct Sender {
 }
 
 impl Preview {
-    /// `sessions` are those that are established.
+    /// `sessions` are those that are established, and `filters` those of the ones that have any.
     pub fn new(
         configs: [&Arc<Config>; 2],
         quarantine: &Arc<Quarantine>,
         sessions: &[(IpAddr, Dialect)],
+        filters: BTreeMap<IpAddr, crate::TargetFilter>,
         leaving: BTreeSet<IpAddr>,
     ) -> Preview {
         let is_table_same = leaving.is_empty() && !may_change_table(configs[OLD], configs[NEW]);
@@ -98,13 +99,17 @@ impl Preview {
                     it.group.export.chain().clone(),
                 )
             });
-            let at = *offsets.entry(both).or_insert_with(|| {
-                audiences.push(Audience::new(Some([old, new])));
-                audiences.len() - 1
-            });
+            let at = *offsets
+                .entry((both, filters.contains_key(peer)))
+                .or_insert_with(|| {
+                    audiences.push(Audience::new(Some([old, new])));
+                    audiences.len() - 1
+                });
             audiences[at].peers.insert(*peer);
+            (audiences[at].filters).extend(filters.get(peer).map(|it| (*peer, it.clone())));
             findings.peers.insert(*peer, at);
         }
+        findings.filters = filters;
         findings.tallies = audiences.iter().map(Audience::of_own_defaults).collect();
         Preview {
             importers: configs.map(|it| Importer::new(it, quarantine)),

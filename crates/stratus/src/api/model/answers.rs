@@ -41,6 +41,8 @@ pub(crate) enum Cause {
     OwnRoute,
     /// Both the peer and the path's source are non-clients.
     NonClient,
+    /// The peer has RT-constrain, and has asked for none of its route targets.
+    NotAskedFor,
     /// It has NO_ADVERTISE, NO_EXPORT or NO_EXPORT_SUBCONFED.
     Community,
     /// By a policy, or as a leak.
