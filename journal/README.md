@@ -23,6 +23,8 @@ are those of the day. The ones to quote are in [the performance page](../docs/pe
 | | What is done about attributes that harm other routers? | [poisoned-attributes](poisoned-attributes.md) |
 | | How are a restarting peer's routes kept? | [graceful-restart](graceful-restart.md) |
 | **Routes** | How do changes get from sessions to shards? | [feed](feed.md) |
+| | How does a shard move without a stall? | [standby-shards](standby-shards.md) |
+| | What moves when a node is added? | [placement](placement.md) |
 | | How does each family get a table of its own? | [tables](tables.md) |
 | | How did a family become one file, and what do unused ones cost? | [family-seam](family-seam.md) |
 | | When may a route be withdrawn, and from whom? | [withdraw-barrier](withdraw-barrier.md) |

@@ -30,6 +30,8 @@ pub struct Map {
     pub shards: Vec<Shard>,
     /// The holder of each door.
     pub doors: Vec<NodeId>,
+    /// Where slots and shards belong.
+    pub homes: Arc<Homes>,
     /// How often a node was taken out of service, or lost its doors, in this generation.
     pub departures: u32,
     /// A door has been moved because peers were not heard. No probe can tell when its home is sound
@@ -45,6 +47,14 @@ pub struct Map {
     pub quarantine: Arc<Quarantine>,
     /// Whether the router is restarting, as its peers see it.
     pub restart: crate::Restart,
+}
+
+/// The owner of each slot and shard, and the standby of each shard, while all configured nodes are well.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Homes {
+    pub(crate) slots: Vec<NodeId>,
+    pub(crate) shards: Vec<NodeId>,
+    pub(crate) standbys: Vec<NodeId>,
 }
 
 /// A node, and its current process.
@@ -151,6 +161,37 @@ pub struct Shard {
     pub owner: NodeId,
     /// Changes with the owner or its tenure.
     pub epoch: Epoch,
+    /// The entry since which the owner has been fed, also as a standby or a joiner.
+    pub since: LogIndex,
+    /// It is fed like the owner and has read the shard, so it can take over without a read.
+    pub standby: Option<Holder>,
+    /// It is fed too, and replaces the standby once it has read the shard.
+    pub joiner: Option<Holder>,
+}
+
+impl Shard {
+    /// One that `owner` must read, and that no other node holds.
+    pub fn new(owner: NodeId, index: LogIndex) -> Shard {
+        Shard {
+            owner,
+            epoch: Epoch::at(index),
+            since: index,
+            standby: None,
+            joiner: None,
+        }
+    }
+
+    /// The nodes that are fed its routes, the owner first.
+    pub fn holders(&self) -> impl Iterator<Item = Holder> + use<> {
+        let (node, since) = (self.owner, self.since);
+        let all = [Some(Holder { node, since }), self.standby, self.joiner];
+        all.into_iter().flatten()
+    }
+
+    /// `node`, if it is one of those.
+    pub fn holder(&self, node: NodeId) -> Option<Holder> {
+        self.holders().find(|it| it.node == node)
+    }
 }
 
 impl Map {
@@ -195,7 +236,7 @@ impl Map {
         self.nodes.get(&node).is_none_or(|node| node.draining)
     }
 
-    /// Whether `node` owns or copies anything.
+    /// Whether `node` owns anything, or copies a slot. Nothing is lost with a shard's standby.
     pub fn holds_anything(&self, node: NodeId) -> bool {
         self.slots.iter().any(|slot| slot.involves(node))
             || self.shards.iter().any(|shard| shard.owner == node)

@@ -18,7 +18,7 @@ use crate::load::Load;
 use crate::safety::lease::Grant;
 use crate::safety::log::{Packet, Position};
 use crate::safety::record::Record;
-use crate::safety::state::{Declaration, Piece, Proposal, State, Submission, Synced};
+use crate::safety::state::{CaughtUp, Declaration, Piece, Proposal, State, Submission};
 use crate::settings::{Settings, Stamp};
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -56,7 +56,7 @@ pub(crate) enum Message {
     },
     /// The batch follows.
     Proposal(Proposal),
-    Synced(Vec<Synced>),
+    Synced(Vec<CaughtUp>),
     Declare(Vec<Declaration>),
     Piece(Piece),
     Submission(Submission),

@@ -15,7 +15,7 @@ use crate::change::{Change, Refusal, Ticket};
 use crate::load::Load;
 use crate::local::Local;
 use crate::message::Message;
-use crate::safety::state::{Declaration, Piece, Proposal, State, Submission, Synced};
+use crate::safety::state::{CaughtUp, Declaration, Piece, Proposal, State, Submission};
 use crate::settings::{PIECE_BYTES, Settings, Stamp};
 use crate::timing::RETRY_AFTER;
 use crate::timing::clock::Moment;
@@ -34,7 +34,7 @@ pub(crate) struct Requests {
     proposals: VecDeque<(Proposal, Bytes)>,
     proposals_sent: usize,
     /// Whether each has been sent. There is at most one for each joiner in the map.
-    synced: BTreeMap<Synced, bool>,
+    synced: BTreeMap<CaughtUp, bool>,
     /// Likewise, with at most one for each slot and content.
     declarations: BTreeMap<Declaration, bool>,
     /// Sent once, as the worker soon says it again.
@@ -134,7 +134,7 @@ impl Requests {
         }
     }
 
-    pub(crate) fn synced(&mut self, synced: Synced, state: &State) {
+    pub(crate) fn synced(&mut self, synced: CaughtUp, state: &State) {
         if synced.applies_to(&state.map) {
             self.synced.entry(synced).or_insert(false);
         }

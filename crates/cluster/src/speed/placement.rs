@@ -4,12 +4,14 @@
 //! then is the surplus dropped, so the number of copies never falls first. The plan is a function
 //! of the map alone. A new leader therefore carries on where the last one stopped, and any node can
 //! tell whether the cluster has settled.
+//!
+//! A shard takes the same steps, so its next owner has read it before the last one stops deciding.
 
 use std::collections::BTreeMap;
 
 use ids::{NodeId, SlotId};
 
-use crate::map::{Map, Slot};
+use crate::map::{Map, Shard, Slot};
 use crate::safety::state::{Balance, Layout, Move, Step, Work};
 
 /// Copies that one node may be sending, and receiving, at a time. Even an empty slot takes four
@@ -24,30 +26,50 @@ pub(crate) fn next_moves(map: &Map, balance: Balance) -> Vec<Move> {
         return Vec::new();
     };
     let mut moves = slot_moves(map, &layout, balance);
-    let misplaced = |work, holders: Vec<NodeId>| {
-        let listed: Vec<_> = holders.iter().map(|&holder| vec![holder]).collect();
-        let targets = holders
-            .into_iter()
-            .zip(layout.assign(work, &listed, Balance::Even))
-            .enumerate();
-        let wrong = targets.filter(|(_, (from, to))| from != to).enumerate();
-        let due = wrong
-            .filter(|&(nth, (_, (from, _)))| nth < HANDOVERS_AT_ONCE || !layout.may_do(work, from));
-        due.map(|(_, (number, (_, to)))| (number, to))
-            .collect::<Vec<_>>()
-    };
-    let shards = misplaced(
-        Work::Shards,
-        map.shards.iter().map(|shard| shard.owner).collect(),
-    );
-    moves.extend(
-        shards
-            .into_iter()
-            .map(|(shard, to)| Move::Shard { shard, to }),
-    );
-    let doors = misplaced(Work::Doors, map.doors.clone());
-    moves.extend(doors.into_iter().map(|(door, to)| Move::Door { door, to }));
+    moves.extend(shard_moves(map, &layout));
+    let holders: Vec<_> = map.doors.iter().map(|&holder| vec![holder]).collect();
+    let targets = layout.assign(Work::Doors, &holders, Balance::Even);
+    let mut budget = Budget::default();
+    for (door, (&from, to)) in map.doors.iter().zip(targets).enumerate() {
+        if from != to && (budget.take_handover() || !layout.may_do(Work::Doors, from)) {
+            moves.push(Move::Door { door, to });
+        }
+    }
     moves
+}
+
+/// Joiners need no budget, as each node paces its own reads.
+fn shard_moves(map: &Map, layout: &Layout) -> Vec<Move> {
+    let owners = layout.shard_owners(map, Balance::Even);
+    let mut budget = Budget::default();
+    // A new owner would wait for a slot that nobody serves (I7), where the old one goes on.
+    let can_decide =
+        (map.slots.iter()).all(|it| map.tenure(it.owner).is_some() || !map.is_awaited(it));
+    let moves = map.shards.iter().zip(owners).enumerate();
+    let moves = moves.filter_map(|(shard, (placement, owner))| {
+        let (step, node) = shard_step(placement, owner, layout.shard_standby(shard, owner))?;
+        let is_allowed = step != Step::HandOver
+            || !layout.may_do(Work::Shards, placement.owner)
+            || can_decide && budget.take_handover();
+        is_allowed.then_some(Move::Shard { shard, step, node })
+    });
+    moves.collect()
+}
+
+/// What can be done now to give a shard that owner and that standby.
+fn shard_step(shard: &Shard, owner: NodeId, standby: Option<NodeId>) -> Option<(Step, NodeId)> {
+    let next = if shard.owner == owner {
+        standby
+    } else {
+        Some(owner)
+    };
+    let [standby, joiner] = [shard.standby, shard.joiner].map(|it| it.map(|it| it.node));
+    match next {
+        None => Some((Step::Drop, joiner.or(standby)?)),
+        Some(_) if standby == Some(owner) => Some((Step::HandOver, owner)),
+        Some(_) if standby == next => Some((Step::Drop, joiner?)),
+        Some(node) => (joiner != next).then_some((Step::Join, node)),
+    }
 }
 
 /// Whether every copy is restored, and nothing is left to move.
@@ -55,6 +77,7 @@ pub(crate) fn is_settled(map: &Map) -> bool {
     map.slots
         .iter()
         .all(|slot| slot.joiners.is_empty() && map.tenure(slot.owner).is_some())
+        && map.shards.iter().all(|shard| shard.joiner.is_none())
         && next_moves(map, Balance::Even).is_empty()
 }
 

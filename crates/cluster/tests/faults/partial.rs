@@ -229,9 +229,11 @@ fn a_stall_where_all_links_lose_a_tenth_takes_no_node_out() {
 #[test]
 #[should_panic = "a node was taken out"]
 fn heavy_loss_on_all_links_takes_no_node_out_by_chance() {
-    let runs = [(0.2, 197), (0.2, 214), (0.2, 295), (0.2, 335), (0.2, 361)];
-    let failed = Vec::from_iter(runs.into_iter().filter(shared_loss_takes_one_out));
-    assert!(failed.is_empty(), "a node was taken out: {failed:?}");
+    // Which seeds show it changes with any message between nodes.
+    let failed = (0..1000)
+        .map(|seed| (0.2, seed))
+        .find(shared_loss_takes_one_out);
+    assert!(failed.is_none(), "a node was taken out: {failed:?}");
 }
 
 /// Five nodes that have all lost 5% for a while.
@@ -396,7 +398,7 @@ fn loss_both_ways_at_four_of_seven_takes_no_node_out() {
 #[test]
 #[should_panic = "a node was taken out"]
 fn loss_at_four_of_seven_takes_none_out_by_chance() {
-    let mut seeds = [92_023, 92_075, 92_171, 92_186, 92_230, 92_271].into_iter();
+    let mut seeds = 92_000..93_000;
     assert!(
         seeds.all(|seed| removals_if_most_are_lossy(seed) == 0),
         "a node was taken out"

@@ -70,7 +70,10 @@ fn heartbeats_without_a_connection_for_the_log_are_no_election_and_let_a_node_le
     let mut world = World::running(3, 3);
     let (leader, node) = (world.leader(), world.followers()[0]);
     (world.black_hole, world.deaf_to_log) = (Some(node), Some(node));
-    world.report_closed(node, leader, Lane::Log);
+    // With only one of them closed, the leader may blame its own link and hand the lead to the other.
+    for other in [leader, world.followers()[1]] {
+        world.report_closed(node, other, Lane::Log);
+    }
     world.run(ms(6000));
     let status = world.status(node);
     assert!(!status.has_majority && !status.is_electing && !world.proves(node));

@@ -220,6 +220,15 @@ impl Worker {
                 });
             }
         }
+        let shards = ShardId::all().zip(self.map.iter().flat_map(|map| &map.shards));
+        requests.extend(shards.filter_map(|(shard, placement)| {
+            let joiner = placement.joiner.filter(|it| Some(it.node) == self.me)?;
+            Some(Request::ShardRead {
+                generation,
+                shard,
+                joiner,
+            })
+        }));
         if let Some((tenure, size)) = self
             .tenure
             .zip(load)

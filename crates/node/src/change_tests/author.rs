@@ -128,6 +128,19 @@ pub(super) fn draw_ranked(seed: u64) -> (Vec<Edit>, Vec<Step>) {
     (first, steps)
 }
 
+/// The same with a node that hands its shards over, and gets them back as their standby.
+pub(super) fn draw_handovers(seed: u64) -> (Vec<Edit>, Vec<Step>) {
+    let (first, mut steps) = draw(true, seed);
+    let mut rng = StdRng::seed_from_u64(seed);
+    for _ in 0..rng.random_range(1..8) {
+        steps.insert(
+            rng.random_range(0..steps.len()),
+            HandOver(seed as usize % PREFIXES),
+        );
+    }
+    (first, steps)
+}
+
 /// The first configuration, and the steps.
 pub(super) fn draw(has_faults: bool, seed: u64) -> (Vec<Edit>, Vec<Step>) {
     let mut author = Author {

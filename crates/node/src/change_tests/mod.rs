@@ -15,7 +15,7 @@ mod world;
 
 use std::collections::BTreeMap;
 
-use author::{draw, draw_ranked};
+use author::{draw, draw_handovers, draw_ranked};
 use judge::Failure;
 use rules::{CLIENTS, Edit, Rules, SOURCES};
 use world::World;
@@ -51,6 +51,8 @@ enum Step {
     /// The shard of this prefix, or the slot of this source, has a new epoch.
     MoveShard(usize),
     TakeOver(usize),
+    /// The node becomes the standby of this prefix's shard, or its owner again.
+    HandOver(usize),
     /// The node has a new tenure, and so knows of no session until each slot has listed its own.
     Rejoin,
     Settle,
@@ -126,4 +128,9 @@ fn nor_do_they_while_shards_and_slots_move() {
 #[test]
 fn nor_with_path_ids_and_locations_or_a_decider_that_rejoins() {
     search(draw_ranked);
+}
+
+#[test]
+fn nor_with_a_standby_that_takes_over() {
+    search(draw_handovers);
 }

@@ -5,11 +5,11 @@ use std::collections::VecDeque;
 use bgp::{AsPath, Attributes, Family, Nlri, Prefix};
 use cluster::{MapVersion, SlotId};
 use config::Role;
-use rib::{RefreshEpoch, RouteWriter, RunLabel, SessionId, ShardId, Source, shard_of};
+use rib::{RefreshEpoch, RouteWriter, RunLabel, SessionId, Source, shard_of};
 
 use super::judge::{Event, Judge};
 use super::rules::{PREFIXES, SOURCES, source_address};
-use crate::feed::{Cause, Feed};
+use crate::feed::{Cause, Feed, Read, Wanted};
 
 /// The last AS of a path, less this, says which event of which source announced it.
 pub(super) const FIRST_TAG: usize = 100_000;
@@ -39,7 +39,7 @@ pub(super) struct Slot {
     epoch: RefreshEpoch,
     /// The event that announced each route, and its length.
     routes: [Option<(usize, usize)>; PREFIXES],
-    pub(super) reads: Vec<ShardId>,
+    pub(super) reads: Vec<Read>,
     pub(super) drain: Drain,
     pub(super) channel: VecDeque<Item>,
 }
@@ -150,8 +150,8 @@ impl Slot {
 
     pub(super) fn answer_reads(&mut self, judge: &Judge) {
         if !(self.unparsed(judge)).any(|it| matches!(it, Event::ShutOut(_))) {
-            for shard in std::mem::take(&mut self.reads) {
-                for prefix in 0..PREFIXES {
+            for Read { shard, wanted, .. } in std::mem::take(&mut self.reads) {
+                for prefix in (0..PREFIXES).filter(|_| wanted == Wanted::Routes) {
                     if shard_of(self.prefixes[prefix]) == shard && self.routes[prefix].is_some() {
                         self.tell_route(prefix);
                     }

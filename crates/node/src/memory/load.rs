@@ -52,7 +52,7 @@ impl Memory {
         Some(Load {
             node,
             slots: slots.collect(),
-            shards: weigh(shards),
+            shards: weigh(shards, view),
         })
     }
 
@@ -76,15 +76,18 @@ impl Memory {
     }
 }
 
-/// Shares out what the shards take, as they keep no accounts of their own. Nothing is said while
+/// Shares out what its own shards take, as they keep no accounts of their own. Nothing is said while
 /// some are read or freed.
-fn weigh(shards: &mut Shards) -> Vec<(ShardId, RouteBytes)> {
-    let whole = Vec::from_iter(ShardId::all().filter(|&it| shards.is_deciding(it)));
-    if whole.len() != shards.held() || shards.is_freeing() {
+fn weigh(shards: &mut Shards, view: &View) -> Vec<(ShardId, RouteBytes)> {
+    let (whole, others): (Vec<_>, Vec<_>) =
+        ShardId::all().partition(|&it| view.shard(it).owner == view.me);
+    if !whole.iter().all(|&it| shards.is_deciding(it)) || shards.is_freeing() {
         return Vec::new();
     }
     let sizes = Vec::from_iter(whole.iter().map(|&it| shards.rough_size(it)));
-    let (all, size) = (route_bytes(shards.trim()), sizes.iter().sum());
+    let mut weight = shards.trim();
+    weight -= Weight::ordinary(others.into_iter().map(|it| shards.unshared_bytes(it)).sum());
+    let (all, size) = (route_bytes(weight), sizes.iter().sum());
     let shares = sizes.into_iter().map(|it| all.scaled(it, size));
     whole.into_iter().zip(shares).collect()
 }

@@ -4,7 +4,8 @@
 //! so their bytes are counted by peer: in Adj-RIBs-In, in shards and in the Loc-RIB. When they take
 //! too much, `payers` says whom to close, and the owner of that peer's slot is told to do so,
 //! whichever node that is. `ranges` bounds what one address after another can take. The old values that
-//! are kept for peers that are behind give way to routes, so nobody pays for them here.
+//! are kept for peers that are behind give way to routes, so nobody pays for them here. So do the
+//! shards that the node only stands by for.
 
 mod load;
 mod payers;
@@ -16,7 +17,7 @@ mod work_tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use cluster::{NodeId, SlotId, Tenure, slot_of};
 use config::Config;
@@ -28,7 +29,7 @@ use crate::directory::Allowance;
 use crate::feed::{Allowed, Excess, Feed};
 use crate::mesh::Mesh;
 use crate::observe::MemoryStats;
-use crate::view::View;
+use crate::view::{self, View};
 use payers::{Census, Charge, Entry, Payers};
 use ranges::{CappedRanges, ClosedRanges};
 
@@ -40,6 +41,9 @@ const REVIEWS_PER_NOTE: usize = 16;
 
 /// The prefixes that peers may have in one shard.
 const FULL_SHARD: usize = 2 * rib::CROWDED_SHARD;
+
+/// Standbys that memory had no room for are not read again sooner, or a peer could keep that going.
+const STANDBY_BACKOFF: Duration = Duration::from_secs(30);
 
 const ALLOWED_PER_MESSAGE: usize = 1024;
 
@@ -68,6 +72,8 @@ pub(crate) struct Memory {
     reviews: usize,
     /// When the cluster was last told its load.
     told_at: Option<Instant>,
+    /// When there was last no room for standby shards, unless that is long ago.
+    crowded_at: Option<Instant>,
 }
 
 struct Eviction {
@@ -104,6 +110,7 @@ impl Memory {
             has_warned: false,
             reviews: 0,
             told_at: None,
+            crowded_at: None,
         }
     }
 
@@ -142,7 +149,27 @@ impl Memory {
 
     /// What routes took at the last review, without the sessions' output.
     pub(crate) fn held_bytes(&self) -> usize {
-        self.stats.routes_bytes() as usize - self.output_bytes
+        self.used_bytes() - self.output_bytes
+    }
+
+    fn used_bytes(&self) -> usize {
+        (self.stats.routes_bytes() + self.stats.standby_shards_bytes) as usize
+    }
+
+    /// No peer is closed while half of the room is free, and standbys have gone well before that.
+    pub(crate) fn has_room_for_standbys(&mut self, view: &View, now: Instant) -> bool {
+        // Until they are read, they are taken to be as large as its own shards.
+        let standby_bytes = self.stats.standby_shards_bytes.max(self.stats.shards_bytes);
+        if (self.stats.routes_bytes() + standby_bytes) as usize > view.budget.routes_bytes / 16 * 7
+            && self.crowded_at.replace(now).is_none()
+        {
+            tracing::warn!(
+                "the memory budget has no room for standby shards, so changes will wait longer \
+                 after a node's death; raise `memory.budget_mib`, or add nodes"
+            );
+        }
+        self.crowded_at.take_if(|at| now >= *at + STANDBY_BACKOFF);
+        self.crowded_at.is_none()
     }
 
     /// Tells a node that has entered service what peers may return to.
@@ -222,9 +249,12 @@ impl Memory {
         let output_bytes: usize = own_output.chain(chunks.into_values()).sum();
         let input_bytes: usize = usages().map(|usage| usage.input_bytes).sum();
         let received = usages().flat_map(|usage| &usage.routes);
+        let others = view::all_shards().filter(|&it| view.shard(it).owner != view.me);
+        let standby_bytes: usize = others.map(|it| holders.shards.unshared_bytes(it)).sum();
         self.stats = MemoryStats {
             adj_ribs_in_bytes: received.map(|(_, weight)| weight.bytes as u64).sum(),
-            shards_bytes: holders.shards.trim().bytes as u64,
+            shards_bytes: (holders.shards.trim().bytes - standby_bytes) as u64,
+            standby_shards_bytes: standby_bytes as u64,
             loc_rib_bytes: table.weight().bytes as u64,
             session_buffers_bytes: (input_bytes + output_bytes) as u64,
             ..MemoryStats::default()
@@ -237,7 +267,7 @@ impl Memory {
         let joined = std::mem::take(&mut self.joined);
         let mut census = Census {
             room_bytes: view.budget.routes_bytes,
-            used_bytes: self.stats.routes_bytes() as usize,
+            used_bytes: self.used_bytes(),
             output_bytes,
             slow_output_bytes: usages().map(|usage| usage.slow_output_bytes).sum(),
             charges: BTreeMap::new(),

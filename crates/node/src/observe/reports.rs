@@ -30,6 +30,8 @@ pub struct Stats {
     pub unshared_route_bytes: u64,
     /// Paths in its shards.
     pub paths: u64,
+    /// Shards of other nodes whose paths it holds, and so can take over at once.
+    pub standby_shards: u64,
     /// Prefixes in its Loc-RIB.
     pub prefixes: u64,
     /// Withdrawn prefixes that it still remembers.
@@ -84,7 +86,7 @@ impl Stats {
         for part in parts {
             add_up!(sum, part, Stats {
                 sessions, copied_sessions, received_routes, paths, prefixes, tombstones, update_groups,
-                held_down_peers, awaited_peers, detoured_sessions, unshared_route_bytes;
+                held_down_peers, awaited_peers, detoured_sessions, unshared_route_bytes, standby_shards;
                 release, longest_lag_s, counters, memory, broken_ways, has_unpinned_gateways
             });
             sum.broken_ways.extend(broken_ways);
@@ -100,7 +102,7 @@ impl Stats {
             add_up!(sum.memory, memory, MemoryStats {
                 budget_bytes, resident_bytes, used_bytes, routes_budget_bytes, adj_ribs_in_bytes,
                 shards_bytes, loc_rib_bytes, session_buffers_bytes, history_bytes, export_bytes,
-                links_bytes, default_budget_bytes;
+                links_bytes, default_budget_bytes, standby_shards_bytes;
             });
         }
         sum
@@ -128,6 +130,8 @@ pub struct MemoryStats {
     pub loc_rib_bytes: u64,
     /// Input that is not parsed, and output that is not acknowledged.
     pub session_buffers_bytes: u64,
+    /// Paths in the shards that it stands by for. They are dropped before routes fill half of their share.
+    pub standby_shards_bytes: u64,
     /// Recent changes, which spare clients needless UPDATEs.
     pub history_bytes: u64,
     /// Encoded UPDATEs that sessions share, and the plans of big passes.

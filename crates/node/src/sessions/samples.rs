@@ -97,7 +97,7 @@ impl Samples {
     pub(crate) fn probe(&mut self, feeder: &mut Feeder, view: &View) {
         for Sample { number, stage, .. } in &mut self.samples {
             if let Stage::Probing(slot, shard, asked) = stage {
-                let cluster::Shard { owner, epoch } = *view.shard(*shard);
+                let cluster::Shard { owner, epoch, .. } = *view.shard(*shard);
                 if asked.replace(epoch) != Some(epoch) {
                     let (slot, number, shard) = (*slot, *number, *shard);
                     feeder.send(

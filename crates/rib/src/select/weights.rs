@@ -20,6 +20,17 @@ impl Shards {
         self.store.sets().weight() + Weight::ordinary(bytes)
     }
 
+    /// The part of that which releasing a shard is sure to free. Other shards may share its attribute sets.
+    pub fn unshared_bytes(&mut self, shard: ShardId) -> usize {
+        if !self.holds(shard) {
+            return 0;
+        }
+        let sizes = each_table!(&mut self.tables, table => table.shards[shard.index()].as_mut().map_or(0, |it| {
+            it.trim() + it.path_count * size_of::<Candidate<()>>()
+        }));
+        sizes.iter().sum()
+    }
+
     /// A measure of the part of that which is in one shard.
     pub fn rough_size(&self, shard: ShardId) -> usize {
         let sizes =

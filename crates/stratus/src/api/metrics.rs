@@ -153,6 +153,7 @@ fn work(text: &mut Text, stats: &Stats) {
         ("sessions", stats.sessions, "Established sessions that this node owns"),
         ("copied_sessions", stats.copied_sessions, "Sessions for which it is a standby (NSR)"),
         ("paths", stats.paths, "Paths in its shards"),
+        ("standby_shards", stats.standby_shards, "Shards of other nodes that it can take over without reading them"),
         ("prefixes", stats.prefixes, "Prefixes in its Loc-RIB"),
         ("tombstones", stats.tombstones, "Withdrawn prefixes that it remembers for peers that may still hold them"),
         ("held_down_peers", stats.held_down_peers, "Peers of its slots that are refused for having passed a limit"),
@@ -187,6 +188,7 @@ fn memory(text: &mut Text, memory: &MemoryStats) {
     for (part, bytes) in [
         ("adj_ribs_in", memory.adj_ribs_in_bytes),
         ("shards", memory.shards_bytes),
+        ("standby_shards", memory.standby_shards_bytes),
         ("loc_rib", memory.loc_rib_bytes),
         ("session_buffers", memory.session_buffers_bytes),
         ("history", memory.history_bytes),

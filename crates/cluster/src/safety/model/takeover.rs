@@ -15,7 +15,7 @@ use stateright::{Checker, Model, Property};
 use super::{NODES, genesis, id, process};
 use crate::health::Fault;
 use crate::map::{Content, Holder, Map, Slot};
-use crate::safety::state::{Command, Declaration, Demotion, Move, State, Step, Synced};
+use crate::safety::state::{CaughtUp, Command, Declaration, Demotion, Move, State, Step, Synced};
 
 const MOST_CHANGES: usize = 4;
 const MOST_RECORDS: u8 = 2;
@@ -215,7 +215,7 @@ impl Takeover {
                         .iter()
                         .find(|it| it.node == synced.joiner.node)?;
                 }
-                Command::Synced(vec![synced])
+                Command::Synced(vec![CaughtUp::Slot(synced)])
             }
         };
         world.commit([command])

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use ids::{Epoch, Incarnation, LogIndex, MapVersion, NodeId, SlotId, Tenure};
+use ids::{Epoch, Incarnation, LogIndex, MapVersion, NodeId, ShardId, SlotId, Tenure};
 use serde::{Deserialize, Serialize};
 
 use super::reports::Report;
@@ -41,7 +41,7 @@ pub(crate) enum Command {
     },
     /// Ends a joint change, and forgets removed nodes that no longer vote.
     LeaveJoint,
-    Synced(Vec<Synced>),
+    Synced(Vec<CaughtUp>),
     Declare(Vec<Declaration>),
     Move(Vec<Move>),
     /// Some of a long configuration, for a submission that is to come.
@@ -112,6 +112,25 @@ pub(crate) struct Newcomer {
     pub(crate) mac: [u8; 6],
 }
 
+/// A joiner that is to become a standby.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum CaughtUp {
+    Slot(Synced),
+    /// The joiner says so itself.
+    Shard(ShardId, Holder),
+}
+
+impl CaughtUp {
+    pub(crate) fn applies_to(&self, map: &Map) -> bool {
+        match *self {
+            CaughtUp::Slot(synced) => synced.applies_to(map),
+            CaughtUp::Shard(shard, joiner) => {
+                (map.shards.get(shard.index())).is_some_and(|it| it.joiner == Some(joiner))
+            }
+        }
+    }
+}
+
 /// An owner's report that a joiner has caught up.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct Synced {
@@ -158,7 +177,8 @@ pub(crate) enum Move {
     },
     Shard {
         shard: usize,
-        to: NodeId,
+        step: Step,
+        node: NodeId,
     },
     Door {
         door: usize,

@@ -12,7 +12,7 @@ use super::layout::{Balance, Layout, Work};
 use super::reports::{Doubt, Grade, Reports};
 use crate::health::{Fault, Role};
 use crate::load::RouteBytes;
-use crate::map::{Holder, Map, Node};
+use crate::map::{Holder, Map, Node, Shard};
 
 /// The reports may be off by a node's room divided by this.
 const MARGIN: u64 = 32;
@@ -252,9 +252,8 @@ fn come_to_rest(map: &mut Map, reports: &Reports) -> Option<()> {
 
 fn move_shards(map: &mut Map) -> Option<()> {
     let layout = Layout::of(map)?;
-    let owners = Vec::from_iter(map.shards.iter().map(|it| vec![it.owner]));
-    let owners = layout.assign(Work::Shards, &owners, Balance::Even);
-    (map.shards.iter_mut().zip(owners)).for_each(|(it, owner)| it.owner = owner);
+    let owners = layout.shard_owners(map, Balance::Even);
+    (map.shards.iter_mut().zip(owners)).for_each(|(it, owner)| *it = Shard::new(owner, it.since));
     Some(())
 }
 
@@ -285,8 +284,8 @@ fn place(map: &mut Map, layout: &Layout, reports: &Reports) -> BTreeMap<NodeId, 
             holders.extend(slot.copies());
         }
     }
-    let shards = Vec::from_iter(map.shards.iter().map(|it| vec![it.owner]));
-    let shards = layout.assign(Work::Shards, &shards, Balance::Even);
+    // Standbys of shards do not count, as they give way when memory gets short.
+    let shards = layout.shard_owners(map, Balance::Even);
     let loads = map.in_service().filter_map(|it| reports.nodes.get(&it));
     let loc_rib = loads.map(|it| it.loc_rib).max_by_key(|it| it.bytes);
     let peak = |node| {

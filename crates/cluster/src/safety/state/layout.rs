@@ -1,19 +1,22 @@
 //! Where everything should be.
 //!
-//! The configured nodes stand in a ring that alternates zones. Each slot, shard and door has a *home*
-//! on that ring, which depends on the configuration alone: shards and doors go round it by their
-//! numbers, and each node has one block of slots. Work is at home whenever its home may do it, so a
-//! node's loss and return moves only that node's share.
+//! The configured nodes stand in a ring that alternates zones. Each slot and shard has a
+//! [*home*](super::homes) among them, and doors go round the ring by their numbers. Work is at home
+//! whenever its home may do it, so a node's loss and return moves only that node's share.
 //!
 //! All slots of one owner have the same standbys, the next two in the ring: a chunk of exported
 //! routes then crosses two links and not fifteen, and a death stalls two other owners, not all.
+//!
+//! The shards of one owner have their standbys on all the other nodes, so that all share a takeover.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use ids::{NodeId, SLOTS};
+use ids::NodeId;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::health::Role;
-use crate::map::Map;
+use crate::map::{Homes, Map, Shard};
 use crate::settings::Settings;
 
 const STANDBYS: usize = 2;
@@ -39,9 +42,12 @@ pub(crate) enum Work {
 
 pub(crate) struct Layout {
     ring: Vec<NodeId>,
+    homes: Arc<Homes>,
     /// The nodes that may be given things, and the standbys for each one's slots.
     active: BTreeMap<NodeId, Vec<NodeId>>,
     roles: BTreeMap<NodeId, Role>,
+    /// The same number for the active nodes of one zone.
+    zones: BTreeMap<NodeId, Option<usize>>,
     best_role: Role,
     doors_stay: bool,
 }
@@ -63,9 +69,14 @@ impl Layout {
         let roles = active.iter().map(|&(node, _)| (node, map.role(node)));
         let layout = Layout {
             ring: ring.iter().map(|&(node, _)| node).collect(),
+            homes: map.homes.clone(),
             active: standbys.collect(),
             best_role: roles.clone().map(|(_, role)| role).min()?,
             roles: roles.collect(),
+            zones: (active
+                .iter()
+                .map(|&(node, _)| (node, map.settings.zone(node))))
+            .collect(),
             doors_stay: map.doors_stay,
         };
         (!layout.ring.is_empty()).then_some(layout)
@@ -94,8 +105,26 @@ impl Layout {
             let joiners = slot.joiners.iter().map(|joiner| joiner.node);
             slot.copies().chain(joiners).collect()
         });
-        let home = |slot| home_of_slot(slot, self.ring.len());
-        self.assign_by(Work::Slots, home, &holders.collect::<Vec<_>>(), balance)
+        self.assign(Work::Slots, &holders.collect::<Vec<_>>(), balance)
+    }
+
+    pub(crate) fn shard_owners(&self, map: &Map, balance: Balance) -> Vec<NodeId> {
+        self.assign(Work::Shards, &shard_holders(map), balance)
+    }
+
+    /// One in another zone, if there is any. Away from home, rendezvous hashing keeps the choice as nodes come and go.
+    pub(crate) fn shard_standby(&self, shard: usize, owner: NodeId) -> Option<NodeId> {
+        let others = self.active.keys().copied().filter(|&it| it != owner);
+        others
+            .filter(|&it| self.may_do(Work::Shards, it))
+            .max_by_key(|node| {
+                let is_apart = self.zones.get(node) != self.zones.get(&owner);
+                (
+                    is_apart,
+                    self.homes.standbys.get(shard) == Some(node),
+                    xxh3_64_with_seed(&node.0.to_le_bytes(), shard as u64),
+                )
+            })
     }
 
     /// The right owner for each of some things, given who holds each now, its owner first.
@@ -105,16 +134,11 @@ impl Layout {
         holders: &[Vec<NodeId>],
         balance: Balance,
     ) -> Vec<NodeId> {
-        self.assign_by(work, |number| number % self.ring.len(), holders, balance)
-    }
-
-    fn assign_by(
-        &self,
-        work: Work,
-        home: impl Fn(usize) -> usize,
-        holders: &[Vec<NodeId>],
-        balance: Balance,
-    ) -> Vec<NodeId> {
+        let homes = match work {
+            Work::Doors => &self.ring,
+            Work::Slots => &self.homes.slots,
+            Work::Shards => &self.homes.shards,
+        };
         let active = self.active.keys().copied();
         let everybody: Vec<NodeId> = active.filter(|&node| self.may_do(work, node)).collect();
         let stays = matches!(work, Work::Doors) && self.doors_stay;
@@ -130,7 +154,10 @@ impl Layout {
         for choice in usize::from(stays)..4 {
             for (number, owner) in owners.iter_mut().enumerate().filter(|(_, it)| it.is_none()) {
                 let (candidates, limit) = match choice {
-                    0 => (std::slice::from_ref(&self.ring[home(number)]), usize::MAX),
+                    0 => (
+                        std::slice::from_ref(&homes[number % homes.len()]),
+                        usize::MAX,
+                    ),
                     1 => (holders[number].get(..1).unwrap_or_default(), share),
                     2 => (holders[number].as_slice(), share),
                     _ => (everybody.as_slice(), usize::MAX),
@@ -148,15 +175,15 @@ impl Layout {
     }
 }
 
-/// Blocks, because a second modulus would bunch up addresses whose spacing it shares a factor with.
-fn home_of_slot(slot: usize, configured: usize) -> usize {
-    slot * configured / SLOTS
+pub(super) fn shard_holders(map: &Map) -> Vec<Vec<NodeId>> {
+    let nodes = |shard: &Shard| shard.holders().map(|it| it.node).collect();
+    map.shards.iter().map(nodes).collect()
 }
 
 type Zoned<'a> = (NodeId, Option<&'a str>);
 
 /// The first node of each zone, then the second of each, and so on.
-fn ring(settings: &Settings) -> Vec<Zoned<'_>> {
+pub(super) fn ring(settings: &Settings) -> Vec<Zoned<'_>> {
     let mut seen: BTreeMap<Option<&str>, usize> = BTreeMap::new();
     let mut ranked = Vec::new();
     for it in &settings.nodes {
@@ -183,43 +210,4 @@ fn next_in_ring(ring: &[Zoned], at: usize) -> Vec<NodeId> {
         chosen.push(rest.remove(next));
     }
     chosen[1..].iter().map(|&(node, _)| node).collect()
-}
-
-#[cfg(test)]
-mod tests {
-    use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
-
-    use super::*;
-    use ids::slot_of;
-
-    #[test]
-    fn sixty_peers_use_the_nodes_evenly_at_any_spacing_that_is_a_power_of_two() {
-        let ipv4 = |at: u128| IpAddr::from(Ipv4Addr::from_bits(0x0a00_0001 + at as u32));
-        let ipv6 = |at: u128| IpAddr::from(Ipv6Addr::from_bits((0x2001_0db8 << 96) + 1 + at));
-        for configured in [3, 4, 5, 7, 8, 16] {
-            for (address, shifts) in [(ipv4 as fn(_) -> _, 0..24), (ipv6, 0..90)] {
-                for shift in shifts {
-                    let mut load = vec![0; configured];
-                    for peer in (0..60).map(|number| address(number << shift)) {
-                        load[home_of_slot(slot_of(peer).0.into(), configured)] += 1;
-                    }
-                    let most = load.iter().max().unwrap();
-                    assert!(
-                        2 * most <= 3 * 60usize.div_ceil(configured),
-                        "{shift}: {load:?}"
-                    );
-                }
-            }
-        }
-    }
-
-    #[test]
-    fn peers_as_far_apart_as_there_are_slots_use_the_nodes_evenly() {
-        let mut load = [0; 16];
-        for number in 0..96 {
-            let peer = Ipv4Addr::from_bits(0x0a00_0001 + number * ids::SLOTS as u32);
-            load[home_of_slot(slot_of(peer.into()).0.into(), 16)] += 1;
-        }
-        assert!(load.iter().all(|&it| it <= 9), "{load:?}");
-    }
 }

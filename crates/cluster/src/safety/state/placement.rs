@@ -10,10 +10,10 @@ use std::collections::BTreeMap;
 
 use ids::{Birth, Epoch, LogIndex, NodeId, SlotId, Tenure};
 
-use super::layout::{Balance, Layout, Work};
-use super::{Declaration, Move, Step, Synced};
+use super::layout::{Balance, Layout, Work, shard_holders};
+use super::{Declaration, Move, Step, Synced, shards};
 use crate::health::{Fault, Role};
-use crate::map::{Content, Holder, Map, Shard, Slot};
+use crate::map::{Content, Holder, Map, Slot};
 
 /// Records why a node in service is about to lose some of its role.
 pub(super) fn note_fault(map: &mut Map, node: NodeId, fault: Fault) {
@@ -107,8 +107,11 @@ fn end_tenure(map: &mut Map, node: NodeId, doomed: &[NodeId], index: LogIndex) {
             begin_epoch(&mut map.slots[number], successor, index);
         }
     }
-    for shard in map.shards.iter_mut().filter(|shard| shard.owner == node) {
-        shard.epoch = Epoch::at(index);
+    for shard in &mut map.shards {
+        shards::drop_copy(shard, node);
+        if shard.owner == node {
+            shards::give(shard, node, index);
+        }
     }
 }
 
@@ -138,37 +141,31 @@ pub(super) fn forget_copies(map: &mut Map, node: NodeId, index: LogIndex) {
 }
 
 /// Finds a holder in service for each shard and door whose own is `stranded`, or has a role that
-/// does not allow it.
+/// does not allow it. A shard goes to its standby or its joiner, however many that node has.
 pub(super) fn rehome(map: &mut Map, stranded: impl Fn(&Map, NodeId) -> bool, index: LogIndex) {
     let Some(layout) = Layout::of(map) else {
         return;
     };
-    let place = |work, holders: Vec<NodeId>| -> Vec<Option<NodeId>> {
-        let keep = |&holder: &NodeId| {
+    let place = |work, holders: Vec<Vec<NodeId>>| -> Vec<Option<NodeId>> {
+        let stays = |&holder: &NodeId| {
             let is_unfit = map.role(holder) > Role::Full && !layout.may_do(work, holder);
-            if stranded(map, holder) || is_unfit {
-                Vec::new()
-            } else {
-                vec![holder]
-            }
+            !(stranded(map, holder) || is_unfit)
+        };
+        let keep = |holders: &Vec<NodeId>| {
+            let heirs = holders[1..].iter().filter(|&&it| layout.may_do(work, it));
+            Vec::from_iter(holders[..1].iter().chain(heirs).copied().find(stays))
         };
         let kept: Vec<_> = holders.iter().map(keep).collect();
         let targets = layout.assign(work, &kept, Balance::Even);
-        kept.iter()
-            .zip(targets)
-            .map(|(kept, to)| kept.is_empty().then_some(to))
+        let choices = holders.iter().zip(&kept).zip(targets);
+        choices
+            .map(|((all, kept), to)| (!stays(&all[0])).then(|| *kept.first().unwrap_or(&to)))
             .collect()
     };
-    let shards = place(
-        Work::Shards,
-        map.shards.iter().map(|shard| shard.owner).collect(),
-    );
-    let doors = place(Work::Doors, map.doors.clone());
-    for (shard, to) in map.shards.iter_mut().zip(shards) {
-        *shard = to.map_or(*shard, |owner| Shard {
-            owner,
-            epoch: Epoch::at(index),
-        });
+    let owners = place(Work::Shards, shard_holders(map));
+    let doors = place(Work::Doors, map.doors.iter().map(|&it| vec![it]).collect());
+    for (shard, to) in map.shards.iter_mut().zip(owners) {
+        to.into_iter().for_each(|it| shards::give(shard, it, index));
     }
     for (door, to) in map.doors.iter_mut().zip(doors) {
         *door = to.unwrap_or(*door);
@@ -231,12 +228,9 @@ pub(super) fn make_move(map: &mut Map, planned: Move, index: LogIndex) {
                 step_slot(&mut map.slots[usize::from(slot.0)], step, node, index);
             }
         }
-        Move::Shard { shard, to } if map.tenure(to).is_some() => {
-            if let Some(shard) = map.shards.get_mut(shard).filter(|shard| shard.owner != to) {
-                *shard = Shard {
-                    owner: to,
-                    epoch: Epoch::at(index),
-                };
+        Move::Shard { shard, step, node } if step == Step::Drop || map.tenure(node).is_some() => {
+            if let Some(shard) = map.shards.get_mut(shard) {
+                shards::step(shard, step, node, index);
             }
         }
         Move::Door { door, to } if map.tenure(to).is_some() => {

@@ -7,10 +7,11 @@ use std::sync::Arc;
 
 use bgp::{Attributes, Prefix};
 use config::{Config, Role};
-use rib::{RouteWriter, shard_of};
+use rib::{RouteWriter, ShardId, shard_of};
 
 use super::*;
 use crate::mesh::messages;
+use crate::view;
 
 fn config(local_pref: u32) -> Config {
     let text = format!(
@@ -115,12 +116,18 @@ impl Lone {
     fn answer(&mut self) {
         for question in std::mem::take(&mut self.questions) {
             match question {
-                Feed::Read { slot, shard } => {
+                Feed::Read { slot, shard, .. } => {
                     let wanted = |prefix: Prefix| slot == SlotId(0) && shard_of(prefix) == shard;
                     for prefix in prefixes().filter(|&prefix| wanted(prefix)) {
                         self.send(prefix, self.routes.get(&prefix).copied());
                     }
-                    self.decider.handle_read_done(slot, shard);
+                    let (view, mesh) = (&self.view, &mut self.mesh);
+                    (self.decider.holdings).handle_read_done(
+                        (slot, shard),
+                        view.map.version,
+                        view,
+                        mesh,
+                    );
                 }
                 Feed::Ask(question) => self.decider.handle_answer(self.view.me, question),
                 Feed::Hold(hold) => self.decider.handle_hold(self.view.me, hold, self.now),
@@ -151,6 +158,13 @@ impl Lone {
     fn decided(&self, prefix: Prefix) -> Option<(u32, u32)> {
         let attrs = Attributes::parse(self.table.read().get(prefix)?.best()?.attrs).unwrap();
         attrs.local_pref.zip(attrs.med)
+    }
+
+    fn read(&mut self, shard: ShardId) {
+        let Decider {
+            holdings, shards, ..
+        } = &mut self.decider;
+        holdings.read(shard, view::all_slots(), shards, &self.view, &mut self.mesh);
     }
 
     fn is_deciding(&self, prefix: Prefix) -> bool {
@@ -402,11 +416,11 @@ fn a_hidden_route_waits_no_more_than_30_ms_for_its_report_also_in_a_sweep() {
 #[test]
 fn new_shards_excuse_the_peers_growth_and_new_import_rules_do_not() {
     let mut lone = Lone::new();
-    assert!(lone.decider.take_has_read());
+    assert!(lone.decider.holdings.take_has_read());
     lone.decider.shards.take_announced();
     lone.renew(200);
     lone.settle();
-    assert!(!lone.decider.take_has_read());
+    assert!(!lone.decider.holdings.take_has_read());
     assert_eq!(lone.decider.shards.take_announced(), []);
 }
 

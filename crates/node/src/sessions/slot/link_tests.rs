@@ -122,7 +122,7 @@ impl Pair {
 
 fn give_shards(map: &mut Map, to: Holder) {
     let (owner, epoch) = (to.node, Epoch::at(to.since));
-    map.shards.fill(cluster::Shard { owner, epoch });
+    map.shards.fill(cluster::Shard::new(owner, epoch.index()));
 }
 
 /// UPDATEs of 4 KB for so many prefixes of one shard, each with attributes of its own.

@@ -108,6 +108,7 @@ fn a_session_ends_only_after_its_acknowledged_input_has_been_fed() {
     for end in [reset, time_out] {
         let mut now = Instant::now();
         let mut worker = lone_node(now);
+        (0..2 * rib::SHARDS).for_each(|_| _ = worker.step(now));
         let mut session = taken_over(announcement(1), now);
         end(&mut session, now);
         sessions(&mut worker, 0).push(session);
@@ -115,12 +116,12 @@ fn a_session_ends_only_after_its_acknowledged_input_has_been_fed() {
         owned
             .values_mut()
             .for_each(|slot| slot.sources_changed = true);
-        let paths = (0..20).map(|_| {
+        for _ in 0..20 {
             now += Duration::from_millis(5);
             worker.step(now);
-            worker.shards().set_count()
-        });
-        assert_eq!(paths.max(), Some(1));
+        }
+        // The path may come and go within one step, but its route is then queued all the same.
+        assert_eq!(worker.shards().turns(), 1);
         assert!(sessions(&mut worker, 0).iter().all(|s| s.fsm.has_ended()));
     }
 }

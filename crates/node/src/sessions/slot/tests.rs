@@ -116,7 +116,7 @@ fn a_read_is_answered_only_in_the_epoch_that_it_was_meant_for() {
         let now = Instant::now();
         let mut worker = lone_node(now);
         let slots = worker.slots();
-        slots.handle_read((SlotId(0), epoch), (rib::ShardId(0), Epoch(1)));
+        slots.handle_read((SlotId(0), epoch), read_of(rib::ShardId(0)));
         slots.feed(now);
         let is_answer = |it: &Feed| matches!(it, Feed::ReadDone { .. });
         assert_eq!(slots.feeder.has_said(is_answer), is_answered);
@@ -132,7 +132,7 @@ fn a_read_brings_no_path_that_a_replayed_marker_has_ended() {
     let owner = slots.owned.get_mut(SlotId(0)).unwrap();
     (owner.sessions).push(refreshed(prefix, [3..4, 1..3, 1..2], now));
     (owner.stage, owner.has_news) = (Stage::Replaying, true);
-    slots.handle_read((SlotId(0), Epoch(1)), (rib::shard_of(prefix), Epoch(1)));
+    slots.handle_read((SlotId(0), Epoch(1)), read_of(rib::shard_of(prefix)));
     slots.feed(now);
     let announced = std::cell::RefCell::new(Vec::new());
     assert!(slots.feeder.has_said(|it| {
@@ -236,7 +236,7 @@ fn no_takeover_and_no_barrier_waits_for_room_in_a_feed_that_stays_full() {
         let owner = slots.owned.get_mut(SlotId(0)).unwrap();
         owner.sessions.push(taken_over(routes.to_vec(), now));
         owner.stage = stage;
-        slots.handle_read((SlotId(1), Epoch(1)), (rib::ShardId(0), Epoch(1)));
+        slots.handle_read((SlotId(1), Epoch(1)), read_of(rib::ShardId(0)));
         slots.handle_drain();
         slots.feeder.full = vec![slots.view.me];
         for _ in 0..4 {
@@ -265,7 +265,7 @@ fn a_read_waits_for_the_end_of_a_session_that_the_configuration_has_shut_out() {
         slots.feed(now);
         (slots.feeder).has_said(|it| matches!(it, Feed::ReadDone { .. }))
     };
-    (worker.slots()).handle_read((SlotId(0), Epoch(1)), (rib::ShardId(0), Epoch(1)));
+    (worker.slots()).handle_read((SlotId(0), Epoch(1)), read_of(rib::ShardId(0)));
     assert!(!is_answered(&mut worker));
     let reads = |worker: &mut Worker| worker.slots().owned.get_mut(SlotId(0)).unwrap().reads.len();
     assert_eq!(reads(&mut worker), 1);
@@ -358,4 +358,14 @@ fn an_idle_session_is_in_the_next_checkpoint_though_each_outlasts_a_tick() {
     }
     let idle = &sessions(&mut worker, 1)[0];
     assert!(!idle.has_input() && idle.unconfirmed_bytes() == 0);
+}
+
+/// A read by the owner that [`View::lone`] names.
+fn read_of(shard: rib::ShardId) -> crate::feed::Read {
+    let (node, since) = (cluster::NodeId::of("a"), cluster::LogIndex(1));
+    crate::feed::Read {
+        shard,
+        reader: cluster::Holder { node, since },
+        wanted: crate::feed::Wanted::Routes,
+    }
 }

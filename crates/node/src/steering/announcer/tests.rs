@@ -48,6 +48,7 @@ impl Rack {
             slots: Vec::new(),
             shards: Vec::new(),
             doors: Vec::new(),
+            homes: Default::default(),
             departures: 0,
             doors_stay: false,
             restart: Default::default(),

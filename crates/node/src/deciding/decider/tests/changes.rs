@@ -71,7 +71,7 @@ fn nor_does_it_wait_for_the_routes_of_a_new_session_to_be_read() {
 fn shards_whose_reads_a_change_has_overtaken_are_read_again_together() {
     let mut lone = Lone::new();
     for shard in view::all_shards() {
-        lone.decider.read(shard, 0, &lone.view, &mut lone.mesh);
+        lone.read(shard);
     }
     lone.step();
     lone.renew(200);
@@ -88,7 +88,7 @@ fn shards_whose_reads_a_change_has_overtaken_are_read_again_together() {
 fn but_one_at_a_time_if_changes_keep_overtaking_them() {
     let mut lone = Lone::new();
     for shard in view::all_shards().take(8) {
-        lone.decider.read(shard, 0, &lone.view, &mut lone.mesh);
+        lone.read(shard);
     }
     for local_pref in [200, 300] {
         lone.step();
@@ -97,5 +97,5 @@ fn but_one_at_a_time_if_changes_keep_overtaking_them() {
         lone.answer();
         (0..2 * rib::SHARDS).for_each(|_| lone.step());
     }
-    assert_eq!(lone.decider.reading.len(), 1);
+    assert_eq!(lone.decider.holdings.reading.len(), 1);
 }

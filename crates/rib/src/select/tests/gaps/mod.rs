@@ -11,6 +11,7 @@
 mod author;
 mod clients;
 mod judge;
+mod standby;
 mod stories;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -18,7 +19,7 @@ use std::collections::{BTreeMap, VecDeque};
 use bgp::{Family, NO_EXPORT};
 use bytes::Bytes;
 
-use self::{author::draw, clients::Client};
+use self::clients::Client;
 use super::*;
 use crate::{
     BatchWriter, DecisionWriter, Exporter, RefreshEpoch, RunLabel, limits::MOST_FALLBACKS,
@@ -82,6 +83,9 @@ enum Step {
     Churn,
     /// The shard is read again.
     Read,
+    /// The standby takes one item from that source's channel, or changes places with the owner.
+    DeliverToStandby(usize),
+    HandOver,
     /// A hold runs out, or the clock ticks.
     Expire,
     Cool,
@@ -124,6 +128,7 @@ struct Sent {
     epoch: RefreshEpoch,
 }
 
+#[derive(Clone)]
 enum Item {
     Route(u64, usize, usize, Option<Path>),
     End(u64),
@@ -139,6 +144,7 @@ struct Node {
     session: u64,
     epoch: RefreshEpoch,
     channel: VecDeque<Item>,
+    to_standby: VecDeque<Item>,
     is_asked: bool,
     is_holding: bool,
 }
@@ -147,6 +153,7 @@ struct World {
     kind: Kind,
     prefixes: [Prefix; 2],
     shards: Shards,
+    standby: Option<Shards>,
     table: LocRib,
     exporter: Exporter,
     log: VecDeque<Bytes>,
@@ -186,6 +193,7 @@ impl World {
             prefixes: [first, second.unwrap()],
             clients: [[10, 0, 3, 1].into(), source_of(LISTENING_SOURCE, 0).address].map(client),
             shards: Shards::new(config.clone(), 1),
+            standby: kind.has_standby.then(|| Shards::new(config.clone(), 1)),
             table: LocRib::default(),
             exporter: Exporter::default(),
             log: VecDeque::new(),
@@ -204,6 +212,7 @@ impl World {
         world.apply(&batch.take());
         let queue = &mut world.shards.tables.ipv4.dirty_queue;
         queue.fewer_fallbacks = u8::from(kind.has_few_fallbacks) * (MOST_FALLBACKS - 1);
+        (world.standby.iter_mut()).for_each(|it| it.acquire(shard_of(first)));
         world.shards.acquire(shard_of(first));
         world.shards.activate(shard_of(first), &world.table);
         world
@@ -243,6 +252,8 @@ impl World {
             Move => self.exporter = Exporter::default(),
             Churn => self.churn(),
             Read if self.unread == 0 => self.read(),
+            DeliverToStandby(at) => self.deliver_to_standby(at),
+            HandOver => self.hand_over(),
             Expire => self.resume(),
             Cool => self.shards.cool(),
             Settle => self.settle()?,
@@ -301,6 +312,7 @@ impl World {
                 Marker => Item::Marker(node.session, sent.epoch),
                 Restart => unreachable!("it changes no path"),
             });
+            node.to_standby.extend(node.channel.back().cloned());
             node.session += u64::from(sent.change == End);
         }
     }
@@ -469,6 +481,16 @@ struct Kind {
     is_endless: bool,
     /// A route may have only one fallback.
     has_few_fallbacks: bool,
+    has_standby: bool,
+    /// A bug that the search must find: a new owner gets the reports ahead of the routes.
+    reports_overtake: bool,
+}
+
+fn draw(kind: Kind, seed: u64) -> Vec<Step> {
+    match kind.has_standby {
+        true => standby::mix_in(author::draw(kind, seed), seed),
+        false => author::draw(kind, seed),
+    }
 }
 
 fn run(kind: Kind, steps: &[Step]) -> Result<usize, Failure> {

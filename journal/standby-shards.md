@@ -1,0 +1,47 @@
+# A standby for each shard
+
+## The problem
+
+A shard had no copy. Its next owner read it from every slot, and decided nothing meanwhile. That took as long as the table is large, and it
+also happened when nothing had failed: on a node's return, in a drain and in growth.
+
+At f675947c, on five nodes with a dozen clients, in ms from the first unanswered frame:
+
+| step done | 75,000 paths | 4 million |
+| --- | --- | --- |
+| detection, and the entry in the log | 145-161 | 147-157 |
+| all slots serve again | 151-170 | 170-184 |
+| the last shard is read | 164-183 | 595-641 |
+| the first withdraw barrier | 158-181 | 465-586 |
+
+At 20 million paths a death cost 1.9 s, and at 40 to 50 million a return cost 8 to 9 s.
+
+**Why the barrier waits too,** also in shards that have not moved. A slot answers reads before it parses input, and they fill the feed's channels.
+So acknowledged input is not parsed, the group cannot say that it has drained, and its answer then queues behind the routes of the read.
+The barrier needs no change of its own: it is quick as soon as no large read is under way.
+
+## The options
+
+| | |
+| --- | --- |
+| Return shards one at a time | At 150 ms apart, a return's p99 fell from 973-1,107 ms to 29-31. Each shard still stalls, and a death gains nothing. |
+| Read faster | The time would still grow with the table. |
+| A fixed heir that is fed from the start | The prototype: 430-710 ms around a death became 189-200, for 14% more memory. It never renewed a copy, and ignored changes of policy. |
+| A standby that also decides, and drops its proposals | On paper. It would save the review, but doubles the decision process, and its last proposals are not the owner's. |
+| **A standby that holds only the paths** | It costs the feed and import twice, and no decision. |
+
+## The decision
+
+The map names a *standby* and a *joiner* for each shard, and the feed goes to them as to the owner. A joiner reads the shard in the background,
+tells the log, and so replaces the standby. A death promotes the standby. A planned move is a join and then a handover, in which owner and standby
+change places, so there is one mechanism for deaths, returns, drains and growth.
+
+- **Safety is the new owner's own business** (I7). It asks each slot for a report made in the new epoch, which follows all that the slot has fed
+  the last owner. The same rule covers a read that is still under way. With the reports ahead of the routes, `select/tests/gaps` finds steps back.
+- **A withdraw barrier** would have served as that report, with fewer messages. But barriers are void whenever a slot moves with input in hand, and
+  a rebalancing moves slots all the time.
+- **A standby's paths are a cache.** They are dropped when import rules change, and when routes near half of their share of memory. No peer is closed below
+  that half, so neither the accounting nor the forecast of a drain had to learn of standbys, and a budget that was enough before still is.
+- **Standbys are chosen with the [homes](placement.md):** those of one owner evenly from all other zones. Rendezvous hashing alone, which was tried first,
+  gave a dead node's 16 shards to only 10 of 15 survivors. It still chooses while a home is out of service, as it keeps its choices when nodes come and go.
+- **A node reads about 4,096 routes at a time,** or one shard, and then pauses for as long as that took.
