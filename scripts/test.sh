@@ -17,6 +17,7 @@ scenarios=(
     services-small
     roles "agree-roles --target bird"
     blackout
+    bfd next-hop
     "rack-loss --fabric frr-racks,frr-spine,two-routers"
     "half-broken --part door-deaf --part follower-large --part one-connection"
     "half-broken --nodes 6 --part leaders-zone-deaf --part between-zones"

@@ -14,5 +14,7 @@ pub use session::{Session, Timers};
 
 /// Where single-hop control packets are sent (RFC 5881 section 4).
 pub const SINGLE_HOP_PORT: u16 = 3784;
+/// Where multihop ones are (RFC 5883 section 5).
+pub const MULTIHOP_PORT: u16 = 4784;
 /// The ports that they may be sent from.
 pub const SOURCE_PORTS: std::ops::RangeInclusive<u16> = 49152..=65535;

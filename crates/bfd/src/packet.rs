@@ -8,6 +8,7 @@ pub const PACKET_BYTES: usize = 24;
 const VERSION: u8 = 1;
 const POLL: u8 = 0x20;
 const FINAL: u8 = 0x10;
+const INDEPENDENT: u8 = 0x08;
 const AUTHENTICATED: u8 = 0x04;
 const DEMAND: u8 = 0x02;
 const MULTIPOINT: u8 = 0x01;
@@ -53,6 +54,8 @@ pub struct Packet {
     pub is_poll: bool,
     /// It answers a poll.
     pub is_final: bool,
+    /// The C bit: the sender's BFD goes on while its control plane restarts.
+    pub is_independent: bool,
     /// The sender wants no periodic packets while the session is up.
     pub demands: bool,
     /// How many intervals the sender may be silent.
@@ -81,6 +84,7 @@ impl Packet {
             state: states[usize::from(flags >> 6)],
             is_poll: flags & POLL != 0,
             is_final: flags & FINAL != 0,
+            is_independent: flags & INDEPENDENT != 0,
             demands: flags & DEMAND != 0,
             multiplier,
             my_discriminator: u32::from_be_bytes(mine),
@@ -103,6 +107,7 @@ impl Packet {
         let flags = (self.state as u8) << 6
             | flag(self.is_poll, POLL)
             | flag(self.is_final, FINAL)
+            | flag(self.is_independent, INDEPENDENT)
             | flag(self.demands, DEMAND);
         let first = VERSION << 5 | self.diagnostic.0;
         let micros = |time: Duration| u32::try_from(time.as_micros()).unwrap_or(u32::MAX);

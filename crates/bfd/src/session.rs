@@ -15,10 +15,23 @@ const LEAST_BITS_IF_RANDOM: u32 = 8;
 /// What this end asks for. In each direction, the slower of the two ends' intervals is used.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Timers {
-    /// The shortest interval between packets, in either direction.
-    pub interval: Duration,
+    /// The shortest interval between our packets.
+    pub transmit: Duration,
+    /// The shortest between the other end's.
+    pub receive: Duration,
     /// For how many intervals the other end is to tolerate our silence.
     pub multiplier: u8,
+}
+
+impl Timers {
+    /// With one interval for both directions.
+    pub const fn symmetric(interval: Duration, multiplier: u8) -> Timers {
+        Timers {
+            transmit: interval,
+            receive: interval,
+            multiplier,
+        }
+    }
 }
 
 /// One end of a session. After each call that changes it, and at its [`deadline`](Self::deadline),
@@ -45,9 +58,29 @@ impl Session {
     /// A session that is down. Its discriminator and its jitter follow from `seed`.
     pub fn new(timers: Timers, seed: u64) -> Session {
         let mut rng = SmallRng::seed_from_u64(seed);
+        Session::begin(timers, rng.random_range(1..=u32::MAX), rng)
+    }
+
+    /// The same with a discriminator of the caller's, which must not be zero.
+    pub fn named(timers: Timers, discriminator: u32) -> Session {
+        Session::begin(
+            timers,
+            discriminator,
+            SmallRng::seed_from_u64(discriminator.into()),
+        )
+    }
+
+    /// Carries on a session that another machine has brought up. `theirs` is a packet of the other end.
+    pub fn resume(&mut self, theirs: Packet, now: Instant) {
+        self.heard = Some((theirs, now));
+        self.enter(State::Up, Diagnostic::NONE);
+        self.is_polling = true;
+    }
+
+    fn begin(timers: Timers, discriminator: u32, rng: SmallRng) -> Session {
         Session {
             timers,
-            discriminator: rng.random_range(1..=u32::MAX),
+            discriminator,
             state: State::Down,
             diagnostic: Diagnostic::NONE,
             heard: None,
@@ -62,6 +95,22 @@ impl Session {
     /// This end's state.
     pub fn state(&self) -> State {
         self.state
+    }
+
+    /// The other end's last packet and when it came, unless it has been given up since.
+    pub fn heard(&self) -> Option<(Packet, Instant)> {
+        self.heard
+    }
+
+    /// The longest interval between the other end's packets.
+    pub fn receive_interval(&self) -> Option<Duration> {
+        Some(self.timers.receive.max(self.heard?.0.desired_min_tx))
+    }
+
+    /// The same for ours.
+    pub fn transmit_interval(&self) -> Duration {
+        let required = self.heard.map(|(theirs, _)| theirs.required_min_rx);
+        self.desired_min_tx().max(required.unwrap_or_default())
     }
 
     /// Takes in a packet from the other end's address (section 6.8.6).
@@ -99,7 +148,7 @@ impl Session {
 
     fn enter(&mut self, state: State, diagnostic: Diagnostic) {
         (self.state, self.diagnostic, self.sent) = (state, diagnostic, None);
-        self.is_polling = state == State::Up && self.timers.interval < SLOW_INTERVAL;
+        self.is_polling = state == State::Up && self.timers.transmit < SLOW_INTERVAL;
     }
 
     fn fail(&mut self, diagnostic: Diagnostic) {
@@ -129,11 +178,21 @@ impl Session {
     /// Runs the timers, and returns the next packet that is due.
     pub fn poll_transmit(&mut self, now: Instant) -> Option<Packet> {
         if self.expires_at().is_some_and(|at| now >= at) {
-            self.heard = None;
-            if self.state != State::Down {
-                self.fail(Diagnostic::DETECTION_TIME_EXPIRED);
-            }
+            self.expire();
         }
+        self.poll_packet(now)
+    }
+
+    /// Gives the other end up for its silence.
+    pub fn expire(&mut self) {
+        self.heard = None;
+        if self.state != State::Down {
+            self.fail(Diagnostic::DETECTION_TIME_EXPIRED);
+        }
+    }
+
+    /// Like [`Self::poll_transmit`], for a caller that decides itself when to [`expire`](Self::expire).
+    pub fn poll_packet(&mut self, now: Instant) -> Option<Packet> {
         if std::mem::take(&mut self.owes_final) {
             return Some(self.packet(true));
         }
@@ -150,31 +209,29 @@ impl Session {
         self.expires_at().into_iter().chain(self.sends_at()).min()
     }
 
-    /// Section 6.8.4.
-    fn expires_at(&self) -> Option<Instant> {
+    /// When the detection time ends (section 6.8.4).
+    pub fn expires_at(&self) -> Option<Instant> {
         let (theirs, at) = self.heard?;
-        Some(at + self.timers.interval.max(theirs.desired_min_tx) * theirs.multiplier.into())
+        Some(at + self.receive_interval()? * theirs.multiplier.into())
     }
 
     /// Section 6.8.7.
     fn sends_at(&self) -> Option<Instant> {
         let (at, share) = self.sent?;
-        let mut interval = self.desired_min_tx();
         if let Some((theirs, _)) = self.heard {
             let are_both_up = (self.state, theirs.state) == (State::Up, State::Up);
             let is_on_demand = theirs.demands && are_both_up && !self.is_polling;
             if is_on_demand || theirs.required_min_rx.is_zero() {
                 return None;
             }
-            interval = interval.max(theirs.required_min_rx);
         }
-        Some(at + interval.mul_f32(share))
+        Some(at + self.transmit_interval().mul_f32(share))
     }
 
     fn desired_min_tx(&self) -> Duration {
         match self.state {
-            State::Up => self.timers.interval,
-            _ => self.timers.interval.max(SLOW_INTERVAL),
+            State::Up => self.timers.transmit,
+            _ => self.timers.transmit.max(SLOW_INTERVAL),
         }
     }
 
@@ -184,12 +241,13 @@ impl Session {
             state: self.state,
             is_poll: self.is_polling && !is_final,
             is_final,
+            is_independent: false,
             demands: false,
             multiplier: self.timers.multiplier,
             my_discriminator: self.discriminator,
             your_discriminator: self.heard.map_or(0, |(theirs, _)| theirs.my_discriminator),
             desired_min_tx: self.desired_min_tx(),
-            required_min_rx: self.timers.interval,
+            required_min_rx: self.timers.receive,
         }
     }
 }

@@ -13,17 +13,7 @@ struct Pair {
 
 impl Pair {
     fn new(intervals_ms: [u64; 2]) -> Pair {
-        let end = |ms| {
-            let interval = Duration::from_millis(ms);
-            let multiplier = 3;
-            Session::new(
-                Timers {
-                    interval,
-                    multiplier,
-                },
-                ms,
-            )
-        };
+        let end = |ms| Session::new(Timers::symmetric(Duration::from_millis(ms), 3), ms);
         let mut pair = Pair {
             ends: intervals_ms.map(end),
             passes: [true; 2],

@@ -513,6 +513,7 @@ fn group(
         send_hold_time: send_hold_time(written)?,
         extended_messages: written.extended_messages.unwrap_or(true),
         graceful_restart: crate::restart::offer(written, families)?,
+        bfd: crate::bfd::bfd(&written.bfd)?,
         max_restart_time: *written.max_restart_time.as_deref().unwrap_or(&u16::MAX),
         local_role: written.local_role.as_deref().copied(),
         accept_flowspec: (written.accept_flowspec).unwrap_or(written.role != Role::Ebgp),

@@ -389,6 +389,8 @@ pub(crate) struct Group {
     #[serde(default)]
     #[schemars(with = "BTreeMap<String, u32>")]
     pub(crate) long_lived_stale_time_in: BTreeMap<Family, At<u32>>,
+    #[serde(default)]
+    pub(crate) bfd: crate::bfd::BfdKeys,
     /// What we are to these eBGP peers. It stops route leaks (RFC 9234).
     #[schemars(with = "Option<String>", extend("enum" = [
         "provider", "customer", "peer", "route-server", "route-server-client",

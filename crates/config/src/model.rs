@@ -167,6 +167,8 @@ pub struct Group {
     pub graceful_restart: Option<bgp::GracefulRestart>,
     /// The longest Restart Time that they are granted, in seconds.
     pub max_restart_time: u16,
+    /// How its peers are watched by BFD, if they are.
+    pub bfd: Option<crate::Bfd>,
     /// What we are to its peers, which are external (RFC 9234).
     pub local_role: Option<bgp::Relation>,
     /// Its peers' flowspec rules are let in.

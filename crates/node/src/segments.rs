@@ -56,6 +56,10 @@ pub(crate) enum Outbound {
     },
     /// An ICMP message that makes a peer send smaller segments.
     TooBig(wire::TooBig),
+    /// A BFD packet. With a number, which counts through the standbys, one of those sends it.
+    Bfd(crate::peer_bfd::BfdPacket, Option<usize>),
+    /// Word to steering that some peer's BFD packet has not come.
+    BfdOverdue { is_ipv6: bool },
 }
 
 impl Outbound {

@@ -24,6 +24,7 @@ mod neighbours;
 mod port;
 mod probe;
 mod segment;
+mod udp;
 
 pub use bundle::{Bundler, ETHER_TYPE_BUNDLE, unbundle};
 pub use fragments::{Fragment, Reassembly};
@@ -33,5 +34,6 @@ pub use ip::{Glance, glance};
 pub use merged::{MAX_FRAME_BYTES, MAX_MERGED_BYTES, split_merged};
 pub use neighbours::{GatewayEvent, GatewayState};
 pub use port::{Inbound, Layout, Port};
-pub use probe::{PROBE_PORT, probe_in};
+pub use probe::PROBE_PORT;
 pub use segment::Packet;
+pub use udp::Udp;

@@ -277,6 +277,28 @@ impl Port {
         Some(probe::encode(self.hop_to(to), *src, dst, mtu, body))
     }
 
+    /// Appends a datagram from the service address, with the highest TTL. `ports` are ours and the peer's.
+    pub fn send_udp(
+        &mut self,
+        dst: IpAddr,
+        ports: [u16; 2],
+        body: &[u8],
+        out: &mut VecDeque<Frame>,
+        now: Instant,
+    ) {
+        let src = (self.addresses.iter().copied()).find(|it| it.is_ipv4() == dst.is_ipv4());
+        if let Some((src, hop)) = src.zip(self.route(dst, out, now)) {
+            let (protocol, ttl) = (crate::udp::UDP, u8::MAX);
+            let header = ip::Header {
+                src,
+                dst,
+                protocol,
+                ttl,
+            };
+            out.push_back(crate::udp::encode(hop, header, ports, body));
+        }
+    }
+
     /// Like [`Self::send`], but straight back to the sender of `frame`. Nobody is asked for, so a
     /// flood from unused addresses on the link draws no broadcasts.
     pub fn reply(

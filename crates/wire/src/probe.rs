@@ -8,8 +8,9 @@
 
 use std::net::IpAddr;
 
-use crate::frame::{Arrival, Frame, Hop};
-use crate::ip::{Datagram, Header};
+use crate::frame::{Frame, Hop};
+use crate::ip::Header;
+use crate::udp::{self, UDP, UDP_BYTES};
 
 /// The UDP port of probes.
 pub const PROBE_PORT: u16 = 3785;
@@ -18,8 +19,6 @@ pub const PROBE_PORT: u16 = 3785;
 const DYNAMIC_PORTS: u16 = 0xc000;
 /// Where the last two bytes of the flow label begin, from the end of an IPv6 header.
 const FLOW_LABEL_FROM_END: usize = 38;
-const UDP: u8 = 17;
-const UDP_BYTES: usize = 8;
 
 /// `body` must be short, and of even length, and should end in a hash. Zeros fill the packet up to `mtu`.
 pub(crate) fn encode(hop: Hop, src: IpAddr, dst: IpAddr, mtu: u16, body: &[u8]) -> Frame {
@@ -31,28 +30,14 @@ pub(crate) fn encode(hop: Hop, src: IpAddr, dst: IpAddr, mtu: u16, body: &[u8]) 
     };
     let len = (usize::from(mtu).saturating_sub(header.encode(0).len())).max(UDP_BYTES + body.len());
     let source_port = DYNAMIC_PORTS | body.last_chunk().map_or(0, |&it| u16::from_be_bytes(it));
-    let fields = [source_port, PROBE_PORT, len as u16, 0].map(u16::to_be_bytes);
-    let mut message = [fields.as_flattened(), body].concat();
-    message.resize(len, 0);
-    let checksum = match header.checksum(&message) {
-        [0, 0] => [0xff, 0xff],
-        checksum => checksum,
-    };
-    message[6..UDP_BYTES].copy_from_slice(&checksum);
-    let mut frame = header.frame(hop, len);
+    let mut padded = body.to_vec();
+    padded.resize(len - UDP_BYTES, 0);
+    let mut frame = udp::encode(hop, header, [source_port, PROBE_PORT], &padded);
     if dst.is_ipv6() {
         let label_at = frame.head.len() - FLOW_LABEL_FROM_END;
         frame.head[label_at..][..2].copy_from_slice(&source_port.to_be_bytes());
     }
-    frame.payload.push(message.into());
     frame
-}
-
-/// The body, with its padding, if the frame is a probe. Its reader must authenticate it.
-pub fn probe_in(frame: &[u8]) -> Option<&[u8]> {
-    let datagram = Datagram::parse(&Arrival::parse(frame)?)?;
-    let (head, body) = datagram.payload.split_first_chunk::<UDP_BYTES>()?;
-    (datagram.header.protocol == UDP && head[2..4] == PROBE_PORT.to_be_bytes()).then_some(body)
 }
 
 #[cfg(test)]
@@ -61,6 +46,8 @@ mod tests {
 
     use super::*;
     use crate::Mac;
+    use crate::frame::Arrival;
+    use crate::ip::Datagram;
 
     #[test]
     fn probes_are_many_flows_to_one_port() {
@@ -68,7 +55,7 @@ mod tests {
         let source_port = |number: u16| {
             let hop = Hop { from: mac, to: mac };
             let frame = encode(hop, address, address, 1500, &number.to_be_bytes()).to_vec();
-            assert!(probe_in(&frame).is_some());
+            assert_eq!(udp::Udp::parse(&frame).unwrap().port, PROBE_PORT);
             Datagram::parse(&Arrival::parse(&frame).unwrap())
                 .unwrap()
                 .payload[..2]
@@ -83,7 +70,7 @@ mod tests {
         let flow_label = |number: u16| {
             let hop = Hop { from: mac, to: mac };
             let frame = encode(hop, address, address, 1500, &number.to_be_bytes()).to_vec();
-            assert!(probe_in(&frame).is_some());
+            assert_eq!(udp::Udp::parse(&frame).unwrap().port, PROBE_PORT);
             frame[frame.len() - 1500..][1..4].to_vec()
         };
         assert_eq!(BTreeSet::from_iter((0..100).map(flow_label)).len(), 100);

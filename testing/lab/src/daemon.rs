@@ -109,6 +109,14 @@ impl Frr {
         })
     }
 
+    /// It runs bfdd too, which is the daemon that is asked.
+    pub(crate) fn start_with_bfd(rig: &Rig, folder: &Path, text: String) -> Result<Self> {
+        Ok(Self {
+            process: Process::spawn(rig, folder, rig::frr_with_bfd(text, folder)?)?,
+            socket: folder.join("bfdd.vty"),
+        })
+    }
+
     /// Returns the answer to the last command. Each ends with three zeros and a status.
     pub(crate) fn ask(&self, commands: &[String]) -> Result<Vec<u8>> {
         let mut stream = BufReader::new(UnixStream::connect(&self.socket)?);

@@ -10,6 +10,7 @@
 
 mod add_path;
 mod backbone;
+mod bfd;
 mod bgp;
 mod bystanders;
 mod capture;
@@ -208,6 +209,8 @@ fn run_kind(args: &RunArgs, text: &str) -> Result<Report> {
         Some("planted") => planted::run(args, &keys.try_into()?),
         Some("services") => services::run(args, &keys.try_into()?),
         Some("interop") => interop::run(args, &keys.try_into()?),
+        Some("bfd") => bfd::routers::run(args, &keys.try_into()?),
+        Some("next-hop") => bfd::next_hop::run(args, &keys.try_into()?),
         Some("blackout") => interop::blackout::run(args, &keys.try_into()?),
         Some("vpn") => interop::vpn::run(args, &keys.try_into()?),
         Some("interop-services") => interop::services::run(args, &keys.try_into()?),

@@ -40,7 +40,7 @@ pub use impairment::Impairment;
 pub use inject::Applied;
 pub use namespace::{Namespace, become_privileged, join, tool};
 pub use network::{congestion_control, set_congestion_control};
-pub use racks::FabricOption;
+pub use racks::{FabricOption, frr_with_bfd};
 pub use rig::{Layout, Plan, Rig};
 pub use site::{Credentials, Site};
 pub use speaker::{Action, Group, Peer, Policy, Relation, Role, Speaker, Term};

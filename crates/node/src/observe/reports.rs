@@ -94,7 +94,7 @@ impl Stats {
             (sum.release, sum.longest_lag_s) = (release, sum.longest_lag_s.max(longest_lag_s));
             add_up!(sum.counters, counters, Counters {
                 sessions_established, sessions_ended, sessions_taken_over, received_bytes, sent_bytes,
-                unsendable_routes, needless_routes, contained_bugs, refused_packets, bad_signatures, low_ttls;
+                unsendable_routes, needless_routes, contained_bugs, refused_packets, bad_signatures, low_ttls, bfd_downs;
                 commit_time, propagation_time
             });
             sum.counters.commit_time.merge(&commit_time);
@@ -181,6 +181,8 @@ pub struct Counters {
     pub bad_signatures: u64,
     /// Those of them that came from further away than `ttl_security` allows.
     pub low_ttls: u64,
+    /// BFD sessions with peers that were up and went down.
+    pub bfd_downs: u64,
     /// For each batch of decisions, the time from proposing it to having it back from the log.
     pub commit_time: Histogram,
     /// For a sample of the input, the time from its packet until a peer was sent the result.
@@ -294,6 +296,8 @@ pub struct SessionInfo {
     pub constrained: bool,
     /// Our End-of-RIB in the VPN families waits for its own in `rt-constrain`.
     pub awaits_memberships: bool,
+    /// Its BFD, if its group has that.
+    pub bfd: Option<crate::BfdInfo>,
     /// What its group's limits are compared with.
     pub conduct: config::Conduct,
 }

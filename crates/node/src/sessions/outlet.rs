@@ -55,6 +55,10 @@ impl Outlet {
     pub(super) fn send(&mut self, outbound: Outbound, view: &View, bus: &mut Bus, now: Instant) {
         let standby = match &outbound {
             Outbound::Detour(turn, transmit, _) => relay_for(*turn, transmit.dst.ip(), view),
+            &Outbound::Bfd(packet, Some(turn)) => {
+                let relays = relays(packet.peer, view);
+                relays.get(turn % relays.len().max(1)).copied()
+            }
             _ => None,
         };
         let standby = standby.filter(|_| bus.has_room(Address::Steering));
@@ -72,6 +76,19 @@ impl Outlet {
             Outbound::Segment(transmit, password) | Outbound::Detour(_, transmit, password) => {
                 port.send(transmit, TTL, password.as_deref(), frames, now)
             }
+            Outbound::Bfd(packet, _) if let Some((standby, _)) = standby => {
+                bus.tell_steering(ToSteering::BfdBy(standby, packet))
+            }
+            Outbound::Bfd(it, _) => port.send_udp(
+                it.peer,
+                it.ports(view.map.generation),
+                &it.bytes,
+                frames,
+                now,
+            ),
+            Outbound::BfdOverdue { is_ipv6 } if bus.has_room(Address::Steering) => {
+                bus.tell_steering(ToSteering::BfdOverdue { is_ipv6 })
+            }
             Outbound::Wake {
                 local,
                 remote,
@@ -88,6 +105,7 @@ impl Outlet {
                 bus.tell_steering(ToSteering::Answered(peer))
             }
             Outbound::Wake { .. }
+            | Outbound::BfdOverdue { .. }
             | Outbound::TooBig(_)
             | Outbound::Stalled(_)
             | Outbound::Silent(..)

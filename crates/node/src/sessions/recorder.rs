@@ -65,6 +65,15 @@ impl Recorder {
             Event::Ended { reason, last_state } => {
                 self.note_end((peer, life), reason, last_state, log, now)
             }
+            Event::BfdUp => {
+                tracing::info!(%peer, "BFD is up");
+                log.note(peer, "BFD is up".to_owned(), now);
+            }
+            Event::BfdDown(reason) => {
+                tracing::warn!(%peer, "BFD is down: {reason}");
+                self.counters.bfd_downs += 1;
+                log.note(peer, format!("BFD is down: {reason}"), now);
+            }
             Event::StaleRoutesExpired => {
                 tracing::warn!(%peer, "no End-of-RIB or End-of-RR came, so the stale routes are dropped");
             }

@@ -32,6 +32,7 @@ pub(crate) enum Relayed<B> {
     Expiring(IpAddr),
     /// To the nodes whose ingress has failed over: this silent peer is heard now that it has.
     HeardElsewhere(IpAddr),
+    Bfd(super::bfd::BfdMessage),
 }
 
 /// A frame is not copied byte by byte: it follows its message, which holds `()` in its place.
@@ -49,6 +50,7 @@ impl<'a> Relayed<&'a [u8]> {
             Relayed::Answered(peer) => (Relayed::Answered(peer), &[]),
             Relayed::Missing(peer) => (Relayed::Missing(peer), &[]),
             Relayed::Expiring(peer) => (Relayed::Expiring(peer), &[]),
+            Relayed::Bfd(message) => (Relayed::Bfd(message), &[]),
             Relayed::HeardElsewhere(peer) => (Relayed::HeardElsewhere(peer), &[]),
         };
         let bytes = postcard::to_extend(&head, Vec::with_capacity(1 + frame.len()));
@@ -70,6 +72,7 @@ impl<'a> Relayed<&'a [u8]> {
             (Relayed::Answered(peer), _) => Relayed::Answered(peer),
             (Relayed::Missing(peer), _) => Relayed::Missing(peer),
             (Relayed::Expiring(peer), _) => Relayed::Expiring(peer),
+            (Relayed::Bfd(message), _) => Relayed::Bfd(message),
             (Relayed::HeardElsewhere(peer), _) => Relayed::HeardElsewhere(peer),
         })
     }

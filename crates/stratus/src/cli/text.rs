@@ -353,7 +353,23 @@ fn session(session: &SessionInfo) -> Vec<Vec<String>> {
     ]
     .into_iter()
     .chain(restart(session))
+    .chain(session.bfd.iter().map(bfd))
     .collect()
+}
+
+fn bfd(bfd: &node::BfdInfo) -> Vec<String> {
+    let hops = if bfd.multihop == Some(true) {
+        "multihop"
+    } else {
+        "single-hop"
+    };
+    let times = bfd
+        .detection_ms
+        .zip(bfd.peer_detection_ms)
+        .map(|(ours, theirs)| {
+            format!(", {hops}; we wait {ours} ms for the peer, and it waits {theirs} ms for us")
+        });
+    row!["BFD", bfd.state.clone() + &times.unwrap_or_default()]
 }
 
 fn restart(session: &SessionInfo) -> impl Iterator<Item = Vec<String>> {

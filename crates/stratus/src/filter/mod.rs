@@ -30,7 +30,7 @@ const MOST_NODES: usize = 24;
 /// So many of each family's widest ranges are compared one by one.
 const WIDE_RANGES: usize = 16;
 /// What the Bloom filters may take together, at two and a half instructions a word.
-const BLOOM_WORDS: usize = 1010;
+const BLOOM_WORDS: usize = 1004;
 const WORDS_PER_MEMBER: usize = 4;
 /// A few members get so many words beside a crowd in another filter.
 const LEAST_SHARE_WORDS: usize = 16;
@@ -67,6 +67,7 @@ pub(crate) struct Rules {
     pub(crate) gateways: Vec<(IpAddr, Option<Mac>)>,
     pub(crate) nodes: Vec<Mac>,
     pub(crate) probe_mark: u32,
+    pub(crate) bfd_mark: u8,
     pub(crate) tag_keys: [TagKey; 2],
     pub(crate) peers: Vec<IpNet>,
     pub(crate) flows: Vec<(Flow, Trust)>,
@@ -96,6 +97,7 @@ impl Rules {
             gateways: gateways.iter().map(|it| (*it, pinned(it))).collect(),
             noisy: spec.noisy.clone(),
             probe_mark: spec.probe_mark,
+            bfd_mark: spec.bfd_mark,
             tag_keys: spec.tag_keys,
             nodes: forwarding_table.nodes().to_vec(),
             peers: config
@@ -207,13 +209,25 @@ impl Rules {
         .concat()
     }
 
-    /// Given the protocol, and the place of its header in X, drops all UDP but probes.
+    /// Given the protocol, and the place of its header in X, drops all UDP but probes and BFD.
     fn if_udp(&self) -> Code {
-        let tests = [
-            (op(BPF_LD | BPF_H | BPF_IND, 2), wire::PROBE_PORT.into()),
-            (op(BPF_LD | BPF_W | BPF_IND, 8), self.probe_mark),
+        let (port_at, body_at, discriminator_at) = (2, 8, 16);
+        let field = |size, at| op(BPF_LD | size | BPF_IND, at);
+        let probe = [
+            field(BPF_W, body_at),
+            if_is(self.probe_mark, Queue::Probes.pick()),
+            Queue::Dropped.pick(),
         ];
-        let udp = [if_all(tests, Queue::Probes.pick()), Queue::Dropped.pick()];
+        let unless = |body, port: u16| unless_is(port.into(), body);
+        let udp = [
+            field(BPF_H, port_at),
+            if_is(wire::PROBE_PORT.into(), probe.concat()),
+            ([bfd::SINGLE_HOP_PORT, bfd::MULTIHOP_PORT].into_iter())
+                .fold(Queue::Dropped.pick(), unless),
+            field(BPF_B, discriminator_at),
+            if_is(self.bfd_mark.into(), Queue::Bfd.pick()),
+            Queue::BfdNewcomers.pick(),
+        ];
         if_is(libc::IPPROTO_UDP as u32, udp.concat())
     }
 

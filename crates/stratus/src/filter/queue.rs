@@ -15,6 +15,8 @@ pub(crate) enum Queue {
     GatewayAnswers,
     /// A gateway's questions for a door.
     GatewayQuestions,
+    /// BFD packets whose discriminator begins like ours. They are read before the probes that vouch for them.
+    Bfd,
     /// Other nodes' probes, known by this node's secret mark.
     Probes,
     /// Segments of no trusted connection that acknowledge a number with our tag, as a handshake's do.
@@ -43,6 +45,8 @@ pub(crate) enum Queue {
     TooBig,
     /// All other ARP and neighbour discovery.
     Discovery,
+    /// All other BFD packets.
+    BfdNewcomers,
     /// All other ICMP.
     Pings,
     /// SYNs from other addresses.
@@ -51,11 +55,12 @@ pub(crate) enum Queue {
 
 impl Queue {
     /// In the order of their numbers, which is also the order in which they are read.
-    pub(crate) const ALL: [Queue; 20] = [
+    pub(crate) const ALL: [Queue; 22] = [
         Queue::Dropped,
         Queue::Forwarder,
         Queue::GatewayAnswers,
         Queue::GatewayQuestions,
+        Queue::Bfd,
         Queue::Probes,
         Queue::Answers,
         Queue::Newcomers,
@@ -70,6 +75,7 @@ impl Queue {
         Queue::Fragments,
         Queue::TooBig,
         Queue::Discovery,
+        Queue::BfdNewcomers,
         Queue::Pings,
         Queue::Strangers,
     ];

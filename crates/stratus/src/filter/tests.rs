@@ -136,6 +136,7 @@ fn rules(peers: u32) -> Rules {
     let ranges = ["10.8.0.0/13", "2001:db8:1::/49"].map(|range| range.parse().unwrap());
     Rules {
         probe_mark: PROBE_MARK,
+        bfd_mark: 7,
         tag_keys: [tcp::CookieKey(*b"a secret of tags").tags(); 2],
         services: services(),
         gateways: vec![
@@ -312,6 +313,15 @@ fn each_kind_of_frame_has_its_queue_also_after_the_link_has_flapped() {
         };
         cases.push((probe(PROBE_MARK), Queue::Probes));
         cases.push((probe(PROBE_MARK + 1), Queue::Dropped));
+        for (port, mark, queue) in [
+            (bfd::SINGLE_HOP_PORT, 7, Queue::Bfd),
+            (bfd::MULTIHOP_PORT, 7, Queue::Bfd),
+            (bfd::MULTIHOP_PORT, 0, Queue::BfdNewcomers),
+            (53, 7, Queue::Dropped),
+        ] {
+            let udp = [&[0; 2][..], &port.to_be_bytes(), &[0; 12], &[mark; 16]].concat();
+            cases.push((packet(from, libc::IPPROTO_UDP as u8, &udp), queue));
+        }
     }
     for noisy in [scattered(2), scattered(3)] {
         cases.push((segment(noisy, 5001, SYN), Queue::NoisySyns));

@@ -31,6 +31,7 @@ use crate::port::Port;
 use crate::rig::lock;
 use crate::{Namespace, SERVICE_V4, SERVICE_V6, tool};
 use routers::Program;
+pub use routers::frr_with_bfd;
 
 /// The AS from which the nodes announce.
 pub(crate) const NODES_AS: u32 = 65100;

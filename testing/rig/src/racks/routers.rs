@@ -138,6 +138,11 @@ impl Program {
     }
 }
 
+/// FRR with zebra and bfdd beside bgpd. Their configuration and their sockets are in `folder`.
+pub fn frr_with_bfd(text: String, folder: &Path) -> Result<Command> {
+    Program::new(true, 179, text, &[]).command(folder)
+}
+
 /// Turns route flap damping (RFC 2439) on, with FRR's defaults, in the spine that runs in `folder`.
 pub(super) fn dampen(folder: &Path) -> Result<()> {
     let mut vty =

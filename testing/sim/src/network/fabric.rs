@@ -14,10 +14,7 @@ use crate::time::{Time, millis, seconds};
 pub(crate) const RACKS: usize = 3;
 const ASN: u32 = 65_200;
 const HOLD_TIME: Duration = seconds(3);
-const BFD_TIMERS: bfd::Timers = bfd::Timers {
-    interval: millis(100),
-    multiplier: 3,
-};
+const BFD_TIMERS: bfd::Timers = bfd::Timers::symmetric(millis(100), 3);
 
 /// News for a node about its uplink.
 pub(crate) enum Answer {
@@ -102,7 +99,7 @@ impl Fabric {
         bfd.handle_packet(packet, self.clock + now);
         let answers = std::iter::from_fn(|| bfd.poll_transmit(self.clock + now)).collect();
         let detection_time =
-            packet.desired_min_tx.max(BFD_TIMERS.interval) * packet.multiplier.into();
+            packet.desired_min_tx.max(BFD_TIMERS.transmit) * packet.multiplier.into();
         *detects_at = (bfd.state() == bfd::State::Up).then_some(now + detection_time);
         if bfd.poll_failure() {
             self.sessions.remove(&uplink);

@@ -22,7 +22,7 @@ pub(crate) use followers::Followers;
 pub(crate) use links::Links;
 pub(crate) use order::Order;
 pub(crate) use record::{
-    Batch, HoldDown, Life, NO_SESSION, Origin, Parting, Phase, Reading, Record,
+    Batch, BfdUp, HoldDown, Life, NO_SESSION, Origin, Parting, Phase, Reading, Record,
 };
 pub(crate) use staleness::{Marker, Overtaken, Staleness};
 

@@ -17,6 +17,8 @@ pub(crate) enum Event {
     },
     /// No End-of-RIB or End-of-RR came in time, and the stale routes are dropped.
     StaleRoutesExpired,
+    BfdUp,
+    BfdDown(&'static str),
     NearMaxPrefixes {
         routes: usize,
         max_prefixes: u32,

@@ -48,8 +48,10 @@ impl Slots {
             let hold_time = replica.phase.established().map_or(0, |it| it.hold_time);
             let hold_time = Duration::from_secs(hold_time.into());
             let slot = self.view.slot(cluster::slot_of(replica.peer()));
-            !hold_time.is_zero()
-                && time_between_keepalives(hold_time) + SILENCE_WITHIN_LEASE + gap >= hold_time
+            let patience =
+                (!hold_time.is_zero()).then(|| hold_time - time_between_keepalives(hold_time));
+            let mut patiences = patience.into_iter().chain(replica.bfd_patience());
+            patiences.any(|it| SILENCE_WITHIN_LEASE + gap >= it)
                 && slot.copies().any(|it| it == self.view.me)
         };
         if self.view.config.restart.deferral_time > 0 && self.replicas().any(may_have_timed_out) {

@@ -17,10 +17,7 @@ use tracing::info;
 use crate::clock::TICK;
 
 /// A router that wants more time asks for a longer interval, and the slower end's is used.
-const TIMERS: Timers = Timers {
-    interval: TICK.saturating_mul(2),
-    multiplier: 3,
-};
+const TIMERS: Timers = Timers::symmetric(TICK.saturating_mul(2), 3);
 
 /// What the announcer wants done with a router's BFD session.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -236,13 +236,7 @@ fn a_new_password_waits_for_the_next_connection() {
 fn bfd_outlasts_a_busy_worker_and_not_a_stuck_one() {
     let (mut liveness, start) = (Liveness::new(1), Instant::now());
     let (interval, multiplier) = (Duration::from_millis(100), 3);
-    let mut router = bfd::Session::new(
-        bfd::Timers {
-            interval,
-            multiplier,
-        },
-        2,
-    );
+    let mut router = bfd::Session::new(bfd::Timers::symmetric(interval, multiplier), 2);
     liveness.handle_order(ROUTER, BfdOrder::Start, start);
     let mut failed = Vec::new();
     for ms in 0..9000 {

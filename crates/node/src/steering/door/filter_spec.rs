@@ -18,6 +18,8 @@ pub struct FilterSpec {
     pub gateways: Vec<IpAddr>,
     /// The secret with which every probe for this node begins.
     pub probe_mark: u32,
+    /// The same for all our BFD discriminators.
+    pub bfd_mark: u8,
     /// The secret by which an answer to our SYN or SYN-ACK is known, and for a while the one before it.
     pub tag_keys: [tcp::TagKey; 2],
     /// The addresses that most of a flood comes from.

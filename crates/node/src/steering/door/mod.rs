@@ -246,6 +246,11 @@ impl Door {
         self.port.relay(frame, &mut self.outgoing, now);
     }
 
+    pub(crate) fn send_udp(&mut self, peer: IpAddr, ports: [u16; 2], body: &[u8], now: Instant) {
+        self.port
+            .send_udp(peer, ports, body, &mut self.outgoing, now);
+    }
+
     pub(crate) fn ask_for(&mut self, peer: IpAddr, now: Instant) {
         self.port.doubt_neighbour(peer, &mut self.outgoing, now);
     }
@@ -269,6 +274,7 @@ impl Door {
             config: view.config.clone(),
             gateways: self.gateways.clone(),
             probe_mark,
+            bfd_mark: crate::peer_bfd::mark(view.map.generation),
             tag_keys: [tags, earlier_tags.or(tags)].map(Option::unwrap_or_default),
             noisy: self.noise.addresses(),
             loud: self.admission.flooded.loud(),

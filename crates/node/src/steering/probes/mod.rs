@@ -137,10 +137,10 @@ pub(crate) struct Prober {
     tenure: Option<Tenure>,
     others: BTreeMap<NodeId, Other>,
     ticks: usize,
-    doors: Doors,
+    pub(super) doors: Doors,
     /// In each IP version, whether the router was last seen to bring a probe to some door. If not, a
     /// door's next holder is not blamed, so trouble at the router moves a door only once.
-    router_works: [bool; 2],
+    pub(super) router_works: [bool; 2],
     /// Under `routed` steering.
     fabric: Option<Fabric>,
 }

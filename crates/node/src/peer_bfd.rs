@@ -1,0 +1,74 @@
+//! What steering and sessions share of BFD with peers (RFC 5880, 5881 and 5883).
+//!
+//! A BFD session lives with its BGP session, on the owner. The peer's packets reach some ingress node,
+//! whose steering passes them on. So silence at the owner may be a fault of ours, and counts only for
+//! a [`Listening`] time, in which every ingress node has shown that packets reach it.
+
+use std::net::IpAddr;
+use std::time::Instant;
+
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+use siphasher::sip::SipHasher24;
+
+/// A control packet, from a peer or for it.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct BfdPacket {
+    pub(crate) peer: IpAddr,
+    pub(crate) is_multihop: bool,
+    pub(crate) bytes: [u8; bfd::PACKET_BYTES],
+}
+
+impl BfdPacket {
+    /// Ours and the peer's. Ours shows nothing of the discriminator, and is the same on every node.
+    pub(crate) fn ports(&self, generation: u64) -> [u16; 2] {
+        let own = *bfd::SOURCE_PORTS.start() | (secret(generation, self.peer) >> 32) as u16;
+        [
+            own,
+            if self.is_multihop {
+                bfd::MULTIHOP_PORT
+            } else {
+                bfd::SINGLE_HOP_PORT
+            },
+        ]
+    }
+}
+
+/// Any packet in this IP version that a peer sent us between these times has been given to its session.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Listening {
+    pub(crate) is_ipv6: bool,
+    pub(crate) since: Instant,
+    pub(crate) until: Instant,
+}
+
+fn secret(generation: u64, peer: IpAddr) -> u64 {
+    let address = match peer {
+        IpAddr::V4(it) => it.to_ipv6_mapped(),
+        IpAddr::V6(it) => it,
+    };
+    SipHasher24::new_with_keys(generation, u64::from_be_bytes(*b"peer bfd")).hash(&address.octets())
+}
+
+/// The first byte of all our discriminators, by which the kernel sets most of a blind flood apart.
+pub(crate) fn mark(generation: u64) -> u8 {
+    (secret(generation, [0; 4].into()) as u8).max(1)
+}
+
+/// Our name for the session with `peer`. Every node can check it, and no stranger can tell it.
+pub(crate) fn discriminator(generation: u64, peer: IpAddr) -> u32 {
+    u32::from(mark(generation)) << 24 | secret(generation, peer) as u32 >> 8
+}
+
+/// The BFD session with a peer.
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+pub struct BfdInfo {
+    /// "down", "init" or "up".
+    pub state: String,
+    /// Whether the peer speaks multihop BFD (RFC 5883), while it is heard.
+    pub multihop: Option<bool>,
+    /// The silence after which we give the peer up.
+    pub detection_ms: Option<u64>,
+    /// The silence after which it gives us up.
+    pub peer_detection_ms: Option<u64>,
+}

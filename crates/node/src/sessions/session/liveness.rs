@@ -1,0 +1,279 @@
+//! A session's BFD, on its owner. [`crate::peer_bfd`] says how packets get here.
+//!
+//! It runs while the peer's routes count. Until the peer answers, we call on both ports, and then keep to
+//! the one that it has chosen. While BFD is up, the journal holds enough for the next owner to go on without hearing the peer.
+
+use std::time::{Duration, Instant};
+
+use bfd::{Packet, State};
+use bgp::{Cease, Notification};
+
+use super::{Event, Replica, Session};
+use crate::peer_bfd::{self, BfdInfo, BfdPacket, Listening};
+use crate::segments::Outbound;
+use crate::sessions::journal::{BfdUp, Parting, Record};
+
+/// The peer's BFD may still be up from its last BGP session, and our Down would end the new one. So we listen first.
+const FIRST_SILENCE: Duration = Duration::from_secs(1);
+
+pub(super) struct Liveness {
+    machine: bfd::Session,
+    settings: config::Bfd,
+    discriminator: u32,
+    is_multihop: bool,
+    silent_until: Option<Instant>,
+    /// Counts the packets that may leave by a standby.
+    turn: usize,
+    recorded: Option<BfdUp>,
+    /// BFD has failed and the session has yet to end. It says whether the peer had the C bit.
+    failure: Option<bool>,
+}
+
+impl Liveness {
+    fn new(settings: config::Bfd, discriminator: u32, up: Option<BfdUp>, now: Instant) -> Liveness {
+        let config::Bfd {
+            transmit,
+            receive,
+            multiplier,
+            ..
+        } = settings;
+        let timers = bfd::Timers {
+            transmit,
+            receive,
+            multiplier,
+        };
+        let mut machine = bfd::Session::named(timers, discriminator);
+        if let Some(theirs) = up.and_then(|it| Packet::parse(&it.theirs.bytes)) {
+            machine.resume(theirs, now);
+        }
+        Liveness {
+            machine,
+            settings,
+            discriminator,
+            is_multihop: up.is_some_and(|it| it.theirs.is_multihop),
+            silent_until: up.is_none().then(|| now + FIRST_SILENCE),
+            turn: 0,
+            recorded: up,
+            failure: None,
+        }
+    }
+
+    fn is_up(&self) -> bool {
+        self.machine.state() == State::Up
+    }
+
+    /// When the peer was last heard, and the longest interval between its packets.
+    fn rhythm(&self) -> Option<(Instant, Duration)> {
+        let (_, at) = self.machine.heard().filter(|_| self.is_up())?;
+        Some((at, self.machine.receive_interval()?))
+    }
+
+    /// What is the same in all packets of a session that is up.
+    fn as_record(&self, peer: std::net::IpAddr) -> Option<BfdUp> {
+        let (last, _) = self.machine.heard().filter(|_| self.is_up())?;
+        let steady = Packet {
+            state: State::Up,
+            diagnostic: bfd::Diagnostic::NONE,
+            is_poll: false,
+            is_final: false,
+            ..last
+        };
+        let (is_multihop, bytes) = (self.is_multihop, steady.encode());
+        let theirs = BfdPacket {
+            peer,
+            is_multihop,
+            bytes,
+        };
+        Some(BfdUp {
+            settings: self.settings,
+            theirs,
+        })
+    }
+
+    fn send(&mut self, peer: std::net::IpAddr, out: &mut Vec<Outbound>, now: Instant) {
+        self.silent_until.take_if(|it| *it <= now);
+        while self.silent_until.is_none()
+            && let Some(packet) = self.machine.poll_packet(now)
+        {
+            // A standby may send it late, which only a packet without news can bear.
+            let is_routine = packet.state == State::Up && !packet.is_final;
+            let standby = (is_routine && self.turn % 2 == 1).then_some(self.turn / 2);
+            self.turn += usize::from(is_routine);
+            for is_multihop in [false, true] {
+                if is_multihop == self.is_multihop || self.machine.heard().is_none() {
+                    let bytes = packet.encode();
+                    out.push(Outbound::Bfd(
+                        BfdPacket {
+                            peer,
+                            is_multihop,
+                            bytes,
+                        },
+                        standby,
+                    ));
+                }
+            }
+        }
+    }
+}
+
+impl Replica {
+    /// The least silence of ours after which the peer's BFD goes down.
+    pub(crate) fn bfd_patience(&self) -> Option<Duration> {
+        let config::Bfd {
+            transmit,
+            multiplier,
+            ..
+        } = self.bfd.as_ref()?.settings;
+        Some(transmit * (u32::from(multiplier) - 1))
+    }
+}
+
+impl Session {
+    /// Call it at every tick. Returns whether the peer's packet is overdue.
+    #[inline]
+    pub(crate) fn run_bfd(
+        &mut self,
+        generation: u64,
+        out: &mut Vec<Outbound>,
+        now: Instant,
+    ) -> bool {
+        let wanted = self.peer.as_ref().and_then(|it| it.group.bfd);
+        let start = |settings, up| {
+            let discriminator = peer_bfd::discriminator(generation, self.replica.peer());
+            Box::new(Liveness::new(settings, discriminator, up, now))
+        };
+        // A session that is up keeps its timers, as some routers take any end of BFD for a failure (P7).
+        let journalled = self.replica.bfd.as_deref().copied();
+        match (&self.bfd, journalled) {
+            _ if !self.fsm.is_routing() => self.bfd = None,
+            (None, Some(up)) => self.bfd = Some(start(up.settings, Some(up))),
+            (Some(it), up)
+                if up.or(it.recorded).is_some()
+                    || it.failure.is_some()
+                    || Some(it.settings) == wanted => {}
+            _ => self.bfd = wanted.map(|settings| start(settings, None)),
+        }
+        let Some(bfd) = &mut self.bfd else {
+            return false;
+        };
+        if !bfd.is_up() && bfd.machine.expires_at().is_some_and(|at| at <= now) {
+            bfd.machine.expire();
+        }
+        let is_overdue = bfd
+            .rhythm()
+            .is_some_and(|(at, interval)| now > at + interval);
+        self.follow_bfd(out, now);
+        is_overdue
+    }
+
+    pub(crate) fn handle_bfd(&mut self, arrived: BfdPacket, out: &mut Vec<Outbound>, now: Instant) {
+        let (Some(bfd), Some(packet)) = (&mut self.bfd, Packet::parse(&arrived.bytes)) else {
+            return;
+        };
+        if bfd.machine.heard().is_some() && bfd.is_multihop != arrived.is_multihop {
+            return;
+        }
+        bfd.is_multihop = arrived.is_multihop;
+        let is_still_up =
+            packet.state == State::Up && packet.your_discriminator == bfd.discriminator;
+        if bfd.silent_until.take().is_some() && is_still_up {
+            bfd.machine.resume(packet, now);
+        }
+        bfd.machine.handle_packet(packet, now);
+        self.follow_bfd(out, now);
+    }
+
+    /// Gives the peer up if its detection time is over, and we cannot have missed its last packets.
+    pub(crate) fn handle_listening(
+        &mut self,
+        listening: Listening,
+        out: &mut Vec<Outbound>,
+        now: Instant,
+    ) {
+        if self.address().is_ipv6() == listening.is_ipv6
+            && let Some(bfd) = &mut self.bfd
+            && let Some(((heard, interval), end)) = bfd.rhythm().zip(bfd.machine.expires_at())
+            // Nobody is asked until a packet is overdue, so the first intervals cannot be vouched for.
+            && let least = (end - heard).saturating_sub(2 * interval).max(interval)
+            && listening.until >= end.max(listening.since + least)
+        {
+            bfd.machine.expire();
+            self.follow_bfd(out, now);
+        }
+    }
+
+    /// Records and reports a change of state, acts on a failure, and sends what is due.
+    fn follow_bfd(&mut self, out: &mut Vec<Outbound>, now: Instant) {
+        let (Some(bfd), peer) = (&mut self.bfd, self.replica.peer()) else {
+            return;
+        };
+        let (up, has_failed) = (bfd.as_record(peer), bfd.machine.poll_failure());
+        let before = std::mem::replace(&mut bfd.recorded, up);
+        if up != before {
+            self.fsm.propose(Record::Bfd(up.map(Box::new)));
+        }
+        if up.is_some() != before.is_some() {
+            self.events
+                .push_back(match (up, has_failed, bfd.machine.heard()) {
+                    (Some(_), ..) => Event::BfdUp,
+                    (_, false, _) => Event::BfdDown("the peer has switched it off"),
+                    (_, _, Some(_)) => Event::BfdDown("the peer no longer hears us"),
+                    (_, _, None) => Event::BfdDown("the peer has fallen silent"),
+                });
+        }
+        if has_failed {
+            let last = before.and_then(|it| Packet::parse(&it.theirs.bytes));
+            bfd.failure = Some(last.is_some_and(|it| it.is_independent));
+        }
+        bfd.send(peer, out, now);
+        // What has been acknowledged is parsed first (P2).
+        let must_wait = self.fsm.is_held || self.fsm.has_unparsed_input(&self.replica);
+        if let Some(is_independent) = bfd.failure.take_if(|_| !must_wait || up.is_some())
+            && up.is_none()
+        {
+            self.end_for_bfd(is_independent);
+        }
+    }
+
+    /// RFC 5882 section 4.3: only BFD that outlives the peer's control plane tells a dead router from one that restarts.
+    fn end_for_bfd(&mut self, is_independent: bool) {
+        let Some(settings) = self.peer.as_ref().and_then(|it| it.group.bfd) else {
+            return;
+        };
+        self.timers.wake();
+        let cease = Notification::cease(Cease::BfdDown);
+        if self.fsm.graceful_restart().is_none() {
+            self.fsm.part(Parting::Hurried);
+            self.fsm.notify_gracefully(&cease);
+        } else if is_independent || !settings.graceful {
+            self.fsm.part(Parting::Hurried);
+            self.fsm.notify(&cease, None);
+        } else if self.fsm.outlasts_notifications() && !self.fsm.is_restarting() {
+            self.fsm.notify_gracefully(&cease);
+        } else {
+            self.fsm.begin_restart("BFD is down");
+        }
+    }
+
+    pub(crate) fn bfd_info(&self) -> Option<BfdInfo> {
+        let Liveness {
+            machine,
+            settings,
+            is_multihop,
+            ..
+        } = self.bfd.as_deref()?;
+        let state = match machine.state() {
+            State::AdminDown | State::Down => "down",
+            State::Init => "init",
+            State::Up => "up",
+        };
+        let (heard, millis) = (machine.heard(), |time: Duration| time.as_millis() as u64);
+        Some(BfdInfo {
+            state: state.to_owned(),
+            multihop: heard.map(|_| *is_multihop),
+            detection_ms: (heard.zip(machine.expires_at())).map(|((_, at), end)| millis(end - at)),
+            peer_detection_ms: heard
+                .map(|_| millis(machine.transmit_interval() * settings.multiplier.into())),
+        })
+    }
+}

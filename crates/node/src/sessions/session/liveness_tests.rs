@@ -1,0 +1,170 @@
+//! A session's BFD against a router's, while the session moves.
+
+use std::time::Duration;
+
+use bgp::{Families, GracefulRestart};
+
+use super::tests::{CONFIG, taken_over};
+use super::*;
+use crate::clock::TICK;
+use crate::peer_bfd::{BfdPacket, Listening};
+use crate::sessions::journal::Phase;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+struct Ends {
+    owner: Session,
+    config: Config,
+    router: bfd::Session,
+    is_heard: bool,
+    has_c_bit: bool,
+    now: Instant,
+}
+
+fn config(keys: &str) -> Config {
+    Config::parse(&CONFIG.replace("role = 'client'", &format!("role = 'client', {keys}"))).unwrap()
+}
+
+impl Ends {
+    fn up(keys: &str, is_graceful: bool, has_c_bit: bool) -> Ends {
+        let (now, config) = (Instant::now(), config(keys));
+        let mut replica = taken_over(Vec::new(), now).replica;
+        if let Phase::Established(agreed) = &mut replica.phase {
+            agreed.graceful_restart = is_graceful.then(|| GracefulRestart {
+                families: Families::ALL,
+                restart_time: 60,
+                ..GracefulRestart::default()
+            });
+        }
+        let mut ends = Ends {
+            owner: Session::resume(replica, &config, 1500, now),
+            router: bfd::Session::new(bfd::Timers::symmetric(2 * TICK, 3), 1),
+            is_heard: true,
+            has_c_bit,
+            config,
+            now,
+        };
+        ends.run(3 * SECOND);
+        assert_eq!(ends.router.transmit_interval(), 2 * TICK);
+        let info = ends.owner.bfd_info().unwrap();
+        assert_eq!(
+            (info.detection_ms, info.peer_detection_ms),
+            (Some(300), Some(5000))
+        );
+        ends
+    }
+
+    fn run(&mut self, time: Duration) {
+        let end = self.now + time;
+        while self.now < end {
+            self.now += TICK;
+            let (mut out, peer, now) = (Vec::new(), self.owner.address(), self.now);
+            self.owner.run_bfd(1, &mut out, now);
+            while let Some(mut packet) = self.router.poll_transmit(now).filter(|_| self.is_heard) {
+                packet.is_independent = self.has_c_bit;
+                let (is_multihop, bytes) = (true, packet.encode());
+                self.owner.handle_bfd(
+                    BfdPacket {
+                        peer,
+                        is_multihop,
+                        bytes,
+                    },
+                    &mut out,
+                    now,
+                );
+            }
+            for sent in out {
+                if let Outbound::Bfd(
+                    BfdPacket {
+                        is_multihop: true,
+                        bytes,
+                        ..
+                    },
+                    _,
+                ) = sent
+                {
+                    self.router
+                        .handle_packet(bfd::Packet::parse(&bytes).unwrap(), now);
+                }
+            }
+            let mut batch = Vec::new();
+            self.owner.poll_records(&mut batch, 0, None);
+            batch
+                .into_iter()
+                .for_each(|(_, it)| self.owner.replica.apply(it));
+        }
+    }
+
+    fn listen_for(&mut self, time: Duration) {
+        let since = self.now;
+        self.run(time);
+        let listening = Listening {
+            is_ipv6: false,
+            since,
+            until: self.now,
+        };
+        self.owner
+            .handle_listening(listening, &mut Vec::new(), self.now);
+    }
+
+    fn moved(mut self, edit: fn(&mut Replica)) -> Ends {
+        let mut replica = self.owner.step_down(self.now);
+        edit(&mut replica);
+        self.now += 2 * SECOND;
+        let owner = Session::resume(replica, &self.config, 1500, self.now);
+        Ends { owner, ..self }
+    }
+
+    fn router_has_stayed_up(&mut self) -> bool {
+        self.router.state() == bfd::State::Up && !self.router.poll_failure()
+    }
+}
+
+#[test]
+fn a_successor_keeps_the_router_up_without_hearing_it_and_gives_it_up_only_once_it_was_listening() {
+    let mut ends = Ends::up("bfd.enabled = true", false, false).moved(|_| {});
+    ends.is_heard = false;
+    ends.run(20 * SECOND);
+    ends.listen_for(TICK);
+    assert!(ends.router_has_stayed_up() && !ends.owner.fsm.has_ended());
+    ends.listen_for(2 * TICK);
+    assert!(ends.owner.fsm.has_ended());
+}
+
+#[test]
+fn a_router_that_is_up_stays_so_although_the_journal_does_not_know_of_it() {
+    let mut ends = Ends::up("bfd.enabled = true", false, false).moved(|it| it.bfd = None);
+    ends.listen_for(20 * SECOND);
+    assert!(ends.router_has_stayed_up() && ends.owner.replica.bfd.is_some());
+}
+
+#[test]
+fn switching_bfd_off_shows_the_router_nothing_and_its_silence_then_ends_nothing() {
+    let mut ends = Ends::up("bfd.enabled = true", false, false);
+    ends.config = config("bfd.enabled = false");
+    let mut ends = ends.moved(|_| {});
+    ends.is_heard = false;
+    ends.listen_for(20 * SECOND);
+    assert!(ends.router_has_stayed_up() && ends.owner.fsm.established().is_some());
+}
+
+#[test]
+fn a_failure_keeps_the_routes_only_of_a_graceful_peer_whose_bfd_dies_with_its_control_plane() {
+    for (keys, is_graceful, has_c_bit, are_kept) in [
+        ("bfd.enabled = true", true, false, true),
+        ("bfd.enabled = true", true, true, false),
+        ("bfd.enabled = true", false, false, false),
+        ("bfd.graceful = false", true, false, false),
+    ] {
+        let mut ends = Ends::up(keys, is_graceful, has_c_bit);
+        ends.is_heard = false;
+        ends.listen_for(3 * TICK);
+        assert!(ends.owner.fsm.established().is_some());
+        ends.listen_for(3 * TICK);
+        let fsm = &ends.owner.fsm;
+        assert_eq!(
+            (fsm.is_restarting(), fsm.has_ended()),
+            (are_kept, !are_kept)
+        );
+    }
+}

@@ -1,0 +1,83 @@
+//! Which BFD packets an ingress node passes on, and whether it is flooded with others (I11).
+
+use std::collections::BTreeMap;
+use std::net::IpAddr;
+use std::time::{Duration, Instant};
+
+use wire::Udp;
+
+use crate::directory::Directory;
+use crate::peer_bfd::{BfdPacket, discriminator, mark};
+use crate::view::View;
+
+/// For each peer. No honest one sends more than two, unless they have waited for this thread.
+const MOST_PER_TICK: u8 = 4;
+/// Far fewer than fill the kernel's queue.
+const FLOOD_PER_TICK: usize = 256;
+const AFTER_FLOOD: Duration = Duration::from_secs(1);
+/// Where Your Discriminator begins in a packet.
+const MARK_AT: usize = 8;
+
+#[derive(Default)]
+pub(super) struct Gate {
+    /// In this tick. Packets without our discriminator can be forged, and so are counted apart.
+    passed: BTreeMap<(IpAddr, bool), u8>,
+    /// Those that were dropped, and had shared the kernel's queue with the packets of sessions that are up.
+    dropped: usize,
+    flooded_until: Option<Instant>,
+}
+
+impl Gate {
+    pub(super) fn admit(
+        &mut self,
+        udp: &Udp<'_>,
+        view: &View,
+        directory: &Directory,
+        now: Instant,
+    ) -> Option<BfdPacket> {
+        let packet = self.check(udp, view, directory);
+        if packet.is_none() && udp.body.get(MARK_AT) == Some(&mark(view.map.generation)) {
+            self.dropped += 1;
+            if self.dropped >= FLOOD_PER_TICK {
+                if !self.is_flooded(now) {
+                    tracing::warn!(from = %udp.src, "too many BFD packets come, so only hold timers find dead peers for now");
+                }
+                self.flooded_until = Some(now + AFTER_FLOOD);
+            }
+        }
+        packet
+    }
+
+    fn check(&mut self, udp: &Udp<'_>, view: &View, directory: &Directory) -> Option<BfdPacket> {
+        let (peer, is_multihop) = (udp.src, udp.port == bfd::MULTIHOP_PORT);
+        let is_near = match udp.port {
+            // RFC 5881 section 5.
+            bfd::SINGLE_HOP_PORT => udp.ttl == u8::MAX,
+            bfd::MULTIHOP_PORT => view.config.peer(peer)?.group.accepts_ttl(udp.ttl),
+            _ => false,
+        };
+        let named = bfd::Packet::parse(udp.body)?.your_discriminator;
+        let is_valid = is_near
+            && view.config.router.addresses.contains(&udp.dst)
+            && directory.is_connected(peer)
+            && (named == 0 || named == discriminator(view.map.generation, peer))
+            && udp.is_intact();
+        let count = is_valid.then(|| self.passed.entry((peer, named == 0)).or_default())?;
+        *count = count.saturating_add(1);
+        let bytes = *udp.body.first_chunk().filter(|_| *count <= MOST_PER_TICK)?;
+        Some(BfdPacket {
+            peer,
+            is_multihop,
+            bytes,
+        })
+    }
+
+    /// Whether the kernel may lately have dropped packets of sessions that are up.
+    pub(super) fn is_flooded(&self, now: Instant) -> bool {
+        self.flooded_until.is_some_and(|until| now < until)
+    }
+
+    pub(super) fn tick(&mut self) {
+        (self.passed, self.dropped) = Default::default();
+    }
+}

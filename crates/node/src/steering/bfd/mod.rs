@@ -1,0 +1,239 @@
+//! Steering's part in [BFD with peers](crate::peer_bfd).
+//!
+//! An ingress node passes the packets that its `gate` admits to their sessions' owners, over the nodes'
+//! own links. An owner that misses one holds a `roll_call` of all ingress nodes. Each answers behind the
+//! packets that it has passed on, and only after a `self_test` of its way in.
+
+mod gate;
+mod roll_call;
+mod self_test;
+
+use std::net::IpAddr;
+use std::time::Instant;
+
+use cluster::{NodeId, Role, slot_of};
+use serde::{Deserialize, Serialize};
+use wire::{Mac, Udp};
+
+use super::probes::Probe;
+use super::relay::Relayed;
+use super::{Steering, is_routed};
+use crate::bus::Bus;
+use crate::bus::messages::ToSessions;
+use crate::peer_bfd::{BfdPacket, Listening};
+use crate::view::View;
+use gate::Gate;
+use roll_call::RollCall;
+use self_test::{PROBES_PER_WAY, SelfTest};
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum BfdMessage {
+    /// From an ingress node to the session's owner.
+    FromPeer(BfdPacket),
+    /// From the owner to a standby.
+    ToPeer(BfdPacket),
+    /// A roll call's question and its answer.
+    Ask {
+        is_ipv6: bool,
+        number: u64,
+    },
+    Answer {
+        is_ipv6: bool,
+        number: u64,
+    },
+    /// From an ingress node to another: send me probes with this body at this address.
+    Knock(IpAddr, Vec<u8>),
+}
+
+pub(super) struct PeerBfd {
+    gate: Gate,
+    /// By IP version.
+    roll_calls: [RollCall; 2],
+    self_tests: [SelfTest; 2],
+}
+
+impl PeerBfd {
+    pub(super) fn new(seed: u64) -> PeerBfd {
+        PeerBfd {
+            gate: Gate::default(),
+            roll_calls: Default::default(),
+            self_tests: [0, 1].map(|ip| SelfTest::new(seed, ip)),
+        }
+    }
+
+    pub(super) fn follow(&mut self, view: &View, now: Instant) {
+        for (ip, roll_call) in self.roll_calls.iter_mut().enumerate() {
+            let doors = view.config.doors().into_iter().zip(&view.map.doors);
+            let holders = doors.filter(|(door, _)| usize::from(door.is_ipv6()) == ip);
+            let ingress = match is_routed(view) {
+                true => Vec::from_iter(
+                    view.map
+                        .in_service()
+                        .filter(|&it| view.map.attracts_traffic(it)),
+                ),
+                false => Vec::from_iter(holders.map(|(_, &holder)| holder)),
+            };
+            roll_call.follow(ingress, now);
+        }
+    }
+}
+
+/// The node that sends this one's test probes. From another rack they come the way that peers' packets do.
+fn knocker(view: &View) -> Option<NodeId> {
+    let nodes = &view.map.settings.nodes;
+    let zone = |id| {
+        nodes
+            .iter()
+            .find(|it| NodeId::of(&it.name) == id)
+            .map(|it| &it.zone)
+    };
+    let others = view
+        .map
+        .in_service()
+        .filter(|&it| it != view.me && view.map.role(it) < Role::NoSessions);
+    others.min_by_key(|&it| {
+        (
+            view.map.role(it),
+            (zone(it) == zone(view.me)) == is_routed(view),
+            it < view.me,
+        )
+    })
+}
+
+impl Steering {
+    pub(super) fn handle_udp(&mut self, udp: Udp<'_>, bus: &mut Bus, now: Instant) {
+        let Some((door, view)) = &self.door else {
+            return;
+        };
+        if udp.port != wire::PROBE_PORT {
+            if let Some(packet) = self.bfd.gate.admit(&udp, view, &door.directory, now) {
+                let owner = view.slot(slot_of(packet.peer)).owner;
+                self.tell(owner, Relayed::Bfd(BfdMessage::FromPeer(packet)), bus, now);
+            }
+        } else if let Some(ip) = self
+            .bfd
+            .self_tests
+            .iter_mut()
+            .position(|it| it.handle_probe(udp.body))
+        {
+            self.run_self_test(ip, bus, now);
+        } else if self.prober.handle_probe(udp.body) {
+            self.lease = Default::default();
+        }
+    }
+
+    pub(super) fn handle_bfd(
+        &mut self,
+        from: NodeId,
+        message: BfdMessage,
+        bus: &mut Bus,
+        now: Instant,
+    ) {
+        let Some((door, view)) = &mut self.door else {
+            return;
+        };
+        match message {
+            // It is never dropped for want of room, as a later answer would vouch for it.
+            BfdMessage::FromPeer(packet) => {
+                bus.tell_slot(slot_of(packet.peer), ToSessions::Bfd(packet))
+            }
+            BfdMessage::ToPeer(it) => {
+                door.send_udp(it.peer, it.ports(view.map.generation), &it.bytes, now)
+            }
+            BfdMessage::Ask { is_ipv6, number } => {
+                self.bfd.self_tests[usize::from(is_ipv6)].ask(from, number);
+                self.run_self_test(is_ipv6.into(), bus, now);
+            }
+            BfdMessage::Answer { is_ipv6, number } => {
+                let roll_call = &mut self.bfd.roll_calls[usize::from(is_ipv6)];
+                if let Some((since, until)) = roll_call.handle_answer(from, number) {
+                    bus.tell_all_groups(|| {
+                        ToSessions::Listening(Listening {
+                            is_ipv6,
+                            since,
+                            until,
+                        })
+                    });
+                }
+            }
+            BfdMessage::Knock(dst, body) => {
+                let to = view
+                    .map
+                    .nodes
+                    .get(&from)
+                    .map(|it| Mac(it.mac))
+                    .filter(|_| !is_routed(view));
+                self.send_test_probes(to, dst, &body);
+            }
+        }
+    }
+
+    pub(super) fn call_roll(&mut self, is_ipv6: bool, bus: &mut Bus, now: Instant) {
+        if let Some((number, nodes)) = self.bfd.roll_calls[usize::from(is_ipv6)].begin(now) {
+            for node in nodes {
+                self.tell(
+                    node,
+                    Relayed::Bfd(BfdMessage::Ask { is_ipv6, number }),
+                    bus,
+                    now,
+                );
+            }
+        }
+    }
+
+    pub(super) fn tick_bfd(&mut self, bus: &mut Bus, now: Instant) {
+        self.bfd.gate.tick();
+        for ip in 0..2 {
+            self.bfd.self_tests[ip].passes_router |= self.prober.router_works[ip];
+            self.run_self_test(ip, bus, now);
+        }
+    }
+
+    fn run_self_test(&mut self, ip: usize, bus: &mut Bus, now: Instant) {
+        let is_ipv6 = ip == 1;
+        let is_sure = self.lease.holds(now) && self.has_carrier && !self.bfd.gate.is_flooded(now);
+        for (asker, number) in self.bfd.self_tests[ip].poll_passed(is_sure, now) {
+            self.tell(
+                asker,
+                Relayed::Bfd(BfdMessage::Answer { is_ipv6, number }),
+                bus,
+                now,
+            );
+        }
+        let test = &mut self.bfd.self_tests[ip];
+        let Some((door, view)) = self.door.as_mut().filter(|_| test.is_due(now)) else {
+            return;
+        };
+        let own = self.prober.doors[ip];
+        let service =
+            (view.config.router.addresses.iter().copied()).find(|it| it.is_ipv6() == is_ipv6);
+        let knock = knocker(view).zip(if is_routed(view) { own } else { service });
+        let by_router = own.filter(|_| test.passes_router && !is_routed(view));
+        let body = test.begin(
+            self.prober.mark(),
+            usize::from(knock.is_some()) + usize::from(by_router.is_some()),
+            now,
+        );
+        if let Some((node, dst)) = knock {
+            door.relay(node, Relayed::Bfd(BfdMessage::Knock(dst, body.clone())));
+        }
+        if let Some(dst) = by_router {
+            self.send_test_probes(None, dst, &body);
+        }
+    }
+
+    fn send_test_probes(&mut self, to: Option<Mac>, dst: IpAddr, body: &[u8]) {
+        if let Some((door, _)) = &mut self.door {
+            for number in 0..PROBES_PER_WAY as u16 {
+                // Its last bytes choose the source port, and with that one of several equal paths.
+                let body = [body, &number.to_be_bytes()].concat();
+                door.send_probe(Probe {
+                    to,
+                    dst,
+                    mtu: 0,
+                    body,
+                });
+            }
+        }
+    }
+}

@@ -1,0 +1,37 @@
+# BFD with peers
+
+A dead router's routes stayed best until its hold time ended: 93 s in a trial with a backup at hand. But BFD as routers run it would break P1. At 100 ms × 3 we could be silent for 200 ms, and a takeover takes 0.2 to 0.7 s, or over a second for a node that is half dead.
+And a peer's packets are lost for as long whenever an ingress node dies, which would end every session at once.
+
+## Staying up
+
+Each direction has its own interval and multiplier. A scripted sender tried real routers:
+
+| we offer | two senders at once | a second that hears nothing | 2 s of silence |
+| --- | --- | --- | --- |
+| 50 ms × 3 | BIRD and FRR stay up | both stay up | both go down |
+| 300 ms × 10 | both stay up | both stay up | both stay up |
+
+So we ask for fast packets and offer slow ones. With seconds to spare, BFD needs no thread of its own, and lives in the session, whose journal already moves. A stuck thread gets its node taken out in 1.2 s.
+
+The owner's own way to one peer can break, and BGP finds that only at its next KEEPALIVE, up to 30 s later. So every second packet leaves by a standby. Having standbys send on their own would have doubled the rate that we promise, and given them timers.
+
+A packet could be held back until the journal has the state that it announces. That is not needed: our discriminator follows from the generation and the address, so an owner that knows nothing listens for a second, and takes up a session that says Up to that number. The same covers a peer whose BFD outlives its BGP session.
+
+We send no AdminDown. It would race with the Cease, and a late one could end the peer's next session.
+
+## Whose fault is the silence?
+
+| option | why not |
+| --- | --- |
+| Judge at the ingress node | It cannot tell a death from a flow that the router has hashed elsewhere. |
+| Wait for the failure detector | It needs 0.9 s for a deaf port, on top of 0.3 s. |
+| Take other peers' packets as proof | A lone peer has none, and a site's peers die together. |
+| Ask the node through which the peer last came | A flow can be hashed onto another that is broken, and a new owner does not know the node. |
+| **Ask all ingress nodes, which test themselves** | Chosen. It costs nothing while no packet is late. One sick ingress node suspends all findings, until it has lost its ingress. |
+
+The question is asked from the first late packet on, so the tests run during the detection time and not after it.
+
+One probe would not do. Behind a port that loses 5%, three packets in a row are lost for one of 1,200 peers more than once a second, and a lone probe nearly always passes. So a test has four probes on each way, and one loss voids the next 2 s.
+
+A flood that overflows the kernel's queue is such a fault too. All our discriminators share a secret first byte, by which the kernel sends 255 of 256 blind forgeries to another queue. More bits would leave a peer too few to guess of another peer's discriminator. A node that finds useless packets in the good queue stops vouching.
