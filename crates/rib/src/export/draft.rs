@@ -43,7 +43,8 @@ struct List {
     form: FormNumber,
     /// Its first line and its last.
     lines: [u32; 2],
-    /// The bytes that its last UPDATE has free.
+    /// The bytes that an empty UPDATE has free, and that its last has.
+    room: u16,
     room_left: u16,
 }
 
@@ -124,9 +125,9 @@ impl<'a, F: TableFormat> Draft<'a, F> {
         len_with_id(route) <= self.forms[form as usize].room.into() && route.suits(self.dialect)
     }
 
-    /// Adds a withdrawal, or an announcement that fits.
+    /// Adds a withdrawal, or an announcement that fits. Returns the number of its list.
     #[inline]
-    pub(super) fn note(&mut self, readers: Readers, form: FormNumber, route: Route<F>) {
+    pub(super) fn note(&mut self, readers: Readers, form: FormNumber, route: Route<F>) -> u32 {
         let (line, next) = (self.lines.len() as u32, self.lists.len() as u32);
         let (first, room) = match self.forms.get_mut(form as usize) {
             Some(form) => (Some(*form.list.get_or_insert(next)), form.room),
@@ -143,12 +144,21 @@ impl<'a, F: TableFormat> Draft<'a, F> {
                 readers,
                 form,
                 lines: [line; 2],
+                room,
                 room_left: 0,
             });
         }
+        self.append(number, route);
+        number
+    }
+
+    /// The same for a list that is known.
+    #[inline]
+    pub(super) fn append(&mut self, number: u32, route: Route<F>) {
+        let line = self.lines.len() as u32;
         let (list, len) = (&mut self.lists[number as usize], len_with_id(&route));
         if usize::from(list.room_left) < len {
-            let overhead = self.dialect.max_message - usize::from(room);
+            let overhead = self.dialect.max_message - usize::from(list.room);
             self.bytes += overhead;
             list.room_left = (self.dialect.fill_limit(overhead + len) - overhead) as u16;
         }

@@ -11,6 +11,7 @@ use config::Destination;
 use foldhash::fast::FixedState;
 use guard::Quarantine;
 use hashbrown::HashMap;
+use smallvec::SmallVec;
 
 use super::{
     audience::{Audience, Audiences, Readers, Source},
@@ -89,6 +90,16 @@ struct Offer<P> {
     payload: P,
 }
 
+/// What was done for the first row of a run. The others need only repeat it.
+#[derive(Default)]
+struct Precedent<P> {
+    /// The row was an ordinary one, whose old value is known and whose paths all fit a message.
+    is_repeatable: bool,
+    offers: SmallVec<[Offer<P>; 4]>,
+    /// Each with the number of its list.
+    lines: SmallVec<[(Offer<P>, u32); 4]>,
+}
+
 pub(super) struct Encoder<'a, F: TableFormat> {
     terms: Terms<'a>,
     quarantine: &'a Quarantine,
@@ -102,6 +113,7 @@ pub(super) struct Encoder<'a, F: TableFormat> {
     scratch: Attributes,
     /// How many paths of the side in hand fit no message.
     too_long: usize,
+    precedent: Precedent<F::Payload>,
     read: usize,
 }
 
@@ -122,17 +134,23 @@ impl<'a, F: TableFormat> Encoder<'a, F> {
             forms: HashMap::default(),
             scratch: Attributes::default(),
             too_long: 0,
+            precedent: Precedent::default(),
             read: 0,
         };
-        let mut sides = [Vec::new(), Vec::new()];
+        let (mut sides, mut first) = ([Vec::new(), Vec::new()], None);
         for (done, number) in numbers.enumerate() {
             guard::progress();
             if encoder.cost().exceeds(terms.most) {
                 return (encoder.cost(), Err(Stop::Full(done)));
             }
-            if encoder.add(rows, &rows.rows[number], &mut sides).is_err() {
+            let row = &rows.rows[number];
+            if first.is_some_and(|first| encoder.repeat(first, row)) {
+                continue;
+            }
+            if encoder.add(rows, row, &mut sides).is_err() {
                 return (encoder.cost(), Err(Stop::Quarantined(number)));
             }
+            first = Some(row).filter(|_| encoder.precedent.is_repeatable);
         }
         (encoder.cost(), Ok(encoder.draft.write()))
     }
@@ -145,6 +163,26 @@ impl<'a, F: TableFormat> Encoder<'a, F> {
         }
     }
 
+    /// Does for a row what was done for the `first` of its run. Returns false if that might be wrong.
+    #[inline]
+    fn repeat(&mut self, first: &Row<F>, row: &Row<F>) -> bool {
+        let (key, Terms { before, after, .. }) = (&row.key, self.terms);
+        let is_alike = |group: &UpdateGroup| group.treats_alike::<F>(&first.key, key);
+        let fits = |it: &Offer<_>| self.draft.fits(it.form, &it.route(key));
+        let is_repeat = (first.new == row.new && first.old == row.old)
+            && *key != F::Key::default()
+            && is_alike(after)
+            && before.is_none_or(|it| std::ptr::eq(it, after) || is_alike(it))
+            && self.precedent.offers.iter().all(fits);
+        if is_repeat {
+            self.read += ROW_BYTES + 2 * after.cost_of_key() + self.precedent.offers.len();
+            for (offer, list) in &self.precedent.lines {
+                self.draft.append(*list, offer.route(key));
+            }
+        }
+        is_repeat
+    }
+
     #[inline]
     fn add(
         &mut self,
@@ -154,6 +192,8 @@ impl<'a, F: TableFormat> Encoder<'a, F> {
     ) -> Result<(), Quarantined> {
         let (key, Terms { before, after, .. }) = (&row.key, self.terms);
         self.read += ROW_BYTES;
+        self.precedent.offers.clear();
+        self.precedent.lines.clear();
         self.offer(after, key, rows.levels(&row.new), new)?;
         let too_long = std::mem::take(&mut self.too_long);
         old.clear();
@@ -172,6 +212,8 @@ impl<'a, F: TableFormat> Encoder<'a, F> {
         let lines = self.draft.len();
         self.compare(key, old, new);
         self.draft.needless += usize::from(!is_known && self.draft.len() > lines);
+        self.precedent.is_repeatable =
+            is_known && too_long + was_too_long == 0 && *key != F::Key::default();
         Ok(())
     }
 
@@ -204,6 +246,7 @@ impl<'a, F: TableFormat> Encoder<'a, F> {
                     path_id: path.path_id,
                     payload: path.payload.unwrap_or(level.choice.payload),
                 };
+                self.precedent.offers.push(offer);
                 // A path that fits no message is hidden, so the peer does not keep the one that it
                 // replaces (RFC 8654 section 4).
                 if !self.draft.fits(offer.form, &offer.route(key)) {
@@ -288,7 +331,7 @@ impl<'a, F: TableFormat> Encoder<'a, F> {
                 Sending::Lacking => audiences(old, |it| it.path_id == offer.path_id),
             };
             if let Some(readers) = Readers::difference([Some(offer.audience), None], have_it) {
-                self.draft.note(readers, offer.form, offer.route(key));
+                self.note(readers, key, *offer);
             }
         }
         if self.terms.sending == Sending::Lacking {
@@ -304,9 +347,15 @@ impl<'a, F: TableFormat> Encoder<'a, F> {
                 && let Some(readers) =
                     Readers::difference(audiences(old, goes_alike), audiences(new, has_id))
             {
-                self.draft.note(readers, NO_FORM, held.withdrawal(key));
+                self.note(readers, key, held.withdrawal::<F>(key));
             }
         }
+    }
+
+    #[inline]
+    fn note(&mut self, readers: Readers, key: &F::Key, offer: Offer<F::Payload>) {
+        let list = self.draft.note(readers, offer.form, offer.route(key));
+        self.precedent.lines.push((offer, list));
     }
 
     /// The part of `paths` that a group is sent of a decision.
@@ -395,10 +444,11 @@ impl<P: Payload> Offer<P> {
     }
 
     #[inline]
-    fn withdrawal<F: TableFormat<Payload = P>>(&self, key: &F::Key) -> Route<F> {
-        Route {
+    fn withdrawal<F: TableFormat<Payload = P>>(&self, key: &F::Key) -> Offer<P> {
+        Offer {
+            form: NO_FORM,
             payload: F::in_withdrawal(key, self.payload),
-            ..self.route(key)
+            ..*self
         }
     }
 }

@@ -6,6 +6,7 @@ use crate::{
     decision::Choice,
     family::TableFormat,
     limits::{CHUNK_BYTES, READ_BYTES},
+    loc_rib::{Table, Value},
 };
 
 /// A route's decision, or one of its fallbacks.
@@ -24,13 +25,48 @@ pub(super) struct Row<F: TableFormat> {
     pub(super) new: Range<u32>,
 }
 
-/// Some rows, in the order of their keys, so that all nodes make the same chunk of them.
+/// A route's old value and its new one.
+type Sides<P> = [Value<P>; 2];
+
+/// Some rows. Neighbours that have changed alike are a *run*, and name the same levels.
 pub(super) struct Rows<'t, F: TableFormat> {
     pub(super) rows: Vec<Row<F>>,
     pub(super) levels: Vec<Level<'t, F::Payload>>,
 }
 
 impl<'t, F: TableFormat> Rows<'t, F> {
+    /// Looks up the old and the new value of each route. Each loop does one level of indirection, so that the
+    /// processor waits for many cache misses at once.
+    pub(super) fn of(table: &'t Table<F>, routes: Vec<(F::Key, Sides<F::Payload>)>) -> Self {
+        let runs = || routes.chunk_by(|a, b| a.1 == b.1);
+        table.warm_fallbacks(runs().flat_map(|run| &run[0].1));
+        let (mut ids, mut last) = (Vec::with_capacity(routes.len()), None);
+        let (mut old, mut new) = (None, 0..0);
+        let mut rows = Vec::with_capacity(routes.len());
+        for (key, values) in routes {
+            if last.replace(values) != Some(values) {
+                let mut list = |value| {
+                    let first = ids.len() as u32;
+                    (table.levels(value)).for_each(|(id, &payload)| ids.push((id, payload)));
+                    first..ids.len() as u32
+                };
+                old = (!values[0].is_shed()).then(|| list(&values[0]));
+                new = list(&values[1]);
+            }
+            let (old, new) = (old.clone(), new.clone());
+            rows.push(Row { key, old, new });
+        }
+        let levels = Vec::from_iter(ids.iter().map(|&(id, payload)| Level {
+            id: id.index() as u32,
+            choice: Choice {
+                decision: table.decision(id),
+                payload,
+            },
+        }));
+        table.warm(ids.iter().map(|it| it.0));
+        Rows { rows, levels }
+    }
+
     #[inline]
     pub(super) fn levels(&self, range: &Range<u32>) -> &[Level<'t, F::Payload>] {
         &self.levels[range.start as usize..range.end as usize]

@@ -12,13 +12,12 @@ use super::{
     filters::Filtering,
     isolate::{self, Failure},
     retarget,
-    rows::{Cost, Level, ROW_BYTES, Row, Rows},
+    rows::{Cost, ROW_BYTES, Row, Rows},
     shared_encoder::{self, Parts},
     update_group::UpdateGroup,
 };
 use crate::{
     LocRib, Position, Span, TargetFilter,
-    decision::Choice,
     depths::Depths,
     family::TableFormat,
     limits::{CHUNK_BYTES, MOST_CHUNKS_OF_A_HOME},
@@ -339,29 +338,9 @@ fn gather<'t, F: TableFormat>(table: &'t Table<F>, job: &Job<'_>) -> (Rows<'t, F
         scanned += 4 * found.len();
         found = wanted.cloned().collect();
     }
-    found.sort_unstable_by(|a, b| a.0.cmp(&b.0));
-    let values = found.iter().flat_map(|(_, values)| values);
-    table.warm(values.flat_map(|value| table.levels(value).map(|(id, _)| id)));
-    let mut levels = Vec::with_capacity(found.len());
-    let mut list = |value: &Value<F::Payload>| {
-        let first = levels.len() as u32;
-        levels.extend(table.levels(value).map(|(id, &payload)| Level {
-            id: id.index() as u32,
-            choice: Choice {
-                decision: table.decision(id),
-                payload,
-            },
-        }));
-        first..levels.len() as u32
-    };
-    let rows = found.into_iter().map(|(key, [old, new])| Row {
-        key,
-        old: (!old.is_shed()).then(|| list(&old)),
-        new: list(&new),
-    });
-    let mut rows = Vec::from_iter(rows);
-    add_default_route(job, &mut rows);
-    (Rows { rows, levels }, scanned)
+    let mut rows = Rows::of(table, found);
+    add_default_route(job, &mut rows.rows);
+    (rows, scanned)
 }
 
 /// Groups may originate a default route, so that has a row also if the table has none. Its position is fixed, as it is urgent.
@@ -373,19 +352,14 @@ fn add_default_route<F: TableFormat>(job: &Job<'_>, rows: &mut Vec<Row<F>>) {
     {
         return;
     }
-    if rows.first().is_none_or(|it| it.key != key) {
-        rows.insert(
-            0,
-            Row {
-                key,
-                old: Some(0..0),
-                new: 0..0,
-            },
-        );
+    let at = (rows.iter().position(|it| it.key == key)).unwrap_or(rows.len());
+    if at == rows.len() {
+        let (old, new) = (Some(0..0), 0..0);
+        rows.push(Row { key, old, new });
     }
     // Only the former rules could tell whether the peer holds one of ours.
     if job.terms.before.is_none() && job.from > LogIndex(0) {
-        rows[0].old = None;
+        rows[at].old = None;
     }
 }
 
