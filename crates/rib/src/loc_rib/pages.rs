@@ -5,6 +5,7 @@
 
 use std::{collections::BTreeMap, hash::BuildHasher};
 
+use arrayvec::ArrayVec;
 use ids::{LogIndex, SHARDS, ShardId};
 
 use super::{
@@ -15,6 +16,7 @@ use super::{
     values::Value,
 };
 use crate::{
+    batch::Change,
     family::TableFormat,
     limits::{HOME_ROWS, PAGE_ROWS, SLICE},
     secret::SecretHash,
@@ -25,6 +27,14 @@ use crate::{
 pub(super) struct RowId {
     pub(super) page: u32,
     pub(super) row: u32,
+}
+
+impl RowId {
+    /// Names no row.
+    pub(super) const NONE: RowId = RowId {
+        page: u32::MAX,
+        row: 0,
+    };
 }
 
 #[derive(Clone)]
@@ -110,10 +120,53 @@ impl<F: TableFormat> Pages<F> {
         table.find(hash, |&id| self.row(id).key == *key).copied()
     }
 
-    /// The row that [`Pages::find`] will most likely give. Finding it out reads no row.
+    /// The same, but it first tries `hint`, which may be wrong or out of date.
     #[inline]
-    pub(super) fn guess(&self, key: &F::Key) -> Option<RowId> {
-        self.keys[F::shard(key).index()].guess(SecretHash.hash_one(key))
+    pub(super) fn find_at(&self, key: &F::Key, hint: RowId) -> Option<RowId> {
+        match self.is_row_of(key, hint) {
+            true => Some(hint),
+            false => self.find(key),
+        }
+    }
+
+    #[inline]
+    fn is_row_of(&self, key: &F::Key, id: RowId) -> bool {
+        self.get(id)
+            .is_some_and(|row| row.key == *key && !row.is_vacant())
+            && self.page(id.page).retired_at(id.row) == LogIndex(0)
+    }
+
+    /// Whichever row has this name now.
+    #[inline]
+    pub(super) fn get(&self, id: RowId) -> Option<&Row<F>> {
+        self.all.get(id.page as usize)?.rows.get(id.row as usize)
+    }
+
+    /// Fills in hints for the rows of some changes.
+    ///
+    /// Routes that change together mostly appeared together, and so have neighbouring rows. The index, where each
+    /// key costs two cache misses, is therefore asked first only for those that begin a run.
+    pub(super) fn locate(&self, changes: &[Change<F>], hints: &mut [RowId]) {
+        let guess = |change: &Change<F>| {
+            let found = self.keys[change.shard.index()].guess(SecretHash.hash_one(&change.key));
+            found.unwrap_or(RowId::NONE)
+        };
+        let begins = |&at: &usize| at == 0 || changes[at].decision() != changes[at - 1].decision();
+        let mut sought = ArrayVec::<_, WARM_RUN>::from_iter((0..changes.len()).filter(begins));
+        for is_first_round in [true, false] {
+            sought
+                .iter()
+                .for_each(|&at| hints[at] = guess(&changes[at]));
+            let rows = sought.drain(..).filter_map(|at| self.get(hints[at]));
+            warm(rows.map(|it| it.home.0 as u8));
+            for at in (1..changes.len()).filter(|at| is_first_round && !begins(at)) {
+                let (page, row) = (hints[at - 1].page, hints[at - 1].row.wrapping_add(1));
+                hints[at] = RowId { page, row };
+                if !self.is_row_of(&changes[at].key, hints[at]) {
+                    sought.push(at);
+                }
+            }
+        }
     }
 
     /// The rows of a shard that are not retired, in an order that differs from node to node.

@@ -10,14 +10,20 @@ use std::collections::VecDeque;
 
 use ids::{LogIndex, ShardId};
 
-use super::{store::WARM_RUN, table::Table, values::Value};
+use super::{
+    pages::RowId,
+    store::{WARM_RUN, warm},
+    table::Table,
+    values::Value,
+};
 use crate::{PolicyVersion, family::TableFormat, key_map::KeyMap, limits::SPARE_KEYS};
 
 #[derive(Clone)]
 struct Announced<F: TableFormat> {
     index: LogIndex,
     key: F::Key,
-    has_fallback: bool,
+    /// Where it lay then, or [`RowId::NONE`] if it got no fallback.
+    row: RowId,
 }
 
 /// Of one shard.
@@ -32,12 +38,13 @@ pub(super) struct Unproven<F: TableFormat> {
 }
 
 impl<F: TableFormat> Unproven<F> {
+    /// Its row is given if it has a fallback.
     #[inline]
-    pub(super) fn note(&mut self, key: &F::Key, index: LogIndex, has_fallback: bool) {
+    pub(super) fn note(&mut self, key: &F::Key, index: LogIndex, row: Option<RowId>) {
         let new = Announced {
             index,
             key: key.clone(),
-            has_fallback,
+            row: row.unwrap_or(RowId::NONE),
         };
         if self.announced.back().is_none_or(|it| it.index <= index) {
             return self.announced.push_back(new);
@@ -92,24 +99,33 @@ impl<F: TableFormat> Table<F> {
         routes: &[F::Key],
     ) {
         self.barrier.advance(reports);
-        let mut covered = Vec::from_iter(routes.iter().map(|key| (key.clone(), index)));
+        let mut covered =
+            Vec::from_iter(routes.iter().map(|key| (key.clone(), RowId::NONE, index)));
         for &(shard, passed) in reports {
             let announced = &mut self.unproven[shard.index()].announced;
-            let reported = announced.drain(..announced.partition_point(|it| it.index <= passed));
-            covered.extend(reported.filter_map(|it| it.has_fallback.then_some((it.key, passed))));
+            while let Some(it) = announced.pop_front_if(|it| it.index <= passed) {
+                if it.row != RowId::NONE {
+                    covered.push((it.key, it.row, passed));
+                }
+            }
         }
         for run in covered.chunks(WARM_RUN) {
-            self.warm_rows(run.iter().map(|it| &it.0));
-            for (key, passed) in run {
-                self.drop_fallbacks(key, *passed, index);
+            warm(
+                run.iter()
+                    .filter_map(|it| self.pages.get(it.1))
+                    .map(|it| it.home.0 as u8),
+            );
+            self.warm_values(run.iter().map(|it| it.1));
+            for (key, hint, passed) in run {
+                self.drop_fallbacks(key, *hint, *passed, index);
             }
         }
     }
 
     /// A decision that has replaced the one which has `passed` keeps them.
     #[inline]
-    fn drop_fallbacks(&mut self, key: &F::Key, passed: LogIndex, index: LogIndex) {
-        let Some(id) = self.pages.find(key) else {
+    fn drop_fallbacks(&mut self, key: &F::Key, hint: RowId, passed: LogIndex, index: LogIndex) {
+        let Some(id) = self.pages.find_at(key, hint) else {
             return;
         };
         let value = self.pages.row(id).value;
