@@ -48,6 +48,19 @@ impl Readers {
     /// The peers that are in one of `these`, and in none of `those`. None if there is no such peer.
     #[inline]
     pub(super) fn difference(these: Audiences, those: Audiences) -> Option<Readers> {
+        let (is_usual, peer) = match (these, those) {
+            _ if these == those => return None,
+            ([Some(Audience::AllBut(source)), None], [None, None]) => (true, source),
+            _ => return Readers::any_difference(these, those),
+        };
+        let exceptions = [peer, 0, 0, 0];
+        Some(Readers {
+            is_usual,
+            exceptions,
+        })
+    }
+
+    fn any_difference(these: Audiences, those: Audiences) -> Option<Readers> {
         let is_in = |all: Audiences, peer| all.iter().flatten().any(|it| it.includes(peer));
         let reads = |peer| is_in(these, peer) && !is_in(those, peer);
         let (is_usual, mut exceptions, mut count) = (reads(0), [0; 4], 0);

@@ -3,12 +3,12 @@
 //! The routes of one list share UPDATEs. A draft keeps count of the bytes that it will make, so that
 //! a step which is too long is found out early.
 
-use std::{borrow::Cow, hash::BuildHasher, net::IpAddr};
+use std::{hash::BuildHasher, net::IpAddr, ops::Range};
 
 use bgp::{Dialect, Family, HEADER_LEN, Route};
 use foldhash::fast::FixedState;
 use guard::planted::{self, Site};
-use hashbrown::{HashMap, HashTable, hash_table::Entry};
+use hashbrown::{HashMap, HashTable};
 
 use super::{
     audience::{Readers, Source},
@@ -16,26 +16,36 @@ use super::{
     parcel::Part,
     update_group::len_with_id,
 };
-use crate::{family::TableFormat, secret::SecretHash};
+use crate::{
+    family::{TableFormat, spread},
+    limits::CHUNK_BYTES,
+    secret::SecretHash,
+};
 
-/// Numbers the attribute sets in a chunk. Equal bytes have equal numbers.
+/// Numbers the attribute sets in a chunk. Two may have equal bytes, as most are of old values and need no hash.
 pub(super) type FormNumber = u32;
 /// What a withdrawal has instead.
 pub(super) const NO_FORM: FormNumber = FormNumber::MAX;
 
 /// The most that an UPDATE of withdrawals holds besides them.
 const WITHDRAWAL_OVERHEAD: usize = HEADER_LEN + 11;
+const USUAL_FORM_BYTES: usize = 96;
 /// What follows the last line of a list.
 const END: u32 = u32::MAX;
 
 /// A path's attributes as a group is sent them.
 struct Form<'a> {
-    attrs: Cow<'a, [u8]>,
-    hash: u64,
+    attrs: Place<'a>,
     /// The bytes of NLRI that fit one UPDATE with these attributes.
     room: u16,
-    /// The first list that has it. Few forms have another.
+    /// The first list that has these bytes, once it has been announced. Few forms have another.
     list: Option<u32>,
+}
+
+enum Place<'a> {
+    Table(&'a [u8]),
+    /// In [`Draft::rewritten`].
+    Own(Range<u32>),
 }
 
 struct List {
@@ -52,7 +62,9 @@ pub(super) struct Draft<'a, F: TableFormat> {
     family: Family,
     dialect: &'a Dialect,
     forms: Vec<Form<'a>>,
-    form_numbers: HashTable<FormNumber>,
+    rewritten: Vec<u8>,
+    /// The first list of each announced form, with a hash of its bytes.
+    first_lists: HashTable<(u32, u32)>,
     sources: Vec<IpAddr>,
     source_numbers: HashMap<IpAddr, Source, FixedState>,
     lists: Vec<List>,
@@ -67,15 +79,20 @@ pub(super) struct Draft<'a, F: TableFormat> {
 }
 
 impl<'a, F: TableFormat> Draft<'a, F> {
-    pub(super) fn new(family: Family, dialect: &'a Dialect, rows: usize) -> Draft<'a, F> {
+    pub(super) fn new(
+        family: Family,
+        dialect: &'a Dialect,
+        [rows, runs]: [usize; 2],
+    ) -> Draft<'a, F> {
         Draft {
             family,
             dialect,
-            forms: Vec::with_capacity(rows),
-            form_numbers: HashTable::with_capacity(rows),
+            forms: Vec::with_capacity(2 * runs),
+            rewritten: Vec::new(),
+            first_lists: HashTable::with_capacity(runs),
             sources: Vec::new(),
             source_numbers: HashMap::default(),
-            lists: Vec::with_capacity(rows),
+            lists: Vec::with_capacity(runs),
             other_lists: HashMap::default(),
             lines: Vec::with_capacity(rows),
             bytes: 0,
@@ -85,21 +102,63 @@ impl<'a, F: TableFormat> Draft<'a, F> {
     }
 
     #[inline]
-    pub(super) fn form(&mut self, attrs: Cow<'a, [u8]>) -> FormNumber {
-        let (hash, forms) = (SecretHash.hash_one(&*attrs), &self.forms);
-        let is_same = |&it: &FormNumber| forms[it as usize].attrs == attrs;
-        let number = forms.len() as FormNumber;
-        match (self.form_numbers).entry(hash, is_same, |&it| forms[it as usize].hash) {
-            Entry::Occupied(known) => return *known.get(),
-            Entry::Vacant(free) => free.insert(number),
-        };
+    pub(super) fn stored_form(&mut self, attrs: &'a [u8]) -> FormNumber {
+        self.add_form(Place::Table(attrs))
+    }
+
+    /// The form with the attributes that `write` appends.
+    #[inline]
+    pub(super) fn own_form(&mut self, write: impl FnOnce(&mut Vec<u8>)) -> FormNumber {
+        let start = self.rewritten.len() as u32;
+        if start == 0 {
+            (self.rewritten).reserve((self.forms.capacity() * USUAL_FORM_BYTES).min(CHUNK_BYTES));
+        }
+        write(&mut self.rewritten);
+        self.add_form(Place::Own(start..self.rewritten.len() as u32))
+    }
+
+    #[inline]
+    fn add_form(&mut self, attrs: Place<'a>) -> FormNumber {
+        let room = Route::<F>::room(self.family, self.bytes_at(&attrs), self.dialect) as u16;
         self.forms.push(Form {
-            room: Route::<F>::room(self.family, &attrs, self.dialect) as u16,
             attrs,
-            hash,
+            room,
             list: None,
         });
-        number
+        self.forms.len() as FormNumber - 1
+    }
+
+    #[inline]
+    fn bytes_at(&self, place: &Place<'a>) -> &[u8] {
+        match place {
+            Place::Table(attrs) => attrs,
+            Place::Own(it) => &self.rewritten[it.start as usize..it.end as usize],
+        }
+    }
+
+    /// None for [`NO_FORM`].
+    #[inline]
+    pub(super) fn attrs(&self, form: FormNumber) -> Option<&[u8]> {
+        Some(self.bytes_at(&self.forms.get(form as usize)?.attrs))
+    }
+
+    /// The first list with the bytes of a form, which may be the `next` that is made.
+    #[inline]
+    fn first_list(&mut self, form: FormNumber, next: u32) -> Option<u32> {
+        if let known @ Some(_) = self.forms.get(form as usize)?.list {
+            return known;
+        }
+        let attrs = self.attrs(form);
+        let hash = SecretHash.hash_one(attrs) as u32;
+        let is_same =
+            |it: &(u32, u32)| it.1 == hash && self.attrs(self.lists[it.0 as usize].form) == attrs;
+        let found = self.first_lists.find(spread(hash.into()), is_same);
+        let list = found.map_or(next, |it| it.0);
+        if list == next {
+            (self.first_lists)
+                .insert_unique(spread(hash.into()), (next, hash), |it| spread(it.1.into()));
+        }
+        Some(*self.forms[form as usize].list.insert(list))
     }
 
     #[inline]
@@ -129,12 +188,11 @@ impl<'a, F: TableFormat> Draft<'a, F> {
     #[inline]
     pub(super) fn note(&mut self, readers: Readers, form: FormNumber, route: Route<F>) -> u32 {
         let (line, next) = (self.lines.len() as u32, self.lists.len() as u32);
-        let (first, room) = match self.forms.get_mut(form as usize) {
-            Some(form) => (Some(*form.list.get_or_insert(next)), form.room),
-            None => (
-                None,
-                (self.dialect.max_message - WITHDRAWAL_OVERHEAD) as u16,
-            ),
+        let first = self.first_list(form, next);
+        let form = (first.and_then(|it| self.lists.get(it as usize))).map_or(form, |it| it.form);
+        let room = match self.forms.get(form as usize) {
+            Some(form) => form.room,
+            None => (self.dialect.max_message - WITHDRAWAL_OVERHEAD) as u16,
         };
         let is_it = |&it: &u32| it == next || self.lists[it as usize].readers == readers;
         let number = (first.filter(is_it))
@@ -213,7 +271,7 @@ impl<'a, F: TableFormat> Draft<'a, F> {
             routes.push(route.clone());
             line = *next;
         }
-        let Some(Form { attrs, .. }) = self.forms.get(list.form as usize) else {
+        let Some(attrs) = self.attrs(list.form) else {
             return Route::withdraw(out, routes, self.dialect);
         };
         planted::spring(Site::Writer, attrs);

@@ -18,7 +18,7 @@ use super::{
     draft::{Draft, FormNumber, NO_FORM},
     parcel::Part,
     rows::{Cost, Level, ROW_BYTES, Row, Rows},
-    update_group::UpdateGroup,
+    update_group::{Admitted, UpdateGroup},
 };
 use crate::{Path, family::TableFormat, secret::SecretHash};
 
@@ -125,12 +125,17 @@ impl<'a, F: TableFormat> Encoder<'a, F> {
         rows: &Rows<'a, F>,
         numbers: impl ExactSizeIterator<Item = usize>,
     ) -> (Cost, Result<Part, Stop>) {
+        let levels = rows.levels.len().min(2 * numbers.len());
         let mut encoder = Encoder::<F> {
             terms,
             quarantine,
-            draft: Draft::new(terms.after.family(), terms.after.dialect(), numbers.len()),
-            decisions: HashMap::with_capacity_and_hasher(numbers.len(), FixedState::default()),
-            paths: Vec::with_capacity(numbers.len()),
+            draft: Draft::new(
+                terms.after.family(),
+                terms.after.dialect(),
+                [numbers.len(), levels / 2],
+            ),
+            decisions: HashMap::with_capacity_and_hasher(levels, FixedState::default()),
+            paths: Vec::with_capacity(levels),
             forms: HashMap::default(),
             scratch: Attributes::default(),
             too_long: 0,
@@ -281,7 +286,7 @@ impl<'a, F: TableFormat> Encoder<'a, F> {
         let own = group.own_default::<F>(levels.first().map(|it| it.choice.decision));
         offers.extend(own.map(|attrs| Offer {
             audience: Audience::AllBut(0),
-            form: self.draft.form(attrs.to_vec().into()),
+            form: self.draft.own_form(|out| out.extend_from_slice(attrs)),
             path_id: group.has_path_ids().into(),
             payload: F::Payload::default(),
         }));
@@ -326,7 +331,7 @@ impl<'a, F: TableFormat> Encoder<'a, F> {
         self.read += old.len() * new.len();
         for offer in new {
             let have_it = match self.terms.sending {
-                Sending::Difference => audiences(old, |it| it.looks_like(offer)),
+                Sending::Difference => audiences(old, |it| self.look_alike(it, offer)),
                 Sending::Refresh => [None; 2],
                 Sending::Lacking => audiences(old, |it| it.path_id == offer.path_id),
             };
@@ -420,20 +425,29 @@ impl<'a, F: TableFormat> Encoder<'a, F> {
 
     #[inline]
     fn form(&mut self, group: &UpdateGroup, key: &F::Key, path: Path<'a>) -> Option<FormNumber> {
-        let attrs = group.attributes(Destination::of::<F>(key), &path, &mut self.scratch);
-        let longest = (attrs.as_ref().map_or(0, |attrs| attrs.len())).max(path.attrs.len());
-        self.read += group.cost_of_attributes(longest);
-        Some(self.draft.form(attrs?))
+        let admitted = group.admit(Destination::of::<F>(key), &path, &mut self.scratch);
+        let form = admitted.map(|it| match it {
+            Admitted::AsStored => self.draft.stored_form(path.attrs),
+            Admitted::Rewritten => self.draft.own_form(|out| self.scratch.write(out)),
+        });
+        let sent = form.and_then(|it| self.draft.attrs(it)).unwrap_or_default();
+        self.read += group.cost_of_attributes(sent.len().max(path.attrs.len()));
+        form
+    }
+
+    /// Whether a peer would see no difference. A new label alone is one.
+    #[inline]
+    fn look_alike(&mut self, one: &Offer<F::Payload>, other: &Offer<F::Payload>) -> bool {
+        (one.path_id, one.payload) == (other.path_id, other.payload)
+            && (one.form == other.form || {
+                let [one, other] = [one, other].map(|it| self.draft.attrs(it.form));
+                self.read += one.map_or(0, <[u8]>::len) / SKIMMED_PER_READ;
+                one == other
+            })
     }
 }
 
 impl<P: Payload> Offer<P> {
-    /// Whether a peer would see no difference. A new label alone is one.
-    #[inline]
-    fn looks_like(&self, other: &Offer<P>) -> bool {
-        (self.path_id, self.form, self.payload) == (other.path_id, other.form, other.payload)
-    }
-
     #[inline]
     fn route<F: TableFormat<Payload = P>>(&self, key: &F::Key) -> Route<F> {
         Route {
@@ -455,7 +469,7 @@ impl<P: Payload> Offer<P> {
 
 /// Those of some offers that have one path id. A side has that in two levels at most.
 #[inline]
-fn audiences<P>(offers: &[Offer<P>], is_meant: impl Fn(&Offer<P>) -> bool) -> Audiences {
+fn audiences<P>(offers: &[Offer<P>], mut is_meant: impl FnMut(&Offer<P>) -> bool) -> Audiences {
     let mut found = offers
         .iter()
         .filter(|it| is_meant(it))
