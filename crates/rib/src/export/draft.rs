@@ -178,10 +178,16 @@ impl<'a, F: TableFormat> Draft<'a, F> {
         self.sources[source as usize - 1]
     }
 
+    /// The bytes of NLRI that fit one UPDATE in this form.
+    #[inline]
+    pub(super) fn room(&self, form: FormNumber) -> usize {
+        self.forms[form as usize].room.into()
+    }
+
     /// Whether an UPDATE can carry a route in this form. A short one may fit where a long one does not.
     #[inline]
     pub(super) fn fits(&self, form: FormNumber, route: &Route<F>) -> bool {
-        len_with_id(route) <= self.forms[form as usize].room.into() && route.suits(self.dialect)
+        len_with_id(route) <= self.room(form) && route.suits(self.dialect)
     }
 
     /// Adds a withdrawal, or an announcement that fits. Returns the number of its list.

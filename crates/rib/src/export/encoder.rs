@@ -8,10 +8,8 @@ use std::ops::Range;
 
 use bgp::{Attributes, Payload, Route};
 use config::Destination;
-use foldhash::fast::FixedState;
 use guard::Quarantine;
 use hashbrown::HashMap;
-use smallvec::SmallVec;
 
 use super::{
     audience::{Audience, Audiences, Readers, Source},
@@ -20,10 +18,20 @@ use super::{
     rows::{Cost, Level, ROW_BYTES, Row, Rows},
     update_group::{Admitted, UpdateGroup},
 };
-use crate::{Path, family::TableFormat, secret::SecretHash};
+use crate::{
+    Path,
+    family::{TableFormat, spread},
+    secret::SecretHash,
+};
 
 /// Hashing or comparing so many bytes costs about as much as running a policy over one.
 const SKIMMED_PER_READ: usize = 8;
+
+/// An UPDATE with so much room takes any route whose key is stored inline, with any payload and path id.
+const AMPLE_ROOM: usize = 128;
+
+/// So many decisions are remembered. Routes that share one lie close together, and a larger table would leave the cache.
+const REMEMBERED: usize = 512;
 
 /// Which messages a chunk has.
 #[derive(Clone, Copy, PartialEq)]
@@ -93,19 +101,18 @@ struct Offer<P> {
 /// What was done for the first row of a run. The others need only repeat it.
 #[derive(Default)]
 struct Precedent<P> {
-    /// The row was an ordinary one, whose old value is known and whose paths all fit a message.
+    /// The row's old value is known, and each of its paths fits a message with any ordinary key.
     is_repeatable: bool,
-    offers: SmallVec<[Offer<P>; 4]>,
     /// Each with the number of its list.
-    lines: SmallVec<[(Offer<P>, u32); 4]>,
+    lines: Vec<(Offer<P>, u32)>,
 }
 
 pub(super) struct Encoder<'a, F: TableFormat> {
     terms: Terms<'a>,
     quarantine: &'a Quarantine,
     draft: Draft<'a, F>,
-    /// Each decision is rendered once for each class of key and update group, as a part of `paths`.
-    decisions: HashMap<(u32, u64), Range<u32>, FixedState>,
+    /// The latest decisions, each as it was rendered for a class of key and update group into a part of `paths`.
+    decisions: Vec<((u32, u64), Range<u32>)>,
     paths: Vec<Rendered<F::Payload>>,
     /// And each path once, for the decisions that have several and may have some in common.
     forms: HashMap<(Path<'a>, u64), Option<FormNumber>, SecretHash>,
@@ -134,7 +141,10 @@ impl<'a, F: TableFormat> Encoder<'a, F> {
                 terms.after.dialect(),
                 [numbers.len(), levels / 2],
             ),
-            decisions: HashMap::with_capacity_and_hasher(levels, FixedState::default()),
+            decisions: vec![
+                ((u32::MAX, 0), 0..0);
+                (2 * levels).next_power_of_two().min(REMEMBERED)
+            ],
             paths: Vec::with_capacity(levels),
             forms: HashMap::default(),
             scratch: Attributes::default(),
@@ -142,20 +152,31 @@ impl<'a, F: TableFormat> Encoder<'a, F> {
             precedent: Precedent::default(),
             read: 0,
         };
-        let (mut sides, mut first) = ([Vec::new(), Vec::new()], None);
+        let (mut sides, mut first) = ([Vec::new(), Vec::new()], None::<&Row<F>>);
+        let groups = || terms.before.into_iter().chain([terms.after]);
+        let ignores_keys = groups().all(UpdateGroup::ignores_keys);
+        let cost_of_repeat = ROW_BYTES + groups().map(UpdateGroup::cost_of_key).sum::<usize>();
         for (done, number) in numbers.enumerate() {
             guard::progress();
             if encoder.cost().exceeds(terms.most) {
                 return (encoder.cost(), Err(Stop::Full(done)));
             }
-            let row = &rows.rows[number];
-            if first.is_some_and(|first| encoder.repeat(first, row)) {
+            let row @ Row { key, .. } = &rows.rows[number];
+            let is_ordinary = F::heap_bytes(key) == 0 && !F::is_default_route(key);
+            if let Some(first) = first.filter(|it| it.new == row.new && it.old == row.old)
+                && is_ordinary
+                && (ignores_keys || groups().all(|it| it.treats_alike::<F>(&first.key, key)))
+            {
+                encoder.read += cost_of_repeat;
+                for (offer, list) in &encoder.precedent.lines {
+                    encoder.draft.append(*list, offer.route(key));
+                }
                 continue;
             }
             if encoder.add(rows, row, &mut sides).is_err() {
                 return (encoder.cost(), Err(Stop::Quarantined(number)));
             }
-            first = Some(row).filter(|_| encoder.precedent.is_repeatable);
+            first = Some(row).filter(|_| is_ordinary && encoder.precedent.is_repeatable);
         }
         (encoder.cost(), Ok(encoder.draft.write()))
     }
@@ -168,26 +189,6 @@ impl<'a, F: TableFormat> Encoder<'a, F> {
         }
     }
 
-    /// Does for a row what was done for the `first` of its run. Returns false if that might be wrong.
-    #[inline]
-    fn repeat(&mut self, first: &Row<F>, row: &Row<F>) -> bool {
-        let (key, Terms { before, after, .. }) = (&row.key, self.terms);
-        let is_alike = |group: &UpdateGroup| group.treats_alike::<F>(&first.key, key);
-        let fits = |it: &Offer<_>| self.draft.fits(it.form, &it.route(key));
-        let is_repeat = (first.new == row.new && first.old == row.old)
-            && *key != F::Key::default()
-            && is_alike(after)
-            && before.is_none_or(|it| std::ptr::eq(it, after) || is_alike(it))
-            && self.precedent.offers.iter().all(fits);
-        if is_repeat {
-            self.read += ROW_BYTES + 2 * after.cost_of_key() + self.precedent.offers.len();
-            for (offer, list) in &self.precedent.lines {
-                self.draft.append(*list, offer.route(key));
-            }
-        }
-        is_repeat
-    }
-
     #[inline]
     fn add(
         &mut self,
@@ -197,7 +198,7 @@ impl<'a, F: TableFormat> Encoder<'a, F> {
     ) -> Result<(), Quarantined> {
         let (key, Terms { before, after, .. }) = (&row.key, self.terms);
         self.read += ROW_BYTES;
-        self.precedent.offers.clear();
+        self.precedent.is_repeatable = true;
         self.precedent.lines.clear();
         self.offer(after, key, rows.levels(&row.new), new)?;
         let too_long = std::mem::take(&mut self.too_long);
@@ -217,8 +218,7 @@ impl<'a, F: TableFormat> Encoder<'a, F> {
         let lines = self.draft.len();
         self.compare(key, old, new);
         self.draft.needless += usize::from(!is_known && self.draft.len() > lines);
-        self.precedent.is_repeatable =
-            is_known && too_long + was_too_long == 0 && *key != F::Key::default();
+        self.precedent.is_repeatable &= is_known && too_long + was_too_long == 0;
         Ok(())
     }
 
@@ -251,7 +251,7 @@ impl<'a, F: TableFormat> Encoder<'a, F> {
                     path_id: path.path_id,
                     payload: path.payload.unwrap_or(level.choice.payload),
                 };
-                self.precedent.offers.push(offer);
+                self.precedent.is_repeatable &= self.draft.room(offer.form) >= AMPLE_ROOM;
                 // A path that fits no message is hidden, so the peer does not keep the one that it
                 // replaces (RFC 8654 section 4).
                 if !self.draft.fits(offer.form, &offer.route(key)) {
@@ -300,8 +300,12 @@ impl<'a, F: TableFormat> Encoder<'a, F> {
         level: &Level<'a, F::Payload>,
     ) -> bool {
         let address = self.draft.address_of(peer);
+        let (choice, is_own) = (level.choice, |path: Path<'_>| path.source == address);
         !group.accepts_own()
-            && (group.select(level.choice)).all(|(_, path, _)| path.source == address)
+            && match choice.decision.is_single() {
+                true => choice.decision.best().is_none_or(is_own),
+                false => group.select(choice).all(|it| is_own(it.1)),
+            }
     }
 
     /// Lists every path id that the peers can hold of a route whose old value is lost.
@@ -372,41 +376,72 @@ impl<'a, F: TableFormat> Encoder<'a, F> {
         level: &Level<'a, F::Payload>,
     ) -> Result<Range<u32>, Quarantined> {
         self.read += group.cost_of_key();
+        let class = group.class::<F>(key) ^ group.fingerprint();
+        let name = (level.id, class);
+        let at = (spread(u64::from(level.id) ^ class) >> 48) as usize & (self.decisions.len() - 1);
+        if self.decisions[at].0 == name {
+            return Ok(self.decisions[at].1.clone());
+        }
+        let (first, decision) = (self.paths.len() as u32, level.choice.decision);
         if !group.may_send::<F>(key) {
             return Ok(0..0);
         }
-        let class = group.class::<F>(key) ^ group.fingerprint();
-        if let Some(known) = self.decisions.get(&(level.id, class)) {
-            return Ok(known.clone());
+        if !decision.is_single() {
+            self.render_ranked(group, key, (level, class))?;
+        } else if let Some(path) = &decision.best() {
+            self.check(path)?;
+            let form = self.form(group, key, path);
+            self.add_path(group, key, path, (form, group.has_path_ids().into(), None));
         }
-        let (first, is_single) = (self.paths.len() as u32, level.choice.decision.is_single());
+        self.decisions[at] = (name, first..self.paths.len() as u32);
+        Ok(first..self.paths.len() as u32)
+    }
+
+    fn render_ranked(
+        &mut self,
+        group: &UpdateGroup,
+        key: &F::Key,
+        (level, class): (&Level<'a, F::Payload>, u64),
+    ) -> Result<(), Quarantined> {
         for (path_id, path, payload) in group.select(level.choice) {
-            guard::progress();
-            if self.quarantine.holds_route(path.source, path.attrs) {
-                return Err(Quarantined);
-            }
-            let form = match is_single {
-                true => self.form(group, key, path),
-                false => self.form_once(group, key, (path, class)),
-            };
-            if let Some(form) = form {
-                let is_hidden =
-                    group.may_include_source(&path) && !group.returns_to_source::<F>(key, &path);
-                let source = match is_hidden {
-                    true => self.draft.source(path.source),
-                    false => 0,
-                };
-                self.paths.push(Rendered {
-                    source,
-                    form,
-                    path_id: path_id as u8,
-                    payload: (!is_single).then_some(payload),
-                });
-            }
+            self.check(&path)?;
+            let form = self.form_once(group, key, (path, class));
+            self.add_path(group, key, &path, (form, path_id as u8, Some(payload)));
         }
-        let paths = first..self.paths.len() as u32;
-        self.decisions.insert((level.id, class), paths.clone());
-        Ok(paths)
+        Ok(())
+    }
+
+    #[inline]
+    fn check(&self, path: &Path<'_>) -> Result<(), Quarantined> {
+        guard::progress();
+        match self.quarantine.holds_route(path.source, path.attrs) {
+            true => Err(Quarantined),
+            false => Ok(()),
+        }
+    }
+
+    #[inline]
+    fn add_path(
+        &mut self,
+        group: &UpdateGroup,
+        key: &F::Key,
+        path: &Path<'_>,
+        (form, path_id, payload): (Option<FormNumber>, u8, Option<F::Payload>),
+    ) {
+        let Some(form) = form else {
+            return;
+        };
+        let source =
+            match group.may_include_source(path) && !group.returns_to_source::<F>(key, path) {
+                true => self.draft.source(path.source),
+                false => 0,
+            };
+        self.paths.push(Rendered {
+            source,
+            form,
+            path_id,
+            payload,
+        });
     }
 
     fn form_once(
@@ -417,15 +452,15 @@ impl<'a, F: TableFormat> Encoder<'a, F> {
     ) -> Option<FormNumber> {
         self.read += path.attrs.len() / SKIMMED_PER_READ;
         self.forms.get(&name).copied().unwrap_or_else(|| {
-            let form = self.form(group, key, path);
+            let form = self.form(group, key, &path);
             self.forms.insert(name, form);
             form
         })
     }
 
     #[inline]
-    fn form(&mut self, group: &UpdateGroup, key: &F::Key, path: Path<'a>) -> Option<FormNumber> {
-        let admitted = group.admit(Destination::of::<F>(key), &path, &mut self.scratch);
+    fn form(&mut self, group: &UpdateGroup, key: &F::Key, path: &Path<'a>) -> Option<FormNumber> {
+        let admitted = group.admit(Destination::of::<F>(key), path, &mut self.scratch);
         let form = admitted.map(|it| match it {
             Admitted::AsStored => self.draft.stored_form(path.attrs),
             Admitted::Rewritten => self.draft.own_form(|out| self.scratch.write(out)),
