@@ -76,34 +76,41 @@ impl AsPath {
             .flat_map(|segment| segment.asns.iter().copied())
     }
 
-    /// Replaces it by the path in `value`, reusing the memory of its first segment.
+    /// Replaces it by the path in `value`, reusing the memory of its segments.
+    #[inline]
     pub(super) fn read(&mut self, value: &[u8]) -> Option<()> {
-        let mut reader = Reader::new(value);
-        let mut spare = self.segments.drain(..).next().map(|first| first.asns);
+        let (mut reader, mut count) = (Reader::new(value), 0);
         while !reader.is_empty() {
             let raw = RawSegment::read(&mut reader, 4)?;
-            let (kind, mut asns) = (raw.kind()?, spare.take().unwrap_or_default());
-            asns.clear();
-            asns.extend(words(raw.asns));
-            self.segments.push(Segment { kind, asns });
+            let kind = raw.kind()?;
+            if count == self.segments.len() {
+                let asns = Vec::new();
+                self.segments.push(Segment { kind, asns });
+            }
+            let segment = &mut self.segments[count];
+            segment.kind = kind;
+            segment.asns.clear();
+            segment.asns.extend(words(raw.asns));
+            count += 1;
         }
+        self.segments.truncate(count);
         Some(())
     }
 
-    fn wire_segments(&self) -> impl Iterator<Item = (SegmentKind, &[u32])> {
-        (self.segments.iter()).flat_map(|s| s.asns.chunks(MAX_SEGMENT).map(|asns| (s.kind, asns)))
-    }
-
+    #[inline]
     pub(super) fn wire_len(&self) -> usize {
-        self.wire_segments()
-            .map(|(_, asns)| 2 + 4 * asns.len())
+        let lens = self.segments.iter().map(|it| it.asns.len());
+        lens.map(|len| 2 * len.div_ceil(MAX_SEGMENT) + 4 * len)
             .sum()
     }
 
+    #[inline]
     pub(super) fn write(&self, out: &mut Vec<u8>) {
-        for (kind, asns) in self.wire_segments() {
-            out.extend_from_slice(&[kind as u8, asns.len() as u8]);
-            out.extend(asns.iter().flat_map(|asn| asn.to_be_bytes()));
+        for segment in &self.segments {
+            for asns in segment.asns.chunks(MAX_SEGMENT) {
+                out.extend_from_slice(&[segment.kind as u8, asns.len() as u8]);
+                (asns.iter()).for_each(|asn| out.extend_from_slice(&asn.to_be_bytes()));
+            }
         }
     }
 }

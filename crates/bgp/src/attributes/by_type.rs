@@ -134,6 +134,9 @@ impl Attributes {
             }
             self.partial &= !(1 << code);
         }
+        if self.others.is_empty() {
+            return;
+        }
         let goes = |code: &u8| codes.contains(code);
         if self.kept_others().any(|raw| goes(&raw.code)) || self.dropped().any(|it| goes(&it.0)) {
             let mut others = Vec::new();

@@ -142,31 +142,41 @@ impl Attributes {
 
     /// The same in place of what it held, which saves allocating its lists again.
     pub fn read(&mut self, canonical: &[u8]) -> Result<(), BadAttributes> {
-        fn emptied<T>(list: &mut Vec<T>) -> Vec<T> {
-            list.clear();
-            std::mem::take(list)
-        }
         let view = AttrView::new(canonical)?;
-        let mut as_path = std::mem::take(&mut self.as_path);
-        *self = Attributes {
-            communities: emptied(&mut self.communities),
-            large_communities: emptied(&mut self.large_communities),
-            extended_communities: emptied(&mut self.extended_communities),
-            cluster_list: emptied(&mut self.cluster_list),
-            others: emptied(&mut self.others),
-            ..Attributes::new(view.next_hop())
-        };
-        let mut reader = Reader::new(view.others);
+        let Attributes {
+            next_hop,
+            origin,
+            as_path: _,
+            med,
+            local_pref,
+            communities,
+            large_communities,
+            extended_communities,
+            originator_id,
+            cluster_list,
+            others,
+            partial,
+        } = self;
+        (*next_hop, *origin, *partial) = (view.next_hop(), Origin::Igp, 0);
+        (*med, *local_pref, *originator_id) = (None, None, None);
+        communities.clear();
+        large_communities.clear();
+        extended_communities.clear();
+        cluster_list.clear();
+        others.clear();
+        let (mut reader, mut has_path) = (Reader::new(view.others), false);
         while !reader.is_empty() {
             let raw = Raw::read(&mut reader).ok_or(BadAttributes)?;
-            if raw.code == code::AS_PATH {
-                self.as_path = std::mem::take(&mut as_path);
-            }
+            has_path |= raw.code == code::AS_PATH;
             self.take(raw).ok_or(BadAttributes)?;
+        }
+        if !has_path {
+            self.as_path.segments.clear();
         }
         Ok(())
     }
 
+    #[inline(always)]
     fn take(&mut self, raw: Raw<'_>) -> Option<()> {
         let word = || raw.value.try_into().ok().map(u32::from_be_bytes);
         match raw.code {
@@ -241,7 +251,9 @@ impl Attributes {
         );
         let large = self.large_communities.as_flattened();
         merge.list(passed_on, code::LARGE_COMMUNITIES, large, u32::to_be_bytes);
-        merge.out.extend_from_slice(merge.others);
+        if !merge.others.is_empty() {
+            merge.out.extend_from_slice(merge.others);
+        }
     }
 
     /// The canonical bytes.
@@ -283,10 +295,11 @@ struct Merge<'a> {
 }
 
 impl Merge<'_> {
+    #[inline(always)]
     fn header(&mut self, flags: u8, code: u8, len: usize) {
-        let (before, after) = wire::split_before(self.others, code);
-        self.out.extend_from_slice(before);
-        self.others = after;
+        if !self.others.is_empty() {
+            self.others_before(code);
+        }
         let partial = if self.partial >> code & 1 == 1 {
             PARTIAL
         } else {
@@ -295,6 +308,14 @@ impl Merge<'_> {
         write_header(self.out, flags | partial, code, len);
     }
 
+    #[inline(never)]
+    fn others_before(&mut self, code: u8) {
+        let (before, after) = wire::split_before(self.others, code);
+        self.out.extend_from_slice(before);
+        self.others = after;
+    }
+
+    #[inline(always)]
     fn list<T: Copy, const N: usize>(
         &mut self,
         flags: u8,
@@ -304,7 +325,7 @@ impl Merge<'_> {
     ) {
         if !items.is_empty() {
             self.header(flags, code, items.len() * N);
-            self.out.extend(items.iter().copied().flat_map(bytes));
+            (items.iter()).for_each(|&it| self.out.extend_from_slice(&bytes(it)));
         }
     }
 }
