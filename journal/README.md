@@ -63,6 +63,7 @@ are those of the day. The ones to quote are in [the performance page](../docs/pe
 | | How does a node stay inside a budget, and which peer pays? | [memory-budget](memory-budget.md), [tombstones](tombstones.md), [hold-down](hold-down.md) |
 | | How do rollbacks, listings, events and upgrades work? | [operating](operating.md) |
 | | How are `why`, searches and the preview of a change answered at no cost to routing? | [asking-why](asking-why.md), [loss-guard](loss-guard.md) |
+| | How does an operator move in, check the network, and learn who did what? | [moving-in](moving-in.md), [doctor](doctor.md), [audit-trail](audit-trail.md) |
 | | How do sixty customers share one policy, and where does our default route live? | [policy-for-many-peers](policy-for-many-peers.md) |
 | | How are flaps and each peer's routes counted across nodes? | [watching-peers](watching-peers.md) |
 | | What does the page's propagation time measure? | [propagation-time](propagation-time.md) |

@@ -9,6 +9,7 @@ other_tcp=$(grep -ow bbr /proc/sys/net/ipv4/tcp_available_congestion_control || 
 # Each is the name of a scenario, and any options for it.
 scenarios=(
     poison noisy-neighbour
+    migrate
     maintenance deaths power narrow backbone "takeover --signed" "partition --steering routed"
     interop interop-services vpn half-dead sites partition hostile pause restart rack-loss full-links takeover slow-client flap add-path places
     smoke "smoke --nodes 1" "smoke --nodes 16"

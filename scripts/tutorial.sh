@@ -281,6 +281,37 @@ restart_each() {
     stratus wait --redundant --timeout 30s
 }
 
+# The bridge is both the switch and the router, so frames for the router are its input.
+while_the_switch_drops() {
+    local hook=$1 rule=$2 finding=$3
+    nft "table bridge faults { chain drops { type filter hook $hook priority 0; $rule drop; }; }"
+    refused "FAILED .*$finding" stratus doctor
+    nft delete table bridge faults
+}
+
+the_doctor_finds_what_would_make_a_failover_fail() {
+    while_the_switch_drops input 'arp saddr ip 198.18.0.1 arp daddr ip 198.18.0.1' '198.18.0.1 does not move to it'
+    while_the_switch_drops forward 'ether type 0x88b5' 'EtherType 0x88b5 do not get from n. to n.'
+    while_the_switch_drops forward 'ip saddr 198.19.0.0/16' "peer's source address does not get"
+    await '^0$' bash -c 'stratus doctor; echo $?'
+    cat >astray.toml <<'END'
+router = { asn = 65000, router_id = "198.19.0.1", addresses = ["198.19.0.1"] }
+steering = { interface = "eth2", gateways = ["198.18.0.253"] }
+node = [{ name = "n0", address = "127.0.0.8:7179" }]
+END
+    refused 'FAILED +n0: gateway 198.18.0.253 does not answer' stratus doctor --config astray.toml --node n0
+    refused 'kernel owns 198.19.0.1' stratus doctor --config astray.toml --node n0
+}
+
+# Every node has restarted since the tutorial's first change, and n3 was not there yet.
+the_audit_trail_names_authors_on_every_node() {
+    STRATUS_AUTHOR=$'Zoë\n' refused 'nothing awaits' stratus --api 127.0.0.11:7181 --credentials certs config confirm
+    await 'admin.token at 127[0-9.]+ for Zoë +n1 +config confirm.* failed: nothing awaits' stratus audit
+    await ' root.* n0 +config apply +done: version 2$' stratus --api 127.0.0.13:7180 audit
+    await 'node drain n2' cat n3/audit.json
+    await '"by": "root' stratus config history --json
+}
+
 grow_to_sixteen_and_back() {
     local n
     for n in $(seq 20 32); do
@@ -452,6 +483,8 @@ steps=(
     a_refused_path_is_explained
     an_api_off_loopback_needs_a_token
     certificates_are_replaced
+    the_audit_trail_names_authors_on_every_node
+    the_doctor_finds_what_would_make_a_failover_fail
     grow_to_sixteen_and_back
     idle_connections_shut_nobody_out
     greedy_readers_cut_no_operator_off

@@ -26,7 +26,7 @@ use crate::{
 
 const FIRST_CONFIGURATION: &str = include_str!("first.toml");
 const PUBLIC: u32 = 0o644;
-const SECRET: u32 = 0o600;
+pub(crate) const SECRET: u32 = 0o600;
 
 pub(crate) fn init(path: &Path) -> anyhow::Result<()> {
     if !path.exists() {
@@ -161,7 +161,7 @@ fn load_authority(folder: &Path) -> anyhow::Result<Issuer<'static, KeyPair>> {
     })
 }
 
-fn create(path: &Path, text: &str, mode: u32) -> anyhow::Result<()> {
+pub(crate) fn create(path: &Path, text: &str, mode: u32) -> anyhow::Result<()> {
     write_new(path, text, mode)?;
     say(&format!("Wrote {}", path.display()));
     Ok(())

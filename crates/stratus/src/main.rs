@@ -6,6 +6,7 @@ mod api;
 mod cli;
 mod create;
 mod disk;
+mod doctor;
 mod filter;
 mod handle;
 mod heap;

@@ -12,11 +12,11 @@ const V4_ECHO_REPLY: u8 = 0;
 const V4_UNREACHABLE: u8 = 3;
 const V4_HOST_UNREACHABLE: u8 = 1;
 const V4_FRAGMENTATION_NEEDED: u8 = 4;
-const V4_ECHO: u8 = 8;
+pub(crate) const V4_ECHO: u8 = 8;
 const V6_UNREACHABLE: u8 = 1;
 const V6_NO_ROUTE: u8 = 0;
 const V6_TOO_BIG: u8 = 2;
-const V6_ECHO: u8 = 128;
+pub(crate) const V6_ECHO: u8 = 128;
 const V6_ECHO_REPLY: u8 = 129;
 
 /// A report that a segment did not fit its path.

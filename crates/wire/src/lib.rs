@@ -24,6 +24,7 @@ mod neighbours;
 mod port;
 mod probe;
 mod segment;
+mod tester;
 mod udp;
 
 pub use bundle::{Bundler, ETHER_TYPE_BUNDLE, unbundle};
@@ -36,4 +37,5 @@ pub use neighbours::{GatewayEvent, GatewayState};
 pub use port::{Inbound, Layout, Port};
 pub use probe::PROBE_PORT;
 pub use segment::Packet;
+pub use tester::{Heard, Tester};
 pub use udp::Udp;

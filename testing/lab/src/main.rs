@@ -19,6 +19,7 @@ mod daemon;
 mod hostile;
 mod interop;
 mod measure;
+mod migrate;
 mod open;
 mod peers;
 mod planted;
@@ -206,6 +207,7 @@ fn run_kind(args: &RunArgs, text: &str) -> Result<Report> {
         Some("backbone") => backbone::run(args, &keys.try_into()?),
         Some("bystanders") => bystanders::run(args, &keys.try_into()?),
         Some("hostile") => hostile::run(args, &keys.try_into()?),
+        Some("migrate") => migrate::run(args, &keys.try_into()?),
         Some("planted") => planted::run(args, &keys.try_into()?),
         Some("services") => services::run(args, &keys.try_into()?),
         Some("interop") => interop::run(args, &keys.try_into()?),

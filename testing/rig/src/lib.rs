@@ -44,5 +44,5 @@ pub use racks::{FabricOption, frr_with_bfd};
 pub use rig::{Layout, Plan, Rig};
 pub use site::{Credentials, Site};
 pub use speaker::{Action, Group, Peer, Policy, Relation, Role, Speaker, Term};
-pub use target::{Target, frr_command, set_threads, threads};
+pub use target::{Target, frr_command, set_threads, stratus, threads};
 pub use wires::RelayCounters;

@@ -311,9 +311,14 @@ impl Rig {
 
     /// Changes the configuration of a running cluster, as an operator would.
     pub fn configure(&self, speaker: &Speaker) -> Result<()> {
+        self.configure_text(&speaker.for_stratus())
+    }
+
+    /// The same with a file's text, to which the rig adds its nodes and steering.
+    pub fn configure_text(&self, text: &str) -> Result<()> {
         let node = self.running().first().copied();
         let host = self.namespace_of(node.context("no node is running")?);
-        host.output(self.program.apply(speaker)?, "").map(drop)
+        host.output(self.program.apply(text)?, "").map(drop)
     }
 
     /// The body of the cluster's answer to an HTTP request.

@@ -164,10 +164,10 @@ impl Program {
         Ok(command)
     }
 
-    /// The command that makes a running cluster behave as `speaker`.
-    pub(crate) fn apply(&self, speaker: &Speaker) -> Result<Command> {
+    /// The command that makes a running cluster have this configuration, but for its own sections.
+    pub(crate) fn apply(&self, text: &str) -> Result<Command> {
         let file = self.config.with_file_name("changed.toml");
-        fs::write(&file, speaker.for_stratus() + &self.cluster_sections)?;
+        fs::write(&file, text.to_owned() + &self.cluster_sections)?;
         let mut command = stratus()?;
         command.args(["config", "apply", "--force"]).arg(file);
         command.env("STRATUS_NO_WAIT", "1");
@@ -181,7 +181,8 @@ impl Program {
     }
 }
 
-fn stratus() -> Result<Command> {
+/// The program under test, with no arguments yet.
+pub fn stratus() -> Result<Command> {
     let program = match env::var_os("STRATUS_BIN") {
         Some(program) => PathBuf::from(program),
         None => env::current_exe()?.with_file_name("stratus"),

@@ -14,6 +14,7 @@ pub(crate) mod by_type;
 mod extended;
 mod leaks;
 mod stale;
+mod text;
 mod view;
 pub(crate) mod wire;
 

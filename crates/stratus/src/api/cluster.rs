@@ -88,7 +88,7 @@ fn unaccounted(poll: &Poll<(Stats, Option<Share>)>, map: &Map) -> Vec<String> {
     Vec::from_iter(BTreeSet::from_iter(names))
 }
 
-fn describe(view: &View) -> Cluster {
+pub(super) fn describe(view: &View) -> Cluster {
     let (map, redundancy) = (&view.map, &view.status.redundancy);
     let finding = |id| (map.nodes[&id].fault).or(redundancy.cut_off.get(&id).copied());
     let with_plans = |&id: &NodeId| Node {

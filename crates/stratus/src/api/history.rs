@@ -26,6 +26,9 @@ pub(super) struct History {
     /// When the configuration in force was applied, and why.
     pub(super) time_s: Option<u64>,
     comment: String,
+    /// Who applied it, unless the cluster did.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(super) by: Option<String>,
     /// The configuration in force must be confirmed within so many seconds.
     pub(super) confirm_within_s: Option<u64>,
     /// The configuration in force is back because its successor was not confirmed.
@@ -87,6 +90,7 @@ impl History {
         History {
             time_s: Some(time_s),
             comment,
+            by: None,
             confirm_within_s: None,
             has_timed_out: false,
             is_rollback: false,
@@ -145,6 +149,7 @@ impl History {
             revision: (self.revision.clone()).unwrap_or(undrawn_revision(version, self.time_s)),
             time_s: self.time_s,
             comment: self.comment.clone(),
+            by: self.by.clone(),
             is_rollback: self.is_rollback,
             history_id: self.id(version),
         }

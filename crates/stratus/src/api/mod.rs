@@ -5,11 +5,13 @@
 //! pieces (`questions`), and turned into text here. `operations` lists everything that is served.
 
 mod access;
+mod audit;
 #[cfg(test)]
 mod bench;
 mod cluster;
 mod consequences;
 mod counts;
+mod doctor;
 mod event_log;
 mod events;
 mod explain;
@@ -55,6 +57,8 @@ use tokio::sync::mpsc;
 use tokio::time::Instant;
 
 pub(crate) use access::{ADMIN_TOKEN, READER_TOKEN};
+pub(crate) use audit::{AUTHOR, Action};
+pub(crate) use doctor::Diagnosis;
 pub(crate) use forecast::why_too_large;
 pub(crate) use history::begin_history;
 pub(crate) use history::former_nodes;
@@ -90,6 +94,7 @@ struct Api {
     counting: Arc<tokio::sync::Mutex<()>>,
     counted: Arc<Mutex<counts::Counted>>,
     reading: Arc<reading::Reading>,
+    trail: Arc<audit::Trail>,
 }
 
 /// The cluster, as a node that is in touch with a majority sees it.
@@ -104,6 +109,7 @@ pub(crate) async fn serve(
     handle: Handle,
     questions: mpsc::Receiver<Question>,
     file: &Path,
+    data_dir: &Path,
 ) -> anyhow::Result<()> {
     let api = Api::new(handle, file);
     tokio::spawn(identity::follow_standalone(api.clone()));
@@ -113,7 +119,11 @@ pub(crate) async fn serve(
     tokio::spawn(events::spread(api.clone()));
     tokio::spawn(lags::learn_on_return(api.clone()));
     tokio::spawn(settings::roll_back_when_due(api.clone()));
-    server.serve(operations::router().with_state(api)).await
+    tokio::spawn(audit::keep_on_disk(api.clone(), data_dir.into()));
+    let audit = axum::middleware::from_fn_with_state(api.clone(), audit::record);
+    server
+        .serve(operations::router().route_layer(audit).with_state(api))
+        .await
 }
 
 async fn answer_others(api: Api, mut questions: mpsc::Receiver<Question>) {
@@ -157,6 +167,7 @@ impl Api {
             counting: Arc::default(),
             counted: Arc::default(),
             reading: Arc::default(),
+            trail: Arc::default(),
         }
     }
 
@@ -275,7 +286,8 @@ impl Failure {
 
 impl IntoResponse for Failure {
     fn into_response(self) -> Response {
-        (self.0, Json(model::Problem { error: self.1 })).into_response()
+        let cause = axum::Extension(audit::Cause(self.1.clone()));
+        (self.0, cause, Json(model::Problem { error: self.1 })).into_response()
     }
 }
 

@@ -434,6 +434,9 @@ pub(crate) struct Revision {
     /// Seconds since 1970. The file that the cluster started from has none.
     pub(crate) time_s: Option<u64>,
     pub(crate) comment: String,
+    /// Who made it, unless the cluster did.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) by: Option<String>,
     /// A rollback made it, or it only repeats such a version.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(crate) is_rollback: bool,

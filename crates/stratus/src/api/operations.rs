@@ -96,6 +96,10 @@ fn operations() -> Vec<Operation> {
             .query::<Confirmation>().gives::<Outcome>(),
         op("get /v1/config/history", "Versions, the newest first", settings::history)
             .gives::<Vec<Revision>>(),
+        op("get /v1/audit", "Who has done what, the oldest first", super::audit::list)
+            .gives::<Vec<super::Action>>(),
+        op("post /v1/doctor", "Try what failover depends on", super::doctor::diagnose)
+            .gives::<super::Diagnosis>(),
         op("post /v1/nodes", "Add a node", settings::add_node)
             .query::<Force>().takes::<NewNode>().gives::<Outcome>(),
         op("delete /v1/nodes/{name}", "Drain a node, and take it out", settings::remove_node)

@@ -74,12 +74,21 @@ pub(super) enum Question {
     Holdings,
     /// The keys that cover this one and have a route in some Adj-RIB-In, and the slots of which those are all.
     Announced(Key),
+    Try(super::doctor::Task),
+    /// Entries for the audit trail.
+    Acted(Vec<super::Action>),
+    /// The node's audit trail.
+    Actions,
 }
 
 impl Question {
     /// Whether to answer this takes so long that other questions must not wait behind it.
     pub(super) fn is_slow(encoded: &[u8]) -> bool {
-        encoded.first() == encode(&Question::Prepare(String::new())).first()
+        let slow = [
+            Question::Prepare(String::new()),
+            Question::Try(super::doctor::Task::Examine),
+        ];
+        slow.iter().any(|it| encoded.first() == encode(it).first())
     }
 
     /// With the time that its answer may take.
@@ -89,6 +98,7 @@ impl Question {
                 crate::handle::ANSWER_TIMEOUT
                     + Duration::from_secs((text.len() / PARSED_BYTES_PER_S) as u64)
             }
+            Question::Try(_) => crate::handle::ANSWER_TIMEOUT,
             _ => DEAD_NODE_TIMEOUT,
         };
         (encode(&self), timeout)
@@ -187,6 +197,9 @@ pub(super) async fn answer(api: &Api, question: &[u8]) -> Bytes {
             let thread = handle.thread_of(clearing.peer);
             call(handle, thread, move |w, _| w.is_cleared(&clearing)).await
         }
+        Question::Try(task) => super::doctor::try_out(api, task).await.unwrap_or_default(),
+        Question::Acted(actions) => encode(&api.trail.add(actions)),
+        Question::Actions => encode(&api.trail.all()),
         Question::Prepare(text) => encode_answer(api.prepare(text).await),
         Question::Stop(meant) => encode_answer(super::last_resort::obey(handle, meant).await),
     }
@@ -204,7 +217,7 @@ fn encode_answer(answer: Result<impl Serialize, NoAnswer>) -> Bytes {
     answer.map(|answer| encode(&answer)).unwrap_or_default()
 }
 
-fn encode(value: &impl Serialize) -> Bytes {
+pub(super) fn encode(value: &impl Serialize) -> Bytes {
     postcard::to_stdvec(value).unwrap_or_default().into()
 }
 

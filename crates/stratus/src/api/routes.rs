@@ -125,12 +125,6 @@ pub(super) fn readable(route: &RawRoute) -> Option<Route> {
 
 fn describe(route: &RawRoute) -> Option<Route> {
     let attrs = Attributes::parse(&route.attrs).ok()?;
-    let standard = attrs.communities.iter();
-    let standard = standard.map(|value| format!("{}:{}", value >> 16, value & 0xffff));
-    let large = attrs.large_communities.iter();
-    let large = large.map(|[global, first, second]| format!("{global}:{first}:{second}"));
-    let extended = attrs.extended_communities.iter();
-    let extended = extended.map(|&value| bgp::ExtendedCommunity(value).to_string());
     Some(Route {
         family: route.key.family().to_string(),
         prefix: route.key.to_string(),
@@ -141,7 +135,7 @@ fn describe(route: &RawRoute) -> Option<Route> {
         origin: attrs.origin.to_string(),
         local_pref: attrs.local_pref,
         med: attrs.med,
-        communities: standard.chain(large).chain(extended).collect(),
+        communities: attrs.communities_as_text(),
         other_attributes: attrs.other_attributes().map(in_hex).collect(),
         dropped_attributes: Vec::from_iter(
             attrs

@@ -29,6 +29,7 @@ use tokio_rustls::TlsAcceptor;
 use tracing::{debug, warn};
 
 use super::access::{Access, guard};
+use super::audit::Caller;
 use super::model::SocketPath;
 use super::unread::{self, Unread};
 use super::{Failure, socket};
@@ -138,7 +139,10 @@ impl Server {
             tokio::spawn(async move {
                 let mut open = Connections::new();
                 loop {
-                    let serve = |(stream, _), standing| http(stream, routes.clone(), standing);
+                    let serve = |(stream, _), standing| {
+                        let (caller, routes) = (Caller::of_socket(&stream), routes.clone());
+                        http(stream, routes, (standing, caller))
+                    };
                     open.add(listener.accept().await, serve).await;
                 }
             });
@@ -248,6 +252,7 @@ async fn connection(
     standing: Standing,
 ) -> anyhow::Result<()> {
     socket.set_nodelay(true)?;
+    let standing = (standing, Caller::Remote(socket.peer_addr()?.ip()));
     let Some(tls) = tls else {
         return http(socket, routes, standing).await;
     };
@@ -258,7 +263,7 @@ async fn connection(
 async fn http(
     stream: impl AsyncRead + AsyncWrite + Unpin,
     routes: Router,
-    standing: Standing,
+    (standing, caller): (Standing, Caller),
 ) -> anyhow::Result<()> {
     let mut builder = http1::Builder::new();
     builder.timer(TokioTimer::new());
@@ -268,6 +273,7 @@ async fn http(
         .keep_alive(false);
     let routes = TowerToHyperService::new(routes);
     let service = service_fn(move |mut request: hyper::Request<_>| {
+        request.extensions_mut().insert(caller);
         request.extensions_mut().insert(standing.clone());
         routes.call(request)
     });

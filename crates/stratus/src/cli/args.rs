@@ -125,6 +125,14 @@ pub(super) enum Command {
         #[arg(long, value_name = "TIME", value_parser = seconds, default_value = "10m")]
         timeout: u64,
     },
+    /// Show who has asked for which change or action, and what came of it
+    Audit,
+    /// Try what failover depends on: the kernel, the gateways, the switch, and that the VIP can move
+    Doctor(super::doctor::Doctor),
+    /// Translate the configuration of an FRR, BIRD or Junos reflector, and list what it cannot take. No node is asked
+    Import(super::migrate::Import),
+    /// Find and explain the routes on which the cluster and another reflector differ
+    Compare(super::migrate::Compare),
     /// Write routes to a file
     #[command(subcommand)]
     Dump(Dump),
@@ -462,7 +470,7 @@ pub(super) enum Dump {
     },
 }
 
-fn seconds(text: &str) -> Result<u64, &'static str> {
+pub(super) fn seconds(text: &str) -> Result<u64, &'static str> {
     let mut units = [("s", 1), ("m", 60), ("h", 3600)].into_iter();
     let seconds = units.find_map(|(unit, factor)| {
         let number: u32 = text.strip_suffix(unit)?.parse().ok()?;

@@ -242,6 +242,15 @@ impl Call<'_> {
         let mut request = Request::builder().method(self.method).uri(self.path);
         request = request.header(header::HOST, api.to_string());
         request = request.header(header::CONTENT_TYPE, "application/json");
+        let author = ["STRATUS_AUTHOR", "SUDO_USER", "USER"]
+            .iter()
+            .find_map(|it| std::env::var(it).ok());
+        if let Some(author) = author {
+            request = request.header(
+                api::AUTHOR,
+                author.replace(char::is_control, " ").as_bytes(),
+            );
+        }
         if let Some(token) = token {
             request = request.header(header::AUTHORIZATION, format!("Bearer {token}"));
         }
@@ -293,6 +302,21 @@ impl Call<'_> {
         Ok(())
     }
 
+    /// Hands on the items of an answer that has one to a line.
+    pub(super) async fn each<T: DeserializeOwned>(
+        self,
+        mut take: impl FnMut(T),
+    ) -> anyhow::Result<()> {
+        let mut pending = Vec::new();
+        let read = |bytes: &[u8]| {
+            pending.extend_from_slice(bytes);
+            let lines = whole_lines(&mut pending);
+            let mut items = serde_json::Deserializer::from_slice(&lines).into_iter();
+            Ok(items.try_for_each(|item| item.map(&mut take))?)
+        };
+        self.stream(read).await
+    }
+
     /// Prints an answer that has one item to a line, as it comes.
     pub(super) async fn show_each<T: DeserializeOwned>(
         self,
@@ -301,8 +325,7 @@ impl Call<'_> {
         let (json, mut pending) = (self.to.json, Vec::new());
         let take = |bytes: &[u8]| {
             pending.extend_from_slice(bytes);
-            let whole = pending.iter().rposition(|&byte| byte == b'\n');
-            let mut out: Vec<u8> = pending.drain(..whole.map_or(0, |last| last + 1)).collect();
+            let mut out = whole_lines(&mut pending);
             if !json {
                 let items = serde_json::Deserializer::from_slice(&out).into_iter();
                 let lines = items.map(|item| item.map(|item| text(&item)));
@@ -312,6 +335,12 @@ impl Call<'_> {
         };
         self.stream(take).await
     }
+}
+
+/// Takes them out of `pending`.
+fn whole_lines(pending: &mut Vec<u8>) -> Vec<u8> {
+    let last = pending.iter().rposition(|&byte| byte == b'\n');
+    pending.drain(..last.map_or(0, |it| it + 1)).collect()
 }
 
 #[cfg(test)]

@@ -5,7 +5,9 @@ mod args;
 mod change;
 mod client;
 mod create;
+mod doctor;
 mod dump;
+mod migrate;
 mod nodes;
 mod seen;
 mod text;
@@ -76,6 +78,10 @@ pub(crate) fn main() -> anyhow::Result<()> {
         Command::Wait { redundant, timeout } => {
             wait(nodes::wait_until_ready(api, redundant, timeout))
         }
+        Command::Audit => wait(api.get("/v1/audit").show(|all: &Vec<_>| text::audit(all))),
+        Command::Doctor(asked) => wait(doctor::doctor(api, asked)),
+        Command::Import(asked) => migrate::import(asked),
+        Command::Compare(asked) => wait(migrate::compare(api, asked)),
         Command::Dump(Dump::Mrt { file }) => wait(dump::mrt(api, &file)),
         Command::Completions { shell } => {
             let mut script = Vec::new();

@@ -130,6 +130,7 @@ mod tests {
 
     fn history(id: u32, versions: &[u64]) -> Vec<Revision> {
         let revision = |&version: &u64| Revision {
+            by: None,
             version,
             revision: format!("{version}-{id}"),
             time_s: None,

@@ -444,6 +444,18 @@ pub(super) fn event(event: &Event) -> String {
     format!("{time}  {subject}{}\n", event.text)
 }
 
+pub(super) fn audit(all: &[crate::api::Action]) -> String {
+    let rows = all.iter().map(|it| {
+        let outcome = it.outcome.as_deref().unwrap_or("begun");
+        row![date(it.time_ms), it.by, it.node, it.action, outcome]
+    });
+    table(
+        [heading("TIME, BY, NODE, ACTION, OUTCOME")]
+            .into_iter()
+            .chain(rows),
+    )
+}
+
 pub(super) fn history(revisions: &[Revision]) -> String {
     let rows = revisions.iter().map(|revision| {
         let time = revision
@@ -453,11 +465,12 @@ pub(super) fn history(revisions: &[Revision]) -> String {
             revision.version,
             revision.revision,
             or_dash(time),
-            revision.comment
+            revision.comment,
+            or_dash(revision.by.as_ref())
         ]
     });
     table(
-        [heading("VERSION, REVISION, TIME, COMMENT")]
+        [heading("VERSION, REVISION, TIME, COMMENT, BY")]
             .into_iter()
             .chain(rows),
     )

@@ -275,3 +275,33 @@ fn our_own_address_is_no_next_hop_in_its_mapped_form_either() {
         assert_eq!(owner.best(to).is_some(), is_accepted);
     }
 }
+
+#[test]
+fn a_route_gets_its_own_peers_cluster_id_and_has_looped_if_it_has_any_of_ours() {
+    use crate::import::{Buffers, Import, Refused};
+    let (plain, special) = (source(Role::Client, 1), source(Role::Client, 2));
+    let config = Config::parse(&format!(
+        "router = {{ asn = 65000, router_id = '0.0.0.1', addresses = ['192.0.2.1'] }}
+        group.g.role = 'client'
+        peer = [{{ address = '{}', group = 'g' }}, {{ address = '{}', group = 'g', cluster_id = '0.0.0.2' }}]",
+        plain.address, special.address
+    )).unwrap();
+    let first_id = |from: &Source, seen: u8| {
+        let (mut attrs, buffers) = (through(&[64500]), &mut Buffers::new(0));
+        attrs.cluster_list = vec![[0, 0, 0, seen].into()];
+        let (import, to) = (
+            Import::of(from, &config).unwrap(),
+            prefix("20.0.0.0/24").into(),
+        );
+        let imported = import.trace(to, &attrs.to_bytes(), buffers, |_| {})?;
+        let stored = Attributes::parse(imported.decision.best().unwrap().attrs).unwrap();
+        Ok(stored.cluster_list[0].to_bits())
+    };
+    assert_eq!([first_id(&plain, 3), first_id(&special, 3)], [Ok(1), Ok(2)]);
+    for (from, seen) in [(&plain, 2), (&special, 1)] {
+        assert_eq!(
+            first_id(from, seen),
+            Err(Refused::OwnClusterId([0, 0, 0, seen].into()))
+        );
+    }
+}

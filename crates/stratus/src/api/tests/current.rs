@@ -12,7 +12,13 @@ use super::showing::with_routes;
 use super::*;
 
 /// They tell only of the node itself, or are for when there is no majority.
-const WITHOUT_A_MAJORITY: [&str; 4] = ["/live", "/metrics", "/v1/socket", "/v1/cluster/stop"];
+const WITHOUT_A_MAJORITY: [&str; 5] = [
+    "/v1/audit",
+    "/live",
+    "/metrics",
+    "/v1/socket",
+    "/v1/cluster/stop",
+];
 
 async fn call(bench: &mut Bench, node: usize, method: &str, path: &str) -> (StatusCode, String) {
     let body = match path {

@@ -13,7 +13,7 @@ use super::PROTOCOL;
 use crate::api::model::Event;
 
 /// Below `crates`: all that can define a message.
-const SOURCES: [&str; 13] = [
+const SOURCES: [&str; 16] = [
     "bgp/src",
     "cluster/src",
     "ids/src",
@@ -27,6 +27,9 @@ const SOURCES: [&str; 13] = [
     "stratus/src/api/questions.rs",
     "stratus/src/api/tables.rs",
     "stratus/src/links/hello.rs",
+    "stratus/src/api/audit.rs",
+    "stratus/src/api/doctor.rs",
+    "stratus/src/doctor",
 ];
 
 const CONFIGURATION: &str = r#"

@@ -1,0 +1,134 @@
+//! A route of either reflector, in the form that Stratus's API gives.
+
+use std::net::{IpAddr, Ipv4Addr};
+
+use bgp::{Attributes, Key};
+use config::DEFAULT_LOCAL_PREF;
+use serde::{Deserialize, Serialize};
+
+/// One path to a prefix.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Route {
+    /// That of a VPN route follows its route distinguisher.
+    pub prefix: String,
+    /// The peer that sent it to the reflector, if that is known.
+    pub from: Option<IpAddr>,
+    next_hop: IpAddr,
+    as_path: String,
+    origin: String,
+    local_pref: Option<u32>,
+    med: Option<u32>,
+    communities: Vec<String>,
+    originator_id: Option<Ipv4Addr>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    labels: Vec<u32>,
+    other_attributes: Vec<OtherAttribute>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct OtherAttribute {
+    code: u8,
+    value: String,
+}
+
+/// A path as it is kept until it is compared. Many share their attributes.
+#[derive(Clone, Debug, PartialEq)]
+pub(super) struct Stored {
+    pub(super) path_id: u32,
+    pub(super) from: Option<IpAddr>,
+    pub(super) attrs: std::sync::Arc<[u8]>,
+    pub(super) labels: Vec<u32>,
+}
+
+impl Route {
+    pub(super) fn of(key: &Key, path: &Stored) -> Option<Route> {
+        let attrs = Attributes::parse(&path.attrs).ok()?;
+        let other = |it: bgp::OtherAttribute| OtherAttribute {
+            code: it.code,
+            value: it.value.iter().map(|byte| format!("{byte:02x}")).collect(),
+        };
+        Some(Route {
+            prefix: key.to_string(),
+            from: path.from,
+            next_hop: attrs.next_hop,
+            as_path: attrs.as_path.to_string(),
+            origin: attrs.origin.to_string(),
+            local_pref: attrs.local_pref,
+            med: attrs.med,
+            communities: attrs.communities_as_text(),
+            originator_id: attrs.originator_id,
+            labels: path.labels.clone(),
+            other_attributes: attrs.other_attributes().map(other).collect(),
+        })
+    }
+
+    /// How sure it is that both come from one announcement, which policy may have changed since.
+    /// None if they do not.
+    pub(super) fn kinship(&self, other: &Route) -> Option<usize> {
+        let is_same_source = match (
+            self.from.zip(other.from),
+            self.originator_id.zip(other.originator_id),
+        ) {
+            (Some((ours, theirs)), _) => ours == theirs,
+            (_, Some((ours, theirs))) => ours == theirs,
+            _ => self.next_hop == other.next_hop,
+        };
+        let alike = [
+            self.next_hop == other.next_hop,
+            self.as_path == other.as_path,
+        ];
+        is_same_source.then(|| alike.into_iter().filter(|&it| it).count())
+    }
+
+    /// Leaves only what every router's MRT dump has.
+    pub(super) fn keep_what_dumps_have(&mut self, has_extended_communities: bool) {
+        self.other_attributes.clear();
+        let is_extended = |it: &String| it.starts_with(['r', '0']) && it.contains(['r', 'x']);
+        (self.communities).retain(|it| has_extended_communities || !is_extended(it));
+    }
+
+    /// Each attribute in which `theirs` differs: its name, and a phrase with both values.
+    pub(super) fn differences(&self, theirs: &Route) -> Vec<(&'static str, String)> {
+        let pairs = self.attributes().into_iter().zip(theirs.attributes());
+        let differing = pairs.filter(|(ours, theirs)| ours != theirs);
+        let phrase = |((name, ours), (_, theirs))| {
+            (name, format!("{name} is {ours} here and {theirs} there"))
+        };
+        differing.map(phrase).collect()
+    }
+
+    fn attributes(&self) -> [(&'static str, String); 8] {
+        let sorted = |mut items: Vec<String>| {
+            items.sort();
+            format!("[{}]", items.join(" "))
+        };
+        let others = self
+            .other_attributes
+            .iter()
+            .map(|it| format!("{}={}", it.code, it.value));
+        [
+            ("the next hop", self.next_hop.to_string()),
+            ("the AS path", format!("[{}]", self.as_path)),
+            ("the origin", self.origin.clone()),
+            (
+                "LOCAL_PREF",
+                self.local_pref.unwrap_or(DEFAULT_LOCAL_PREF).to_string(),
+            ),
+            ("MED", self.med.unwrap_or(0).to_string()),
+            ("the list of communities", sorted(self.communities.clone())),
+            ("the label", format!("{:?}", self.labels)),
+            ("the list of other attributes", sorted(others.collect())),
+        ]
+    }
+}
+
+/// Such as "the path from 192.0.2.1 via 192.0.2.9 [64500 64501]".
+impl std::fmt::Display for Route {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("the path")?;
+        if let Some(source) = self.from.or(self.originator_id.map(IpAddr::V4)) {
+            write!(f, " from {source}")?;
+        }
+        write!(f, " via {} [{}]", self.next_hop, self.as_path)
+    }
+}

@@ -1,0 +1,379 @@
+//! The expressions of BIRD's filters, as far as they are conditions that Stratus has.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ipnet::IpNet;
+
+use crate::import::condition::{Condition, prefix_entry};
+use crate::import::draft::Draft;
+use crate::import::tokens::{DEEPEST, Token, enclosed, statements};
+
+pub(super) type Tokens<'a> = &'a [Token<'a>];
+
+#[derive(Clone, Copy)]
+pub(super) struct Function<'a> {
+    pub(super) parameters: Tokens<'a>,
+    pub(super) body: Tokens<'a>,
+}
+
+/// What names stand for, where an expression is.
+#[derive(Clone, Default)]
+pub(super) struct Scope<'a> {
+    pub(super) constants: BTreeMap<&'a str, Tokens<'a>>,
+    pub(super) functions: BTreeMap<&'a str, Function<'a>>,
+    /// The names of local variables.
+    pub(super) variables: BTreeSet<&'a str>,
+    depth: usize,
+}
+
+/// Cuts at each `sign` that is outside all brackets.
+pub(super) fn cut<'a>(tokens: Tokens<'a>, sign: &str) -> Vec<Tokens<'a>> {
+    let mut depth = 0_isize;
+    let parts = tokens.split(|it| {
+        let is_any = |signs: [&str; 4]| isize::from(signs.iter().any(|sign| it.is(sign)));
+        depth += is_any(["(", "[", "{", "[="]) - is_any([")", "]", "}", "=]"]);
+        depth == 0 && it.is(sign)
+    });
+    parts.collect()
+}
+
+/// What is inside, if all of `tokens` is in one pair of these brackets.
+pub(super) fn inside<'a>(tokens: Tokens<'a>, open: &str, close: &str) -> Option<Tokens<'a>> {
+    let (inner, rest) = enclosed(tokens, open, close);
+    (tokens.first()?.is(open) && rest.is_empty()).then_some(inner)
+}
+
+impl<'a> Scope<'a> {
+    /// The value of a constant, or else the tokens themselves.
+    pub(super) fn value(&self, mut tokens: Tokens<'a>) -> Tokens<'a> {
+        for _ in 0..DEEPEST {
+            match tokens {
+                [name] if !name.is_quoted && self.constants.contains_key(name.text) => {
+                    tokens = self.constants[name.text]
+                }
+                _ => break,
+            }
+        }
+        tokens
+    }
+
+    pub(super) fn word(&self, tokens: Tokens<'a>) -> Option<&'a str> {
+        match self.value(tokens) {
+            [only] => Some(only.text),
+            _ => None,
+        }
+    }
+
+    pub(super) fn number(&self, tokens: Tokens<'a>) -> Option<u32> {
+        self.word(tokens)?.parse().ok()
+    }
+
+    /// The name in a statement that declares a variable or assigns to one, and any value.
+    fn assignment(&self, statement: Tokens<'a>) -> Option<(&'a str, Option<Tokens<'a>>)> {
+        const TYPES: [&str; 9] = [
+            "int", "bool", "ip", "prefix", "pair", "ec", "lc", "bgpmask", "string",
+        ];
+        let sides = cut(statement, "=");
+        let (name, kind) = sides[0].split_last()?;
+        let is_variable = kind
+            .first()
+            .map_or(self.variables.contains(name.text), |it| {
+                TYPES.contains(&it.text)
+            });
+        (is_variable && sides.len() <= 2).then(|| (name.text, sides.get(1).copied()))
+    }
+
+    /// Makes a constant of each variable that `body` sets once, to a constant, and under no condition.
+    pub(super) fn entering(mut self, body: Tokens<'a>) -> Scope<'a> {
+        for statement in statements(body) {
+            let Some((name, value)) = self.assignment(statement.head) else {
+                continue;
+            };
+            self.variables.insert(name);
+            let times = body
+                .windows(2)
+                .filter(|it| it[0].is(name) && it[1].is("="))
+                .count();
+            let is_literal = |value: &Tokens| {
+                value
+                    .first()
+                    .is_some_and(|it| !it.text.starts_with(char::is_alphabetic))
+            };
+            if let Some(value) = value
+                .map(|it| self.value(it))
+                .filter(|it| times == 1 && is_literal(it))
+            {
+                self.constants.insert(name, value);
+            }
+        }
+        self
+    }
+
+    /// Whether [`Scope::entering`] has dealt with a statement.
+    pub(super) fn is_absorbed(&self, statement: Tokens<'a>) -> bool {
+        self.assignment(statement)
+            .is_some_and(|(name, value)| value.is_none() || self.constants.contains_key(name))
+    }
+
+    /// The body of the function that `tokens` call, and the scope in which it runs.
+    pub(super) fn call(&self, tokens: Tokens<'a>) -> Option<(Tokens<'a>, Scope<'a>)> {
+        let (name, rest) = tokens.split_first()?;
+        let function = *self.functions.get(name.text)?;
+        let mut scope = self.clone();
+        // So it cannot call itself.
+        scope.functions.remove(name.text);
+        scope.depth += 1;
+        let parameters = function.parameters.split(|it| it.is(";") || it.is(","));
+        for (parameter, argument) in parameters.zip(cut(inside(rest, "(", ")")?, ",")) {
+            scope
+                .constants
+                .extend(parameter.last().map(|it| (it.text, self.value(argument))));
+        }
+        (scope.depth < DEEPEST).then(|| (function.body, scope.entering(function.body)))
+    }
+
+    pub(super) fn condition(&self, tokens: Tokens<'a>, draft: &mut Draft) -> Option<Condition> {
+        for (sign, is_any) in [("||", true), ("&&", false)] {
+            let parts = cut(tokens, sign);
+            if parts.len() > 1 {
+                let each = parts.into_iter().map(|it| self.condition(it, draft));
+                let each = each.collect::<Option<Vec<_>>>()?;
+                return Some(if is_any {
+                    Condition::any(each)
+                } else {
+                    Condition::all(each)
+                });
+            }
+        }
+        for sign in ["~", "!~", "=", "!=", "<", "<=", ">", ">="] {
+            if let [left, right] = cut(tokens, sign)[..] {
+                let holds = match sign {
+                    "~" | "!~" => self.membership(left, right, draft)?,
+                    _ => self.comparison(self.word(left)?, sign, right)?,
+                };
+                return Some(if sign.starts_with('!') {
+                    holds.negated()
+                } else {
+                    holds
+                });
+            }
+        }
+        match tokens {
+            [not, rest @ ..] if not.is("!") && !rest.first()?.is("!") => {
+                Some(self.condition(rest, draft)?.negated())
+            }
+            [_] if self.word(tokens)? == "true" => Some(Condition::ALWAYS),
+            [_] if self.word(tokens)? == "false" => Some(Condition::NEVER),
+            _ if let Some(inner) = inside(tokens, "(", ")") => self.condition(inner, draft),
+            _ => self
+                .call(tokens)
+                .and_then(|(body, scope)| scope.returned(body, draft)),
+        }
+    }
+
+    /// A function made of `if ... then return ...;` and a last `return`.
+    fn returned(&self, body: Tokens<'a>, draft: &mut Draft) -> Option<Condition> {
+        let mut cases = Vec::new();
+        for statement in statements(body)
+            .into_iter()
+            .filter(|it| !self.is_absorbed(it.head))
+        {
+            let (guard, then) = match cut(statement.head, "then")[..] {
+                [[first, guard @ ..], then] if first.is("if") => {
+                    (self.condition(guard, draft)?, then)
+                }
+                _ => (Condition::ALWAYS, statement.head),
+            };
+            let then = statement
+                .block
+                .map_or(Some(then), |block| block.split_last().map(|it| it.1))?;
+            let (_, value) = then.split_first().filter(|it| it.0.is("return"))?;
+            cases.push((true, guard.clone().and(self.condition(value, draft)?)));
+            if cases.last()?.1 != guard {
+                cases.push((false, guard));
+            }
+        }
+        Some(Condition::first_match(cases))
+    }
+
+    fn comparison(&self, name: &str, sign: &str, right: Tokens<'a>) -> Option<Condition> {
+        let key = match name {
+            "net.len" => "prefix_length",
+            "bgp_path.len" => "as_path_length",
+            "bgp_med" => "med",
+            "bgp_local_pref" => "local_pref",
+            "bgp_community.len" => "community_count",
+            "bgp_large_community.len" => "large_community_count",
+            "bgp_ext_community.len" => "extended_community_count",
+            _ => {
+                return self
+                    .equality(name, self.word(right)?)
+                    .filter(|_| matches!(sign, "=" | "!="));
+            }
+        };
+        let number = self.number(right)?;
+        let (low, high) = match sign {
+            "<" => (0, number.checked_sub(1)?),
+            "<=" => (0, number),
+            ">" => (number.checked_add(1)?, u32::MAX),
+            ">=" => (number, u32::MAX),
+            _ => (number, number),
+        };
+        Some(Condition::between(key, low, high))
+    }
+
+    fn equality(&self, name: &str, value: &str) -> Option<Condition> {
+        let is_address = value.parse::<std::net::IpAddr>().is_ok();
+        Some(match (name, value) {
+            ("source", "RTS_BGP") => Condition::ALWAYS,
+            ("source", _) if value.starts_with("RTS_") => Condition::NEVER,
+            ("net.type", "NET_IP4") => Condition::list("family", ["ipv4"]),
+            ("net.type", "NET_IP6") => Condition::list("family", ["ipv6"]),
+            ("net.type", "NET_VPN4") => Condition::list("family", ["vpnv4"]),
+            ("net", _) => Condition::list("prefix", [value.parse::<IpNet>().ok()?.to_string()]),
+            ("from", _) if is_address => Condition::list("peer", [value]),
+            ("bgp_next_hop", _) if is_address => Condition::list("next_hop", [value]),
+            ("bgp_path.first", _) => Condition::list("first_as", [value.parse::<u32>().ok()?]),
+            ("bgp_path.last", _) => Condition::list("origin_as", [value.parse::<u32>().ok()?]),
+            ("bgp_origin", _) => {
+                Condition::key("origin", value.strip_prefix("ORIGIN_")?.to_lowercase())
+            }
+            _ => return None,
+        })
+    }
+
+    fn membership(
+        &self,
+        left: Tokens<'a>,
+        right: Tokens<'a>,
+        draft: &mut Draft,
+    ) -> Option<Condition> {
+        let is_list = |tokens| {
+            self.word(tokens)
+                .is_some_and(|it| it.starts_with("bgp_") && it.ends_with("community"))
+        };
+        if is_list(left) || is_list(right) {
+            let communities = self.communities(if is_list(left) { right } else { left })?;
+            return Some(Condition::any(
+                communities.iter().map(|it| Condition::community(it)),
+            ));
+        }
+        if self.word(right) == Some("bgp_path") {
+            return Some(Condition::list("as_path_contains", [self.number(left)?]));
+        }
+        let (name, value) = (self.word(left)?, self.value(right));
+        if let Some(mask) = inside(value, "[=", "=]").filter(|_| name == "bgp_path") {
+            return Some(Condition::key("as_path", self.path_mask(mask)?));
+        }
+        let Some(items) = self.items(right) else {
+            let prefix = self
+                .word(right)?
+                .parse::<IpNet>()
+                .ok()
+                .filter(|_| name == "net")?;
+            return Some(Condition::list("prefix", prefix_entry(prefix, 0, u8::MAX)));
+        };
+        let ranges = |key| {
+            Some(Condition::list(
+                key,
+                items
+                    .iter()
+                    .map(|it| self.range(it))
+                    .collect::<Option<Vec<_>>>()?,
+            ))
+        };
+        match name {
+            "bgp_path" => ranges("as_path_contains"),
+            "bgp_path.first" => ranges("first_as"),
+            "bgp_path.last" => ranges("origin_as"),
+            "net" => {
+                let entries = items
+                    .iter()
+                    .map(|it| self.prefixes(it))
+                    .collect::<Option<Vec<_>>>()?
+                    .concat();
+                Some(match right {
+                    [name] => draft.prefix_set(name.text, entries),
+                    _ => Condition::list("prefix", entries),
+                })
+            }
+            _ => {
+                let each = items.iter().map(|it| self.equality(name, self.word(it)?));
+                Some(Condition::any(each.collect::<Option<Vec<_>>>()?))
+            }
+        }
+    }
+
+    fn items(&self, set: Tokens<'a>) -> Option<Vec<Tokens<'a>>> {
+        let mut items = cut(inside(self.value(set), "[", "]")?, ",");
+        items.retain(|it| !it.is_empty());
+        Some(items)
+    }
+
+    /// `7`, `100..199` or `*`, in our spelling.
+    fn range(&self, tokens: Tokens<'a>) -> Option<String> {
+        match cut(tokens, "..")[..] {
+            [[any]] if any.is("*") => Some("*".to_owned()),
+            [one] => Some(self.number(one)?.to_string()),
+            [low, high] => Some(format!("{}-{}", self.number(low)?, self.number(high)?)),
+            _ => None,
+        }
+    }
+
+    /// One community or a set of them, of any kind.
+    pub(super) fn communities(&self, tokens: Tokens<'a>) -> Option<Vec<String>> {
+        let one = |tokens: Tokens<'a>| {
+            let parts = cut(inside(self.value(tokens), "(", ")")?, ",");
+            let is_extended = matches!(self.word(parts[0]), Some("rt" | "ro"));
+            let part = |(at, part)| match self.word(part) {
+                Some(word)
+                    if is_extended && (at == 0 || word.parse::<std::net::Ipv4Addr>().is_ok()) =>
+                {
+                    Some(word.to_owned())
+                }
+                _ => self.range(part),
+            };
+            let parts = parts
+                .into_iter()
+                .enumerate()
+                .map(part)
+                .collect::<Option<Vec<_>>>()?;
+            matches!(parts.len(), 2 | 3).then(|| parts.join(":"))
+        };
+        self.items(tokens)
+            .unwrap_or(vec![tokens])
+            .into_iter()
+            .map(one)
+            .collect()
+    }
+
+    /// A pattern of BIRD's also matches the shorter prefixes that cover it, if it has their lengths.
+    fn prefixes(&self, tokens: Tokens<'a>) -> Option<Vec<String>> {
+        let (first, lengths) = tokens.split_at_checked(1)?;
+        let prefix = self.word(first)?.parse::<IpNet>().ok()?;
+        let own = prefix.prefix_len();
+        let (low, high) = match lengths {
+            [] => (own, own),
+            [sign] if sign.is("+") => (own, u8::MAX),
+            [sign] if sign.is("-") => (0, own),
+            [_, low, _, high, _] => (low.text.parse().ok()?, high.text.parse().ok()?),
+            _ => return None,
+        };
+        let covering = |length| Some(IpNet::new(prefix.addr(), length).ok()?.trunc().to_string());
+        let shorter = (low..own).filter(|it| *it <= high).filter_map(covering);
+        Some(shorter.chain(prefix_entry(prefix, low, high)).collect())
+    }
+
+    fn path_mask(&self, mask: Tokens<'a>) -> Option<String> {
+        let piece = |token: &'a Token<'a>| match token.text {
+            "*" => Some("(_.*)?".to_owned()),
+            "?" => Some("(_[0-9]+)".to_owned()),
+            "+" => Some("+".to_owned()),
+            _ => Some(format!("(_{})", self.number(std::slice::from_ref(token))?)),
+        };
+        Some(format!(
+            "^{}$",
+            mask.iter().map(piece).collect::<Option<String>>()?
+        ))
+    }
+}

@@ -1,0 +1,401 @@
+//! BIRD's `protocol bgp`, with its templates.
+
+mod expression;
+mod filter;
+
+use std::collections::BTreeMap;
+
+use bgp::Family;
+
+use super::condition::Condition;
+use super::draft::{
+    DECISION, Draft, FORWARDS_NOTHING, NO_CONDITION, NO_FAMILY, Neighbor, ONE_AS, ORIGINATES,
+    UNKNOWN, range,
+};
+use super::policy::{Action, Term};
+use super::tokens::{self, Statement, enclosed, statements, text};
+use expression::{Function, Scope, Tokens};
+
+const SIGNS: [&str; 27] = [
+    "[=", "=]", "..", "&&", "||", "!~", "!=", "<=", ">=", "->", "{", "}", "(", ")", "[", "]", ";",
+    ",", "~", "=", "<", ">", "!", "+", "-", "*", "?",
+];
+
+/// Options that ask for what Stratus always does, or that concern only BIRD itself.
+const NEEDLESS: [&str; 21] = [
+    "multihop",
+    "direct",
+    "strict bind",
+    "debug",
+    "mrtdump",
+    "connect ",
+    "error ",
+    "keepalive time",
+    "startup hold time",
+    "check link",
+    "deterministic med",
+    "enable ",
+    "hostname",
+    "advertise hostname",
+    "igp table",
+    "gateway",
+    "import table",
+    "export table",
+    "import keep filtered",
+    "extended next hop",
+    "authentication md5",
+];
+
+const SOFT_LIMIT: &str = "a limit of Stratus's ends the session, so this one is left out";
+
+#[derive(Default)]
+struct Reader<'a> {
+    scope: Scope<'a>,
+    filters: BTreeMap<&'a str, Tokens<'a>>,
+    /// The options of each template and protocol, with those that it inherits.
+    options: BTreeMap<&'a str, Vec<Statement<'a>>>,
+    draft: Draft,
+}
+
+/// A protocol while its options are read.
+struct Session<'a> {
+    name: &'a str,
+    neighbor: Neighbor,
+    has_address: bool,
+    local_asn: Option<u32>,
+    is_external: bool,
+    is_client: bool,
+    channels: BTreeMap<Family, Vec<Statement<'a>>>,
+}
+
+pub(super) fn read(text: &str) -> anyhow::Result<Draft> {
+    let tokens = tokens::split(text, &SIGNS)?;
+    let (mut reader, mut sessions) = (Reader::default(), Vec::new());
+    let mut all = statements(&tokens).into_iter();
+    while let Some(mut statement) = all.next() {
+        // Local variables may be declared between the name and the body.
+        if matches!(statement.words()[..], ["filter" | "function", ..]) {
+            let mut last = statement;
+            while last.block.is_none()
+                && let Some(next) = all.next()
+            {
+                (reader.scope.variables).extend(last.head.last().map(|it| it.text));
+                last = next;
+            }
+            statement.block = last.block;
+        }
+        sessions.extend(reader.top(statement));
+    }
+    let internal = sessions
+        .iter()
+        .find(|it| !it.is_external && it.local_asn == it.neighbor.asn.or(it.local_asn));
+    reader.draft.asn = internal.or(sessions.first()).and_then(|it| it.local_asn);
+    sessions.into_iter().for_each(|it| reader.finish(it));
+    Ok(reader.draft)
+}
+
+fn is_on(words: &[&str]) -> bool {
+    !matches!(words, [.., "off" | "no"])
+}
+
+fn family(words: &[&str]) -> Option<Family> {
+    Family::from_name(match words {
+        [name @ ("ipv4" | "ipv6" | "evpn")] => name,
+        ["ipv4", "mpls"] => "ipv4-labelled",
+        ["ipv6", "mpls"] => "ipv6-labelled",
+        ["vpn4", "mpls"] => "vpnv4",
+        ["vpn6", "mpls"] => "vpnv6",
+        ["flow4"] => "ipv4-flowspec",
+        ["flow6"] => "ipv6-flowspec",
+        _ => return None,
+    })
+}
+
+impl<'a> Reader<'a> {
+    fn note(&mut self, statement: &Statement, reason: &str) {
+        self.draft
+            .note(statement.line(), &text(statement.head), reason);
+    }
+
+    fn top(&mut self, statement: Statement<'a>) -> Option<Session<'a>> {
+        let (head, block) = (statement.head, statement.block.unwrap_or_default());
+        match statement.words()[..] {
+            ["router", "id", _]
+                if let Some(Ok(id)) = self.scope.word(&head[2..]).map(str::parse) =>
+            {
+                self.draft.router_id = Some(id)
+            }
+            ["define", name, "=", ..] => _ = self.scope.constants.insert(name, &head[3..]),
+            ["filter", name, ..] => {
+                self.draft.define(statement.line(), "filter", name);
+                self.filters.insert(name, block);
+            }
+            ["function", name, ..] => {
+                let parameters = enclosed(&head[2..], "(", ")").0;
+                self.scope.functions.insert(
+                    name,
+                    Function {
+                        parameters,
+                        body: block,
+                    },
+                );
+            }
+            [kind @ ("protocol" | "template"), "bgp", ref names @ ..] => {
+                let (name, template) = match *names {
+                    [name, "from", template] => (name, Some(template)),
+                    ["from", template] => ("bgp", Some(template)),
+                    _ => (names.first().copied().unwrap_or("bgp"), None),
+                };
+                if kind == "template" {
+                    self.draft.define(statement.line(), kind, name);
+                }
+                self.draft
+                    .mark_used("template", template.unwrap_or_default());
+                let inherited = template.and_then(|it| self.options.get(it)).cloned();
+                let options = [inherited.unwrap_or_default(), statements(block)].concat();
+                self.options.insert(name, options.clone());
+                return (kind == "protocol")
+                    .then(|| self.session(&statement, name, template, options));
+            }
+            ["protocol", "static" | "direct" | "aggregator", ..] => {
+                self.note(&statement, ORIGINATES)
+            }
+            ["include", ..] => self.note(
+                &statement,
+                "included files are not read; put their text in its place",
+            ),
+            [
+                "log" | "timeformat" | "debug" | "mrtdump" | "watchdog" | "hostname",
+                ..,
+            ]
+            | [
+                "protocol" | "template",
+                "device" | "kernel" | "ospf" | "rip" | "babel" | "radv" | "bfd",
+                ..,
+            ]
+            | [_, "table", _] => {
+                let last = block.last().or(head.last()).map_or(0, |it| it.line);
+                self.draft.unrelated.extend(statement.line()..=last);
+            }
+            _ => self.note(&statement, UNKNOWN),
+        }
+        None
+    }
+
+    fn session(
+        &mut self,
+        head: &Statement,
+        name: &'a str,
+        template: Option<&str>,
+        options: Vec<Statement<'a>>,
+    ) -> Session<'a> {
+        let mut neighbor =
+            Neighbor::new(head.line(), Default::default(), template.map(str::to_owned));
+        neighbor.description = Some(name.to_owned());
+        neighbor.set("hold_time", 240);
+        neighbor.set("graceful_restart", true);
+        neighbor.set("enforce_first_as", false);
+        let mut session = Session {
+            name,
+            neighbor,
+            has_address: false,
+            local_asn: None,
+            is_external: false,
+            is_client: false,
+            channels: BTreeMap::new(),
+        };
+        for option in options {
+            if self.option(&option, &mut session).is_none() {
+                self.note(&option, UNKNOWN);
+            }
+        }
+        session
+    }
+
+    fn option(&mut self, option: &Statement<'a>, session: &mut Session<'a>) -> Option<()> {
+        let word = |token| {
+            self.scope
+                .word(std::slice::from_ref(token))
+                .unwrap_or_default()
+        };
+        let words = Vec::from_iter(option.head.iter().map(word));
+        let after = |key| words.iter().skip_while(|it| **it != key).nth(1);
+        let asn = after("as").and_then(|it| it.parse().ok());
+        let (neighbor, on) = (&mut session.neighbor, is_on(&words));
+        let number = |text: &str| text.parse::<u32>().ok();
+        match words[..] {
+            ["local", "role", role] => neighbor.set(
+                "local_role",
+                role.replace("rs_server", "route-server")
+                    .replace("rs_", "route-server-"),
+            ),
+            ["local", ..] | ["source", "address", _] => {
+                let addresses = words.iter().filter_map(|it| it.parse().ok());
+                self.draft
+                    .addresses
+                    .extend(addresses.map(|it| (it, option.line())));
+                session.local_asn = asn.or(session.local_asn);
+            }
+            ["neighbor", ..] if !words.contains(&"port") => {
+                if let Some(range) = words.iter().find_map(|it| range(it)) {
+                    (neighbor.range, session.has_address) = (range.trunc(), true);
+                }
+                neighbor.asn = asn.or(neighbor.asn);
+                session.is_external |= words.contains(&"external");
+            }
+            ["rr", "client", ..] => session.is_client = on,
+            ["rr", "cluster", "id", id] => self.draft.set_cluster_id(neighbor, id)?,
+            ["description", text] => neighbor.description = Some(text.to_owned()),
+            ["disabled", ..] => neighbor.is_disabled = on,
+            ["hold", "time", seconds] => neighbor.set("hold_time", number(seconds)?),
+            ["password", password] => neighbor.set("password", password),
+            ["passive", ..] => neighbor.set("passive", on),
+            ["graceful", "restart"] | ["graceful", "restart", _] => {
+                neighbor.set("graceful_restart", on);
+                neighbor.restarts = on && words.last() != Some(&"aware");
+            }
+            ["graceful", "restart", "time", seconds] => neighbor.restart_time = number(seconds)?,
+            ["enforce", "first", "as", ..] => neighbor.set("enforce_first_as", on),
+            ["require", "roles", ..] => neighbor.set("require_role", on),
+            ["allow", "local", "as"] => neighbor.set("allowas_in", 10),
+            ["allow", "local", "as", times] => neighbor.set("allowas_in", number(times)?.min(10)),
+            _ if let Some(family) = family(&words) => {
+                let options = statements(option.block.unwrap_or_default());
+                session.channels.entry(family).or_default().extend(options);
+            }
+            _ if option.block.is_some()
+                && words.first() != Some(&"debug")
+                && words.first() != Some(&"mrtdump") =>
+            {
+                self.note(option, NO_FAMILY);
+            }
+            ["med" | "igp", "metric", ..]
+            | ["prefer", "older", ..]
+            | ["compare", "path", ..]
+            | ["default", ..] => self.note(option, DECISION),
+            ["ttl", "security", ..] => self.note(
+                option,
+                "set `ttl_security` to the number of hops to this peer",
+            ),
+            _ => NEEDLESS
+                .iter()
+                .any(|it| words.join(" ").starts_with(it))
+                .then_some(())?,
+        }
+        Some(())
+    }
+
+    fn finish(&mut self, mut session: Session<'a>) {
+        let neighbor = &mut session.neighbor;
+        if !session.has_address {
+            let reason = "this peer is left out, as Stratus knows peers only by their addresses";
+            return self.draft.note(neighbor.line, session.name, reason);
+        }
+        let is_external =
+            session.is_external || neighbor.asn.is_some_and(|it| Some(it) != session.local_asn);
+        neighbor.set_role(is_external, session.is_client);
+        if session
+            .local_asn
+            .is_some_and(|it| Some(it) != self.draft.asn)
+        {
+            self.draft.note(neighbor.line, session.name, ONE_AS);
+        }
+        let (mut limits, mut chains) = (BTreeMap::new(), [Vec::new(), Vec::new()]);
+        for (&family, options) in &session.channels {
+            let (mut limit, mut filters) = (None, [None, None]);
+            for option in options {
+                match option.words()[..] {
+                    ["import" | "receive", "limit", _, .., action]
+                        if ["warn", "block"].contains(&action) =>
+                    {
+                        self.note(option, SOFT_LIMIT)
+                    }
+                    ["import" | "receive", "limit", _, ..]
+                        if let Some(most) = self.scope.number(&option.head[2..3]) =>
+                    {
+                        limit = Some(most)
+                    }
+                    ["import", "all" | "none" | "filter" | "where", ..] => {
+                        filters[0] = Some(option)
+                    }
+                    ["export", "all" | "none" | "filter" | "where", ..] => {
+                        filters[1] = Some(option)
+                    }
+                    _ => self.channel_option(option, family, neighbor),
+                }
+            }
+            limits.insert(family, limit);
+            let name = neighbor.group.as_deref().unwrap_or(session.name);
+            for (at, direction, otherwise) in
+                [(0, "in", Action::Accept), (1, "out", Action::Reject)]
+            {
+                let policy = filters[at].map(|it| self.policy(it, &format!("{name}-{direction}")));
+                chains[at].push((
+                    family,
+                    vec![policy.unwrap_or_else(|| self.draft.constant(otherwise))],
+                ));
+            }
+        }
+        neighbor.set_families(&limits);
+        for (key, each) in ["import", "export"].into_iter().zip(chains) {
+            self.draft.set_chain(neighbor, key, each);
+        }
+        self.draft.add(session.neighbor);
+    }
+
+    fn channel_option(&mut self, option: &Statement, family: Family, neighbor: &mut Neighbor) {
+        let words = option.words();
+        match words[..] {
+            ["add", "paths", ref mode @ ..] => {
+                neighbor.set("add_path.receive", is_on(mode) && mode != ["tx"]);
+                if is_on(mode) && mode != ["rx"] {
+                    neighbor.send_paths(family, "all");
+                }
+            }
+            ["next", "hop", "keep"] | ["next", "hop", "keep", "on" | "yes"] => {}
+            ["next", "hop", "self" | "address", ..] if is_on(&words) => {
+                self.note(option, FORWARDS_NOTHING)
+            }
+            ["table", "master4" | "master6"] | ["next", "hop", "self", _] => {}
+            ["table", _] => self.note(
+                option,
+                "Stratus has one table for each family, which all peers share",
+            ),
+            _ if NEEDLESS.iter().any(|it| words.join(" ").starts_with(it)) => {}
+            _ => self.note(option, UNKNOWN),
+        }
+    }
+
+    /// The policy for `import ...` or `export ...`. One that has no name gets this one.
+    fn policy(&mut self, option: &Statement<'a>, name: &str) -> String {
+        let (name, body) = match option.words()[1..] {
+            ["all"] => return self.draft.constant(Action::Accept),
+            ["none"] => return self.draft.constant(Action::Reject),
+            ["where", ..] => {
+                let condition = self.scope.condition(&option.head[2..], &mut self.draft);
+                let condition = condition.unwrap_or_else(|| {
+                    self.note(option, NO_CONDITION);
+                    Condition::NEVER
+                });
+                let terms = vec![
+                    Term::new(condition, Some(Action::Accept)),
+                    Term::always(Action::Reject),
+                ];
+                return self.draft.policy(name, terms);
+            }
+            ["filter", named] => {
+                self.draft.mark_used("filter", named);
+                (named, self.filters.get(named).copied())
+            }
+            _ => (name, option.block),
+        };
+        if body.is_none() {
+            self.note(
+                option,
+                "this filter could not be read, so it rejects every route",
+            );
+        }
+        let terms = filter::terms(body.unwrap_or_default(), &self.scope, &mut self.draft);
+        self.draft.policy(name, terms)
+    }
+}

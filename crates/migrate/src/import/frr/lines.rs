@@ -1,0 +1,228 @@
+//! Sorts FRR's statements by what they belong to. Indentation means nothing to FRR, so a section
+//! ends where a statement can only be another's.
+
+use std::collections::BTreeMap;
+
+use bgp::Family;
+
+use crate::import::draft::{Draft, NO_FAMILY, UNKNOWN, as_number};
+
+/// How the statements and sections begin that have nothing to do with BGP. The last two head `show running-config`.
+#[rustfmt::skip]
+const UNRELATED: [&str; 23] = [
+    "router", "interface", "line", "vrf", "exit-vrf", "access-list", "log", "ip", "ipv6", "bfd", "segment-routing", "mpls",
+    "hostname", "domainname", "service", "password", "enable", "debug", "agentx", "banner", "dump", "Building", "Current",
+];
+
+#[derive(Clone)]
+pub(super) struct Line<'a> {
+    pub(super) number: usize,
+    pub(super) text: &'a str,
+    pub(super) words: Vec<&'a str>,
+    /// That of the `address-family` that it is in, or else IPv4.
+    pub(super) family: Family,
+}
+
+impl Line<'_> {
+    pub(super) fn note(&self, draft: &mut Draft, reason: &str) {
+        draft.note(self.number, self.text, reason);
+    }
+}
+
+/// One entry of a prefix list, a community list or an AS-path list.
+pub(super) struct Entry<'a> {
+    pub(super) permits: bool,
+    pub(super) is_expression: bool,
+    /// Its words are those after `permit` or `deny`.
+    pub(super) line: Line<'a>,
+}
+
+/// By sequence number.
+pub(super) type List<'a> = BTreeMap<u32, Entry<'a>>;
+
+#[derive(Default)]
+pub(super) struct Sorted<'a> {
+    /// The statements of `router bgp`, and `frr` ones.
+    pub(super) bgp: Vec<Line<'a>>,
+    /// By their kind, such as `ipv6` or `as-path`, and their name.
+    pub(super) lists: BTreeMap<(&'a str, &'a str), List<'a>>,
+    /// By name and sequence number: whether it permits, and its statements.
+    pub(super) route_maps: BTreeMap<&'a str, BTreeMap<u32, (bool, Vec<Line<'a>>)>>,
+}
+
+#[derive(Clone, Copy)]
+enum Section<'a> {
+    Other,
+    /// An interface, an IGP or the like.
+    Unrelated,
+    /// Its first line is listed for all of it.
+    LeftOut,
+    /// With no family while in one that Stratus lacks.
+    Bgp(Option<Family>),
+    RouteMap(&'a str, u32),
+}
+
+pub(super) fn sort<'a>(text: &'a str, draft: &mut Draft) -> anyhow::Result<Sorted<'a>> {
+    let (mut sorted, mut section) = (Sorted::default(), Section::Other);
+    for (number, text) in (1..).zip(text.lines()) {
+        let (is_indented, text) = (text.starts_with(char::is_whitespace), text.trim());
+        let mut line = Line {
+            number,
+            text,
+            words: text.split_whitespace().collect(),
+            family: Family::Ipv4,
+        };
+        if text.is_empty() || text.starts_with(['!', '#']) {
+            continue;
+        }
+        anyhow::ensure!(
+            !is_foreign(&line.words),
+            "line {number} is that of IOS, IOS XR or EOS, whose defaults are not FRR's; only FRR, BIRD and Junos are understood"
+        );
+        if matches!(section, Section::Unrelated) && !is_indented && text != "exit" {
+            section = Section::Other;
+        }
+        if sorted.add_to_list(&line).is_some() {
+            section = Section::Other;
+            continue;
+        }
+        match (next_section(&line, section, &mut sorted, draft), section) {
+            (Some(Section::Unrelated), _) | (None, Section::Unrelated) => {
+                section = Section::Unrelated;
+                draft.unrelated.insert(number);
+            }
+            (Some(next), _) => section = next,
+            (None, Section::Bgp(Some(family))) => {
+                line.family = family;
+                sorted.bgp.push(line);
+            }
+            (None, Section::RouteMap(name, sequence)) => {
+                let entries = sorted.route_maps.entry(name).or_default();
+                entries.entry(sequence).or_default().1.push(line);
+            }
+            (None, _) if line.words[0] == "frr" => sorted.bgp.push(line),
+            (None, Section::Other) => line.note(draft, UNKNOWN),
+            (None, Section::LeftOut | Section::Bgp(None)) => {}
+        }
+    }
+    Ok(sorted)
+}
+
+/// These routers also begin with `router bgp`.
+fn is_foreign(words: &[&str]) -> bool {
+    matches!(
+        words,
+        [
+            "neighbor" | "neighbor-group" | "route-policy" | "version",
+            _
+        ] | ["template", "peer-session" | "peer-policy" | "peer", _]
+            | ["neighbor", _, "peer", "group", ..]
+            | ["boot-start-marker" | "feature", ..]
+    )
+}
+
+fn family(words: &[&str]) -> Option<Family> {
+    Family::from_name(&match *words {
+        [afi] | [afi, "unicast"] => afi.to_owned(),
+        [afi, "vpn"] => afi.replace("ip", "vpn"),
+        [afi, "labeled-unicast"] => format!("{afi}-labelled"),
+        [afi, "flowspec"] => format!("{afi}-flowspec"),
+        ["l2vpn", "evpn"] => "evpn".to_owned(),
+        _ => return None,
+    })
+}
+
+fn next_section<'a>(
+    line: &Line<'a>,
+    section: Section<'a>,
+    sorted: &mut Sorted<'a>,
+    draft: &mut Draft,
+) -> Option<Section<'a>> {
+    let is_bgp = matches!(section, Section::Bgp(_));
+    Some(match line.words[..] {
+        ["router", "bgp", asn]
+        | ["router", "bgp", asn, "vrf", "default"]
+        | ["router", "bgp", asn, "as-notation", _] => {
+            draft.asn = as_number(asn);
+            Section::Bgp(Some(Family::Ipv4))
+        }
+        ["router", "bgp", ..] => {
+            line.note(
+                draft,
+                "Stratus has no VRFs or views, so all of this instance is left out",
+            );
+            Section::LeftOut
+        }
+        ["address-family", ref name @ ..] if is_bgp => {
+            if family(name).is_none() {
+                line.note(draft, NO_FAMILY);
+            }
+            Section::Bgp(family(name))
+        }
+        ["exit-address-family"] if is_bgp => Section::Bgp(Some(Family::Ipv4)),
+        ["route-map", name, action @ ("permit" | "deny"), sequence] => {
+            draft.define(line.number, "route-map", name);
+            let sequence = sequence.parse().ok()?;
+            let entries = sorted.route_maps.entry(name).or_default();
+            entries.entry(sequence).or_default().0 = action == "permit";
+            Section::RouteMap(name, sequence)
+        }
+        ["exit"] if matches!(section, Section::Unrelated) => Section::Unrelated,
+        ["bgp", "no-rib"] | [.., "send-extra-data", "zebra"] if !is_bgp => Section::Unrelated,
+        ["exit" | "end"] => Section::Other,
+        ["rpki"] | ["ip" | "ipv6", "prefix-list", ..] | ["route-map", ..] => {
+            line.note(draft, UNKNOWN);
+            Section::Other
+        }
+        ["no", first, ..] | [first, ..] if UNRELATED.contains(&first) => Section::Unrelated,
+        _ => return None,
+    })
+}
+
+impl<'a> Sorted<'a> {
+    fn add_to_list(&mut self, line: &Line<'a>) -> Option<()> {
+        let (kind, is_expression, name, rest) = match line.words[..] {
+            [kind @ ("ip" | "ipv6"), "prefix-list", name, ref rest @ ..] => {
+                (kind, false, name, rest)
+            }
+            ["bgp" | "ip", "as-path", "access-list", name, ref rest @ ..] => {
+                ("as-path", true, name, rest)
+            }
+            [
+                "bgp" | "ip",
+                kind,
+                style @ ("standard" | "expanded"),
+                name,
+                ref rest @ ..,
+            ] => (kind, style == "expanded", name, rest),
+            ["bgp" | "ip", kind, number, ref rest @ ..] if kind.ends_with("community-list") => {
+                (kind, number.parse::<u32>().ok()? >= 100, number, rest)
+            }
+            _ => return None,
+        };
+        let list = self.lists.entry((kind, name)).or_default();
+        let (sequence, rest) = match rest {
+            ["seq", sequence, rest @ ..] => (sequence.parse().ok()?, rest),
+            _ => (
+                list.keys().last().map_or(5, |it| it.saturating_add(5)),
+                rest,
+            ),
+        };
+        matches!(rest, ["permit" | "deny" | "description", ..]).then_some(())?;
+        if let [action @ ("permit" | "deny"), words @ ..] = rest {
+            let line = Line {
+                words: words.to_vec(),
+                ..*line
+            };
+            list.insert(
+                sequence,
+                Entry {
+                    permits: *action == "permit",
+                    is_expression,
+                    line,
+                },
+            );
+        }
+        Some(())
+    }
+}

@@ -1,0 +1,257 @@
+//! FRR's route maps, and the lists that they name.
+
+use ipnet::IpNet;
+
+use super::lines::{Entry, Line, Sorted};
+use crate::import::condition::{self, Condition, prefix_entry};
+use crate::import::draft::{Draft, NO_CHANGE, NO_CONDITION};
+use crate::import::policy::{Action, Term, prepends};
+
+/// A route map that is not defined denies every route, and so does the end of one.
+pub(super) fn terms(name: &str, sorted: &Sorted, draft: &mut Draft) -> Vec<Term> {
+    draft.mark_used("route-map", name);
+    let entries = Vec::from_iter(sorted.route_maps.get(name).into_iter().flatten());
+    let mut terms = Vec::new();
+    for (at, (sequence, (permits, lines))) in entries.iter().enumerate() {
+        let action = if *permits {
+            Action::Accept
+        } else {
+            Action::Reject
+        };
+        let mut term = Term::new(Condition::ALWAYS, Some(action));
+        term.name = Some(format!("seq-{sequence}"));
+        let next = entries.get(at + 1).map(|(sequence, _)| **sequence);
+        for line in lines {
+            statement(line, &mut term, next, sorted, draft);
+        }
+        terms.push(term);
+    }
+    terms.push(Term::always(Action::Reject));
+    terms
+}
+
+fn statement(line: &Line, term: &mut Term, next: Option<u32>, sorted: &Sorted, draft: &mut Draft) {
+    let is_next = |target: &str| {
+        target
+            .parse::<u32>()
+            .ok()
+            .is_some_and(|it| next.is_none_or(|next| it <= next))
+    };
+    match line.words[..] {
+        ["description", ..] => {}
+        ["match", ref words @ ..] => {
+            let condition = condition(words, sorted, draft).unwrap_or_else(|| {
+                line.note(draft, NO_CONDITION);
+                Condition::NEVER
+            });
+            term.condition = term.condition.clone().and(condition);
+        }
+        ["set", ref words @ ..] => {
+            if edit(words, term, sorted, draft.asn).is_none() {
+                line.note(draft, NO_CHANGE);
+            }
+        }
+        ["on-match", "next"] | ["continue"] => go_on(term, next),
+        ["on-match", "goto", target] | ["continue", target] if is_next(target) => go_on(term, next),
+        _ => line.note(
+            draft,
+            "Stratus's terms neither call nor skip others, and the term is imported without this",
+        ),
+    }
+}
+
+/// After the last entry, a route that it has permitted stays so.
+fn go_on(term: &mut Term, next: Option<u32>) {
+    term.action
+        .take_if(|it| *it == Action::Accept && next.is_some());
+}
+
+fn condition(words: &[&str], sorted: &Sorted, draft: &mut Draft) -> Option<Condition> {
+    let number = |key, text: &str| Some(Condition::key(key, text.parse::<u32>().ok()?));
+    let address = |key, text: &str| {
+        text.parse::<std::net::IpAddr>()
+            .ok()
+            .map(|_| Condition::list(key, [text]))
+    };
+    match *words {
+        [kind @ ("ip" | "ipv6"), "address", "prefix-list", name] => list(kind, name, sorted, draft),
+        ["ip" | "ipv6", "address", "prefix-len", length] => number("prefix_length", length),
+        ["ip" | "ipv6", "next-hop", "address", next_hop] => address("next_hop", next_hop),
+        ["as-path", name] => list("as-path", name, sorted, draft),
+        ["community", name] => list("community-list", name, sorted, draft),
+        ["large-community", name] => list("large-community-list", name, sorted, draft),
+        ["extcommunity", name] => list("extcommunity-list", name, sorted, draft),
+        ["metric", metric] => number("med", metric),
+        ["local-preference", preference] => number("local_pref", preference),
+        ["origin", origin] => Some(Condition::key("origin", origin)),
+        ["peer", peer] => address("peer", peer),
+        _ => None,
+    }
+}
+
+/// What a list permits. One that is not defined permits nothing.
+pub(super) fn list(
+    kind: &str,
+    name: &str,
+    sorted: &Sorted,
+    draft: &mut Draft,
+) -> Option<Condition> {
+    let key = format!("{kind} {name}");
+    if !draft.lists.contains_key(&key) {
+        let permitted = read_list(kind, name, sorted, draft);
+        draft.lists.insert(key.clone(), permitted);
+    }
+    draft.lists[&key].clone()
+}
+
+fn read_list(kind: &str, name: &str, sorted: &Sorted, draft: &mut Draft) -> Option<Condition> {
+    let entries = sorted.lists.get(&(kind, name)).into_iter();
+    let entries = Vec::from_iter(entries.flat_map(|list| list.values()));
+    let mut runs = Vec::new();
+    for run in entries.chunk_by(|a, b| a.permits == b.permits) {
+        let each = run.iter().copied();
+        let condition = match kind {
+            "ip" | "ipv6" => {
+                let prefixes = each.map(|it| prefix(kind, &it.line.words));
+                let name = if run[0].permits {
+                    name.to_owned()
+                } else {
+                    format!("{name}-denied")
+                };
+                let is_needless = !run[0].permits
+                    && entries
+                        .last()
+                        .is_some_and(|it| std::ptr::eq(*it, run[run.len() - 1]));
+                if is_needless {
+                    break;
+                }
+                draft.prefix_set(&name, prefixes.collect::<Option<_>>()?)
+            }
+            "as-path" => {
+                // One expression is one table, however many alternatives it has.
+                let alternatives = Vec::from_iter(each.map(|it| it.line.words.join(" ")));
+                Condition::key("as_path", alternatives.join("|"))
+            }
+            _ => {
+                let all = |it| {
+                    Some(Condition::all(
+                        communities(it)?.iter().map(|it| Condition::community(it)),
+                    ))
+                };
+                Condition::any(each.map(all).collect::<Option<Vec<_>>>()?)
+            }
+        };
+        runs.push((run[0].permits, condition));
+    }
+    Some(Condition::first_match(runs))
+}
+
+fn prefix(kind: &str, words: &[&str]) -> Option<String> {
+    let (prefix, bounds) = match *words {
+        ["any"] => {
+            return Some(
+                if kind == "ip" {
+                    "0.0.0.0/0 le 32"
+                } else {
+                    "::/0 le 128"
+                }
+                .to_owned(),
+            );
+        }
+        [prefix, ref bounds @ ..] => (prefix.parse::<IpNet>().ok()?, bounds),
+        [] => return None,
+    };
+    let (shortest, longest) = match *bounds {
+        [] => (0, prefix.prefix_len()),
+        ["ge", low] => (low.parse().ok()?, u8::MAX),
+        ["le", high] => (0, high.parse().ok()?),
+        ["ge", low, "le", high] | ["le", high, "ge", low] => {
+            (low.parse().ok()?, high.parse().ok()?)
+        }
+        _ => return None,
+    };
+    prefix_entry(prefix, shortest, longest)
+}
+
+/// Those of one entry, all of which a route must have.
+fn communities(entry: &Entry) -> Option<Vec<String>> {
+    match entry.line.words[..] {
+        [expression] if entry.is_expression => {
+            // FRR matches the whole list as one text, so its ends are not those of a community.
+            let is_anchored = expression.contains(['^', '$']);
+            Some(vec![
+                condition::community_pattern(expression).filter(|_| !is_anchored)?,
+            ])
+        }
+        _ if entry.is_expression => None,
+        ["rt" | "soo", ..] => extended(&entry.line.words),
+        ref words => words.iter().map(|it| condition::community(it)).collect(),
+    }
+}
+
+fn extended(words: &[&str]) -> Option<Vec<String>> {
+    let (mut kind, mut all) = ("rt", Vec::new());
+    for &word in words {
+        match word {
+            "rt" => kind = "rt",
+            "soo" => kind = "ro",
+            _ => all.push(word.contains(':').then(|| format!("{kind}:{word}"))?),
+        }
+    }
+    Some(all)
+}
+
+fn edit(words: &[&str], term: &mut Term, sorted: &Sorted, asn: Option<u32>) -> Option<()> {
+    let metric = |text: &str| match text.parse::<u32>() {
+        Ok(number) if !text.starts_with('+') => Some(number.into()),
+        _ => text.parse::<i64>().ok().map(|_| toml::Value::from(text)),
+    };
+    match *words {
+        ["local-preference", value] => term.set("local_pref", metric(value)?),
+        ["metric", value] => term.set("med", metric(value)?),
+        ["origin", origin] => term.set("origin", origin),
+        ["ip", "next-hop", address] | ["ipv6", "next-hop", "global", address] => {
+            address.parse::<std::net::IpAddr>().ok()?;
+            term.set("next_hop", address);
+        }
+        ["as-path", "prepend", ref asns @ ..] => {
+            term.set("prepend", prepends(asns.iter().copied(), asn)?)
+        }
+        [kind @ ("community" | "large-community"), ref words @ ..] => {
+            let listed = words.iter().filter(|it| !["additive", "none"].contains(it));
+            let added: Vec<_> = listed
+                .map(|it| condition::community(it))
+                .collect::<Option<_>>()?;
+            if !words.contains(&"additive") {
+                let all = if kind == "community" { "*:*" } else { "*:*:*" };
+                term.edit_communities("remove_community", vec![all.to_owned()])?;
+            }
+            if !added.is_empty() {
+                term.edit_communities("add_community", added)?;
+            }
+        }
+        ["extcommunity", ref words @ ..] => {
+            term.edit_communities("add_community", extended(words)?)?
+        }
+        [kind @ ("comm-list" | "large-comm-list"), name, "delete"] => {
+            let kind = kind.replace("comm-", "community-");
+            let (_, entries) = sorted
+                .lists
+                .iter()
+                .find(|(key, _)| **key == (&kind, name))?;
+            let each = entries.values().map(|it| {
+                let one = condition::community_pattern(it.line.words.first()?)
+                    .filter(|_| it.is_expression);
+                one.map(|it| vec![it])
+                    .or_else(|| communities(it))
+                    .filter(|_| it.permits)
+            });
+            term.edit_communities(
+                "remove_community",
+                each.collect::<Option<Vec<_>>>()?.concat(),
+            )?;
+        }
+        _ => return None,
+    }
+    Some(())
+}

@@ -1,0 +1,299 @@
+//! Junos's `protocols bgp`.
+
+mod as_path;
+mod lines;
+mod policy;
+
+use std::collections::BTreeMap;
+
+use bgp::Family;
+
+use super::draft::{DECISION, Draft, NO_FAMILY, Neighbor, ONE_AS, UNKNOWN, as_number, range};
+use super::policy::Action;
+use lines::Line;
+use policy::Options;
+
+/// Statements that ask for what Stratus always does, or that concern only Junos itself.
+const NEEDLESS: [&str; 10] = [
+    "multihop",
+    "log-updown",
+    "traceoptions",
+    "mtu-discovery",
+    "multipath",
+    "precision-timers",
+    "keep",
+    "bgp-error-tolerance",
+    "out-delay",
+    "advertise-inactive",
+];
+
+const NO_GROUPS: &str =
+    "groups are not expanded; import what `show configuration | display inheritance` prints";
+
+/// A line, and its words after the level that it is at.
+type Setting<'a> = (&'a Line<'a>, &'a [&'a str]);
+
+/// The settings of `bgp`, of each group and of each neighbor, under the names of the last two.
+type Levels<'a> = BTreeMap<[Option<&'a str>; 2], Vec<Setting<'a>>>;
+
+/// A neighbor while its settings are read.
+struct Session<'a> {
+    neighbor: Neighbor,
+    is_external: Option<bool>,
+    is_client: bool,
+    /// Each with its limit.
+    families: BTreeMap<Family, Option<u32>>,
+    chains: BTreeMap<&'a str, Vec<Setting<'a>>>,
+}
+
+pub(super) fn read(text: &str) -> anyhow::Result<Draft> {
+    let tokens = lines::split(text)?;
+    let lines = lines::lines(&tokens);
+    let (mut draft, mut options) = (Draft::default(), Options::default());
+    let (mut levels, mut neighbors) = (Levels::new(), Vec::new());
+    let mut restarts = false;
+    for line in &lines {
+        let mut note = |reason| draft.note(line.number, &line.words.join(" "), reason);
+        let (level, words) = match &line.words[..] {
+            [
+                "protocols",
+                "bgp",
+                "group",
+                group,
+                "neighbor" | "allow",
+                name,
+                words @ ..,
+            ] => ([Some(*group), Some(*name)], words),
+            ["protocols", "bgp", "group", group, words @ ..] => ([Some(*group), None], words),
+            ["protocols", "bgp", words @ ..] => ([None, None], words),
+            other => {
+                match other {
+                    ["groups" | "apply-groups", ..] => note(NO_GROUPS),
+                    ["routing-instances" | "logical-systems", ..] => {
+                        note("Stratus has no VRFs or logical systems")
+                    }
+                    ["routing-options", "graceful-restart"] => restarts = true,
+                    ["routing-options", "router-id", id] if let Ok(id) = id.parse() => {
+                        draft.router_id = Some(id)
+                    }
+                    ["routing-options", "autonomous-system", asn, options @ ..]
+                        if let Some(asn) = as_number(asn) =>
+                    {
+                        if !options.is_empty() {
+                            note("only the number is imported");
+                        }
+                        draft.asn = Some(asn);
+                    }
+                    ["policy-options", kind, name, ..] => {
+                        if *kind == "policy-statement" {
+                            draft.define(line.number, kind, name);
+                        }
+                        options.add(line)
+                    }
+                    _ if is_unrelated(other) => _ = draft.unrelated.insert(line.number),
+                    _ => note(UNKNOWN),
+                }
+                continue;
+            }
+        };
+        level[0]
+            .into_iter()
+            .for_each(|it| draft.define(line.number, "group", it));
+        if let [Some(group), Some(name)] = level
+            && !levels.contains_key(&level)
+        {
+            draft.mark_used("group", group);
+            neighbors.push((line, group, name));
+        }
+        levels.entry(level).or_default().push((line, words));
+    }
+    for (line, group, name) in neighbors {
+        let Some(range) = range(if name == "all" { "0.0.0.0/0" } else { name }) else {
+            draft.note(
+                line.number,
+                name,
+                "this peer is left out, as Stratus knows peers only by their addresses",
+            );
+            continue;
+        };
+        let mut session = Session::new(Neighbor::new(line.number, range, Some(group.to_owned())));
+        for level in [[None, None], [Some(group), None], [Some(group), Some(name)]] {
+            session.inherit(levels.get(&level).map_or(&[], |it| it), &mut draft);
+        }
+        session.neighbor.restarts = restarts;
+        session.finish(&options, &mut draft);
+    }
+    Ok(draft)
+}
+
+#[rustfmt::skip]
+fn is_unrelated(words: &[&str]) -> bool {
+    matches!(
+        words,
+        ["version" | "system" | "chassis" | "interfaces" | "snmp" | "firewall" | "security" | "services", ..]
+            | ["forwarding-options" | "class-of-service" | "event-options", ..]
+            | ["protocols", "isis" | "ospf" | "ospf3" | "ldp" | "mpls" | "rsvp" | "lldp" | "pim", ..]
+            | ["routing-options", "static" | "forwarding-table" | "nonstop-routing" | "resolution", ..]
+    )
+}
+
+/// The family that some words begin with, and the rest of them.
+fn family<'w>(words: &'w [&'w str]) -> Option<(Family, &'w [&'w str])> {
+    let (name, len) = match words {
+        ["inet", "unicast", ..] => ("ipv4", 2),
+        ["inet6", "unicast", ..] => ("ipv6", 2),
+        ["inet", "labeled-unicast", ..] => ("ipv4-labelled", 2),
+        ["inet6", "labeled-unicast", ..] => ("ipv6-labelled", 2),
+        ["inet", "flow", ..] => ("ipv4-flowspec", 2),
+        ["inet6", "flow", ..] => ("ipv6-flowspec", 2),
+        ["inet", "segment-routing-te", ..] => ("ipv4-sr-policy", 2),
+        ["inet6", "segment-routing-te", ..] => ("ipv6-sr-policy", 2),
+        ["inet-vpn", "unicast", ..] => ("vpnv4", 2),
+        ["inet6-vpn", "unicast", ..] => ("vpnv6", 2),
+        ["inet-vpn", "flow", ..] => ("vpnv4-flowspec", 2),
+        ["inet6-vpn", "flow", ..] => ("vpnv6-flowspec", 2),
+        ["inet-mvpn", "signaling", ..] => ("ipv4-mvpn", 2),
+        ["inet6-mvpn", "signaling", ..] => ("ipv6-mvpn", 2),
+        ["evpn", "signaling", ..] => ("evpn", 2),
+        ["l2vpn", "signaling", ..] => ("vpls", 2),
+        ["traffic-engineering", "unicast", ..] => ("bgp-ls", 2),
+        ["route-target", ..] => ("rt-constrain", 1),
+        _ => return None,
+    };
+    Some((Family::from_name(name)?, &words[len..]))
+}
+
+impl<'a> Session<'a> {
+    fn new(mut neighbor: Neighbor) -> Session<'a> {
+        neighbor.set("hold_time", 90);
+        neighbor.set("graceful_restart", true);
+        neighbor.set("enforce_first_as", false);
+        let own = Family::of(neighbor.range.addr());
+        Session {
+            neighbor,
+            is_external: None,
+            is_client: false,
+            families: BTreeMap::from([(own, None)]),
+            chains: BTreeMap::new(),
+        }
+    }
+
+    /// A level's families and chains replace those of the level above.
+    fn inherit(&mut self, settings: &[Setting<'a>], draft: &mut Draft) {
+        let has = |key: &str| {
+            settings
+                .iter()
+                .any(|(_, words)| words.first() == Some(&key))
+        };
+        self.chains.retain(|key, _| !has(key));
+        self.families.retain(|_, _| !has("family"));
+        for &(line, words) in settings {
+            let reason = match *words {
+                [key @ ("import" | "export"), _, ..] => {
+                    self.chains
+                        .entry(key)
+                        .or_default()
+                        .push((line, &words[1..]));
+                    continue;
+                }
+                ["authentication-key", key] if key.starts_with("$9$") || key.starts_with("$8$") => {
+                    "the key is encrypted; put it in the peer's or the group's `password_file`"
+                }
+                ["family", ref words @ ..] => match self.family(words) {
+                    Ok(()) => continue,
+                    Err(reason) => reason,
+                },
+                ["path-selection", ..] => DECISION,
+                _ if self.setting(words, line.number, draft).is_some() => continue,
+                ["local-as", ..] => ONE_AS,
+                _ => UNKNOWN,
+            };
+            draft.note(line.number, &line.words[2..].join(" "), reason);
+        }
+    }
+
+    fn family(&mut self, words: &[&str]) -> Result<(), &'static str> {
+        let (family, options) = family(words).ok_or(NO_FAMILY)?;
+        let limit = self.families.entry(family).or_default();
+        let number = |text: &str| text.parse::<u32>().map_err(|_| UNKNOWN);
+        match *options {
+            [] | ["no-install"] | ["nexthop-resolution", ..] => {}
+            ["prefix-limit" | "accepted-prefix-limit", "maximum", most] => {
+                *limit = Some(number(most)?)
+            }
+            ["prefix-limit" | "accepted-prefix-limit", "teardown", ..] => {}
+            ["add-path", "receive"] => self.neighbor.set("add_path.receive", true),
+            ["add-path", "send", "path-count", count] => {
+                self.neighbor.send_paths(family, number(count)?)
+            }
+            // Junos refuses a path that has our AS so often.
+            ["loops", times] => self
+                .neighbor
+                .set("allowas_in", number(times)?.saturating_sub(1)),
+            _ => return Err(UNKNOWN),
+        }
+        Ok(())
+    }
+
+    fn setting(&mut self, words: &[&str], line: usize, draft: &mut Draft) -> Option<()> {
+        let (neighbor, number) = (&mut self.neighbor, |text: &str| text.parse::<u32>().ok());
+        match *words {
+            [] => {}
+            ["type", kind] => self.is_external = Some(kind == "external"),
+            ["cluster", id] => {
+                draft.set_cluster_id(neighbor, id)?;
+                self.is_client = true;
+            }
+            ["local-address", address] => draft.addresses.push((address.parse().ok()?, line)),
+            ["peer-as", asn] => neighbor.asn = Some(as_number(asn)?),
+            ["description", text] => neighbor.description = Some(text.to_owned()),
+            ["shutdown", ..] | ["disable"] => neighbor.is_disabled = true,
+            ["hold-time", seconds] => neighbor.set("hold_time", number(seconds)?),
+            ["authentication-key", key] => neighbor.set("password", key),
+            ["passive"] => neighbor.set("passive", true),
+            ["tcp-mss", bytes] => neighbor.set("tcp_mss", number(bytes)?),
+            ["enforce-first-as"] => neighbor.set("enforce_first_as", true),
+            ["graceful-restart"] => neighbor.set("graceful_restart", true),
+            ["graceful-restart", "disable"] => neighbor.set("graceful_restart", false),
+            ["graceful-restart", "restart-time", seconds] => {
+                neighbor.restart_time = number(seconds)?
+            }
+            ["multihop", "no-nexthop-change"] => {}
+            ["remove-private", "all"] => neighbor.set("remove_private_as", "all"),
+            ["remove-private", "all", "replace"] => neighbor.set("remove_private_as", "replace"),
+            ["remove-private"] => {
+                neighbor.set("remove_private_as", "if-all-private");
+                let reason = "Junos also removes the private numbers before the first public one; Stratus now leaves such paths alone, or removes all with \"all\"";
+                draft.note(line, "remove-private", reason);
+            }
+            ["local-as", asn] if as_number(asn) == draft.asn => {}
+            [first, ..] => NEEDLESS.contains(&first).then_some(())?,
+        }
+        Some(())
+    }
+
+    fn finish(mut self, options: &Options<'a>, draft: &mut Draft) {
+        let neighbor = &mut self.neighbor;
+        let is_external =
+            (self.is_external).unwrap_or(neighbor.asn.is_some_and(|it| Some(it) != draft.asn));
+        neighbor.set_role(is_external, self.is_client);
+        neighbor.set_families(&self.families);
+        for key in ["import", "export"] {
+            let mut chain = Vec::new();
+            for (line, words) in self.chains.remove(key).unwrap_or_default() {
+                match options.terms(words[0], draft) {
+                    Some(terms) => chain.push(draft.policy(words[0], terms)),
+                    None => {
+                        let reason = "this is not the name of a policy-statement, so every route that comes to it is rejected";
+                        draft.note(line.number, &line.words[2..].join(" "), reason);
+                        chain.push(draft.constant(Action::Reject));
+                    }
+                }
+            }
+            // Junos's default policy for BGP.
+            chain.push(draft.constant(Action::Accept));
+            draft.set_chain(neighbor, key, vec![(Family::Ipv4, chain)]);
+        }
+        draft.add(self.neighbor);
+    }
+}

@@ -1,0 +1,136 @@
+//! What one node can prove by itself, whether it runs or not.
+
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, UdpSocket};
+
+use config::{Config, Mode, Node};
+use serde::{Deserialize, Serialize};
+use wire::Mac;
+
+use super::check::{Check, Outcome};
+use super::segment::Segment;
+
+/// What a node has found.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Host {
+    pub(crate) checks: Vec<Check>,
+    /// Those that have answered.
+    pub(crate) gateways: Vec<(IpAddr, Mac)>,
+}
+
+impl Host {
+    /// `nodes` are the MACs of the cluster's nodes, if they are known. Only then can a stranger
+    /// that answers for our address be told from one of them.
+    pub(crate) fn examine(config: &Config, node: &Node, nodes: Option<&[Mac]>) -> Host {
+        let mut host = Host::default();
+        let mut note = |finding| host.checks.push(Check::of(&node.name, finding));
+        note(kernel(config));
+        let segment = match Segment::open(&node.interface) {
+            Ok(segment) if segment.interface.running => segment,
+            other => {
+                let down = || {
+                    format!(
+                        "interface {} is down, or has no carrier; bring it up",
+                        node.interface
+                    )
+                };
+                note(Err(
+                    other.map_or_else(|error| format!("{error:#}"), |_| down())
+                ));
+                return host;
+            }
+        };
+        if config.steering.mode != Mode::Routed {
+            forwarding(config, node)
+                .into_iter()
+                .for_each(|fault| note(Err(fault)));
+        }
+        let doors = if nodes.is_some() {
+            config.doors()
+        } else {
+            Vec::new()
+        };
+        let answers = segment.ask(&node.gateways, &doors);
+        for &gateway in &node.gateways {
+            let mac = answers.get(&gateway).and_then(|macs| macs.first().copied());
+            note(self::gateway(gateway, mac, config, node));
+            host.gateways.extend(mac.map(|mac| (gateway, mac)));
+        }
+        for door in &doors {
+            let mut macs = answers.get(door).into_iter().flatten();
+            if let Some(rival) = macs.find(|mac| !nodes.unwrap_or_default().contains(mac)) {
+                note(Err(format!(
+                    "{rival}, which is no node, answers for {door}; take the address off that machine, or turn its proxy ARP off"
+                )));
+            }
+        }
+        for address in &config.router.addresses {
+            let is_alike = |other: IpAddr| other.is_ipv4() == address.is_ipv4();
+            let mut ways = (node.gateways.iter().copied())
+                .chain(config.steering.on_link.iter().map(|it| it.addr()));
+            if !ways.any(is_alike) {
+                let text = format!(
+                    "it has no way to the peers of {address}; give it `gateways`, or `on_link`, of that family"
+                );
+                host.checks
+                    .push(Check::new(&node.name, Outcome::Failed, text));
+            }
+        }
+        host
+    }
+}
+
+fn kernel(config: &Config) -> Result<String, String> {
+    // A kernel sends to an address of its own from that address. Binding would prove nothing where
+    // `ip_nonlocal_bind` is set.
+    let is_own = |address: &IpAddr| {
+        let any: IpAddr = if address.is_ipv4() {
+            Ipv4Addr::UNSPECIFIED.into()
+        } else {
+            Ipv6Addr::UNSPECIFIED.into()
+        };
+        let source =
+            UdpSocket::bind((any, 0)).and_then(|it| it.connect((*address, 9)).and(it.local_addr()));
+        source.is_ok_and(|source| source.ip() == *address)
+    };
+    match config
+        .router
+        .addresses
+        .iter()
+        .chain(&config.steering.doors)
+        .find(|it| is_own(it))
+    {
+        None => Ok("its kernel owns no service or ingress address".to_owned()),
+        Some(address) => Err(format!(
+            "this machine's kernel owns {address}, and would reset the peers' connections; remove it with `ip address del`, as Stratus answers for it by itself"
+        )),
+    }
+}
+
+/// A kernel that forwards would send every packet for the service address back to the router.
+fn forwarding(config: &Config, node: &Node) -> Option<String> {
+    let setting = format!("net/ipv4/conf/{}/forwarding", node.interface);
+    let is_on =
+        std::fs::read_to_string(format!("/proc/sys/{setting}")).is_ok_and(|it| it.trim() != "0");
+    let has_ipv4 = config.router.addresses.iter().any(IpAddr::is_ipv4);
+    (is_on && has_ipv4).then(|| format!("its kernel forwards what comes in on {}, so peers' packets are doubled; run `sysctl {setting}=0`", node.interface))
+}
+
+fn gateway(
+    address: IpAddr,
+    mac: Option<Mac>,
+    config: &Config,
+    node: &Node,
+) -> Result<String, String> {
+    let (interface, pinned) = (&node.interface, config.steering.gateway_macs.get(&address));
+    match (mac, pinned.copied().map(Mac)) {
+        (None, _) => Err(format!(
+            "gateway {address} does not answer on {interface}; check `gateways` and `interface`, the cable and the VLAN"
+        )),
+        (Some(mac), Some(pinned)) if mac != pinned => Err(format!(
+            "gateway {address} answers from {mac}, but is pinned to {pinned}; correct `gateway_macs`"
+        )),
+        (Some(mac), _) => Ok(format!(
+            "gateway {address} answers on {interface}, from {mac}"
+        )),
+    }
+}
