@@ -160,6 +160,14 @@ func recoverWithout(p *probe) {
 	reconfigure(costOf(5101))
 	fault("kill", 2, 3, 4)
 	time.Sleep(2 * time.Second)
+	// Three empty disks must not make a majority with the two survivors.
+	fault("wipe-restart", 2, 3, 4)
+	time.Sleep(5 * time.Second)
+	if s, err := newClient().connect(); err == nil {
+		p.sessions = append(p.sessions, s)
+		p.check(false, "a majority of empty disks serves a new client")
+	}
+	fault("kill", 2, 3, 4)
 	without := []string{"cluster", "recover", "--config", inLab("stratus.toml"), "--node", "n1", "--data-dir", diskOf(1), "--without", "n2", "n3", "n4"}
 	p.refused(1, append(without, "--force")...)
 	fault("crash", 0, 1)

@@ -143,7 +143,7 @@ impl<'a> Stepwise<'a> for Run<'a> {
 
 impl<'a> Run<'a> {
     /// A phase in which the witness must hear once of each route that comes or goes, and of no
-    /// other. A route that it cannot be sent reaches it as a withdrawal.
+    /// other. It hears nothing of a route that it cannot be sent.
     fn unnoticed(&mut self, name: &str, work: impl FnOnce(&mut Self) -> Result<()>) -> Result<()> {
         let before = self.due_to_witness();
         self.played(WITNESS)?.heard().changes.clear();
