@@ -25,6 +25,11 @@ const LISTENER: Token = Token(usize::MAX - 1);
 const TICK_US: u64 = 50_000;
 /// Small enough to stay in the processor's cache between the read and the comparison.
 const READ_BYTES: usize = 256 << 10;
+/// A busy host that only listens reads this often, as a NIC moderates its interrupts. Otherwise each
+/// segment wakes it, on the sending node's processor. That can only add to the delays that it records.
+const ROUND_US: u64 = 1000;
+/// It is busy after a tick with so many events.
+const BUSY_EVENTS: usize = 100;
 
 struct Host {
     poll: Poll,
@@ -32,6 +37,9 @@ struct Host {
     sessions: BTreeMap<PeerId, Session>,
     messages: Messages,
     ticked_us: u64,
+    /// Since the last tick.
+    events: usize,
+    is_busy: bool,
 }
 
 /// Runs sessions as the lab orders, until the lab goes away.
@@ -54,6 +62,8 @@ pub(crate) fn serve() -> Result<()> {
         sessions: BTreeMap::new(),
         messages,
         ticked_us: now_us(),
+        events: 0,
+        is_busy: false,
     }
     .run(&orders, &replies)
 }
@@ -77,6 +87,12 @@ impl Host {
             for session in self.sessions.values_mut() {
                 let result = session.receive(&mut buffer, &mut self.messages);
                 result.unwrap_or_else(|reason| session.end(&reason));
+            }
+            self.events += events.iter().count();
+            let only_listens = |it: &Session| it.wake_at_us(now_us).is_none();
+            if self.is_busy && self.sessions.values().all(only_listens) {
+                let rest_us = (now_us + ROUND_US).saturating_sub(super::now_us());
+                thread::sleep(Duration::from_micros(rest_us));
             }
             match orders.try_recv() {
                 Ok(order) => replies.send(self.obey(order)?)?,
@@ -117,6 +133,7 @@ impl Host {
 
     fn tick(&mut self) -> Result<()> {
         let now_us = now_us();
+        self.is_busy = mem::take(&mut self.events) >= BUSY_EVENTS;
         let elapsed_us = now_us - mem::replace(&mut self.ticked_us, now_us);
         for session in self.sessions.values_mut() {
             session
