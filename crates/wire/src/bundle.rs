@@ -58,7 +58,8 @@ impl Bundler {
         body.extend_from_slice(frame);
     }
 
-    fn close(&mut self, to: Mac) {
+    /// Ends the bundle that is being filled for `to`, if there is one.
+    pub fn close(&mut self, to: Mac) {
         let Some(mut body) = self.open.remove(&to) else {
             return;
         };
@@ -84,6 +85,11 @@ impl Bundler {
         if self.closed.is_empty() {
             self.close(*self.open.first_key_value()?.0);
         }
+        self.poll_closed()
+    }
+
+    /// The next frame that has nothing more to wait for.
+    pub fn poll_closed(&mut self) -> Option<Frame> {
         self.closed.pop_front()
     }
 }

@@ -36,7 +36,8 @@ pub(crate) fn start(
         let mut forwarder = Forwarder::default();
         let mut inbox = Vec::new();
         loop {
-            reactor.wait(pulse::FORWARDER.beat(packets.deadline()), &mut inbox)?;
+            let deadline = packets.deadline().into_iter().chain(forwarder.deadline());
+            reactor.wait(pulse::FORWARDER.beat(deadline.min()), &mut inbox)?;
             let now = Instant::now();
             for forwarding_table in inbox.drain(..) {
                 let replay_buffer = forwarder.follow(forwarding_table, now);
@@ -51,9 +52,7 @@ pub(crate) fn start(
             if !replay_buffer.is_empty() {
                 worker.send(worker::Letter::ReplayBuffer(replay_buffer));
             }
-            packets.send(|_| forwarder.poll_frame());
-            // What the card had no room for is lost, as in a switch.
-            while forwarder.poll_frame().is_some() {}
+            packets.send(|now| forwarder.poll_due(now));
             if count > 1 && packets.deadline().is_none() {
                 std::thread::sleep(BETWEEN_ROUNDS);
             }

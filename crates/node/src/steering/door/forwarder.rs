@@ -3,9 +3,13 @@
 //! Most frames that come in at a door are for another node. Forwarding them takes nothing but a
 //! small table, so a runtime can run a second [`Forwarder`] on another thread, and spare the worker
 //! those frames.
+//!
+//! Nearly all are bare ACKs. Each bundle of them costs a frame and wakes a worker, so while many peers
+//! are being heard, bare ACKs wait a moment for others. Data never waits, nor do the ACKs of a few peers,
+//! whose round trip may be all that limits them.
 
 use std::net::IpAddr;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use cluster::{Epoch, NodeId, SlotId, slot_of};
@@ -14,6 +18,11 @@ use wire::{Bundler, Frame, Interface, Mac};
 
 use crate::replay_buffer::ReplayBuffer;
 use crate::view::{self, View};
+
+/// How long bare ACKs are gathered. TCP's budget takes four times as much for a queue.
+const GATHERING: Duration = Duration::from_millis(2);
+/// They are gathered once the peers of about so many slots have been heard within that time.
+const MANY_PEERS: u32 = 6;
 
 /// What is not forwarded across the segment, but carried over the nodes' own links.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -88,6 +97,12 @@ pub struct Forwarder {
     pub(super) forwarding_table: ForwardingTable,
     pub(super) replay_buffer: ReplayBuffer,
     bundler: Bundler,
+    /// The nodes whose open bundles have more than bare ACKs.
+    urgent: Vec<Mac>,
+    /// When this period of gathering ends.
+    period_end: Option<Instant>,
+    /// A bit for each slot, modulo 64, that was heard in this period and in the last.
+    heard: [u64; 2],
 }
 
 impl Default for Forwarder {
@@ -97,6 +112,9 @@ impl Default for Forwarder {
             forwarding_table: ForwardingTable::default(),
             replay_buffer: ReplayBuffer::new(),
             bundler: Bundler::new(Mac::default(), 0),
+            urgent: Vec::new(),
+            period_end: None,
+            heard: [0; 2],
         }
     }
 }
@@ -128,10 +146,19 @@ impl Forwarder {
         let segment = wire::glance(frame, self.forwarding_table.interface.mac)
             .filter(|segment| self.forwarding_table.addresses.contains(&segment.dst))?;
         let table = &self.forwarding_table;
-        if table.owner(slot_of(segment.src)).is_none() || table.bypass.has_peer(segment.src) {
+        let slot = slot_of(segment.src);
+        let Some(owner) = table
+            .owner(slot)
+            .filter(|_| !table.bypass.has_peer(segment.src))
+        else {
             return Some(Bytes::copy_from_slice(frame));
-        }
+        };
+        self.heard[0] |= 1 << (slot.0 % 64);
+        self.period_end.get_or_insert(now + GATHERING);
         if let Some(sequence) = segment.news_at {
+            if !self.urgent.contains(&owner) {
+                self.urgent.push(owner);
+            }
             self.replay_buffer
                 .note(segment.src, sequence, segment.is_reset, frame, now);
         }
@@ -148,7 +175,27 @@ impl Forwarder {
         }
     }
 
-    /// The next frame for the link.
+    /// The next frame that may wait no longer. The rest are due at [`Self::deadline`].
+    pub fn poll_due(&mut self, now: Instant) -> Option<Frame> {
+        (self.urgent.drain(..)).for_each(|owner| self.bundler.close(owner));
+        let is_over = self.period_end.is_some_and(|end| end <= now);
+        if !is_over && (self.heard[0] | self.heard[1]).count_ones() >= MANY_PEERS {
+            return self.bundler.poll_closed();
+        }
+        let frame = self.poll_frame();
+        if is_over && frame.is_none() {
+            self.period_end = (self.heard[0] != 0).then(|| now + GATHERING);
+            self.heard = [0, self.heard[0]];
+        }
+        frame
+    }
+
+    /// When [`Self::poll_due`] must next be called.
+    pub fn deadline(&self) -> Option<Instant> {
+        self.period_end
+    }
+
+    /// The next frame for the link, due or not.
     pub fn poll_frame(&mut self) -> Option<Frame> {
         self.bundler.poll_frame()
     }
@@ -183,6 +230,35 @@ mod tests {
             epochs: vec![Epoch(epoch); cluster::SLOTS],
             bypass: Bypass::default(),
         }
+    }
+
+    #[test]
+    fn only_the_bare_acks_of_many_peers_wait_and_data_takes_them_along() {
+        let (mut forwarder, start) = (Forwarder::default(), Instant::now());
+        forwarder.follow(forwarding_table(Some(OTHER), 1), start);
+        // So many peers send an ACK, and then perhaps one sends data. Returns how many frames go on.
+        let mut round = |peers: u8, has_data: bool, now| {
+            for peer in 0..peers {
+                let mut ack = segment();
+                ack.pop();
+                (ack[27], ack[35], ack[39]) = (40, 0xcc - peer, 1 + peer);
+                forwarder.handle_segment(&ack, now);
+            }
+            if has_data {
+                forwarder.handle_segment(&segment(), now);
+            }
+            let sent = std::iter::from_fn(|| forwarder.poll_due(now));
+            let counts = sent.map(|it| wire::unbundle(&it.to_vec()).map_or(1, Iterator::count));
+            (counts.sum::<usize>(), forwarder.deadline())
+        };
+        let after = |periods| start + GATHERING * periods;
+        assert_eq!(round(3, false, start).0, 3);
+        assert_eq!(round(12, false, start), (0, Some(after(1))));
+        assert_eq!(round(2, true, start).0, 15);
+        assert_eq!(round(5, false, start).0, 0);
+        assert_eq!(round(0, false, after(1)), (5, Some(after(2))));
+        assert_eq!(round(0, false, after(2)), (0, None));
+        assert_eq!(round(1, false, after(2)).0, 1);
     }
 
     /// Bug 250.
