@@ -91,7 +91,7 @@ also cap a peer at four segments for each such delay whenever BBR probes, so we 
 
 ## What did not help
 
-- **A second thread for sending packets** ([the patch](../experiments/sender-thread.patch)). The join took
+- **A second thread for sending packets** (taken up later, [for signatures](signing.md)). The join took
   1.7-2.3 s against 1.95 without it, the flap 3.5 and 4.0 s against 3.3 and 3.2, and p99 was 28-50 ms. The
   host was noisy during these runs, but the machine has no idle cores to give such a thread either. It may
   be worth trying again where a node has a machine to itself.

@@ -16,6 +16,8 @@ use std::{
 const LEISURELY: Duration = Duration::from_secs(2);
 
 pub(crate) static FORWARDER: Pulse = Pulse::new("forwarder", node::TICK);
+pub(crate) static SENDERS: [Pulse; node::Threads::MOST] =
+    [const { Pulse::new("sender", node::TICK) }; _];
 pub(crate) static FILTER: Pulse = Pulse::new("filter", LEISURELY);
 pub(crate) static BFD: Pulse = Pulse::new("bfd", LEISURELY);
 pub(crate) static ADMIN: Pulse = Pulse::new("admin", LEISURELY);
@@ -60,7 +62,9 @@ impl Pulse {
 
 /// A thread that had missed a beat by then, and has not run since.
 pub(crate) fn stuck(by: Instant) -> Option<&'static str> {
-    let mut all = [&FORWARDER, &FILTER, &BFD, &ADMIN, &DIALER].into_iter();
+    let mut all = [&FORWARDER, &FILTER, &BFD, &ADMIN, &DIALER]
+        .into_iter()
+        .chain(&SENDERS);
     Some(all.find(|it| it.has_missed_a_beat(by))?.thread)
 }
 

@@ -131,11 +131,15 @@ pub(crate) fn set_fanout_program(
     set_option(socket, libc::SOL_PACKET, libc::PACKET_FANOUT_DATA, program)
 }
 
-/// Makes a packet socket receive every protocol on one interface.
-pub(crate) fn bind_to_interface(socket: &impl AsRawFd, index: i32) -> io::Result<()> {
+/// Makes a packet socket send on one interface, and receive that `protocol` there. Zero is none.
+pub(crate) fn bind_to_interface(
+    socket: &impl AsRawFd,
+    index: i32,
+    protocol: i32,
+) -> io::Result<()> {
     let address = libc::sockaddr_ll {
         sll_family: libc::AF_PACKET as u16,
-        sll_protocol: (libc::ETH_P_ALL as u16).to_be(),
+        sll_protocol: (protocol as u16).to_be(),
         sll_ifindex: index,
         sll_hatype: 0,
         sll_pkttype: 0,

@@ -12,12 +12,14 @@
 //! that no ARP request of ours ever draws the traffic to the wrong node.
 
 mod arp;
+mod batch;
 mod bundle;
 mod doors;
 mod fragments;
 mod frame;
 mod icmp;
 mod ip;
+mod md5_lanes;
 mod merged;
 mod ndp;
 mod neighbours;
@@ -27,6 +29,7 @@ mod segment;
 mod tester;
 mod udp;
 
+pub use batch::{Batch, Outgoing, Segments};
 pub use bundle::{Bundler, ETHER_TYPE_BUNDLE, unbundle};
 pub use fragments::{Fragment, Reassembly};
 pub use frame::{Frame, Interface, Mac, source_mac};

@@ -4,17 +4,19 @@
 use std::collections::VecDeque;
 use std::iter;
 use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
 use std::time::Instant;
 
 use ipnet::IpNet;
 use tcp::Transmit;
 
+use crate::batch::{Outgoing, Segments};
 use crate::doors::Doors;
 use crate::frame::{Arrival, ETHER_TYPE_ARP, Frame, Hop, Mac};
 use crate::icmp::{self, TooBig};
 use crate::ip::{self, Datagram};
 use crate::neighbours::{Discovery, GatewayEvent, GatewayState, Neighbours};
-use crate::segment::{self, Packet};
+use crate::segment::Packet;
 use crate::{arp, ndp, probe};
 
 const MAX_ANSWERS: usize = 512;
@@ -225,18 +227,17 @@ impl Port {
         }
     }
 
-    /// Appends the frames for `transmit`. If the next hop is not known yet it is dropped, and TCP
-    /// sends it again.
+    /// Appends `transmit`. If the next hop is not known yet it is dropped, and TCP sends it again.
     pub fn send(
         &mut self,
         transmit: Transmit,
         ttl: u8,
-        md5_key: Option<&[u8]>,
-        out: &mut VecDeque<Frame>,
+        md5_key: Option<Arc<[u8]>>,
+        out: &mut VecDeque<Outgoing>,
         now: Instant,
     ) {
         if let Some(hop) = self.route(transmit.dst.ip(), out, now) {
-            segment::encode(transmit, hop, ttl, md5_key, out);
+            out.push_back(segments(transmit, hop, ttl, md5_key));
         }
     }
 
@@ -246,25 +247,23 @@ impl Port {
         transmit: Transmit,
         ttl: u8,
         md5_key: Option<&[u8]>,
-    ) -> VecDeque<Frame> {
-        let mut frames = VecDeque::new();
-        segment::encode(transmit, self.hop_to(self.mac), ttl, md5_key, &mut frames);
-        frames
+    ) -> Vec<Vec<u8>> {
+        segments(transmit, self.hop_to(self.mac), ttl, md5_key.map(Arc::from)).into_vecs()
     }
 
     /// Appends another node's frame, addressed to our own next hop for its peer.
-    pub fn relay(&mut self, frame: &[u8], out: &mut VecDeque<Frame>, now: Instant) {
+    pub fn relay(&mut self, frame: &[u8], out: &mut VecDeque<Outgoing>, now: Instant) {
         let Some(datagram) = Arrival::parse(frame).and_then(|it| Datagram::parse(&it)) else {
             return;
         };
         self.neighbours.doubt(datagram.header.dst, now);
         if let Some(hop) = self.route(datagram.header.dst, out, now) {
-            out.push_back(Frame::readdressed(frame, hop));
+            out.push_back(Frame::readdressed(frame, hop).into());
         }
     }
 
     /// Asks again for a peer on the link itself that does not answer: its MAC may be a forgery.
-    pub fn doubt_neighbour(&mut self, peer: IpAddr, out: &mut VecDeque<Frame>, now: Instant) {
+    pub fn doubt_neighbour(&mut self, peer: IpAddr, out: &mut VecDeque<Outgoing>, now: Instant) {
         self.neighbours.doubt(peer, now);
         self.route(peer, out, now);
     }
@@ -283,7 +282,7 @@ impl Port {
         dst: IpAddr,
         ports: [u16; 2],
         body: &[u8],
-        out: &mut VecDeque<Frame>,
+        out: &mut VecDeque<Outgoing>,
         now: Instant,
     ) {
         let src = (self.addresses.iter().copied()).find(|it| it.is_ipv4() == dst.is_ipv4());
@@ -295,7 +294,7 @@ impl Port {
                 protocol,
                 ttl,
             };
-            out.push_back(crate::udp::encode(hop, header, ports, body));
+            out.push_back(crate::udp::encode(hop, header, ports, body).into());
         }
     }
 
@@ -307,10 +306,15 @@ impl Port {
         transmit: Transmit,
         ttl: u8,
         md5_key: Option<&[u8]>,
-        out: &mut VecDeque<Frame>,
+        out: &mut VecDeque<Outgoing>,
     ) {
         if let Some(to) = crate::source_mac(frame).filter(|mac| !mac.is_multicast()) {
-            segment::encode(transmit, self.hop_to(to), ttl, md5_key, out);
+            out.push_back(segments(
+                transmit,
+                self.hop_to(to),
+                ttl,
+                md5_key.map(Arc::from),
+            ));
         }
     }
 
@@ -321,18 +325,18 @@ impl Port {
         local: SocketAddr,
         remote: SocketAddr,
         oldest_unacked_seq: u32,
-        out: &mut VecDeque<Frame>,
+        out: &mut VecDeque<Outgoing>,
         now: Instant,
     ) {
         if let Some(hop) = self.route(remote.ip(), out, now) {
             let message = icmp::unreachable(hop, local, remote, oldest_unacked_seq);
-            out.extend(iter::repeat_n(message, WAKE_MESSAGES));
+            out.extend(iter::repeat_n(message.into(), WAKE_MESSAGES));
         }
     }
 
     /// Appends the ICMP message that makes a peer send smaller segments. Its values come from
     /// [`tcp::Connection::poll_too_big`].
-    pub fn too_big(&mut self, report: TooBig, out: &mut VecDeque<Frame>, now: Instant) {
+    pub fn too_big(&mut self, report: TooBig, out: &mut VecDeque<Outgoing>, now: Instant) {
         let TooBig {
             local,
             remote,
@@ -340,14 +344,14 @@ impl Port {
             mtu,
         } = report;
         if let Some(hop) = self.route(remote.ip(), out, now) {
-            out.push_back(icmp::too_big(hop, local, remote, quoted_seq, mtu));
+            out.push_back(icmp::too_big(hop, local, remote, quoted_seq, mtu).into());
         }
     }
 
-    fn route(&mut self, peer: IpAddr, out: &mut VecDeque<Frame>, now: Instant) -> Option<Hop> {
+    fn route(&mut self, peer: IpAddr, out: &mut VecDeque<Outgoing>, now: Instant) -> Option<Hop> {
         let (next_hop, ask) = self.neighbours.route(peer, now);
         if ask {
-            out.push_back(self.question(peer));
+            out.push_back(self.question(peer).into());
         }
         next_hop.map(|mac| self.hop_to(mac))
     }
@@ -406,4 +410,13 @@ impl Port {
             .chain(self.neighbours.deadline())
             .min()
     }
+}
+
+fn segments(transmit: Transmit, hop: Hop, ttl: u8, md5_key: Option<Arc<[u8]>>) -> Outgoing {
+    Outgoing::Segments(Segments {
+        transmit,
+        hop,
+        ttl,
+        md5_key,
+    })
 }

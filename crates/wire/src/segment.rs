@@ -1,23 +1,26 @@
 //! TCP headers: options, checksums, and MD5 signatures (RFC 2385).
 //!
 //! An unsigned transmit becomes one frame, which the device cuts and checksums, so its payload is
-//! never read here. A signature covers one segment, so a signed transmit is cut here instead.
+//! never read here. A signature covers one segment, so a signed transmit is cut by a [`Batch`](crate::Batch).
 
-use std::collections::VecDeque;
 use std::net::SocketAddr;
+use std::ops::Range;
 
-use bytes::Bytes;
 use etherparse::TcpSlice;
 use md5::{Digest, Md5};
 use smallvec::SmallVec;
 use tcp::{Flags, Options, Segment, Transmit};
 
+use crate::batch::Segments;
 use crate::frame::{Frame, Hop, Mac, TCP_CHECKSUM_AT, field};
 use crate::ip::{self, Datagram, Header};
 
+const SEQUENCE_AT: usize = 4;
 const FIXED_BYTES: usize = 20;
 const MAX_HEADER_BYTES: usize = 60;
 const SIGNATURE_BYTES: usize = 16;
+/// Ours follows two pads, its kind and its length.
+const SIGNATURE_AT: usize = FIXED_BYTES + 4;
 
 const END: u8 = 0;
 const PAD: u8 = 1;
@@ -83,12 +86,10 @@ impl<'a> Packet<'a> {
                     payload: tcp,
                     ..
                 } = self.datagram;
-                let right = sign(
-                    &header.pseudo_header(tcp.len()),
-                    tcp,
-                    &[self.segment.payload],
-                    key,
-                );
+                let pseudo_header = header.pseudo_header(tcp.len());
+                let parts = signed_parts(&pseudo_header, tcp).into_iter();
+                let parts = parts.chain([self.segment.payload, key]);
+                let right = parts.fold(Md5::new(), Md5::chain_update).finalize().into();
                 // One wide comparison, so that its time does not tell how many bytes matched.
                 u128::from_ne_bytes(right) == u128::from_ne_bytes(given)
             }
@@ -126,89 +127,73 @@ fn parse_options(mut bytes: &[u8]) -> Option<(Options, Option<Signature>)> {
     }
 }
 
-/// `tcp` starts with the fixed header, whose checksum counts as zero.
-fn sign(pseudo_header: &[u8], tcp: &[u8], payload: &[impl AsRef<[u8]>], key: &[u8]) -> Signature {
-    let mut md5 = Md5::new_with_prefix(pseudo_header);
-    md5.update(&tcp[..TCP_CHECKSUM_AT]);
-    md5.update([0, 0]);
-    md5.update(&tcp[TCP_CHECKSUM_AT + 2..FIXED_BYTES]);
-    payload.iter().for_each(|piece| md5.update(piece));
-    md5.chain_update(key).finalize().into()
+/// What a signature covers before the payload and the key. `tcp` starts with the fixed header, whose
+/// checksum counts as zero.
+fn signed_parts<'a>(pseudo_header: &'a [u8], tcp: &'a [u8]) -> [&'a [u8]; 4] {
+    let (before, after) = (..TCP_CHECKSUM_AT, TCP_CHECKSUM_AT + 2..FIXED_BYTES);
+    [pseudo_header, &tcp[before], &[0, 0], &tcp[after]]
 }
 
-/// Appends the frames that carry `transmit`.
-pub(crate) fn encode(
-    mut transmit: Transmit,
-    hop: Hop,
-    ttl: u8,
-    key: Option<&[u8]>,
-    out: &mut VecDeque<Frame>,
-) {
-    let mss = usize::from(transmit.mss).max(1);
-    while key.is_some() && transmit.payload_len() > mss {
-        let first = Transmit {
-            payload: take_front(&mut transmit.payload, mss),
-            flags: transmit.flags - Flags::FIN - Flags::PSH,
-            options: transmit.options.clone(),
-            ..transmit
+/// All that comes before a payload of some length, with the signature left blank.
+pub(crate) struct Head {
+    pub(crate) frame: Frame,
+    tcp_at: usize,
+    pseudo_header: SmallVec<[u8; 40]>,
+}
+
+impl Head {
+    pub(crate) fn new(segments: &Segments, flags: Flags, payload_len: usize) -> Head {
+        let transmit = &segments.transmit;
+        let mut tcp = encode_header(transmit, flags, segments.md5_key.is_some());
+        let header = Header {
+            src: transmit.src.ip(),
+            dst: transmit.dst.ip(),
+            protocol: ip::TCP,
+            ttl: segments.ttl,
         };
-        out.push_back(encode_one(first, hop, ttl, key));
-        transmit.seq = transmit.seq.wrapping_add(mss as u32);
-    }
-    out.push_back(encode_one(transmit, hop, ttl, key));
-}
+        let pseudo_header = header.pseudo_header(tcp.len() + payload_len);
+        // The device adds the rest to the plain sum of the pseudo-header, and complements it.
+        let partial = ip::checksum(&[&pseudo_header]).map(|byte| !byte);
+        tcp[TCP_CHECKSUM_AT..][..2].copy_from_slice(&partial);
 
-/// `pieces` must hold more than `len` bytes.
-fn take_front(pieces: &mut SmallVec<[Bytes; 4]>, mut len: usize) -> SmallVec<[Bytes; 4]> {
-    let mut front = SmallVec::new();
-    while len > 0 {
-        let piece = if pieces[0].len() <= len {
-            pieces.remove(0)
-        } else {
-            pieces[0].split_to(len)
-        };
-        len -= piece.len();
-        front.push(piece);
+        let mut frame = header.frame(segments.hop, tcp.len() + payload_len);
+        let tcp_at = frame.head.len();
+        frame.put(&tcp);
+        let cut_at = (payload_len > transmit.mss.into()).then_some(transmit.mss);
+        frame.offload_tcp(tcp_at, header.dst.is_ipv4(), cut_at);
+        Head {
+            frame,
+            tcp_at,
+            pseudo_header,
+        }
     }
-    front
-}
 
-fn encode_one(transmit: Transmit, hop: Hop, ttl: u8, key: Option<&[u8]>) -> Frame {
-    let mut tcp = encode_header(&transmit, key.is_some());
-    let payload_len = transmit.payload_len();
-    let header = Header {
-        src: transmit.src.ip(),
-        dst: transmit.dst.ip(),
-        protocol: ip::TCP,
-        ttl,
-    };
-    let pseudo_header = header.pseudo_header(tcp.len() + payload_len);
-    if let Some(key) = key {
-        let signature = sign(&pseudo_header, &tcp, &transmit.payload, key);
-        tcp[FIXED_BYTES + 4..][..SIGNATURE_BYTES].copy_from_slice(&signature);
+    pub(crate) fn set_seq(&mut self, seq: u32) {
+        self.frame.head[self.tcp_at + SEQUENCE_AT..][..4].copy_from_slice(&seq.to_be_bytes());
     }
-    // The device adds the rest to the plain sum of the pseudo-header, and complements it.
-    let partial = ip::checksum(&[&pseudo_header]).map(|byte| !byte);
-    tcp[TCP_CHECKSUM_AT..][..2].copy_from_slice(&partial);
 
-    let mut frame = header.frame(hop, tcp.len() + payload_len);
-    let tcp_at = frame.head.len();
-    frame.put(&tcp);
-    let cut_at = (payload_len > transmit.mss.into()).then_some(transmit.mss);
-    frame.offload_tcp(tcp_at, header.dst.is_ipv4(), cut_at);
-    frame.payload = transmit.payload;
-    frame
+    pub(crate) fn signed_parts(&self) -> [&[u8]; 4] {
+        signed_parts(&self.pseudo_header, &self.frame.head[self.tcp_at..])
+    }
+
+    pub(crate) fn signature_place(&self) -> Range<usize> {
+        self.tcp_at + SIGNATURE_AT..self.tcp_at + SIGNATURE_AT + SIGNATURE_BYTES
+    }
 }
 
 /// The header with its checksum and signature left blank. The signature is the first option.
-fn encode_header(transmit: &Transmit, signed: bool) -> SmallVec<[u8; MAX_HEADER_BYTES]> {
+fn encode_header(
+    transmit: &Transmit,
+    flags: Flags,
+    signed: bool,
+) -> SmallVec<[u8; MAX_HEADER_BYTES]> {
     let mut out = SmallVec::new();
     out.extend_from_slice(&transmit.src.port().to_be_bytes());
     out.extend_from_slice(&transmit.dst.port().to_be_bytes());
     out.extend_from_slice(&transmit.seq.to_be_bytes());
     out.extend_from_slice(&transmit.ack.to_be_bytes());
     let [high, low] = transmit.window.to_be_bytes();
-    out.extend_from_slice(&[0, transmit.flags.bits(), high, low, 0, 0, 0, 0]);
+    out.extend_from_slice(&[0, flags.bits(), high, low, 0, 0, 0, 0]);
 
     let options = &transmit.options;
     if signed {

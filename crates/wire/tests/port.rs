@@ -8,7 +8,7 @@ use etherparse::{
     IcmpEchoHeader, Icmpv4Type, Icmpv6Type, PacketBuilder, SlicedPacket, TransportSlice, icmpv4,
 };
 use proptest::prelude::*;
-use stratus_wire::{Frame, Inbound, Layout, Mac, Packet, Port, source_mac};
+use stratus_wire::{Inbound, Layout, Mac, Outgoing, Packet, Port, source_mac};
 use tcp::{Flags, Options, Transmit};
 
 const NODE: Mac = Mac([2, 0, 0, 0, 0, 1]);
@@ -75,8 +75,8 @@ fn transmit(src: IpAddr, dst: IpAddr, len: usize) -> Transmit {
 
 fn send(port: &mut Port, transmit: Transmit, key: Option<&[u8]>, now: Instant) -> Vec<Vec<u8>> {
     let mut out = VecDeque::new();
-    port.send(transmit, 1, key, &mut out, now);
-    out.iter().map(Frame::to_vec).collect()
+    port.send(transmit, 1, key.map(Into::into), &mut out, now);
+    out.into_iter().flat_map(Outgoing::into_vecs).collect()
 }
 
 fn packet<'a>(port: &mut Port, frame: &'a [u8]) -> Option<Packet<'a>> {

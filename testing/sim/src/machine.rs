@@ -418,8 +418,8 @@ impl Process {
         while let Some(frame) = worker.poll_forwarded(now) {
             effects.push(Effect::Forwarded(frame.to_vec().into()));
         }
-        while let Some(frame) = worker.poll_packet(now) {
-            effects.push(Effect::Frame(frame.to_vec().into()));
+        for frame in std::iter::from_fn(|| worker.poll_packet(now)).flat_map(|it| it.into_vecs()) {
+            effects.push(Effect::Frame(frame.into()));
         }
         deadline
     }

@@ -9,7 +9,7 @@
 //!
 //! No other node knows any of this, so the nodes of a cluster may differ.
 
-use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, PoisonError, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
 use cluster::{Lane, SlotId};
@@ -40,6 +40,8 @@ pub struct Threads {
     queues: Arc<[Queue]>,
     /// They all send on one link.
     pub(crate) tcp_budget: tcp::Budget,
+    /// For each group of sessions, the cores that its sending takes, as the bits of an `f64`.
+    sending_loads: Arc<[AtomicU64]>,
 }
 
 /// The bytes that wait for one stage, in a cache line of their own.
@@ -61,6 +63,7 @@ impl Threads {
             count,
             loc_rib: Arc::default(),
             tcp_budget: tcp::Budget::default(),
+            sending_loads: (0..count).map(|_| AtomicU64::default()).collect(),
             queues: (0..5 + count).map(|_| Queue::default()).collect(),
         }
     }
@@ -81,6 +84,19 @@ impl Threads {
             ..=2 => 1,
             _ => self.count - self.of_group(0),
         }
+    }
+
+    pub(crate) fn set_sending_load(&self, group: usize, cores: f64) {
+        self.sending_loads[group].store(cores.to_bits(), Ordering::Relaxed);
+    }
+
+    /// The cores that the busiest group's sending takes.
+    pub(crate) fn sending_load(&self) -> f64 {
+        let loads = self
+            .sending_loads
+            .iter()
+            .map(|it| it.load(Ordering::Relaxed));
+        loads.map(f64::from_bits).fold(0.0, f64::max)
     }
 
     /// The group of sessions that has a slot.

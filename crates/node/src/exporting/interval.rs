@@ -1,38 +1,76 @@
 //! The advertisement interval: how long after one pass the next may begin.
 //!
 //! A pass costs one packet for every session, however few changes it carries, so passes are further
-//! apart the more sessions a thread has. The first change after a quiet moment never waits.
+//! apart the more sessions a thread has. They are further apart still while sending is measured to take
+//! much time, as with signatures or on a slow machine. Segments are then fuller, and more changes merge.
+//! The first change after a quiet moment never waits.
 //!
-//! A flood does not stretch it. That is [paced](crate::pacing) at its source instead.
+//! The interval is in proportion to that load, and does not aim at one. The cost of the bytes themselves
+//! is the same at any interval, so a load may be out of reach.
 
 use std::time::{Duration, Instant};
 
 use crate::bus::Threads;
+use crate::clock::TICK;
 
-/// The interval, for each session of a thread that runs nothing else.
+/// The least interval, for each session of a thread that runs nothing else.
 const PER_SESSION: Duration = Duration::from_micros(50);
 /// A thread that also has the links and the Loc-RIB must keep more of its time for those.
 const SHARED_THREAD_STRETCH: f64 = 1.6;
+/// The cores that a group's sending may take before the interval grows.
+const EASY_LOAD: f64 = 0.4;
+/// Load stretches it no further. [Pacing](crate::pacing) expects a trip through the cluster to take
+/// less than a tick.
+const MOST_FOR_LOAD: Duration = TICK.checked_div(2).unwrap();
 
 #[derive(Default)]
 pub(super) struct Interval {
-    next_pass: Option<Instant>,
+    period: Duration,
+    last_pass: Option<Instant>,
 }
 
 impl Interval {
     pub(super) fn note_pass(&mut self, sessions: usize, threads: &Threads, now: Instant) {
-        let least = PER_SESSION * sessions.div_ceil(threads.groups()) as u32;
-        let is_shared = threads.of_group(0) == Threads::LOG;
-        let stretch = if is_shared {
-            SHARED_THREAD_STRETCH
-        } else {
-            1.0
-        };
-        self.next_pass = Some(now + least.mul_f64(stretch));
+        let mut least = PER_SESSION * sessions.div_ceil(threads.groups()) as u32;
+        if threads.of_group(0) == Threads::LOG {
+            least = least.mul_f64(SHARED_THREAD_STRETCH);
+        }
+        let for_load = least.mul_f64(threads.sending_load() / EASY_LOAD);
+        self.period = for_load.min(MOST_FOR_LOAD).max(least);
+        self.last_pass = Some(now);
+    }
+
+    /// The interval as of the last pass.
+    pub(super) fn period(&self) -> Duration {
+        self.period
     }
 
     /// When the next pass may begin, unless it may now.
     pub(super) fn end(&self, now: Instant) -> Option<Instant> {
-        self.next_pass.filter(|&end| end > now)
+        Some(self.last_pass? + self.period()).filter(|&end| end > now)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn it_follows_the_busiest_groups_sending_within_bounds_and_returns_at_once() {
+        let (threads, mut interval, now) = (Threads::new(4), Interval::default(), Instant::now());
+        for (sessions, loads, micros) in [
+            (160, [0.0, 0.3], 4_000),
+            (160, [0.1, 1.0], 10_000),
+            (160, [90.0, 0.0], 25_000),
+            (160, [0.0, 0.0], 4_000),
+            (4000, [1.0, 1.0], 100_000),
+        ] {
+            (0..)
+                .zip(loads)
+                .for_each(|(group, it)| threads.set_sending_load(group, it));
+            interval.note_pass(sessions, &threads, now);
+            let end = now + Duration::from_micros(micros);
+            assert_eq!((interval.end(now), interval.end(end)), (Some(end), None));
+        }
     }
 }

@@ -5,7 +5,7 @@ use std::net::IpAddr;
 use std::time::Instant;
 
 use cluster::{Fault, NodeId, Role, slot_of};
-use wire::{Frame, Interface, Port};
+use wire::{Interface, Outgoing, Port};
 
 use crate::bus::messages::{ToSteering, Ways};
 use crate::bus::{Address, Bus};
@@ -18,7 +18,7 @@ pub(super) struct Outlet {
     ways: Ways,
     wakes_peers: bool,
     /// Emptied after every step, which bounds what is put in.
-    pub(super) frames: VecDeque<Frame>,
+    pub(super) frames: VecDeque<Outgoing>,
 }
 
 impl Outlet {
@@ -70,11 +70,11 @@ impl Outlet {
         match outbound {
             Outbound::Detour(_, transmit, password) if let Some((standby, tenure)) = standby => {
                 for frame in port.frames_to_relay(transmit, TTL, password.as_deref()) {
-                    bus.tell_steering(ToSteering::Detour(standby, tenure, frame.to_vec().into()));
+                    bus.tell_steering(ToSteering::Detour(standby, tenure, frame.into()));
                 }
             }
             Outbound::Segment(transmit, password) | Outbound::Detour(_, transmit, password) => {
-                port.send(transmit, TTL, password.as_deref(), frames, now)
+                port.send(transmit, TTL, password, frames, now)
             }
             Outbound::Bfd(packet, _) if let Some((standby, _)) = standby => {
                 bus.tell_steering(ToSteering::BfdBy(standby, packet))

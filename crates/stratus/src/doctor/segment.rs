@@ -52,7 +52,7 @@ impl Segment {
         let interface = sys::interface(&socket, name).with_context(|| {
             format!("cannot use interface {name}; check `interface` in the configuration")
         })?;
-        sys::bind_to_interface(&socket, interface.index)?;
+        sys::bind_to_interface(&socket, interface.index, libc::ETH_P_ALL)?;
         let (mac, mark) = (Mac(interface.mac), rand::random());
         Ok(Segment {
             socket,

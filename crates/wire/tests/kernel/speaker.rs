@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use smallvec::SmallVec;
 use socket2::Socket;
-use stratus_wire::{Frame, Inbound, Layout, Mac, Port};
+use stratus_wire::{Batch, Inbound, Layout, Mac, Outgoing, Port};
 use tcp::{Connection, Event, Opened, Position, Settings};
 
 use crate::{stream, system};
@@ -111,7 +111,7 @@ pub(crate) struct Speaker {
     pub(crate) sessions: Vec<Session>,
     socket: Socket,
     port: Port,
-    out: VecDeque<Frame>,
+    out: VecDeque<Outgoing>,
     frames_in: u64,
     pub(crate) frames_out: u64,
 }
@@ -204,7 +204,7 @@ impl Speaker {
             self.port.send(
                 session.connection.abort(),
                 255,
-                self.plan.key,
+                self.plan.key.map(Into::into),
                 &mut self.out,
                 Instant::now(),
             );
@@ -264,13 +264,18 @@ impl Speaker {
     fn transmit(&mut self) {
         let now = Instant::now();
         self.out
-            .extend(std::iter::from_fn(|| self.port.poll_frame(now)));
+            .extend(std::iter::from_fn(|| self.port.poll_frame(now)).map(Outgoing::Frame));
         for session in &mut self.sessions {
             session.advance(&self.plan);
             let connection = &mut session.connection;
             while let Some(transmit) = connection.poll_transmit(now) {
-                self.port
-                    .send(transmit, 255, self.plan.key, &mut self.out, now);
+                self.port.send(
+                    transmit,
+                    255,
+                    self.plan.key.map(Into::into),
+                    &mut self.out,
+                    now,
+                );
             }
             if let Some(seq) = connection.poll_wake().filter(|_| self.plan.wake) {
                 self.port.wake(
@@ -282,11 +287,12 @@ impl Speaker {
                 );
             }
         }
-        for frame in self.out.drain(..) {
+        let mut batch = Batch::default();
+        batch.fill(self.out.drain(..));
+        for number in 0..batch.len() {
             self.frames_out += 1;
             if !self.frames_out.is_multiple_of(self.plan.lose_one_in) {
-                let mut parts: SmallVec<[_; 8]> = SmallVec::from_elem(IoSlice::new(&frame.head), 1);
-                parts.extend(frame.payload.iter().map(|piece| IoSlice::new(piece)));
+                let parts: SmallVec<[_; 8]> = batch.parts(number).map(IoSlice::new).collect();
                 self.socket.send_vectored(&parts).unwrap();
             }
         }

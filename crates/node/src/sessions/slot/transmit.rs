@@ -21,9 +21,6 @@ use crate::sessions::session::Session;
 /// What the sessions with much to send may send in one step, together: about a millisecond's worth.
 const BULK_BYTES_PER_STEP: u64 = 2 << 20;
 
-/// A signed byte costs about this many plain ones, as each segment is hashed and sent by itself.
-const COST_OF_SIGNING: u64 = 32;
-
 /// What one session sends in a turn, while many others are waiting or none.
 const BYTES_PER_TURN: std::ops::RangeInclusive<u64> = 128 << 10..=1 << 20;
 
@@ -102,12 +99,7 @@ impl Slots {
             let most_bytes = if is_bulk && bulk_left == 0 { 0 } else { turn };
             let sent = transport.transmit(budget, most_bytes, out, now);
             if is_bulk {
-                let cost = if transport.is_signed() {
-                    sent * COST_OF_SIGNING
-                } else {
-                    sent
-                };
-                bulk_left = bulk_left.saturating_sub(cost);
+                bulk_left = bulk_left.saturating_sub(sent);
             }
         }
         let mut deadline = None;

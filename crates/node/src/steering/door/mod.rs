@@ -27,7 +27,8 @@ use bytes::Bytes;
 use cluster::NodeId;
 use config::{Mode, Peer};
 use wire::{
-    Fragment, Frame, GatewayEvent, GatewayState, Inbound, Interface, Mac, Packet, Port, Reassembly,
+    Fragment, Frame, GatewayEvent, GatewayState, Inbound, Interface, Mac, Outgoing, Packet, Port,
+    Reassembly,
 };
 
 use super::probes::Probe;
@@ -58,7 +59,7 @@ pub(crate) struct Door {
     /// The peers whose owners have said that they are stalled, and until when that holds.
     stalled: BTreeMap<IpAddr, Instant>,
     /// Emptied after every step, which bounds what is put in.
-    outgoing: VecDeque<Frame>,
+    outgoing: VecDeque<Outgoing>,
     pub(super) carrier: Carrier,
 }
 
@@ -256,7 +257,7 @@ impl Door {
     }
 
     pub(crate) fn send_probe(&mut self, Probe { to, dst, mtu, body }: Probe) {
-        self.outgoing.extend(self.port.probe(to, dst, mtu, &body));
+        (self.outgoing).extend(self.port.probe(to, dst, mtu, &body).map(Outgoing::Frame));
     }
 
     pub(crate) fn forwarding_table(&self) -> &ForwardingTable {
@@ -318,10 +319,11 @@ impl Door {
         self.carrier.poll()
     }
 
-    pub(crate) fn poll_frame(&mut self, in_doubt: bool, now: Instant) -> Option<Frame> {
+    pub(crate) fn poll_frame(&mut self, in_doubt: bool, now: Instant) -> Option<Outgoing> {
         self.port.doubt_doors(in_doubt);
         self.port
             .poll_frame(now)
+            .map(Frame::into)
             .or_else(|| self.outgoing.pop_front())
     }
 

@@ -76,14 +76,15 @@ impl Bench {
     fn send(&mut self, transmit: Transmit) {
         let mut frames = VecDeque::new();
         self.peers.send(transmit, TTL, None, &mut frames, self.now);
-        self.worker.handle_packet(&frames[0].to_vec(), self.now);
+        self.worker
+            .handle_packet(&frames[0].clone().into_vecs()[0], self.now);
     }
 
     /// Whether another node's door would tell this segment from a flood.
     fn is_recognised(&mut self, transmit: &Transmit) -> bool {
         let (mut frames, now) = (VecDeque::new(), self.now);
         (self.peers).send(transmit.clone(), TTL, None, &mut frames, now);
-        let (frame, door) = (frames[0].to_vec(), self.door());
+        let (frame, door) = (frames[0].clone().into_vecs().remove(0), self.door());
         let Some(Inbound::Tcp(Packet { segment, .. })) = door.port.receive(&frame, now) else {
             return false;
         };
@@ -127,7 +128,10 @@ impl Bench {
             }
         }
         let frames = std::iter::from_fn(|| self.worker.poll_packet(self.now));
-        (frames.map(|frame| frame.to_vec()).collect(), carried)
+        (
+            frames.flat_map(wire::Outgoing::into_vecs).collect(),
+            carried,
+        )
     }
 
     /// Connects with an OPEN, with so many forged SYNs in each round trip of 20 ms. Returns the

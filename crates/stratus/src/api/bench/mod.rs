@@ -347,8 +347,8 @@ impl Bench {
                 other.worker.handle_message(id(n), lane, bytes, now());
             }
         }
-        while let Some(frame) = worker.poll_packet(now()) {
-            let frame = frame.to_vec();
+        while let Some(outgoing) = worker.poll_packet(now()) {
+            let [frame] = outgoing.into_vecs().try_into().expect("no peer signs");
             // Nodes whose probes do not reach each other would take the segment for cut.
             let to = (0..self.machines.len()).find(|&to| frame[peer::DESTINATION] == mac(to));
             if let Some(other) = to.and_then(|to| self.machines[to].process.as_mut()) {

@@ -3,20 +3,30 @@
 //! Frames carry a vnet header, so that one frame can hold 64 KB and leave its checksum to the card.
 //! They move in batches, and outgoing ones are gathered straight from the chunks that sessions share.
 
+mod outbox;
+mod senders;
+
 use std::{
-    collections::VecDeque,
-    io::{self, ErrorKind, IoSlice},
+    io::{self, ErrorKind},
+    ops::Range,
     os::fd::AsRawFd,
-    sync::Arc,
-    time::{Duration, Instant},
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+    time::Instant,
 };
 
 use anyhow::bail;
 use mio::{Interest, Registry, Token, unix::SourceFd};
 use socket2::Socket;
 use tracing::warn;
-use wire::Frame;
+use wire::Outgoing;
 
+use self::{
+    outbox::{Outbox, RETRY},
+    senders::Senders,
+};
 use crate::{
     filter::Queue,
     queues::{self, Inlet},
@@ -25,25 +35,26 @@ use crate::{
 
 /// How much is read of one queue before the worker gets its next step.
 const BYTES_PER_TURN: usize = 2 << 20;
-/// A frame that waits longer for the card is dropped, so that none outlives the node's lease by much.
-const MAX_WAIT: Duration = Duration::from_millis(20);
-const MAX_UNSENT: usize = 4096;
-const RETRY: Duration = Duration::from_micros(200);
+
+/// Where the frames of all a node's sessions wait.
+struct Card {
+    /// Those of the sender threads by their numbers, and then the workers'.
+    sockets: Vec<Socket>,
+    /// What the sender threads have yet to give those.
+    queued_bytes: AtomicUsize,
+}
 
 /// One reader's queues on the peer-facing interface.
 pub(crate) struct PacketSocket {
-    /// That of its queue for trusted connections, through which it also sends.
-    socket: Socket,
+    /// It has the socket of the queue for trusted connections.
+    outbox: Outbox,
     inlets: Vec<Inlet>,
-    name: String,
     interface: sys::Interface,
     /// Room for a batch of frames. It grows if BIG TCP turns out to be on.
     buffer: Vec<u8>,
-    /// Each with the time at which the node's lease allowed it.
-    unsent: VecDeque<(Instant, Frame)>,
-    /// If it sends for sessions: the sockets of all that do.
-    card: Arc<[Socket]>,
-    has_refused: bool,
+    /// If it sends for sessions, with the numbers of its sender threads.
+    card: Option<(Arc<Card>, Range<usize>)>,
+    senders: Option<Senders>,
 }
 
 impl PacketSocket {
@@ -57,14 +68,13 @@ impl PacketSocket {
         let reader = |inlets: Vec<Inlet>, sender| {
             let sender = inlets.iter().find(|inlet| inlet.queue == sender);
             io::Result::Ok(Self {
-                socket: sender.expect("every queue is open").socket.try_clone()?,
+                outbox: Outbox::new(&sender.expect("every queue is open").socket, name)?,
                 inlets,
-                name: name.to_owned(),
                 interface,
                 buffer: vec![0; wire::MAX_FRAME_BYTES * BATCH],
-                unsent: VecDeque::new(),
-                card: Arc::default(),
-                has_refused: false,
+
+                card: None,
+                senders: None,
             })
         };
         let groups = groups.map(|inlet| reader(vec![inlet], Queue::Sessions));
@@ -77,10 +87,31 @@ impl PacketSocket {
             true => &mut both[..1],
             false => &mut groups,
         };
-        let card = senders.iter().map(Self::trusted_queue);
-        let card = card.collect::<io::Result<Arc<_>>>()?;
-        senders.iter_mut().for_each(|it| it.card = card.clone());
+        // A signed burst is more than one sender carries.
+        let threads = if senders.len() == 1 { 2 } else { 1 };
+        let own = (0..threads * senders.len()).map(|_| queues::open_sender(interface.index));
+        let card = own.chain(senders.iter().map(Self::trusted_queue));
+        let card = Arc::new(Card {
+            sockets: card.collect::<io::Result<_>>()?,
+            queued_bytes: AtomicUsize::new(0),
+        });
+        for (group, it) in senders.iter_mut().enumerate() {
+            it.card = Some((card.clone(), group * threads..(group + 1) * threads));
+        }
         Ok((both, groups))
+    }
+
+    /// Starts its sender threads, if it sends for sessions.
+    pub(crate) fn start_senders(&mut self) -> io::Result<()> {
+        if let Some((card, numbers)) = self.card.clone() {
+            self.senders = Some(Senders::start(
+                &card,
+                numbers,
+                &self.outbox.interface_name,
+                Instant::now,
+            )?);
+        }
+        Ok(())
     }
 
     /// If it sends for sessions: how many bytes of all sessions' frames have yet to leave the card, as
@@ -90,28 +121,36 @@ impl PacketSocket {
             let memory = sys::get_option(socket, libc::SOL_SOCKET, libc::SO_MEMINFO);
             memory.map_or(0, |[_, _, sending]| u64::from(sending))
         };
-        let waiting = self.unsent.iter().flat_map(|(_, frame)| &frame.payload);
-        let waiting = waiting.map(|bytes| bytes.len() as u64);
-        let bytes = self.card.iter().map(held).chain(waiting).sum();
-        (!self.card.is_empty()).then_some((bytes, std::mem::take(&mut self.has_refused)))
+        let (card, _) = self.card.as_ref()?;
+        let waiting = self.outbox.bytes() + card.queued_bytes.load(Ordering::Relaxed);
+        let has_refused = std::mem::take(&mut self.outbox.has_refused)
+            | self.senders.as_ref().is_some_and(Senders::poll_refusal);
+        Some((
+            card.sockets.iter().map(held).sum::<u64>() + waiting as u64,
+            has_refused,
+        ))
+    }
+
+    /// Now and then: how many of its sender threads have been busy, on average, since the last time.
+    pub(crate) fn poll_sending_load(&mut self, now: Instant) -> Option<f64> {
+        self.senders.as_mut()?.poll_load(now)
     }
 
     /// Another handle on its queue for trusted connections.
     pub(crate) fn trusted_queue(&self) -> io::Result<Socket> {
-        self.socket.try_clone()
+        self.outbox.socket.try_clone()
     }
 
     /// Another that reads nothing, and shares this one's room in the card.
     pub(crate) fn sender(&self) -> io::Result<Self> {
         Ok(Self {
-            socket: self.socket.try_clone()?,
+            outbox: self.outbox.twin()?,
             inlets: Vec::new(),
-            name: self.name.clone(),
             interface: self.interface,
             buffer: Vec::new(),
-            unsent: VecDeque::new(),
-            card: Arc::default(),
-            has_refused: false,
+
+            card: None,
+            senders: None,
         })
     }
 
@@ -130,11 +169,14 @@ impl PacketSocket {
     /// Reads the interface's MAC and MTU again, and returns whether it is up and has a carrier. It is
     /// an error if it has been deleted and made anew, as the sockets were bound to the old one.
     pub(crate) fn poll_interface(&mut self) -> anyhow::Result<bool> {
-        let Ok(now) = sys::interface(&self.socket, &self.name) else {
+        let Ok(now) = sys::interface(&self.outbox.socket, &self.outbox.interface_name) else {
             return Ok(false);
         };
         if now.index != self.interface.index {
-            bail!("interface {} was replaced; start the node again", self.name);
+            bail!(
+                "interface {} was replaced; start the node again",
+                self.outbox.interface_name
+            );
         }
         self.interface = now;
         Ok(now.running)
@@ -157,7 +199,7 @@ impl PacketSocket {
     /// When to come back without being woken, if there is anything left to do.
     pub(crate) fn deadline(&self) -> Option<Instant> {
         let unread = self.inlets.iter().filter(|inlet| inlet.readable);
-        let retry = (!self.unsent.is_empty()).then(|| Instant::now() + RETRY);
+        let retry = (self.outbox.len() > 0).then(|| Instant::now() + RETRY);
         unread.map(|inlet| inlet.rests_until).chain(retry).min()
     }
 
@@ -184,14 +226,14 @@ impl PacketSocket {
                         if lengths[..count].iter().any(|&it| it > slot_bytes) {
                             warn!(
                                 "lost a merged frame of over {slot_bytes} bytes on {}; the next will fit",
-                                self.name
+                                self.outbox.interface_name
                             );
                             self.buffer = vec![0; wire::MAX_MERGED_BYTES * BATCH];
                         }
                     }
                     Err(error) if error.kind() == ErrorKind::WouldBlock => inlet.readable = false,
                     Err(error) => {
-                        tracing::debug!(%error, "cannot receive on {}", self.name);
+                        tracing::debug!(%error, "cannot receive on {}", self.outbox.interface_name);
                         frames += BATCH;
                     }
                 }
@@ -202,72 +244,37 @@ impl PacketSocket {
 
     /// Takes all that `next` yields, so that nothing piles up behind it, and sends what the card has
     /// room for.
-    pub(crate) fn send(&mut self, next: impl FnMut(Instant) -> Option<Frame>) {
-        self.send_by(&Instant::now, next);
+    pub(crate) fn send<T: Into<Outgoing>>(&mut self, mut next: impl FnMut(Instant) -> Option<T>) {
+        (self.outbox).send(&Instant::now, |now| next(now).map(T::into));
     }
 
-    fn send_by(
+    /// Like [`Self::send`], but leaves most of the work to its sender threads, if it has any.
+    pub(crate) fn send_until(
         &mut self,
-        clock: &impl Fn() -> Instant,
-        mut next: impl FnMut(Instant) -> Option<Frame>,
+        lease_end: Option<Instant>,
+        mut next: impl FnMut(Instant) -> Option<Outgoing>,
     ) {
-        let mut has_room = self.flush(clock);
-        loop {
-            let (now, had) = (clock(), self.unsent.len());
-            let frames = std::iter::from_fn(|| next(now)).take(BATCH);
-            self.unsent.extend(frames.map(|it| (now, it)));
-            let more = self.unsent.len() == had + BATCH;
-            self.unsent.truncate(MAX_UNSENT);
-            has_room = has_room && self.flush(clock);
-            if !more {
-                return;
-            }
-        }
+        let now = Instant::now();
+        // What needs no lease would not get past a sender.
+        let Some((senders, end)) = self
+            .senders
+            .as_mut()
+            .zip(lease_end.filter(|&end| now < end))
+        else {
+            return self.send(next);
+        };
+        let all = Vec::from_iter(std::iter::from_fn(|| next(now)));
+        self.outbox.send_allowed(senders.offer(all, end), now);
     }
-
-    /// Returns whether the card had room for all.
-    fn flush(&mut self, clock: &impl Fn() -> Instant) -> bool {
-        loop {
-            let now = clock();
-            let stale = (self.unsent).partition_point(|(since, _)| now > *since + MAX_WAIT);
-            self.unsent.drain(..stale);
-            if self.unsent.is_empty() {
-                return true;
-            }
-            match send_batch(&self.socket, &self.unsent) {
-                Ok(sent) => drop(self.unsent.drain(..sent)),
-                Err(error) if error.kind() == ErrorKind::WouldBlock => return false,
-                Err(error) => {
-                    // As if it were lost on the wire. A full queue or a dead link is not news.
-                    let expected = [libc::ENOBUFS, libc::ENETDOWN, libc::ENXIO];
-                    if !error.raw_os_error().is_some_and(|e| expected.contains(&e)) {
-                        warn!(%error, "cannot send a frame on {}", self.name);
-                    }
-                    self.has_refused |= error.raw_os_error() == Some(libc::ENOBUFS);
-                    self.unsent.pop_front();
-                }
-            }
-        }
-    }
-}
-
-fn send_batch(socket: &Socket, unsent: &VecDeque<(Instant, Frame)>) -> io::Result<usize> {
-    let frames = || unsent.iter().take(BATCH).map(|(_, frame)| frame);
-    let mut parts = Vec::with_capacity(frames().map(|f| 1 + f.payload.len()).sum());
-    for frame in frames() {
-        parts.push(IoSlice::new(&frame.head));
-        parts.extend(frame.payload.iter().map(|bytes| IoSlice::new(bytes)));
-    }
-    let mut rest = parts.as_slice();
-    let gathered = frames().map_while(|frame| rest.split_off(..1 + frame.payload.len()));
-    sys::send_many(socket, gathered)
 }
 
 #[cfg(test)]
 pub(crate) mod tests {
-    use std::{cell::Cell, process::Command};
+    use std::{cell::Cell, process::Command, time::Duration};
 
-    use super::*;
+    use wire::Frame;
+
+    use super::{outbox::MAX_WAIT, *};
 
     const BUNDLE: [u8; 2] = wire::ETHER_TYPE_BUNDLE.to_be_bytes();
     const INSIDE: &str = "STRATUS_TEST_NAMESPACE";
@@ -338,7 +345,7 @@ pub(crate) mod tests {
     /// for `MAX_WAIT` rightly loses a batch.
     pub(crate) fn send(socket: &mut PacketSocket, mut frames: impl Iterator<Item = Frame>) {
         let now = Instant::now();
-        socket.send_by(&|| now, |_| frames.next());
+        (socket.outbox).send(&|| now, |_| frames.next().map(Frame::into));
     }
 
     /// The last bytes of the frames that have come, but for the kernel's own chatter.
@@ -355,9 +362,9 @@ pub(crate) mod tests {
         for (mark, pause) in [(1, MAX_WAIT + Duration::from_nanos(1)), (2, MAX_WAIT)] {
             let clock = Cell::new(Instant::now());
             let mut frame = Some(frame(b.mac(), mark, 40));
-            a.send_by(&|| clock.get(), |now| {
+            a.outbox.send(&|| clock.get(), |now| {
                 clock.set(now + pause);
-                frame.take()
+                frame.take().map(Frame::into)
             });
         }
         assert_eq!(marks(b), [2]);
@@ -392,7 +399,7 @@ pub(crate) mod tests {
             let mut frame = frame(a.mac(), 1, 0);
             frame.payload.push(vec![1; 1400].into());
             send(socket, std::iter::repeat_n(frame, 1000));
-            (1000 - socket.unsent.len()) * 1400
+            (1000 - socket.outbox.len()) * 1400
         };
         let narrow = "qdisc add dev vb root tbf rate 80kbit burst 2kb limit 10mb";
         let status = Command::new("tc").args(narrow.split(' ')).status();

@@ -1,0 +1,135 @@
+//! One thread's way into the kernel: frames are built, signed and sent in batches.
+
+use std::{
+    collections::VecDeque,
+    io::{self, ErrorKind, IoSlice},
+    ops::Range,
+    time::{Duration, Instant},
+};
+
+use socket2::Socket;
+use tracing::warn;
+use wire::{Batch, Outgoing};
+
+use crate::sys::{self, BATCH};
+
+/// A frame that waits longer for the card is dropped, so that none outlives the node's lease by much.
+pub(super) const MAX_WAIT: Duration = Duration::from_millis(20);
+const MAX_UNSENT: usize = 4096;
+/// How soon to try again when the card has no room.
+pub(super) const RETRY: Duration = Duration::from_micros(200);
+
+pub(super) struct Outbox {
+    pub(super) socket: Socket,
+    pub(super) interface_name: String,
+    /// Each with the time at which the node's lease allowed it.
+    waiting: VecDeque<(Instant, Outgoing)>,
+    batch: Batch,
+    /// The frames of the batch that the kernel has yet to take, and when the lease allowed them.
+    unsent: Range<usize>,
+    allowed_at: Instant,
+    /// The card has dropped a frame for want of room.
+    pub(super) has_refused: bool,
+}
+
+impl Outbox {
+    pub(super) fn new(socket: &Socket, interface_name: &str) -> io::Result<Outbox> {
+        Ok(Outbox {
+            socket: socket.try_clone()?,
+            interface_name: interface_name.to_owned(),
+            waiting: VecDeque::new(),
+            batch: Batch::default(),
+            unsent: 0..0,
+            allowed_at: Instant::now(),
+            has_refused: false,
+        })
+    }
+
+    /// An empty one that shares this one's room in the card.
+    pub(super) fn twin(&self) -> io::Result<Outbox> {
+        Outbox::new(&self.socket, &self.interface_name)
+    }
+
+    pub(super) fn len(&self) -> usize {
+        self.waiting.len() + self.unsent.len()
+    }
+
+    pub(super) fn bytes(&self) -> usize {
+        let unsent = self.unsent.clone().flat_map(|it| self.batch.parts(it));
+        let waiting = self.waiting.iter().map(|(_, it)| it.payload_len());
+        unsent.map(<[u8]>::len).chain(waiting).sum()
+    }
+
+    /// Takes all that `next` yields, so that nothing piles up behind it, and sends what the card has
+    /// room for. `next` checks the lease by the time that it is given.
+    pub(super) fn send(
+        &mut self,
+        clock: &impl Fn() -> Instant,
+        mut next: impl FnMut(Instant) -> Option<Outgoing>,
+    ) {
+        let mut has_room = self.flush(clock);
+        loop {
+            let (now, mut frames) = (clock(), 0);
+            while frames < BATCH
+                && let Some(outgoing) = next(now)
+            {
+                frames += outgoing.frames();
+                self.waiting.push_back((now, outgoing));
+            }
+            self.waiting.truncate(MAX_UNSENT);
+            has_room = has_room && self.flush(clock);
+            if frames < BATCH {
+                return;
+            }
+        }
+    }
+
+    /// Like [`Self::send`], for what the lease allowed `at` that time.
+    pub(super) fn send_allowed(&mut self, all: Vec<Outgoing>, at: Instant) {
+        self.waiting.extend(all.into_iter().map(|it| (at, it)));
+        self.flush(&Instant::now);
+        self.waiting.truncate(MAX_UNSENT);
+    }
+
+    /// Returns whether the card had room for all.
+    pub(super) fn flush(&mut self, clock: &impl Fn() -> Instant) -> bool {
+        while self.len() > 0 {
+            if self.unsent.is_empty() {
+                self.allowed_at = self.waiting[0].0;
+                let count = self.waiting.partition_point(|it| it.0 == self.allowed_at);
+                self.batch.fill(self.waiting.drain(..count).map(|it| it.1));
+                self.unsent = 0..self.batch.len();
+            }
+            if clock() > self.allowed_at + MAX_WAIT {
+                self.unsent = 0..0;
+                continue;
+            }
+            match self.send_some() {
+                Ok(sent) => self.unsent.start += sent,
+                Err(error) if error.kind() == ErrorKind::WouldBlock => return false,
+                Err(error) => {
+                    // As if it were lost on the wire. A full queue or a dead link is not news.
+                    let expected = [libc::ENOBUFS, libc::ENETDOWN, libc::ENXIO];
+                    if !error.raw_os_error().is_some_and(|e| expected.contains(&e)) {
+                        warn!(%error, "cannot send a frame on {}", self.interface_name);
+                    }
+                    self.has_refused |= error.raw_os_error() == Some(libc::ENOBUFS);
+                    self.unsent.start += 1;
+                }
+            }
+        }
+        // Its frames would keep their chunks alive.
+        self.batch.clear();
+        true
+    }
+
+    fn send_some(&self) -> io::Result<usize> {
+        let (mut parts, mut ends) = (Vec::with_capacity(2 * BATCH), [0; BATCH + 1]);
+        for (number, end) in self.unsent.clone().zip(&mut ends[1..]) {
+            parts.extend(self.batch.parts(number).map(IoSlice::new));
+            *end = parts.len();
+        }
+        let frames = ends.windows(2).take(self.unsent.len());
+        sys::send_many(&self.socket, frames.map(|it| &parts[it[0]..it[1]]))
+    }
+}
