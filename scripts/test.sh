@@ -109,16 +109,21 @@ cargo_tests() {
 check rustfmt cargo fmt --all --check
 check "file lengths" no_long_files
 check "planted bugs" planted_bugs_apply
+# No build keeps all cores busy by itself.
+check build make --no-print-directory build &
+check python python_is_clean &
 check clippy cargo clippy --locked --workspace --all-targets -- -D warnings
-check python python_is_clean
+check "test build" cargo test --locked --workspace --no-run
+wait
 check tests cargo test --locked --workspace --no-fail-fast
 check dependencies dependencies_are_allowed
 check fuzz scripts/fuzz.sh 10
-if check build make --no-print-directory build; then
+if [ -e "$logs/build.passed" ]; then
+    check audit short_audit &
     check tutorial scripts/tutorial.sh
     check "open lab" scripts/try-open-lab.sh
     check "separate machines" scripts/try-separate-machines.sh
-    check audit short_audit
+    wait
     check cases guarding_cases
     run_scenarios
     # The tests' build of the program has the planted bugs, so this needs no build of its own.
