@@ -56,7 +56,4 @@ The table records which views it can answer for. So a fault in any of this ends 
 
 None of this was tried. What was, for the first, is in its own file.
 
-- **[Bug 497](bugs/bug-497-growers-get-bystanders-closed.md).** Charge the rows of withdrawn routes to their announcer while a peer that keeps reading pins them, so that growers are closed and kept out before any such view is given up.
-  Never give up a view of a peer that reads promptly. Count the pieces that a joiner has to ask for again, and let it take the moves from its own table instead.
 - **Bug 483.** Slow readers have views of their own, and so share no chunks. Bringing them to common marks in the log, as the shared stream will, would let them share again, and would also pin fewer indexes.
-- **Bug 504.** Reckon the room for old values as if one node were already lost, so that a death does not lower it.

@@ -23,4 +23,25 @@ In both runs the first sign came before any Cease: a node that restarted during 
 The first remedy restores what went with the tombstones: without it each evicted peer was replaced at once by another address. The last row is what the code does. It puts the sessions, which are P1,
 before the budget, and unlike the fourth it still has a bound. None of them passes the audit. The joiner that does not catch up is the next thing to examine, as the attack lasts until it does.
 
-**Test.** `repeats_under_attack.py`. [What to do next](../moving-views.md#what-to-do-next).
+**What traces then showed.** Each figure is one run of five nodes and all peers on four cores.
+
+- The guess about the joiner was wrong: of 2,400 pieces, one came too late. It fetched one range in each round trip of 40 ms, from one owner at a time, also ranges that their sessions had long left.
+  Pieces were cut to 8 KiB, as a starved processor looks like a slow NIC.
+- Old values took 90 to 119 MiB, nearly all for clients that read promptly and were a minute behind, because the processors were full. Under 8 MiB of that were decisions. The rest were 1.8 million undo entries
+  and 555,000 rows of the evicted peers' routes. The next growers then filled the share for routes again.
+
+| | bystanders | peak of 320 MiB | restarted nodes that took over a minute |
+| --- | --- | --- | --- |
+| before | kept | 356 | both |
+| one quota for all sources' replaced decisions | 496 and 2,236 repeats | 354, 356 | one or both |
+| views over 10 s old count as stalled once the room is full | five closed, 208 repeats | 332 | one |
+| **a range that was lately closed may not grow while old values fill their room** | kept | 292 | both |
+| **and pieces follow only their own link's credit** | kept | 294 | one, by a few seconds |
+| and a page whose routes are mostly newer than the view is sent whole | kept | 298 | one |
+
+In all rows but the first, a question names 32 ranges, owners are asked side by side, and ranges that no session holds are dropped. The last row was a wrong guess: a joiner fetched 130 MB with it and without,
+so the bytes are what lagging clients hold, and not the list of what they lack. It also failed four tests, and was dropped.
+
+**Left.** A joiner fetches up to a table for each client that lags with views of its own.
+
+**Test.** `repeats_under_attack.py`, and `memory/probation.rs`.

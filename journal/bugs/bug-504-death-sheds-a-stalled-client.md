@@ -7,6 +7,12 @@ Its table ends up right. But P1 says that a fault with quiet input causes no UPD
 With three nodes of 256 MiB, routes took 51% of their share, and 56% after a kill. One of two stalled clients got 19,000 needless withdrawals in both runs
 with the kill, and none in both without. With a seventh fewer old values, the kill caused none.
 
-No fix has been tried. The room could be reckoned as if a node were already lost, or not be lowered for inherited shards while the share is not full.
+| option | why not, or why |
+| --- | --- |
+| Reckon the room as if a node were already lost | The estimate moves while shards are read and freed, so values that just fit are still shed. |
+| Shed only after the table has changed | It keeps the letter of P1, but a real network is never quiet. |
+| **Lift the limit until the cluster is whole again** | Stalled clients then borrow the share for all old values. Afterwards only what would not have fitted anyway is shed. |
 
-`death_sheds_a_stalled_client.py` is expected to fail.
+If the inherited routes need that share too, old values still give way, as the budget comes first (P6).
+
+**Test.** `death_sheds_a_stalled_client.py`.

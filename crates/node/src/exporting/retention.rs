@@ -4,19 +4,25 @@
 //! old values have their own share and what routes leave. Stalled peers get no more than about
 //! one table's worth of that. Beyond it the Loc-RIB sheds the oldest.
 //!
+//! A node that has taken on a dead one's routes has less left. That must cause no UPDATE (P1), so until the cluster
+//! is whole again, stalled peers may use the share of the others too.
+//!
 //! Only peers that leave output unread pay, until old values are half a budget beyond their share: the others' lag may be ours.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
+use cluster::Node;
 use rib::{ExportRules, LocRib, LogIndex, Pin, Pins, PolicyVersion};
 
-use crate::budget::Budget;
 use crate::bus::messages::{Holdings, Joining};
+use crate::view::View;
 
 const REVIEW_INTERVAL: Duration = Duration::from_millis(200);
 /// The floor of a slot that nobody serves is passed once it is this old, if memory is short.
 const STUCK_AFTER: Duration = Duration::from_secs(10);
+/// By then a node has freed the routes that it held for another.
+const RECOVERED_AFTER: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct Retention {
@@ -25,6 +31,10 @@ pub(super) struct Retention {
     /// The latest of each group of sessions.
     reports: BTreeMap<usize, Holdings>,
     next_review: Option<Instant>,
+    /// Views up to this index count as stalled, however promptly their peers read.
+    overdue: LogIndex,
+    /// When some node was last out of service, or getting copies.
+    degraded_at: Option<Instant>,
     /// The table's newest change at the reviews of the last [`STUCK_AFTER`], and at one before.
     changes: VecDeque<(Instant, LogIndex)>,
     /// The versions that have been the oldest in force, each with the table's newest change when it was first seen to be.
@@ -56,7 +66,7 @@ impl Retention {
         &mut self,
         (table, rules): (&mut LocRib, &mut ExportRules),
         (base, groups): (Option<LogIndex>, usize),
-        budget: &Budget,
+        view: &View,
         now: Instant,
     ) {
         self.next_review = Some(now + REVIEW_INTERVAL);
@@ -68,25 +78,59 @@ impl Retention {
         if self.reports.len() < groups {
             return;
         }
-        // Free memory is no reason to keep a table for each of a hundred stalled peers.
-        let stalled_bytes = (budget.stalled_bytes(self.routes_bytes))
-            .min(rib::HISTORY_BYTES + table.weight().bytes);
+        let budget = &view.budget;
         let most_bytes = budget.old_values_bytes(self.routes_bytes);
+        // Free memory is no reason to keep a table for each of a hundred stalled peers.
+        let table_bytes = rib::HISTORY_BYTES + table.weight().bytes;
+        let stalled_bytes = match self.is_degraded(view, now) {
+            true => most_bytes.min(2 * table_bytes),
+            false => budget.stalled_bytes(self.routes_bytes).min(table_bytes),
+        };
         let is_short = table.history_bytes() > stalled_bytes + budget.history_bytes / 2;
         let old = (self.changes.front()).filter(|it| is_short && it.0 + STUCK_AFTER <= now);
         let unserved = self.reports.values().filter_map(|it| it.unserved_floor);
         let unserved = unserved.map(|floor| old.map_or(floor, |it| floor.max(it.1)));
         let floors = self.reports.values().map(|it| it.floor);
         let whole_from = (floors.chain(unserved).chain(base)).fold(table.changed(), Ord::min);
-        // A peer that keeps reading is behind through no fault of its own, so its session comes before the budget (bug 497).
-        let is_overfull = table.history_bytes() > most_bytes + budget.total_bytes / 2;
+        // A peer that keeps reading may be behind through no fault of its own, so its session comes before the budget.
+        if table.history_bytes() > most_bytes + budget.total_bytes / 2 {
+            self.raise_overdue(now);
+        }
         let mut pins = Pins::new(whole_from);
         for (pin, &is_late) in self.reports.values().flat_map(|it| &it.pins) {
-            pins.add(pin.family, pin.span, pin.index, is_late || is_overfull);
+            pins.add(
+                pin.family,
+                pin.span,
+                pin.index,
+                is_late || pin.index <= self.overdue,
+            );
         }
         table.keep(&pins);
         let rules_bytes = self.keep_rules(table.whole_from(), rules, stalled_bytes / 2);
         table.limit_history(stalled_bytes - rules_bytes, most_bytes - rules_bytes);
+    }
+
+    /// Takes in the oldest views of prompt readers, a few at a time, as freeing their values takes a while.
+    fn raise_overdue(&mut self, now: Instant) {
+        let limit = (self.changes.front()).filter(|it| it.0 + STUCK_AFTER <= now);
+        let pins = self.reports.values().flat_map(|it| &it.pins);
+        let prompt = pins
+            .filter(|(_, is_late)| !**is_late)
+            .map(|(pin, _)| pin.index);
+        if let Some(&(_, limit)) = limit
+            && let Some(oldest) = prompt.filter(|&it| self.overdue < it && it < limit).min()
+        {
+            self.overdue = LogIndex(oldest.0 + (limit.0 - oldest.0) / 32);
+        }
+    }
+
+    fn is_degraded(&mut self, View { map, .. }: &View, now: Instant) -> bool {
+        let is_absent = |it: &Node| it.tenure.is_none() && !it.draining;
+        if map.nodes.values().any(is_absent) || map.slots.iter().any(|it| !it.joiners.is_empty()) {
+            self.degraded_at = Some(now);
+        }
+        self.degraded_at
+            .is_some_and(|at| now < at + RECOVERED_AFTER)
     }
 
     /// Returns what the configurations take that only old views name. The newest of those come first.

@@ -4,9 +4,13 @@
 //! stalled together cost one transfer. It begins once the slot's floor has passed the index from which its
 //! own table is whole: every later view is then one that it knows, and the list of what it lacks is final.
 //!
+//! A round trip between busy nodes takes tens of milliseconds, and a lagging peer has hundreds of ranges. So a
+//! question names many ranges, and all owners are asked side by side.
+//!
 //! What the owner cannot give is left out. Either the session has moved on, or the owner has forgotten
 //! it for want of memory, and could not serve that peer either.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, TryRecvError, channel};
 use std::time::{Duration, Instant};
@@ -25,6 +29,7 @@ use crate::view::View;
 /// Begins its messages, which share the feed's lane but not its channels.
 pub(crate) const PAST_TAG: u8 = FRAME_TAG + 3;
 const MOST_PIECE_BYTES: usize = 256 << 10;
+const MOST_PINS_IN_A_QUESTION: usize = 32;
 /// This doubles with each repeat, or a link that is only slow would be asked for ever more.
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(300);
 const MOST_DOUBLINGS: u32 = 3;
@@ -38,14 +43,14 @@ pub(super) fn parse_at_once(text: String, most_bytes: usize) -> Receiver<Arc<Con
     receiver
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 enum Subject {
-    Values(Pin),
+    Values(Vec<Pin>),
     /// The text of a configuration, from this offset on.
     Rules(PolicyVersion, usize),
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Question {
     generation: u64,
     subject: Subject,
@@ -56,9 +61,12 @@ pub(crate) struct Question {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Answer {
-    Values(Bytes),
-    /// The donor lacks the old values up to this position too.
-    NoValues(u64),
+    /// About the start of each of the first ranges that were asked for.
+    Values {
+        pieces: Vec<Bytes>,
+        /// What the donor lacks too.
+        forgotten: Vec<Pin>,
+    },
     /// A piece of the text, and whether it is the last.
     Rules(Bytes, bool),
     NoRules,
@@ -74,11 +82,9 @@ pub(super) struct Node<'a> {
 
 #[derive(Default)]
 pub(super) struct Transfer {
-    /// What a joiner may have on its way from us, if not all that it asks for.
-    pub(super) spare_bytes: Option<usize>,
-    /// Copies take turns, as the next one mostly lacks the same.
-    job: Option<Job>,
-    credit: Credit,
+    /// By donor. The copies from one donor take turns, as the next mostly lacks the same.
+    jobs: BTreeMap<NodeId, Job>,
+    credits: BTreeMap<NodeId, Credit>,
     /// The copies that have been told that all is here, while their groups still list them.
     told: Vec<NewCopy>,
     /// From this index on the node has had the rules of every policy version in force.
@@ -88,7 +94,8 @@ pub(super) struct Transfer {
 struct Job {
     copy: NewCopy,
     donor: NodeId,
-    pins: Vec<Pin>,
+    /// What is left to get, without what has come since the last question.
+    pins: BTreeSet<Pin>,
     versions: Vec<PolicyVersion>,
     /// What has come of the last of those versions.
     text: Vec<u8>,
@@ -105,12 +112,16 @@ enum State {
 }
 
 impl Transfer {
-    /// The table must keep every change after this, for the answer that is on its way.
+    /// The table must keep every change after this, for the answers that are on their way.
     pub(super) fn base(&self) -> Option<LogIndex> {
-        match &self.job.as_ref()?.state {
-            State::Asked(question, _) | State::Answered(question, _) => Some(question.base),
+        self.questions().map(|it| it.base).min()
+    }
+
+    fn questions(&self) -> impl Iterator<Item = &Question> {
+        self.jobs.values().filter_map(|job| match &job.state {
+            State::Asked(question, _) | State::Answered(question, _) => Some(question),
             State::Idle | State::Parsing(_) => None,
-        }
+        })
     }
 
     /// Tells the copies that lack nothing so, and gets on with one of the others.
@@ -123,20 +134,26 @@ impl Transfer {
     ) {
         let is_listed = |copy: &NewCopy| joining.clone().any(|it| it.copy == *copy);
         self.told.retain(is_listed);
-        self.job.take_if(|job| !is_listed(&job.copy));
+        self.jobs.retain(|_, job| is_listed(&job.copy));
         let Some(whole_from) = self.whole_from(&node.table.read(), node.rules) else {
             return;
         };
         for it @ &Joining { copy, .. } in joining.clone().filter(|it| it.floor >= whole_from) {
-            if self.told.contains(&copy) || self.job.is_some() && !self.is_at(copy) {
+            let donor = node.view.slot(copy.0).owner;
+            let is_busy = self.jobs.get(&donor).is_some_and(|job| job.copy != copy);
+            if is_busy || self.told.contains(&copy) {
                 continue;
             }
-            let job = self.job.get_or_insert_with(|| Job::new(it, node));
-            let most_bytes = self.credit.bytes().min(MOST_PIECE_BYTES);
-            if job.step(it.floor, most_bytes, node, bus, now) {
-                self.job = None;
+            let mut job = (self.jobs.remove(&donor)).unwrap_or_else(|| Job::new(it, donor));
+            let turn = Turn {
+                most_bytes: (self.credits.entry(donor).or_default().bytes()).min(MOST_PIECE_BYTES),
+                may_get_rules: self.jobs.values().all(|other| !other.is_getting_rules()),
+            };
+            if job.step(it, turn, node, bus, now) {
                 self.told.push(copy);
                 bus.tell_slot(copy.0, ToSessions::PastKnown(copy));
+            } else {
+                self.jobs.insert(donor, job);
             }
         }
     }
@@ -146,10 +163,6 @@ impl Transfer {
         let since = self.has_rules_from.unwrap_or(table.changed());
         self.has_rules_from = rules.are_complete().then_some(since);
         Some(self.has_rules_from?.max(table.whole_from()))
-    }
-
-    fn is_at(&self, copy: NewCopy) -> bool {
-        self.job.as_ref().is_some_and(|job| job.copy == copy)
     }
 
     /// Takes an answer for us, or returns ours to a joiner's question.
@@ -167,27 +180,34 @@ impl Transfer {
             return None;
         }
         let Some(answer) = answer else {
-            let most_bytes = self.spare_bytes.unwrap_or(MOST_PIECE_BYTES);
-            let answer = answer_to(&question, question.most_bytes.min(most_bytes), donor)?;
-            return Some(encode(question, Some(answer)));
+            let most_bytes = question.most_bytes.min(MOST_PIECE_BYTES);
+            let answer = answer_to(&question, most_bytes, donor)?;
+            return Some(encode(&question, Some(answer)));
         };
-        let job = self.job.as_mut().filter(|job| job.donor == from)?;
-        if let State::Asked(open, sent) = job.state
-            && (open.subject, open.base) == (question.subject, question.base)
+        let job = self.jobs.get_mut(&from)?;
+        if let State::Asked(open, sent) = &job.state
+            && (&open.subject, open.base) == (&question.subject, question.base)
         {
-            self.credit.handle_ack(message.len(), sent, now);
-            (job.state, job.timeouts) = (State::Answered(open, answer), 0);
+            (self.credits.entry(from).or_default()).handle_ack(message.len(), *sent, now);
+            (job.state, job.timeouts) = (State::Answered(question, answer), 0);
         }
         None
     }
 }
 
+/// What a job may ask for.
+struct Turn {
+    most_bytes: usize,
+    /// There is memory for parsing only one configuration at a time.
+    may_get_rules: bool,
+}
+
 impl Job {
-    fn new(joining: &Joining, node: &Node<'_>) -> Job {
+    fn new(joining: &Joining, donor: NodeId) -> Job {
         Job {
             copy: joining.copy,
-            donor: node.view.slot(joining.copy.0).owner,
-            pins: joining.pins.iter().copied().collect(),
+            donor,
+            pins: joining.pins.clone(),
             versions: joining.versions.iter().copied().collect(),
             text: Vec::new(),
             state: State::Idle,
@@ -195,11 +215,15 @@ impl Job {
         }
     }
 
+    fn is_getting_rules(&self) -> bool {
+        self.pins.is_empty() && !matches!(self.state, State::Idle)
+    }
+
     /// Returns whether nothing is left to get.
     fn step(
         &mut self,
-        floor: LogIndex,
-        most_bytes: usize,
+        joining: &Joining,
+        turn: Turn,
         node: &mut Node<'_>,
         bus: &mut Bus,
         now: Instant,
@@ -218,19 +242,20 @@ impl Job {
             other => other,
         };
         let timeout = ASK_AGAIN_AFTER * (1 << self.timeouts.min(MOST_DOUBLINGS));
-        let question = match self.state {
-            State::Idle => match self.next_subject(node) {
+        let question = match &self.state {
+            State::Idle => match self.next_subject(&joining.pins, node) {
                 None => return true,
+                Some(Subject::Rules(..)) if !turn.may_get_rules => return false,
                 Some(subject) => Question {
                     generation: node.view.map.generation,
                     subject,
-                    base: floor,
-                    most_bytes,
+                    base: joining.floor,
+                    most_bytes: turn.most_bytes,
                 },
             },
             State::Asked(question, sent) if sent.at + timeout <= now => {
                 self.timeouts += 1;
-                question
+                question.clone()
             }
             _ => return false,
         };
@@ -238,18 +263,24 @@ impl Job {
             at: now,
             flight_bytes: question.most_bytes,
         };
+        bus.tell_deciding(ToDeciding::LocRibCopy(self.donor, encode(&question, None)));
         self.state = State::Asked(question, sent);
-        bus.tell_deciding(ToDeciding::LocRibCopy(self.donor, encode(question, None)));
         false
     }
 
-    fn next_subject(&mut self, node: &Node<'_>) -> Option<Subject> {
-        let table = node.table.read();
-        while let Some(&pin) = self.pins.last() {
-            if let Some(span) = table.missing(pin.family, pin.span, pin.index) {
-                return Some(Subject::Values(Pin { span, ..pin }));
-            }
-            self.pins.pop();
+    /// The copy's sessions still hold `named`. One that has left a view never returns to it.
+    fn next_subject(&mut self, named: &BTreeSet<Pin>, node: &Node<'_>) -> Option<Subject> {
+        let (table, mut wanted) = (node.table.read(), Vec::new());
+        while wanted.len() < MOST_PINS_IN_A_QUESTION
+            && let Some(pin) = self.pins.pop_last()
+        {
+            let spans = overlapping(named, pin).filter_map(|it| it.span.within(pin.span));
+            let mut missing = spans.filter_map(|span| table.missing(pin.family, span, pin.index));
+            wanted.extend(missing.next().map(|span| (pin, Pin { span, ..pin })));
+        }
+        self.pins.extend(wanted.iter().map(|it| it.0));
+        if !wanted.is_empty() {
+            return Some(Subject::Values(wanted.iter().map(|it| it.1).collect()));
         }
         // The log has yet to bring the later ones.
         let is_here = |it: &mut PolicyVersion| {
@@ -261,19 +292,17 @@ impl Job {
         Some(Subject::Rules(*self.versions.last()?, self.text.len()))
     }
 
-    fn take(&mut self, question: Question, answer: Answer, node: &mut Node<'_>) -> State {
-        match &answer {
-            // After a piece that has come too late, the same is missing, and is asked for again.
-            Answer::Values(piece) => {
-                let merged = node.table.write().merge_old_values(piece);
-                if let Merged::Early = merged.expect("workers speak one version") {
-                    return State::Answered(question, answer);
-                }
-            }
-            &Answer::NoValues(end) => {
-                if let Some(mut rest) = self.pins.pop().filter(|it| end < it.span.end) {
-                    rest.span.start = end;
-                    self.pins.push(rest);
+    fn take(&mut self, question: Question, mut answer: Answer, node: &mut Node<'_>) -> State {
+        match &mut answer {
+            Answer::Values { pieces, forgotten } => {
+                forgotten.drain(..).for_each(|it| self.leave_out(it));
+                // After a piece that has come too late, the same is missing, and is asked for again.
+                while let Some(piece) = pieces.last() {
+                    let merged = node.table.write().merge_old_values(piece);
+                    if let Merged::Early = merged.expect("workers speak one version") {
+                        return State::Answered(question, answer);
+                    }
+                    pieces.pop();
                 }
             }
             Answer::Rules(piece, is_last) => {
@@ -291,6 +320,30 @@ impl Job {
         }
         State::Idle
     }
+
+    fn leave_out(&mut self, part: Pin) {
+        for pin in Vec::from_iter(overlapping(&self.pins, part)) {
+            self.pins.remove(&pin);
+            let sides = [
+                (pin.span.start, part.span.start),
+                (part.span.end, pin.span.end),
+            ];
+            let rest = sides.into_iter().filter(|(start, end)| start < end);
+            self.pins.extend(rest.map(|(start, end)| Pin {
+                span: Span::new(start, end),
+                ..pin
+            }));
+        }
+    }
+}
+
+/// The ranges that have the same table and index as `pin`, and some of its positions.
+fn overlapping(all: &BTreeSet<Pin>, pin: Pin) -> impl Iterator<Item = Pin> {
+    let [first, last] = [0, pin.span.end].map(|at| Pin {
+        span: Span::new(at, at),
+        ..pin
+    });
+    (all.range(first..last).copied()).filter(move |it| it.span.end > pin.span.start)
 }
 
 /// None while our table is behind the joiner's base.
@@ -303,17 +356,7 @@ fn answer_to(
         return None;
     }
     Some(match question.subject {
-        Subject::Values(Pin {
-            family,
-            index,
-            span,
-        }) => match table.missing(family, span, index) {
-            Some(missing) if missing.start == span.start => Answer::NoValues(missing.end),
-            missing => {
-                let known = Span::new(span.start, missing.map_or(span.end, |it| it.start));
-                Answer::Values(table.write_old_values(family, known, index, most_bytes)?)
-            }
-        },
+        Subject::Values(ref pins) => old_values(pins, most_bytes, table)?,
         Subject::Rules(version, offset) => {
             let text = rules.config(version).map(|it| it.text().as_bytes());
             text.and_then(|it| it.get(offset..))
@@ -325,7 +368,25 @@ fn answer_to(
     })
 }
 
-fn encode(question: Question, answer: Option<Answer>) -> Bytes {
+fn old_values(pins: &[Pin], mut room_bytes: usize, table: &LocRib) -> Option<Answer> {
+    let (mut pieces, mut forgotten) = (Vec::new(), Vec::new());
+    for &pin in pins {
+        match table.missing(pin.family, pin.span, pin.index) {
+            Some(span) if span.start == pin.span.start => forgotten.push(Pin { span, ..pin }),
+            _ => {
+                let piece = table.write_old_values(pin.family, pin.span, pin.index, room_bytes)?;
+                room_bytes = room_bytes.saturating_sub(piece.len());
+                pieces.push(piece);
+            }
+        }
+        if room_bytes == 0 {
+            break;
+        }
+    }
+    Some(Answer::Values { pieces, forgotten })
+}
+
+fn encode(question: &Question, answer: Option<Answer>) -> Bytes {
     let encoded = postcard::to_stdvec(&(PAST_TAG, question, answer));
     encoded.expect("a vector takes any message").into()
 }
