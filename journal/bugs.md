@@ -486,6 +486,8 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 524 | [GoBGP ignored our withdrawal of a VPLS route](bugs/bug-524-vpls-withdrawal-lacks-its-block.md) | open in part |
 | 483 | [many slow readers of large routes are closed at the least budget](bugs/bug-483-slow-readers-share-no-chunks.md) | open |
 | 504 | [a node's death takes room from a stalled client](bugs/bug-504-death-sheds-a-stalled-client.md) | mended |
+| 483 | [many slow readers of large routes are closed at the least budget](bugs/bug-483-slow-readers-share-no-chunks.md) | mended |
+| 504 | [a node's death takes room from a stalled client](bugs/bug-504-death-sheds-a-stalled-client.md) | open |
 | 540 | [IPv6 fragments were never reassembled](bugs/bug-540-ipv6-fragments-are-misread.md) | mended |
 | 541 | [`config diff` added the old IGP costs to AIGP](bugs/bug-541-preview-keeps-old-costs-in-aigp.md) | mended |
 | 495 | [a last copy that had skipped part of the log ended its sessions](bugs/bug-495-last-copy-replaces-its-table.md) | **open in part** |

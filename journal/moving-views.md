@@ -50,10 +50,3 @@ The table records which views it can answer for. So a fault in any of this ends 
 - That a joiner could report what it lacks at its next tick. That added 50 ms to every join, and in the tests of narrow links a flood then began before commits waited for the joiner.
 - That any floor which has stood still for 10 s may be passed when memory is short. A starved owner's journal can stand still for that long, with records on their way. Now only that of a slot which nobody serves is.
 - That a node which skips part of the log holds no sessions worth keeping (bug 495).
-
-
-## What to do next
-
-None of this was tried. What was, for the first, is in its own file.
-
-- **Bug 483.** Slow readers have views of their own, and so share no chunks. Bringing them to common marks in the log, as the shared stream will, would let them share again, and would also pin fewer indexes.

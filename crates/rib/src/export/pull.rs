@@ -20,12 +20,16 @@ use super::{
     end_marker::Awaited,
     filters::{Filtering, Filters},
     holds::{Owed, Ranges, TableHolds, View},
+    rule_change::PRESENT,
     rules::{ExportRules, Rules},
     source::{Extent, Scope, Source},
     steps::{Step, Steps, Work},
     update_group::UpdateGroup,
 };
 use crate::{Position, Span, TargetFilter, limits::CHUNK_BYTES};
+
+/// A peer with short steps is overtaken only by as many changes as fit one, at this size each.
+const CHANGE_BYTES: usize = 1 << 10;
 
 /// One family of the session.
 pub(super) struct Lane<'a> {
@@ -156,7 +160,7 @@ impl Pull<'_> {
         if self.is_calm(lane) && newest > LogIndex(0) {
             for view in lane.behind() {
                 let past = self.past(lane, view);
-                if !past.is_near {
+                if !past.is_near || self.tally.sent_bytes >= self.pace.step_bytes {
                     break;
                 }
                 self.advance(lane, &past, Span::ALL);
@@ -179,7 +183,8 @@ impl Pull<'_> {
     /// Whether a table has lately had few changes. Those can overtake a backlog. Many would give each peer
     /// views of its own, and so steps that it shares with no other.
     fn is_calm(&self, lane: &Lane<'_>) -> bool {
-        (lane.source).has_few_changes(lane.source.whole_from(), self.limits.calm_changes)
+        let most = (self.limits.calm_changes).min(self.pace.step_bytes / CHANGE_BYTES);
+        (lane.source).has_few_changes(lane.source.whole_from(), most)
     }
 
     /// Sends the routes that have changed after an index out of their turn. Each splits its range.
@@ -190,7 +195,9 @@ impl Pull<'_> {
         }
         for place in source.places_changed(after) {
             // The other sessions' small changes come before this one's backlog.
-            if lane.holds.ranges.len() >= self.limits.most_ranges || !self.steps.has_work_to_spare()
+            if lane.holds.ranges.len() >= self.limits.most_ranges
+                || !self.steps.has_work_to_spare()
+                || self.tally.sent_bytes >= self.pace.step_bytes
             {
                 return;
             }
@@ -248,31 +255,45 @@ impl Pull<'_> {
         let Some(all) = hull(&spans) else {
             return Some(within.end);
         };
+        let is_paced = past.is_near && !self.pace.may_begin && lane.holds.ranges.len() == 1;
+        // Finding a cut may use the budget up, and is in vain if the page changes before its first part is sent.
+        let may_encode = !is_paced && self.steps.may_spend(work);
+        let (mut scope, mut some) = (past.scope, all);
+        if past.has_only_other_rules() && from < source.whole_from() {
+            let compared = self.compare_rules(lane, past, all.start, work);
+            self.tally.is_cut_short |= compared.is_none();
+            if let (true, end) = compared? {
+                (scope, some.end, self.tally.has_stepped) =
+                    (Scope::Changed, end.min(all.end), true);
+            }
+        }
         let Extent {
             mut end,
             changed,
             lacks_targets,
-        } = self.extent(source, past, all);
+        } = self.extent(source, past, scope, some);
         let mut takers = past.takers(!lacks_targets);
-        let is_paced = past.is_near && !self.pace.may_begin && lane.holds.ranges.len() == 1;
-        // Finding a cut may use the budget up, and is in vain if the page changes before its first part is sent.
-        let may_encode = !is_paced && self.steps.may_spend(work);
         let (first, mut to) = (spans[0], lane.now);
         loop {
             spans.retain(|span| span.start < end);
             if let Some(last) = spans.last_mut() {
                 last.end = last.end.min(end);
             }
-            if (past.scope == Scope::Changed || lacks_targets) && changed <= from
+            if (scope == Scope::Changed || lacks_targets) && changed <= from
                 || lacks_targets && from == LogIndex(0)
             {
                 break;
             }
-            let step = lane.step(past, (past.scope, takers), &spans, changed);
+            let mut step = lane.step(past, (scope, takers), &spans, changed);
+            step.most_bytes = self.pace.step_bytes;
+            if past.has_only_other_rules() && changed <= from {
+                (step.name.from, step.name.skips) = (PRESENT, 0);
+            }
             let mut verdict = self.steps.cached(&step);
             // A refresh is of the table after its request.
             if verdict.is_none()
                 && lane.holds.owed != Owed::EndOfRefresh
+                && step.name.from != PRESENT
                 && let Some((span, index)) = self.follow(&step, first, past.view.index)
             {
                 (spans, end, to.index) = (smallvec![span], span.end, index);
@@ -302,7 +323,7 @@ impl Pull<'_> {
         Some(if end < all.end { end } else { within.end })
     }
 
-    fn extent(&self, source: &dyn Source, past: &Past, all: Span) -> Extent {
+    fn extent(&self, source: &dyn Source, past: &Past, scope: Scope, all: Span) -> Extent {
         let (from, most) = (past.index, self.limits.step_changes);
         let sought = past.filtering.as_ref().map(|it| &it.touched);
         let lacks_targets = sought.is_some_and(TargetFilter::is_nothing);
@@ -312,10 +333,8 @@ impl Pull<'_> {
                 changed: source.changed(),
                 lacks_targets,
             },
-            Some(sought) if past.scope == Scope::Whole => {
-                source.extent_for(all, from, sought, most)
-            }
-            _ => source.extent(all, from, past.scope, most),
+            Some(sought) if scope == Scope::Whole => source.extent_for(all, from, sought, most),
+            _ => source.extent(all, from, scope, most),
         }
     }
 
@@ -470,6 +489,14 @@ impl Pull<'_> {
 }
 
 impl Past {
+    /// Whether nothing but a change of export rules makes a step from here look at every route.
+    fn has_only_other_rules(&self) -> bool {
+        self.scope == Scope::Whole
+            && self.group.is_some()
+            && !self.view.is_stale
+            && self.filtering.is_none()
+    }
+
     /// Whom a step from here is encoded for, if it `may_share` with other filters or not.
     #[inline]
     fn takers(&self, may_share: bool) -> Takers {
@@ -490,7 +517,7 @@ impl Lane<'_> {
         views
     }
 
-    fn step<'a>(
+    pub(super) fn step<'a>(
         &'a self,
         past: &'a Past,
         (scope, takers): (Scope, Takers),
@@ -526,6 +553,7 @@ impl Lane<'_> {
                 versions: [self.rules.id.oldest, self.rules.id.newest],
             },
             changed,
+            most_bytes: usize::MAX,
         }
     }
 }

@@ -91,6 +91,7 @@ impl Comparison {
                     most: Cost::OF_A_STEP,
                     ..Terms::of_first_table(&self.present)
                 },
+                home_bytes: usize::MAX,
                 groups: slice::from_ref(&self.present),
                 filtering: None,
                 is_by_target: false,

@@ -47,6 +47,8 @@ pub(super) struct Job<'a> {
     pub(super) from: LogIndex,
     pub(super) scope: Scope,
     pub(super) terms: Terms<'a>,
+    /// It is cut at so many bytes even inside a home.
+    pub(super) home_bytes: usize,
     /// The group of the terms, or several of one sharing class in their order.
     pub(super) groups: &'a [Arc<UpdateGroup>],
     pub(super) filtering: Option<&'a Filtering>,
@@ -108,6 +110,9 @@ pub(super) trait Source {
 
     /// False if no route lies in [`Span::URGENT`], or did so lately.
     fn has_urgent_routes(&self) -> bool;
+
+    /// The page that has a position. None of its routes has changed after the index.
+    fn page_at(&self, position: Position) -> (Span, LogIndex);
 
     /// One page, or several that have no more than so many changes together.
     fn extent(&self, span: Span, from: LogIndex, scope: Scope, most: usize) -> Extent;
@@ -178,6 +183,12 @@ impl<F: TableFormat> Source for Table<F> {
 
     fn has_urgent_routes(&self) -> bool {
         self.has_urgent_rows()
+    }
+
+    fn page_at(&self, position: Position) -> (Span, LogIndex) {
+        let page = self.pages(Span::new(position, position + 1)).next();
+        let page = page.expect("pages cover all positions");
+        (page.span(), page.changed())
     }
 
     fn extent(&self, span: Span, from: LogIndex, scope: Scope, most: usize) -> Extent {
@@ -280,9 +291,11 @@ impl<F: TableFormat> Source for Table<F> {
                 (Some(at), Stop::Full(_))
                     if at & PLACE != 0
                         && terms.most.written == CHUNK_BYTES
+                        && job.home_bytes > CHUNK_BYTES
                         && rows.per_decision() > 1 =>
                 {
-                    terms.most.written *= rows.per_decision().min(MOST_CHUNKS_OF_A_HOME);
+                    let chunks = rows.per_decision().min(MOST_CHUNKS_OF_A_HOME);
+                    terms.most.written = job.home_bytes.min(chunks * CHUNK_BYTES);
                 }
                 (Some(at), _) => return (cost, Encoded::Cut(at)),
                 _ if !is_alone => return (cost, Encoded::NotTogether),

@@ -47,6 +47,8 @@ pub(super) struct Step<'a> {
     pub(super) now: Made,
     /// None of its routes has changed after this index.
     pub(super) changed: LogIndex,
+    /// It is cut at so many bytes, if not before.
+    pub(super) most_bytes: usize,
 }
 
 /// All that is shared between the pulls of different sessions.
@@ -242,9 +244,13 @@ impl Step<'_> {
                 highest_id: self.source.highest_id(),
                 most: match self.name.scope {
                     Scope::Moved(..) => Cost::UNBOUNDED,
-                    _ => Cost::OF_A_STEP,
+                    _ => Cost {
+                        written: self.most_bytes.min(Cost::OF_A_STEP.written),
+                        ..Cost::OF_A_STEP
+                    },
                 },
             },
+            home_bytes: self.most_bytes,
             groups,
             filtering: self.filtering,
             is_by_target: self.name.takers == Takers::Filtered,

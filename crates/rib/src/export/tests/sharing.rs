@@ -190,3 +190,48 @@ fn a_record_for_a_peer_that_keeps_up_is_short() {
             <= 14
     );
 }
+
+/// Bug 483.
+#[test]
+fn new_rules_are_rendered_once_for_peers_that_each_hold_another_view() {
+    for terms in [
+        "{ then.med = 7 }",
+        "{ match.community = ['1:1'], then.med = 7 }",
+    ] {
+        let steps = [1, 20].map(|count| {
+            let (mut bench, mut peers) = (Bench::loaded(2000), Vec::new());
+            for n in 1..=count {
+                peers.push(bench.joined(Peer::new(n)));
+                bench.decide(table(0..1, n.into()));
+            }
+            bench.configure(config(terms, &[""]));
+            bench.confirm();
+            bench.tidy(&Vec::from_iter(&peers));
+            let before = bench.exporter.stats().chunks_encoded;
+            assert!(bench.settle(&mut Vec::from_iter(&mut peers)));
+            bench.exporter.stats().chunks_encoded - before
+        });
+        assert!(steps[0] > 100 && steps[1] <= steps[0] + 20, "{steps:?}");
+    }
+}
+
+/// Bug 483.
+#[test]
+fn a_slow_peers_steps_are_short_even_inside_one_origin() {
+    let (mut bench, mut peer) = (Bench::loaded(0), Peer::new(1));
+    bench.decide((0..30).map(|n| {
+        let mut path = path(SOURCE, 0, n / 2);
+        path.attrs.communities.extend(1..=50);
+        (prefix(n), path)
+    }));
+    let pace = Pace {
+        step_bytes: 1000,
+        ..ONE_STEP
+    };
+    while !peer.holds.has_first_table() {
+        bench.pull(&mut peer, pace);
+        assert!(peer.bytes() <= 1300);
+        peer.take();
+    }
+    assert_eq!(peer.routes.len(), 30);
+}

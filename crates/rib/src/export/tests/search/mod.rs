@@ -474,6 +474,7 @@ impl<'a> World<'a> {
         let (few, head) = (rng.random_range(0..4), self.log.head());
         let pace = Pace {
             room_bytes: *[1, 1, 300, usize::MAX].choose(rng).unwrap(),
+            step_bytes: *[400, usize::MAX, usize::MAX].choose(rng).unwrap(),
             may_begin: rng.random_bool(0.8),
             ..Pace::AT_ONCE
         };
