@@ -102,7 +102,7 @@ impl World {
         add_path.map_or(0, |_| self.dice.pick(&PATH_IDS))
     }
 
-    fn announce(&mut self, source: usize, prefixes: &[Prefix]) -> Verdict {
+    pub(crate) fn announce(&mut self, source: usize, prefixes: &[Prefix]) -> Verdict {
         let path_id = self.draw_path_id(source);
         self.act(source, |peer, at| {
             for family in Family::UNICAST {

@@ -22,6 +22,8 @@ pub struct Stats {
     pub release: String,
     /// Established sessions that it owns.
     pub sessions: u64,
+    /// Those of them that keep up, and so share one stream of output with their update group.
+    pub streaming_sessions: u64,
     /// Sessions that it copies for other owners.
     pub copied_sessions: u64,
     /// Routes before policy, stale ones too, of the sessions that it owns or copies.
@@ -85,6 +87,7 @@ impl Stats {
         let mut sum = Stats::default();
         for part in parts {
             add_up!(sum, part, Stats {
+                streaming_sessions,
                 sessions, copied_sessions, received_routes, paths, prefixes, tombstones, update_groups,
                 held_down_peers, awaited_peers, detoured_sessions, unshared_route_bytes, standby_shards;
                 release, longest_lag_s, counters, memory, broken_ways, has_unpinned_gateways
@@ -93,6 +96,7 @@ impl Stats {
             sum.has_unpinned_gateways |= has_unpinned_gateways;
             (sum.release, sum.longest_lag_s) = (release, sum.longest_lag_s.max(longest_lag_s));
             add_up!(sum.counters, counters, Counters {
+                journal_records,
                 sessions_established, sessions_ended, sessions_taken_over, received_bytes, sent_bytes,
                 unsendable_routes, needless_routes, contained_bugs, refused_packets, bad_signatures, low_ttls, bfd_downs;
                 commit_time, propagation_time
@@ -165,6 +169,8 @@ pub struct Counters {
     pub sessions_ended: u64,
     /// Established sessions that came here from another owner.
     pub sessions_taken_over: u64,
+    /// Records of its sessions that have committed on their standbys.
+    pub journal_records: u64,
     /// BGP bytes from peers.
     pub received_bytes: u64,
     /// BGP bytes for peers.

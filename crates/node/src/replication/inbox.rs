@@ -10,6 +10,7 @@ use rib::Chunk;
 
 use super::message::Message;
 use crate::bus::messages::EncodedOrder;
+use crate::stream::STREAMS;
 use crate::view::View;
 
 #[derive(Default)]
@@ -28,7 +29,9 @@ impl Inbox {
     /// Drops the beginnings of the orders that the map has made void.
     pub(super) fn follow(&mut self, view: &View) {
         self.partial_orders.retain(|&slot, (epoch, _)| {
-            (view.map.slot(slot)).is_some_and(|it| it.epoch == *epoch && it.involves(view.me))
+            slot == STREAMS
+                || (view.map.slot(slot))
+                    .is_some_and(|it| it.epoch == *epoch && it.involves(view.me))
         });
     }
 

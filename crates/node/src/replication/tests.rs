@@ -48,6 +48,7 @@ impl End {
         let chunk = Chunk::new(vec![0; CHUNK_BYTES].into());
         let (weak, start, end) = (chunk.downgrade(), 0, CHUNK_BYTES as u32);
         self.handle(ToReplication::Offer(Box::new(Offer {
+            invitation: None,
             slot: SLOT,
             epoch: self.view.slot(SLOT).epoch,
             session: SessionId(1),

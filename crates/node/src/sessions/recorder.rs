@@ -33,6 +33,7 @@ impl Recorder {
     ) {
         self.counters.received_bytes += std::mem::take(&mut output.received_bytes);
         self.counters.sent_bytes += std::mem::take(&mut output.sent_bytes);
+        self.counters.journal_records += std::mem::take(&mut output.records);
         (output.events.drain(..))
             .for_each(|(peer, event)| self.note_event(peer, event, map, log, now));
     }

@@ -12,7 +12,9 @@
 
 use std::{net::IpAddr, ops::Range, sync::Arc};
 
-use super::chunk::{Chunk, ChunkMeter, Slice};
+use bytes::Bytes;
+
+use super::chunk::{Chunk, Slice};
 
 /// A slice keeps its whole chunk alive, here and on the standbys. A peer that takes less than this
 /// fraction of a parcel gets a copy, so that what it pins is bounded by what it has to be sent.
@@ -39,7 +41,12 @@ pub(super) struct Part {
 impl Parcel {
     /// Appends what `peer` is to be sent, and returns its length.
     #[inline]
-    pub(super) fn cut_for(&self, peer: IpAddr, meter: &ChunkMeter, out: &mut Vec<Slice>) -> usize {
+    pub(super) fn cut_for(
+        &self,
+        peer: IpAddr,
+        make_chunk: impl FnOnce(Bytes) -> Chunk,
+        out: &mut Vec<Slice>,
+    ) -> usize {
         let (had, mut taken) = (out.len(), 0);
         for withdraws in [false, true] {
             for part in self.0.iter() {
@@ -66,7 +73,7 @@ impl Parcel {
             for Slice { chunk, start, end } in out.drain(had..) {
                 copy.extend_from_slice(&chunk.bytes()[start as usize..end as usize]);
             }
-            out.push(meter.chunk(copy.into()).into());
+            out.push(make_chunk(copy.into()).into());
         }
         taken
     }

@@ -24,6 +24,7 @@ use super::{
     rules::{ExportRules, Rules},
     source::{Extent, Scope, Source},
     steps::{Step, Steps, Work},
+    uncut::Uncut,
     update_group::UpdateGroup,
 };
 use crate::{Position, Span, TargetFilter, limits::CHUNK_BYTES};
@@ -68,6 +69,8 @@ pub(super) struct Pull<'a> {
     /// Its `oldest` is no lower than the floor.
     pub(super) pace: Pace,
     pub(super) out: &'a mut Vec<Slice>,
+    /// Takes the parcels instead, if the pull is for a whole update group.
+    pub(super) uncut: Option<&'a mut Uncut>,
     pub(super) tally: Tally,
 }
 
@@ -424,7 +427,11 @@ impl Pull<'_> {
         let (peer, meter) = (self.peer.address, &self.steps.meter);
         let (bytes, needless) = match (verdict, filtering) {
             (Verdict::Send(parcel), _) => {
-                (parcel.cut_for(peer, meter, self.out), parcel.needless())
+                let bytes = match &mut self.uncut {
+                    None => parcel.cut_for(peer, |it| meter.chunk(it), self.out),
+                    Some(uncut) => uncut.add(parcel),
+                };
+                (bytes, parcel.needless())
             }
             (Verdict::Choose(all), Some(filtering)) => {
                 let Some(parts) = all.parts_for(&filtering.after) else {

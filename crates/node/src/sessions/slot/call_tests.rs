@@ -163,7 +163,13 @@ impl Call {
     fn move_slot(&mut self) {
         let (slots, slot) = (self.worker.slots(), slot_of(self.peer.local().ip()));
         let mut copy = slots.owned.remove(slot).unwrap().step_down(self.now);
-        copy.follow(slot, slots.view.slot(slot), true, &mut slots.links);
+        copy.follow(
+            slot,
+            slots.view.slot(slot),
+            true,
+            &slots.passes,
+            &mut slots.links,
+        );
         slots.copies.insert(slot, copy);
     }
 

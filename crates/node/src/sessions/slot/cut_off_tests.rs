@@ -444,7 +444,13 @@ fn an_end_that_the_next_owner_commits_is_taken_for_a_cut_off() {
     let end = Record::Phase(Box::new(Phase::Closing("cleared".into())));
     owner.journal.append(vec![(SessionId(1), end)]);
     let mut copy = owner.step_down(now);
-    copy.follow(slot, slots.view.slot(slot), true, &mut slots.links);
+    copy.follow(
+        slot,
+        slots.view.slot(slot),
+        true,
+        &slots.passes,
+        &mut slots.links,
+    );
     assert!(matches!(copy.duty, Duty::TakingOver { .. }));
     slots.copies.insert(slot, copy);
     slots.step(true, Default::default(), now);

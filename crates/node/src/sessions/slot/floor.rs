@@ -65,7 +65,7 @@ pub(super) struct Reporting {
 }
 
 impl Slots {
-    /// Raises the floors of the slots that it owns, as far as the offers on their way allow.
+    /// Raises the floors of the slots that it owns, as far as the offers and passes on their way allow.
     pub(crate) fn handle_served(&mut self, served: &Served) {
         if served.generation != self.view.map.generation {
             return;
@@ -79,7 +79,8 @@ impl Slots {
                 let want = (slot, session.replica.id, session.open_want()?);
                 served.offers.get(&want).copied()
             });
-            let floor = awaited.fold(served.changed, Ord::min);
+            let members = owner.sessions.iter().filter_map(|it| it.stream_floor());
+            let floor = awaited.chain(members).fold(served.changed, Ord::min);
             if floor > owner.floor.promised {
                 (owner.sessions.iter_mut()).for_each(|session| session.fsm.note_holds());
                 (owner.floor.promised, owner.floor.is_unrecorded) = (floor, true);

@@ -588,6 +588,7 @@ fn offer(pair: &mut Pair) {
     let epoch = pair.map.slots[0].epoch;
     for session in sessions(&mut pair.a, 0) {
         session.handle_offer(Box::new(Offer {
+            invitation: None,
             slot: SlotId(0),
             epoch,
             session: session.replica.id,

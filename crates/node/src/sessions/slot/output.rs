@@ -20,10 +20,12 @@ pub(crate) struct Output {
     /// The BGP bytes that have committed, in each direction.
     pub(crate) received_bytes: u64,
     pub(crate) sent_bytes: u64,
+    pub(crate) records: u64,
 }
 
 impl Output {
     pub(super) fn count(&mut self, committed: &Record) {
+        self.records += 1;
         match committed {
             Record::Input(bytes) => self.received_bytes += bytes.len() as u64,
             Record::Output { pieces, .. } => {

@@ -10,8 +10,9 @@
 use rib::Slice;
 use tcp::Transmit;
 
-use super::Slots;
+use super::{Slots, streams};
 use crate::sessions::journal::{Journal, Record};
+use crate::sessions::passes::Passes;
 use crate::sessions::session::Replica;
 
 /// So many ends are tried before the last that is known to have committed, and so many after it.
@@ -33,7 +34,7 @@ impl Slots {
         });
         let open = owned.chain(copied).filter(|(it, _)| !it.phase.is_closing());
         let uncommitted = open.flat_map(move |(replica, journal)| {
-            let offsets = likely_positions(replica, journal, is_apart).into_iter();
+            let offsets = likely_positions(replica, journal, &self.passes, is_apart).into_iter();
             offsets.map(move |offset| (replica.origin.tcp.reset_at(offset), replica))
         });
         let sessions = self.sessions().map(|it| (&it.transport.tcp, &it.replica));
@@ -44,18 +45,38 @@ impl Slots {
     }
 }
 
-fn likely_positions(replica: &Replica, journal: Option<&Journal>, is_apart: bool) -> Vec<u64> {
+fn likely_positions(
+    replica: &Replica,
+    journal: Option<&Journal>,
+    passes: &Passes,
+    is_apart: bool,
+) -> Vec<u64> {
     if is_apart && (replica.phase.agreement()).is_some_and(|it| it.hold_time == 0) {
         return Vec::new();
     }
     let len = |slice: &Slice| u64::from(slice.end - slice.start);
     let mut ends = vec![replica.written];
+    let mut place = replica.written_to().filter(|_| journal.is_some());
+    let follow = |ends: &mut Vec<u64>, place, next| {
+        for len in streams::lengths(replica, (place, next), passes) {
+            // A member is near the last pass, however many there have been since its last record.
+            ends.push(ends[ends.len() - 1] + len);
+            ends.drain(1..ends.len().saturating_sub(MOST_GUESSES - 1).max(1));
+        }
+    };
     let records = journal.into_iter().flat_map(Journal::unapplied);
     for (_, record) in records.filter(|(id, _)| *id == replica.id) {
         match record {
             Record::Output { pieces, .. } if !pieces.is_empty() => {
                 ends.push(ends[ends.len() - 1] + pieces.iter().map(len).sum::<u64>());
             }
+            Record::Joined(at) => place = Some(*at),
+            Record::Followed(next) => {
+                follow(&mut ends, place, *next);
+                place.iter_mut().for_each(|it| it.next = it.next.max(*next));
+            }
+            // A new owner has left with all the passes that it holds.
+            Record::Left(rest) if rest.is_empty() => place = None,
             // The others have not seen that Cease, and may be anywhere before its end.
             Record::Phase(phase) if is_apart && phase.is_closing() && ends.len() > 1 => {
                 ends.pop();
@@ -63,6 +84,7 @@ fn likely_positions(replica: &Replica, journal: Option<&Journal>, is_apart: bool
             _ => {}
         }
     }
+    follow(&mut ends, place, u64::MAX);
     ends.truncate(1 + MOST_GUESSES);
     // A peer that reads nothing stays where it is, whoever serves it.
     if !is_apart {

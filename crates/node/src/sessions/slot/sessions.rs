@@ -126,6 +126,11 @@ impl<S> Sessions<S> {
         self.ready.fill(self.list.len());
     }
 
+    pub(super) fn wake_if(&mut self, is_due: impl Fn(&S) -> bool) {
+        let due = (0..).zip(&self.list).filter(|(_, it)| is_due(it));
+        due.for_each(|(at, _)| self.ready.insert(at));
+    }
+
     pub(super) fn are_all_ready(&self) -> bool {
         self.ready.count() == self.list.len()
     }

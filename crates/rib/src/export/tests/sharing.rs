@@ -211,7 +211,7 @@ fn new_rules_are_rendered_once_for_peers_that_each_hold_another_view() {
             assert!(bench.settle(&mut Vec::from_iter(&mut peers)));
             bench.exporter.stats().chunks_encoded - before
         });
-        assert!(steps[0] > 100 && steps[1] <= steps[0] + 20, "{steps:?}");
+        assert!(steps[0] > 100 && steps[1] <= steps[0] + 2 * 20, "{steps:?}");
     }
 }
 

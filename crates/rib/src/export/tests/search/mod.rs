@@ -542,7 +542,13 @@ impl<'a> World<'a> {
         self.log.finish_versions();
         (0..NODES).for_each(|node| self.apply(node, Index::MAX));
         for peer in 0..PEERS {
-            let is_done = |_| self.serve_one(peer, Pace::AT_ONCE) == Some(Pulled::UpToDate);
+            let is_done = |_| {
+                // A session that has ended meanwhile begins again.
+                if self.sessions[peer].client.owes_memberships {
+                    self.change_memberships(peer, true);
+                }
+                self.serve_one(peer, Pace::AT_ONCE) == Some(Pulled::UpToDate)
+            };
             assert!((0..200).any(is_done), "it never catches up");
             let Session {
                 dialect,

@@ -1,0 +1,267 @@
+//! The heads of this node's [streams](crate::stream). Each pulls once for all its members.
+//!
+//! A stream has only small passes that bring its members up to date. Anything else ends it: bulk, new
+//! rules, a quarantined path, or a link or a thread that cannot keep up. Its members then leave wants
+//! again, and the first offer that makes one of them level begins the next stream.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bgp::Dialect;
+use cluster::NodeId;
+use rib::{Holds, LocRib, Recipient, Uncut, UpdateGroups};
+
+use super::Key;
+use super::subscriber::Encoder;
+use crate::bus::messages::{Invitation, ToReplication, Want};
+use crate::bus::{Address, Bus};
+use crate::stream::{News, Pass, PassHeader, Place, StreamId};
+use crate::view::View;
+
+/// A longer pass is bulk, which each session takes at its own speed.
+const MOST_PASS_BYTES: usize = 256 << 10;
+/// A member that is further behind than either of these leaves, so that its changes merge.
+const MOST_LAG_BYTES: u64 = 512 << 10;
+const MOST_LAG: Duration = Duration::from_millis(500);
+/// What a pass takes beside its output.
+const PASS_BYTES: usize = 512;
+
+struct Head {
+    id: StreamId,
+    /// Those of its first member.
+    peer: IpAddr,
+    dialect: Dialect,
+    groups: Arc<UpdateGroups>,
+    holds: Holds,
+    members: BTreeSet<Key>,
+    /// The nodes that were sent the last pass, and whether the members' standbys may be others now.
+    standbys: Arc<[NodeId]>,
+    has_other_standbys: bool,
+    /// The number and the offset of its next pass.
+    next: u64,
+    offset: u64,
+    /// When each pass was made that members may still take, and its offset.
+    recent: VecDeque<(Instant, u64)>,
+    /// The passes, of those and the next, before which a session was invited.
+    invited: VecDeque<u64>,
+}
+
+#[derive(Default)]
+pub(super) struct Heads {
+    /// By the fingerprint of their update groups.
+    all: BTreeMap<u64, Head>,
+    by_member: BTreeMap<Key, u64>,
+    /// Those whose members have yet to be told that they have ended.
+    ended: Vec<Head>,
+    begun: u64,
+    /// The standbys for which more passes wait than their links have credit for.
+    congested: Vec<NodeId>,
+}
+
+impl Heads {
+    /// Forgets all but which ids have been used.
+    pub(super) fn cleared(&self) -> Heads {
+        Heads {
+            begun: self.begun,
+            ..Heads::default()
+        }
+    }
+
+    pub(super) fn end_all(&mut self) {
+        self.end_if(|_| true);
+    }
+
+    fn end_if(&mut self, mut must_end: impl FnMut(&mut Head) -> bool) {
+        for (_, head) in self.all.extract_if(.., |_, head| must_end(head)) {
+            (head.members.iter()).for_each(|key| _ = self.by_member.remove(key));
+            self.ended.push(head);
+        }
+    }
+
+    pub(super) fn handle_congestion(&mut self, nodes: Vec<NodeId>) {
+        self.end_if(|head| head.standbys.iter().any(|it| nodes.contains(it)));
+        self.congested = nodes;
+    }
+
+    /// The session is in no stream any longer.
+    pub(super) fn remove(&mut self, key: Key) {
+        if let Some(head) = (self.by_member.remove(&key)).and_then(|it| self.all.get_mut(&it)) {
+            head.members.remove(&key);
+            head.has_other_standbys = true;
+        }
+    }
+
+    /// Takes note of a new map.
+    pub(super) fn follow(&mut self, has_moved: impl Fn(&Key) -> bool) {
+        self.by_member.retain(|key, _| !has_moved(key));
+        for head in self.all.values_mut() {
+            head.members.retain(|key| !has_moved(key));
+            head.has_other_standbys = true;
+        }
+    }
+
+    pub(super) fn are_behind(&self, table: &LocRib) -> bool {
+        self.all.values().any(|head| head.is_behind(table))
+    }
+
+    /// Makes a session a member, if it is level with a stream once it has taken its offer. After an
+    /// offer of `bytes` that come near to bulk no stream begins, as its first pass would end it.
+    pub(super) fn invite(
+        &mut self,
+        (want, groups): (&Want, &Arc<UpdateGroups>),
+        bytes: usize,
+        Encoder { view, table, .. }: &Encoder<'_>,
+    ) -> Option<Invitation> {
+        let (placement, fingerprint) = (view.slot(want.slot), groups.fingerprint());
+        let is_congested = (placement.standbys.iter()).any(|it| self.congested.contains(&it.node));
+        // A joiner is sent no passes, so it must get all output through the journal.
+        if is_congested || !placement.joiners.is_empty() || !want.holds.may_share() {
+            return None;
+        }
+        if !self.all.contains_key(&fingerprint)
+            && bytes <= MOST_PASS_BYTES / 2
+            && want.holds.is_up_to_date(groups, table)
+            && !groups.send_nothing()
+        {
+            self.begun += 1;
+            let id = StreamId {
+                owner: view.me,
+                tenure: view.tenure()?,
+                number: self.begun,
+            };
+            self.all.insert(fingerprint, Head::new(id, want, groups));
+        }
+        let head = (self.all.get_mut(&fingerprint)).filter(|it| it.holds == want.holds)?;
+        let (stream, next) = (head.id, head.next);
+        (head.invited).extend((head.invited.back() != Some(&next)).then_some(next));
+        head.members.insert((want.slot, want.session));
+        head.has_other_standbys = true;
+        (self.by_member).insert((want.slot, want.session), fingerprint);
+        Some(Invitation {
+            place: Place { stream, next },
+            seen: view.map.version,
+        })
+    }
+
+    /// Makes the passes that are due. Returns whether any has output.
+    pub(super) fn serve(&mut self, encoder: &mut Encoder<'_>, bus: &mut Bus) -> bool {
+        let (table, mut has_sent) = (encoder.table, false);
+        if encoder.may_begin && self.are_behind(table) {
+            let queues = (0..bus.threads.groups()).map(Address::Sessions);
+            let has_room = (queues.chain([Address::Replication])).all(|it| bus.has_room(it));
+            self.end_if(|head| !has_room || head.members.is_empty());
+            encoder.exporter.begin_step();
+            (self.all.values()).for_each(|it| encoder.exporter.expect(&it.groups, &it.holds));
+            self.end_if(|head| {
+                let pulled = head.is_behind(table).then(|| head.pull(encoder));
+                let Some(Some(output)) = pulled else {
+                    return pulled.is_some();
+                };
+                has_sent |= output.chunks().next().is_some();
+                head.find_standbys(encoder.view, bus);
+                head.send(output, bus, encoder.now);
+                false
+            });
+        }
+        self.tell_ends(bus);
+        has_sent
+    }
+
+    pub(super) fn tell_ends(&mut self, bus: &mut Bus) {
+        for head in self.ended.drain(..) {
+            head.tell(None, head.standbys.clone(), true, bus);
+        }
+    }
+}
+
+impl Head {
+    fn new(id: StreamId, want: &Want, groups: &Arc<UpdateGroups>) -> Head {
+        Head {
+            id,
+            peer: want.peer,
+            dialect: want.dialect,
+            groups: Arc::clone(groups),
+            holds: want.holds.clone(),
+            members: BTreeSet::new(),
+            standbys: Arc::default(),
+            has_other_standbys: true,
+            next: 0,
+            offset: 0,
+            recent: VecDeque::new(),
+            invited: VecDeque::new(),
+        }
+    }
+
+    fn is_behind(&self, table: &LocRib) -> bool {
+        !self.holds.is_up_to_date(&self.groups, table)
+    }
+
+    fn pull(&mut self, encoder: &mut Encoder<'_>) -> Option<Uncut> {
+        let to = Recipient {
+            address: self.peer,
+            dialect: &self.dialect,
+            groups: &self.groups,
+        };
+        let (table, rules) = (encoder.table, &*encoder.rules);
+        let output =
+            (encoder.exporter).pull_for_all(table, rules, to, &mut self.holds, MOST_PASS_BYTES);
+        output.filter(|it| it.bytes() <= MOST_PASS_BYTES)
+    }
+
+    fn find_standbys(&mut self, view: &View, bus: &mut Bus) {
+        if std::mem::take(&mut self.has_other_standbys) {
+            let holders = (self.members.iter()).flat_map(|&(slot, _)| &view.slot(slot).standbys);
+            let nodes = BTreeSet::from_iter(holders.map(|it| it.node));
+            let former = self.standbys.iter().filter(|it| !nodes.contains(it));
+            let former = Arc::<[NodeId]>::from_iter(former.copied());
+            if !former.is_empty() {
+                self.tell(None, former, false, bus);
+            }
+            self.standbys = nodes.into_iter().collect();
+        }
+    }
+
+    fn send(&mut self, output: Uncut, bus: &mut Bus, now: Instant) {
+        let (number, start) = (self.next, self.offset);
+        (self.next, self.offset) = (number + 1, start + (output.bytes() + PASS_BYTES) as u64);
+        let is_old =
+            |&mut (at, offset): &mut _| at + MOST_LAG < now || offset + MOST_LAG_BYTES < start;
+        while self.recent.pop_front_if(is_old).is_some() {}
+        let oldest = number - self.recent.len() as u64;
+        self.recent.push_back((now, start));
+        while self.invited.pop_front_if(|it| *it < oldest).is_some() {}
+        let header = PassHeader {
+            number,
+            offsets: start..self.offset,
+            oldest,
+            joinable_from: self.invited.front().copied().unwrap_or(self.next),
+        };
+        let holds = self.holds.clone();
+        let pass = Arc::new(Pass {
+            header,
+            output,
+            holds,
+        });
+        self.tell(Some(pass), self.standbys.clone(), true, bus);
+    }
+
+    fn tell(
+        &self,
+        pass: Option<Arc<Pass>>,
+        standbys: Arc<[NodeId]>,
+        is_for_us: bool,
+        bus: &mut Bus,
+    ) {
+        let news = News {
+            stream: self.id,
+            pass,
+        };
+        bus.tell_replication(ToReplication::Stream {
+            news,
+            standbys,
+            is_for_us,
+        });
+    }
+}

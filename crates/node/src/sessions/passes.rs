@@ -1,0 +1,104 @@
+//! The passes that a group of sessions keeps, of this node's [streams](crate::stream) and of others'.
+//!
+//! A pass is kept while the journal of some session that the group holds names a place before it, or may yet.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use cluster::NodeId;
+
+use crate::bus::messages::Ticket;
+use crate::stream::{News, Pass, Place, StreamId};
+
+#[derive(Default)]
+pub(crate) struct Passes {
+    streams: BTreeMap<StreamId, Kept>,
+    /// The last of our passes that each standby holds.
+    held: BTreeMap<NodeId, Ticket>,
+    /// Some member of ours may have something to do.
+    pub(super) has_news: bool,
+}
+
+#[derive(Default)]
+struct Kept {
+    /// By rising number. A standby lacks those of a time in which it copied no member.
+    passes: VecDeque<(Arc<Pass>, Ticket)>,
+    /// As the last pass had them. Once the stream has ended, both lie after all passes.
+    oldest: u64,
+    joinable_from: u64,
+}
+
+impl Kept {
+    fn end(&mut self) {
+        (self.oldest, self.joinable_from) = (u64::MAX, u64::MAX);
+    }
+
+    fn position(&self, number: u64) -> usize {
+        self.passes
+            .partition_point(|it| it.0.header.number < number)
+    }
+}
+
+impl Passes {
+    /// Only news of our own streams has a ticket.
+    pub(super) fn handle_news(&mut self, News { stream, pass }: News, ticket: Option<Ticket>) {
+        self.has_news |= ticket.is_some();
+        let kept = self.streams.entry(stream).or_default();
+        let Some(pass) = pass else { return kept.end() };
+        (kept.oldest, kept.joinable_from) = (pass.header.oldest, pass.header.joinable_from);
+        kept.passes.push_back((pass, ticket.unwrap_or_default()));
+    }
+
+    pub(super) fn handle_held(&mut self, node: NodeId, ticket: Ticket) {
+        self.held.insert(node, ticket);
+        self.has_news = true;
+    }
+
+    /// A session is invited to this stream, which may have had no pass yet.
+    pub(super) fn expect(&mut self, stream: StreamId) {
+        self.streams.entry(stream).or_default();
+    }
+
+    /// Ends the streams of which no more news can come.
+    pub(super) fn end_if(&mut self, is_cut_off: impl Fn(StreamId) -> bool) {
+        let cut_off = self.streams.iter_mut().filter(|(id, _)| is_cut_off(**id));
+        cut_off.for_each(|(_, kept)| kept.end());
+    }
+
+    /// The last ticket that all these nodes hold.
+    pub(super) fn held_by(&self, nodes: impl Iterator<Item = NodeId>) -> Ticket {
+        let each = nodes.map(|node| self.held.get(&node).copied().unwrap_or_default());
+        each.min().unwrap_or(Ticket(u64::MAX))
+    }
+
+    /// False if a member here has fallen behind, or its stream has ended.
+    pub(super) fn goes_on_from(&self, place: Place) -> bool {
+        (self.streams.get(&place.stream)).is_some_and(|kept| kept.oldest <= place.next)
+    }
+
+    /// The passes from a place on, up to the first that it lacks.
+    pub(super) fn after(&self, place: Place) -> impl Iterator<Item = (&Pass, Ticket)> {
+        let kept = self.streams.get(&place.stream).into_iter();
+        let later = kept.flat_map(move |it| it.passes.range(it.position(place.next)..));
+        (later.zip(place.next..)).map_while(|((pass, ticket), number)| {
+            (pass.header.number == number).then_some((&**pass, *ticket))
+        })
+    }
+
+    /// Drops the passes that lie before all the places which journals name.
+    pub(super) fn keep_from(&mut self, places: impl Iterator<Item = Place>) {
+        let mut firsts =
+            BTreeMap::from_iter(self.streams.iter().map(|(&id, it)| (id, it.joinable_from)));
+        for Place { stream, next } in places {
+            (firsts.entry(stream)).and_modify(|first| *first = next.min(*first));
+        }
+        self.streams.retain(|id, kept| {
+            kept.passes.drain(..kept.position(firsts[id]));
+            firsts[id] < u64::MAX
+        });
+    }
+
+    pub(super) fn iter(&self) -> impl Iterator<Item = &Pass> {
+        (self.streams.values()).flat_map(|kept| kept.passes.iter().map(|it| &*it.0))
+    }
+}

@@ -1,0 +1,89 @@
+//! A session as a member of a [stream](crate::stream).
+//!
+//! Its bytes are the passes in their order, with messages of its own only where the journal puts them. So it
+//! takes no pass while such a message, or its joining, has yet to commit.
+
+use rib::{LogIndex, Slice};
+
+use super::Session;
+use crate::bus::messages::{IDLE_BYTES, Ticket};
+use crate::sessions::passes::Passes;
+use crate::stream::{Pass, Place};
+
+/// Members record how far they have come whenever their stream has grown by this much, so that the copies
+/// can free it. All do so at the same pass, which makes one batch for each slot.
+const UNRECORDED_BYTES: u64 = 256 << 10;
+
+impl Session {
+    /// Where it is in its stream, if it is a member.
+    pub(crate) fn place(&self) -> Option<Place> {
+        self.fsm.proposed().place()
+    }
+
+    /// No pass that it has yet to take names a view below this.
+    pub(crate) fn stream_floor(&self) -> Option<LogIndex> {
+        self.place().map(|_| self.holds().newest())
+    }
+
+    /// Whether [`Self::follow_stream`] would do anything. Its standbys hold the passes up to `held`.
+    pub(in crate::sessions) fn has_stream_work(&self, passes: &Passes, held: Ticket) -> bool {
+        self.place().is_some_and(|place| {
+            let is_held = || passes.after(place).next().is_some_and(|it| it.1 <= held);
+            !passes.goes_on_from(place) || self.may_take_pass() && is_held()
+        })
+    }
+
+    /// Takes the passes that it may, or leaves. Returns how many bytes TCP was given.
+    pub(in crate::sessions) fn follow_stream(
+        &mut self,
+        passes: &Passes,
+        held: Ticket,
+        scratch: &mut Vec<Slice>,
+    ) -> u64 {
+        let Some(place) = self.place() else { return 0 };
+        if !passes.goes_on_from(place) || self.awaits_config || self.fsm.has_put_off_end() {
+            self.leave_stream();
+            return 0;
+        }
+        let had = self.replica.written;
+        for (pass, ticket) in passes.after(place) {
+            if ticket > held || !self.may_take_pass() {
+                break;
+            }
+            self.take_pass(pass, scratch);
+        }
+        self.replica.written - had
+    }
+
+    fn may_take_pass(&self) -> bool {
+        let proposed = self.fsm.proposed();
+        proposed.has_joined()
+            && proposed.has_committed_output(&self.replica)
+            && self.transport.tcp.unsent() <= IDLE_BYTES
+    }
+
+    fn take_pass(&mut self, pass: &Pass, pieces: &mut Vec<Slice>) {
+        let (tcp, offsets) = (&mut self.transport.tcp, &pass.header.offsets);
+        let proposals = self
+            .fsm
+            .proposals()
+            .expect("a session leaves before it ends");
+        let bytes = pass.output.cut_for(self.replica.peer(), pieces);
+        proposals.take_pass(bytes, &pass.holds);
+        if offsets.start / UNRECORDED_BYTES < offsets.end / UNRECORDED_BYTES {
+            proposals.note_holds();
+            proposals.note_acked(tcp.acked(), 0);
+        }
+        pieces.iter().for_each(|piece| tcp.send(piece.bytes()));
+        self.replica.take_pass(pass.header.number, pieces.drain(..));
+        self.timers.wake();
+    }
+
+    /// It also declines an invitation that it has yet to take.
+    pub(crate) fn leave_stream(&mut self) {
+        self.subscription.decline_invitation();
+        if let Some(proposals) = self.fsm.proposals() {
+            proposals.leave_stream();
+        }
+    }
+}

@@ -1,0 +1,140 @@
+//! Clients that keep up share one stream: what that costs, counted in work and not in time, and what a takeover makes of it.
+
+use std::net::Ipv4Addr;
+
+use bgp::Family;
+use cluster::Lane;
+use node::observe::Stats;
+
+use super::{failures, tell};
+use crate::{
+    Violation,
+    check::{Verdict, require},
+    plan::{Plan, Profile},
+    script::{Script, is_settled},
+    time::{millis, seconds},
+    world::{Moment, World},
+};
+
+/// All of them announce routes.
+fn clients(count: u8) -> impl Fn(&mut Plan) {
+    move |plan| {
+        let client = |number| Profile {
+            address: Ipv4Addr::new(198, 19, number, 1),
+            ..plan.peers[1]
+        };
+        plan.peers = (0..count).map(client).collect();
+    }
+}
+
+fn stats(world: &World) -> Stats {
+    Stats::sum(world.machines.iter().flat_map(|machine| {
+        let workers = machine.process.iter().flat_map(|it| &it.workers);
+        workers.map(|it| it.stats(machine.instant(world.now)))
+    }))
+}
+
+/// What the whole cluster does for one UPDATE.
+#[derive(Debug, Default)]
+struct Work {
+    frames_with_updates: f64,
+    journal_records: f64,
+    journal_messages: f64,
+    feed_messages: f64,
+    other_messages: f64,
+}
+
+impl Script {
+    /// The clients take turns at changing a route of their own.
+    fn talk(&mut self, updates: usize, pause_ms: u64) -> Result<Work, Violation> {
+        let (world, mut work, share) = (&mut self.world, Work::default(), 1.0 / updates as f64);
+        let records = stats(world).counters.journal_records;
+        for source in (0..world.peers.len()).cycle().take(updates) {
+            world.announce(source, &[world.plan.prefixes[source]])?;
+            let until = world.now + millis(pause_ms);
+            while world.advance(until)? {
+                for (moment, _) in &world.moments {
+                    match moment {
+                        Moment::Update => work.frames_with_updates += share,
+                        Moment::Message(Lane::Journal) => work.journal_messages += share,
+                        Moment::Message(Lane::Feed) => work.feed_messages += share,
+                        Moment::Message(_) => work.other_messages += share,
+                        _ => {}
+                    }
+                }
+            }
+        }
+        work.journal_records = stats(world)
+            .counters
+            .journal_records
+            .saturating_sub(records) as f64
+            * share;
+        Ok(work)
+    }
+
+    fn withdraw_everything(&mut self) -> Verdict {
+        (0..self.world.peers.len()).try_for_each(|it| self.world.withdraw_all(it))?;
+        self.world.run_for(seconds(1))
+    }
+
+    fn require_little_work(&mut self) -> Verdict {
+        let (work, clients) = (self.talk(100, 10)?, self.world.peers.len());
+        eprintln!("WORK {work:?}");
+        let members = stats(&self.world).streaming_sessions as usize;
+        let is_little = work.frames_with_updates <= clients as f64
+            && work.frames_with_updates >= clients as f64 / 2.0
+            && work.journal_records <= 12.0
+            && work.journal_messages <= 50.0
+            && work.feed_messages <= 30.0
+            && work.other_messages <= 30.0;
+        require!(
+            members == clients && is_little,
+            "work",
+            "{members} members, and {work:?}"
+        );
+        Ok(())
+    }
+}
+
+/// With a record for each client and pass, there would be over 60 of those.
+#[test]
+fn an_update_costs_a_frame_for_each_client_and_little_else_also_after_faults_and_lag() {
+    let story = |script: &mut Script| {
+        script.withdraw_everything()?;
+        script.require_little_work()?;
+
+        script.kill(1);
+        script.world.peers[0].stalled_until = script.world.now + seconds(2);
+        (script.world).act(1, |peer, at| peer.ask_for_refresh(Family::Ipv4, at))?;
+        script.talk(100, 10)?;
+        script.start(1);
+        script.wait_until(is_settled)?;
+        // Long enough for KEEPALIVEs.
+        script.world.run_for(seconds(3))?;
+        script.require_little_work()
+    };
+    let plan = |plan: &mut Plan| {
+        clients(60)(plan);
+        plan.peers[0].receive_buffer = 2_000;
+    };
+    assert_eq!(failures(0, 3, plan, story).next(), None);
+}
+
+/// One standby holds passes that the other lacks, and either may become the owner.
+#[test]
+fn an_owner_dies_while_only_one_standby_gets_its_passes() {
+    for deaf in [1, 2] {
+        tell(3, clients(8), |script| {
+            script.withdraw_everything()?;
+            let owner = script.owner_of(0);
+            script.talk(40, 2)?;
+            script.world.links.cut(owner, (owner + deaf) % 3);
+            script.talk(10, 2)?;
+            script.kill(owner);
+            script.heal();
+            script.talk(40, 10)?;
+            script.start(owner);
+            Ok(())
+        });
+    }
+}
