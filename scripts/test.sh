@@ -16,6 +16,7 @@ scenarios=(
     agree "agree --target bird" agree-dump "agree-dump --target bird"
     "takeover --tcp $other_tcp" "restart --tcp $other_tcp"
     services-small
+    talking
     roles "agree-roles --target bird"
     blackout
     bfd next-hop

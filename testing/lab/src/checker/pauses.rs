@@ -7,7 +7,6 @@
 use std::ops::Range;
 
 use super::Evidence;
-use crate::reflector::View;
 
 /// A shorter gap is the ordinary spacing of UPDATEs.
 const SHORTEST_US: u64 = 20_000;
@@ -24,7 +23,7 @@ impl Evidence<'_> {
         for (peer, traces) in &self.peers {
             let traces = traces.iter().map(|part| part.trace);
             spans.extend(traces.clone().flat_map(|trace| &trace.stalls));
-            if View::of(peer) == View::LISTENER && !peer.slow {
+            if peer.timed && !peer.slow {
                 let times = traces.flat_map(|trace| &trace.runs).map(|run| run.at_us);
                 let gaps = times.clone().zip(times.skip(1));
                 spans.extend(gaps.filter(|(from, to)| to - from > SHORTEST_US));

@@ -1,8 +1,8 @@
 //! Propagation time: from when a change was due at its source until a client holds that result or
 //! a later one.
 //!
-//! There is one sample for each timed change of best path and each client that only listens and is
-//! not slow on purpose. The results are those of the reference, taking changes in the order of their
+//! There is one sample for each timed change of best path and each client that is no border or edge router, is
+//! not slow on purpose, and is not the source of that path. The results are those of the reference, taking changes in the order of their
 //! due times. An advertisement is matched with the earliest result that it can be, which is never
 //! in the reflector's favour.
 //!
@@ -14,9 +14,10 @@ use hdrhistogram::Histogram;
 use rayon::prelude::*;
 
 use super::{DecodedTrace, Evidence};
+use crate::peers::PeerId;
 use crate::reflector::View;
 use crate::report::Propagation;
-use crate::world::{NOTHING, PrefixId, Version};
+use crate::world::{NOTHING, Peer, PrefixId, Version};
 
 /// The sample of a change that never arrives: an hour, which ranks last.
 const NEVER_US: u64 = 3_600_000_000;
@@ -40,12 +41,26 @@ pub(crate) struct Windows {
 struct Outcome {
     due_us: u64,
     version: Version,
+    source: PeerId,
     timed: bool,
+}
+
+impl Outcome {
+    /// What a client is to hold. Its own path is hidden from it.
+    fn seen_by(&self, client: PeerId) -> Version {
+        if self.source == client {
+            NOTHING
+        } else {
+            self.version
+        }
+    }
 }
 
 /// One client's progress through one prefix's outcomes.
 #[derive(Clone)]
 struct Progress {
+    /// In [`Expected`], the source of what is held.
+    client: PeerId,
     awaited: Range<u32>,
     held: Version,
     since_us: u64,
@@ -98,9 +113,10 @@ impl Evidence<'_> {
             .map(|o| o.due_us / TIMELINE_STEP_US + 1)
             .max()?;
         let clients = self.peers.par_iter();
-        let clients = clients.filter(|(peer, _)| View::of(peer) == View::LISTENER && !peer.slow);
-        let time = |(_, traces): &(_, Vec<DecodedTrace>)| {
+        let clients = clients.filter(|(peer, _)| peer.timed && !peer.slow);
+        let time = |(peer, traces): &(&Peer, Vec<DecodedTrace>)| {
             expected.time(
+                peer.id,
                 traces,
                 self.ledger.start_us,
                 Samples::new(steps as usize, windows)?,
@@ -151,6 +167,7 @@ impl Expected {
                     expected.outcomes.push(Outcome {
                         due_us,
                         version,
+                        source: decision.best.source,
                         timed,
                     });
                 }
@@ -158,6 +175,7 @@ impl Expected {
             expected.indexes[prefix as usize] = expected.start.len() as u32;
             let awaited = first..expected.outcomes.len() as u32;
             expected.start.push(Progress {
+                client: evidence.ledger.before[prefix as usize].source,
                 awaited,
                 held,
                 since_us: 0,
@@ -169,6 +187,7 @@ impl Expected {
     /// Times one client, unless its session began in this phase.
     fn time(
         &self,
+        client: PeerId,
         traces: &[DecodedTrace],
         start_us: u64,
         mut samples: Samples,
@@ -177,6 +196,11 @@ impl Expected {
             return None;
         }
         let mut all = self.start.clone();
+        for progress in &mut all {
+            if std::mem::replace(&mut progress.client, client) == client {
+                progress.held = NOTHING;
+            }
+        }
         traces
             .iter()
             .flat_map(|part| part.updates())
@@ -216,10 +240,11 @@ impl Expected {
         for (count, outcome) in (1..).zip(due) {
             // A race between sources can bring a result that the reference never had. Then only
             // what the client held until now counts.
-            if outcome.version == told || outcome.version == progress.held {
+            let version = outcome.seen_by(progress.client);
+            if version == told || version == progress.held {
                 reached = count;
             }
-            if outcome.version == told {
+            if version == told {
                 break;
             }
         }
@@ -232,10 +257,11 @@ impl Expected {
     fn settle(&self, progress: &mut Progress, count: usize, mut at_us: u64, samples: &mut Samples) {
         for outcome in self.awaited(progress)[..count].iter().rev() {
             // A change that is undone before it is passed on leaves the client with a later result.
-            if outcome.version == progress.held {
+            let version = outcome.seen_by(progress.client);
+            if version == progress.held {
                 at_us = at_us.min(outcome.due_us.max(progress.since_us));
             }
-            if outcome.timed {
+            if outcome.timed && version == outcome.version {
                 samples.add(
                     outcome.due_us,
                     at_us.saturating_sub(outcome.due_us).min(NEVER_US),

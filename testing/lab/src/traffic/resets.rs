@@ -15,7 +15,6 @@ use rand::prelude::*;
 use toml::{Table, Value};
 
 use super::Run;
-use crate::world::Feed;
 
 /// A session that is listed ends at once, so this is only room for a slow machine.
 const RESET_LIMIT: Duration = Duration::from_secs(8);
@@ -71,7 +70,7 @@ impl Run {
         let mut moves = Moves::new();
         for listens in [false, true] {
             let peers = self.world.peers.iter();
-            let peers = peers.filter(|peer| (peer.feed == Feed::Silent) == listens);
+            let peers = peers.filter(|peer| peer.timed == listens);
             let mut peers: Vec<IpAddr> = peers.map(|peer| peer.address.into()).collect();
             let mut settings = SETTINGS;
             peers.shuffle(&mut rng);

@@ -35,6 +35,8 @@ pub(crate) struct PeersShape {
     pub(crate) edge_routers: usize,
     /// Clients that send nothing and are there from the start. The others wait for `join`.
     pub(crate) early: usize,
+    /// Whether all the other clients send a small part of the table too. Then none waits for `join`.
+    pub(crate) talking: bool,
     /// Clients that wait for `join` in 198.19.128.0/17, so that `links` can put them far away.
     pub(crate) far: usize,
     /// The share of clients that `slow-down` hits.
@@ -79,6 +81,8 @@ pub(crate) struct Peer {
     pub(crate) reflector_is: Option<Relation>,
     /// Some of its routes are marked as for customers only.
     pub(crate) marks: bool,
+    /// It is one of the clients at which propagation is measured, unless it is slow.
+    pub(crate) timed: bool,
     pub(crate) late: bool,
     pub(crate) slow: bool,
     pub(crate) far: bool,
@@ -105,6 +109,7 @@ impl Peer {
             customers_only: false,
             reflector_is: None,
             marks: false,
+            timed: feed == Feed::Silent,
             late: false,
             slow: false,
             far: false,
@@ -202,7 +207,10 @@ pub(crate) fn populate(shape: &PeersShape) -> Result<Vec<Peer>> {
             .checked_rem(shape.locations)
             .map_or(0, |location| location + 1);
         peer.update_group = n.checked_rem(shape.update_groups).unwrap_or(0);
-        peer.late = n >= shape.early;
+        peer.late = n >= shape.early && !shape.talking;
+        if shape.talking {
+            peer.feed = Feed::Partial;
+        }
         peer.slow = n + slow >= listeners;
         peer.far = peer.late && n + shape.far >= listeners;
         if peer.far {
