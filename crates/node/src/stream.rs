@@ -12,7 +12,6 @@
 //! Those include all that were ever sent. So a session's journal says only where it joined, now and then
 //! how far it has come, and that it has left. Every copy cuts the session's slices from the passes itself.
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use cluster::{Epoch, NodeId, SlotId, Tenure};
@@ -48,8 +47,11 @@ pub(crate) struct Pass {
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct PassHeader {
     pub(crate) number: u64,
-    /// The memory that all earlier passes take, and that with this one.
-    pub(crate) offsets: Range<u64>,
+    /// The memory that it takes.
+    pub(crate) bytes: usize,
+    /// Members record that they have taken it, so that the copies can free it and all before. They do so at the
+    /// same pass, which makes one batch for each slot.
+    pub(crate) is_recorded: bool,
     /// A member that has yet to take an earlier pass than this has fallen behind, and takes no more.
     pub(crate) oldest: u64,
     /// No session whose `Joined` reaches a copy after this pass takes an earlier one than this.
@@ -58,7 +60,7 @@ pub(crate) struct PassHeader {
 
 impl Pass {
     pub(crate) fn bytes(&self) -> usize {
-        (self.header.offsets.end - self.header.offsets.start) as usize
+        self.header.bytes
     }
 }
 

@@ -22,8 +22,9 @@ use crate::view::View;
 
 /// A longer pass is bulk, which each session takes at its own speed.
 const MOST_PASS_BYTES: usize = 256 << 10;
-/// A member that is further behind than either of these leaves, so that its changes merge.
-const MOST_LAG_BYTES: u64 = 512 << 10;
+/// A member that is further behind than either of these leaves, so that its changes merge. Many streams
+/// share a small budget, and may then lag by less (I9).
+const MOST_LAG_BYTES: usize = 512 << 10;
 const MOST_LAG: Duration = Duration::from_millis(500);
 /// What a pass takes beside its output.
 const PASS_BYTES: usize = 512;
@@ -41,9 +42,11 @@ struct Head {
     has_other_standbys: bool,
     /// The number and the offset of its next pass.
     next: u64,
-    offset: u64,
+    offset: usize,
+    /// The offset up to which members have been told to record.
+    recorded: usize,
     /// When each pass was made that members may still take, and its offset.
-    recent: VecDeque<(Instant, u64)>,
+    recent: VecDeque<(Instant, usize)>,
     /// The passes, of those and the next, before which a session was invited.
     invited: VecDeque<u64>,
 }
@@ -81,7 +84,6 @@ impl Heads {
     }
 
     pub(super) fn handle_congestion(&mut self, nodes: Vec<NodeId>) {
-        self.end_if(|head| head.standbys.iter().any(|it| nodes.contains(it)));
         self.congested = nodes;
     }
 
@@ -151,7 +153,13 @@ impl Heads {
         if encoder.may_begin && self.are_behind(table) {
             let queues = (0..bus.threads.groups()).map(Address::Sessions);
             let has_room = (queues.chain([Address::Replication])).all(|it| bus.has_room(it));
-            self.end_if(|head| !has_room || head.members.is_empty());
+            let congested = self.congested.clone();
+            self.end_if(|head| {
+                head.find_standbys(encoder.view, bus);
+                let is_congested = head.standbys.iter().any(|it| congested.contains(it));
+                !has_room || is_congested || head.members.is_empty()
+            });
+            let share_bytes = encoder.view.budget.slow_output_bytes() / self.all.len().max(1);
             encoder.exporter.begin_step();
             (self.all.values()).for_each(|it| encoder.exporter.expect(&it.groups, &it.holds));
             self.end_if(|head| {
@@ -160,8 +168,7 @@ impl Heads {
                     return pulled.is_some();
                 };
                 has_sent |= output.chunks().next().is_some();
-                head.find_standbys(encoder.view, bus);
-                head.send(output, bus, encoder.now);
+                head.send(output, share_bytes.min(MOST_LAG_BYTES), bus, encoder.now);
                 false
             });
         }
@@ -189,6 +196,7 @@ impl Head {
             has_other_standbys: true,
             next: 0,
             offset: 0,
+            recorded: 0,
             recent: VecDeque::new(),
             invited: VecDeque::new(),
         }
@@ -223,18 +231,22 @@ impl Head {
         }
     }
 
-    fn send(&mut self, output: Uncut, bus: &mut Bus, now: Instant) {
-        let (number, start) = (self.next, self.offset);
-        (self.next, self.offset) = (number + 1, start + (output.bytes() + PASS_BYTES) as u64);
-        let is_old =
-            |&mut (at, offset): &mut _| at + MOST_LAG < now || offset + MOST_LAG_BYTES < start;
+    fn send(&mut self, output: Uncut, lag_bytes: usize, bus: &mut Bus, now: Instant) {
+        let (number, start, bytes) = (self.next, self.offset, output.bytes() + PASS_BYTES);
+        (self.next, self.offset) = (number + 1, start + bytes);
+        let is_recorded = self.offset >= self.recorded + lag_bytes / 2;
+        if is_recorded {
+            self.recorded = self.offset;
+        }
+        let is_old = |&mut (at, offset): &mut _| at + MOST_LAG < now || offset + lag_bytes < start;
         while self.recent.pop_front_if(is_old).is_some() {}
         let oldest = number - self.recent.len() as u64;
         self.recent.push_back((now, start));
         while self.invited.pop_front_if(|it| *it < oldest).is_some() {}
         let header = PassHeader {
             number,
-            offsets: start..self.offset,
+            bytes,
+            is_recorded,
             oldest,
             joinable_from: self.invited.front().copied().unwrap_or(self.next),
         };

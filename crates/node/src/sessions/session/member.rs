@@ -10,10 +10,6 @@ use crate::bus::messages::{IDLE_BYTES, Ticket};
 use crate::sessions::passes::Passes;
 use crate::stream::{Pass, Place};
 
-/// Members record how far they have come whenever their stream has grown by this much, so that the copies
-/// can free it. All do so at the same pass, which makes one batch for each slot.
-const UNRECORDED_BYTES: u64 = 256 << 10;
-
 impl Session {
     /// Where it is in its stream, if it is a member.
     pub(crate) fn place(&self) -> Option<Place> {
@@ -63,14 +59,14 @@ impl Session {
     }
 
     fn take_pass(&mut self, pass: &Pass, pieces: &mut Vec<Slice>) {
-        let (tcp, offsets) = (&mut self.transport.tcp, &pass.header.offsets);
+        let tcp = &mut self.transport.tcp;
         let proposals = self
             .fsm
             .proposals()
             .expect("a session leaves before it ends");
         let bytes = pass.output.cut_for(self.replica.peer(), pieces);
         proposals.take_pass(bytes, &pass.holds);
-        if offsets.start / UNRECORDED_BYTES < offsets.end / UNRECORDED_BYTES {
+        if pass.header.is_recorded {
             proposals.note_holds();
             proposals.note_acked(tcp.acked(), 0);
         }

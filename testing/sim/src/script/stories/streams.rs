@@ -79,14 +79,13 @@ impl Script {
 
     fn require_little_work(&mut self) -> Verdict {
         let (work, clients) = (self.talk(100, 10)?, self.world.peers.len());
-        eprintln!("WORK {work:?}");
         let members = stats(&self.world).streaming_sessions as usize;
         let is_little = work.frames_with_updates <= clients as f64
             && work.frames_with_updates >= clients as f64 / 2.0
             && work.journal_records <= 12.0
-            && work.journal_messages <= 50.0
-            && work.feed_messages <= 30.0
-            && work.other_messages <= 30.0;
+            && work.journal_messages <= 42.0
+            && work.feed_messages <= 10.0
+            && work.other_messages <= 24.0;
         require!(
             members == clients && is_little,
             "work",
