@@ -35,3 +35,4 @@ The question is asked from the first late packet on, so the tests run during the
 One probe would not do. Behind a port that loses 5%, three packets in a row are lost for one of 1,200 peers more than once a second, and a lone probe nearly always passes. So a test has four probes on each way, and one loss voids the next 2 s.
 
 A flood that overflows the kernel's queue is such a fault too. All our discriminators share a secret first byte, by which the kernel sends 255 of 256 blind forgeries to another queue. More bits would leave a peer too few to guess of another peer's discriminator. A node that finds useless packets in the good queue stops vouching.
+So does one that reads a full batch of good ones, as honest peers can overflow the queue too. And an answer counts the packets that went before it, since the link between two nodes drops some when it is full.

@@ -11,6 +11,9 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher24;
 
+/// A runtime reads up to so many between two steps. A turn with that many may have left others behind.
+pub const BFD_PACKETS_PER_TURN: usize = 1024;
+
 /// A control packet, from a peer or for it.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct BfdPacket {

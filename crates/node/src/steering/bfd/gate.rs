@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use wire::Udp;
 
 use crate::directory::Directory;
-use crate::peer_bfd::{BfdPacket, discriminator, mark};
+use crate::peer_bfd::{BFD_PACKETS_PER_TURN, BfdPacket, discriminator, mark};
 use crate::view::View;
 
 /// For each peer. No honest one sends more than two, unless they have waited for this thread.
@@ -15,6 +15,8 @@ const MOST_PER_TICK: u8 = 4;
 /// Far fewer than fill the kernel's queue.
 const FLOOD_PER_TICK: usize = 256;
 const AFTER_FLOOD: Duration = Duration::from_secs(1);
+/// Long enough to break a run of answers.
+const AFTER_BACKLOG: Duration = crate::clock::TICK.saturating_mul(4);
 /// Where Your Discriminator begins in a packet.
 const MARK_AT: usize = 8;
 
@@ -25,6 +27,9 @@ pub(super) struct Gate {
     /// Those that were dropped, and had shared the kernel's queue with the packets of sessions that are up.
     dropped: usize,
     flooded_until: Option<Instant>,
+    /// All from that queue, since the last step.
+    read: usize,
+    behind_until: Option<Instant>,
 }
 
 impl Gate {
@@ -36,10 +41,17 @@ impl Gate {
         now: Instant,
     ) -> Option<BfdPacket> {
         let packet = self.check(udp, view, directory);
-        if packet.is_none() && udp.body.get(MARK_AT) == Some(&mark(view.map.generation)) {
+        if udp.body.get(MARK_AT) != Some(&mark(view.map.generation)) {
+            return packet;
+        }
+        self.read += 1;
+        if self.read >= BFD_PACKETS_PER_TURN {
+            self.behind_until = Some(now + AFTER_BACKLOG);
+        }
+        if packet.is_none() {
             self.dropped += 1;
             if self.dropped >= FLOOD_PER_TICK {
-                if !self.is_flooded(now) {
+                if self.flooded_until < Some(now) {
                     tracing::warn!(from = %udp.src, "too many BFD packets come, so only hold timers find dead peers for now");
                 }
                 self.flooded_until = Some(now + AFTER_FLOOD);
@@ -72,9 +84,13 @@ impl Gate {
         })
     }
 
-    /// Whether the kernel may lately have dropped packets of sessions that are up.
+    /// Whether the kernel may still hold, or have lately dropped, packets of sessions that are up.
     pub(super) fn is_flooded(&self, now: Instant) -> bool {
-        self.flooded_until.is_some_and(|until| now < until)
+        Some(now) < self.flooded_until.max(self.behind_until)
+    }
+
+    pub(super) fn end_turn(&mut self) {
+        self.read = 0;
     }
 
     pub(super) fn tick(&mut self) {

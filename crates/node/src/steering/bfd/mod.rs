@@ -8,6 +8,7 @@ mod gate;
 mod roll_call;
 mod self_test;
 
+use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::time::Instant;
 
@@ -33,13 +34,12 @@ pub(crate) enum BfdMessage {
     /// From the owner to a standby.
     ToPeer(BfdPacket),
     /// A roll call's question and its answer.
-    Ask {
-        is_ipv6: bool,
-        number: u64,
-    },
+    Ask { is_ipv6: bool, number: u64 },
     Answer {
         is_ipv6: bool,
         number: u64,
+        /// How many packets have been passed on to the asker. A full link drops some.
+        passed_on: u64,
     },
     /// From an ingress node to another: send me probes with this body at this address.
     Knock(IpAddr, Vec<u8>),
@@ -47,6 +47,9 @@ pub(crate) enum BfdMessage {
 
 pub(super) struct PeerBfd {
     gate: Gate,
+    /// How many of peers' packets each node has been sent, and has sent.
+    sent: BTreeMap<NodeId, u64>,
+    received: BTreeMap<NodeId, u64>,
     /// By IP version.
     roll_calls: [RollCall; 2],
     self_tests: [SelfTest; 2],
@@ -56,9 +59,15 @@ impl PeerBfd {
     pub(super) fn new(seed: u64) -> PeerBfd {
         PeerBfd {
             gate: Gate::default(),
+            sent: BTreeMap::new(),
+            received: BTreeMap::new(),
             roll_calls: Default::default(),
             self_tests: [0, 1].map(|ip| SelfTest::new(seed, ip)),
         }
+    }
+
+    pub(super) fn end_turn(&mut self) {
+        self.gate.end_turn();
     }
 
     pub(super) fn follow(&mut self, view: &View, now: Instant) {
@@ -108,6 +117,7 @@ impl Steering {
         if udp.port != wire::PROBE_PORT {
             if let Some(packet) = self.bfd.gate.admit(&udp, view, &door.directory, now) {
                 let owner = view.slot(slot_of(packet.peer)).owner;
+                *self.bfd.sent.entry(owner).or_default() += 1;
                 self.tell(owner, Relayed::Bfd(BfdMessage::FromPeer(packet)), bus, now);
             }
         } else if let Some(ip) = self
@@ -135,6 +145,7 @@ impl Steering {
         match message {
             // It is never dropped for want of room, as a later answer would vouch for it.
             BfdMessage::FromPeer(packet) => {
+                *self.bfd.received.entry(from).or_default() += 1;
                 bus.tell_slot(slot_of(packet.peer), ToSessions::Bfd(packet))
             }
             BfdMessage::ToPeer(it) => {
@@ -144,7 +155,17 @@ impl Steering {
                 self.bfd.self_tests[usize::from(is_ipv6)].ask(from, number);
                 self.run_self_test(is_ipv6.into(), bus, now);
             }
-            BfdMessage::Answer { is_ipv6, number } => {
+            BfdMessage::Answer {
+                is_ipv6,
+                number,
+                passed_on,
+            } => {
+                if self.bfd.received.insert(from, passed_on).unwrap_or(0) != passed_on {
+                    self.bfd
+                        .roll_calls
+                        .iter_mut()
+                        .for_each(|it| it.break_run(from));
+                }
                 let roll_call = &mut self.bfd.roll_calls[usize::from(is_ipv6)];
                 if let Some((since, until)) = roll_call.handle_answer(from, number) {
                     bus.tell_all_groups(|| {
@@ -193,9 +214,14 @@ impl Steering {
         let is_ipv6 = ip == 1;
         let is_sure = self.lease.holds(now) && self.has_carrier && !self.bfd.gate.is_flooded(now);
         for (asker, number) in self.bfd.self_tests[ip].poll_passed(is_sure, now) {
+            let passed_on = self.bfd.sent.get(&asker).copied().unwrap_or(0);
             self.tell(
                 asker,
-                Relayed::Bfd(BfdMessage::Answer { is_ipv6, number }),
+                Relayed::Bfd(BfdMessage::Answer {
+                    is_ipv6,
+                    number,
+                    passed_on,
+                }),
                 bus,
                 now,
             );

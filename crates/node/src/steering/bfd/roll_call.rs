@@ -52,6 +52,10 @@ impl RollCall {
         Some((number, self.runs.keys().copied().collect()))
     }
 
+    pub(super) fn break_run(&mut self, node: NodeId) {
+        self.runs.entry(node).and_modify(|run| *run = None);
+    }
+
     /// Returns since and until when all ingress nodes have been listening, if that is news.
     pub(super) fn handle_answer(
         &mut self,

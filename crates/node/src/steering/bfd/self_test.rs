@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use cluster::NodeId;
 use siphasher::sip::SipHasher24;
 
-use crate::clock::TICK;
+use crate::clock::{LOG_PERIOD, TICK};
 
 pub(super) const PROBES_PER_WAY: usize = 4;
 const SHORTEST_GAP: Duration = TICK.checked_div(4).unwrap();
@@ -92,7 +92,14 @@ impl SelfTest {
             Some((asked, 0)) if is_sure && self.lost_at.is_none_or(|at| now >= at + AFTER_LOSS) => {
                 return asked;
             }
-            Some((_, 1..)) => self.lost_at = Some(now),
+            Some((_, 1..)) => {
+                let before = self.lost_at.replace(now);
+                if before.is_none_or(|at| now >= at + LOG_PERIOD) {
+                    tracing::warn!(
+                        "probes do not reach this ingress node, so BFD declares no peer dead until they do"
+                    );
+                }
+            }
             _ => {}
         }
         BTreeMap::new()
