@@ -43,6 +43,8 @@ Pacing's markers looked fit for that, but they skip a node that is silent, and n
 
 After an outage that the processes outlive, every session still looks established, with its End-of-RIB long received. One with TCP-MD5 stays so until its hold timer expires, as the peer's kernel sends no signed reset. So a table counts only once its peer has acknowledged a byte that was written after the restart began.
 
+A node first looked at its sessions when its lease returned. That was too late: after a pause of all nodes, BIRD's last packets were waiting in the socket, and had ended the only session with a short timer by then. It now remembers the shortest timer from before the outage.
+
 ## Long-lived stale routes
 
 The shards hold paths after import policy, so marking them there would hide the mark from policy, and a shard's new owner would have to be told of it too. Rewriting the Adj-RIB-In would have to happen alike on three copies that parse at different times.
@@ -52,6 +54,9 @@ A new owner repeats that walk, rather than journal how far it had got. It change
 
 With the N bit, a second restart no longer ends the stale routes of the first. Each keeps its deadline, in the list that overtaken refreshes already had. That list was bounded because seconds are counted in the journal, but a restart begins the second anew, so it now has a limit of its own.
 
-## Not covered
+## An outage of the links to the peers
 
-An outage of only the links to the peers is no restart, since the nodes cannot tell it from the death of all peers, and would have to remember them without end.
+At first only a lost lease began a restart. With every node cut from the peers for 10 s, a client that returned first was sent an End-of-RIB without any of 100,000 routes.
+So a lost carrier or gateway begins one too, once it has lasted longer than the moving of sessions takes. The timer waits for the first peer that answers, or it would end during the outage.
+
+An outage beyond the gateways is no restart, since the nodes cannot tell it from the death of those peers.

@@ -11,4 +11,6 @@ pub(crate) struct Senders {
     /// The number of the latest restart, and while that runs, the peers whose whole tables are before this in the feed.
     pub(crate) restart: u32,
     pub(crate) done: BTreeSet<IpAddr>,
+    /// Some peer has answered since that restart began.
+    pub(crate) is_reached: bool,
 }

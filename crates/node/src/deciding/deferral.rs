@@ -32,7 +32,8 @@ pub(crate) struct Deferral {
 
 struct Wait {
     number: u32,
-    began: Instant,
+    /// The timer runs from when the first peer is reached, as the network may return long after the nodes.
+    began: Option<Instant>,
     stage: Stage,
     next_report: Instant,
 }
@@ -105,8 +106,8 @@ impl Deferral {
         let restart = &view.map.restart;
         let ended = (self.wait).take_if(|it| !restart.is_running() || it.number != restart.number);
         if !restart.is_running() {
-            if let Some(wait) = ended.filter(|_| !self.known.is_empty()) {
-                tracing::info!("the restart is over after {:.1?}", now - wait.began);
+            if ended.is_some() && !self.known.is_empty() {
+                tracing::info!("the restart is over");
             }
             self.forget_absent();
             return None;
@@ -124,15 +125,22 @@ impl Deferral {
         let has_all = self.awaited(view).next().is_none() && decider.has_reviewed_all();
         let wait = self.wait.get_or_insert(Wait {
             number: restart.number,
-            began: now,
+            began: None,
             stage: Stage::Receiving,
             next_report: now,
         });
         wait.advance(has_all, decider);
+        if self
+            .slots
+            .values()
+            .any(|it| it.is_reached && it.restart == restart.number)
+        {
+            wait.began.get_or_insert(now);
+        }
         let longest = Duration::from_secs(view.config.restart.deferral_time.into());
         let finding = match wait.stage {
             _ if now < wait.next_report || view.tenure().is_none() => return None,
-            _ if now >= wait.began + longest => RestartFinding::Timeout,
+            _ if now >= wait.began.unwrap_or(now) + longest => RestartFinding::Timeout,
             Stage::Committing(0) => RestartFinding::Ready(view.me),
             _ => return None,
         };
@@ -246,6 +254,7 @@ mod tests {
                     with_routes,
                     restart,
                     done,
+                    is_reached: true,
                 },
             );
             assert_eq!(node.is_restarting_after(1), goes_on);
@@ -256,6 +265,13 @@ mod tests {
     fn a_peer_that_never_returns_is_awaited_for_the_deferral_time_and_then_forgotten() {
         let mut node = Node::new();
         node.restart();
+        assert!(node.is_restarting_after(600));
+        let first = Senders {
+            restart: 1,
+            is_reached: true,
+            ..Senders::default()
+        };
+        node.deferral.handle_senders(SlotId(0), first);
         assert!(node.is_restarting_after(179) && !node.is_restarting_after(2));
         assert_eq!(node.deferral.poll_known(), None);
         assert!(!node.is_restarting_after(10));

@@ -19,6 +19,8 @@ pub struct Outbound {
     pub group: Arc<Group>,
     dialect: Dialect,
     asn: u32,
+    /// The families in which LLGR_STALE counts.
+    long_lived: bgp::Families,
     default_target: Option<Vec<u8>>,
     filter: Option<TargetFilter>,
 }
@@ -36,7 +38,7 @@ pub enum Withheld {
     NotAskedFor,
     /// Both ends are non-clients (RFC 4456 section 6).
     NonClients,
-    /// It has this well-known community (RFC 1997).
+    /// It has this well-known community (RFC 1997, RFC 9494).
     Community(&'static str),
     /// By the term of this number.
     Policy(usize),
@@ -67,6 +69,7 @@ impl Outbound {
             group: Arc::clone(group),
             dialect,
             asn: config.router.asn,
+            long_lived: config.restart.long_lived,
         }
     }
 
@@ -78,6 +81,9 @@ impl Outbound {
             add_path_out: (group.add_path.send).map_or(bgp::Families::NONE, |_| group.families),
             extended_next_hop: group.families,
             external: group.role == Role::Ebgp,
+            takes_stale: group
+                .graceful_restart
+                .is_some_and(|it| it.long_lived.is_some()),
             ..Dialect::default()
         };
         Outbound::new(config, group, &dialect)
@@ -189,6 +195,11 @@ impl Outbound {
         }
         let forbidding = attrs.communities.iter().find_map(|&it| match it {
             NO_ADVERTISE => Some("NO_ADVERTISE"),
+            bgp::LLGR_STALE
+                if self.long_lived.contains(key.family()) && !self.dialect.takes_stale =>
+            {
+                Some("LLGR_STALE")
+            }
             NO_EXPORT if group.role == Role::Ebgp => Some("NO_EXPORT"),
             NO_EXPORT_SUBCONFED if group.role == Role::Ebgp => Some("NO_EXPORT_SUBCONFED"),
             _ => None,

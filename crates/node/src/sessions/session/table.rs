@@ -16,6 +16,13 @@ pub(super) struct TableWatch {
     is_whole: bool,
 }
 
+impl super::Replica {
+    /// The time since the peer's last message.
+    pub(crate) fn unheard_for(&self) -> Duration {
+        self.clocks.hold.total
+    }
+}
+
 impl Session {
     /// Call it at each tick of the restart with this `number`. All that it vouches for has been fed.
     pub(crate) fn has_sent_table(&mut self, number: u32, now: Instant) -> bool {
@@ -30,28 +37,29 @@ impl Session {
             (agreed.dialect.families.iter()).all(|it| self.replica.staleness.whole.contains(it));
         // One that is restarting too may be waiting for us.
         let owes_end = agreed.graceful_restart.is_some_and(|it| !it.restarting);
-        let can_time_out = agreed.hold_time > 0;
-        // The peer may have given this connection up during the outage. If not, it acknowledges new bytes.
-        let written = match self.table.asked {
-            Some((asked, written)) if asked == number => written,
-            _ => {
-                let written = self.fsm.proposed().written();
-                self.table = TableWatch {
-                    asked: Some((number, written)),
-                    ..TableWatch::default()
-                };
-                self.timers.wake();
-                self.timers.expire_keepalive(&self.fsm);
-                written
-            }
-        };
+        if self.table.asked.is_none_or(|(asked, _)| asked != number) {
+            self.table = TableWatch {
+                asked: Some((number, self.fsm.proposed().written())),
+                ..TableWatch::default()
+            };
+            self.timers.wake();
+            self.timers.expire_keepalive(&self.fsm);
+        }
         let routes = self.replica.routes.len();
         self.table.peak.take_if(|(most, _)| routes > *most);
         let (_, since) = *self.table.peak.get_or_insert((routes, now));
         let is_quiet = now >= since + QUIET_TIME && !self.fsm.has_unparsed_input(&self.replica);
-        let is_alive = !can_time_out || self.transport.tcp.acked() > written;
-        self.table.is_whole |= is_alive && (has_ended_all || is_quiet && !owes_end);
+        self.table.is_whole |=
+            self.has_answered(number) && (has_ended_all || is_quiet && !owes_end);
         self.table.is_whole
+    }
+
+    /// The peer may have given this connection up during the outage. If not, it acknowledges new bytes.
+    pub(crate) fn has_answered(&self, number: u32) -> bool {
+        let asked = self.table.asked.filter(|it| it.0 == number);
+        (self.fsm.established().zip(asked)).is_some_and(|(agreed, (_, written))| {
+            agreed.hold_time == 0 || self.transport.tcp.acked() > written
+        })
     }
 
     /// Whether our End-of-RIB may take stale routes from its peer, so that its first table waits for the end of a restart.

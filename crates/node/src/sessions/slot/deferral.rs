@@ -2,6 +2,7 @@
 //! taken for one, and tells all nodes which of its peers have sent their tables.
 
 use std::collections::BTreeMap;
+use std::net::IpAddr;
 use std::time::{Duration, Instant};
 
 use cluster::{Request, RestartFinding, RestartReport, SlotId};
@@ -11,16 +12,23 @@ use super::owner::Stage;
 use crate::clock::REPEAT_INTERVAL;
 use crate::feed::Feed;
 use crate::senders::Senders;
-use crate::sessions::session::{Replica, time_between_keepalives};
+use crate::sessions::session::{Replica, Session, time_between_keepalives};
 use crate::view::View;
 
-/// A node without a majority commits no KEEPALIVE, and its lease may last this much longer.
-const SILENCE_WITHIN_LEASE: Duration = Duration::from_millis(1500);
+/// An outage has lasted up to this long when a lease ends, or a gateway counts as lost.
+const UNNOTICED_SILENCE: Duration = Duration::from_millis(1500);
+/// By then the sessions of a node that has lost its way to the peers have moved, if another node has one.
+const LONGEST_LONE_CUT: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(super) struct Deferral {
     /// After an outage: the number of the restart before it, and when to tell the log again.
     outage: Option<(u32, Instant)>,
+    /// The least of its sessions and their copies, as of the last tick with a lease. Resets that have waited
+    /// out an outage can end them before the next lease comes.
+    patience: Option<Duration>,
+    /// Since when this node's way to some established peer has been down.
+    cut_off_since: Option<Instant>,
     /// What all nodes in service have been told.
     told: BTreeMap<SlotId, Senders>,
 }
@@ -32,6 +40,10 @@ impl Deferral {
         (self.told)
             .retain(|&slot, _| !has_entered && view.slot(slot).epoch == old.slot(slot).epoch);
         (self.outage).take_if(|(number, _)| *number != view.map.restart.number);
+        // A majority that serves on takes this node's copies away.
+        if !(view.map.slots.iter()).any(|slot| slot.copies().any(|it| it == view.me)) {
+            self.patience = None;
+        }
     }
 }
 
@@ -41,26 +53,39 @@ impl Slots {
         self.view.is_restarting() || self.deferral.outage.is_some()
     }
 
-    /// The node has a lease again, after a `gap`. If a majority had served meanwhile, it would have taken
-    /// this node's copies away. So the sessions of which it still has whole copies have heard nothing.
+    /// The node has a lease again, after a `gap`.
     pub(crate) fn handle_gap(&mut self, gap: Duration, now: Instant) {
-        let may_have_timed_out = |replica: &Replica| {
-            let hold_time = replica.phase.established().map_or(0, |it| it.hold_time);
-            let hold_time = Duration::from_secs(hold_time.into());
-            let slot = self.view.slot(cluster::slot_of(replica.peer()));
-            let patience =
-                (!hold_time.is_zero()).then(|| hold_time - time_between_keepalives(hold_time));
-            let mut patiences = patience.into_iter().chain(replica.bfd_patience());
-            patiences.any(|it| SILENCE_WITHIN_LEASE + gap >= it)
-                && slot.copies().any(|it| it == self.view.me)
-        };
-        if self.view.config.restart.deferral_time > 0 && self.replicas().any(may_have_timed_out) {
+        if self.deferral.patience.is_some_and(|it| gap >= it) {
+            self.note_outage(now);
+        }
+    }
+
+    /// Call it at each tick. To its peers, a cluster that has lost its links to them is as good as dead.
+    pub(super) fn review_cuts(&mut self, is_cut_off_from: impl Fn(IpAddr) -> bool, now: Instant) {
+        let since = self.deferral.cut_off_since.unwrap_or(now);
+        let (mut is_cut_off, mut is_outage) = (false, false);
+        for Session { replica, .. } in self.sessions().filter(|it| is_cut_off_from(it.address())) {
+            is_cut_off |= replica.phase.established().is_some();
+            is_outage |= now - since >= LONGEST_LONE_CUT
+                && patience(replica)
+                    .is_some_and(|it| (now - since).min(replica.unheard_for()) >= it);
+        }
+        self.deferral.cut_off_since = is_cut_off.then_some(since);
+        if is_outage && !self.is_deferring() {
+            self.note_outage(now);
+        }
+    }
+
+    fn note_outage(&mut self, now: Instant) {
+        if self.view.config.restart.deferral_time > 0 {
             self.deferral.outage = Some((self.view.map.restart.number, now));
         }
     }
 
     /// Call it at each tick.
     pub(super) fn review_deferral(&mut self, now: Instant) {
+        let replicas = (self.view.config.restart.deferral_time > 0).then(|| self.replicas());
+        self.deferral.patience = replicas.and_then(|it| it.filter_map(patience).min());
         let (view, deferral) = (&self.view, &mut self.deferral);
         if let Some((_, due)) = deferral.outage.as_mut().filter(|it| it.1 <= now) {
             *due = now + REPEAT_INTERVAL;
@@ -86,11 +111,63 @@ impl Slots {
                 if view.is_restarting() && session.has_sent_table(senders.restart, now) {
                     senders.done.insert(session.address());
                 }
+                senders.is_reached |= view.is_restarting() && session.has_answered(senders.restart);
             }
             if deferral.told.get(&owner.id()) != Some(&senders) {
                 deferral.told.insert(owner.id(), senders.clone());
                 self.feeder.broadcast(Feed::Senders(owner.id(), senders));
             }
+        }
+    }
+}
+
+/// The shortest outage, from when it is noticed, in which the peer may give an established session up.
+fn patience(replica: &Replica) -> Option<Duration> {
+    let hold_time = Duration::from_secs(replica.phase.established()?.hold_time.into());
+    let of_bgp = (!hold_time.is_zero()).then(|| hold_time - time_between_keepalives(hold_time));
+    let least = of_bgp.into_iter().chain(replica.bfd_patience()).min()?;
+    Some(least.saturating_sub(UNNOTICED_SILENCE))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::super::copy::SlotReplica;
+    use super::*;
+    use crate::sessions::session::tests::{CONFIG, taken_over};
+
+    /// Bug 591.
+    #[test]
+    fn an_outage_counts_although_its_sessions_have_ended_unless_others_have_served_meanwhile() {
+        let text = CONFIG.replace(
+            "role = 'client'",
+            "role = 'client', graceful_restart = true",
+        );
+        for (gap_s, is_taken_out, is_outage) in
+            [(100, false, true), (1, false, false), (100, true, false)]
+        {
+            let (mut view, now) = (
+                View::lone(config::Config::parse(&text).unwrap()),
+                Instant::now(),
+            );
+            let mut slots = Slots::new(Vec::new(), &view, 1500, 0, now);
+            let mut copy = SlotReplica::empty(view.slot(SlotId(0)).born);
+            let mut replica = taken_over(Vec::new(), now).replica;
+            if let crate::sessions::journal::Phase::Established(agreed) = &mut replica.phase {
+                agreed.hold_time = 9;
+            }
+            copy.replicas.push(replica);
+            slots.copies.insert(SlotId(0), copy);
+            slots.review_deferral(now);
+            slots.copies.remove(SlotId(0));
+            if is_taken_out {
+                (Arc::make_mut(&mut view.map).slots.iter_mut())
+                    .for_each(|it| it.owner = cluster::NodeId::of("b"));
+            }
+            slots.follow(&view, now);
+            slots.handle_gap(Duration::from_secs(gap_s), now);
+            assert_eq!(slots.is_deferring(), is_outage);
         }
     }
 }
