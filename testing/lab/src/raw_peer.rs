@@ -83,6 +83,9 @@ struct Shared {
     heard: Mutex<Heard>,
 }
 
+/// Reads whole UPDATEs as they came, where decoding them would take longer than the reflector does to send them.
+pub(crate) type Skimmer = Box<dyn FnMut(&[u8]) -> Result<()> + Send>;
+
 #[derive(Default)]
 pub(crate) struct Heard {
     pub(crate) table: HashMap<Prefix, Attributes>,
@@ -96,6 +99,7 @@ pub(crate) struct Heard {
     pub(crate) longest_silence: Duration,
     pub(crate) reading: Reading,
     follower: Option<Box<dyn FnMut(Update) + Send>>,
+    skimmer: Option<Skimmer>,
     established: bool,
     add_path: bool,
 }
@@ -124,6 +128,16 @@ impl Peer {
 
     /// Likewise, with an OPEN of the caller's making.
     pub(crate) fn open(rig: &Rig, call: Call, open: &[u8]) -> Result<Self> {
+        Self::open_with(rig, call, open, None)
+    }
+
+    /// Likewise, and with a `skimmer` it keeps no table.
+    pub(crate) fn open_with(
+        rig: &Rig,
+        call: Call,
+        open: &[u8],
+        skimmer: Option<Skimmer>,
+    ) -> Result<Self> {
         let address = call.from;
         let socket = rig
             .peers()
@@ -147,6 +161,7 @@ impl Peer {
                 updates: call.keeps_updates.then(Vec::new),
                 add_path: call.add_path,
                 reading: call.reading,
+                skimmer,
                 ..Heard::default()
             }),
         }));
@@ -272,6 +287,7 @@ impl Heard {
         match kind {
             Kind::Open if !self.established => {}
             Kind::Keepalive => self.established = true,
+            Kind::Update if let Some(skimmer) = &mut self.skimmer => skimmer(message)?,
             Kind::Update => {
                 let update = Update::decode_as(message, self.add_path)?;
                 if let Some(follower) = &mut self.follower {

@@ -2,13 +2,13 @@
 //!
 //! Every peer runs BFD. Before the death, none may lose its session to a flood of BFD packets or to a fault of the cluster.
 
-use std::net::{IpAddr, Ipv4Addr};
+use std::net::Ipv4Addr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicIsize, Ordering::Relaxed};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use rig::{Group, Plan, Rig, Role, Speaker};
 use serde::Deserialize;
 
@@ -22,6 +22,8 @@ use crate::stepwise::Stepwise;
 use crate::wait::eventually;
 
 const ASN: u32 = 65000;
+const HOLD_TIME_S: u16 = 9;
+const NEXT_HOP_HEADER: [u8; 3] = [0x40, 3, 4];
 const FIRST_NETWORK: u32 = 16 << 24;
 /// Their places among the peers.
 const BEST: usize = 0;
@@ -45,12 +47,14 @@ pub(crate) struct Scenario {
     trouble: Vec<Trouble>,
 }
 
+/// How many routes one client has by each of the two PEs.
+type Uses = [AtomicIsize; 2];
+
 struct Run<'a> {
     rig: &'a Rig,
     scenario: &'a Scenario,
     peers: Vec<Peer>,
-    /// How many routes all clients together have by each of the two PEs.
-    uses: Arc<[AtomicIsize; 2]>,
+    uses: Vec<Arc<Uses>>,
     exit: usize,
     report: Report,
 }
@@ -85,7 +89,7 @@ pub(crate) fn run(args: &RunArgs, scenario: &Scenario) -> Result<Report> {
         rig: &rig,
         scenario,
         peers: Vec::new(),
-        uses: Arc::default(),
+        uses: Vec::new(),
         exit: BEST,
         report: Report::default(),
     };
@@ -105,7 +109,13 @@ impl<'a> Stepwise<'a> for Run<'a> {
 
     fn check_routes(&mut self) -> Result<()> {
         let all = self.scenario.clients as isize * self.scenario.prefixes as isize;
-        let (right, exit) = (self.uses[self.exit].load(Relaxed), address(self.exit));
+        let (right, exit) = (
+            self.uses
+                .iter()
+                .map(|it| it[self.exit].load(Relaxed))
+                .sum::<isize>(),
+            address(self.exit),
+        );
         ensure!(
             right == all,
             "only {right} of the clients' {all} routes lead to {exit}"
@@ -179,31 +189,51 @@ impl Run<'_> {
             self.peers.push(peer);
         }
         for place in 2..2 + self.scenario.clients {
-            let call = Call {
-                keeps_updates: true,
-                ..Call::new(address(place), ASN)
-            };
-            let (client, uses) = (Peer::call(self.rig, call)?, self.uses.clone());
-            let mut exits = vec![None; prefixes.len()];
-            client.follow(move |update| {
-                let exit = u8::from(update.attributes.next_hop != IpAddr::from(address(BEST)));
-                let mut gains = [0; 2];
-                for (prefixes, new) in [(update.withdrawn, None), (update.announced, Some(exit))] {
-                    for prefix in prefixes {
-                        let number = ((prefix.bits() >> 96) as u32 - FIRST_NETWORK) >> 8;
-                        let old = std::mem::replace(&mut exits[number as usize], new);
-                        old.inspect(|&it| gains[usize::from(it)] -= 1);
-                        new.inspect(|&it| gains[usize::from(it)] += 1);
-                    }
-                }
-                uses.iter()
-                    .zip(gains)
-                    .for_each(|(sum, gain)| _ = sum.fetch_add(gain, Relaxed));
+            let open = bgp::open(ASN, HOLD_TIME_S, address(place).to_bits());
+            let (mut exits, uses) = (vec![None; prefixes.len()], Arc::new(Uses::default()));
+            self.uses.push(uses.clone());
+            let skimmer = Box::new(move |update: &[u8]| {
+                skim(update, &mut exits, &uses)
+                    .with_context(|| format!("an odd UPDATE: {update:02x?}"))
             });
-            self.peers.push(client);
+            let call = Call::new(address(place), ASN);
+            self.peers
+                .push(Peer::open_with(self.rig, call, &open, Some(skimmer))?);
         }
         Ok(())
     }
+}
+
+/// Notes to which PE each prefix of an UPDATE now leads. None unless it has only the PEs' routes.
+fn skim(update: &[u8], exits: &mut [Option<u8>], uses: &Uses) -> Option<()> {
+    fn field(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
+        let (length, rest) = bytes.split_first_chunk()?;
+        rest.split_at_checked(u16::from_be_bytes(*length).into())
+    }
+    let (withdrawn, rest) = field(&update[bgp::HEADER..])?;
+    let (attributes, announced) = field(rest)?;
+    let next_hop = attributes
+        .windows(7)
+        .find_map(|it| it.strip_prefix(&NEXT_HOP_HEADER));
+    let exit = [BEST, BACKUP]
+        .into_iter()
+        .find(|&it| next_hop == Some(&address(it).octets()));
+    let mut counts = uses.each_ref().map(|it| it.load(Relaxed));
+    for (prefixes, new) in [(withdrawn, None), (announced, exit.map(|it| it as u8))] {
+        for prefix in prefixes.chunks(4) {
+            let &[24, a, b, c] = prefix else {
+                return None;
+            };
+            let number = u32::from_be_bytes([a, b, c, 0]).wrapping_sub(FIRST_NETWORK) >> 8;
+            let old = std::mem::replace(exits.get_mut(number as usize)?, new);
+            old.inspect(|&it| counts[usize::from(it)] -= 1);
+            new.inspect(|&it| counts[usize::from(it)] += 1);
+        }
+    }
+    uses.iter()
+        .zip(counts)
+        .for_each(|(it, count)| it.store(count, Relaxed));
+    Some(())
 }
 
 /// Nothing leaves this address any more, not even a reset.

@@ -33,11 +33,6 @@ impl Prefix {
         }
     }
 
-    /// As [`Prefix::new`] takes them.
-    pub(crate) fn bits(&self) -> u128 {
-        u128::from_be_bytes(self.octets)
-    }
-
     pub(super) fn encode(&self, out: &mut Vec<u8>) {
         out.push(self.length);
         out.extend(&self.octets[..usize::from(self.length.div_ceil(8))]);
