@@ -11,6 +11,8 @@ could then no longer tell from a fingerprint which peers may share one.
 The price is that a file can multiply itself: peers times terms. A term is compiled once for each combination of the values that it uses, named sets are never
 copied, and the remaining copies are counted against 64 MiB and against the memory budget. A test has 5,000 peers pass with a short term, and fail with a list of 2,000 numbers in it.
 
+With 10,000 peers, each with its own password and `${peer_as}` in both directions, `config diff` took 2.1 to 2.6 s and a forced `apply` 1.3 to 1.9 s, on three nodes that shared three cores and 500,000 routes. None of those peers was connected.
+
 **A peer's keys are merged with its group's as TOML,** before either has a type. [The shelved patch](shelved-work.md) listed every key a second time for peers. A new key would have been
 forgotten there sooner or later.
 
@@ -27,6 +29,9 @@ condition, so [classes](policy.md) go on working. The index of AS-path expressio
 | A function of the update group (chosen) | A view already names the rules under which it was sent. The default route is urgent, so its position follows from its key alone, and each whole step over that position has a row for it, also if the table has none. First table, refresh, change and takeover then need no code. |
 
 The price: a node that has lost a peer's old rules cannot tell whether the peer holds our default route, and sends one more needless withdrawal.
+
+A real client showed what the unit test had missed: a table that has never changed has the index zero, which names no view, so the default route waited for the first real route.
+Letting every table begin at index one broke six tests of other mechanisms. Now only a session that is due our default route takes that index for its view.
 
 **ACCEPT_OWN** only clears the source of a rendered path, so its message goes to the whole update group. The community is looked for after export policy, which runs a second time for that, in such groups only.
 

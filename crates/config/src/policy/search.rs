@@ -89,7 +89,10 @@ impl Search {
         if text.len() > LONGEST_TEXT {
             return Err(too_much());
         }
-        let written: written::Term = toml::from_str(&text).map_err(|it| it.message().to_owned())?;
+        let written: written::Term = toml::from_str(&text).map_err(|it| {
+            let (problem, remedy) = crate::wording::reword(it.message());
+            format!("{key}: {problem}; {remedy}")
+        })?;
         let strictness = Strictness {
             age: Age::New,
             has_roles: false,
@@ -160,6 +163,15 @@ mod tests {
         for (at, wrong) in wrong.into_iter().enumerate() {
             assert_eq!(with(at, wrong), Ok(false), "{wrong}");
         }
+    }
+
+    #[test]
+    fn an_unknown_family_is_answered_with_the_known_ones() {
+        let said = Search::default().families("vpnv4,vpn").unwrap_err();
+        assert!(
+            said.contains("not one of the choices; write one of `ipv4`"),
+            "{said}"
+        );
     }
 
     #[test]
