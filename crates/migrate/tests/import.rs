@@ -81,6 +81,10 @@ fn peers_have_what_they_inherited_and_what_they_overrode() {
             peer("10.0.0.1").group.graceful_restart,
             Some(Default::default())
         );
+        assert_eq!(
+            ["10.0.0.1", "10.0.0.2"].map(|it| peer(it).group.bfd.is_some()),
+            [false, true]
+        );
         let outside = peer("10.9.0.1");
         assert_eq!((outside.asn, outside.group.role), (Some(64500), Role::Ebgp));
         assert_eq!(
@@ -137,7 +141,6 @@ fn policies_decide_as_they_did() {
 fn what_is_left_out_is_listed_with_its_line_and_without_a_password() {
     let frr = [
         "always-compare-med",
-        "bfd",
         "local-as",
         "swp1",
         "network",
@@ -145,13 +148,7 @@ fn what_is_left_out_is_listed_with_its_line_and_without_a_password() {
         "set weight",
         "match tag",
     ];
-    let bird = [
-        "protocol static",
-        "ospf_tag",
-        "preference",
-        "bfd",
-        "upstream",
-    ];
+    let bird = ["protocol static", "ospf_tag", "preference", "upstream"];
     let junos = [
         "path-selection",
         "authentication-key",

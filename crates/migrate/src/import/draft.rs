@@ -10,7 +10,10 @@ use toml::Value;
 use super::condition::Condition;
 use super::policy::{Action, Term, pruned};
 
-pub(super) const UNKNOWN: &str = "Stratus has no such setting";
+pub(super) const UNKNOWN: &str =
+    "there is no translation for this; see whether docs/configuration.md has a key for it";
+pub(super) const OWN_BFD: &str =
+    "BFD is turned on, but with Stratus's own settings, which leave time for a takeover";
 pub(super) const NO_FAMILY: &str = "Stratus does not carry this address family";
 pub(super) const ONE_AS: &str =
     "Stratus has one AS for all peers, so this session comes up only once the peer expects that";

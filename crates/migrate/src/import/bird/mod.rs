@@ -10,7 +10,7 @@ use bgp::Family;
 use super::condition::Condition;
 use super::draft::{
     DECISION, Draft, FORWARDS_NOTHING, NO_CONDITION, NO_FAMILY, Neighbor, ONE_AS, ORIGINATES,
-    UNKNOWN, range,
+    OWN_BFD, UNKNOWN, range,
 };
 use super::policy::{Action, Term};
 use super::tokens::{self, Statement, enclosed, statements, text};
@@ -249,6 +249,13 @@ impl<'a> Reader<'a> {
             ["disabled", ..] => neighbor.is_disabled = on,
             ["hold", "time", seconds] => neighbor.set("hold_time", number(seconds)?),
             ["password", password] => neighbor.set("password", password),
+            ["bfd", ..] => {
+                neighbor.set("bfd.enabled", on);
+                neighbor.set("bfd.graceful", words.contains(&"graceful"));
+                if option.block.is_some() {
+                    self.note(option, OWN_BFD);
+                }
+            }
             ["passive", ..] => neighbor.set("passive", on),
             ["graceful", "restart"] | ["graceful", "restart", _] => {
                 neighbor.set("graceful_restart", on);

@@ -9,8 +9,8 @@ use bgp::Family;
 
 use super::condition::Condition;
 use super::draft::{
-    DECISION, Draft, FORWARDS_NOTHING, Neighbor, ONE_AS, ORIGINATES, UNKNOWN, USUAL_RESTART_TIME,
-    as_number, identifier, range,
+    DECISION, Draft, FORWARDS_NOTHING, Neighbor, ONE_AS, ORIGINATES, OWN_BFD, UNKNOWN,
+    USUAL_RESTART_TIME, as_number, identifier, range,
 };
 use super::policy::{Action, Term};
 use lines::{Line, Sorted};
@@ -247,6 +247,12 @@ impl<'a> Session<'a> {
                 channel.limit = Some(limit)
             }
             ["addpath-tx-all-paths"] => self.neighbor.send_paths(line.family, "all"),
+            ["bfd", ref options @ ..] => {
+                self.neighbor.set("bfd.enabled", true);
+                if !options.is_empty() {
+                    line.note(draft, OWN_BFD);
+                }
+            }
             ["local-as", ..] => line.note(draft, ONE_AS),
             ["remote-as", asn]
                 if as_number(asn).is_some() || ["internal", "external"].contains(&asn) =>

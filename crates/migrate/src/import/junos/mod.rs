@@ -8,7 +8,9 @@ use std::collections::BTreeMap;
 
 use bgp::Family;
 
-use super::draft::{DECISION, Draft, NO_FAMILY, Neighbor, ONE_AS, UNKNOWN, as_number, range};
+use super::draft::{
+    DECISION, Draft, NO_FAMILY, Neighbor, ONE_AS, OWN_BFD, UNKNOWN, as_number, range,
+};
 use super::policy::Action;
 use lines::Line;
 use policy::Options;
@@ -205,6 +207,10 @@ impl<'a> Session<'a> {
                 },
                 ["path-selection", ..] => DECISION,
                 _ if self.setting(words, line.number, draft).is_some() => continue,
+                ["bfd-liveness-detection", ..] => {
+                    self.neighbor.set("bfd.enabled", true);
+                    OWN_BFD
+                }
                 ["local-as", ..] => ONE_AS,
                 _ => UNKNOWN,
             };
