@@ -39,4 +39,7 @@ Letting every table begin at index one broke six tests of other mechanisms. Now 
 
 **`remove_private_as` runs after export policy,** so that a policy can still tell a private customer by its AS.
 
+A run of a one-term policy has become slower by roughly 5 to 15 ns. `examples/policy_speed.rs`, three times each on a busy machine: a set of 1,000 prefixes went from 15 to 24 ns to 26 to 30, one of 100,000 from 42 to 174 ns to 222 to 241,
+two communities from 16 to 27 ns to 21 to 41, and an expression stayed near 175. The largest set lost more, which may be the cache or the noise. No whole load was timed.
+
 Left on the shelf: `include`, `local_as`, and commands that edit one peer.
