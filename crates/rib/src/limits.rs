@@ -35,6 +35,12 @@ pub(crate) const SPARE_VACANCIES: usize = sized(128 << 10, 64);
 
 /// A range that is at most so many changes behind is brought up to date before any backlog.
 pub(crate) const NEAR_CHANGES: usize = sized(8192, 24);
+/// The most changes in one link of a chain. Only a huge batch has more, and is left to ordinary steps.
+pub(crate) const LINK_CHANGES: usize = sized(65_536, 60);
+/// A page in which a peer has missed so many changes may be encoded for all views at once.
+pub(crate) const BUSY_PAGE_CHANGES: usize = sized(64, 1);
+/// A table that gains so many routes between two trims is being loaded.
+pub(crate) const LOADED_ROUTES: usize = sized(8192, 16);
 /// While a table has had no more than so many in the last second or two, they overtake backlogs wherever they lie.
 pub(crate) const CALM_CHANGES: usize = sized(2048, 12);
 /// None does once the peer has so many ranges in that table.

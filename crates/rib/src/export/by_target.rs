@@ -1,6 +1,6 @@
 //! One step, encoded once for all the peers of an update group that have a filter (RFC 4684).
 //!
-//! A filter sees of a path only its *set* of targets. The rows whose paths have the same sets are a *class*, and nearly all
+//! A filter sees of a path only its *set* of targets. The rows of a home whose paths have the same sets are a *class*, and nearly all
 //! have one set. A class is encoded once for each choice of its sets that a filter can pass, by the ordinary encoder. An index
 //! leads from each target to its classes, so a peer pays for what it takes, and not for the other VPNs.
 
@@ -9,6 +9,7 @@ use std::{net::IpAddr, ops::Range};
 use foldhash::fast::FixedState;
 use guard::Quarantine;
 use hashbrown::HashMap;
+use ids::LogIndex;
 use smallvec::SmallVec;
 
 use super::{
@@ -17,20 +18,28 @@ use super::{
     parcel::{MOST_PINNED_PER_BYTE, Part},
     rows::{Cost, Row, Rows},
 };
-use crate::{TargetFilter, family::TableFormat, secret::SecretHash, target_filter::targets_of};
+use crate::{
+    Span, TargetFilter, family::TableFormat, loc_rib::Home, secret::SecretHash,
+    target_filter::targets_of,
+};
 
 /// A class with more sets is encoded only for the filters that pass them all.
 const MOST_SETS: usize = 3;
-/// A shorter part is copied for each peer, which costs less than a chunk of its own on the links and in TCP.
-const SHARED_BYTES: usize = if cfg!(test) { 150 } else { 1024 };
+/// While chunks have memory to spare, a peer that takes this fraction of one gets slices of it and no copy. A copy
+/// crosses the links to the standbys once for each peer.
+const MOST_PINNED_WITH_ROOM: usize = 64;
 
 /// The numbers of some sets, rising.
 type Sets = SmallVec<[u32; 4]>;
+/// What the rows of a class have in common.
+type Likeness = (Home, Sets, Range<LogIndex>);
+type Numbers = SmallVec<[usize; 4]>;
 
 #[derive(Default)]
 pub(super) struct ByTarget {
     /// By target: a class, and which of its sets has that target.
     index: Vec<(u64, (u32, u32))>,
+    /// In order of home.
     classes: Vec<Class>,
     /// Each with a bit for each set of its class that its readers do not pass.
     parts: Vec<(u8, Part)>,
@@ -39,6 +48,9 @@ pub(super) struct ByTarget {
 }
 
 struct Class {
+    home: Home,
+    /// It is for the peers whose views lie in this.
+    period: Range<LogIndex>,
     sets: usize,
     /// It is encoded for the peers that pass only some of its sets too.
     is_divisible: bool,
@@ -63,7 +75,8 @@ impl ByTarget {
             sorter.add(rows, &rows.rows[number], number);
         }
         let (mut cost, mut done) = (sorter.cost, 0);
-        for (sets, numbers) in &sorter.classes {
+        (sorter.classes).sort_by(|a, b| (a.0.0, &a.0.1).cmp(&(b.0.0, &b.0.1)));
+        for ((home, sets, period), numbers) in &sorter.classes {
             let sets =
                 SmallVec::<[_; 4]>::from_iter(sets.iter().map(|&it| &*sorter.sets[it as usize]));
             let has_fallback = |&number: &usize| rows.rows[number].new.len() > 1;
@@ -98,13 +111,18 @@ impl ByTarget {
                 }
             }
             done += numbers.len();
-            all.add_class(&sets, is_divisible, first);
+            all.add_class((*home, &sets, period.clone()), is_divisible, first);
         }
         all.index.sort_unstable();
         (cost, Ok(all))
     }
 
-    fn add_class(&mut self, sets: &[&[u64]], is_divisible: bool, first_part: usize) {
+    fn add_class(
+        &mut self,
+        (home, sets, period): (Home, &[&[u64]], Range<LogIndex>),
+        is_divisible: bool,
+        first_part: usize,
+    ) {
         let (class, parts) = (self.classes.len() as u32, first_part..self.parts.len());
         if parts.is_empty() && (is_divisible || sets.len() == 1) {
             return;
@@ -113,86 +131,151 @@ impl ByTarget {
             (self.index).extend(targets.iter().map(|&it| (it, (class, set))));
         }
         self.classes.push(Class {
+            home,
+            period,
             sets: sets.len(),
             is_divisible,
             parts,
         });
     }
 
-    /// Has the chunks counted that sessions may keep. Returns how many routes no UPDATE can carry.
-    pub(super) fn meter(&mut self, meter: &ChunkMeter) -> usize {
+    /// Puts all parts into one chunk. Returns how many routes no UPDATE can carry.
+    pub(super) fn seal(&mut self, meter: &ChunkMeter) -> usize {
+        let each = Vec::from_iter(self.parts.iter().map(|it| &it.1.chunk.bytes()[..]));
+        let (chunk, mut offset) = (meter.chunk(each.concat().into()), 0);
         for (_, part) in &mut self.parts {
-            if part.chunk.bytes().len() >= SHARED_BYTES {
-                part.chunk = meter.chunk(part.chunk.bytes().clone());
-            }
+            let shift = |range: &mut Range<u32>| *range = range.start + offset..range.end + offset;
+            shift(&mut part.usual);
+            part.exceptions.iter_mut().for_each(|it| shift(&mut it.1));
+            part.withdrawals_at += offset;
+            offset += std::mem::replace(&mut part.chunk, chunk.clone())
+                .bytes()
+                .len() as u32;
         }
         (self.parts.iter().filter(|it| it.0 == 0))
             .map(|it| it.1.unsendable)
             .sum()
     }
 
-    /// The parts for a peer with this filter. None if the step has to be encoded for that peer alone.
-    pub(super) fn parts_for(&self, filter: &TargetFilter) -> Option<SmallVec<[&Part; 32]>> {
+    /// The parts in these spans for a peer with this filter. None if those have to be encoded for that peer alone.
+    pub(super) fn choose(
+        &self,
+        filter: Option<&TargetFilter>,
+        (spans, view): (&[Span], LogIndex),
+    ) -> Option<Chosen<'_>> {
+        let mut chosen = (!self.has_shed_row).then(SmallVec::new)?;
+        let mut take = |class: &Class, refused: Option<u8>| {
+            let home = class.home.span();
+            let first = spans.get(spans.partition_point(|it| it.end <= home.start));
+            if let Some(common) = first.and_then(|it| it.within(home))
+                && class.period.contains(&view)
+            {
+                let refused = refused.filter(|_| common == home)?;
+                let mut choices = self.parts[class.parts.clone()].iter();
+                chosen.extend(
+                    choices
+                        .find(|it| it.0 == refused)
+                        .map(|it| (class.home, &it.1)),
+                );
+            }
+            Some(())
+        };
+        let Some(filter) = filter else {
+            (self.classes.iter()).try_for_each(|class| take(class, Some(0)))?;
+            return Some(Chosen(chosen));
+        };
         let mut passed = SmallVec::<[_; 64]>::from_iter(filter.select(&self.index).copied());
         passed.sort_unstable();
         passed.dedup();
-        let mut parts = SmallVec::new();
         for sets in passed.chunk_by(|a, b| a.0 == b.0) {
             let class = &self.classes[sets[0].0 as usize];
-            let refused = match sets.len() == class.sets {
-                true => 0,
-                false if !class.is_divisible => return None,
-                false => (sets.iter()).fold((1 << class.sets) - 1, |all, it| all & !(1 << it.1)),
-            };
-            let mut choices = self.parts[class.parts.clone()].iter();
-            parts.extend(choices.find(|it| it.0 == refused).map(|it| &it.1));
+            let others = || (sets.iter()).fold((1 << class.sets) - 1, |all, it| all & !(1 << it.1));
+            take(
+                class,
+                if sets.len() == class.sets {
+                    Some(0)
+                } else {
+                    class.is_divisible.then(others)
+                },
+            )?;
         }
-        (!self.has_shed_row).then_some(parts)
+        Some(Chosen(chosen))
     }
 
     /// About how much memory it takes.
     pub(super) fn bytes(&self) -> usize {
-        let parts: usize = self.parts.iter().map(|it| it.1.bytes()).sum();
-        parts + size_of_val(&*self.index) + size_of_val(&*self.classes)
+        let chunk = self.parts.first().map_or(0, |it| it.1.chunk.bytes().len());
+        let exceptions: usize = self
+            .parts
+            .iter()
+            .map(|it| size_of_val(&*it.1.exceptions))
+            .sum();
+        chunk
+            + exceptions
+            + size_of_val(&*self.parts)
+            + size_of_val(&*self.index)
+            + size_of_val(&*self.classes)
     }
 }
 
-/// Appends what `peer` is to be sent of some parts, and returns its length. No withdrawal precedes an announcement (I8).
-pub(super) fn cut_for(
-    parts: &[&Part],
-    peer: IpAddr,
-    meter: &ChunkMeter,
-    out: &mut Vec<Slice>,
-) -> usize {
-    let (mut taken, mut copied) = (0, 0);
-    let are_shared = SmallVec::<[bool; 32]>::from_iter(parts.iter().map(|part| {
-        let mut len = 0;
-        for withdraws in [false, true] {
-            part.for_each_range(peer, withdraws, |range| len += range.len());
-        }
-        let is_shared =
-            len >= SHARED_BYTES && len * MOST_PINNED_PER_BYTE >= part.chunk.bytes().len();
-        taken += len;
-        copied += if is_shared { 0 } else { len };
-        is_shared
-    }));
-    let (mut copy, mut middle) = (Vec::with_capacity(copied), 0);
-    for withdraws in [false, true] {
-        middle = out.len();
-        for (part, &is_shared) in parts.iter().zip(&are_shared) {
-            part.for_each_range(peer, withdraws, |Range { start, end }| match is_shared {
-                true => {
-                    let chunk = part.chunk.clone();
-                    out.push(Slice { chunk, start, end });
+/// Some parts of one chunk, in its order.
+pub(super) struct Chosen<'a>(SmallVec<[(Home, &'a Part); 32]>);
+
+impl Chosen<'_> {
+    /// Appends what `peer` is to be sent. In each home the announcements come first, as a route may have changed its RD (I8).
+    /// Returns its length, and that of the chunk which it pins. While memory is short, it gives no more than `scarce_bytes`.
+    pub(super) fn cut_for(
+        &self,
+        peer: IpAddr,
+        scarce_bytes: Option<usize>,
+        meter: &ChunkMeter,
+        out: &mut Vec<Slice>,
+    ) -> Option<[usize; 2]> {
+        let (mut ranges, mut taken) = (SmallVec::<[Range<u32>; 32]>::new(), 0);
+        for parts in self.0.chunk_by(|a, b| a.0 == b.0) {
+            for withdraws in [false, true] {
+                for (_, part) in parts {
+                    part.for_each_range(peer, withdraws, |range| {
+                        taken += range.len();
+                        match ranges.last_mut() {
+                            Some(last) if last.end == range.start => last.end = range.end,
+                            _ => ranges.push(range),
+                        }
+                    });
                 }
-                false => copy.extend_from_slice(&part.chunk.bytes()[start as usize..end as usize]),
-            });
+            }
         }
+        let Some(chunk) = self.0.first().map(|it| &it.1.chunk).filter(|_| taken > 0) else {
+            return Some([0; 2]);
+        };
+        scarce_bytes
+            .is_none_or(|most| taken <= most)
+            .then_some(())?;
+        let ratio = if scarce_bytes.is_none() {
+            MOST_PINNED_WITH_ROOM
+        } else {
+            MOST_PINNED_PER_BYTE
+        };
+        if taken * ratio >= chunk.bytes().len() {
+            let slice = |Range { start, end }| Slice {
+                chunk: chunk.clone(),
+                start,
+                end,
+            };
+            out.extend(ranges.into_iter().map(slice));
+            return Some([taken, chunk.bytes().len()]);
+        }
+        let mut copy = Vec::with_capacity(taken);
+        for Range { start, end } in ranges {
+            copy.extend_from_slice(&chunk.bytes()[start as usize..end as usize]);
+        }
+        out.push(meter.chunk(copy.into()).into());
+        Some([taken; 2])
     }
-    if !copy.is_empty() {
-        out.insert(middle, meter.chunk(copy.into()).into());
+
+    pub(super) fn needless(&self) -> usize {
+        self.0.iter().map(|it| it.1.needless).sum()
     }
-    taken
 }
 
 /// The widest filter that passes none of the sets whose bits are given.
@@ -211,8 +294,8 @@ struct Sorter {
     set_numbers: HashMap<SmallVec<[u64; 3]>, u32, SecretHash>,
     of_decisions: HashMap<u32, Sets, FixedState>,
     /// Each with the numbers of its rows.
-    classes: Vec<(Sets, SmallVec<[usize; 4]>)>,
-    class_numbers: HashMap<Sets, usize, SecretHash>,
+    classes: Vec<(Likeness, Numbers)>,
+    class_numbers: HashMap<Likeness, usize, SecretHash>,
     last_class: usize,
     cost: Cost,
 }
@@ -220,6 +303,14 @@ struct Sorter {
 impl Sorter {
     fn add<F: TableFormat>(&mut self, rows: &Rows<'_, F>, row: &Row<F>, number: usize) {
         guard::progress();
+        let ids = |row| rows.all_levels(row).map(|it| it.id);
+        if let Some((_, numbers)) = self.classes.get_mut(self.last_class)
+            && let last = &rows.rows[numbers[numbers.len() - 1]]
+            && (last.home, last.period) == (row.home, row.period)
+            && ids(last).eq(ids(row))
+        {
+            return numbers.push(number);
+        }
         let mut sets = Sets::new();
         for level in rows.all_levels(row) {
             let number_of = |path: crate::Path<'_>| {
@@ -235,6 +326,12 @@ impl Sorter {
         }
         sets.sort_unstable();
         sets.dedup();
+        let period = rows.periods.get(row.period as usize).cloned();
+        let sets = (
+            row.home,
+            sets,
+            period.unwrap_or(LogIndex(0)..LogIndex(u64::MAX)),
+        );
         if self
             .classes
             .get(self.last_class)

@@ -20,7 +20,7 @@ use super::{
     rows::{Level, Row, Rows},
     update_group::UpdateGroup,
 };
-use crate::{DecisionWriter, Path, decision::Choice, family::TableFormat};
+use crate::{DecisionWriter, Path, decision::Choice, family::TableFormat, loc_rib::Home};
 
 /// If so many different ways through a policy all fail, the rest are taken to. Each may cost a hang.
 const WAYS_TRIED: usize = 4;
@@ -176,11 +176,14 @@ fn with_only<F: TableFormat>(
     let choice = Choice::of(writer.single(path));
     let row = Row {
         key: key.clone(),
+        home: Home::URGENT,
+        period: 0,
         old: Some(0..0),
         new: 0..1,
     };
     fails(&Rows {
         rows: vec![row],
+        periods: Vec::new(),
         levels: vec![Level { id: 0, choice }],
     })
 }

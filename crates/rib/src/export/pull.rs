@@ -14,7 +14,7 @@ use ids::LogIndex;
 use smallvec::{SmallVec, smallvec};
 
 use super::{
-    Limits, Pace, Recipient, by_target,
+    Limits, Pace, Recipient,
     cache::{Made, Name, Takers, Verdict},
     chunk::Slice,
     end_marker::Awaited,
@@ -77,7 +77,9 @@ pub(super) struct Pull<'a> {
 /// What a pull has come to.
 #[derive(Default)]
 pub(super) struct Tally {
-    sent_bytes: usize,
+    pub(super) sent_bytes: usize,
+    /// The chunks from which a filter has taken slices.
+    pub(super) pinned_bytes: usize,
     /// It has taken some step, even if that had nothing for the peer.
     pub(super) has_stepped: bool,
     /// Something was left for the budget of work.
@@ -93,10 +95,18 @@ impl Pull<'_> {
         let mut backlogs = Vec::new();
         for mut lane in lanes {
             self.begin_refresh(&mut lane);
-            let views = match self.send_small_changes(&mut lane) {
-                true => lane.behind(),
-                false => Vec::new(),
-            };
+            let (mut views, family) = (self.leave_backlog(&mut lane), lane.holds.family);
+            if !views.is_empty()
+                && family.is_constrained()
+                && (self.steps.demand).must_wait(family, lane.source.routes(), self.peer.address)
+            {
+                // A change of filter is the peer's own, and little work.
+                views.retain(|&it| {
+                    self.past(&lane, it)
+                        .filtering
+                        .is_some_and(|it| it.before.is_some())
+                });
+            }
             match views.is_empty() {
                 true => self.finish(&mut lane),
                 false => backlogs.push(Backlog {
@@ -107,7 +117,7 @@ impl Pull<'_> {
             }
         }
         // Whatever small changes have taken, the backlog gets its room.
-        self.tally.sent_bytes = 0;
+        (self.tally.sent_bytes, self.tally.pinned_bytes) = (0, 0);
         backlogs.sort_by_key(|it| it.views.last().map(|view| view.index));
         while self.has_room() && backlogs.iter().any(|it| !it.views.is_empty()) {
             for backlog in &mut backlogs {
@@ -130,15 +140,32 @@ impl Pull<'_> {
         }
     }
 
-    fn has_room(&self) -> bool {
+    pub(super) fn has_room(&self) -> bool {
         self.tally.sent_bytes < self.pace.room_bytes.max(1)
+            && self.tally.pinned_bytes < 4 * CHUNK_BYTES
+    }
+
+    /// Sends all that goes ahead of a lane's backlog, and returns the views of that.
+    fn leave_backlog(&mut self, lane: &mut Lane<'_>) -> Vec<View> {
+        if !self.withdraw_moved(lane) {
+            return Vec::new();
+        }
+        let Some(chained) = self.follow_chain(lane) else {
+            return match self.send_small_changes(lane) {
+                true => lane.behind(),
+                false => Vec::new(),
+            };
+        };
+        if !self.has_room() && lane.source.has_urgent_routes() {
+            self.advance_all(lane, Span::URGENT);
+        }
+        let mut views = lane.behind();
+        views.retain(|&it| it.index < chained || !lane.has_present_rules(it));
+        views
     }
 
     /// Returns whether the lane's backlog may follow.
     fn send_small_changes(&mut self, lane: &mut Lane<'_>) -> bool {
-        if !self.withdraw_moved(lane) {
-            return false;
-        }
         // A peer that follows another may need several steps.
         while let Some(view) = lane.holds.ranges.only() {
             if view == lane.now {
@@ -261,6 +288,12 @@ impl Pull<'_> {
         let is_paced = past.is_near && !self.pace.may_begin && lane.holds.ranges.len() == 1;
         // Finding a cut may use the budget up, and is in vain if the page changes before its first part is sent.
         let may_encode = !is_paced && self.steps.may_spend(work);
+        if (past.scope, past.is_near) == (Scope::Changed, false)
+            && lane.holds.family.is_constrained()
+            && let Some(end) = self.take_common_page(lane, past, &spans, work)
+        {
+            return Some(if end < all.end { end } else { within.end });
+        }
         let (mut scope, mut some) = (past.scope, all);
         if past.has_only_other_rules() && from < source.whole_from() {
             let compared = self.compare_rules(lane, past, all.start, work);
@@ -305,7 +338,8 @@ impl Pull<'_> {
             if verdict.is_none()
                 && may_encode
                 && takers == Takers::Filtered
-                && !self.steps.is_in_demand(&step)
+                && !past.is_near
+                && !(self.steps.demand).is_high(&step.name, changed, self.peer.address)
             {
                 takers = past.takers(false);
                 continue;
@@ -326,6 +360,7 @@ impl Pull<'_> {
         Some(if end < all.end { end } else { within.end })
     }
 
+    /// A whole walk passes over the pages that have nothing for its filters.
     fn extent(&self, source: &dyn Source, past: &Past, scope: Scope, all: Span) -> Extent {
         let (from, most) = (past.index, self.limits.step_changes);
         let sought = past.filtering.as_ref().map(|it| &it.touched);
@@ -433,12 +468,8 @@ impl Pull<'_> {
                 };
                 (bytes, parcel.needless())
             }
-            (Verdict::Choose(all), Some(filtering)) => {
-                let Some(parts) = all.parts_for(&filtering.after) else {
-                    return false;
-                };
-                let needless = parts.iter().map(|it| it.needless).sum();
-                (by_target::cut_for(&parts, peer, meter, self.out), needless)
+            (Verdict::Choose(all), Some(it)) => {
+                return self.send_chosen(all, Some(&it.after), (&[Span::ALL], LogIndex(0)));
             }
             _ => return false,
         };

@@ -2,11 +2,13 @@
 
 use std::ops::{AddAssign, Range};
 
+use ids::LogIndex;
+
 use crate::{
     decision::Choice,
     family::TableFormat,
     limits::{CHUNK_BYTES, READ_BYTES},
-    loc_rib::{Table, Value},
+    loc_rib::{Home, Table, Value},
 };
 
 /// A route's decision, or one of its fallbacks.
@@ -20,30 +22,38 @@ pub(super) struct Level<'t, P> {
 #[derive(Clone)]
 pub(super) struct Row<F: TableFormat> {
     pub(super) key: F::Key,
+    pub(super) home: Home,
+    /// Its offset in [`Rows::periods`], if there are any.
+    pub(super) period: u32,
     /// The levels that it had, the newest first. None if those have been shed.
     pub(super) old: Option<Range<u32>>,
     pub(super) new: Range<u32>,
 }
 
-/// A route's old value and its new one.
-type Sides<P> = [Value<P>; 2];
+/// A route with its home and its period, and its old value and its new one.
+type Found<F> = (
+    (<F as bgp::Format>::Key, Home, u32),
+    [Value<<F as bgp::Format>::Payload>; 2],
+);
 
 /// Some rows. Neighbours that have changed alike are a *run*, and name the same levels.
 pub(super) struct Rows<'t, F: TableFormat> {
     pub(super) rows: Vec<Row<F>>,
     pub(super) levels: Vec<Level<'t, F::Payload>>,
+    /// If the step is from all views: those in which the rows had their old values.
+    pub(super) periods: Vec<Range<LogIndex>>,
 }
 
 impl<'t, F: TableFormat> Rows<'t, F> {
     /// Looks up the old and the new value of each route. Each loop does one level of indirection, so that the
     /// processor waits for many cache misses at once.
-    pub(super) fn of(table: &'t Table<F>, routes: Vec<(F::Key, Sides<F::Payload>)>) -> Self {
+    pub(super) fn of(table: &'t Table<F>, routes: Vec<Found<F>>) -> Self {
         let runs = || routes.chunk_by(|a, b| a.1 == b.1);
         table.warm_fallbacks(runs().flat_map(|run| &run[0].1));
         let (mut ids, mut last) = (Vec::with_capacity(routes.len()), None);
         let (mut old, mut new) = (None, 0..0);
         let mut rows = Vec::with_capacity(routes.len());
-        for (key, values) in routes {
+        for ((key, home, period), values) in routes {
             if last.replace(values) != Some(values) {
                 let mut list = |value| {
                     let first = ids.len() as u32;
@@ -54,7 +64,13 @@ impl<'t, F: TableFormat> Rows<'t, F> {
                 new = list(&values[1]);
             }
             let (old, new) = (old.clone(), new.clone());
-            rows.push(Row { key, old, new });
+            rows.push(Row {
+                key,
+                home,
+                period,
+                old,
+                new,
+            });
         }
         let levels = Vec::from_iter(ids.iter().map(|&(id, payload)| Level {
             id: id.index() as u32,
@@ -64,7 +80,11 @@ impl<'t, F: TableFormat> Rows<'t, F> {
             },
         }));
         table.warm(ids.iter().map(|it| it.0));
-        Rows { rows, levels }
+        Rows {
+            rows,
+            levels,
+            periods: Vec::new(),
+        }
     }
 
     #[inline]
@@ -108,6 +128,11 @@ impl Cost {
     pub(super) const OF_A_STEP: Cost = Cost {
         written: CHUNK_BYTES,
         read: READ_BYTES,
+    };
+    /// The same for one that many peers share, and that is given up rather than cut.
+    pub(super) const OF_AN_UNCUT_STEP: Cost = Cost {
+        written: 4 * CHUNK_BYTES,
+        read: 2 * READ_BYTES,
     };
     /// For rows that cannot be divided.
     pub(super) const UNBOUNDED: Cost = Cost {

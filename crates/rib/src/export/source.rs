@@ -20,8 +20,8 @@ use crate::{
     LocRib, Position, Span, TargetFilter,
     depths::Depths,
     family::TableFormat,
-    limits::{CHUNK_BYTES, MOST_CHUNKS_OF_A_HOME},
-    loc_rib::{Seen, Table, Value, Versions},
+    limits::{BUSY_PAGE_CHANGES, CHUNK_BYTES, MOST_CHUNKS_OF_A_HOME},
+    loc_rib::{Home, Seen, Table, Value, Versions},
 };
 
 /// A step that is too long is cut by the positions of so many of its routes.
@@ -36,6 +36,8 @@ pub(super) enum Scope {
     Changed,
     /// All, as the peer has none, or asks for them again, or has other rules.
     Whole,
+    /// Those of one page that have changed since any view, once for each old value.
+    Past,
     /// Those that returned under another home after one index and up to another. They are withdrawn.
     Moved(LogIndex, LogIndex),
 }
@@ -90,6 +92,7 @@ pub(super) trait Source {
     fn versions(&self) -> &Versions;
     fn depths(&self) -> &Depths;
     fn highest_id(&self) -> u8;
+    fn routes(&self) -> usize;
     fn knows(&self, span: Span, index: LogIndex) -> bool;
 
     /// Stands for the skipped parts of the log that a view has come through, as far as they matter to a peer that has
@@ -113,6 +116,12 @@ pub(super) trait Source {
 
     /// The page that has a position. None of its routes has changed after the index.
     fn page_at(&self, position: Position) -> (Span, LogIndex);
+
+    /// The page at a position and its last change, if many of the changes that it remembers have followed an index.
+    fn busy_page(&self, position: Position, after: LogIndex) -> Option<(Span, LogIndex)>;
+
+    /// How often it has been given old values that it did not know.
+    fn merges(&self) -> u64;
 
     /// One page, or several that have no more than so many changes together.
     fn extent(&self, span: Span, from: LogIndex, scope: Scope, most: usize) -> Extent;
@@ -189,6 +198,20 @@ impl<F: TableFormat> Source for Table<F> {
         let page = self.pages(Span::new(position, position + 1)).next();
         let page = page.expect("pages cover all positions");
         (page.span(), page.changed())
+    }
+
+    fn busy_page(&self, position: Position, after: LogIndex) -> Option<(Span, LogIndex)> {
+        let page = self.pages(Span::new(position, position + 1)).next()?;
+        let least = BUSY_PAGE_CHANGES.max(page.changes_since(LogIndex(0)) / 16);
+        (page.changes_since(after) >= least).then(|| (page.span(), page.changed()))
+    }
+
+    fn routes(&self) -> usize {
+        self.live
+    }
+
+    fn merges(&self) -> u64 {
+        self.merges()
     }
 
     fn extent(&self, span: Span, from: LogIndex, scope: Scope, most: usize) -> Extent {
@@ -309,9 +332,12 @@ impl<F: TableFormat> Source for Table<F> {
 /// The rows of a job, and how many it has looked at to find them.
 fn gather<'t, F: TableFormat>(table: &'t Table<F>, job: &Job<'_>) -> (Rows<'t, F>, usize) {
     let (mut found, mut seen, mut scanned) = (Vec::new(), Seen::default(), 0);
+    let mut periods = Vec::new();
     for &span in job.spans {
         for page in table.pages(span) {
-            let mut add = |key: &F::Key, old: &_, new: &_| found.push((key.clone(), [*old, *new]));
+            let mut add = |(home, key): (_, &F::Key), old: &_, new: &_| {
+                found.push(((key.clone(), home, 0), [*old, *new]))
+            };
             match job.scope {
                 Scope::Whole if job.own_filtering().is_some() => {
                     let sought = &job.filtering.expect("it has one").touched;
@@ -323,15 +349,25 @@ fn gather<'t, F: TableFormat>(table: &'t Table<F>, job: &Job<'_>) -> (Rows<'t, F
                 }
                 Scope::Whole => {
                     scanned += page.len();
-                    page.diff(span, job.from, true, &mut seen, add);
+                    page.diff_in(span, job.from, (true, |_| true), &mut seen, add);
+                }
+                Scope::Past => {
+                    scanned += page.changes_since(LogIndex(0));
+                    page.diff_from_all(|(home, key), period, values| {
+                        if periods.last() != Some(&period) {
+                            periods.push(period);
+                        }
+                        found.push(((key.clone(), home, periods.len() as u32 - 1), values));
+                    });
                 }
                 _ if page.changed() <= job.from => {}
                 Scope::Changed => {
                     scanned += page.changes_since(job.from);
-                    page.diff(span, job.from, false, &mut seen, add);
+                    page.diff_in(span, job.from, (false, |_| true), &mut seen, add);
                 }
                 Scope::Moved(after, until) => {
-                    let withdraw = |key, old| add(key, old, &Value::default());
+                    // Moves are never encoded by target, which alone reads the home.
+                    let withdraw = |key, old| add((Home::URGENT, key), old, &Value::default());
                     page.moved(span, job.from, (after, until), &mut seen, withdraw);
                 }
             }
@@ -352,6 +388,7 @@ fn gather<'t, F: TableFormat>(table: &'t Table<F>, job: &Job<'_>) -> (Rows<'t, F
         found = wanted.cloned().collect();
     }
     let mut rows = Rows::of(table, found);
+    rows.periods = periods;
     add_default_route(job, &mut rows.rows);
     (rows, scanned)
 }
@@ -368,7 +405,13 @@ fn add_default_route<F: TableFormat>(job: &Job<'_>, rows: &mut Vec<Row<F>>) {
     let at = (rows.iter().position(|it| it.key == key)).unwrap_or(rows.len());
     if at == rows.len() {
         let (old, new) = (Some(0..0), 0..0);
-        rows.push(Row { key, old, new });
+        rows.push(Row {
+            key,
+            home: Home::URGENT,
+            period: 0,
+            old,
+            new,
+        });
     }
     // Only the former rules could tell whether the peer holds one of ours.
     if job.terms.before.is_none() && job.from > LogIndex(0) {

@@ -2,14 +2,14 @@
 
 use std::sync::Arc;
 
-use foldhash::fast::FixedState;
 use guard::Suspects;
-use hashbrown::HashMap;
 use ids::LogIndex;
 
 use super::{
     cache::{Cache, Made, Name, Takers, Verdict},
+    chain::Chains,
     chunk::ChunkMeter,
+    demand::Demand,
     encoder::{Sending, Terms},
     filters::Filtering,
     groups::{Groups, Health},
@@ -56,8 +56,8 @@ pub(super) struct Steps {
     pub(super) cache: Cache,
     pub(super) groups: Groups,
     pub(super) comparisons: Comparisons,
-    /// The filter that last asked for a step from each beginning, and the last change of its routes then.
-    pub(super) askers: HashMap<Name, (u64, LogIndex), FixedState>,
+    pub(super) chains: Chains,
+    pub(super) demand: Demand,
     pub(super) suspects: Suspects,
     /// Counts all chunks, be they in the cache or kept by sessions.
     pub(super) meter: ChunkMeter,
@@ -74,7 +74,8 @@ impl Default for Steps {
             cache: Cache::default(),
             groups: Groups::default(),
             comparisons: Comparisons::default(),
-            askers: HashMap::default(),
+            chains: Chains::default(),
+            demand: Demand::default(),
             suspects: Suspects::default(),
             meter: ChunkMeter::default(),
             budget_bytes: EXPORT_BYTES,
@@ -92,19 +93,6 @@ impl Steps {
         let is_released =
             matches!(verdict, Verdict::Wait(then) if *then != self.suspects.releases());
         (!is_released).then(|| verdict.clone())
-    }
-
-    /// Whether a step is worth encoding for all filters, which may be far more than one peer takes: it is from the
-    /// second peer on. Nobody follows another through a whole table, so there the routes must be the same still.
-    pub(super) fn is_in_demand(&mut self, step: &Step<'_>) -> bool {
-        let asker = (
-            step.filtering.map_or(0, Filtering::fingerprint),
-            step.changed,
-        );
-        step.is_near
-            || (self.askers.insert(step.name.ending_at(0), asker)).is_some_and(|last| {
-                last.0 != asker.0 && (step.name.scope != Scope::Whole || last.1 == asker.1)
-            })
     }
 
     pub(super) fn may_spend(&self, work: Work) -> bool {
@@ -128,7 +116,7 @@ impl Steps {
             match encoded {
                 Encoded::Parts(parts) => break self.parcels(parts, groups.len()),
                 Encoded::ByTarget(mut all) => {
-                    self.unsendable_routes += all.meter(&self.meter) as u64;
+                    self.unsendable_routes += all.seal(&self.meter) as u64;
                     self.chunks_encoded += 1;
                     break vec![Verdict::Choose(Arc::new(all))];
                 }
@@ -161,7 +149,7 @@ impl Steps {
         let Name { before, after, .. } = step.name;
         let keeps_rules = step.name.from == LogIndex(0) || before == Some(after);
         let is_plain = step.name.holes == 0 && !matches!(step.name.scope, Scope::Moved(..));
-        let mut groups = match keeps_rules && is_plain && step.filtering.is_none() {
+        let mut groups = match keeps_rules && is_plain && step.name.takers == Takers::Unfiltered {
             true => self.groups.companions(step.after, &step.name),
             false => Vec::new(),
         };
@@ -244,6 +232,8 @@ impl Step<'_> {
                 highest_id: self.source.highest_id(),
                 most: match self.name.scope {
                     Scope::Moved(..) => Cost::UNBOUNDED,
+                    Scope::Past => Cost::OF_AN_UNCUT_STEP,
+                    _ if self.name.takers == Takers::Filtered => Cost::OF_A_STEP,
                     _ => Cost {
                         written: self.most_bytes.min(Cost::OF_A_STEP.written),
                         ..Cost::OF_A_STEP

@@ -223,20 +223,26 @@ impl<F: TableFormat> Page<F> {
         from: LogIndex,
         is_whole: bool,
         seen: &mut Seen,
-        each: impl FnMut(&'a F::Key, &Value<F::Payload>, &'a Value<F::Payload>),
+        mut each: impl FnMut(&'a F::Key, &Value<F::Payload>, &'a Value<F::Payload>),
     ) {
-        self.diff_in(span, from, (is_whole, |_| true), seen, each);
+        self.diff_in(
+            span,
+            from,
+            (is_whole, |_| true),
+            seen,
+            |(_, key), old, new| each(key, old, new),
+        );
     }
 
-    /// The same, where it is whole only in some homes.
+    /// The same, with each route's home. It is whole only in some homes.
     #[inline]
-    pub(super) fn diff_in<'a>(
+    pub(crate) fn diff_in<'a>(
         &'a self,
         span: Span,
         from: LogIndex,
         (is_whole, is_meant): (bool, impl Fn(Home) -> bool),
         seen: &mut Seen,
-        mut each: impl FnMut(&'a F::Key, &Value<F::Payload>, &'a Value<F::Payload>),
+        mut each: impl FnMut((Home, &'a F::Key), &Value<F::Payload>, &'a Value<F::Payload>),
     ) {
         if from == LogIndex(0) {
             let (is_all, absent) = (span.within(self.span) == Some(self.span), Value::default());
@@ -245,14 +251,33 @@ impl<F: TableFormat> Page<F> {
                 .iter()
                 .filter(|it| !it.value.is_absent() && is_meant(it.home));
             let inside = live.filter(|it| is_all || span.has::<F>(it.home, &it.key));
-            return inside.for_each(|it| each(&it.key, &absent, &it.value));
+            return inside.for_each(|it| each((it.home, &it.key), &absent, &it.value));
         }
         self.rows_at(span, (from, is_whole), seen, |number, row, old| {
             let is_wanted = *old != row.value || is_whole && !old.is_absent() && is_meant(row.home);
             if is_wanted && self.retired_at(number) == LogIndex(0) {
-                each(&row.key, old, &row.value);
+                each((row.home, &row.key), old, &row.value);
             }
         });
+    }
+
+    /// All that [`Page::diff`] shows of changes from any index: each old value with the present one, and the indexes at which it held.
+    pub(crate) fn diff_from_all(
+        &self,
+        mut each: impl FnMut((Home, &F::Key), std::ops::Range<LogIndex>, [Value<F::Payload>; 2]),
+    ) {
+        let mut since = vec![LogIndex(0); self.rows.len()];
+        for entry in &self.undo {
+            let row = &self.rows[entry.row as usize];
+            let period =
+                std::mem::replace(&mut since[entry.row as usize], entry.index)..entry.index;
+            if !period.is_empty()
+                && entry.old != row.value
+                && self.retired_at(entry.row) == LogIndex(0)
+            {
+                each((row.home, &row.key), period, [entry.old, row.value]);
+            }
+        }
     }
 
     /// Shows each row in a span that was retired after one index and up to another, with its value at `from`,

@@ -127,6 +127,8 @@ pub(super) struct Known {
     exact: Views,
     /// What the earlier ones have come through.
     pub(super) skips: Skips,
+    /// How many views have been added.
+    pub(super) merges: u64,
 }
 
 impl Known {
@@ -167,6 +169,7 @@ impl Known {
             pinned: kept.iter().map(|it| it.0).collect(),
             exact: kept.iter().filter(|it| !it.1).map(|it| it.0).collect(),
             skips: std::mem::take(&mut self.skips),
+            merges: self.merges,
         };
         self.forget_skips();
     }
@@ -182,6 +185,7 @@ impl Known {
 
     /// Adds a view that another node has told.
     pub(super) fn add(&mut self, span: Span, index: LogIndex) {
+        self.merges += 1;
         for views in [&mut self.pinned, &mut self.exact] {
             *views = views.0.iter().copied().chain([(index, span)]).collect();
         }

@@ -28,7 +28,7 @@ pub(crate) struct Home(pub(crate) u32);
 
 impl Home {
     /// That of the routes which must overtake all others.
-    pub(super) const URGENT: Home = Home(0);
+    pub(crate) const URGENT: Home = Home(0);
     /// No route has it, so a span can end after every position.
     pub(super) const NONE: Home = Home(u32::MAX);
 
@@ -63,7 +63,7 @@ impl Home {
 
     /// All its positions.
     #[inline]
-    pub(super) const fn span(self) -> Span {
+    pub(crate) const fn span(self) -> Span {
         let start = (self.0 as u64) << 32;
         Span::new(start, start.saturating_add(1 << 32))
     }

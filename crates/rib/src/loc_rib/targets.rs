@@ -138,7 +138,7 @@ impl<F: TableFormat> Page<F> {
         from: LogIndex,
         filter: &TargetFilter,
         seen: &mut Seen,
-        each: impl FnMut(&'a F::Key, &Value<F::Payload>, &'a Value<F::Payload>),
+        each: impl FnMut((Home, &'a F::Key), &Value<F::Payload>, &'a Value<F::Payload>),
     ) {
         let mut homes = Vec::from_iter(self.targets.homes(filter));
         homes.sort_unstable();

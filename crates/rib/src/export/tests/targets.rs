@@ -1,0 +1,114 @@
+//! What filters of route targets cost. The `search` shows that they are right.
+
+use std::ops::Range;
+
+use super::{
+    bench::{Bench, Peer, SOURCE, announced, config, path, prefix, withdrawn},
+    wire::TestPath,
+};
+use crate::{Pace, test_names as names};
+
+fn target(vpn: u32) -> u64 {
+    0x0002_fde8 << 32 | u64::from(vpn)
+}
+
+/// Four routes for each VPN.
+fn routes(vpns: Range<u32>, med: u32) -> impl Iterator<Item = (bgp::Prefix, TestPath)> {
+    (4 * vpns.start..4 * vpns.end).map(move |n| {
+        let mut path = path(SOURCE, 0, med);
+        path.attrs.extended_communities = vec![target(n / 4)];
+        (names::vpn(1, prefix(n)), path)
+    })
+}
+
+fn ask(peer: &mut Peer, vpns: impl IntoIterator<Item = u32>) {
+    let filter = vpns.into_iter().map(|it| target(it)..=target(it));
+    peer.holds.set_filter(filter.collect(), true);
+}
+
+fn loaded(vpns: u32) -> Bench {
+    let mut bench = Bench::new(config("", &[""]));
+    bench.decide(routes(0..vpns, 0));
+    bench
+}
+
+/// Each has the first `common` VPNs, and one of its own.
+fn crowd(count: u8, common: u32) -> Vec<Peer> {
+    Vec::from_iter((0..count).map(|n| {
+        let mut peer = Peer::new(n).with_vpn();
+        ask(&mut peer, (0..common).chain([common + u32::from(n)]));
+        peer
+    }))
+}
+
+fn steps(bench: &Bench) -> u64 {
+    bench.exporter.stats().chunks_encoded
+}
+
+#[test]
+fn a_target_costs_its_own_page_and_not_the_table() {
+    let (mut bench, mut peer) = (loaded(500), Peer::new(1).with_vpn());
+    ask(&mut peer, [7]);
+    assert_eq!(announced(&bench.drain(&mut peer)).len(), 4);
+    ask(&mut peer, [8]);
+    let events = bench.drain(&mut peer);
+    assert_eq!((announced(&events).len(), withdrawn(&events).len()), (4, 4));
+    assert!(steps(&bench) <= 4, "{}", steps(&bench));
+}
+
+#[test]
+fn peers_that_never_ask_at_the_same_moment_share_every_change() {
+    let (mut bench, mut peers) = (loaded(10), crowd(5, 2));
+    assert!(bench.settle(&mut Vec::from_iter(&mut peers)));
+    let before = steps(&bench);
+    for turn in 1..=20 {
+        bench.decide(routes(0..1, turn));
+        let oldest = crate::LogIndex(0);
+        let peer = &mut peers[turn as usize % 5];
+        bench.pull(
+            peer,
+            Pace {
+                oldest,
+                ..Pace::AT_ONCE
+            },
+        );
+        assert_eq!(peer.med(names::vpn(1, prefix(0))), Some(turn));
+    }
+    assert_eq!(steps(&bench) - before, 20);
+    let chunks = |peer: &Peer| Vec::from_iter(peer.slices.iter().map(|it| it.chunk.address()));
+    assert!(chunks(&peers[0]).contains(chunks(&peers[1]).last().unwrap()));
+}
+
+#[test]
+fn peers_that_a_flood_has_left_at_different_views_share_each_page() {
+    let cost = |count| {
+        let (mut bench, mut peers) = (loaded(40), crowd(count, 30));
+        for (med, peer) in (1..).zip(&mut peers) {
+            bench.drain(peer);
+            bench.decide(routes(0..1, med));
+        }
+        bench.decide(routes(0..40, 99));
+        let before = steps(&bench);
+        assert!(bench.settle(&mut Vec::from_iter(&mut peers)));
+        assert!((peers.iter().flat_map(|it| it.routes.values())).all(|it| it.0.med == Some(99)));
+        steps(&bench) - before
+    };
+    assert!(cost(7) <= cost(2) * 3 / 2, "{} and {}", cost(7), cost(2));
+}
+
+#[test]
+fn a_crowd_waits_out_a_load_but_not_for_ever() {
+    let (mut bench, mut peers) = (loaded(1), crowd(9, 1));
+    let served = (1..60).find(|&trim| {
+        for (n, peer) in (0..).zip(&mut peers) {
+            bench.decide(routes(trim * 10 + n..trim * 10 + n + 1, 0));
+            bench.pull(peer, Pace::AT_ONCE);
+        }
+        bench.exporter.trim();
+        !peers[8].routes.is_empty() || {
+            peers.splice(..8, crowd(8, 1));
+            false
+        }
+    });
+    assert_eq!(served, Some(41));
+}
