@@ -35,6 +35,7 @@ are those of the day. The ones to quote are in [the performance page](../docs/pe
 | | How is a client served without a copy of what it holds? | [exact-export](exact-export.md), [export](export.md), [update-groups](update-groups.md) |
 | | How does the Loc-RIB know what a route was, and what does that cost? | [loc-rib-views](loc-rib-views.md) |
 | | How does what a peer holds move with its session? | [moving-views](moving-views.md) |
+| | How is work shared when every client wants other VPNs? | [rt-constrain](rt-constrain.md) |
 | | How do clients that keep up share their output? | [shared-stream](shared-stream.md) |
 | | Where does a chunk end, whatever the size of the routes? | [chunk-size](chunk-size.md) |
 | | How do ADD-PATH and locations fit in? | [several-paths](several-paths.md) |

@@ -1,0 +1,50 @@
+# RT-constrain on the exact export
+
+Under RFC 4684 every PE wants another part of the table. In `services`, 1,200 PEs share 24,000 VPNs and six million routes.
+An update group for each filter would cost clients × table, and a copy of what each holds would not move with its session.
+So the filter had to become part of what a peer holds, and the work had to stay shared although no two peers get the same bytes.
+
+## What a peer holds
+
+A view names a filter, as it names export rules. A new filter is then a difference like any other, and commits range by range with the bytes that it causes.
+Adding a target halfway through dropping another, a slow reader, ADD-PATH and a takeover need no code of their own.
+
+| option | why not |
+| --- | --- |
+| An update group for each filter | 1,200 encodings of each change, and 1,200 scans for a first table. |
+| One filter for the session, and a refresh when it changes | Repeats. A drop must know what was sent, also in the middle of an add. |
+| A queue of added and dropped targets beside the views | A second kind of progress, to be ordered against the first. |
+
+A session has four filters at most. Beyond that, changes merge until an old one is free.
+
+The export's search, with filters among its moves, found one thing that the design had missed. A peer is due the newest level of a route *that it may see*.
+While a change of a route's targets is unproven, a new filter can hide that level and uncover the older fallback, so the peer would go back in time.
+Such a route now keeps its view until the proof (`export/retarget.rs`).
+
+## Paying only for what is sent
+
+- Each page has an index from targets to homes, so one peer's first table or new target reads only its own VPNs.
+- A step for many peers is encoded once *by target*. Routes with the same sets of targets form a class, and a peer is sent slices of the classes that it passes.
+
+That was right, and slow. These are single runs of `services --clients 480` on five nodes, on 17 cores of a busy machine. Peers get 4.8 GB in `connect`.
+
+| version | `connect`, s | between nodes, GB | burst p50, ms | burst p99, ms | between nodes, GB |
+| --- | --- | --- | --- | --- | --- |
+| steps by target, cached by their two views | 34.8 | 5.5 | 520 | 7,758 | 1.8 |
+| changes as a chain of links | 24.6, 37.4 | | 30 | 65 | 0.45 |
+| one page for every view, with a faster encoder from elsewhere | 15.0 | 3.9 | | | |
+
+**The wrong guess** was that peers would share steps as those without filters do. But a hub takes a hundred times what a spoke does, so they never ask at the same moment,
+each has a view of its own, and the cache never hit. Now the changes are a *chain* that is extended to the present before any peer is given that view. So every view begins a link.
+
+In `connect`, the flood outruns the two seconds for which peers may follow each other, and each is left at its own index. A page that keeps, for each route, the *period* of views
+for which it is news serves all of them. Letting peers follow each other through whole pages gained nothing, and was taken out.
+
+## The operator's questions
+
+At first `why`, `show route --to`, the advertised counts and `config diff` asked the update group alone, and so named routes that the filter held back (bug 555).
+They now use the session's filter, and `why` has the answer `not-asked-for`. `testing/cases/vpn_reflector.py` asks each of them, on the manual's example.
+
+## GoBGP
+
+GoBGP 3.10 crashes on `vrf del` while it holds a default target. So a group can be sent the memberships themselves, which `interop-services` does.
