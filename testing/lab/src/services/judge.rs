@@ -293,7 +293,7 @@ mod tests {
 
     #[test]
     fn each_check_can_fail() {
-        let mut workload = Workload::new(0.02, 1);
+        let mut workload = Workload::new(Default::default(), 0.02, 1);
         let first = Script::draw(&mut workload, None, Action::Connect, 0.0);
         let second = Script::draw(&mut workload, Some(&first), Action::Relabel, 0.0);
         let [wanted, other] = [true, false].map(|is_wanted| {

@@ -20,7 +20,7 @@ use serde::Deserialize;
 use self::host::{Command, HOLD_TIME_S, Host};
 use self::judge::Findings;
 use self::script::{Action, Script};
-use self::workload::Workload;
+use self::workload::{Shape, Workload};
 use crate::reflector::ASN;
 use crate::report::{PhaseReport, Propagation, Report};
 use crate::wait::{TIME_LIMIT, within};
@@ -43,7 +43,9 @@ const LINGER: Duration = Duration::from_millis(300);
 #[serde(deny_unknown_fields)]
 pub(crate) struct Scenario {
     nodes: usize,
-    /// The share of 1,200 PEs, of their VPNs, and of the burst's rate.
+    #[serde(default)]
+    shape: Shape,
+    /// The share of its PEs, of their VPNs, and of the burst's rate.
     scale: f64,
     phase: Vec<Phase>,
 }
@@ -74,17 +76,22 @@ struct Run<'a> {
 }
 
 pub(crate) fn run(args: &RunArgs, scenario: &Scenario) -> Result<Report> {
-    let scale = args.clients.map_or(scenario.scale, |it| it as f64 / 1200.0);
+    let scale = args
+        .clients
+        .map_or(scenario.scale, |it| it as f64 / scenario.shape.pes() as f64);
     ensure!(
         (0.01..=2.0).contains(&scale),
-        "there must be 12 to 2,400 PEs, which is a scale of 0.01 to 2"
+        "the scale must be 0.01 to 2, and is {scale}"
     );
     ensure!(
         args.target == Target::Stratus,
         "only Stratus is set up for these families"
     );
-    let (mut workload, mut scripts, mut phases) =
-        (Workload::new(scale, args.seed), Vec::new(), Vec::new());
+    let (mut workload, mut scripts, mut phases) = (
+        Workload::new(scenario.shape, scale, args.seed),
+        Vec::new(),
+        Vec::new(),
+    );
     for phase in &scenario.phase {
         let action = phase
             .action

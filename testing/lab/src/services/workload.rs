@@ -1,4 +1,4 @@
-//! A carrier's PEs, VPNs and routes. At scale 1 there are 1,200 PEs, 24,000 VPNs and about six million routes.
+//! A carrier's PEs, VPNs and routes.
 
 use std::net::Ipv4Addr;
 use std::ops::Range;
@@ -8,6 +8,7 @@ use foldhash::HashMap;
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, index};
 use rand::{Rng, SeedableRng};
+use serde::Deserialize;
 
 use super::wire::{self, Attributes, Family, Kind, Name, Nlri};
 use crate::reflector::ASN;
@@ -21,12 +22,38 @@ pub(super) const ASKER: usize = 2;
 /// These ask for the default target, and the last brings the unicast table.
 const GREEDY: [usize; 2] = [3, 4];
 
-/// How many VPNs, the PEs of each, and the routes of a VRF.
-const CLASSES: [[usize; 3]; 4] = [[18_000, 4, 8], [1900, 40, 24], [96, 200, 80], [4, 1200, 20]];
 /// The low bits of a label are its route's own. The others carry a version.
 const LABEL_BITS: u32 = 13;
 /// With sequence number 1.
 const MAC_MOBILITY: u64 = 0x0600 << 48 | 1;
+
+/// A network at scale 1.
+#[derive(Clone, Copy, Default, PartialEq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub(super) enum Shape {
+    /// Six million routes. One PE in twelve lacks RT-constrain.
+    #[default]
+    Usual,
+    /// Ten million routes, of which a PE wants about 100,000.
+    Large,
+}
+
+impl Shape {
+    pub(super) fn pes(self) -> usize {
+        match self {
+            Shape::Usual => 1200,
+            Shape::Large => 5000,
+        }
+    }
+
+    /// How many VPNs, the PEs of each, and the routes of a VRF.
+    fn classes(self) -> &'static [[usize; 3]] {
+        match self {
+            Shape::Usual => &[[18_000, 4, 8], [1900, 40, 24], [96, 200, 80], [4, 1200, 20]],
+            Shape::Large => &[[50_000, 4, 16], [3400, 40, 24], [100, 200, 80]],
+        }
+    }
+}
 
 pub(super) struct Pe {
     pub(super) address: Ipv4Addr,
@@ -139,7 +166,7 @@ pub(super) struct Workload {
 }
 
 impl Workload {
-    pub(super) fn new(scale: f64, seed: u64) -> Workload {
+    pub(super) fn new(shape: Shape, scale: f64, seed: u64) -> Workload {
         let mut workload = Workload {
             rng: StdRng::seed_from_u64(seed),
             scale,
@@ -152,7 +179,7 @@ impl Workload {
             site: 0,
         };
         let pe = |n: usize| {
-            let has_memberships = n % 12 != 9 + (n / 12 + 1) % 3;
+            let has_memberships = shape == Shape::Large || n % 12 != 9 + (n / 12 + 1) % 3;
             Pe {
                 address: Ipv4Addr::new(198, 19, 128 + (n / 250) as u8, 1 + (n % 250) as u8),
                 has_memberships,
@@ -161,8 +188,8 @@ impl Workload {
                 is_member: Vec::new(),
             }
         };
-        workload.pes = (0..workload.scaled(1200)).map(pe).collect();
-        workload.add_ip_vpns();
+        workload.pes = (0..workload.scaled(shape.pes())).map(pe).collect();
+        workload.add_ip_vpns(shape.classes());
         workload.add_ethernet_vpns();
         workload.site = 11 << 8;
         workload.add((Kind::Flowspec, 0), GREEDY[0], workload.scaled(5000), &[]);
@@ -241,10 +268,10 @@ impl Workload {
     }
 
     /// One VRF in ten has more targets, and one in eight has VPNv6. One VPN in twenty has one RD, and each site on two PEs.
-    fn add_ip_vpns(&mut self) {
+    fn add_ip_vpns(&mut self, classes: &[[usize; 3]]) {
         let all = Vec::from_iter(0..self.pes.len());
-        let count: usize = CLASSES.iter().map(|it| self.scaled(it[0])).sum();
-        for [vpns, pes, routes] in CLASSES {
+        let count: usize = classes.iter().map(|it| self.scaled(it[0])).sum();
+        for &[vpns, pes, routes] in classes {
             let size = if pes == 1200 {
                 all.len()
             } else {
