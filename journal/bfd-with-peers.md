@@ -36,3 +36,18 @@ One probe would not do. Behind a port that loses 5%, three packets in a row are 
 
 A flood that overflows the kernel's queue is such a fault too. All our discriminators share a secret first byte, by which the kernel sends 255 of 256 blind forgeries to another queue. More bits would leave a peer too few to guess of another peer's discriminator. A node that finds useless packets in the good queue stops vouching.
 So does one that reads a full batch of good ones, as honest peers can overflow the queue too. And an answer counts the packets that went before it, since the link between two nodes drops some when it is full.
+
+## Figures
+
+Seconds from the silent death of a PE with BFD at 100 ms × 3, until no client uses it. The host was busy, and the build had no LTO, so they are rough.
+
+| clients | its prefixes | nodes, cores | seconds |
+| --- | --- | --- | --- |
+| 3 to 200 | 1,000 | 1 to 5, 4 | 0.29 to 0.34, also under `routed` |
+| 30, with 10 ms of delay on every node's ports | 1,000 | 3, 4 | 0.53 |
+| 30 | 100,000 | 3, 4 | 0.69 and 0.93, while the lab still decoded every UPDATE |
+| 375 | 100,000 | 5, 17 | 0.63, 0.83, 0.84 |
+| 1,200 | 100,000 | 5, 17 | 1.39, 1.43, 1.47 |
+
+So the target of 1 s is missed with 1,200 clients. The first route still changes within 0.4 s, of which 0.3 are the peer's own detection time. The rest is 120 million advertisements, at least 0.8 GB, which leave at a steady 110 million a second.
+Without the pacing of sweeps that run took 1.04 s, and sent 1.8 GB, as more routes went out alone. With more threads or nodes it then took 1.25 and 1.58 s. That is no clear gain, and bystanders would pay for it.
