@@ -58,10 +58,42 @@ Kestrel with 200,000 prefixes and bursts of 3 s, on 32 vCPUs. Each row adds to t
 | the interval | 3.6; 3.9 | 83 + 16; 88 + 16 | 302; 646 | 1,363; 2,320 |
 | the lab's listeners rest (second seed) | 3.2 | 80 + 7 | 519 | 1,274 |
 
-Unsigned, two senders gained nothing on 16 nodes, where no core is idle: 123 and 73 ms against 62 and 74. Resting the listeners and the forwarder for 1 ms gave 52 and 36.
+**A wrong guess** was that sending was all that limited the burst: half a second remained. We suspected TCP's common window, as passes that skipped it nearly halved
+the p99, but a trace showed it at 1 to 3 MB and often not full. [Trusting the card with what has lately left it](../experiments/trust-a-fast-card.patch), in place of 256 KB a step, gained nothing.
+Much of it was the sources' credit, which shrinks when a trip takes over 50 ms.
 
-**A wrong guess** was that sending was all that limited the burst. With these changes half a second remained while cores were idle. We then suspected TCP's common window, as
-passes that skipped it nearly halved the p99, but a trace showed it at 1 to 3 MB and often not full.
+These single runs have all the choices above, the shared stream, that patch, and as a trial a credit that allows trips of 200 ms. The host was noisy, most of all for the last two rows.
+
+| | join, s | skewed p50/p99, ms | even p50/p99, ms |
+| --- | --- | --- | --- |
+| the full table, with bursts of 4 s | **13.9** | 93/209 | 919/1,418 |
+| 200,000 prefixes | 3.2 | 75/188 | 317/985 |
+| without that patch | 2.9 | 68/150 | 486/801 |
+| without senders, and so with a fixed interval | 3.8 | 110/246 | 488/1,001 |
+| with a fixed interval | 2.8 | 63/145 | 371/1,277 |
+| with credit for trips of 50 ms | 3.5 | 328/533 | 1,151/2,179 |
+| on 5 nodes | 4.0 | 63/228 | 127/413 |
+
+**The join meets its 15 s, and both bursts miss their 100 ms.** The stretched interval's gain is within the noise. Nodes and peers keep 27 of the 32 vCPUs busy in a burst.
+
+| processor time by `whose_cost.py`, s | the nodes' own | the lab's, charged to the nodes | the peers' processes |
+| --- | --- | --- | --- |
+| join, 200,000 prefixes | 31 | 40 | 3 |
+| skewed burst of 3 s | 37 | 21 | 8 |
+| even burst of 3 s | 59 | 30 | 11 |
+
+These include the nodes' idle time while the lab checks. So the nodes' own time is still most of a burst, and little of that is signing.
+
+## Unsigned frames
+
+| skewed and even p99, ms | 16 nodes | 5 nodes |
+| --- | --- | --- |
+| sent by the senders | 38, 28 | 48, 30 |
+| the same, with no gathering of ACKs | 64, 48 | |
+| **sent by the worker** | 32, 27 | 45, 24 |
+
+Before the stream it was 123 and 73 with senders, and 62 and 74 without. So only signed data is handed over. A prototype on 5 nodes and 375 clients had gained a quarter
+(0.57 to 1.47 times the p99) from handing over everything, which may hold where nodes have cores to spare.
 
 ## An earlier attempt
 

@@ -61,6 +61,11 @@ impl Outgoing {
         }
     }
 
+    /// Whether it has yet to be signed.
+    pub fn needs_signing(&self) -> bool {
+        matches!(self, Outgoing::Segments(it) if it.md5_key.is_some())
+    }
+
     /// Its length without headers.
     pub fn payload_len(&self) -> usize {
         match self {

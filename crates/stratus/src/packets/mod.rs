@@ -248,7 +248,7 @@ impl PacketSocket {
         (self.outbox).send(&Instant::now, |now| next(now).map(T::into));
     }
 
-    /// Like [`Self::send`], but leaves most of the work to its sender threads, if it has any.
+    /// Like [`Self::send`], but leaves signed passes to its sender threads, if it has any.
     pub(crate) fn send_until(
         &mut self,
         lease_end: Option<Instant>,
@@ -264,7 +264,8 @@ impl PacketSocket {
             return self.send(next);
         };
         let all = Vec::from_iter(std::iter::from_fn(|| next(now)));
-        self.outbox.send_allowed(senders.offer(all, end), now);
+        let mut rest = senders.offer(all, end).into_iter();
+        self.send(|now| rest.next().filter(|_| now < end));
     }
 }
 

@@ -84,13 +84,6 @@ impl Outbox {
         }
     }
 
-    /// Like [`Self::send`], for what the lease allowed `at` that time.
-    pub(super) fn send_allowed(&mut self, all: Vec<Outgoing>, at: Instant) {
-        self.waiting.extend(all.into_iter().map(|it| (at, it)));
-        self.flush(&Instant::now);
-        self.waiting.truncate(MAX_UNSENT);
-    }
-
     /// Returns whether the card had room for all.
     pub(super) fn flush(&mut self, clock: &impl Fn() -> Instant) -> bool {
         while self.len() > 0 {

@@ -1,8 +1,8 @@
 //! The threads that sign and send for a group of sessions.
 //!
 //! A frame costs the kernel more than it costs us, and a signed transmit is many frames. While the
-//! worker sent a pass itself, every commit and ACK waited for it. So it hands passes over, and sends
-//! only bare ACKs and stray frames, for which waking another thread would cost more than it saves.
+//! worker sent a pass itself, every commit and ACK waited for it. So it hands signed passes over.
+//! Anything else costs more to hand over than to send (journal/signing.md).
 //!
 //! A peer's segments keep their order. What waits here counts as the card's queue, so TCP's budget
 //! keeps it short (I12), and each frame leaves only if the lease still holds (P5).
@@ -33,7 +33,7 @@ use crate::{
     sys::BATCH,
 };
 
-/// A step with fewer frames of data wakes no sender.
+/// A step with fewer frames of signed data wakes no sender.
 const LEAST_FRAMES: usize = 8;
 /// More are dropped. Only a stuck thread has so many.
 const MOST_JOBS: usize = 1024;
@@ -92,7 +92,8 @@ impl Senders {
 
     /// Takes what is worth handing over of one step's output, and returns the rest.
     pub(super) fn offer(&mut self, all: Vec<Outgoing>, lease_end: Instant) -> Vec<Outgoing> {
-        let data = all.iter().filter(|it| it.payload_len() > 0);
+        let is_costly = |it: &Outgoing| it.needs_signing() && it.payload_len() > 0;
+        let data = all.iter().filter(|it| is_costly(it));
         let is_much = data.map(Outgoing::frames).sum::<usize>() >= LEAST_FRAMES;
         let (mut rest, count) = (Vec::new(), self.threads.len());
         for outgoing in all {
@@ -102,7 +103,7 @@ impl Senders {
             };
             let (sender, bytes) = (&mut self.threads[flow % count], outgoing.payload_len());
             let jobs_done = sender.progress.jobs_done.load(Ordering::Acquire);
-            let is_worth_it = (is_much && bytes > 0) || rest.len() >= BATCH;
+            let is_worth_it = is_much && is_costly(&outgoing);
             if !is_worth_it && self.last_jobs[flow] <= jobs_done {
                 rest.push(outgoing);
                 continue;
