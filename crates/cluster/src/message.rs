@@ -69,6 +69,8 @@ pub(crate) enum Message {
     /// From a node that must prove itself current, with the number of its poll.
     Poll(u64),
     ReadIndex(ReadIndex),
+    /// From one follower to another: "I hold the log of this term's leader up to here."
+    Holds(Position),
 }
 
 /// The answer to a [`Message::Poll`].
@@ -76,8 +78,8 @@ pub(crate) enum Message {
 pub(crate) struct ReadIndex {
     pub(crate) poll: u64,
     pub(crate) term: u64,
-    /// Given by a leader that has applied all that earlier ones committed.
-    pub(crate) applied: Option<LogIndex>,
+    /// The end of its log, from a leader that has applied all that earlier ones committed.
+    pub(crate) last: Option<LogIndex>,
     /// A quorum has answered a heartbeat that it sent after this poll first came.
     pub(crate) has_quorum: bool,
 }

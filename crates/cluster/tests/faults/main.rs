@@ -20,6 +20,7 @@ mod proofs;
 mod said;
 mod storm;
 mod waits;
+mod witnesses;
 mod worker;
 mod world;
 mod zones;

@@ -146,8 +146,13 @@ impl Storm {
 }
 
 fn blow(seed: u64) -> World {
+    blow_over(seed, |_| {})
+}
+
+fn blow_over(seed: u64, lay_out: fn(&mut World)) -> World {
     let nodes = [3, 5, 1, 7, 2, 3, 4, 5, 16, 3][seed as usize % 10];
     let mut world = World::running(nodes, seed);
+    lay_out(&mut world);
     world.load = Some(if seed.is_multiple_of(7) && nodes < 7 {
         100_000
     } else {
@@ -183,6 +188,18 @@ fn the_cluster_recovers_from_any_storm() {
         failed.is_empty(),
         "replay with STORM_SEEDS=N..N+1, for N in {failed:?}"
     );
+}
+
+/// The seeds of five and seven nodes, whose followers need witnesses.
+#[test]
+fn the_cluster_recovers_from_a_storm_over_three_sites() {
+    for seed in seeds()
+        .into_iter()
+        .filter(|seed| [1, 3].contains(&(seed % 10)))
+    {
+        println!("seed {seed}");
+        blow_over(seed, crate::witnesses::spread);
+    }
 }
 
 #[test]

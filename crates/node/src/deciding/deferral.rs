@@ -173,7 +173,7 @@ impl Wait {
             _ if !has_all => Stage::Receiving,
             Stage::Receiving => Stage::Deciding(turns + backlog),
             Stage::Deciding(last) if turns >= last || backlog == 0 => {
-                Stage::Committing(decider.in_flight)
+                Stage::Committing(decider.proposals.in_flight())
             }
             stage => stage,
         };

@@ -152,7 +152,7 @@ impl Received {
     ) {
         let (turns, returned) = (decider.shards.turns(), self.returned);
         while let Some((_, from, marker)) = self.deciding.pop_front_if(|it| it.0 <= turns) {
-            let proposed = returned + decider.in_flight as u64;
+            let proposed = returned + decider.proposals.in_flight() as u64;
             self.committing.push_back((proposed, from, marker));
         }
         while let Some((_, from, marker)) = self.committing.pop_front_if(|it| it.0 <= returned) {

@@ -87,7 +87,7 @@ impl Probe {
         if self.prefixes_ahead > 0 || !decider.shards.is_deciding(self.shard) {
             return None;
         }
-        self.proposals_ahead = Some(decider.in_flight);
+        self.proposals_ahead = Some(decider.proposals.in_flight());
         (!outcome.proposed).then_some(false)
     }
 }

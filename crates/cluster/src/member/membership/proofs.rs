@@ -1,10 +1,13 @@
 //! Proving that this node has applied all that was committed before a given moment.
 //!
 //! No timer can show that: a node that wakes from a pause reads old heartbeats as if they were new.
-//! So the node asks the voters, after that moment. The leader says how far it has applied the log,
+//! So the node asks the voters, after that moment. The leader says where its log ends,
 //! and a quorum says that it knows of no later term, in which more could have been committed.
 //! This is Raft's read index, with the quorum asked by the reader. For a reader that reaches too few
 //! voters and so asks again, the leader vouches once a quorum has answered a later heartbeat.
+//!
+//! The leader's commit index would not do, as followers that count for themselves are ahead of it.
+//! The end of its log may never commit, but then an entry of a later term does, and that proves as much.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -16,6 +19,7 @@ use crate::api::{Event, Output, ProofId};
 use crate::change::{Refusal, Ticket};
 use crate::local::Local;
 use crate::message::{Message, ReadIndex};
+use crate::safety::log::Position;
 use crate::timing::{LONGEST_ELECTION, STUCK_AFTER};
 
 /// Time for a change of leader, and for a node that has just joined or woken to catch up.
@@ -47,16 +51,16 @@ struct Proof {
     /// The first poll that begins after it was asked for.
     poll: u64,
     /// What that poll has found.
-    index: Option<LogIndex>,
+    index: Option<Position>,
 }
 
 #[derive(Default)]
 struct Poll {
     terms: BTreeMap<Incarnation, u64>,
-    /// The term and the index of the newest leader that has answered.
-    leader: Option<(u64, LogIndex)>,
+    /// The index of the newest leader that has answered.
+    leader: Option<Position>,
     /// The index of a leader that has heard a quorum since it was asked.
-    vouched: Option<LogIndex>,
+    vouched: Option<Position>,
     sent: Option<Duration>,
 }
 
@@ -64,10 +68,10 @@ impl Proofs {
     pub(super) fn hear(&mut self, from: Incarnation, answer: ReadIndex) {
         if let Some(poll) = self.poll.as_mut().filter(|_| answer.poll == self.polls) {
             poll.terms.insert(from, answer.term);
-            poll.leader = poll.leader.max(answer.applied.map(|it| (answer.term, it)));
-            poll.vouched = poll
-                .vouched
-                .or(answer.applied.filter(|_| answer.has_quorum));
+            let term = answer.term;
+            let last = answer.last.map(|it| Position { term, index: it.0 });
+            poll.leader = poll.leader.max(last);
+            poll.vouched = poll.vouched.or(last.filter(|_| answer.has_quorum));
         }
     }
 
@@ -77,7 +81,7 @@ impl Proofs {
     }
 
     /// Answers those whose index is `applied`, and refuses the callers whose time ends by `refused_until`.
-    fn conclude(&mut self, local: &mut Local, applied: Option<LogIndex>, refused_until: Duration) {
+    fn conclude(&mut self, local: &mut Local, applied: Option<Position>, refused_until: Duration) {
         self.waiting.retain(|proof| {
             let is_proved = proof.index.is_some() && proof.index <= applied;
             match proof.asker {
@@ -127,7 +131,7 @@ impl Membership {
         ReadIndex {
             poll,
             term: self.log.term(),
-            applied: self.log.is_established().then(|| self.applied()),
+            last: (self.log.is_established()).then(|| LogIndex(self.log.last().index)),
             has_quorum: false,
         }
     }
@@ -139,7 +143,7 @@ impl Membership {
             return None;
         }
         let wait = self.poll_voters(local);
-        let (uptime, applied) = (local.clock.uptime(), self.applied());
+        let (uptime, applied) = (local.clock.uptime(), self.log.applied_position());
         let (is_led, is_electing) = (self.is_led(local), self.is_electing(local));
         let refused_until = match is_led || is_electing {
             true => uptime,
@@ -163,10 +167,10 @@ impl Membership {
         let (number, roster) = (self.proofs.polls, &self.state.as_ref()?.roster);
         self.proofs.hear(local.incarnation, self.read_index(number));
         let poll = self.proofs.poll.as_mut()?;
-        let is_newest = |&(term, _): &(u64, _)| {
+        let is_newest = |&Position { term, .. }: &Position| {
             roster.has_quorum(|_, voter| poll.terms.get(&voter).is_some_and(|&it| it <= term))
         };
-        let found = poll.leader.filter(is_newest).map(|(_, index)| index);
+        let found = poll.leader.filter(is_newest);
         if let Some(index) = found.or(poll.vouched) {
             let served = self
                 .proofs

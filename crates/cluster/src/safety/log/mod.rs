@@ -7,6 +7,7 @@
 
 mod packet;
 mod store;
+mod witnesses;
 
 use std::collections::BTreeSet;
 
@@ -22,6 +23,7 @@ use serde::{Deserialize, Serialize};
 use crate::safety::state::{Command, FIRST_ENTRY, State};
 pub(crate) use packet::Packet;
 use store::Store;
+pub(crate) use witnesses::Witnesses;
 
 /// The most that one append carries, unless a single entry is larger.
 pub(crate) const APPEND_BYTES: usize = 1 << 20;
@@ -45,12 +47,15 @@ pub(crate) enum Outgoing {
     /// An append, the same for all of these.
     Append(Vec<Incarnation>, Packet, Vec<Bytes>),
     Single(Incarnation, Packet),
+    /// This follower has told the leader of that term how much of its log it holds.
+    Holds(Position),
     /// This follower needs the whole state.
     Snapshot(Incarnation),
 }
 
 pub(crate) struct Log {
     raft: Raft<Store>,
+    pub(crate) witnesses: Witnesses,
     /// The last append response. The answer to a mere commit notice repeats it, and is not sent.
     last_response: Option<Position>,
     /// The index of the last snapshot that was sent to anybody.
@@ -74,6 +79,7 @@ impl Log {
         let raft = Raft::new(&config, store, &silent).expect("the settings above are valid");
         Log {
             raft,
+            witnesses: Witnesses::default(),
             last_response: None,
             last_snapshot: LogIndex(0),
         }
@@ -250,7 +256,8 @@ impl Log {
     pub(crate) fn next_committed(&mut self) -> Option<(LogIndex, Option<Command>, Bytes)> {
         let index = self.applied().0 + 1;
         if index > self.raft.raft_log.committed {
-            return None;
+            self.is_held_by_quorum(index)?.then_some(())?;
+            self.raft.raft_log.commit_to(index);
         }
         let entry = self.raft.store().get(index)?;
         let (command, batch) = (
@@ -260,6 +267,19 @@ impl Log {
         self.raft.commit_apply(index);
         self.raft.mut_store().compact(index);
         Some((LogIndex(index), command, batch))
+    }
+
+    /// Counts as a follower, for the entry after the last that was applied. Only decisions are in such
+    /// a hurry, so the roster changes on the leader's word alone.
+    fn is_held_by_quorum(&self, index: u64) -> Option<bool> {
+        let (raft, entry) = (&self.raft, self.raft.store().get(index)?);
+        if entry.data.is_empty() || self.is_leader() || raft.leader_id == raft::INVALID_ID {
+            return None;
+        }
+        let term = entry.term;
+        let witnesses = self.witnesses.of(Position { term, index }, raft.term)?;
+        let holders = witnesses.map(|it| it.0).chain([raft.id, raft.leader_id]);
+        Some(raft.prs().has_quorum(&holders.collect()))
     }
 
     /// Brings Raft's members in line with `state`, after an entry that changed the roster.
@@ -299,8 +319,13 @@ impl Log {
                 }
                 MessageType::MsgAppend => share(&mut appends, message),
                 MessageType::MsgAppendResponse if self.is_repeated(&message) => {}
-                _ => outgoing
-                    .extend(Packet::pack(message).map(|(packet, _)| Outgoing::Single(to, packet))),
+                kind => {
+                    let (term, index) = (message.term, message.index);
+                    let holds = kind == MessageType::MsgAppendResponse && !message.reject;
+                    let packet = Packet::pack(message).map(|(packet, _)| packet);
+                    outgoing.extend(packet.map(|packet| Outgoing::Single(to, packet)));
+                    outgoing.extend(holds.then_some(Outgoing::Holds(Position { term, index })));
+                }
             }
         }
         outgoing.extend(appends.into_iter().filter_map(|(message, to)| {

@@ -1,10 +1,12 @@
 //! Model checks: every interleaving of a very small cluster.
 //!
-//! Raft is taken on trust, as a log that every node applies at its own pace. The entries are applied
+//! But for what we add to it (`commit`), Raft is taken on trust, as a log that every node applies at
+//! its own pace. The entries are applied
 //! by the real [`State`]; journals and processes are sketches. The leader is an adversary that may
 //! commit any command at any time, so nothing shown here depends on failure detection or planning.
 //! Each model is also run with one rule broken at a time, and must then find a counter-example.
 
+mod commit;
 mod generations;
 mod identity;
 mod takeover;
