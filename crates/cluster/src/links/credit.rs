@@ -176,6 +176,11 @@ impl Credit {
         (self.round_trips).map(|([last, this], _)| last.min(this).min(self.shortest + most_detour))
     }
 
+    /// The shortest round trip ever, once one has been measured.
+    pub fn shortest_round_trip(&self) -> Option<Duration> {
+        self.round_trips.map(|_| self.shortest)
+    }
+
     fn queue_time(&self) -> Duration {
         self.shortest.clamp(LEAST_QUEUE, MOST_QUEUE)
     }

@@ -508,7 +508,7 @@ fn no_departures_that_are_accepted_overfill_a_node_or_lose_the_peers() {
     for seed in 0..24 {
         let nodes = 4 + seed as usize % 5;
         let mut world = World::running(nodes, seed);
-        let percent = world.rng.random_range(15..28) * nodes as u64;
+        let percent = (15 + seed % 13) * nodes as u64;
         let table = table(percent, false);
         let mut sound = BTreeSet::from([id(0)]);
         for node in 0..nodes {

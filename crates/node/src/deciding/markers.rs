@@ -5,7 +5,7 @@
 //! sent that much of the Loc-RIB. Nothing but speed depends on it.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use cluster::{LogIndex, NodeId};
 
@@ -14,10 +14,40 @@ use crate::bus::Bus;
 use crate::bus::messages::ToSessions;
 use crate::clock::TICK;
 use crate::feed::Feed;
-use crate::lull::Lulls;
 use crate::mesh::Mesh;
 use crate::pacing::{Marker, Passed};
 use crate::view::View;
+
+/// Busy threads make a link look long for a while, so a greater distance must have lasted this long.
+const LASTING: Duration = Duration::from_secs(2);
+/// A smaller change of distance is not worth telling.
+const PRECISION: Duration = Duration::from_millis(1);
+
+/// The round trip to the farthest node, without any queue.
+#[derive(Default)]
+pub(super) struct Distance {
+    pub(super) round_trip: Duration,
+    /// Since when all samples have been longer, and the shortest of those.
+    longer: Option<(Instant, Duration)>,
+}
+
+impl Distance {
+    /// No link has been quicker than `shortest`, so that needs no waiting. Returns the distance if it is news.
+    fn follow(&mut self, shortest: Duration, sample: Duration, now: Instant) -> Option<Duration> {
+        let (since, least) = self.longer.unwrap_or((now, sample));
+        let least = least.min(sample);
+        self.longer = (least > self.round_trip + PRECISION).then_some((since, least));
+        let found = match now >= since + LASTING {
+            true => least,
+            false => sample.min(self.round_trip),
+        };
+        let found = found.max(shortest);
+        (found.abs_diff(self.round_trip) > PRECISION).then(|| {
+            self.round_trip = found;
+            found
+        })
+    }
+}
 
 /// The markers that this node has sent.
 #[derive(Default)]
@@ -27,15 +57,14 @@ pub(super) struct Sent {
     answered: BTreeMap<NodeId, Marker>,
     /// The groups' own markers, each with the one of ours that stands for it.
     of_groups: VecDeque<(Marker, usize, Marker)>,
-    pub(super) lulls: Lulls,
-    wants_lull: bool,
+    wants_marker: bool,
+    pub(super) distance: Distance,
 }
 
 impl Sent {
     /// A channel that has ended brings no more answers, and a new one owes none.
     pub(super) fn follow(&mut self, view: &View, old: &View) {
         let goes_on = |node| view.map.tenure(node) == old.map.tenure(node);
-        self.lulls.follow(view.me, goes_on);
         let before = std::mem::take(&mut self.answered);
         for node in view.map.in_service().filter(|_| view.tenure().is_some()) {
             let known = before
@@ -45,14 +74,19 @@ impl Sent {
         }
     }
 
-    /// The marker that will follow all that has been fed so far, if anybody asks for it.
-    pub(super) fn next(&self) -> Marker {
+    pub(super) fn nodes(&self) -> usize {
+        self.answered.len()
+    }
+
+    /// Returns the marker that will follow all that has been fed so far.
+    pub(super) fn request(&mut self) -> Marker {
+        self.wants_marker = true;
         self.last.next()
     }
 
-    pub(super) fn handle_group(&mut self, group: usize, marker: Marker, wants_lull: bool) {
-        self.wants_lull |= wants_lull;
-        self.of_groups.push_back((self.next(), group, marker));
+    pub(super) fn handle_group(&mut self, group: usize, marker: Marker) {
+        let ours = self.request();
+        self.of_groups.push_back((ours, group, marker));
     }
 
     pub(super) fn handle_answer(&mut self, from: NodeId, marker: Marker) {
@@ -71,21 +105,18 @@ impl Sent {
         Passed {
             marker: heard.map(|(_, &marker)| marker).min().unwrap_or(self.last),
             round_trip,
-            trips: self.lulls.trips(),
         }
     }
 
-    /// Sends the next marker, if a group wants it or it `is_wanted` otherwise.
-    pub(super) fn step(&mut self, is_wanted: bool, mesh: &mut Mesh, bus: &mut Bus, now: Instant) {
-        let wants_lull = std::mem::take(&mut self.wants_lull);
-        if let Some(lull) = self.lulls.step(wants_lull, self.passed(mesh, now), now) {
-            for &node in self.answered.keys() {
-                mesh.send(node, &Feed::Lull(lull));
-            }
+    /// Sends the next marker, if it has been requested.
+    pub(super) fn step(&mut self, mesh: &mut Mesh, bus: &mut Bus, now: Instant) {
+        let (shortest, sample) = mesh.distance();
+        // A session's first credit depends on the distance, so that cannot wait for a marker.
+        if let Some(distance) = self.distance.follow(shortest, sample, now) {
+            bus.tell_all_groups(|| ToSessions::Distance(distance));
         }
-        if is_wanted || (self.of_groups.back()).is_some_and(|&(ours, ..)| ours > self.last) {
-            self.last = self.next();
-            self.lulls.note_marker(self.last, now);
+        if std::mem::take(&mut self.wants_marker) {
+            self.last = self.last.next();
             for &node in self.answered.keys() {
                 mesh.send(node, &Feed::Marker(self.last));
             }

@@ -178,7 +178,9 @@ impl Log {
         at: Position,
         state: &State,
     ) -> bool {
-        if !(1..packet::ABSURD).contains(&term) || at.term == 0 || at.index >= packet::ABSURD {
+        let is_absurd =
+            at.term == 0 || at.index >= packet::ABSURD || state.roster.voters.is_empty();
+        if !(1..packet::ABSURD).contains(&term) || is_absurd {
             return false;
         }
         let mut message = Message {

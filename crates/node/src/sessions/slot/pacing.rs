@@ -5,7 +5,7 @@
 //! table gets merged changes later, and slows nobody's input (I11).
 
 use std::collections::VecDeque;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use cluster::{LogIndex, SlotId};
 use rib::SessionId;
@@ -21,6 +21,8 @@ const STRAGGLER_TICKS: u32 = 5;
 #[derive(Default)]
 pub(super) struct Pacing {
     last: Marker,
+    /// The round trip to the farthest node.
+    distance: Duration,
     /// The sessions whose credit waits for each marker.
     out: VecDeque<(Marker, SlotId, SessionId)>,
     /// The indexes that markers wait for, and those that they have waited for lately.
@@ -33,8 +35,13 @@ pub(super) struct Pacing {
 impl Slots {
     /// Sends one marker for all the sessions that have parsed enough since their last.
     pub(super) fn send_marker(&mut self, now: Instant) {
-        let Pacing { last, out, .. } = &mut self.pacing;
-        let (marker, mut wants_lull) = (last.next(), false);
+        let Pacing {
+            last,
+            out,
+            distance,
+            ..
+        } = &mut self.pacing;
+        let marker = last.next();
         for owner in self
             .owned
             .ready_mut()
@@ -42,16 +49,20 @@ impl Slots {
         {
             let slot = owner.id();
             for session in owner.sessions.ready_mut() {
+                session.set_distance(*distance);
                 if session.take_marker(marker, now) {
                     out.push_back((marker, slot, session.replica.id));
                     *last = marker;
-                    wants_lull |= session.wants_lull();
                 }
             }
         }
         if *last == marker {
-            self.feeder.send_marker(marker, wants_lull);
+            self.feeder.send_marker(marker);
         }
+    }
+
+    pub(crate) fn set_distance(&mut self, distance: Duration) {
+        self.pacing.distance = distance;
     }
 
     pub(crate) fn handle_passed(&mut self, passed: Passed, now: Instant) {

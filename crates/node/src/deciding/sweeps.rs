@@ -1,0 +1,73 @@
+//! The [credit](crate::pacing) of this node's sweeps: what comes of a session's end, or of new import rules.
+
+use std::time::{Duration, Instant};
+
+use rib::Shards;
+
+use super::markers::Sent;
+use crate::mesh::Mesh;
+use crate::pacing::Credit;
+
+/// The routes that all nodes' sweeps together may have on their way, however slow the cluster is.
+const LEAST_ROUTES: u64 = 512;
+
+/// Until its sweep reaches it, clients hold the route of a session that has ended. So a sweep that
+/// has lasted this long gives way less and less: its least credit doubles every second. To drop all
+/// pacing at once would put the whole rest of the table before every other change.
+const PATIENCE: Duration = Duration::from_secs(8);
+const MOST_DOUBLINGS: u64 = 20;
+
+pub(super) struct Sweeps {
+    credit: Credit,
+    since: Option<Instant>,
+}
+
+impl Default for Sweeps {
+    fn default() -> Sweeps {
+        Sweeps {
+            credit: Credit::new(LEAST_ROUTES, 0),
+            since: None,
+        }
+    }
+}
+
+impl Sweeps {
+    /// Lets them go as far as their credit allows.
+    pub(super) fn allow(&mut self, shards: &mut Shards, sent: &Sent, mesh: &Mesh, now: Instant) {
+        let since = self.since.unwrap_or(now);
+        // The reviews of one change are one sweep, though each waits for its read.
+        self.since = (shards.is_sweeping() || shards.has_outdated()).then_some(since);
+        self.credit
+            .bound(least_routes(now - since, sent.nodes()), u64::MAX);
+        self.credit.set_distance(sent.distance.round_trip);
+        self.credit.handle_passed(sent.passed(mesh, now), now);
+        self.credit.pass_time(shards.swept(), now);
+        shards.limit_sweeps(Some(self.credit.limit()));
+    }
+
+    /// Has a marker follow them, if they have changed enough routes since the last.
+    pub(super) fn mark(&mut self, shards: &Shards, sent: &mut Sent, now: Instant) {
+        if self.credit.wants_marker(shards.swept()) {
+            let marker = sent.request();
+            self.credit.note_marker(marker, shards.swept(), now);
+        }
+        self.credit.note_use(shards.swept());
+    }
+}
+
+fn least_routes(age: Duration, nodes: usize) -> u64 {
+    let doublings = age.saturating_sub(PATIENCE).as_secs().min(MOST_DOUBLINGS);
+    (LEAST_ROUTES << doublings).div_ceil(nodes.max(1) as u64)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Other floods keep its credit at the least, and each trip takes a quarter of a second.
+    #[test]
+    fn a_starved_sweep_of_a_million_routes_ends_within_18_s() {
+        let trips = (0..72).map(|trip| least_routes(Duration::from_millis(250) * trip, 16));
+        assert!(16 * trips.sum::<u64>() > 1_000_000);
+    }
+}
