@@ -1,12 +1,14 @@
 # Round trips: where a small change waits
 
+The first four sections are of a design that was measured at e0e26f4 and then [shelved](shelved-work.md). [The last](#what-was-taken-up-again) says what is in the product.
+
 ## The problem
 
 An UPDATE crosses the network ten times in a row: the door, the input journal and back, the feed, the way to the leader, the append, its
 answer, the notice of the commit, and the output journal and back. Four stages also waited for the work before: a shard for its last proposal,
 the leader for its last group, a session for its last output, and a withdrawal for the last barrier.
 
-We wrote down the time at every hop ([the trace](../experiments/hop-trace)). These are p50 / p99 in ms, each from one run on a shared host.
+We wrote down the time at every hop. These are p50 / p99 in ms, each from one run on a shared host.
 
 | hop | 16 nodes, burst: before | three sites 20 ms apart, 200 a second: before | after |
 | --- | --- | --- | --- |
@@ -25,7 +27,7 @@ We wrote down the time at every hop ([the trace](../experiments/hop-trace)). The
 So there are two problems. Between sites it is the trips. On one machine a trip takes 0.2 ms, but a node's only thread is 85 to 90% busy, mostly
 with passes, and a change queues behind them at every hop.
 
-## What we do
+## What it did
 
 - **Nothing waits for the work before.** Proposals, rounds and withdraw barriers overlap. So does a session's output, but only by what the distance to its
   standbys explains. When near standbys are slow they are busy, and with output overlapping there too, a starved cluster's output journal took twice as long.
@@ -67,7 +69,7 @@ late, the markers of [pacing](urgent-before-bulk.md) waited for them, and the bu
 
 ## Taking the journals off the path
 
-`testing/sim/tests/order.rs` is a model of six orders of saving, deciding and sending.
+The shelved patch's `testing/sim/tests/order.rs` is a model of six orders of saving, deciding and sending.
 
 | design | the model finds |
 | --- | --- |
@@ -81,7 +83,7 @@ late, the markers of [pacing](urgent-before-bulk.md) waited for them, and the bu
 Early input thus needs the bytes themselves in the log, and so on every node. Early output needs standbys that can encode any past round just as the owner did,
 with its deferred withdrawals, its quarantine and its rules, and a journalled way out for each KEEPALIVE and each slow reader. Neither is built.
 
-[An unsafe patch](../experiments/journals-off-the-path.patch) shows what they would gain. These are p50 / p99 in ms, from one run on a shared host.
+An unsafe patch showed what they would gain. These are p50 / p99 in ms, from one run on a shared host.
 
 | | both journals on the path | input off | both off |
 | --- | --- | --- | --- |
@@ -90,3 +92,27 @@ with its deferred withdrawals, its quarantine and its rules, and a journalled wa
 
 So a change still crosses between sites for three and a half round trips at the median, counting the door, where it took five and the waits. With both journals on its way
 it cannot take less than 70 ms there, and the aim of 65 needs one of them gone. We keep the safe order.
+
+## What was taken up again
+
+Overlapping proposals (`deciding/decider/proposals.rs`) and rounds (`leader/rounds.rs`), and followers that count for themselves. Withdraw barriers still run one at a time.
+Rounds overlap by the links' credit, where the shelved design had a fixed 256 KiB, so a narrow link has no more queued than before.
+
+**The shelved design would now give wrong answers.** Since then the API and each first table begin with a read index, which was the leader's applied index.
+A follower that counts for itself is ahead of that, so one node could have denied a route that another had already sent. The read index is now the end of the
+leader's log, with its term. An entry of a later term proves it too, as that end may never commit.
+
+Six nodes in three sites 20 ms apart, 120 clients, 200 changes a second, one run each on a busy machine: p50 went from 118 to 96 ms, and p99 from 169 to 119.
+
+| a lone update, in round trips | at worst | at best |
+| --- | --- | --- |
+| ingress node to the session's owner | ½ | 0 |
+| input journal | 1 | 1 |
+| feed | ½ | 0 |
+| to the leader | ½ | 0 |
+| until the client's node knows of the commit | 1 in the leader's site | ½ elsewhere |
+| output journal | 1 | 1 |
+| sum | 4½ | 2½ |
+
+From the session's owner to a client outside the leader's site that is 3½ at most, and to one inside it 4. Deciding all shards in the leader's site would make it 3½ for all.
+That was not built: a third of the nodes would do all the selecting, and every change of leader would move every shard.

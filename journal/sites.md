@@ -1,5 +1,7 @@
 # Three sites, and how far apart
 
+These measurements are of the design that was [shelved](shelved-work.md) at e0e26f4, with its test. [Distance and credit](distance-and-credit.md) has later ones.
+
 ## The problem
 
 Every timer had been chosen for one room. We put nine nodes into three zones on virtual time, and killed the leader's zone (`cluster/tests/faults/sites.rs`).

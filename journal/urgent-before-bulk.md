@@ -64,6 +64,8 @@ This showed while 40 peers asked for refreshes without end, in a table with thre
 
 The log showed the second and third. We found the others by reading, and mended all five together.
 
+[Distance and credit](distance-and-credit.md) has since replaced the limit of 8 s, and the lulls that came after this.
+
 ## What is left
 
 - The flap and the load must become as fast as they were. A join is not paced at all, and is at the limit of 100 ms.

@@ -12,6 +12,10 @@ fn no_proof_is_given_for_a_state_that_was_old_when_it_was_asked_for() {
         let nodes = [3, 5, 4][seed as usize % 3];
         let mut world = World::running(nodes, seed);
         world.load = Some(100);
+        // Between sites, followers know of commits before the leader does.
+        if seed % 2 == 1 {
+            crate::witnesses::spread(&mut world);
+        }
         let mut asked = Vec::new();
         for _ in 0..25 {
             let node = world.rng.random_range(0..nodes);
