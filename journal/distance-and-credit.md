@@ -31,7 +31,7 @@ In one room, a queue of 200 ms made a flap a fifth faster and its bystanders' p9
 
 - **Credit is a rate times a trip.** It starts at 64 KiB for each 50 ms of six round trips plus 50 ms. Sessions are told the distance before they send anything.
   A longer distance counts after 2 s, as busy threads made a link of 20 ms look like 110.
-- **Input is charged as if it were all prefixes, and parsing refunds 15/16 of the rest.** So no estimate of a peer's packing is needed, which a peer that churns
+- **Input is charged as if it were all prefixes, and parsing refunds 15/16 of the rest,** up to 160 bytes of each UPDATE. So no estimate of a peer's packing is needed, which a peer that churns
   and then withdraws its table would defeat twentyfold. A long import policy loses the refund.
 - **A least rate replaces lulls.** Below 80,000 prefixes a second a flood may queue for 250 ms and not 50. That needs no message and no shared state.
 - **A sweep's least credit doubles every second** after its first 8 s.
@@ -42,6 +42,7 @@ In one room, a queue of 200 ms made a flap a fifth faster and its bystanders' p9
 
 - **Gentler lulls,** called later and allowing three times the measured trip. On a starved machine a far load took 64 s. A lull times two trips of almost no routes, which took 90 to 190 ms,
   while a trip with any work took 200 to 350, so credit sank to 16 KiB. One measurement cannot describe a trip that jitters.
+- **A refund of all attribute bytes.** UPDATEs of 4 KiB then filled a narrow link, and two stories of the simulator had ACKs late (I12).
 - **A floor of 16,000 routes.** On 16 nodes in one room the withdrawal of 900,000 took 20 s, against 13 with a floor of 8,000. Trips of 150 to 200 ms are near the point where clients drop out of shared passes.
 - **A queue of 65 ms** gained 6 to 10% in loads and flaps, and made every trip a quarter longer.
 
