@@ -97,6 +97,7 @@ it cannot take less than 70 ms there, and the aim of 65 needs one of them gone. 
 
 Overlapping proposals (`deciding/decider/proposals.rs`) and rounds (`leader/rounds.rs`), and followers that count for themselves. Withdraw barriers still run one at a time.
 Rounds overlap by the links' credit, where the shelved design had a fixed 256 KiB, so a narrow link has no more queued than before.
+They also overlap only for two round trips. Without that bound, a healthy node was taken out in 5 of 300 runs in which all links lose a tenth, against 1 or 2, and a cut between zones took over half a second to resolve.
 
 **The shelved design would now give wrong answers.** Since then the API and each first table begin with a read index, which was the leader's applied index.
 A follower that counts for itself is ahead of that, so one node could have denied a route that another had already sent. The read index is now the end of the
