@@ -138,6 +138,8 @@ pub(crate) struct Ack {
     pub(crate) table_complete: bool,
     pub(crate) peer_paths: PeerPaths,
     pub(crate) path_evidence: [PathEvidence; 2],
+    /// Its worker's advertisement interval.
+    pub(crate) interval: Duration,
     /// What is wrong with its links to other nodes just now.
     pub(crate) faulty_links: Vec<(NodeId, LinkFault)>,
     /// For how long those with a silent end have been faulty, which a new leader cannot know.

@@ -189,6 +189,7 @@ impl Worker {
         }
         let seen = self.map.as_ref().map_or(MapVersion(0), |map| map.version);
         let mut requests = vec![Request::Progress(Progress {
+            interval: std::time::Duration::ZERO,
             applied: self.applied,
             table_complete: self.copying_since.is_none() && !self.health.disowns_table,
             snapshot: self.snapshot,

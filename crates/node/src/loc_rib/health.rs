@@ -4,7 +4,7 @@
 //! vouches only while every thread ticks, so one that is stuck is noticed whichever stage it runs.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use cluster::{Answers, Lane, NodeId, PathEvidence, PeerPath, PeerPaths, Progress};
 
@@ -21,6 +21,7 @@ pub(super) struct Health {
     /// By thread, but for this one.
     heard: BTreeMap<usize, Instant>,
     vouched_at: Instant,
+    interval: Duration,
     overdue: BTreeMap<Lane, Vec<NodeId>>,
     connected: BTreeSet<(NodeId, Lane)>,
     peer_paths: PeerPaths,
@@ -38,6 +39,7 @@ impl Health {
         Health {
             heard: others.map(|thread| (thread, now)).collect(),
             vouched_at: now,
+            interval: Duration::ZERO,
             overdue: BTreeMap::new(),
             connected: BTreeSet::new(),
             peer_paths: [PeerPath::NoCarrier; 2],
@@ -51,6 +53,7 @@ impl Health {
     pub(super) fn note(&mut self, report: ToApplying, now: Instant) {
         match report {
             ToApplying::Alive { thread } => _ = self.heard.insert(thread, now),
+            ToApplying::Interval(interval) => self.interval = interval,
             ToApplying::Overdue(lane, nodes) => _ = self.overdue.insert(lane, nodes),
             ToApplying::Link(node, lane, true) => _ = self.connected.insert((node, lane)),
             ToApplying::Link(node, lane, false) => _ = self.connected.remove(&(node, lane)),
@@ -115,6 +118,7 @@ impl Health {
             }),
             waiting_for: overdue.into_iter().collect(),
             peer_paths: self.peer_paths,
+            interval: self.interval,
             ..Progress::default()
         }
     }
