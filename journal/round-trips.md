@@ -42,7 +42,7 @@ with passes, and a change queues behind them at every hop.
   word by 2 ms. On one site that is nowhere, which spares 210 messages a round. `cluster/safety/model/commit.rs` checks the rule in 640,000 states,
   and finds a lost entry when any of its three conditions is taken out.
 
-The simulator finds [a follower that counts too few](../testing/sim/teeth/commit-on-receipt.patch) in 2 of 150 seeds. Its links are all
+The simulator finds a follower that counts too few in 2 of 150 seeds. Its links are all
 equally long, so it has no witnesses. The cluster's own storms over three sites have them.
 
 ## Figures
@@ -95,7 +95,7 @@ it cannot take less than 70 ms there, and the aim of 65 needs one of them gone. 
 
 ## What was taken up again
 
-Overlapping proposals (`deciding/decider/proposals.rs`) and rounds (`leader/rounds.rs`), and followers that count for themselves. Withdraw barriers still run one at a time.
+Overlapping proposals (`deciding/decider/proposals.rs`) and rounds (`leader/rounds.rs`), and followers that count for themselves. The last two apply only between sites. Withdraw barriers still run one at a time.
 Rounds overlap by the links' credit, where the shelved design had a fixed 256 KiB, so a narrow link has no more queued than before.
 They also overlap only for two round trips. Without that bound, a healthy node was taken out in 5 of 300 runs in which all links lose a tenth, against 1 or 2, and a cut between zones took over half a second to resolve.
 

@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use ids::LogIndex;
 
+use crate::timing::ONE_ROOM;
 use crate::timing::clock::Moment;
 
 /// So many bytes of proposals are worth a round however soon it comes.
@@ -22,8 +23,6 @@ const FULL_ROUND_BYTES: usize = 64 << 10;
 const ROUNDS_PER_PASS: u32 = 3;
 /// Beyond this, rounds cost too little for a longer wait to pay.
 const LONGEST_TICK: Duration = Duration::from_millis(4);
-/// A shorter round trip is no distance.
-const ONE_ROOM: Duration = Duration::from_millis(2);
 /// Between sites, so many small rounds may await their commits.
 const ROUNDS_PER_ROUND_TRIP: u32 = 6;
 /// A commit is overdue after so many round trips.

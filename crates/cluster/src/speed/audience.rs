@@ -8,8 +8,7 @@ use std::time::Duration;
 
 use ids::NodeId;
 
-/// A smaller gain is not worth the messages.
-const LEAST_GAIN: Duration = Duration::from_millis(2);
+use crate::timing::ONE_ROOM;
 
 /// `round_trips` are those from the witness to each other node.
 pub(crate) fn audience(leader: NodeId, mut round_trips: Vec<(NodeId, Duration)>) -> Vec<NodeId> {
@@ -20,7 +19,7 @@ pub(crate) fn audience(leader: NodeId, mut round_trips: Vec<(NodeId, Duration)>)
     let Some((&(_, quorum), &(_, to_leader))) = quorum.zip(to_leader) else {
         return Vec::new();
     };
-    let is_near = |round_trip| round_trip + LEAST_GAIN < quorum;
+    let is_near = |round_trip| round_trip + ONE_ROOM < quorum;
     let gains = |&(node, round_trip): &(NodeId, Duration)| {
         (node != leader && is_near(round_trip) != is_near(to_leader)).then_some(node)
     };

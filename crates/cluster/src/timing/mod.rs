@@ -33,6 +33,8 @@ pub(crate) const CALM_AFTER: Duration = Duration::from_secs(5);
 pub const GIVE_UP_AFTER: Duration = Duration::from_secs(10);
 /// Damping forgets one failure for each such period without another.
 pub(crate) const DAMPING_DECAY: Duration = Duration::from_secs(30);
+/// A shorter round trip is no distance, and saving one is not worth any effort.
+pub(crate) const ONE_ROOM: Duration = Duration::from_millis(2);
 
 /// A node is given this many times the scheduling delay that it has lately had.
 pub(crate) const DELAY_FACTOR: u32 = 4;

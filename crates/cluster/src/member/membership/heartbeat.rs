@@ -14,7 +14,7 @@ use crate::local::Local;
 use crate::message::{Ack, Heartbeat, Message};
 use crate::safety::lease::{Grant, LEASE_STEP};
 use crate::safety::log::GENESIS;
-use crate::timing::{STUCK_AFTER, stretch};
+use crate::timing::{ONE_ROOM, STUCK_AFTER, stretch};
 
 impl Membership {
     pub(super) fn handle_heartbeat(
@@ -24,6 +24,7 @@ impl Membership {
         heartbeat: &Heartbeat,
         local: &mut Local,
     ) {
+        self.is_far = local.meters.distance() >= ONE_ROOM;
         if self.log.follow(from, heartbeat.term, heartbeat.commit) {
             self.election
                 .hear_leader((node, from), heartbeat.term, local.now());

@@ -254,11 +254,14 @@ impl Log {
     }
 
     /// Hands out the next committed entry, which counts as applied from then on. A new leader's
-    /// first entry has no command.
-    pub(crate) fn next_committed(&mut self) -> Option<(LogIndex, Option<Command>, Bytes)> {
+    /// first entry has no command. A follower that `is_far` from the others counts for itself.
+    pub(crate) fn next_committed(
+        &mut self,
+        is_far: bool,
+    ) -> Option<(LogIndex, Option<Command>, Bytes)> {
         let index = self.applied().0 + 1;
         if index > self.raft.raft_log.committed {
-            self.is_held_by_quorum(index)?.then_some(())?;
+            (is_far && self.is_held_by_quorum(index)?).then_some(())?;
             self.raft.raft_log.commit_to(index);
         }
         let entry = self.raft.store().get(index)?;
