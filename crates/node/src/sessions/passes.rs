@@ -13,10 +13,19 @@ use crate::stream::{News, Pass, Place, StreamId};
 #[derive(Default)]
 pub(crate) struct Passes {
     streams: BTreeMap<StreamId, Kept>,
-    /// The last of our passes that each standby holds.
+    /// The last of our passes, and the last that each standby holds.
+    last: Ticket,
     held: BTreeMap<NodeId, Ticket>,
-    /// Some member of ours may have something to do.
-    pub(super) has_news: bool,
+    /// What our own members have yet to act on.
+    pub(super) change: Option<Change>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Change {
+    /// Some slot's standbys may hold other passes than before.
+    Held,
+    /// A stream has ended, too.
+    End,
 }
 
 #[derive(Default)]
@@ -34,6 +43,15 @@ impl Kept {
     }
 
     fn position(&self, number: u64) -> usize {
+        // Members nearly always ask for the last pass, or the next.
+        if let Some(last) = self
+            .passes
+            .back()
+            .map(|it| it.0.header.number)
+            .filter(|&it| it <= number)
+        {
+            return self.passes.len() - usize::from(last == number);
+        }
         self.passes
             .partition_point(|it| it.0.header.number < number)
     }
@@ -42,7 +60,13 @@ impl Kept {
 impl Passes {
     /// Only news of our own streams has a ticket.
     pub(super) fn handle_news(&mut self, News { stream, pass }: News, ticket: Option<Ticket>) {
-        self.has_news |= ticket.is_some();
+        if ticket.is_some() && pass.is_none() {
+            self.change = Some(Change::End);
+        }
+        if let Some(ticket) = ticket {
+            self.change.get_or_insert(Change::Held);
+            self.last = ticket;
+        }
         let kept = self.streams.entry(stream).or_default();
         let Some(pass) = pass else { return kept.end() };
         (kept.oldest, kept.joinable_from) = (pass.header.oldest, pass.header.joinable_from);
@@ -51,7 +75,7 @@ impl Passes {
 
     pub(super) fn handle_held(&mut self, node: NodeId, ticket: Ticket) {
         self.held.insert(node, ticket);
-        self.has_news = true;
+        self.change.get_or_insert(Change::Held);
     }
 
     /// A session is invited to this stream, which may have had no pass yet.
@@ -59,8 +83,9 @@ impl Passes {
         self.streams.entry(stream).or_default();
     }
 
-    /// Ends the streams of which no more news can come.
+    /// Follows a new map, and ends the streams of which no more news can come.
     pub(super) fn end_if(&mut self, is_cut_off: impl Fn(StreamId) -> bool) {
+        self.change = Some(Change::End);
         let cut_off = self.streams.iter_mut().filter(|(id, _)| is_cut_off(**id));
         cut_off.for_each(|(_, kept)| kept.end());
     }
@@ -68,7 +93,7 @@ impl Passes {
     /// The last ticket that all these nodes hold.
     pub(super) fn held_by(&self, nodes: impl Iterator<Item = NodeId>) -> Ticket {
         let each = nodes.map(|node| self.held.get(&node).copied().unwrap_or_default());
-        each.min().unwrap_or(Ticket(u64::MAX))
+        each.min().unwrap_or(self.last)
     }
 
     /// False if a member here has fallen behind, or its stream has ended.

@@ -21,34 +21,33 @@ impl Session {
         self.place().map(|_| self.holds().newest())
     }
 
-    /// Whether [`Self::follow_stream`] would do anything. Its standbys hold the passes up to `held`.
-    pub(in crate::sessions) fn has_stream_work(&self, passes: &Passes, held: Ticket) -> bool {
-        self.place().is_some_and(|place| {
-            let is_held = || passes.after(place).next().is_some_and(|it| it.1 <= held);
-            !passes.goes_on_from(place) || self.may_take_pass() && is_held()
-        })
+    /// Its standbys hold the passes up to `held`.
+    pub(in crate::sessions) fn can_take_pass(&self, passes: &Passes, held: Ticket) -> bool {
+        let next = self.place().and_then(|place| passes.after(place).next());
+        next.is_some_and(|(_, ticket)| ticket <= held) && self.may_take_pass()
     }
 
-    /// Takes the passes that it may, or leaves. Returns how many bytes TCP was given.
+    /// Takes the passes that it may, or leaves. Returns whether one that is held has to wait.
     pub(in crate::sessions) fn follow_stream(
         &mut self,
         passes: &Passes,
         held: Ticket,
         scratch: &mut Vec<Slice>,
-    ) -> u64 {
-        let Some(place) = self.place() else { return 0 };
+    ) -> bool {
+        let Some(place) = self.place() else {
+            return false;
+        };
         if !passes.goes_on_from(place) || self.awaits_config || self.fsm.has_put_off_end() {
             self.leave_stream();
-            return 0;
+            return false;
         }
-        let had = self.replica.written;
-        for (pass, ticket) in passes.after(place) {
-            if ticket > held || !self.may_take_pass() {
-                break;
+        for (pass, _) in passes.after(place).take_while(|it| it.1 <= held) {
+            if !self.may_take_pass() {
+                return true;
             }
             self.take_pass(pass, scratch);
         }
-        self.replica.written - had
+        false
     }
 
     fn may_take_pass(&self) -> bool {
@@ -72,6 +71,8 @@ impl Session {
         }
         pieces.iter().for_each(|piece| tcp.send(piece.bytes()));
         self.replica.take_pass(pass.header.number, pieces.drain(..));
+        // The copies are told later. Like them it keeps one old byte, for the next owner.
+        (self.replica).forget_output_before(tcp.acked().saturating_sub(1));
         self.timers.wake();
     }
 

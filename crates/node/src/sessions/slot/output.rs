@@ -21,6 +21,8 @@ pub(crate) struct Output {
     pub(crate) received_bytes: u64,
     pub(crate) sent_bytes: u64,
     pub(crate) records: u64,
+    /// Some session has sent more of the Loc-RIB.
+    pub(super) has_exported: bool,
 }
 
 impl Output {

@@ -30,6 +30,8 @@ pub(super) struct Pacing {
     lately: VecDeque<(Instant, LogIndex)>,
     /// Those who have not been sent this much are stragglers.
     floor: LogIndex,
+    /// Something may have been sent, or is newly awaited, since all sessions were last looked at.
+    pub(super) has_news: bool,
 }
 
 impl Slots {
@@ -78,6 +80,7 @@ impl Slots {
     }
 
     pub(crate) fn await_export(&mut self, index: LogIndex, now: Instant) {
+        self.pacing.has_news = true;
         self.pacing.awaited.push_back(index);
         self.pacing.lately.push_back((now, index));
     }
@@ -91,6 +94,8 @@ impl Slots {
             *floor = index;
         }
         let floor = *floor;
+        let has_sent = std::mem::take(&mut self.output.has_exported);
+        (std::mem::take(&mut self.pacing.has_news) || has_sent).then_some(())?;
         self.pacing.awaited.front()?;
         let sent = self.sessions().filter_map(|session| session.exported());
         let mut sent = Vec::from_iter(sent.filter(|&index| index >= floor));

@@ -8,34 +8,45 @@ use super::Slots;
 use super::copy::SlotReplica;
 use super::owner::Owner;
 use crate::sessions::journal::{Journal, Record};
-use crate::sessions::passes::Passes;
+use crate::sessions::passes::{Change, Passes};
 use crate::sessions::session::Replica;
 use crate::stream::{Pass, Place};
 
 impl Slots {
-    /// Has each member take the passes that the standbys of its slot hold.
-    pub(super) fn take_passes(&mut self) {
+    /// Has each member take the passes that the standbys of its slot hold. Returns whether some had no room in TCP.
+    pub(super) fn take_passes(&mut self) -> bool {
         let (passes, mut scratch) = (&mut self.passes, Vec::new());
-        if std::mem::take(&mut passes.has_news) {
-            let due = self.owned.values().filter(|it| it.has_stream_work(passes));
-            for slot in Vec::from_iter(due.map(Owner::id)) {
+        if let Some(change) = passes.change.take() {
+            let held = |it: &Owner| {
+                (
+                    it.id(),
+                    it.passes_held,
+                    passes.held_by(it.followers.nodes()),
+                )
+            };
+            let due = (self.owned.values().map(held))
+                .filter(|(_, was, is)| was != is || change == Change::End);
+            for (slot, _, held) in Vec::from_iter(due) {
                 let owner = self.owned.get_mut(slot).expect("it was just listed");
+                owner.passes_held = held;
                 owner.sessions.wake_if(|it| it.place().is_some());
             }
         }
+        let mut is_full = false;
         for owner in self.owned.ready_mut() {
-            let held = passes.held_by(owner.followers.nodes());
             for session in owner.sessions.ready_mut() {
-                self.output.sent_bytes += session.follow_stream(passes, held, &mut scratch);
+                let had = session.replica.written;
+                is_full |= session.follow_stream(passes, owner.passes_held, &mut scratch);
+                self.output.sent_bytes += session.replica.written - had;
             }
         }
+        is_full
     }
 
     /// Whether some member could go on, now that TCP has sent what it had.
     pub(super) fn has_passes_to_take(&self) -> bool {
         self.owned.ready().any(|owner| {
-            let held = self.passes.held_by(owner.followers.nodes());
-            (owner.sessions.ready()).any(|it| it.has_stream_work(&self.passes, held))
+            (owner.sessions.ready()).any(|it| it.can_take_pass(&self.passes, owner.passes_held))
         })
     }
 
@@ -50,13 +61,6 @@ impl Slots {
         });
         passes.keep_from(self.replicas().filter_map(|it| it.place).chain(joining));
         self.passes = passes;
-    }
-}
-
-impl Owner {
-    fn has_stream_work(&self, passes: &Passes) -> bool {
-        let held = passes.held_by(self.followers.nodes());
-        (self.sessions.iter()).any(|it| it.has_stream_work(passes, held))
     }
 }
 
