@@ -137,3 +137,32 @@ fn an_owner_dies_while_only_one_standby_gets_its_passes() {
         });
     }
 }
+
+#[test]
+fn a_member_that_stops_reading_leaves_and_returns_and_no_pass_is_kept_for_it() {
+    let story = |script: &mut Script| {
+        script.withdraw_everything()?;
+        let kept = |script: &Script| stats(&script.world).memory.session_buffers_bytes;
+        let idle_bytes = kept(script);
+        script.world.peers[0].stalled_until = script.world.now + seconds(400);
+        script.talk(3000, 1)?;
+        let members = stats(&script.world).streaming_sessions;
+        require!(
+            members == 7,
+            "I9",
+            "{members} members, though one of 8 reads nothing"
+        );
+
+        (script.world).act(0, |peer, at| peer.stalled_until = at.now)?;
+        script.world.run_for(seconds(2))?;
+        let (members, bytes) = (stats(&script.world).streaming_sessions, kept(script));
+        let is_as_before = members == 8 && bytes < idle_bytes + (32 << 10);
+        require!(
+            is_as_before,
+            "I9",
+            "{members} members keep {bytes} bytes, after {idle_bytes}"
+        );
+        Ok(())
+    };
+    assert_eq!(failures(0, 3, clients(8), story).next(), None);
+}
