@@ -510,6 +510,7 @@ fn group(
         password: written.password.as_deref().cloned(),
         ttl_security: written.ttl_security.as_deref().copied(),
         tcp_mss: written.tcp_mss.as_deref().copied(),
+        tcp_sack_prompt: written.tcp_sack_prompt.unwrap_or(false),
         send_hold_time: send_hold_time(written)?,
         extended_messages: written.extended_messages.unwrap_or(true),
         graceful_restart: crate::restart::offer(written, families)?,

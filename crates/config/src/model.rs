@@ -159,6 +159,9 @@ pub struct Group {
     pub ttl_security: Option<u8>,
     /// The most data in one TCP segment.
     pub tcp_mss: Option<u16>,
+    /// Spares a Linux peer its 200 ms retransmission timeout when its ingress node dies. It is off, as a
+    /// stack that frees SACKed data would lose its session. Turn it on for Linux peers (journal/waking-peers.md).
+    pub tcp_sack_prompt: bool,
     /// For how many seconds a peer may read nothing (RFC 9687).
     pub send_hold_time: u32,
     /// Whether we offer extended messages (RFC 8654).

@@ -5,6 +5,11 @@
 //! which ACK of our predecessor it last heard, so each try first sends an ACK of our own, and
 //! then quotes that. Tries start only once the peer has answered a probe: its answer shows that
 //! something is missing, and that a resend would now get through.
+//!
+//! That leaves the timer's first period, of 200 ms on Linux, which ignores duplicate ACKs without a
+//! SACK. So where the operator allows it, the first try has a SACK of all but the first missing byte.
+//! The peer resends the first segment, sees from our next ACK that we have reneged on the rest, and
+//! resends that. A sender must keep what has only been SACKed (RFC 2018, section 8).
 
 use std::time::Instant;
 
@@ -47,8 +52,10 @@ impl Wake {
         (self.is_due_for(expected) && self.tries < TRIES).then_some(self.next_at)
     }
 
-    pub(crate) fn on_try(&mut self, now: Instant) {
+    /// Returns whether this try is the first.
+    pub(crate) fn on_try(&mut self, now: Instant) -> bool {
         self.next_at = now + FIRST_PROBE_GAP * 3u32.pow(self.tries);
         self.tries += 1;
+        self.tries == 1
     }
 }

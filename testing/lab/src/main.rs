@@ -94,6 +94,9 @@ struct RunArgs {
     /// Sign every session of simulated peers with TCP-MD5
     #[arg(long)]
     signed: bool,
+    /// Give every group of simulated peers `tcp_sack_prompt = true`
+    #[arg(long)]
+    sack_prompt: bool,
     /// Run only this part of a scenario, or of its phases that have a fault; may be repeated
     #[arg(long = "part", value_name = "NAME")]
     parts: Vec<String>,

@@ -366,3 +366,31 @@ fn measure_75_connections() {
         }
     });
 }
+
+#[test]
+fn a_sack_prompt_has_the_peer_resend_before_its_timer_fires() {
+    in_private_network(|| {
+        let delay = |is_prompted| {
+            let plan = Plan {
+                window_bytes: 32 << 10,
+                ..Plan::default()
+            };
+            let (mut speaker, peer) = (Speaker::new(plan), spawn_peer(V4, plan, 2 * MB));
+            let input =
+                |sessions: &[Session]| sessions.first().map(|it| it.connection.committed_input());
+            speaker.run_until(|it| input(it) > Some(MB));
+            speaker.plan.is_deaf = true;
+            speaker.run_for(ms(5));
+            speaker.plan.is_deaf = false;
+            speaker.sessions[0].connection.wake_with_sack(is_prompted);
+            speaker.lose_door(ms(30));
+            let goal = input(&speaker.sessions).map(|it| it + 2 * plan.window_bytes);
+            let delay = speaker.run_until(|it| input(it) > goal);
+            finish(&mut speaker, peer);
+            delay
+        };
+        let [plain, prompted] = [false, true].map(delay);
+        eprintln!("{plain:.0?} without a prompt, {prompted:.0?} with one");
+        assert!(prompted < ms(120), "its timer needs 165 ms");
+    });
+}

@@ -38,6 +38,9 @@ pub(super) struct Scenario {
     /// Set by `--signed`.
     #[serde(skip)]
     pub(super) signed: bool,
+    /// Set by `--sack-prompt` too.
+    #[serde(default)]
+    pub(super) tcp_sack_prompt: bool,
     /// Whether the border routers get addresses that all have one owner.
     #[serde(default)]
     pub(super) gather_border_routers: bool,
@@ -237,6 +240,7 @@ impl Scenario {
         (scenario.phases).retain(|phase| phase.steering.is_none_or(|it| it == steering));
         scenario.fabric = args.fabric.clone().unwrap_or(scenario.fabric);
         scenario.signed = args.signed;
+        scenario.tcp_sack_prompt |= args.sack_prompt;
         scenario.peers.clients = args.clients.unwrap_or(scenario.peers.clients);
         if let Some(nodes) = args.machines.nodes() {
             scenario.nodes = nodes;

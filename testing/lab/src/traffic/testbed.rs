@@ -79,6 +79,7 @@ impl Testbed {
             .then(|| "every-session-is-signed".to_owned());
         for group in &mut speaker.groups {
             group.password.clone_from(&password);
+            group.tcp_sack_prompt = scenario.tcp_sack_prompt;
         }
         let racks = match scenario.steering {
             Steering::Link => 0,

@@ -53,6 +53,8 @@ pub struct Group {
     pub sends_memberships: bool,
     /// The TCP-MD5 key.
     pub password: Option<String>,
+    /// Stratus's `tcp_sack_prompt`.
+    pub tcp_sack_prompt: bool,
     /// What the reflector is to its eBGP peers (RFC 9234).
     pub local_role: Option<Relation>,
     /// Further lines of its section. They are written only for Stratus.
@@ -122,6 +124,7 @@ impl Group {
             families: None,
             sends_memberships: false,
             password: None,
+            tcp_sack_prompt: false,
             local_role: None,
             keys: String::new(),
         }

@@ -53,6 +53,9 @@ fn group_sections(group: &Group) -> String {
     if let Some(password) = &group.password {
         text += &format!("password = {password:?}\n");
     }
+    if group.tcp_sack_prompt {
+        text += "tcp_sack_prompt = true\n";
+    }
     if let Some(role) = group.local_role {
         text += &format!("local_role = {:?}\n", role.word());
     }
