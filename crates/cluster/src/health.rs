@@ -14,6 +14,8 @@ pub enum Role {
     NoDoors,
     /// It owns no session either, but still votes, is a standby, and decides its shards.
     NoSessions,
+    /// Nobody waits for it. It is still sent its journals and its feed, so its return needs no new copies.
+    Suspended,
     /// It only votes.
     OutOfService,
 }
@@ -29,6 +31,8 @@ pub enum Fault {
     PeersUnreachable,
     /// Its interface towards the peers is down, and another node's is up.
     NoCarrier,
+    /// No node has heard from it for a moment.
+    Unresponsive,
     /// Its worker is far behind the log.
     Lagging,
     /// Its worker does not report.
@@ -58,6 +62,7 @@ impl Fault {
         match self {
             Fault::Unheard | Fault::NoIngress => Role::NoDoors,
             Fault::PeersUnreachable | Fault::NoCarrier => Role::NoSessions,
+            Fault::Unresponsive => Role::Suspended,
             Fault::Lagging
             | Fault::WorkerStuck
             | Fault::WorkerHalted
@@ -77,6 +82,7 @@ impl fmt::Display for Fault {
             Fault::NoIngress => "packets for its doors do not reach it",
             Fault::PeersUnreachable => "its packets do not reach the peers",
             Fault::NoCarrier => "its link to the peers is down",
+            Fault::Unresponsive => "it has stopped answering",
             Fault::Lagging => "it lags behind the log",
             Fault::WorkerStuck => "its worker is stuck",
             Fault::WorkerHalted => "its worker has halted, and its log says why",

@@ -34,6 +34,8 @@ pub struct Map {
     pub homes: Arc<Homes>,
     /// How often a node was taken out of service, or lost its doors, in this generation.
     pub departures: u32,
+    /// How often one was suspended.
+    pub suspensions: u32,
     /// A door has been moved because peers were not heard. No probe can tell when its home is sound
     /// again, so from then on doors stay where they work.
     pub doors_stay: bool,
@@ -105,6 +107,8 @@ pub struct Slot {
     pub standbys: Vec<Holder>,
     /// Copies being caught up. They are never promoted, and are dropped when the epoch changes.
     pub joiners: Vec<Holder>,
+    /// The joiner that was a whole copy until it was suspended. It lacks only the end of this epoch's journal.
+    pub lagging: Option<Holder>,
     /// Whole copies that left service in the same entry as the owner, with none left to take over.
     /// Whichever of them or the owner returns first has the slot.
     pub reserves: Vec<NodeId>,
@@ -136,6 +140,11 @@ impl Slot {
         std::iter::once(self.owner)
             .chain(standbys)
             .chain(self.reserves.iter().copied())
+    }
+
+    /// The joiners that need the sessions and their routes.
+    pub fn new_copies(&self) -> impl Iterator<Item = Holder> + '_ {
+        (self.joiners.iter().copied()).filter(|&it| Some(it) != self.lagging)
     }
 
     /// Whether `node` has, or is getting, a copy.
@@ -215,9 +224,12 @@ impl Map {
     }
 
     /// Whether the peers' packets should come to `node`. If no node is fit for that, they come to
-    /// the least unfit.
+    /// the least unfit. A suspension is too short to be worth a change of the routers' routes.
     pub fn attracts_traffic(&self, node: NodeId) -> bool {
-        let unfitness = |node| (self.is_draining(node), self.role(node));
+        let unfitness = |node| match self.role(node) {
+            Role::Suspended => (self.is_draining(node), Role::Full),
+            role => (self.is_draining(node), role),
+        };
         self.tenure(node).is_some() && self.in_service().all(|it| unfitness(node) <= unfitness(it))
     }
 

@@ -71,6 +71,7 @@ mod tests {
             epoch: Default::default(),
             standbys: Vec::new(),
             joiners: Vec::new(),
+            lagging: None,
             reserves: Vec::new(),
             content: Default::default(),
             content_since: Default::default(),

@@ -130,7 +130,7 @@ pub struct Pipes {
     pipes: BTreeMap<NodeId, Pipe>,
     /// Counts on across connections, so that a late echo matches nothing.
     last_mark: u64,
-    full_at: Option<Instant>,
+    full_at: BTreeMap<NodeId, Instant>,
 }
 
 impl Pipes {
@@ -186,9 +186,11 @@ impl Pipes {
         Some(self.pipes.get(&to)?.credit.bytes())
     }
 
-    /// When a message last had to wait for credit.
-    pub(crate) fn full_at(&self) -> Option<Instant> {
-        self.full_at
+    /// When a message to one of the nodes that `count` last had to wait for credit.
+    pub(crate) fn full_at(&self, count: impl Fn(NodeId) -> bool) -> Option<Instant> {
+        (self.full_at.iter())
+            .filter_map(|(&node, &at)| count(node).then_some(at))
+            .max()
     }
 
     /// A connection was made or lost. What was meant for the last one is dropped. If that had
@@ -257,7 +259,8 @@ impl Pipes {
             }
             let new = pipe.waiting.iter_mut().rev();
             for (_, since) in new.take_while(|(_, since)| since.is_none()) {
-                (*since, self.full_at) = (Some(now), Some(now));
+                *since = Some(now);
+                self.full_at.insert(to, now);
             }
         }
     }

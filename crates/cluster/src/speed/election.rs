@@ -293,8 +293,7 @@ impl Election {
     fn holds_up_the_log(&self, local: &Local, slack: Duration) -> bool {
         let silence = local.now().since(self.quiet_since);
         let delay = local.clock.delay().max(self.leader_delay);
-        self.is_busy
-            && silence + slack >= stretch(local.clock.timing().busy_election_after(), delay)
+        self.is_busy && silence + slack >= stretch(local.clock.timing().stall_after(), delay)
     }
 
     fn tolerance(&self, local: &Local) -> Duration {
@@ -376,7 +375,7 @@ impl PreVote {
 
 /// How long each successor has to itself.
 fn turn(local: &Local) -> Duration {
-    local.clock.timing().busy_election_after() + local.meters.distance()
+    local.clock.timing().stall_after() + local.meters.distance()
 }
 
 /// The voters in the order in which they should lead after `leader`.

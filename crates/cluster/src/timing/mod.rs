@@ -106,10 +106,15 @@ impl Timing {
         self.hello() + self.suspect_after()
     }
 
-    /// The silence after which a leader is replaced while decisions flow. Every decision waits
-    /// meanwhile, and a mistake costs only an election: the old leader stays in service.
-    pub(crate) fn busy_election_after(self) -> Duration {
+    /// The silence after which, while decisions flow, the others go on without a node: it is
+    /// suspended, and if it leads it is replaced. A mistake costs little, as it stays in service.
+    pub(crate) fn stall_after(self) -> Duration {
         (self.heartbeat() * 12 / 5).max(self.dead_after() * 3 / 10)
+    }
+
+    /// How often a suspect is asked until then, so that a few lost datagrams suspend nobody.
+    pub(crate) fn heartbeat_retry(self) -> Duration {
+        self.heartbeat() * 3 / 20
     }
 
     /// A node is slow if its round trips are this much longer than the others'. By default a standby
@@ -121,19 +126,6 @@ impl Timing {
     /// How soon an unanswered pre-vote is first repeated.
     pub(crate) fn pre_vote_retry(self) -> Duration {
         self.heartbeat() * 2 / 5
-    }
-
-    /// How long a node may be silent, given the recent scheduling delay of the `observer`, of that
-    /// `node`, and the worst of all `others`. A node's own delay is an excuse only as far as another
-    /// node shares it. So starved machines get more time, and a node that has just paused gets none.
-    pub(crate) fn tolerance(
-        self,
-        observer: Duration,
-        node: Duration,
-        others: Duration,
-    ) -> Duration {
-        let shared = node.min(others.max(observer).saturating_mul(DELAY_FACTOR));
-        stretch(self.dead_after(), observer.max(shared))
     }
 
     /// The faster and the slower of each setting.
@@ -164,8 +156,8 @@ mod tests {
                     timing.pre_vote_retry(),
                     timing.heartbeat(),
                     timing.suspect_after(),
-                    timing.busy_election_after().min(timing.hello()),
-                    timing.busy_election_after().max(timing.hello()),
+                    timing.stall_after().min(timing.hello()),
+                    timing.stall_after().max(timing.hello()),
                     timing.dead_after(),
                     MAX_TOLERANCE,
                 ];

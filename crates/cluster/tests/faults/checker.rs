@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Instant;
 
-use stratus_cluster::{Birth, Epoch, Event, LogIndex, Map, MapVersion, NodeId, Slot, Tenure};
+use stratus_cluster::{Birth, Epoch, Event, LogIndex, Map, MapVersion, NodeId, Role, Slot, Tenure};
 
 use crate::worker::{Worker, label};
 
@@ -24,6 +24,7 @@ pub(crate) struct Checker {
     pub(crate) tenures_ended: usize,
     /// How often a node lost its doors or its sessions, and stayed in service.
     pub(crate) limits: usize,
+    pub(crate) suspensions: usize,
     pub(crate) rebirths: usize,
     /// An operator has founded a second cluster on purpose.
     pub(crate) allows_rivals: bool,
@@ -125,7 +126,12 @@ impl Checker {
                 .filter(|&node| map.tenure(node).is_none())
                 .count();
             let is_limited = |&node: &NodeId| map.role(node) > old.role(node);
-            self.limits += map.in_service().filter(is_limited).count();
+            for node in map.in_service().filter(is_limited) {
+                match map.role(node) {
+                    Role::Suspended => self.suspensions += 1,
+                    _ => self.limits += 1,
+                }
+            }
             let slots = old.slots.iter().zip(&map.slots);
             self.rebirths += slots
                 .filter(|(old, new)| old.born != new.born && old.born > Birth(1))
@@ -201,7 +207,18 @@ fn check_slot_change(old: &Map, before: &Slot, new: &Map, after: &Slot) {
             before.epoch
         }
     );
-    assert!(!moved || after.joiners.is_empty());
+    let suspended = after.lagging.filter(|it| it.since == new.version.index());
+    assert!(!moved || after.joiners == suspended.as_slice());
+    assert!(after.lagging.is_none_or(|it| after.joiners.contains(&it)));
+    if let Some(holder) = suspended {
+        let lagged = !moved && before.lagging.is_some_and(|it| it.node == holder.node);
+        let was_whole = before.copies().any(|copy| copy == holder.node);
+        assert_eq!(new.role(holder.node), Role::Suspended);
+        assert!(
+            lagged || was_whole && after.copies().count() >= 2,
+            "a suspension left one copy, or began with none"
+        );
+    }
     let survives = |&node: &NodeId| old.tenure(node).is_some() && new.tenure(node).is_some();
     if reborn {
         return assert!(
@@ -241,7 +258,7 @@ fn check_slot_change(old: &Map, before: &Slot, new: &Map, after: &Slot) {
         .count();
     let least = before.copies().filter(survives).count().min(active).min(3);
     assert!(
-        after.copies().count() >= least,
+        after.copies().count() + usize::from(suspended.is_some()) >= least,
         "a copy was dropped too early"
     );
 }

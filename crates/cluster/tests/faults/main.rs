@@ -19,6 +19,7 @@ mod patterns;
 mod proofs;
 mod said;
 mod storm;
+mod suspension;
 mod waits;
 mod witnesses;
 mod worker;

@@ -112,6 +112,7 @@ fn links_that_each_had_a_narrow_card_to_themselves_do_not_overfill_it_together()
         (world.mbit_s, world.load) = (Some(30), Some(300_000));
         world.run(ms(10_500));
         assert_eq!(world.map(0).departures, 0, "seed {seed}");
+        assert_eq!(world.checker.suspensions, 0, "seed {seed}");
     }
 }
 

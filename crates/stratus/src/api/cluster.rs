@@ -158,6 +158,7 @@ fn remedy(map: &Map, id: NodeId) -> Option<&'static str> {
         }
         Role::NoDoors => Some("its doors have moved"),
         Role::NoSessions => Some("its doors and sessions have moved"),
+        Role::Suspended => Some("it is suspended, and its work has moved"),
         Role::OutOfService => Some("it is out of service"),
     }
 }

@@ -134,6 +134,8 @@ impl Facts {
                 (_, Role::NoSessions, Some(why)) => {
                     news.push(format!("{name} loses its sessions: {why}"))
                 }
+                (_, Role::Suspended, Some(why)) => news.push(format!("{name} is suspended: {why}")),
+                (Role::Suspended, Role::Full, _) => news.push(format!("{name} answers again")),
                 (Role::NoDoors | Role::NoSessions, Role::Full, _) => {
                     news.push(format!("{name} reaches the peers again"))
                 }

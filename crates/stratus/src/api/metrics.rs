@@ -119,7 +119,7 @@ fn placement(text: &mut Text, map: &Map, me: NodeId, peers: &[PeerInfo]) {
         ("config_version", map.settings_version, "The version of the configuration in force"),
         ("nodes_configured", map.settings.nodes.len() as u64, "Nodes in the configuration"),
         ("nodes_in_service", map.in_service().count() as u64, "Nodes that are up or drained"),
-        ("nodes_limited", map.in_service().filter(|&node| map.role(node) != Role::Full).count() as u64, "Nodes in service that have lost their doors or sessions, since others reach the peers better"),
+        ("nodes_limited", map.in_service().filter(|&node| map.role(node) != Role::Full).count() as u64, "Nodes in service that are suspended, or have lost their doors or sessions since others reach the peers better"),
         ("quarantined_peers", map.quarantine.cases().count() as u64, "Peers that are quarantined, or some of whose routes are"),
         ("slots", share.slots as u64, "Groups of peers whose sessions this node owns"),
         ("shards", share.shards as u64, "Groups of prefixes for which this node runs the decision process"),

@@ -3,7 +3,7 @@
 //! Its answer carries evidence for the failure detector, and asks for a lease. The next heartbeat
 //! brings that lease, and says whether the leader suspects any node.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use ids::{Incarnation, LogIndex, MapVersion, NodeId};
 
@@ -84,7 +84,19 @@ impl Membership {
             silent_for: self.time_silent_links(local),
             links: self.measure_links(local),
             has_heard_all: self.has_heard_all(local),
+            hears: self.hears(local),
         }
+    }
+
+    pub(crate) fn note_traffic(&mut self, from: NodeId, at: Instant) {
+        let last = self.heard.entry(from).or_insert(at);
+        *last = at.max(*last);
+    }
+
+    fn hears(&self, local: &Local) -> Vec<(NodeId, Duration)> {
+        let ages = (self.heard.iter())
+            .map(|(&node, &at)| (node, local.real_time().saturating_duration_since(at)));
+        Vec::from_iter(ages.filter(|&(_, age)| age < local.clock.timing().suspect_after()))
     }
 
     pub(super) fn measure_links(&self, local: &Local) -> Vec<(NodeId, LinkQuality)> {

@@ -13,7 +13,7 @@ use ids::{LogIndex, NodeId, SlotId};
 use stateright::{Checker, Model, Property};
 
 use super::{NODES, genesis, id, process};
-use crate::health::Fault;
+use crate::health::{Fault, Role};
 use crate::map::{Content, Holder, Map, Slot};
 use crate::safety::state::{CaughtUp, Command, Declaration, Demotion, Move, State, Step, Synced};
 
@@ -31,6 +31,8 @@ enum Broken {
     ForgetsJoiner,
     /// An old report that a joiner has caught up promotes a later joiner on the same node.
     StaleSynced,
+    /// The owner stops waiting for a suspended node that the map still has as a standby.
+    TrustsSuspension,
     /// A restarted process passes for its predecessor.
     NoIncarnations,
 }
@@ -56,6 +58,8 @@ struct World {
     records: u8,
     /// What the peer has been told since the slot was born.
     acknowledged: Vec<u8>,
+    /// How much of that had been told before the present owner's first word.
+    inherited: usize,
     forked: bool,
 }
 
@@ -75,6 +79,7 @@ enum Entry {
     Down(usize),
     /// All whole copies at once.
     CopiesDown,
+    Suspend(usize),
     Up(usize),
     GiveUp(usize),
     Plan(Step, usize),
@@ -132,6 +137,9 @@ impl World {
         if self.slot().born != before.slots[0].born {
             self.acknowledged.clear();
         }
+        if self.slot().epoch != before.slots[0].epoch {
+            self.inherited = self.acknowledged.len();
+        }
         self.maps.push(self.state.map.clone());
         (self.state.map != before).then_some(())
     }
@@ -178,6 +186,15 @@ impl World {
                 .starts_with(&self.acknowledged)
         })
     }
+
+    /// A suspended copy is sent nothing but what this epoch's owner commits.
+    fn suspended_copies_lack_only_this_epoch(&self) -> bool {
+        let lags = |&number: &usize| self.slot().lagging.iter().any(|it| it.node == id(number));
+        NODES.filter(lags).all(|number| {
+            let journal = self.advanced(number, self.maps.len() - 1).journal;
+            journal.starts_with(&self.acknowledged[..self.inherited])
+        })
+    }
 }
 
 struct Takeover(Option<Broken>);
@@ -194,6 +211,10 @@ impl Takeover {
                 let death = |copy| death(&world.state, copy);
                 Command::Demote(world.slot().copies().filter_map(death).collect())
             }
+            Entry::Suspend(number) => Command::Demote(vec![Demotion {
+                fault: Fault::Unresponsive,
+                ..death(&world.state, id(number))?
+            }]),
             Entry::Up(number) => Command::Up(vec![(
                 id(number),
                 process(number, world.nodes[number].restarts).incarnation,
@@ -288,12 +309,19 @@ impl Takeover {
         (slot.born == world.slot().born).then_some(())?;
         let node = &world.nodes[number];
         let vouched = node.vouched.filter(|_| !self.breaks(Broken::ForgetsJoiner));
-        let is_level = |held: &Holder| node.level.contains(held);
+        let is_excused = |held: &Holder| {
+            let role = world.maps[node.view].role(held.node);
+            self.breaks(Broken::TrustsSuspension) && role == Role::Suspended
+        };
+        let is_level = |held: &Holder| node.level.contains(held) || is_excused(held);
         let is_committed = slot.standbys.iter().chain(&vouched).all(is_level)
             || self.breaks(Broken::WaitsForOneCopy) && slot.standbys.iter().any(is_level);
         (is_committed && !world.acknowledged.starts_with(&node.journal)).then_some(())?;
         world.forked |= !node.journal.starts_with(&world.acknowledged);
         world.acknowledged = node.journal.clone();
+        if slot.epoch != world.slot().epoch {
+            world.inherited = world.acknowledged.len();
+        }
         Some(())
     }
 }
@@ -312,6 +340,7 @@ impl Model for Takeover {
             synced: None,
             records: 0,
             acknowledged: Vec::new(),
+            inherited: 0,
             forked: false,
         };
         full.commit([Command::Up(
@@ -350,6 +379,7 @@ impl Model for Takeover {
                 let entries = [
                     Entry::Down(number),
                     Entry::CopiesDown,
+                    Entry::Suspend(number),
                     Entry::Up(number),
                     Entry::GiveUp(number),
                     Entry::Synced,
@@ -372,7 +402,9 @@ impl Model for Takeover {
 
     fn properties(&self) -> Vec<Property<Self>> {
         let safety = Property::always(SAFETY, |_, world: &World| {
-            !world.forked && world.copies_hold_what_was_acknowledged()
+            !world.forked
+                && world.copies_hold_what_was_acknowledged()
+                && world.suspended_copies_lack_only_this_epoch()
         });
         let reach = Property::sometimes(
             "a former joiner carries on the stream",
@@ -386,10 +418,18 @@ impl Model for Takeover {
                 was_joiner && world.acknowledged.len() == 2
             },
         );
+        let resumes = Property::sometimes(
+            "a copy that was suspended is whole again",
+            |_, world: &World| {
+                let standbys = &world.slot().standbys;
+                let mut lagged = world.maps.iter().filter_map(|it| it.slots[0].lagging);
+                lagged.any(|it| standbys.contains(&it)) && world.acknowledged.len() == 2
+            },
+        );
         if self.0.is_some() {
             vec![safety]
         } else {
-            vec![safety, reach]
+            vec![safety, reach, resumes]
         }
     }
 }
@@ -409,9 +449,10 @@ fn each_rule_is_needed() {
         NoFence,
         ForgetsJoiner,
         StaleSynced,
+        TrustsSuspension,
         NoIncarnations,
     ] {
-        let checker = Takeover(Some(rule)).checker().spawn_bfs().join();
+        let checker = Takeover(Some(rule)).checker().threads(4).spawn_bfs().join();
         let path = checker.assert_any_discovery(SAFETY);
         println!("{rule:?}: {:?}", path.into_actions());
     }

@@ -168,7 +168,7 @@ impl State {
 
     fn redundancy(&self) -> Redundancy {
         let map = &*self.map;
-        let serves = |node| map.tenure(node).is_some() && !self.is_released(node);
+        let serves = |node| map.role(node) < Role::Suspended && !self.is_released(node);
         let copies = |slot: &Slot| slot.copies().filter(|&node| serves(node)).count();
         let fewest_copies = map.slots.iter().map(copies).min().unwrap_or(0);
         let spare_votes = usize::try_from(self.spare_votes(map, serves)).unwrap_or(0);

@@ -265,7 +265,7 @@ fn grades(map: &Map, reports: &Reports, node: NodeId) -> [Grade; 3] {
         Role::NoDoors if is_on_trial => Grade::SendsAndReceives,
         Role::Full => Grade::SendsAndReceives,
         Role::NoDoors => Grade::Sends,
-        Role::NoSessions | Role::OutOfService => Grade::Nothing,
+        Role::NoSessions | Role::Suspended | Role::OutOfService => Grade::Nothing,
     };
     [ipv4, ipv6, by_role]
 }

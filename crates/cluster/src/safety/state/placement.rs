@@ -5,19 +5,22 @@
 //! has caught up, when it was the owner itself, or when the slot is empty; and only a whole copy
 //! becomes the owner. While all copies are out of service nothing can commit, so those that left
 //! together stay whole, as *reserves*, until one of them returns.
+//!
+//! A suspended node's copies become joiners. So commits stop waiting for them in the same entry in
+//! which they stop being promotable.
 
 use std::collections::BTreeMap;
 
 use ids::{Birth, Epoch, LogIndex, NodeId, SlotId, Tenure};
 
-use super::layout::{Balance, Layout, Work, shard_holders};
+use super::layout::{Balance, COPIES, Layout, Work, shard_holders};
 use super::{Declaration, Move, Step, Synced, shards};
 use crate::health::{Fault, Role};
 use crate::map::{Content, Holder, Map, Slot};
 
 /// Records why a node in service is about to lose some of its role.
 pub(super) fn note_fault(map: &mut Map, node: NodeId, fault: Fault) {
-    if map.role(node) == Role::Full && fault.role() != Role::OutOfService {
+    if map.role(node) == Role::Full && fault.role() < Role::Suspended {
         map.departures = map.departures.saturating_add(1);
     }
     map.doors_stay |= fault == Fault::Unheard;
@@ -48,6 +51,46 @@ pub(super) fn hand_over_sessions(map: &mut Map, index: LogIndex) {
         {
             *owned.entry(successor).or_default() += 1;
             step_slot(&mut map.slots[number], Step::HandOver, successor, index);
+        }
+    }
+}
+
+/// Lets the slots of a suspended node go on without it, as far as each keeps two whole copies. It
+/// changes places with the standbys of its shards.
+pub(super) fn suspend(map: &mut Map, node: NodeId, index: LogIndex) {
+    map.suspensions = map.suspensions.wrapping_add(1);
+    let mut owned = slots_owned(map);
+    for number in 0..map.slots.len() {
+        let slot = &map.slots[number];
+        // An owner that must hand its sessions over would drop the lagging copy with them.
+        let can_be_spared = slot.copies().count() >= COPIES
+            && slot.lagging.is_none()
+            && map.role(slot.owner) != Role::NoSessions;
+        if slot.owner == node
+            && can_be_spared
+            && let Some(successor) = best_standby(map, slot, &[], &owned)
+            && map.role(successor) < Role::NoSessions
+        {
+            *owned.entry(successor).or_default() += 1;
+            step_slot(&mut map.slots[number], Step::HandOver, successor, index);
+        }
+        let slot = &mut map.slots[number];
+        let is_node = |it: &Holder| it.node == node;
+        if can_be_spared && slot.standbys.iter().any(is_node) || slot.lagging.iter().any(is_node) {
+            drop_copy(slot, node);
+            // Under a new `since`, no earlier report that it has caught up can promote it.
+            slot.lagging = Some(Holder { node, since: index });
+            slot.joiners.extend(slot.lagging);
+        } else {
+            slot.joiners.retain(|it| it.node != node);
+        }
+    }
+    for number in 0..map.shards.len() {
+        let shard = map.shards[number];
+        if let Some(heir) = shard.standby.filter(|_| shard.owner == node)
+            && map.role(heir.node) < Role::Suspended
+        {
+            shards::step(&mut map.shards[number], Step::HandOver, heir.node, index);
         }
     }
 }
@@ -191,6 +234,7 @@ pub(super) fn rebirth(map: &mut Map, lost: impl Fn(SlotId) -> bool, index: LogIn
                 epoch: Epoch::at(index),
                 standbys,
                 joiners: Vec::new(),
+                lagging: None,
                 reserves: Vec::new(),
                 content: Content::Nothing,
                 content_since: index,
@@ -262,9 +306,11 @@ fn begin_epoch(slot: &mut Slot, owner: NodeId, index: LogIndex) {
     slot.owner = owner;
     slot.epoch = Epoch::at(index);
     slot.joiners.clear();
+    slot.lagging = None;
 }
 
 fn drop_copy(slot: &mut Slot, node: NodeId) {
     slot.standbys.retain(|standby| standby.node != node);
     slot.joiners.retain(|joiner| joiner.node != node);
+    slot.lagging.take_if(|joiner| joiner.node == node);
 }

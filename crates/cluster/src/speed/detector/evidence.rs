@@ -7,13 +7,17 @@ use std::time::Duration;
 use ids::NodeId;
 
 use crate::health::{Answers, Fault, LinkFault, LinkQuality, PeerPath, Role};
-use crate::timing::Timing;
+use crate::timing::{DELAY_FACTOR, Timing, stretch};
 
 #[derive(Clone, Debug)]
 pub(crate) struct Evidence {
     pub(crate) leader: NodeId,
     /// The leader has changed twice lately, so a third change is unlikely to help.
     pub(crate) is_lead_unsteady: bool,
+    /// Decisions flow, so whatever a node holds is waited for, and the leader's links are not full.
+    pub(crate) is_busy: bool,
+    /// How many suspended nodes have lately turned out to be alive.
+    pub(crate) false_alarms: usize,
     /// The leader has lately stepped down for its links, and was elected again.
     pub(crate) has_resigned_in_vain: bool,
     /// The leader is new, and without the others' first reports its own links would look the worst.
@@ -56,6 +60,8 @@ pub(crate) struct NodeEvidence {
     pub(crate) contact: Contact,
     /// Since it last answered a heartbeat.
     pub(crate) silence: Duration,
+    /// The nodes that it had just heard from, in any way, when it last did, and how long before.
+    pub(crate) hears: Vec<(NodeId, Duration)>,
     /// The scheduling delay that it last reported.
     pub(crate) delay: Duration,
     pub(crate) worker: Worker,
@@ -193,10 +199,17 @@ impl Evidence {
 
     /// How long `id` may be silent.
     pub(crate) fn tolerance(&self, id: NodeId, timing: Timing) -> Duration {
+        stretch(timing.dead_after(), self.excuse(id))
+    }
+
+    /// The scheduling delay that may explain its silence. Its own counts only as far as another node
+    /// shares it. So starved machines get more time, and a node that has just paused gets none.
+    pub(super) fn excuse(&self, id: NodeId) -> Duration {
         let delay = |id| self.nodes.get(&id).map_or(Duration::ZERO, |it| it.delay);
         let others = self.in_service().filter(|&(other, _)| other != id);
         let others = others.map(|(_, it)| it.delay).max().unwrap_or_default();
         let observer = (id != self.leader).then(|| delay(self.leader));
-        timing.tolerance(observer.unwrap_or_default(), delay(id), others)
+        let shared = delay(id).min(others.saturating_mul(DELAY_FACTOR));
+        shared.max(observer.unwrap_or_default())
     }
 }

@@ -24,6 +24,7 @@ mod peers;
 mod quality;
 #[cfg(test)]
 mod search;
+mod stalls;
 #[cfg(test)]
 mod tests;
 
@@ -63,6 +64,8 @@ pub(crate) struct Verdict {
     pub(crate) unfit: BTreeSet<NodeId>,
     /// Every link is to be probed at full size.
     pub(crate) wants_probes: bool,
+    /// Some node may be about to be suspended, so heartbeats are to be repeated quickly.
+    pub(crate) is_hurried: bool,
 }
 
 pub(crate) fn verdict(evidence: &Evidence, timing: Timing) -> Verdict {
@@ -93,14 +96,18 @@ pub(crate) fn verdict(evidence: &Evidence, timing: Timing) -> Verdict {
     if let Some(awaited) = awaited {
         orphans::make_way(evidence, awaited, timing, &mut verdict);
     }
+    if verdict.remedies.is_empty() {
+        stalls::judge(evidence, timing, &mut verdict);
+    }
     // A removal that cannot commit now would commit later, when it may no longer be right.
     if evidence.quorum_silence >= timing.hello() || evidence.was_cut_off {
         (verdict.remedies).retain(|remedy| matches!(remedy, Remedy::StepDown(_)));
     }
     for (id, node) in evidence.all() {
-        match node.is_in_service() {
-            true => judge_paths(evidence, id, node, timing, &mut verdict),
-            false => judge_return(evidence, id, awaited, timing, &mut verdict),
+        match node.role {
+            Role::OutOfService => judge_return(evidence, id, awaited, timing, &mut verdict),
+            Role::Suspended => stalls::judge_return(id, node, timing, &mut verdict),
+            _ => judge_paths(evidence, id, node, timing, &mut verdict),
         }
     }
     verdict

@@ -31,6 +31,7 @@ pub(super) fn of(count: u64) -> Evidence {
         zone: None,
         contact: Contact::Open,
         silence: ms(0),
+        hears: Vec::new(),
         delay: ms(0),
         worker: Worker::Running,
         paths: [(Up, ms(LONG)), (Unused, ms(LONG))],
@@ -46,6 +47,8 @@ pub(super) fn of(count: u64) -> Evidence {
     Evidence {
         leader: A,
         is_lead_unsteady: false,
+        is_busy: false,
+        false_alarms: 0,
         has_resigned_in_vain: false,
         awaits_reports: false,
         distance: ms(0),
@@ -529,4 +532,34 @@ fn the_verdict_follows_the_configured_timing() {
     let timing = Timing::new(50, 500);
     let after = |millis| verdict(&of(5).silent(&[B], millis), timing).remedies;
     assert_eq!((after(499), after(500)), (vec![], vec![TakeOut(B, Silent)]));
+}
+
+#[test]
+#[rustfmt::skip]
+fn stalls() {
+    use Fault::Unresponsive;
+    let busy = |count| of(count).with(|it| it.is_busy = true);
+    let suspended = || busy(5).demoted(B, Role::Suspended, 3, 0);
+    let two_copies = |it: &mut Evidence| _ = Arc::make_mut(&mut it.copy_sets).insert([B, C].into());
+    check(vec![
+        ("one heartbeat is missed", busy(5).unheard(&[B], 47), &[]),
+        ("and those repeated for it", busy(5).unheard(&[B], 48), &[Limit(B, Unresponsive)]),
+        ("one of three", busy(3).unheard(&[B], 48), &[Limit(B, Unresponsive)]),
+        ("nothing waits for it", of(5).unheard(&[B], 159), &[]),
+        ("a far node's answers may be on their way", busy(5).measured(|_, _| (0, 20)).unheard(&[B], 67), &[]),
+        ("but not for long", busy(5).measured(|_, _| (0, 20)).unheard(&[B], 68), &[Limit(B, Unresponsive)]),
+        ("a pause is no excuse", busy(5).delayed(&[B], 400).unheard(&[B], 48), &[Limit(B, Unresponsive)]),
+        ("starved like another", busy(5).delayed(&[B, C], 30).unheard(&[B], 119), &[]),
+        ("another node hears it", busy(5).unheard(&[B], 100).each(&[D], |it| it.hears = vec![(B, ms(30))]), &[]),
+        ("after one false alarm", busy(5).with(|it| it.false_alarms = 1).unheard(&[B], 48), &[Limit(B, Unresponsive)]),
+        ("after two", busy(5).with(|it| it.false_alarms = 2).unheard(&[B], 159), &[]),
+        ("the leader hears no quorum", busy(5).unheard(&[B], 48).with(|it| it.quorum_silence = ms(35)), &[]),
+        ("a session would have one copy", busy(5).with(two_copies).unheard(&[B], 100), &[]),
+        ("or one that answers", busy(16).unheard(&[B], 100).unheard(&[C], 35), &[]),
+        ("or one that works", busy(16).unheard(&[B], 100).stuck(&[C], 0), &[]),
+        ("two that share no session", busy(6).unheard(&[B, E], 48), &[Limit(B, Unresponsive), Limit(E, Unresponsive)]),
+        ("it stays silent", suspended().unheard(&[B], 159), &[]),
+        ("it is dead", suspended().silent(&[B], 160), &[TakeOut(B, Silent)]),
+        ("it answers, and is not damped", suspended(), &[Restore(B)]),
+    ]);
 }

@@ -113,7 +113,7 @@ impl Slots {
             let (Some(copy), placement) = (self.copies.get(slot), self.view.slot(slot)) else {
                 continue;
             };
-            let is_joiner = placement.joiners.iter().any(|it| it.node == self.view.me);
+            let is_joiner = placement.new_copies().any(|it| it.node == self.view.me);
             if is_joiner && matches!(copy.duty, Duty::Waiting) {
                 continue;
             }

@@ -50,6 +50,7 @@ impl Rack {
             doors: Vec::new(),
             homes: Default::default(),
             departures: 0,
+            suspensions: 0,
             doors_stay: false,
             restart: Default::default(),
             quarantine: Arc::default(),

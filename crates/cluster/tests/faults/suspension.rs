@@ -1,0 +1,89 @@
+//! While decisions flow, nobody waits long for a silent node, and a false alarm costs no copy.
+
+use std::time::Duration;
+
+use stratus_cluster::Role;
+
+use crate::world::{World, id, ms};
+
+fn is_waited_for(world: &World, node: usize) -> bool {
+    world.alive().filter(|&it| it != node).any(|other| {
+        let map = world.map(other);
+        (map.slots.iter()).any(|slot| slot.copies().any(|copy| copy == id(node)))
+            || map.shards.iter().any(|shard| shard.owner == id(node))
+            || map.doors.contains(&id(node))
+    })
+}
+
+fn pause(world: &mut World, node: usize, span: Duration) {
+    world.process(node).paused = true;
+    world.run(span);
+    world.process(node).paused = false;
+}
+
+#[test]
+fn nobody_waits_for_a_dead_node_after_70_ms_even_if_it_has_just_paused() {
+    for (is_leader, has_paused) in [(false, false), (true, false), (false, true)] {
+        let run = |seed| {
+            let mut world = World::running([3, 16][seed as usize % 2], seed);
+            world.run(Duration::from_micros(2_500_000 + seed * 1_371));
+            let node = if is_leader {
+                world.leader()
+            } else {
+                world.followers()[1]
+            };
+            if has_paused {
+                pause(&mut world, node, ms(140));
+                world.run(ms(200));
+                assert!(is_waited_for(&world, node));
+            }
+            world.kill(node);
+            world.wait("a suspension", ms(70), |it| !is_waited_for(it, node))
+        };
+        let mut times: Vec<Duration> = (0..10).map(run).collect();
+        times.sort();
+        println!("median {:?}, most {:?}", times[5], times[9]);
+    }
+}
+
+#[test]
+fn a_node_that_only_paused_keeps_its_tenure_and_is_copied_nothing() {
+    let mut world = World::running(5, 1);
+    let (leader, node) = (world.leader(), world.followers()[0]);
+    let before = world.map(leader);
+    world.process(node).paused = true;
+    world.wait("a suspension", ms(70), |world| {
+        world.map(leader).role(id(node)) == Role::Suspended
+    });
+    let redundancy = world.status(leader).redundancy;
+    assert!(redundancy.degraded && redundancy.failures_tolerated == 1);
+    pause(&mut world, node, ms(50));
+    world.settle();
+    assert_eq!(world.checker.tenures_ended, 0);
+    let history = world.checker.generations.values().next().unwrap();
+    let since = history.maps.range(before.version..).map(|(_, it)| &it.0);
+    for map in since {
+        assert!(map.slots.iter().all(|it| it.new_copies().next().is_none()));
+        assert!(map.shards.iter().all(|it| it.joiner.is_none()));
+    }
+}
+
+#[test]
+fn a_node_that_keeps_pausing_is_suspended_twice_in_half_a_minute() {
+    let mut world = World::running(5, 2);
+    let node = world.followers()[0];
+    for _ in 0..28 {
+        pause(&mut world, node, ms(100));
+        world.run(ms(900));
+    }
+    let checker = &world.checker;
+    assert_eq!((checker.suspensions, checker.tenures_ended), (2, 0));
+}
+
+#[test]
+fn lost_datagrams_suspend_nobody() {
+    let mut world = World::running(16, 3);
+    world.loss = (0..16).map(|node| (node, 0.005)).collect();
+    world.run(ms(60_000));
+    assert_eq!(world.checker.suspensions, 0);
+}

@@ -1,0 +1,99 @@
+//! A node stands still under churn, for long enough to be suspended.
+
+use cluster::{Map, Role, slot_of};
+
+use super::tell;
+use crate::{
+    check::{Verdict, require},
+    machine::Thread,
+    script::Script,
+    time::{millis, seconds},
+    world::World,
+};
+
+const SOURCE: usize = 0;
+
+impl Script {
+    /// The nodes with a whole copy of the source's session, its owner first.
+    fn copies(&self, witness: usize) -> Vec<usize> {
+        let world = &self.world;
+        let map = world.machines[witness].map(world.now).expect("it runs");
+        let slot = map.slot(slot_of(world.plan.peers[SOURCE].end()));
+        let copies = slot.into_iter().flat_map(|slot| slot.copies());
+        copies.filter_map(|id| world.node_of(id)).collect()
+    }
+
+    /// Stops one of the source's copies until it is suspended. Returns it, and a node that has no copy.
+    fn suspend(&mut self, copy: usize) -> Result<(usize, usize), crate::check::Violation> {
+        let copies = self.copies(0);
+        let (node, witness) = (copies[copy], (0..5).find(|it| !copies.contains(it)));
+        let (id, witness) = (self.world.machines[node].id, witness.expect("five nodes"));
+        self.world.workload.pace = Some(millis(2));
+        self.world.run_for(millis(100))?;
+        self.set_stopped(node, &Thread::BOTH, true);
+        self.run_until("a suspension", |world| {
+            sees(world, witness, |map| map.role(id) == Role::Suspended)
+        })?;
+        Ok((node, witness))
+    }
+
+    /// Ends the churn, and has every path that was losing show itself.
+    fn peel(&mut self) -> Verdict {
+        self.world.run_for(seconds(1))?;
+        self.world.workload.stop();
+        self.start_all()?;
+        self.converge()?;
+        for source in self.world.sources().into_iter().rev() {
+            self.world.withdraw_all(source)?;
+            self.converge()?;
+        }
+        Ok(())
+    }
+}
+
+fn sees(world: &World, node: usize, holds: impl Fn(&Map) -> bool) -> bool {
+    (world.machines[node].map(world.now)).is_some_and(|map| holds(&map))
+}
+
+/// The moment that the log calls its copy whole again, it is the only one.
+#[test]
+fn a_copy_that_was_suspended_carries_the_session_on_alone() {
+    for copy in 0..3 {
+        tell(
+            5,
+            |_| {},
+            |script| {
+                let (node, witness) = script.suspend(copy)?;
+                script.world.run_for(millis(50))?;
+                script.set_stopped(node, &Thread::BOTH, false);
+                script.run_until("three copies", |world| {
+                    sees(world, witness, |map| {
+                        map.slots.iter().all(|slot| slot.standbys.len() == 2)
+                    })
+                })?;
+                let copies = script.copies(witness);
+                require!(copies.contains(&node), "the story", "it has lost its copy");
+                let others = copies.into_iter().filter(|&other| other != node);
+                others.for_each(|other| script.kill(other));
+                script.peel()
+            },
+        );
+    }
+}
+
+#[test]
+fn an_owner_may_die_while_another_copy_is_suspended() {
+    for copy in 0..3 {
+        tell(
+            5,
+            |_| {},
+            |script| {
+                let (node, witness) = script.suspend(copy)?;
+                script.world.run_for(millis(30))?;
+                script.kill(script.copies(witness)[0]);
+                script.set_stopped(node, &Thread::BOTH, false);
+                script.peel()
+            },
+        );
+    }
+}
