@@ -10,7 +10,7 @@ it waited in the dirty queue; a new owner's review had not reached it; it was pa
 
 - A barrier finishes only when the routes that were queued at its last answer have had their turn. That is a fixed count, so steady input keeps no withdrawal away.
 - A shard withdraws nothing before a barrier that began after its own thorough review, nor while it has left routes out.
-- A contested route is not parked. The limit of 16 fallbacks still parks one, but clients then hold an earlier decision of it, and so have no gap.
+- A contested route is not parked, as [no family's is any more](../contested-routes.md). The limit of 16 fallbacks still parks one, but clients then hold an earlier decision of it, and so have no gap.
 
 An index of the routes that differ only in their distinguisher would let a withdrawal decide those at once, with no wait. It was dropped on paper:
 a gateway's MAC, or a private prefix, has thousands of such routes, and each withdrawal would walk them all.

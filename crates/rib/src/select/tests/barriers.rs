@@ -462,13 +462,16 @@ fn a_route_gets_only_so_many_fallbacks_while_the_barrier_stands_still() {
 }
 
 #[test]
-fn the_decisions_of_a_route_that_keeps_changing_have_passed_when_they_appear() {
+fn the_decisions_of_a_route_that_keeps_changing_appear_at_once_and_pass_without_a_report() {
     let (mut owner, _, to) = with_one_path();
     let from = flap(&mut owner, to, 3);
     for asn in 100..110 {
         owner.send(&from, to, Some(&through(&[asn])));
-        assert_eq!(owner.settle(), 0);
-        assert_eq!(barrier_with(&mut owner, to, |_| {}).len(), 1);
+        assert_eq!(owner.settle(), 1);
+        assert!(!has_passed(&owner, to));
+        owner.send(&from, to, Some(&through(&[asn + 100])));
+        assert_eq!(owner.settle(), 1);
+        barrier_with(&mut owner, to, |_| {});
         assert!(has_passed(&owner, to) && !owner.shards.wants_hold());
     }
     owner.shards.begin_barrier_report(&owner.table);
@@ -480,16 +483,13 @@ fn the_decisions_of_a_route_that_keeps_changing_have_passed_when_they_appear() {
 }
 
 #[test]
-fn such_a_route_does_not_wait_long_for_a_barrier_that_is_stuck() {
+fn such_a_route_does_not_wait_for_a_barrier_that_is_stuck() {
     let (mut owner, _, to) = with_one_path();
     let from = flap(&mut owner, to, 5);
     owner.shards.begin_barrier();
     for asn in 100..103 {
         owner.send(&from, to, Some(&through(&[asn])));
-        for batches in [0, 0, 1] {
-            assert_eq!(owner.settle(), batches);
-            (batches == 0).then(|| owner.shards.cool());
-        }
+        assert_eq!(owner.settle(), 1);
         assert!(!has_passed(&owner, to));
     }
 }
