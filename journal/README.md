@@ -9,6 +9,7 @@ are those of the day. The ones to quote are in [the performance page](../docs/pe
 | | Why does every node have the whole Loc-RIB? | [whole-loc-rib](whole-loc-rib.md) |
 | | What did the reshaping change, and what has it cost? | [reshaping](reshaping.md) |
 | **Sessions** | Why a TCP of our own, and how does a connection move? | [movable-tcp](movable-tcp.md) |
+| | Can a peer be made to resend before its timer fires? | [waking-peers](waking-peers.md) |
 | | Why do a node's sessions share one window? | [one-window](one-window.md) |
 | | How is a long or lossy path filled? | [far-peers](far-peers.md) |
 | | What does TCP-MD5 cost, and why? | [signing](signing.md) |
@@ -50,6 +51,7 @@ are those of the day. The ones to quote are in [the performance page](../docs/pe
 | | How is a port found that fails in part, and how are its sessions kept? | [watching-the-ways](watching-the-ways.md) |
 | | How do heartbeats survive loss, and find a lossy or slow node? | [heartbeats-over-udp](heartbeats-over-udp.md) |
 | | How is a dead node told from a busy one, and how soon? | [detection-time](detection-time.md) |
+| | How does a busy cluster go on before a node is called dead? | [suspension](suspension.md) |
 | | How is the next leader found at the first try? | [elections](elections.md) |
 | | What may the others do while a slot has no copy in reach? | [slots-out-of-reach](slots-out-of-reach.md) |
 | | What survives a loss of power, and why can no rival cluster form? | [generations](generations.md) |

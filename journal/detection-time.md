@@ -18,7 +18,7 @@ timers of detection derive from them (`cluster/src/timing`). The cluster once ha
 | `heartbeat`, `dead_after` | set | 20 and 160 ms |
 | `suspect_after` | one missed heartbeat | 35 ms |
 | `hello` | half of `dead_after` | 80 ms |
-| `busy_election_after` | three tenths of it | 48 ms |
+| `stall_after` | three tenths of it | 48 ms |
 | `pre_vote_retry` | two fifths of a heartbeat | 8 ms |
 
 The lease is not a setting. P5 fixes it, and a setting that safety depended on would have to change on all nodes in a set order.
