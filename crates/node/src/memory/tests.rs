@@ -30,7 +30,7 @@ pub(super) struct Pair {
     pub(super) now: Instant,
     /// All that the peer has written.
     pub(super) stream: Vec<u8>,
-    most_paths_in_a_step: usize,
+    pub(super) most_paths_in_a_step: usize,
 }
 
 impl Pair {

@@ -160,3 +160,40 @@ fn a_copy_of_its_own_slot_is_not_its_growth() {
     assert!(held_mib(&pair, 1) >= 90, "{memory:?}");
     assert!(pair.session().is_some());
 }
+
+/// Node `a` stands by for all shards, and has read them.
+fn with_standbys() -> Pair {
+    let mut pair = Pair::new("max_prefixes = 1_000_000", "memory.budget_mib = 256");
+    flood(&mut pair, 2);
+    let node = NodeId::of("a");
+    pair.change(|map, since| {
+        (map.shards.iter_mut()).for_each(|it| it.standby = Some(Holder { node, since }))
+    });
+    let stats = pair.workers[0].stats(pair.now);
+    assert_eq!((stats.standby_shards, stats.paths), (256, 0));
+    pair
+}
+
+#[test]
+fn a_standby_takes_over_with_the_paths_that_it_has() {
+    let mut pair = with_standbys();
+    let paths = pair.workers[1].stats(pair.now).paths;
+    assert_eq!(pair.workers[0].shards().path_count() as u64, paths);
+    pair.most_paths_in_a_step = 0;
+    pair.change(|map, index| {
+        for shard in &mut map.shards {
+            let heir = shard.standby.take().unwrap();
+            (shard.owner, shard.since, shard.epoch) = (heir.node, heir.since, Epoch::at(index));
+        }
+    });
+    assert_eq!(pair.workers[0].stats(pair.now).paths, paths);
+    assert_eq!(pair.most_paths_in_a_step, 0, "it has read some again");
+}
+
+#[test]
+fn standbys_give_way_before_routes_fill_half_of_their_share() {
+    let mut pair = with_standbys();
+    flood(&mut pair, 43);
+    assert_eq!(pair.workers[0].shards().held(), 0);
+    assert!(pair.session().is_some());
+}

@@ -383,6 +383,15 @@ fn a_barrier_is_void_if_such_a_node_may_have_left_service_unheard() {
     assert!(!barrier.is_running());
 }
 
+#[test]
+fn or_has_been_suspended() {
+    let mut lone = Lone::new();
+    let (mut barrier, _) = after_two_moves(&mut lone);
+    Arc::make_mut(&mut lone.view.map).suspensions += 1;
+    barrier.follow(&lone.view, &[]);
+    assert!(!barrier.is_running());
+}
+
 /// The longest that a change takes to pass the barrier, if one comes every millisecond and each message takes as long.
 fn longest_wait_for_a_report(is_sweeping: bool) -> Duration {
     let (mut lone, prefix) = (Lone::new(), prefixes().next().unwrap());
