@@ -77,3 +77,6 @@ The name of the leader that stepped down is forgotten as soon as any leader is h
 On virtual time a slow leader went out while all lost 6%, and in half of the runs was then restarted. No other node went out in 250 runs, before or now.
 
 **What is still open, in short.** While all links between nodes lose 1 to 7%, a single link that loses all large packets is now and then remedied after more than 3 s: up to 3.5 s at 3 to 5%, and up to 5 s otherwise. Where they lose more it takes 4 to 8 s. A whole node that loses them can take 3.2 s, and longer if all lose over an eighth.
+
+**How often it is still late.** Among three nodes that all lose 3%, the remedy takes over 3 s in 12 runs of 300, and 4.05 s at most. With [suspension](../suspension.md) it is 13, and the mean is 2.55 s
+either way. Ten fixed seeds had hidden that, and failed with any change in the size of a message, so that test now bounds the share of late runs in a hundred. Among five nodes that lose 5%, it is one or two runs in 200.
