@@ -144,11 +144,18 @@ fn what_is_left_out_is_listed_with_its_line_and_without_a_password() {
         "local-as",
         "swp1",
         "network",
+        "maximum-prefix",
         "vrf blue",
         "set weight",
         "match tag",
     ];
-    let bird = ["protocol static", "ospf_tag", "preference", "upstream"];
+    let bird = [
+        "protocol static",
+        "ospf_tag",
+        "preference",
+        "import limit",
+        "upstream",
+    ];
     let junos = [
         "path-selection",
         "authentication-key",
@@ -169,6 +176,19 @@ fn what_is_left_out_is_listed_with_its_line_and_without_a_password() {
             assert!(!note.to_string().contains("hunter2"));
         }
     }
+}
+
+/// Bug 613. FRR prints that block before the address families.
+#[test]
+fn a_block_inside_router_bgp_hides_nothing_after_it() {
+    let block = " segment-routing srv6\n  locator MAIN\n exit\n bgp cluster-id";
+    let text = FRR.replace(" bgp cluster-id", block) + "no ip prefix-list X seq 5 permit any\n";
+    let [(_, plain), (config, result)] = [FRR, &text].map(imported);
+    assert_eq!(
+        config.peer(ip("10.1.2.3")).unwrap().group.role,
+        Role::Client
+    );
+    assert_eq!(result.notes.len(), plain.notes.len() + 2);
 }
 
 #[test]

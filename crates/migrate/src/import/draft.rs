@@ -14,6 +14,7 @@ pub(super) const UNKNOWN: &str =
     "there is no translation for this; see whether docs/configuration.md has a key for it";
 pub(super) const OWN_BFD: &str =
     "BFD is turned on, but with Stratus's own settings, which leave time for a takeover";
+pub(super) const COUNTS_REJECTED: &str = "the limit is imported, but Stratus also counts the routes that import policy rejects; raise it by those";
 pub(super) const NO_FAMILY: &str = "Stratus does not carry this address family";
 pub(super) const ONE_AS: &str =
     "Stratus has one AS for all peers, so this session comes up only once the peer expects that";

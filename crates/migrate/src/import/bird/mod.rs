@@ -9,8 +9,8 @@ use bgp::Family;
 
 use super::condition::Condition;
 use super::draft::{
-    DECISION, Draft, FORWARDS_NOTHING, NO_CONDITION, NO_FAMILY, Neighbor, ONE_AS, ORIGINATES,
-    OWN_BFD, UNKNOWN, range,
+    COUNTS_REJECTED, DECISION, Draft, FORWARDS_NOTHING, NO_CONDITION, NO_FAMILY, Neighbor, ONE_AS,
+    ORIGINATES, OWN_BFD, UNKNOWN, range,
 };
 use super::policy::{Action, Term};
 use super::tokens::{self, Statement, enclosed, statements, text};
@@ -317,10 +317,13 @@ impl<'a> Reader<'a> {
                     {
                         self.note(option, SOFT_LIMIT)
                     }
-                    ["import" | "receive", "limit", _, ..]
+                    [kind @ ("import" | "receive"), "limit", _, ..]
                         if let Some(most) = self.scope.number(&option.head[2..3]) =>
                     {
-                        limit = Some(most)
+                        limit = Some(most);
+                        if kind == "import" {
+                            self.note(option, COUNTS_REJECTED);
+                        }
                     }
                     ["import", "all" | "none" | "filter" | "where", ..] => {
                         filters[0] = Some(option)

@@ -59,6 +59,8 @@ enum Section<'a> {
     LeftOut,
     /// With no family while in one that Stratus lacks.
     Bgp(Option<Family>),
+    /// A block of `router bgp` that is left out, and has an `exit` of its own.
+    InsideBgp,
     RouteMap(&'a str, u32),
 }
 
@@ -101,7 +103,8 @@ pub(super) fn sort<'a>(text: &'a str, draft: &mut Draft) -> anyhow::Result<Sorte
                 entries.entry(sequence).or_default().1.push(line);
             }
             (None, _) if line.words[0] == "frr" => sorted.bgp.push(line),
-            (None, Section::Other) => line.note(draft, UNKNOWN),
+            (None, Section::InsideBgp) if matches!(line.words[0], "locator" | "bmp") => {}
+            (None, Section::Other | Section::InsideBgp) => line.note(draft, UNKNOWN),
             (None, Section::LeftOut | Section::Bgp(None)) => {}
         }
     }
@@ -138,7 +141,7 @@ fn next_section<'a>(
     sorted: &mut Sorted<'a>,
     draft: &mut Draft,
 ) -> Option<Section<'a>> {
-    let is_bgp = matches!(section, Section::Bgp(_));
+    let is_bgp = matches!(section, Section::Bgp(_) | Section::InsideBgp);
     Some(match line.words[..] {
         ["router", "bgp", asn]
         | ["router", "bgp", asn, "vrf", "default"]
@@ -160,6 +163,11 @@ fn next_section<'a>(
             Section::Bgp(family(name))
         }
         ["exit-address-family"] if is_bgp => Section::Bgp(Some(Family::Ipv4)),
+        ["segment-routing", "srv6"] | ["bmp", "targets", _] if is_bgp => {
+            line.note(draft, UNKNOWN);
+            Section::InsideBgp
+        }
+        ["exit"] if matches!(section, Section::InsideBgp) => Section::Bgp(Some(Family::Ipv4)),
         ["route-map", name, action @ ("permit" | "deny"), sequence] => {
             draft.define(line.number, "route-map", name);
             let sequence = sequence.parse().ok()?;
@@ -170,7 +178,15 @@ fn next_section<'a>(
         ["exit"] if matches!(section, Section::Unrelated) => Section::Unrelated,
         ["bgp", "no-rib"] | [.., "send-extra-data", "zebra"] if !is_bgp => Section::Unrelated,
         ["exit" | "end"] => Section::Other,
-        ["rpki"] | ["ip" | "ipv6", "prefix-list", ..] | ["route-map", ..] => {
+        ["rpki"]
+        | ["ip" | "ipv6", "prefix-list", ..]
+        | [
+            "no",
+            "ip" | "ipv6",
+            "prefix-list" | "as-path" | "community-list",
+            ..,
+        ]
+        | ["route-map", ..] => {
             line.note(draft, UNKNOWN);
             Section::Other
         }

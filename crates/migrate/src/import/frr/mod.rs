@@ -9,8 +9,8 @@ use bgp::Family;
 
 use super::condition::Condition;
 use super::draft::{
-    DECISION, Draft, FORWARDS_NOTHING, Neighbor, ONE_AS, ORIGINATES, OWN_BFD, UNKNOWN,
-    USUAL_RESTART_TIME, as_number, identifier, range,
+    COUNTS_REJECTED, DECISION, Draft, FORWARDS_NOTHING, Neighbor, ONE_AS, ORIGINATES, OWN_BFD,
+    UNKNOWN, USUAL_RESTART_TIME, as_number, identifier, range,
 };
 use super::policy::{Action, Term};
 use lines::{Line, Sorted};
@@ -244,7 +244,10 @@ impl<'a> Session<'a> {
                 if let Ok(limit) = limit.parse()
                     && !words.contains(&"warning-only") =>
             {
-                channel.limit = Some(limit)
+                channel.limit = Some(limit);
+                if !words.contains(&"force") {
+                    line.note(draft, COUNTS_REJECTED);
+                }
             }
             ["addpath-tx-all-paths"] => self.neighbor.send_paths(line.family, "all"),
             ["bfd", ref options @ ..] => {

@@ -9,7 +9,8 @@ use std::collections::BTreeMap;
 use bgp::Family;
 
 use super::draft::{
-    DECISION, Draft, NO_FAMILY, Neighbor, ONE_AS, OWN_BFD, UNKNOWN, as_number, range,
+    COUNTS_REJECTED, DECISION, Draft, NO_FAMILY, Neighbor, ONE_AS, OWN_BFD, UNKNOWN, as_number,
+    range,
 };
 use super::policy::Action;
 use lines::Line;
@@ -224,8 +225,10 @@ impl<'a> Session<'a> {
         let number = |text: &str| text.parse::<u32>().map_err(|_| UNKNOWN);
         match *options {
             [] | ["no-install"] | ["nexthop-resolution", ..] => {}
-            ["prefix-limit" | "accepted-prefix-limit", "maximum", most] => {
-                *limit = Some(number(most)?)
+            ["prefix-limit", "maximum", most] => *limit = Some(number(most)?),
+            ["accepted-prefix-limit", "maximum", most] => {
+                *limit = Some(number(most)?);
+                return Err(COUNTS_REJECTED);
             }
             ["prefix-limit" | "accepted-prefix-limit", "teardown", ..] => {}
             ["add-path", "receive"] => self.neighbor.set("add_path.receive", true),
