@@ -45,6 +45,9 @@ After an outage that the processes outlive, every session still looks establishe
 
 A node first looked at its sessions when its lease returned. That was too late: after a pause of all nodes, BIRD's last packets were waiting in the socket, and had ended the only session with a short timer by then. It now remembers the shortest timer from before the outage.
 
+A peer that is sent our clients' memberships answers those that we have so far, and ends its table. The memberships of a later PE then drew routes that reached that PE after End-of-RIB. Holding back our End-of-RIB for memberships would need a second vote, do nothing for a router that does not wait for it, and
+deadlock two clusters that restart together. So such peers must also be quiet for 5 s after the last peer is done.
+
 ## Long-lived stale routes
 
 The shards hold paths after import policy, so marking them there would hide the mark from policy, and a shard's new owner would have to be told of it too. Rewriting the Adj-RIB-In would have to happen alike on three copies that parse at different times.

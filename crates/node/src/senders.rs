@@ -2,8 +2,12 @@
 
 use std::collections::BTreeSet;
 use std::net::IpAddr;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+
+/// A peer that owes no End-of-RIB counts as done when its table has not grown for this long.
+pub(crate) const QUIET_TIME: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Senders {
@@ -13,4 +17,6 @@ pub(crate) struct Senders {
     pub(crate) done: BTreeSet<IpAddr>,
     /// Some peer has answered since that restart began.
     pub(crate) is_reached: bool,
+    /// The most routes that its peers have had which send only what others ask for (RFC 4684), if it has such.
+    pub(crate) on_demand: Option<usize>,
 }

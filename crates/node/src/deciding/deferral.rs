@@ -12,7 +12,8 @@ use cluster::{Request, RestartFinding, RestartReport, SlotId, slot_of};
 
 use super::decider::Decider;
 use crate::clock::{REPEAT_INTERVAL, TICK};
-use crate::senders::Senders;
+use crate::feed::Feed;
+use crate::senders::{QUIET_TIME, Senders};
 use crate::view::View;
 
 /// A peer stays known for ten seconds after its routes have gone, as an outage ends sessions before the log says so.
@@ -36,6 +37,8 @@ struct Wait {
     began: Option<Instant>,
     stage: Stage,
     next_report: Instant,
+    /// Once all peers are done: how many routes have come in answer to memberships, and since when.
+    on_demand: Option<(usize, Instant)>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -48,10 +51,17 @@ enum Stage {
 }
 
 impl Deferral {
-    /// Adds the peers that an earlier process knew.
+    /// Adds the peers that an earlier process, or another node, knew.
     pub(crate) fn remember(&mut self, peers: Vec<IpAddr>) {
+        let had = self.known.len();
         let new = peers.into_iter().filter(|&it| self.known.insert(it));
         self.absent.extend(new.map(|it| (it, 0)));
+        self.has_changed |= self.known.len() > had;
+    }
+
+    /// What a node that enters service during a restart is told, as its disk may be empty.
+    pub(super) fn for_newcomer(&self, view: &View) -> Option<Feed> {
+        (view.is_restarting()).then(|| Feed::KnownPeers(self.known.iter().copied().collect()))
     }
 
     /// The known peers, if they have changed since the last call.
@@ -128,8 +138,12 @@ impl Deferral {
             began: None,
             stage: Stage::Receiving,
             next_report: now,
+            on_demand: None,
         });
-        wait.advance(has_all, decider);
+        let on_demand = (self.slots.values().filter_map(|it| it.on_demand)).reduce(|a, b| a + b);
+        let on_demand = on_demand.filter(|_| has_all && !self.known.is_empty());
+        let is_quiet = wait.is_quiet(on_demand, now);
+        wait.advance(has_all && is_quiet, decider);
         if self
             .slots
             .values()
@@ -167,6 +181,12 @@ impl Deferral {
 }
 
 impl Wait {
+    /// The last peer's memberships can draw routes from peers that are done, and no marker follows those.
+    fn is_quiet(&mut self, routes: Option<usize>, now: Instant) -> bool {
+        self.on_demand.take_if(|it| Some(it.0) != routes);
+        routes.is_none_or(|it| now >= self.on_demand.get_or_insert((it, now)).1 + QUIET_TIME)
+    }
+
     fn advance(&mut self, has_all: bool, decider: &Decider) {
         let (turns, backlog) = (decider.shards.turns(), decider.shards.backlog() as u64);
         self.stage = match self.stage {
@@ -215,6 +235,7 @@ mod tests {
                 now,
             );
             deferral.remember(vec![PEER, [192, 0, 2, 1].into()]);
+            assert_eq!(deferral.poll_known().map(|it| it.len()), Some(2));
             Node {
                 deferral,
                 view,
@@ -255,10 +276,29 @@ mod tests {
                     restart,
                     done,
                     is_reached: true,
+                    on_demand: None,
                 },
             );
             assert_eq!(node.is_restarting_after(1), goes_on);
         }
+    }
+
+    /// Bug 610.
+    #[test]
+    fn routes_that_the_last_peers_memberships_draw_are_awaited() {
+        let mut node = Node::new();
+        node.restart();
+        for (is_done, routes, seconds) in [(false, 0, 20), (true, 0, 4), (true, 9, 4)] {
+            let senders = Senders {
+                restart: 1,
+                done: is_done.then_some(PEER).into_iter().collect(),
+                on_demand: Some(routes),
+                ..Senders::default()
+            };
+            node.deferral.handle_senders(slot_of(PEER), senders);
+            assert!(node.is_restarting_after(seconds));
+        }
+        assert!(!node.is_restarting_after(2));
     }
 
     #[test]

@@ -3,9 +3,7 @@
 use std::time::{Duration, Instant};
 
 use super::Session;
-
-/// A peer that owes no End-of-RIB counts as done when its table has not grown for this long.
-const QUIET_TIME: Duration = Duration::from_secs(5);
+use crate::senders::QUIET_TIME;
 
 #[derive(Default)]
 pub(super) struct TableWatch {
@@ -52,6 +50,15 @@ impl Session {
         self.table.is_whole |=
             self.has_answered(number) && (has_ended_all || is_quiet && !owes_end);
         self.table.is_whole
+    }
+
+    /// The most routes that it has had in this restart, if it is sent other peers' memberships. Its End-of-RIB
+    /// covers only those that we had by then.
+    pub(crate) fn routes_on_demand(&self) -> Option<usize> {
+        let is_constrained = (self.fsm.established()?.dialect.families)
+            .contains(bgp::Family::RtConstrain)
+            && self.peer.as_ref()?.group.rt_constrain.sends_memberships;
+        is_constrained.then_some(self.table.peak?.0)
     }
 
     /// The peer may have given this connection up during the outage. If not, it acknowledges new bytes.

@@ -112,6 +112,9 @@ impl Slots {
                     senders.done.insert(session.address());
                 }
                 senders.is_reached |= view.is_restarting() && session.has_answered(senders.restart);
+                if let Some(routes) = session.routes_on_demand().filter(|_| view.is_restarting()) {
+                    *senders.on_demand.get_or_insert(0) += routes;
+                }
             }
             if deferral.told.get(&owner.id()) != Some(&senders) {
                 deferral.told.insert(owner.id(), senders.clone());
