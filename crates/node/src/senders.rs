@@ -17,6 +17,6 @@ pub(crate) struct Senders {
     pub(crate) done: BTreeSet<IpAddr>,
     /// Some peer has answered since that restart began.
     pub(crate) is_reached: bool,
-    /// The most routes that its peers have had which send only what others ask for (RFC 4684), if it has such.
+    /// A count that grows with the tables of its peers which send only what others ask for (RFC 4684), if it has such.
     pub(crate) on_demand: Option<usize>,
 }

@@ -3,14 +3,18 @@
 use std::time::{Duration, Instant};
 
 use super::Session;
+use crate::clock::Tick;
 use crate::senders::QUIET_TIME;
 
 #[derive(Default)]
 pub(super) struct TableWatch {
     /// The restart that it is about, and the length of our stream when that was first seen.
     asked: Option<(u32, u64)>,
-    /// The most routes that the peer has had, and since when.
-    peak: Option<(usize, Instant)>,
+    /// The most routes that the peer has had, and for how long we would have heard of more.
+    peak: Option<(usize, Duration)>,
+    looked: Option<Instant>,
+    /// At how many ticks we could not hear it.
+    deaf_ticks: usize,
     is_whole: bool,
 }
 
@@ -45,20 +49,27 @@ impl Session {
         }
         let routes = self.replica.routes.len();
         self.table.peak.take_if(|(most, _)| routes > *most);
-        let (_, since) = *self.table.peak.get_or_insert((routes, now));
-        let is_quiet = now >= since + QUIET_TIME && !self.fsm.has_unparsed_input(&self.replica);
+        let time = now - self.table.looked.replace(now).unwrap_or(now);
+        if self.timers.stood_still() {
+            self.table.deaf_ticks += usize::from(!self.timers.heard_well());
+            self.timers.wake();
+        } else if let Some((_, quiet)) = &mut self.table.peak {
+            *quiet += time.min(Tick::LONGEST);
+        }
+        let (_, quiet) = *self.table.peak.get_or_insert((routes, Duration::ZERO));
+        let is_quiet = quiet >= QUIET_TIME && !self.fsm.has_unparsed_input(&self.replica);
         self.table.is_whole |=
             self.has_answered(number) && (has_ended_all || is_quiet && !owes_end);
         self.table.is_whole
     }
 
-    /// The most routes that it has had in this restart, if it is sent other peers' memberships. Its End-of-RIB
-    /// covers only those that we had by then.
+    /// A count that grows with its table, and while we may miss its routes, if it is sent other peers' memberships.
+    /// Its End-of-RIB covers only those that we had by then.
     pub(crate) fn routes_on_demand(&self) -> Option<usize> {
         let is_constrained = (self.fsm.established()?.dialect.families)
             .contains(bgp::Family::RtConstrain)
             && self.peer.as_ref()?.group.rt_constrain.sends_memberships;
-        is_constrained.then_some(self.table.peak?.0)
+        is_constrained.then_some(self.table.peak?.0 + self.table.deaf_ticks)
     }
 
     /// The peer may have given this connection up during the outage. If not, it acknowledges new bytes.
