@@ -134,6 +134,7 @@ impl Importer {
                 format!("it is a flowspec rule (`accept_flowspec` of group {name})")
             }
             Refused::Leak => format!("it is a route leak (`local_role` of group {name}, RFC 9234)"),
+            Refused::NoLlgr => "it is long-lived stale, and has NO_LLGR (RFC 9494)".to_owned(),
             Refused::TooLong => "its attributes would be too long for any UPDATE".to_owned(),
         };
         format!("refused on import, as {why}")
