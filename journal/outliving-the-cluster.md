@@ -63,3 +63,8 @@ At first only a lost lease began a restart. With every node cut from the peers f
 So a lost carrier or gateway begins one too, once it has lasted longer than the moving of sessions takes. The timer waits for the first peer that answers, or it would end during the outage.
 
 An outage beyond the gateways is no restart, since the nodes cannot tell it from the death of those peers.
+
+## Turning long-lived graceful restart off
+
+It used to apply from a peer's next session, like the other times. But the mark stopped counting at once, so dead routes replaced live ones (bug 612).
+The change now ends the sessions that agreed on it, by the same way as a lowered `max_prefixes`. Dropping only the stale routes would not do: a live peer goes on sending its own, as we have promised to rank them last.

@@ -20,6 +20,13 @@ pub struct Restart {
     pub long_lived: Families,
 }
 
+impl Restart {
+    /// Whether LLGR_STALE counts in all these families.
+    pub fn heeds_stale_in(&self, families: Families) -> bool {
+        families.intersection(self.long_lived) == families
+    }
+}
+
 pub(crate) fn of_router<'a>(
     written: &file::Router,
     groups: impl Iterator<Item = &'a Group>,

@@ -152,7 +152,10 @@ pub(super) fn diff_without_asking(old: &Config, new: &Config) -> Diff {
 pub(super) fn tightened(old: &Config, new: &Config) -> BTreeSet<IpNet> {
     let is_tighter = |&range: &IpNet| {
         let both = old.entry_for(range).zip(new.entry_for(range));
-        both.is_some_and(|(was, is)| is.group.has_a_tighter_limit_than(&was.group))
+        both.is_some_and(|(was, is)| {
+            is.group.has_a_tighter_limit_than(&was.group)
+                || !new.restart.heeds_stale_in(old.restart.long_lived)
+        })
     };
     let ranges = old.peers().chain(new.peers()).map(|(range, _)| range);
     ranges.filter(is_tighter).collect()

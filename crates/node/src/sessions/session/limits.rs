@@ -10,11 +10,15 @@ use crate::sessions::journal::{HoldDown, Record};
 
 /// What `config diff` judges a session by, and so what a change must judge it by too (P7).
 pub(super) fn conduct(replica: &Replica, fsm: &Fsm) -> Conduct {
+    let offer = (replica.origin.open.capabilities.graceful_restart)
+        .and_then(|it| it.long_lived)
+        .filter(|_| fsm.agreement().is_none_or(|it| it.dialect.takes_stale));
     Conduct {
         least_max_prefixes: replica.routes.least_max_prefixes() as u64,
         prefixes: ByFamily::from_fn(|it| replica.routes.live_len_of(it) as u64),
         ttl: replica.ttl.filter(|_| fsm.has_connection()),
         stalled_s: stalled_s(replica),
+        long_lived: offer.unwrap_or_default().families(),
     }
 }
 
@@ -83,6 +87,10 @@ pub(super) fn handle_config(at: &mut Core<'_>, config: &Config, before: Option<&
             hold_down(at, unfit.to_string())
         }
         Some(Unfit::Ttl) => end_as_too_far(at.fsm),
+        Some(unfit @ Unfit::LongLived) => {
+            let cease = Notification::cease(Cease::ConfigurationChange);
+            at.fsm.notify(&cease, Some(&unfit.to_string()));
+        }
         Some(Unfit::SendHold) if at.replica.brought_about.is_stalled => {
             (at.fsm).notify(&Notification::send_hold_timer_expired(), None);
         }

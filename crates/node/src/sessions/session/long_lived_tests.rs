@@ -123,3 +123,22 @@ fn we_send_a_hard_reset_unless_the_peer_only_seems_dead() {
         assert_eq!(silent.owner.fsm.is_restarting(), has_bit);
     }
 }
+
+/// Bug 612.
+#[test]
+fn a_change_after_which_the_mark_counts_for_nothing_ends_the_sessions_that_agreed_on_it() {
+    let config = config::Config::parse(super::tests::CONFIG).unwrap();
+    for has_agreed in [false, true] {
+        let mut pair = pair(false);
+        for replica in [&mut pair.owner.replica, &mut pair.standby] {
+            if let Phase::Established(agreed) = &mut replica.phase {
+                agreed.dialect.takes_stale = has_agreed;
+                replica.origin.open.capabilities.graceful_restart = agreed.graceful_restart;
+            }
+        }
+        let mut session = pair.swap().owner;
+        let is_listed = (config.why_unfit(session.address(), &session.conduct())).is_some();
+        session.handle_config(&config);
+        assert_eq!([is_listed, session.fsm.has_ended()], [has_agreed; 2]);
+    }
+}
