@@ -153,8 +153,8 @@ fn what_is_left_out_is_listed_with_its_line_and_without_a_password() {
         "protocol static",
         "ospf_tag",
         "preference",
-        "import limit",
         "upstream",
+        "import limit",
     ];
     let junos = [
         "path-selection",
