@@ -498,5 +498,12 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 555 | [`why`, listings, counts and `config diff` ignored a peer's filter](rt-constrain.md#the-operators-questions) | mended |
 | 590 | [after an outage of the links to the peers, End-of-RIB came before the sources](outliving-the-cluster.md#an-outage-of-the-links-to-the-peers) | mended |
 | 591 | [sessions that ended before the lease returned hid an outage](outliving-the-cluster.md#whom-to-wait-for) | mended |
+| 610 | [a restart ended before the routes that a late PE's memberships drew](outside-check.md#rt-constrain-restarts-bfd-and-import) | mended |
+| 611 | [an outage of ours was taken for the end of a peer's table](outside-check.md#rt-constrain-restarts-bfd-and-import) | mended |
+| 612 | [turning long-lived restart off made dead routes fresh](outside-check.md#rt-constrain-restarts-bfd-and-import) | mended |
+| 613 | [`import` dropped all that followed FRR's SRv6 block](bugs/bug-613-import-drops-what-follows-srv6.md) | mended |
+| 614 | [an imported limit counted more routes, without a word](bugs/bug-614-imported-limit-counts-more.md) | mended |
+| 615 | [NO_LLGR from import policy was ignored](outside-check.md#rt-constrain-restarts-bfd-and-import) | mended |
+| 616 | [under `routed`, a node that hears late can fail live peers' BFD](bugs/bug-616-slow-rack-fails-bfd.md) | **open** |
 
 [Doubts that were tried](doubts.md) have a page of their own.

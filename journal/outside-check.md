@@ -433,3 +433,29 @@ It ran at bc4291df, beside the tests and other labs, and was stopped with some p
 | `paths`, `ops` | failed, as the audit copied half of a list that the open lab's file had spread over several lines. It is one line again |
 | `storm` | failed, as it emptied three disks of five, [which it no longer does](changed-tests.md) |
 | the first lab's parts from `settled` on, and the third's from `planted` on | no result |
+
+## RT-constrain, restarts, BFD and import
+
+Tried with scripted peers, by a tester who had written none of it, at 2ca69b93, 102ef613 and 686e4b13. Three nodes, or five in three runs, shared four cores with other labs, so few delays were judged.
+
+| what is promised | what was tried | result |
+| --- | --- | --- |
+| A PE holds exactly what its memberships match, and is sent only the difference. End-of-RIB and the end of a refresh follow its routes. `show peer` counts what it holds. | `memberships_at_random.py`: 18 seeds, 350 rounds, 42,000 changes of membership, 405 of policy, 162 faults and 8.2 million judged routes, in VPNv4, EVPN, MVPN, VPLS and VPN flowspec. It has stalls, ADD-PATH, refreshes and restarting PEs, and 13 seeds had `accept_own`. | Nothing. The control fails. |
+| No peer harms another. | One run: four PEs with 49,000 memberships each made 32,000 changes in 20 s, through a kill. Some routes had 300 targets. | No session ended. Bystanders' changes paused for up to 0.8 s before the kill, with no control to compare. |
+| After a blackout, clients get nothing until the known peers' tables are whole. | `restart_promises.py deferral` and `constrained`: 21 runs, with five kinds of outage, a second blackout, rolling restarts, a refresh, a flapping feed, three ways to stop waiting, and a kill, drain or change as the wait ends. | Bugs 610 and 611. Three disks that were emptied in turn also ended the wait. |
+| Long-lived routes are marked, rank last, and go on time. The N bit keeps routes. | `long_lived` and `notified`: 12 runs, most with 60,000 prefixes and ADD-PATH. | Bugs 612 and 615. |
+| No fault of one node fails a live peer's BFD, and dead peers are found. | `bfd_promises.py`: over 40 runs, multihop on both IP versions, with nine kinds of thread frozen, ten other faults, new timers, AdminDown, the C bit, changed keys and blackouts. | [Bug 616](bugs/bug-616-slow-rack-fails-bfd.md). Dead peers' routes went in 0.3 to 0.4 s, or up to 1.6 s if a node died with them. |
+| Our default route replaces the table's, and gives way without a gap. | `default_route_at_random.py`: 4 seeds and 52 rounds, each with a fault and three changes of single peers' keys. | Nothing. |
+| `doctor` ends no session. | Over 80 calls under churn: three at once, during kills, pauses and drains, with three doors and under `routed`. | Nothing. |
+| `import` translates a statement exactly, or lists it. | Four files, written after reading the readers for FRR and Junos. | Bugs [613](bugs/bug-613-import-drops-what-follows-srv6.md) and [614](bugs/bug-614-imported-limit-counts-more.md). |
+
+| bug | what peers saw |
+| --- | --- |
+| 610 | A core reflector returned first, was asked for no target, and ended an empty table. The PE that came next got End-of-RIB ahead of all 100 of its routes. |
+| 611 | All links to the peers were cut for 5.2 s while a feed without graceful restart was sending. The client got End-of-RIB with 59,000 of 60,000 routes to come. |
+| 612 | A change removed the last `long_lived_stale_time`. A client without the capability was sent 40,000 dead routes, half of them in place of live ones. |
+| 615 | Routes to which import policy had added NO_LLGR were kept as long-lived, against RFC 9494 section 4.2. |
+
+Their cases pass with the fixes. Three alarms were the model's own mistakes: it ordered two sources' streams, expected `accept_own` in MVPN, and wrote one policy wrongly.
+
+Not tried: real routers, but for FRR under `import`; tables of over 60,000 prefixes; small budgets with filters; memberships between two clusters; single-hop BFD, its floods, and more than 22 peers with it; peers' own passwords; `compare` and `audit`.
