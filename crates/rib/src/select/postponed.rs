@@ -1,0 +1,55 @@
+//! Routes of floods that wait for their decision, so that further changes to them merge.
+//!
+//! Every node applies and encodes each decision, which costs far more than storing a path. While several tables come in, or
+//! flaps follow each other, most routes would be decided several times. The caller says when to postpone them instead.
+//!
+//! A postponed route counts as queued, like one that a review has found, and takes its turn from the sweeps' allowance.
+//! By then a barrier has mostly gone by, so its decision is proven and needs no fallback. Any input that is
+//! no part of a flood has the route decided at once (I11). A route with no path left is not postponed.
+
+use std::collections::BTreeMap;
+
+use super::Shards;
+use crate::{SessionId, tables::each_table};
+
+/// What becomes of the unicast routes that a flood changes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Floods {
+    /// They are queued like any others.
+    #[default]
+    Decided,
+    /// They are postponed, and postponed routes are decided as sweeps may go.
+    Paced,
+    /// They are postponed, and no postponed route is decided.
+    Gathered,
+}
+
+impl Shards {
+    /// Says what becomes of them from now on.
+    pub fn treat_floods(&mut self, floods: Floods) {
+        self.tables.ipv4.dirty_queue.floods = floods;
+        self.tables.ipv6.dirty_queue.floods = floods;
+    }
+
+    /// The sessions whose latest routes were of a flood, each with how many it has brought since the last call.
+    pub fn take_floods(&mut self) -> BTreeMap<SessionId, usize> {
+        (self
+            .flooded
+            .iter_mut()
+            .map(|(&session, routes)| (session, std::mem::take(routes))))
+        .collect()
+    }
+
+    /// How many shards decide.
+    pub fn deciding(&self) -> usize {
+        let held = self.tables.ipv4.shards.iter().flatten();
+        held.filter(|it| it.is_deciding()).count()
+    }
+
+    /// How many routes are postponed.
+    pub fn postponed(&self) -> usize {
+        each_table!(&self.tables, table => table.dirty_queue.postponed.len())
+            .iter()
+            .sum()
+    }
+}

@@ -1,0 +1,41 @@
+# Floods that overlap or follow each other are merged
+
+**The problem.** [Pacing](urgent-before-bulk.md) keeps a flood at its source until all before it has been exported. So nothing merges. A load of four million paths made 2.5 million decisions for 1.1 million prefixes,
+and each of four flaps in a row was sent in full (bug 482). Every node applies and encodes every decision, which costs it some 2 µs. Storing a path costs 0.6 µs, on two nodes.
+
+## The options
+
+| option | why not, or why |
+| --- | --- |
+| More credit | The queue then lies at export, where all are behind it. With 64 times the credit, bystanders waited 3.9 s. |
+| [Postpone new routes](large-changes.md) while two sources exceed a rate | It halves a load, but does nothing for flaps. No rate tells a paced flap from a burst: on a busy machine both bring about 100,000 routes a second. |
+| One paced queue for all changes | Input and the queue would share one signal, so nothing would make input run ahead. On paper. |
+| Postpone every flood | Each node then decides at its own pace, and routes that came in one UPDATE leave in several. One flap has nothing to merge. |
+| **Postpone floods that overlap, or that last** | The session knows that its peer has to wait, and labels its routes. |
+
+A postponed route counts as queued, like one that a sweep has found, and takes its turn from the sweeps' credit. So no rule of the withdraw barrier changes.
+While floods are *gathered* no postponed route is decided. Markers then return quickly, and the peers' credit grows to what parsing can take.
+
+- Any input that is not labelled has its route decided at once, also if its path loses.
+- A route with no path left waits only for its barrier, as before.
+- A barrier has mostly gone by when a postponed route is decided. It is then proposed as proven, which saves every node a fallback and a second change.
+- Only unicast is postponed. In other families a route can move to another key, and its withdrawal must not overtake it.
+
+## Figures
+
+Six nodes with one thread each, 450 clients and Kestrel's table, on 17 cores of a busy machine. One run each. The second run also had the shared stream and the new credit.
+
+| | decided as they come | gathered |
+| --- | --- | --- |
+| `back-to-back` | 37.1 s | 11.5 s |
+| its bytes to peers, and between nodes | 29.1 and 7.8 GB | 13.8 and 1.4 GB |
+| peak memory of a node | 700 MiB | 504 MiB |
+| `load`, bytes to peers | 1,350 MB, on four and five nodes | 800 to 840 MB |
+
+## Wrong guesses
+
+- That a flood is over once it has brought nothing for 80 ms. A paced flood often pauses for longer, so none ever lasted. It now ends when its session sends a route without the label, or after 500 ms.
+
+## The price
+
+A route of a gathered flood reaches clients up to 4 s later than it might have, although the last of them does so sooner. Meanwhile they keep the old one.
