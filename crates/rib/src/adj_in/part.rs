@@ -2,13 +2,17 @@
 
 use std::collections::BTreeMap;
 
-use bgp::{Payload, Route};
+use arrayvec::ArrayVec;
+use bgp::{Payload, Route, WireRoute, WireRoutes};
 use ids::{SHARDS, ShardId};
 
-use crate::{family::TableFormat, key_map::KeyMap, pool::PoolId, tables::Fork};
+use crate::{family::TableFormat, key_map::KeyMap, pool::PoolId, tables::Fork, warm::warm};
 
 /// A shard searches a route's paths one by one, so a peer with many more could stall any owner.
 pub(super) const MOST_PATH_IDS: usize = 1024;
+
+/// So many of an UPDATE's routes are looked up together before the first of them is changed.
+const READ_AHEAD: usize = 32;
 
 /// What is held under one key and path id.
 #[derive(Clone, Copy, PartialEq)]
@@ -44,6 +48,32 @@ impl<F: TableFormat> Parts<F> {
             self.0.resize_with(SHARDS, Part::default);
         }
         &mut self.0[shard.index()]
+    }
+
+    /// Calls `each` for some routes, whose entries are in the cache by then.
+    #[inline]
+    pub(super) fn visit<'a>(
+        &mut self,
+        routes: WireRoutes<'a>,
+        mut each: impl FnMut(&mut Self, &Route<F>, WireRoute<'a>),
+    ) {
+        let mut routes = routes.read::<F>();
+        let mut run = ArrayVec::<_, READ_AHEAD>::new();
+        loop {
+            run.extend(routes.by_ref().take(READ_AHEAD));
+            if run.len() > 1 {
+                let part = |key| self.get(F::shard(key));
+                warm(run.iter().filter_map(|(it, _)| {
+                    Some(part(&it.key)?.plain.get(&it.key).is_some().into())
+                }));
+            }
+            run.iter()
+                .for_each(|(route, wire)| each(self, route, *wire));
+            if !run.is_full() {
+                return;
+            }
+            run.clear();
+        }
     }
 
     /// The routes of one shard, each with its attribute set.

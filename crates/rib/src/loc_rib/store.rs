@@ -9,20 +9,11 @@ use std::{net::IpAddr, num::NonZeroU32};
 use hashbrown::HashTable;
 
 use super::accounts::{Account, AccountId, Accounts, ENTRY_BYTES};
+pub(super) use crate::warm::{WARM_RUN, warm};
 use crate::{Decision, Weight, family::spread, limits::SPARE_VACANCIES, weight::is_oversized};
 
 /// The index is cut into parts, so that growing it never takes long.
 const PARTS: usize = 256;
-
-/// How many entries are brought into the cache before the first of them is changed.
-pub(super) const WARM_RUN: usize = 256;
-
-/// Brings memory into the cache. Nearly every entry and decision that is used is a cache miss, and
-/// a loop that does nothing but read lets the processor wait for many of them at once.
-#[inline]
-pub(super) fn warm(reads: impl Iterator<Item = u8>) {
-    std::hint::black_box(reads.fold(0, |all, byte| all ^ byte));
-}
 
 /// Names a decision for as long as something holds it, unless the store is packed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
