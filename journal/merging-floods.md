@@ -32,6 +32,22 @@ Six nodes with one thread each, 450 clients and Kestrel's table, on 17 cores of 
 | peak memory of a node | 700 MiB | 504 MiB |
 | `load`, bytes to peers | 1,350 MB, on four and five nodes | 800 to 840 MB |
 
+## One flap is proven first
+
+A decision that goes out unproven changes its row twice, and export looks at it twice for each group. In a flood nobody gains from that haste. So its routes wait for one barrier, which keeps the nodes in step.
+`kestrel` on 32 quiet cores, aged for 6 s. Each figure is one run.
+
+| a single flood is | `withdraw` | `announce` | bytes to peers |
+| --- | --- | --- | --- |
+| decided as it comes | 7.1 s | 8.1 s | 26 and 20 GB |
+| gathered from its third second | 6.8 s | 6.2 s | 30 and 23 GB |
+| gathered at once | 6.2 s | 5.1 s | 32 and 25 GB |
+| proven first, and markers wait for that | 6.1 s | 6.8 s | 27 and 21 GB |
+| **proven first, and markers do not** | 5.3, 5.2 s | 5.2, 5.5 s | 27 and 21 GB |
+
+Those trials had no limits. The product lets 16,384 routes of a family wait, for 200 ms at most, and only after a flood's first 65,536, so that catching up after a death never waits for a barrier.
+On the same machine `load` took 4.3 to 5.9 s in seven runs, and `back-to-back` 10.0 s.
+
 ## Wrong guesses
 
 - That a flood is over once it has brought nothing for 80 ms. A paced flood often pauses for longer, so none ever lasted. It now ends when its session sends a route without the label, or after 500 ms.

@@ -12,12 +12,18 @@ use std::collections::BTreeMap;
 use super::Shards;
 use crate::{SessionId, tables::each_table};
 
+/// So many routes may wait for their proof, for each shard. No marker waits for them, so more would be an unpaced queue.
+const PROVING_ROUTES: usize = 64;
+
 /// What becomes of the unicast routes that a flood changes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Floods {
     /// They are queued like any others.
     #[default]
     Decided,
+    /// Those that have a decision wait for one barrier, so that the next is proven. That saves every node a fallback
+    /// and a second change. None waits for longer than two calls of [`Shards::cool`].
+    Proven,
     /// They are postponed, and postponed routes are decided as sweeps may go.
     Paced,
     /// They are postponed, and no postponed route is decided.
@@ -27,8 +33,18 @@ pub enum Floods {
 impl Shards {
     /// Says what becomes of them from now on.
     pub fn treat_floods(&mut self, floods: Floods) {
-        self.tables.ipv4.dirty_queue.floods = floods;
-        self.tables.ipv6.dirty_queue.floods = floods;
+        let most_proving = match floods {
+            Floods::Proven => PROVING_ROUTES * self.deciding(),
+            _ => 0,
+        };
+        self.tables
+            .ipv4
+            .dirty_queue
+            .treat_floods(floods, most_proving);
+        self.tables
+            .ipv6
+            .dirty_queue
+            .treat_floods(floods, most_proving);
     }
 
     /// The sessions whose latest routes were of a flood, each with how many it has brought since the last call.

@@ -1,6 +1,6 @@
 //! When the shards postpone the routes of floods, so that later changes to them merge.
 //!
-//! One short flood is decided as it comes. Its routes then reach all shards together, and so share UPDATEs as
+//! One short flood waits only for its proof. Its routes then reach all shards together, and so share UPDATEs as
 //! they did on the way in. Floods that overlap, or one that goes on and on, mostly change each route
 //! several times. Those are first *gathered*: the peers are read at full speed, as nothing comes of it yet.
 
@@ -13,7 +13,7 @@ use rib::{Floods, SHARDS, SessionId};
 const SILENCE: Duration = Duration::from_millis(500);
 /// Postponed routes are decided whenever no flood has brought anything for this long.
 const PAUSE: Duration = Duration::from_millis(80);
-/// Floods are gathered once they have brought so many routes in all shards. Catching up after a failover brings fewer.
+/// Floods wait for nothing until they have brought so many routes in all shards. Catching up after a failover brings fewer.
 const LEAST_ROUTES: usize = 64 << 10;
 /// A flood by itself must also have lasted this long.
 const LONG_FLOOD: Duration = Duration::from_secs(3);
@@ -55,9 +55,11 @@ impl Postponing {
         };
         let shards = shards();
         let would_merge = self.floods.len() > 1 || now >= began + LONG_FLOOD;
-        let is_worth_it = postponed > 0 || would_merge && routes * SHARDS >= LEAST_ROUTES * shards;
-        if !is_worth_it || postponed * SHARDS >= MOST_ROUTES * shards {
+        if postponed == 0 && routes * SHARDS < LEAST_ROUTES * shards {
             return (Floods::Decided, None);
+        }
+        if postponed == 0 && !would_merge || postponed * SHARDS >= MOST_ROUTES * shards {
+            return (Floods::Proven, None);
         }
         let end = *self.since.get_or_insert(now) + LONGEST_GATHERING;
         let pause = self.floods.values().max().map(|&last| last + PAUSE);
@@ -89,8 +91,8 @@ mod tests {
     }
 
     #[test]
-    fn one_flap_and_catching_up_after_a_failover_are_decided_as_they_come() {
-        assert_eq!(treatments(1, 3000, 2900), []);
+    fn one_flap_is_only_proven_first_and_catching_up_after_a_failover_waits_for_nothing() {
+        assert_eq!(treatments(1, 3000, 2900), [(210, Floods::Proven)]);
         assert_eq!(treatments(4, 500, 300), []);
     }
 
@@ -110,11 +112,19 @@ mod tests {
     fn an_endless_flood_is_gathered_for_a_bounded_time_and_size() {
         assert_eq!(
             treatments(1, 1000, u64::MAX),
-            [(3000, Floods::Gathered), (7000, Floods::Paced)]
+            [
+                (650, Floods::Proven),
+                (3000, Floods::Gathered),
+                (7000, Floods::Paced)
+            ]
         );
         assert_eq!(
             treatments(1, 16 << 10, u64::MAX),
-            [(3000, Floods::Gathered), (4280, Floods::Decided)]
+            [
+                (30, Floods::Proven),
+                (3000, Floods::Gathered),
+                (4280, Floods::Proven)
+            ]
         );
     }
 }

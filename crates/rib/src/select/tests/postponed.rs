@@ -69,3 +69,23 @@ fn a_peer_that_is_not_flooding_has_a_postponed_route_decided_even_if_its_path_lo
     assert_eq!(owner.decisions(), 1);
     assert_eq!(owner.best(wanted).unwrap().0, flooder.address);
 }
+
+#[test]
+fn a_flood_waits_for_one_barrier_but_not_for_one_that_stands_still() {
+    let (mut owner, flooder) = (Owner::new(), source(Role::Client, 1));
+    owner.shards.treat_floods(Floods::Proven);
+    for path in [1, 2] {
+        prefixes().for_each(|it| owner.flood(&flooder, it, Some(&[path])));
+        assert_eq!(owner.decisions(), 10);
+    }
+    owner.shards.begin_barrier();
+    owner.shards.finish_barrier();
+    assert_eq!(owner.decisions(), 20);
+
+    prefixes().for_each(|it| owner.flood(&flooder, it, Some(&[3])));
+    assert!(owner.shards.wants_barrier());
+    for decisions in [20, 30] {
+        owner.shards.cool();
+        assert_eq!(owner.decisions(), decisions);
+    }
+}

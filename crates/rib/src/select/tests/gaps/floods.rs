@@ -8,6 +8,7 @@ pub(super) fn mix_in(steps: Vec<Step>, seed: u64) -> Vec<Step> {
     let mut rng = StdRng::seed_from_u64(seed);
     let ways = [
         Floods::Decided,
+        Floods::Proven,
         Floods::Paced,
         Floods::Gathered,
         Floods::Gathered,
