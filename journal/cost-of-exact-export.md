@@ -15,7 +15,7 @@ bc4291df also has the seam for families and the other changes of 0.2.0, so the e
 
 \* The VM waited long for its host's processors in that run.
 
-In the three bulk phases the ranges do not overlap. The nodes sent as many bytes, and took 32%, 56% and 60% more processor time. No profile was taken.
+In the three bulk phases the ranges do not overlap. The nodes sent as many bytes, and took 32%, 56% and 60% more processor time. [The profile](route-cost.md) came later.
 The likely causes are those that one thread showed: [applying](loc-rib-views.md) is 1.5 to 1.9 times slower, and [a small change](exact-export.md) costs nearly twice as much with its proof.
 
 ## A join during a load, and stalled clients

@@ -81,8 +81,11 @@ mod tests {
         for ms in (0..10_000).step_by(10) {
             let routes = routes * usize::from(ms < end_ms);
             let brought = BTreeMap::from_iter((0..sessions).map(|it| (SessionId(it), routes)));
-            postponed +=
-                usize::from(all[all.len() - 1].1 != Floods::Decided) * brought.len() * routes;
+            postponed += usize::from(matches!(
+                all[all.len() - 1].1,
+                Floods::Gathered | Floods::Paced
+            )) * brought.len()
+                * routes;
             let now = start + Duration::from_millis(ms);
             all.push((ms, postponing.review(brought, postponed, || SHARDS, now).0));
         }
