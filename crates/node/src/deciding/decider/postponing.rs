@@ -50,11 +50,11 @@ impl Postponing {
         }
         self.spell.take_if(|_| self.floods.is_empty());
         self.since.take_if(|_| postponed == 0);
-        let Some((began, routes)) = self.spell else {
+        let Some(((began, routes), &last)) = self.spell.zip(self.floods.values().max()) else {
             return (Floods::Decided, None);
         };
         let shards = shards();
-        let would_merge = self.floods.len() > 1 || now >= began + LONG_FLOOD;
+        let would_merge = self.floods.len() > 1 || last >= began + LONG_FLOOD;
         if postponed == 0 && routes * SHARDS < LEAST_ROUTES * shards {
             return (Floods::Decided, None);
         }
@@ -62,8 +62,7 @@ impl Postponing {
             return (Floods::Proven, None);
         }
         let end = *self.since.get_or_insert(now) + LONGEST_GATHERING;
-        let pause = self.floods.values().max().map(|&last| last + PAUSE);
-        match pause.map(|it| it.min(end)).filter(|&it| now < it) {
+        match Some(end.min(last + PAUSE)).filter(|&it| now < it) {
             Some(end) => (Floods::Gathered, Some(end)),
             None => (Floods::Paced, None),
         }
@@ -95,7 +94,10 @@ mod tests {
 
     #[test]
     fn one_flap_is_only_proven_first_and_catching_up_after_a_failover_waits_for_nothing() {
-        assert_eq!(treatments(1, 3000, 2900), [(210, Floods::Proven)]);
+        assert_eq!(
+            treatments(1, 3000, 2900),
+            [(210, Floods::Proven), (3390, Floods::Decided)]
+        );
         assert_eq!(treatments(4, 500, 300), []);
     }
 
