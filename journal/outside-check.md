@@ -456,6 +456,6 @@ Tried with scripted peers, by a tester who had written none of it, at 2ca69b93, 
 | 612 | A change removed the last `long_lived_stale_time`. A client without the capability was sent 40,000 dead routes, half of them in place of live ones. |
 | 615 | Routes to which import policy had added NO_LLGR were kept as long-lived, against RFC 9494 section 4.2. |
 
-Their cases pass with the fixes. Three alarms were the model's own mistakes: it ordered two sources' streams, expected `accept_own` in MVPN, and wrote one policy wrongly.
+At ea96baaa all listed cases of these scripts pass but that of bug 616, and `import` lists what it had skipped. Three alarms were the model's own mistakes: it ordered two sources' streams, expected `accept_own` in MVPN, and wrote one policy wrongly.
 
 Not tried: real routers, but for FRR under `import`; tables of over 60,000 prefixes; small budgets with filters; memberships between two clusters; single-hop BFD, its floods, and more than 22 peers with it; peers' own passwords; `compare` and `audit`.
