@@ -32,6 +32,8 @@ We send no AdminDown. It would race with the Cease, and a late one could end the
 
 The question is asked from the first late packet on, so the tests run during the detection time and not after it.
 
+Under `routed` the map does not say which nodes draw packets: one with a fault announces again once its uplink is back. Behind a slow port such a node made live peers seem dead (bug 616). So it is asked too, and is spared the test only while it has withdrawn.
+
 One probe would not do. Behind a port that loses 5%, three packets in a row are lost for one of 1,200 peers more than once a second, and a lone probe nearly always passes. So a test has four probes on each way, and one loss voids the next 2 s.
 
 A flood that overflows the kernel's queue is such a fault too. All our discriminators share a secret first byte, by which the kernel sends 255 of 256 blind forgeries to another queue. More bits would leave a peer too few to guess of another peer's discriminator. A node that finds useless packets in the good queue stops vouching.

@@ -75,10 +75,18 @@ impl PeerBfd {
             let doors = view.config.doors().into_iter().zip(&view.map.doors);
             let holders = doors.filter(|(door, _)| usize::from(door.is_ipv6()) == ip);
             let ingress = match is_routed(view) {
+                // A node with a fault announces on in an IP version that it takes for sound. The others come
+                // twice, so that a change of role counts as a move.
                 true => Vec::from_iter(
-                    view.map
+                    (view
+                        .map
                         .in_service()
-                        .filter(|&it| view.map.attracts_traffic(it)),
+                        .filter(|&it| view.map.attracts_traffic(it)))
+                    .chain(
+                        view.map
+                            .in_service()
+                            .filter(|&it| !view.map.nodes[&it].draining),
+                    ),
                 ),
                 false => Vec::from_iter(holders.map(|(_, &holder)| holder)),
             };
@@ -213,7 +221,13 @@ impl Steering {
     fn run_self_test(&mut self, ip: usize, bus: &mut Bus, now: Instant) {
         let is_ipv6 = ip == 1;
         let is_sure = self.lease.holds(now) && self.has_carrier && !self.bfd.gate.is_flooded(now);
-        for (asker, number) in self.bfd.self_tests[ip].poll_passed(is_sure, now) {
+        let mut passed = self.bfd.self_tests[ip].poll_passed(is_sure, now);
+        if self.door.as_ref().is_some_and(|it| is_routed(&it.1))
+            && self.announcer.has_given_way(ip, now)
+        {
+            passed.extend(self.bfd.self_tests[ip].waive());
+        }
+        for (asker, number) in passed {
             let passed_on = self.bfd.sent.get(&asker).copied().unwrap_or(0);
             self.tell(
                 asker,

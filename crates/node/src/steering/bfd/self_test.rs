@@ -51,6 +51,12 @@ impl SelfTest {
         self.asked.insert(asker, number);
     }
 
+    /// The open questions, for a node that no peer's packets come to.
+    pub(super) fn waive(&mut self) -> BTreeMap<NodeId, u64> {
+        self.running = None;
+        std::mem::take(&mut self.asked)
+    }
+
     pub(super) fn is_due(&self, now: Instant) -> bool {
         !self.asked.is_empty()
             && self.running.is_none()
