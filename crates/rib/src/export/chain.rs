@@ -75,8 +75,9 @@ impl Steps {
     pub(super) fn extend_long_chains(&mut self, loc_rib: &LocRib, most_changes: usize) -> bool {
         let table = |chain: &Chain| source::of(loc_rib, chain.rules.group.family());
         self.chains.0.retain(|_, it| it.rules.suit(table(it)));
-        let long =
-            (self.chains.0.values()).filter(|it| !table(it).has_few_changes(it.head, most_changes));
+        let long = (self.chains.0.values()).filter(|it| {
+            it.idle_trims <= IDLE_TRIMS / 2 && !table(it).has_few_changes(it.head, most_changes)
+        });
         let long = Vec::from_iter(long.map(|it| (it.rules.id, table(it))));
         for &(id, source) in &long {
             self.extend_chain(id, source, loc_rib.changed());

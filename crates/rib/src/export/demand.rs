@@ -12,6 +12,7 @@ use ids::LogIndex;
 
 use super::{
     cache::{Name, Takers, Verdict},
+    holds::View,
     pull::{Lane, Past, Pull},
     source::Scope,
     steps::Work,
@@ -25,31 +26,24 @@ use crate::{
 const LONE_ASKERS: u32 = 1;
 /// So many peers with a backlog wait while their table is loaded.
 const CROWD: usize = 8;
-/// They wait for so many trims at most, which is 10 s, and from then on in every other.
-const MOST_WAITED_TRIMS: u32 = 40;
+/// They wait for so many trims at most, which is 30 s, and from then on in every other.
+const MOST_WAITED_TRIMS: u32 = 120;
 
 #[derive(Default)]
 pub(super) struct Demand {
     steps: HashMap<Name, Asked, FixedState>,
-    loads: ByFamily<Load>,
-}
-
-#[derive(Default)]
-struct Load {
-    /// The size of the table at the first and the last backlog since a trim, and some of their peers.
-    routes: Option<[usize; 2]>,
-    peers: Vec<IpAddr>,
-    was_waited_for: bool,
+    /// The sizes of the tables, if a peer has lately had a backlog.
+    routes: ByFamily<Option<usize>>,
+    /// Since the last trim, and between the two before.
+    lately: [Spell; 2],
     waited_trims: u32,
 }
 
-impl Load {
-    fn is_under_way(&self) -> bool {
-        self.peers.len() == CROWD
-            && self
-                .routes
-                .is_some_and(|[first, last]| last >= first + LOADED_ROUTES)
-    }
+#[derive(Default)]
+struct Spell {
+    gained_routes: isize,
+    /// Those that had a backlog, up to a crowd.
+    peers: Vec<IpAddr>,
 }
 
 struct Asked {
@@ -62,6 +56,10 @@ struct Asked {
 impl Demand {
     /// Notes that a peer needs a step whose routes last changed at `changed`.
     pub(super) fn is_high(&mut self, name: &Name, changed: LogIndex, peer: IpAddr) -> bool {
+        let suits_many = name.scope == Scope::Past || name.from == LogIndex(0) && name.holes == 0;
+        if suits_many && self.has_crowd() {
+            return true;
+        }
         let first = || Asked {
             changed,
             last_peer: peer,
@@ -78,30 +76,41 @@ impl Demand {
         asked.peers > LONE_ASKERS
     }
 
-    /// Whether a peer's backlog waits, as it is one of a crowd's, and its table of so many `routes` is growing fast. Each page
-    /// would be out of date before a second peer had it. Afterwards all set out together, and share every step.
-    pub(super) fn must_wait(&mut self, family: bgp::Family, routes: usize, peer: IpAddr) -> bool {
-        let load = &mut self.loads[family];
-        load.routes.get_or_insert([routes; 2])[1] = routes;
-        if load.peers.len() < CROWD && !load.peers.contains(&peer) {
-            load.peers.push(peer);
+    #[inline]
+    pub(super) fn note_size(&mut self, family: bgp::Family, routes: usize) {
+        let before = self.routes[family].replace(routes).unwrap_or(routes);
+        self.lately[0].gained_routes += routes as isize - before as isize;
+    }
+
+    pub(super) fn note_backlog(&mut self, peer: IpAddr) {
+        let peers = &mut self.lately[0].peers;
+        if peers.len() < CROWD && !peers.contains(&peer) {
+            peers.push(peer);
         }
-        (load.was_waited_for || load.is_under_way()) && load.waited_trims < MOST_WAITED_TRIMS
+    }
+
+    #[inline]
+    fn has_crowd(&self) -> bool {
+        self.lately.iter().any(|it| it.peers.len() == CROWD)
+    }
+
+    /// Whether backlogs wait, as a crowd has them and the tables are growing fast. Each page would be out of date
+    /// before a second peer had it. Afterwards all set out together, and share every step.
+    #[inline]
+    pub(super) fn must_wait(&self) -> bool {
+        self.has_crowd()
+            && (self.lately.iter()).any(|it| it.gained_routes >= LOADED_ROUTES as isize)
+            && self.waited_trims < MOST_WAITED_TRIMS
     }
 
     pub(super) fn trim(&mut self) {
-        for load in self.loads.iter_mut() {
-            let has_waited = (load.was_waited_for || load.is_under_way())
-                && load.waited_trims < MOST_WAITED_TRIMS;
-            *load = Load {
-                was_waited_for: load.is_under_way(),
-                waited_trims: (load.waited_trims).saturating_add_signed(if has_waited {
-                    1
-                } else {
-                    -1
-                }),
-                ..Load::default()
-            };
+        self.waited_trims = match self.must_wait() {
+            true => self.waited_trims + 1,
+            false => self.waited_trims.saturating_sub(1),
+        };
+        self.lately[1] = std::mem::take(&mut self.lately[0]);
+        if self.lately[1].peers.is_empty() {
+            self.routes = ByFamily::default();
         }
         self.steps.retain(|_, asked| {
             asked.idle_trims += 1;
@@ -112,6 +121,25 @@ impl Demand {
 }
 
 impl Pull<'_> {
+    /// Drops those views of a backlog that [must wait](Demand::must_wait).
+    #[inline]
+    pub(super) fn wait_out_load(&mut self, lane: &Lane<'_>, views: &mut Vec<View>) {
+        let demand = &mut self.steps.demand;
+        demand.note_size(lane.holds.family, lane.source.routes());
+        if views.is_empty() {
+            return;
+        }
+        demand.note_backlog(self.peer.address);
+        if demand.must_wait() {
+            // A change of filter is the peer's own, and little work.
+            views.retain(|&it| {
+                self.past(lane, it)
+                    .filtering
+                    .is_some_and(|it| it.before.is_some())
+            });
+        }
+    }
+
     /// Brings the first page of these spans of one view to the present, by a step that serves *every* view. A flood leaves
     /// each peer behind at an index of its own, and they would otherwise share nothing. Returns where the page ends.
     pub(super) fn take_common_page(

@@ -51,7 +51,7 @@ pub(super) struct Past {
     is_near: bool,
     /// That of its view, or zero if its filter passes nothing.
     index: LogIndex,
-    filtering: Option<Filtering>,
+    pub(super) filtering: Option<Filtering>,
 }
 
 /// The views of a lane that are still to be dealt with, the oldest last, and how far that one has been.
@@ -95,17 +95,9 @@ impl Pull<'_> {
         let mut backlogs = Vec::new();
         for mut lane in lanes {
             self.begin_refresh(&mut lane);
-            let (mut views, family) = (self.leave_backlog(&mut lane), lane.holds.family);
-            if !views.is_empty()
-                && family.is_constrained()
-                && (self.steps.demand).must_wait(family, lane.source.routes(), self.peer.address)
-            {
-                // A change of filter is the peer's own, and little work.
-                views.retain(|&it| {
-                    self.past(&lane, it)
-                        .filtering
-                        .is_some_and(|it| it.before.is_some())
-                });
+            let mut views = self.leave_backlog(&mut lane);
+            if lane.holds.family.is_constrained() {
+                self.wait_out_load(&lane, &mut views);
             }
             match views.is_empty() {
                 true => self.finish(&mut lane),
@@ -149,6 +141,12 @@ impl Pull<'_> {
     fn leave_backlog(&mut self, lane: &mut Lane<'_>) -> Vec<View> {
         if !self.withdraw_moved(lane) {
             return Vec::new();
+        }
+        if self.steps.demand.must_wait()
+            && lane.holds.family.is_constrained()
+            && lane.holds.ranges.newest() < lane.source.whole_from()
+        {
+            return lane.behind();
         }
         let Some(chained) = self.follow_chain(lane) else {
             return match self.send_small_changes(lane) {
@@ -290,6 +288,7 @@ impl Pull<'_> {
         let may_encode = !is_paced && self.steps.may_spend(work);
         if (past.scope, past.is_near) == (Scope::Changed, false)
             && lane.holds.family.is_constrained()
+            && !self.steps.demand.must_wait()
             && let Some(end) = self.take_common_page(lane, past, &spans, work)
         {
             return Some(if end < all.end { end } else { within.end });

@@ -99,7 +99,7 @@ fn peers_that_a_flood_has_left_at_different_views_share_each_page() {
 #[test]
 fn a_crowd_waits_out_a_load_but_not_for_ever() {
     let (mut bench, mut peers) = (loaded(1), crowd(9, 1));
-    let served = (1..60).find(|&trim| {
+    let served = (1..140).find(|&trim| {
         for (n, peer) in (0..).zip(&mut peers) {
             bench.decide(routes(trim * 10 + n..trim * 10 + n + 1, 0));
             bench.pull(peer, Pace::AT_ONCE);
@@ -110,5 +110,5 @@ fn a_crowd_waits_out_a_load_but_not_for_ever() {
             false
         }
     });
-    assert_eq!(served, Some(41));
+    assert_eq!(served, Some(121));
 }
