@@ -8,7 +8,7 @@ use hdrhistogram::Histogram;
 
 use super::script::Script;
 use super::wire::{Nlri, Update};
-use super::workload::{ASKER, Block, Workload};
+use super::workload::{ASKER, Block, Change, Workload};
 use crate::report::Violation;
 
 /// In an entry of the table. The other bits are the earliest version that explains what the PE has read.
@@ -100,6 +100,16 @@ struct Sight<'a> {
     is_wanted: bool,
     /// That of the phase's last change.
     last_version: usize,
+    /// Its routes differ only in their labels, and none is timed.
+    is_uniform: bool,
+}
+
+/// A route of a uniform block that was right. The next of the same list fares alike if it has the same entry, and its label the same version.
+#[derive(Clone, Copy)]
+struct Precedent {
+    entry_and_label: (u8, u32),
+    new_entry: u8,
+    more_wrong: isize,
 }
 
 impl Sight<'_> {
@@ -184,8 +194,20 @@ impl<'a> Judge<'a> {
     fn sight(&self, block: &'a Block) -> Sight<'a> {
         let more =
             (self.pe == ASKER && self.script.has_added_target).then_some(self.workload.added_vpn);
+        let is_plain = |it: &Change| {
+            it.routes.start == 0
+                && usize::from(it.routes.end) >= block.routes.len()
+                && it.due.is_none()
+        };
         Sight {
             block,
+            is_uniform: block.moves_to.is_none()
+                && !self.script.changes_target
+                && block
+                    .log
+                    .iter()
+                    .take_while(|it| it.phase <= self.script.number)
+                    .all(is_plain),
             pe: self.pe,
             is_wanted: self.workload.pes[self.pe].wants(block, more),
             last_version: block
@@ -203,11 +225,13 @@ impl<'a> Judge<'a> {
     ) -> Result<()> {
         for (lists, is_withdrawn) in [(update.withdrawn, true), (update.announced, false)] {
             for (family, mut list) in lists {
+                let mut precedent = None::<Precedent>;
                 while !list.is_empty() {
                     let Nlri { name, route, label } = Nlri::take(family, &mut list, is_withdrawn)?;
                     if self.last.is_none_or(|it| it.block.name != name) {
                         let block = self.workload.by_name.get(&name);
                         self.last = block.map(|&it| self.sight(&self.workload.blocks[it]));
+                        precedent = None;
                     }
                     let sight = self
                         .last
@@ -215,7 +239,7 @@ impl<'a> Judge<'a> {
                     let sight =
                         sight.with_context(|| format!("nobody has route {route} of {name:x?}"))?;
                     let read = (!is_withdrawn).then_some((update.digest, update.med, label));
-                    self.take(sight, route, read, now, findings);
+                    self.take_after(&mut precedent, (sight, route), read, now, findings);
                 }
             }
         }
@@ -223,6 +247,31 @@ impl<'a> Judge<'a> {
     }
 
     #[inline]
+    fn take_after(
+        &mut self,
+        precedent: &mut Option<Precedent>,
+        (sight, route): (Sight<'a>, u8),
+        read: Option<Shown>,
+        now: Duration,
+        findings: &mut Findings,
+    ) {
+        let (at, wrong) = (sight.block.routes.start + usize::from(route), self.wrong);
+        let label = read.map_or(0, |it| it.2.wrapping_sub(sight.block.label(route, 0)));
+        let entry_and_label = (self.table[at], label);
+        if let Some(same) = precedent.filter(|it| it.entry_and_label == entry_and_label) {
+            findings.advertisements += 1;
+            (self.table[at], self.wrong) =
+                (same.new_entry, wrong.wrapping_add_signed(same.more_wrong));
+            return;
+        }
+        self.take(sight, route, read, now, findings);
+        *precedent = (sight.is_uniform && self.table[at] != entry_and_label.0).then(|| Precedent {
+            entry_and_label,
+            new_entry: self.table[at],
+            more_wrong: self.wrong as isize - wrong as isize,
+        });
+    }
+
     fn take(
         &mut self,
         sight: Sight<'a>,
@@ -329,5 +378,28 @@ mod tests {
         assert_eq!(promises(wanted, &[Some(2), None]), "P2");
         assert_eq!(promises(other, &[Some(0)]), "P3");
         assert_eq!(promises(wanted, &[Some(2), Some(0), Some(3)]), "P4 P4");
+
+        // A right route vouches neither for another's label, nor for its own repeat.
+        let list = [(0, 0), (1, 0), (2, 1), (1, 0)]
+            .map(|it| wanted.nlri(it.0, it.1))
+            .concat();
+        let mut update = Update {
+            med: 1,
+            digest: wanted.attributes.digest,
+            ..Update::default()
+        };
+        update.announced[1] = (VPNV4, &list);
+        let (mut judge, mut findings) = (
+            Judge::new(&workload, &first, 5),
+            Findings::new(Range::default()),
+        );
+        judge.read(&update, Duration::ZERO, &mut findings).unwrap();
+        assert!(
+            findings
+                .violations
+                .iter()
+                .map(|it| &it.promise)
+                .eq(["P4", "P1"])
+        );
     }
 }

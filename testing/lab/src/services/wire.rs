@@ -111,7 +111,7 @@ pub(super) struct Nlri {
 }
 
 impl Nlri {
-    #[inline]
+    #[inline(always)]
     fn fill(&self, bytes: &mut [u8]) {
         let ((kind, rd, site), layout) = (self.name, self.name.0.layout());
         bytes.copy_from_slice(kind.layout().bytes);
@@ -134,7 +134,16 @@ impl Nlri {
     /// Takes the first off a list that is not empty. Unless it `is_withdrawn`, every byte must be as we would write it.
     #[inline]
     pub(super) fn take(family: Family, list: &mut &[u8], is_withdrawn: bool) -> Result<Nlri> {
-        let kind = Kind::of(family, list)?;
+        // The commonest kinds get code of their own, with constant lengths.
+        match Kind::of(family, list)? {
+            Kind::Vpnv4 => Nlri::take_of(Kind::Vpnv4, list, is_withdrawn),
+            Kind::Unicast => Nlri::take_of(Kind::Unicast, list, is_withdrawn),
+            other => Nlri::take_of(other, list, is_withdrawn),
+        }
+    }
+
+    #[inline(always)]
+    fn take_of(kind: Kind, list: &mut &[u8], is_withdrawn: bool) -> Result<Nlri> {
         let Layout {
             bytes,
             rd,
