@@ -96,12 +96,11 @@ impl Decisions {
 
     /// Applies some of the queue.
     pub(crate) fn step(&mut self, view: &View, now: Instant) -> Applied {
-        let is_copying = self.copying.is_some();
         let mut done = Applied {
-            any: is_copying || self.is_behind(),
+            any: self.is_behind(),
             bytes: 0,
             own: 0,
-            ends_a_wait: is_copying || (self.is_behind() && !self.is_complete()),
+            ends_a_wait: self.is_behind() && !self.is_complete(),
         };
         while done.bytes < APPLY_BYTES_PER_STEP
             && let Some(entry) = self.queue.pop_front()
@@ -140,6 +139,7 @@ impl Decisions {
         .is_some()
         {
             self.table.write().mark_complete();
+            (done.any, done.ends_a_wait) = (true, true);
         }
         done
     }

@@ -134,3 +134,12 @@ fn a_table_is_copied_while_the_log_goes_on() {
         );
     }
 }
+
+/// Bug 622: each step left a letter for the deciding thread, whose mailbox filled if it stalled.
+#[test]
+fn waiting_for_a_copy_is_no_news_to_other_stages() {
+    let (Pair { view, now, .. }, mut decisions) = (Pair::new(), Decisions::default());
+    decisions.start_after(LogIndex(5));
+    let applied = decisions.step(&view, now);
+    assert!(!(decisions.is_complete() || applied.any || applied.ends_a_wait));
+}
