@@ -166,3 +166,27 @@ fn a_member_that_stops_reading_leaves_and_returns_and_no_pass_is_kept_for_it() {
     };
     assert_eq!(failures(0, 3, clients(8), story).next(), None);
 }
+
+/// The pass is held while the KEEPALIVE is on its way to the standbys. No ACK is heard, so the next owner sends both again.
+#[test]
+fn a_keepalive_that_meets_a_pass_has_one_place_on_every_copy() {
+    let plan = |plan: &mut Plan| {
+        clients(2)(plan);
+        plan.latency = millis(15);
+    };
+    for silence_ms in (980..1100).step_by(20) {
+        let story = |script: &mut Script| {
+            script.withdraw_everything()?;
+            script.talk(1, silence_ms)?;
+            script.world.muted.push(1);
+            script.talk(1, 250)?;
+            let owner = script.owner_of(1);
+            script.kill(owner);
+            script.world.run_for(seconds(3))?;
+            script.world.muted.clear();
+            script.start(owner);
+            Ok(())
+        };
+        assert_eq!(failures(0, 3, plan, story).next(), None);
+    }
+}
