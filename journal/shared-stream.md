@@ -25,9 +25,36 @@ sites a pass took a whole round trip.
 - **Only an owner's bytes run ahead of its journal, not its views.** So a new owner's last record fits every copy, the former owner included.
 - **The floor waits for members,** as it does for offers on their way.
 
+- **The budget sizes what is kept.** At first every stream recorded after 256 KiB, so 160 clients with policies of their own could have kept 120 MB on each node. That was found by reading.
+
+## Work for each update
+
+The simulator, with three nodes and 60 clients that take turns at changing a route, 100 times a second. `stories/streams.rs` fails at about one and a half times these.
+
+| | frames with UPDATEs | journal records | messages of journals | of the feed | others |
+| --- | --- | --- | --- | --- | --- |
+| at first | 59 | 5.5 | 23 | 6 | 16 |
+| after a death, a stall, a refresh and KEEPALIVEs | 59 | 8 | 30 | 6 | 16 |
+
+## What the simulator finds
+
+| planted fault | of 30 seeds | story |
+| --- | --- | --- |
+| a new owner ignores the passes that no record names | 20 | |
+| a pass is sent when one standby holds it | 1 | `an_owner_dies_while_only_one_standby_gets_its_passes` |
+| a pass overtakes a KEEPALIVE that has yet to commit | 0 | `a_keepalive_that_meets_a_pass_has_one_place_on_every_copy` |
+
+## The profile afterwards
+
+The model again, on a machine so busy that only processor time means anything. Of 6.1 cores the kernel took 2.5, for frames, links and wake-ups. Sessions and our TCP took about 0.6, export 0.15 and replication 0.04.
+
+- Each receipt made a group look through the passes for all its sessions, each step asked them all how far they had sent, and each tick walked output that had long been acknowledged. Those three are gone. They were not timed apart.
+- A standby parsed a whole tick's input in one step. With a full table that took up to 6.2 ms, and 134 ms in 2 s went in steps of over 1 ms. With 400 prefixes a step the longest is 0.8 ms.
+- What is left of long steps: a pass takes up to 4.8 ms, tidying the table 2.8, and a tick of 225 copies 1 to 1.8.
+
 ## Limits
 
 - A session with a filter of route targets is never a member.
-- While a slot has a joiner, its sessions are on wants and offers.
+- While a slot has a joiner, or a copy on a suspended node, its sessions are on wants and offers.
 - A pass that has nothing for a group still crosses the links, to move its members' views.
 - A head goes on pulling for a member that has stalled, until that asks again or ends.
