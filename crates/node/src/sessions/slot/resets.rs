@@ -57,13 +57,6 @@ fn likely_positions(
     let len = |slice: &Slice| u64::from(slice.end - slice.start);
     let mut ends = vec![replica.written];
     let mut place = replica.written_to().filter(|_| journal.is_some());
-    let follow = |ends: &mut Vec<u64>, place, next| {
-        for len in streams::lengths(replica, (place, next), passes) {
-            // A member is near the last pass, however many there have been since its last record.
-            ends.push(ends[ends.len() - 1] + len);
-            ends.drain(1..ends.len().saturating_sub(MOST_GUESSES - 1).max(1));
-        }
-    };
     let records = journal.into_iter().flat_map(Journal::unapplied);
     for (_, record) in records.filter(|(id, _)| *id == replica.id) {
         match record {
@@ -72,7 +65,8 @@ fn likely_positions(
             }
             Record::Joined(at) => place = Some(*at),
             Record::Followed(next) => {
-                follow(&mut ends, place, *next);
+                let sent: u64 = streams::lengths(replica, (place, *next), passes).sum();
+                ends.extend((sent > 0).then_some(ends[ends.len() - 1] + sent));
                 place.iter_mut().for_each(|it| it.next = it.next.max(*next));
             }
             // A new owner has left with all the passes that it holds.
@@ -84,8 +78,13 @@ fn likely_positions(
             _ => {}
         }
     }
-    follow(&mut ends, place, u64::MAX);
+    let mut end = ends[ends.len() - 1];
     ends.truncate(1 + MOST_GUESSES);
+    // A member may be at any pass since its last record, as another standby can lag. That is a second's worth at most.
+    for length in streams::lengths(replica, (place, u64::MAX), passes) {
+        end += length;
+        ends.push(end);
+    }
     // A peer that reads nothing stays where it is, whoever serves it.
     if !is_apart {
         let mut end = replica.unacked_range().start;
