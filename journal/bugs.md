@@ -489,6 +489,7 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 504 | [a node's death takes room from a stalled client](bugs/bug-504-death-sheds-a-stalled-client.md) | mended |
 | 483 | [many slow readers of large routes are closed at the least budget](bugs/bug-483-slow-readers-share-no-chunks.md) | mended |
 | 545 | [slow readers were closed for the chunks that silent clients kept](bugs/bug-545-silent-clients-pin-more-than-they-owe.md) | mended |
+| 546 | [a new copy dropped the passes that a takeover added](bugs/bug-546-joiner-drops-a-members-passes.md) | mended |
 | 504 | [a node's death takes room from a stalled client](bugs/bug-504-death-sheds-a-stalled-client.md) | open |
 | 540 | [IPv6 fragments were never reassembled](bugs/bug-540-ipv6-fragments-are-misread.md) | mended |
 | 541 | [`config diff` added the old IGP costs to AIGP](bugs/bug-541-preview-keeps-old-costs-in-aigp.md) | mended |

@@ -84,3 +84,40 @@ impl Session {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Instant;
+
+    use cluster::NodeId;
+    use rib::Chunk;
+
+    use super::*;
+    use crate::sessions::journal::Record;
+    use crate::sessions::session::Replica;
+    use crate::sessions::session::tests::taken_over;
+    use crate::stream::StreamId;
+
+    /// Bug 546.
+    #[test]
+    fn a_joiner_takes_the_passes_with_which_the_next_owner_ends_a_membership() {
+        let pass = |number: u64| vec![Slice::from(Chunk::new(vec![number as u8].into()))];
+        let stream = StreamId {
+            owner: NodeId::of("a"),
+            tenure: Default::default(),
+            number: 1,
+        };
+        let mut owner = taken_over(Vec::new(), Instant::now()).replica;
+        owner.apply(Record::Joined(Place { stream, next: 3 }));
+        (3..6).for_each(|number| owner.take_pass(number, pass(number)));
+        owner.apply(Record::Followed(4));
+
+        let mut joiner = Replica::new(owner.id, owner.origin.clone(), owner.fed, owner.acked);
+        owner.to_records().for_each(|record| joiner.apply(record));
+        for mut copy in [owner, joiner] {
+            copy.apply(Record::Left((4..8).map(pass).collect()));
+            let output = Vec::from_iter(copy.unacked().flat_map(Slice::bytes));
+            assert!(output.ends_with(&[3, 4, 5, 6, 7]), "{output:?}");
+        }
+    }
+}
