@@ -30,10 +30,10 @@ In one room, a queue of 200 ms made a flap a fifth faster and its bystanders' p9
 ## What we do
 
 - **Credit is a rate times a trip.** It starts at 64 KiB for each 50 ms of six round trips plus 50 ms. Sessions are told the distance before they send anything.
-  A longer distance counts after 2 s, as busy threads made a link of 20 ms look like 110.
+  It is the shortest round trip that the link has ever had. A link that grows longer later allows longer trips, but its floods must earn their credit.
 - **Input is charged as if it were all prefixes, and parsing refunds 15/16 of the rest,** up to 160 bytes of each UPDATE. So no estimate of a peer's packing is needed, which a peer that churns
   and then withdraws its table would defeat twentyfold. A long import policy loses the refund.
-- **A least rate replaces lulls.** Below 80,000 prefixes a second a flood may queue for 250 ms and not 50. That needs no message and no shared state.
+- **A least rate replaces lulls.** Below 58,000 prefixes a second a flood may queue for 250 ms and not 50. That needs no message and no shared state.
 - **A sweep's least credit doubles every second** after its first 8 s.
 - **Markers are 12 ms apart at any distance,** and stand for all the credit in use.
 - **Our TCP sends D-SACK** for a segment that came again while it waited for its commit.
@@ -44,10 +44,30 @@ In one room, a queue of 200 ms made a flap a fifth faster and its bystanders' p9
   while a trip with any work took 200 to 350, so credit sank to 16 KiB. One measurement cannot describe a trip that jitters.
 - **A refund of all attribute bytes.** UPDATEs of 4 KiB then filled a narrow link, and two stories of the simulator had ACKs late (I12).
 - **A floor of 16,000 routes.** On 16 nodes in one room the withdrawal of 900,000 took 20 s, against 13 with a floor of 8,000. Trips of 150 to 200 ms are near the point where clients drop out of shared passes.
+- **A distance that rose once longer round trips had lasted 2 s.** Overload does that too, and then multiplied all credit by up to 16: [bug 620](bugs/bug-620-overload-taken-for-distance.md).
+- **A least rate of 80,000.** On a noisy host the cluster could do little more, so a withdrawal's bystanders had a p99 of 311 ms.
+- **A least rate 3.4 times as high between sites** gained nothing in one run on that host.
 - **A queue of 65 ms** gained 6 to 10% in loads and flaps, and made every trip a quarter longer.
 
-Those two were single runs on 32 quiet cores, before the encoder was made cheaper. The trip was then proportional to the credit (44 KiB: 65 ms; 55: 82; 66: 92), and the rate the same.
+The floor and the queue of 65 ms were single runs on 32 quiet cores, before the encoder was made cheaper. The trip was then proportional to the credit (44 KiB: 65 ms; 55: 82; 66: 92), and the rate the same.
 So bulk in one room was bound by processors, and not by credit.
+
+## Figures
+
+Single runs on 32 cores, with phases of 4 to 7 s. The first two columns had no shared stream and no standby shards. The third had both, and postponed floods, but its host
+withheld a fifth of the processor time, and the lab's relay fell behind. None is of the final constants.
+
+| `kestrel-sites` | 6 nodes | 16 nodes | 16 nodes, noisy | at f675947c | must |
+| --- | --- | --- | --- | --- | --- |
+| `load` | 7.8 s | 21.3 s | 11.4 s | 38 s | 10 s |
+| `trickle`, p99 | 119 ms | 120 ms | 112 ms | 184 ms | 120 ms |
+| `burst`, p99 | 265 ms | 671 ms | 3.0 s | 4.6 s | 250 ms |
+| `site-lost`, around the fault | 1.08 s | 1.12 s | 1.48 s | 5.6 s | 600 ms |
+
+No session ended. On the noisy host, `kestrel-bystander` had a p99 of 83 ms in `reset`, 159 in `announce` and 311 in `withdraw`.
+
+The roofline of a far change is 90 ms. A skewed burst is far from it because of holds: its hot prefixes change faster than a barrier crosses the sites,
+so the busy peers' input is held half of the time, for 80 to 420 ms at once. No credit can mend that.
 
 ## The price
 
@@ -55,7 +75,7 @@ Lulls could tell a queue from a trip that is long anyway, and the least rate can
 
 | | with lulls | now |
 | --- | --- | --- |
-| floods that together cannot have 80,000 prefixes a second each | a queue of 90 ms | 250 to 330 ms |
-| trips of 55 to 150 ms with no queue, or eight round trips between sites | 60 to 94% of any rate | 80,000 prefixes a second for each flood |
+| floods that together cannot have 58,000 prefixes a second each | a queue of 90 ms | 250 to 330 ms |
+| trips of 55 to 150 ms with no queue, or eight round trips between sites | 60 to 94% of any rate | 58,000 prefixes a second for each flood |
 
 The first row held only where an unloaded trip takes 2 ms. At the reference load it takes 20 or more, and a lull then allowed 160 to 250 ms.

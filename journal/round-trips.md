@@ -117,3 +117,15 @@ Six nodes in three sites 20 ms apart, 120 clients, 200 changes a second, one run
 
 From the session's owner to a client outside the leader's site that is 3½ at most, and to one inside it 4. Deciding all shards in the leader's site would make it 3½ for all.
 That was not built: a third of the nodes would do all the selecting, and every change of leader would move every shard.
+
+## The tick
+
+Small rounds are a third of the nodes' median advertisement interval apart, and 4 ms at most. These are 3 s of the skewed burst on 16 nodes with 1,200 clients and 60,000 prefixes, on 32 cores.
+
+| rounds are apart by | p99 of each run | the nodes' cores |
+| --- | --- | --- |
+| nothing | 29, 29 ms | 19.8, 20.2 |
+| **a third of the interval** | 55, 28 ms | 18.5, 20.0 |
+| nine eighths, so that each round begins a pass | 33 ms | 18.0 |
+
+The seeds differed, and the runs are too few to tell the first two rows apart. The last may save two cores, but a study at f675947c found its p99 1.4 times as high, so it was not taken.

@@ -18,36 +18,8 @@ use crate::mesh::Mesh;
 use crate::pacing::{Marker, Passed};
 use crate::view::View;
 
-/// Busy threads make a link look long for a while, so a greater distance must have lasted this long.
-const LASTING: Duration = Duration::from_secs(2);
 /// A smaller change of distance is not worth telling.
 const PRECISION: Duration = Duration::from_millis(1);
-
-/// The round trip to the farthest node, without any queue.
-#[derive(Default)]
-pub(super) struct Distance {
-    pub(super) round_trip: Duration,
-    /// Since when all samples have been longer, and the shortest of those.
-    longer: Option<(Instant, Duration)>,
-}
-
-impl Distance {
-    /// No link has been quicker than `shortest`, so that needs no waiting. Returns the distance if it is news.
-    fn follow(&mut self, shortest: Duration, sample: Duration, now: Instant) -> Option<Duration> {
-        let (since, least) = self.longer.unwrap_or((now, sample));
-        let least = least.min(sample);
-        self.longer = (least > self.round_trip + PRECISION).then_some((since, least));
-        let found = match now >= since + LASTING {
-            true => least,
-            false => sample.min(self.round_trip),
-        };
-        let found = found.max(shortest);
-        (found.abs_diff(self.round_trip) > PRECISION).then(|| {
-            self.round_trip = found;
-            found
-        })
-    }
-}
 
 /// The markers that this node has sent.
 #[derive(Default)]
@@ -58,7 +30,8 @@ pub(super) struct Sent {
     /// The groups' own markers, each with the one of ours that stands for it.
     of_groups: VecDeque<(Marker, usize, Marker)>,
     wants_marker: bool,
-    pub(super) distance: Distance,
+    /// The round trip to the farthest node, as the groups last heard it.
+    pub(super) distance: Duration,
 }
 
 impl Sent {
@@ -104,15 +77,16 @@ impl Sent {
         let heard = self.answered.iter().filter(|&(&node, _)| !is_silent(node));
         Passed {
             marker: heard.map(|(_, &marker)| marker).min().unwrap_or(self.last),
-            round_trip,
+            round_trip: mesh.prompt_round_trip(),
         }
     }
 
     /// Sends the next marker, if it has been requested.
     pub(super) fn step(&mut self, mesh: &mut Mesh, bus: &mut Bus, now: Instant) {
-        let (shortest, sample) = mesh.distance();
+        let distance = mesh.distance();
         // A session's first credit depends on the distance, so that cannot wait for a marker.
-        if let Some(distance) = self.distance.follow(shortest, sample, now) {
+        if distance.abs_diff(self.distance) > PRECISION {
+            self.distance = distance;
             bus.tell_all_groups(|| ToSessions::Distance(distance));
         }
         if std::mem::take(&mut self.wants_marker) {

@@ -40,7 +40,7 @@ impl Sweeps {
             .then_some(since);
         self.credit
             .bound(least_routes(now - since, sent.nodes()), u64::MAX);
-        self.credit.set_distance(sent.distance.round_trip);
+        self.credit.set_distance(sent.distance);
         self.credit.handle_passed(sent.passed(mesh, now), now);
         self.credit.pass_time(shards.swept(), now);
         shards.limit_sweeps(Some(self.credit.limit()));
