@@ -68,6 +68,7 @@ No session ended. On the noisy host, `kestrel-bystander` had a p99 of 83 ms in `
 
 The roofline of a far change is 90 ms. A skewed burst is far from it because of holds: its hot prefixes change faster than a barrier crosses the sites,
 so the busy peers' input is held half of the time, for 80 to 420 ms at once. No credit can mend that.
+Holds lengthen with the barriers: on six nodes whose workers waited for a processor twice as long as they ran, the p99 was up to 4.2 s.
 
 ## The price
 
