@@ -33,12 +33,45 @@ That was right, and slow. These are single runs of `services --clients 480` on f
 | steps by target, cached by their two views | 34.8 | 5.5 | 520 | 7,758 | 1.8 |
 | changes as a chain of links | 24.6, 37.4 | | 30 | 65 | 0.45 |
 | one page for every view, with a faster encoder from elsewhere | 15.0 | 3.9 | | | |
+| a crowd waits out the load of each table | 14.3, 20.9 | 3.5, 3.8 | 90, 170 | 604, 601 | 0.5 |
+| and of all tables together | 13.0 | 2.8 | | | |
 
 **The wrong guess** was that peers would share steps as those without filters do. But a hub takes a hundred times what a spoke does, so they never ask at the same moment,
 each has a view of its own, and the cache never hit. Now the changes are a *chain* that is extended to the present before any peer is given that view. So every view begins a link.
 
 In `connect`, the flood outruns the two seconds for which peers may follow each other, and each is left at its own index. A page that keeps, for each route, the *period* of views
 for which it is news serves all of them. Letting peers follow each other through whole pages gained nothing, and was taken out.
+
+While the tables grow, such a page is out of date before a second peer has it. So eight or more peers that have fallen behind wait for the end of the load, for 30 s at most.
+Peers that keep up never wait. That does not touch a burst, and we have not found whether its later, worse figures are the machine's or those of other changes.
+The search found a livelock here: a common page that did not suit used up the step's budget each time.
+
+## The full load
+
+**Most targets are missed** (bug 557). This is one run at scale 1, on 32 cores that waited 30 s for their host. The crowd's wait was then 10 s, which is shorter than the load.
+
+| | target | measured |
+| --- | --- | --- |
+| `connect` | 15 s | 61 s |
+| burst, p99 | 40 ms | 242 ms |
+| `add-target`, `drop-target` | 50 ms | 22 and 24 ms |
+| `pe-dies` | 1.5 s | 0.5 s |
+| `mass-withdraw`, bystanders' p99 | 100 ms | 1,375 ms |
+| a node's memory | 2,048 MiB | 2,313 MiB |
+
+With the longer wait, `connect` took 47 s once on the 17 busy cores, and passed the lab's limit of 60 s when they were busier. `services-large` had not connected after a minute.
+
+- **Taking the routes in** is about 20 s of it there. Every node applies all six million on one thread, which also encodes.
+- **Peers then drift apart**, as they read at different speeds, and the table is encoded five to ten times. Three would do: as a change, as a first table, and unfiltered.
+- **The ceiling.** Peers get 21 GB. The lab's PEs needed 154 s of processor time for that on 13 threads, so 12 s, and were also saturated in `mass-withdraw`.
+  Judging like routes by their first has since saved about a fifth in `connect`.
+- **Memory** is 620 MB of Loc-RIB, 520 of shards with their standbys, 350 of Adj-RIBs-In and 230 of old values.
+
+Two remedies for the drift failed, in one noisy run each. Letting a peer that has lost the crowd join it again, and return for the rest, scattered all of them: half as much was sent in 60 s.
+A cache as large as the table took 230 MiB more, and saved little.
+
+That load also cost a PE its session in two runs of three (bug 556). Pacing shut some windows for 14 s. Scaling rounds a window down to 128 bytes, so one that seemed to have room for a segment
+had none. Linux then sends nothing while it hears from us, and our hold timer ran. It now allows for the rounding. Without that, the test closes 7 peers of 200.
 
 ## The operator's questions
 

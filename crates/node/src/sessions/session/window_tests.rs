@@ -241,6 +241,18 @@ fn with_any_segment_size_a_paced_peer_stays_while_it_lives_and_no_longer() {
 }
 
 #[test]
+fn bug_556_a_peer_stays_while_its_rounded_window_is_just_short_of_a_segment() {
+    let is_closed = |&mss: &u64| {
+        let mut flood = Flood::with_mss(mss, Duration::ZERO, STEP * 60);
+        flood.run(Duration::from_secs(1));
+        flood.trip = 20 * HOLD_TIME;
+        flood.run(4 * HOLD_TIME);
+        flood.session.fsm.has_ended()
+    };
+    assert_eq!(Vec::from_iter((1400..1600).filter(is_closed)), [0; 0]);
+}
+
+#[test]
 fn a_far_peer_fills_its_path() {
     let mut flood = Flood::new(Duration::from_millis(100), STEP);
     flood.run(Duration::from_secs(1));
