@@ -509,5 +509,8 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 614 | [an imported limit counted more routes, without a word](bugs/bug-614-imported-limit-counts-more.md) | mended |
 | 615 | [NO_LLGR from import policy was ignored](outside-check.md#rt-constrain-restarts-bfd-and-import) | mended |
 | 616 | [under `routed`, a node that hears late can fail live peers' BFD](bugs/bug-616-slow-rack-fails-bfd.md) | **open** |
+| 620 | [many floods of costly routes kept a bystander's changes waiting for a minute](bugs/bug-620-many-costly-floods.md) | mended |
+| 621 | [without a majority, `cluster stop` did not reset the members of a stream](bugs/bug-621-stop-misses-members.md) | mended |
+| 622 | [a node exited if one thread stalled while it copied the Loc-RIB](bugs/bug-622-starting-node-fills-a-mailbox.md) | mended |
 
 [Doubts that were tried](doubts.md) have a page of their own.

@@ -263,3 +263,20 @@ Neither change has had a second reader.
 
 - `backbone` expected its witness to hear of IPv4 routes with IPv6 next hops, which it cannot take. Only needless withdrawals met that. It now expects exactly the changes of the table that the witness is due.
 - The audit's `storm` could empty most disks at once, after which the nodes now wait for a restore. Such a majority is restarted with its disks. `procedures.py` has the restore.
+
+## Pacing by distance, the log between sites, and suspension
+
+A second reader, who wrote none of these changes, compared them with 3a013fcf. They were read, and not run.
+
+| test | change | verdict |
+| --- | --- | --- |
+| pacing: floods at a slow stage | One flood at 100 bytes a millisecond, or four at 400, may queue 350 ms, where it was 90. | **Less strict,** by design. Bystanders wait longer behind costly floods; see also [bug 620](bugs/bug-620-many-costly-floods.md). |
+| pacing: a long trip with no queue | It asks for 90% of the least rate, where it asked for 80% of the stage's: 6 to 19 times less. | **Less strict.** Only a timed load with all clients up now shows that such a flood gets the cluster's whole speed. |
+| pacing: far sites | Trips of 400 and 700 ms became 340 and 640. The old two need only the least rate, a sixth of what they did. | **Less strict.** |
+| `nor_does_it_among_three_nodes` (194) | None of 10 runs could take over 3 s. Now 8 of 100 may, and none 5 s. | **Less strict** for each run, with ten times the runs. That 4% were late before too was not checked. |
+| `heartbeats_without_a_connection_for_the_log…` | Both of the node's connections are reported closed, where it was one. | The same assertions, but it no longer tries the single one. |
+| `no_proof_is_given_for_a_state_that_was_old…` | Half of its seeds run over three sites. | As strict. |
+| the faults' `checker.rs` | A suspended copy may become a joiner, and a suspension is not counted among the limits. | That copy has checks of its own. Tests that forbid limits do not forbid a suspension. |
+| `no_departures_that_are_accepted…` | It goes through the table sizes that it drew. | As strict. |
+| the expected failures of 157 and 172 | They search 1,000 seeds. | As strict. |
+| the lull's | It went with lulls. | It showed nothing of peers. |

@@ -459,3 +459,33 @@ Tried with scripted peers, by a tester who had written none of it, at 2ca69b93, 
 At ea96baaa all listed cases of these scripts pass but that of bug 616, and `import` lists what it had skipped. Three alarms were the model's own mistakes: it ordered two sources' streams, expected `accept_own` in MVPN, and wrote one policy wrongly.
 
 Not tried: real routers, but for FRR under `import`; tables of over 60,000 prefixes; small budgets with filters; memberships between two clusters; single-hop BFD, its floods, and more than 22 peers with it; peers' own passwords; `compare` and `audit`.
+
+## Streams, standby shards, signatures, sites and suspension
+
+A tester who wrote none of these ran them on four busy cores, on builds from 2ca69b93 to b3cefe5d.
+
+| promise | how it was checked |
+| --- | --- |
+| P1, I2: no session ends, and no byte differs | Each peer's own session, and a capture that compares all that is sent twice |
+| P2, I7, I8: nothing acknowledged is lost, and no gap opens | A prefix with a standing path is never withdrawn. After the faults the best paths are withdrawn two or three times over, so hidden ones must appear |
+| P3: exact tables within 30 s | A model of one reflector, and every attribute's flags and value against what was sent |
+| P4: no step back | Each path has a version. The referee also looks for one order of racing sources |
+| The exact export | No repeat, no withdrawal of what a peer lacks, no route of its own, and no early or missing end marker |
+| Every signature is right | The peers' kernel counts wrong and missing ones |
+| `cluster stop` and SIGTERM end every session | A Cease for each prompt reader, or a reset where there is no majority |
+| P6: bystanders keep P3 beside floods | The time of their changes, against 3a013fcf |
+
+| runs | result |
+| --- | --- |
+| `crowd_is_exact.py`, 32 runs: 455 faults that hit 1,398 members of streams, 103 suspensions, 248 changes of policy, 806 reconnections, 1,727 refreshes, 18 million routes and 2.4 MB of resent bytes. 15 runs were signed, 15 had clients that stalled through all restarts, three had 20 ms between zones, and three the SACK prompt | No breach. Four runs complained by the checker's fault, two of them a round early: it took a KEEPALIVE in flight for unfinished work. A falsified attribute, table and capture each made it fail |
+| One more, on starved cores | [Bug 622](bugs/bug-622-starting-node-fills-a-mailbox.md) |
+| The referee, four runs: 60 clients with a hold time of 3 s through double takeovers; promotions amid import changes, resets and handovers; and floods of a million paths through deaths, with and without 20 ms between zones | No breach |
+| `history.py`, three seeds with graceful restarts; `output_is_exact.py`, two | No breach |
+| `signed_join.py`, six runs: 60 clients on both IP versions, keys of 1 to 80 bytes, an MSS of 536 or 1,001 | Every table was whole, and every client got its Cease |
+| `cluster stop` without a majority, under churn | [Bug 621](bugs/bug-621-stop-misses-members.md). With two deaths 100 ms apart, 3a013fcf once left 9 of 34 peers too, which three runs of the new build did not |
+| 20 to 100 costly floods | [Bug 620](bugs/bug-620-many-costly-floods.md) |
+
+The three bugs' cases pass since their fixes.
+
+Not tried: small memory budgets, and so the dropping of standbys or many streams in little room; a release from the quarantine; suspension with BFD; a change of MTU or MAC in a signed join; more than five nodes.
+P5 was not checked. Nothing counted whether old values were transferred or floods postponed, though the loads were built for that.
