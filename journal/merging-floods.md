@@ -17,7 +17,7 @@ A postponed route counts as queued, like one that a sweep has found, and takes i
 While floods are *gathered* no postponed route is decided. Markers then return quickly, and the peers' credit grows to what parsing can take.
 
 - Any input that is not labelled has its route decided at once, also if its path loses.
-- A route with no path left waits only for its barrier, as before.
+- A new route is decided at once. One with no path left waits only for its barrier, as before.
 - A barrier has mostly gone by when a postponed route is decided. It is then proposed as proven, which saves every node a fallback and a second change.
 - Only unicast is postponed. In other families a route can move to another key, and its withdrawal must not overtake it.
 
@@ -45,12 +45,14 @@ A decision that goes out unproven changes its row twice, and export looks at it 
 | proven first, and markers wait for that | 6.1 s | 6.8 s | 27 and 21 GB |
 | **proven first, and markers do not** | 5.3, 5.2 s | 5.2, 5.5 s | 27 and 21 GB |
 
-Those trials had no limits. The product lets 16,384 routes of a family wait, for 200 ms at most, and only after a flood's first 65,536, so that catching up after a death never waits for a barrier.
+Those trials had no limits, and sent all frames on the sender threads. The product lets 16,384 routes of a family wait, for 200 ms at most, and only after a flood's first 65,536, so that catching up after a death never waits for a barrier.
 On the same machine `load` took 4.3 to 5.9 s in seven runs, and `back-to-back` 10.0 s.
 
 ## Wrong guesses
 
 - That a flood is over once it has brought nothing for 80 ms. A paced flood often pauses for longer, so none ever lasted. It now ends when its session sends a route without the label, or after 500 ms.
+- That new routes may wait too, as no peer holds them. A client that joined meanwhile then got its End-of-RIB up to 6 s before prefixes that had been acknowledged before it connected (bug 630).
+  All figures above were taken with that fault, and those of `load` gain most from it. Its time without is not known. To postpone new routes again, the log must say when first tables have to wait.
 
 ## The price
 

@@ -35,6 +35,7 @@ Shards and Adj-RIBs-In now also read ahead for the next routes.
 ## What did not help
 
 - **Huge pages** took a fifth off the replayed withdrawal, and nothing off the load. They stay off for [their memory](pacing.md).
+- **[Sending large unsigned frames on the sender threads](../experiments/bulk-to-senders.patch).** In two pairs of runs on a busy machine, a flap of 400,000 routes took 1.6 to 2.4 s with it and 2.2 to 4.1 without. That is within the noise, and worth a quiet machine.
 - We expected the proofs and the copying of attributes to cost most. It was cold memory: a step's own freshly allocated tables, and the allocator's free lists, which cost a cache miss for each short-lived block.
   `crates/rib/tests/allocations.rs` therefore counts each stage's calls and bytes.
 

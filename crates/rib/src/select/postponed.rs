@@ -5,7 +5,7 @@
 //!
 //! A postponed route counts as queued, like one that a review has found, and takes its turn from the sweeps' allowance.
 //! By then a barrier has mostly gone by, so its decision is proven and needs no fallback. Any input that is
-//! no part of a flood has the route decided at once (I11). A route with no path left is not postponed.
+//! no part of a flood has the route decided at once (I11). A route that is new, or has no path left, is not postponed.
 
 use std::collections::BTreeMap;
 

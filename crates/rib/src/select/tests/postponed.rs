@@ -63,11 +63,14 @@ fn flaps_that_are_gathered_are_decided_once_at_the_pace_of_a_sweep_and_proven() 
 fn a_peer_that_is_not_flooding_has_a_postponed_route_decided_even_if_its_path_loses() {
     let (mut owner, [other, flooder]) = (Owner::new(), [1, 2].map(|it| source(Role::Client, it)));
     owner.shards.treat_floods(Floods::Gathered);
-    prefixes().for_each(|it| owner.flood(&flooder, it, Some(&[4])));
+    for path in [4, 5] {
+        prefixes().for_each(|it| owner.flood(&flooder, it, Some(&[path])));
+        assert_eq!(owner.decisions(), 10, "only new routes are decided");
+    }
     let wanted = prefix("20.5.0.0/16");
     owner.send(&other, wanted, Some(&through(&[1, 2, 3])));
-    assert_eq!(owner.decisions(), 1);
-    assert_eq!(owner.best(wanted).unwrap().0, flooder.address);
+    assert_eq!(owner.decisions(), 11);
+    assert_eq!(owner.best(wanted).unwrap().1.as_path, through(&[5]).as_path);
 }
 
 #[test]
