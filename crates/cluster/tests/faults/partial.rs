@@ -292,7 +292,7 @@ fn nor_does_it_among_three_nodes() {
     let times = (0..100).map(|seed| remedy_of_one_link(3, 0.03, seed));
     let late = Vec::from_iter(times.filter(|&it| it > ms(3000)));
     assert!(
-        late.len() <= 8 && late.iter().all(|&it| it < ms(5000)),
+        late.len() <= 6 && late.iter().all(|&it| it < ms(5000)),
         "{late:?}"
     );
 }
