@@ -45,3 +45,22 @@ change places, so there is one mechanism for deaths, returns, drains and growth.
 - **Standbys are chosen with the [homes](placement.md):** those of one owner evenly from all other zones. Rendezvous hashing alone, which was tried first,
   gave a dead node's 16 shards to only 10 of 15 survivors. It still chooses while a home is out of service, as it keeps its choices when nodes come and go.
 - **A node reads about 4,096 routes at a time,** or one shard, and then pauses for as long as that took.
+
+## Figures
+
+Five nodes with 4 million paths and 200 clients, in single runs on a busy machine, where a burst with no fault had a p99 of 73 to 172 ms:
+
+| p99, ms | before | with standbys, [suspension](suspension.md) and the SACK prompt |
+| --- | --- | --- |
+| around a death, at 80,000 updates a second | 668 | 362 |
+| around the leader's | 497 | 164 |
+| over a node's return, at 20,000 | 671 | 182 |
+
+The return's gain is the standbys' own. Peak memory rose from 507 MiB to 544, and on 16 nodes at the reference load it is 347 to 379.
+The first withdraw barrier now ends 35 to 80 ms after the entry that moves the work, where it took over 300.
+
+**The review was the next wait.** Activating and reviewing one shard took 7 ms, and a survivor had 13. So a standby notes its last 256 routes, which are decided at
+once, and reviews give way until all shards are active. Activation still walks the shard's part of the Loc-RIB, in about 2 ms, so it grows with the prefixes, though not with the paths.
+
+**What is left.** Two seconds after a death the copies are renewed, and in a burst that delays some changes by 0.3 to 1.5 s. It did so before standbys too (1.2 s), when only slots were copied.
+Nothing was measured at 20 million paths, nor what the second feed costs a load.

@@ -34,6 +34,24 @@ A guess must stay harmless, and rare (`speed/detector/stalls.rs`).
 - After two false alarms in 30 s, the leader waits for the dead interval. A suspension does not count as a failure of the node, and the rules that take a node out are unchanged.
 - Under `routed` steering the node keeps its route, so the routers see no flap.
 
+## Figures
+
+They miss the aim of 100 ms. The reference load ran on 32 cores whose host withheld about a sixth of their time. Of six runs, five were cut off by a time limit before their reports, and left only their logs.
+Times are in ms from 160 ms before the node was taken out, which is its last answer unless starvation had stretched that.
+
+| | deaths | suspended | all slots serve | all shards decide | all are reviewed |
+| --- | --- | --- | --- | --- | --- |
+| 5 nodes | 4 | 34-38 | 63-69 | 89-100 | 112-132 |
+| 16 nodes | 7 | **never** | 171-216 | 181-265 | 192-292 |
+
+In the one whole run, on five nodes and without [the SACK prompt](waking-peers.md), the p99 around a death was 231 ms, and 154 around the leader's. Before either death the slowest change took 50 to 100 ms.
+That run also sent a slot's copy in smaller steps, which showed no gain. No run had a false alarm.
+
+**Why 16 nodes suspended nobody there is not known.** On another machine, with a tenth of the table and 75 clients, they did after 52 ms. The suspects are scheduling delay, which stretches the wait, and
+the rule on full links, which counts any wait for credit in the last 2 s. The first build met the latter, as is told below.
+
+With the prompt, one or two peers in a death still resend only after 200 ms.
+
 ## The first build
 
 It is in `experiments/day-two-and-speed.patch`. It had no standby shards, and took the leader's word alone. Before it looked at the journals too, a sudden flood on cards of 30 Mbit/s
