@@ -53,6 +53,8 @@ On the same machine `load` took 4.3 to 5.9 s in seven runs, and `back-to-back` 1
 - That a flood is over once it has brought nothing for 80 ms. A paced flood often pauses for longer, so none ever lasted. It now ends when its session sends a route without the label, or after 500 ms.
 - That new routes may wait too, as no peer holds them. A client that joined meanwhile then got its End-of-RIB up to 6 s before prefixes that had been acknowledged before it connected (bug 630).
   All figures above were taken with that fault, and those of `load` gain most from it. Its time without is not known. To postpone new routes again, the log must say when first tables have to wait.
+  That is also what is left of the bug: a route whose present decision is hidden from the joining client can still follow its End-of-RIB. That decision was proven or has its fallbacks, so I8 holds, by our reading.
+- That a restart of the cluster could simply wait for the postponed routes. One peer that flooded on kept End-of-RIB away. Nothing is postponed during a restart.
 
 ## The price
 
