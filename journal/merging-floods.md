@@ -1,4 +1,10 @@
-# Floods that overlap or follow each other are merged
+# Merging floods that overlap or follow each other
+
+**This was built, and taken out again.** It is [a patch](../experiments/merge-floods.patch), and bug 482 is open. A client that joined while routes were postponed got its End-of-RIB before routes that had been acknowledged
+before it connected: 731,680 of 800,000 in one test (bug 630). With graceful restart that is a gap. Waiting for only one barrier can do the same, for up to 200 ms, so that went too.
+
+**To take it up again,** a first table's End-of-RIB, and the end of a refresh, must wait until every shard has decided what it had postponed when that table began. A statement in the log could say so, as one does for policy versions.
+It must count routes and not wait for an empty list, or an endless flood keeps End-of-RIB away. The rest of this file describes the patch.
 
 **The problem.** [Pacing](urgent-before-bulk.md) keeps a flood at its source until all before it has been exported. So nothing merges. A load of four million paths made 2.5 million decisions for 1.1 million prefixes,
 and each of four flaps in a row was sent in full (bug 482). Every node applies and encodes every decision, which costs it some 2 µs. Storing a path costs 0.6 µs, on two nodes.
@@ -53,7 +59,7 @@ On the same machine `load` took 4.3 to 5.9 s in seven runs, and `back-to-back` 1
 - That a flood is over once it has brought nothing for 80 ms. A paced flood often pauses for longer, so none ever lasted. It now ends when its session sends a route without the label, or after 500 ms.
 - That new routes may wait too, as no peer holds them. A client that joined meanwhile then got its End-of-RIB up to 6 s before prefixes that had been acknowledged before it connected (bug 630).
   All figures above were taken with that fault, and those of `load` gain most from it. Its time without is not known. To postpone new routes again, the log must say when first tables have to wait.
-  That is also what is left of the bug: a route whose present decision is hidden from the joining client can still follow its End-of-RIB. That decision was proven or has its fallbacks, so I8 holds, by our reading.
+  That is also what is left of the bug: a route whose present decision is hidden from the joining client can still follow its End-of-RIB. In a test that was 732,816 routes of 800,000.
 - That a restart of the cluster could simply wait for the postponed routes. One peer that flooded on kept End-of-RIB away. Nothing is postponed during a restart.
 
 ## The price

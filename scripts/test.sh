@@ -17,7 +17,6 @@ scenarios=(
     "takeover --tcp $other_tcp" "restart --tcp $other_tcp"
     services-small
     talking
-    floods
     roles "agree-roles --target bird"
     blackout
     bfd next-hop

@@ -76,7 +76,7 @@ impl Slot {
         let route = Nlri::from(self.prefixes[prefix]).to_wire(&mut buffer);
         writer.set_label(RunLabel {
             epoch: self.epoch,
-            ..RunLabel::default()
+            is_unfinished: false,
         });
         match self.routes[prefix] {
             None => writer.withdraw(route),

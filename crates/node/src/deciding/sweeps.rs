@@ -36,8 +36,7 @@ impl Sweeps {
     pub(super) fn allow(&mut self, shards: &mut Shards, sent: &Sent, mesh: &Mesh, now: Instant) {
         let since = self.since.unwrap_or(now);
         // The reviews of one change are one sweep, though each waits for its read.
-        self.since = (shards.is_sweeping() || shards.has_outdated() || shards.postponed() > 0)
-            .then_some(since);
+        self.since = (shards.is_sweeping() || shards.has_outdated()).then_some(since);
         self.credit
             .bound(least_routes(now - since, sent.nodes()), u64::MAX);
         self.credit.set_distance(sent.distance);

@@ -51,15 +51,8 @@ pub(super) struct Sweeps {
 
 impl Sweeps {
     pub(super) fn room(&self) -> usize {
-        if self.is_hurried {
-            usize::MAX
-        } else {
-            self.unhurried_room()
-        }
-    }
-
-    pub(super) fn unhurried_room(&self) -> usize {
-        (self.limit).map_or(usize::MAX, |it| it.saturating_sub(self.changed) as usize)
+        let limit = self.limit.filter(|_| !self.is_hurried);
+        limit.map_or(usize::MAX, |it| it.saturating_sub(self.changed) as usize)
     }
 }
 

@@ -10,7 +10,6 @@
 
 mod author;
 mod clients;
-mod floods;
 mod judge;
 mod standby;
 mod stories;
@@ -23,7 +22,7 @@ use bytes::Bytes;
 use self::clients::Client;
 use super::*;
 use crate::{
-    BatchWriter, DecisionWriter, Exporter, Floods, RefreshEpoch, RunLabel, limits::MOST_FALLBACKS,
+    BatchWriter, DecisionWriter, Exporter, RefreshEpoch, RunLabel, limits::MOST_FALLBACKS,
 };
 
 const SOURCES: usize = 4;
@@ -87,8 +86,6 @@ enum Step {
     /// The standby takes one item from that source's channel, or changes places with the owner.
     DeliverToStandby(usize),
     HandOver,
-    /// The sources with these bits flood, and this becomes of their routes.
-    Flood(u8, Floods),
     /// A hold runs out, or the clock ticks.
     Expire,
     Cool,
@@ -167,7 +164,6 @@ struct World {
     unread: usize,
     is_holding: bool,
     holds: usize,
-    flooding: u8,
 }
 
 fn source_of(at: usize, session: u64) -> Source {
@@ -207,7 +203,6 @@ impl World {
             unread: 0,
             is_holding: false,
             holds: 0,
-            flooding: 0,
         };
         // Export waits until every shard is ranked as deep as it needs.
         let mut batch = BatchWriter::default();
@@ -259,10 +254,6 @@ impl World {
             Read if self.unread == 0 => self.read(),
             DeliverToStandby(at) => self.deliver_to_standby(at),
             HandOver => self.hand_over(),
-            Flood(sources, floods) => {
-                self.flooding = sources;
-                self.shards.treat_floods(floods);
-            }
             Expire => self.resume(),
             Cool => self.shards.cool(),
             Settle => self.settle()?,
@@ -351,7 +342,6 @@ impl World {
                 routes.set_label(RunLabel {
                     epoch,
                     is_unfinished,
-                    is_flood: self.flooding >> at & 1 == 1,
                 });
                 names::write(&mut routes, attrs.as_deref(), Nlri { prefix, path_id }, 0);
                 self.feed(source_of(at, session), routes);
@@ -437,7 +427,6 @@ impl World {
     }
 
     fn settle(&mut self) -> Result<(), Failure> {
-        self.shards.treat_floods(Floods::Paced);
         let is_settled = |world: &World| {
             let shards = &world.shards;
             !(shards.has_work() || shards.wants_barrier())
@@ -493,22 +482,14 @@ struct Kind {
     /// A route may have only one fallback.
     has_few_fallbacks: bool,
     has_standby: bool,
-    has_floods: bool,
     /// A bug that the search must find: a new owner gets the reports ahead of the routes.
     reports_overtake: bool,
 }
 
 fn draw(kind: Kind, seed: u64) -> Vec<Step> {
-    let steps = author::draw(kind, seed);
-    let steps = if kind.has_standby {
-        standby::mix_in(steps, seed)
-    } else {
-        steps
-    };
-    if kind.has_floods {
-        floods::mix_in(steps, seed)
-    } else {
-        steps
+    match kind.has_standby {
+        true => standby::mix_in(author::draw(kind, seed), seed),
+        false => author::draw(kind, seed),
     }
 }
 
