@@ -48,18 +48,20 @@ The search found a livelock here: a common page that did not suit used up the st
 
 ## The full load
 
-**Most targets are missed** (bug 557). This is one run at scale 1, on 32 cores that waited 30 s for their host. The crowd's wait was then 10 s, which is shorter than the load.
+**Most targets are missed** (bug 557). These are single runs at scale 1 on 32 cores. In the first the crowd's wait was 10 s, which is shorter than the load, and the cores waited 30 s for their host.
+The others are of `40931b3a`. Five threads are a node's default there, and with seven replication has its own.
 
-| | target | measured |
-| --- | --- | --- |
-| `connect` | 15 s | 61 s |
-| burst, p99 | 40 ms | 242 ms |
-| `add-target`, `drop-target` | 50 ms | 22 and 24 ms |
-| `pe-dies` | 1.5 s | 0.5 s |
-| `mass-withdraw`, bystanders' p99 | 100 ms | 1,375 ms |
-| a node's memory | 2,048 MiB | 2,313 MiB |
+| | target | at first | now | with `--threads 7` |
+| --- | --- | --- | --- | --- |
+| `connect`, s | 15 | 61 | 39, 37 | 25, 24 |
+| burst, p99, ms | 40 | 242 | 127 | 61, 54 |
+| `add-target` and `drop-target`, ms | 50 | 22 and 24 | 19 and 15 | |
+| `pe-dies`, s | 1.5 | 0.5 | 0.34 | |
+| `mass-withdraw`, bystanders' p99, ms | 100 | 1,375 | 442 | |
+| p99 around a death, ms | 200 | | 623, 449 | |
+| a node's memory, MiB | 2,048 | 2,313 | 2,294, 2,301 | 2,276, 2,264 |
 
-With the longer wait, `connect` took 47 s once on the 17 busy cores, and passed the lab's limit of 60 s when they were busier. `services-large` had not connected after a minute.
+On the 17 busy cores `connect` took 47 s once, and passed the lab's limit of 60 s when they were busier. `services-large` was tried only at first, and had not connected after a minute.
 
 - **Taking the routes in** is about 20 s of it there. Every node applies all six million on one thread, which also encodes.
 - **Peers then drift apart**, as they read at different speeds, and the table is encoded five to ten times. Three would do: as a change, as a first table, and unfiltered.
@@ -70,7 +72,7 @@ With the longer wait, `connect` took 47 s once on the 17 busy cores, and passed 
 Two remedies for the drift failed, in one noisy run each. Letting a peer that has lost the crowd join it again, and return for the rest, scattered all of them: half as much was sent in 60 s.
 A cache as large as the table took 230 MiB more, and saved little.
 
-That load also cost a PE its session in two runs of three (bug 556). Pacing shut some windows for 14 s. Scaling rounds a window down to 128 bytes, so one that seemed to have room for a segment
+At first two runs of three also failed, and one of them showed a PE closed by our hold timer (bug 556). The four since have passed. Pacing shut some windows for 14 s. Scaling rounds a window down to 128 bytes, so one that seemed to have room for a segment
 had none. Linux then sends nothing while it hears from us, and our hold timer ran. It now allows for the rounding. Without that, the test closes 7 peers of 200.
 
 ## The operator's questions
