@@ -512,5 +512,7 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 620 | [many floods of costly routes kept a bystander's changes waiting for a minute](bugs/bug-620-many-costly-floods.md) | mended |
 | 621 | [without a majority, `cluster stop` did not reset the members of a stream](bugs/bug-621-stop-misses-members.md) | mended |
 | 622 | [a node exited if one thread stalled while it copied the Loc-RIB](bugs/bug-622-starting-node-fills-a-mailbox.md) | mended |
+| 630 | [End-of-RIB passed routes whose decisions were postponed](bugs/bug-630-end-of-rib-passes-postponed-routes.md) | mended |
+| 631 | [one peer's flood kept a restart from ending](bugs/bug-631-flood-prolongs-a-restart.md) | mended |
 
 [Doubts that were tried](doubts.md) have a page of their own.

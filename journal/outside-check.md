@@ -489,3 +489,20 @@ The three bugs' cases pass since their fixes.
 
 Not tried: small memory budgets, and so the dropping of standbys or many streams in little room; a release from the quarantine; suspension with BFD; a change of MTU or MAC in a signed join; more than five nodes.
 P5 was not checked. Nothing counted whether old values were transferred or floods postponed, though the loads were built for that.
+
+## Postponed floods, and the log between far zones
+
+Tried with scripted peers, by a tester who had written none of it, at e5c12c6a. The control for floods was ea96baaa, which postponed nothing, and 28 of the faults between zones also ran there. Up to five labs shared four cores, so the times are rough.
+
+| what is promised | what was tried | result |
+| --- | --- | --- |
+| A backup that was acknowledged before the primary went leaves no gap, nor does a MAC address that moves. P1 to P4 hold in floods. | `floods_keep_promises.py`: 16 rounds, 223 tables of 90,000 or 180,000 prefixes handed over with 100 or 200 MAC moves each, and 105 million judged routes. It had 6 kills, 3 pauses, 2 partitions, 2 slow links and 3 changes of import policy, on three nodes or on five in three zones. | Nothing. The control fails. |
+| Floods keep no route waiting for ever. | In those rounds, for up to 40 s: a quiet peer's changes inside the flood, a session's end, and a flooder's own single changes. | The first took up to 1.8 s, and the second 2.2 s. The last took up to 9.5 s from their ACK between zones, and 6.1 s on three nodes, where the control took 0.2 s. |
+| End-of-RIB follows all that was saved before the session began. | A client joined in each round. Then `end_of_rib_passes_postponed_routes.py`, also after blackouts. | Bugs [630](bugs/bug-630-end-of-rib-passes-postponed-routes.md) and [631](bugs/bug-631-flood-prolongs-a-restart.md), both regressions. Postponing was taken out. |
+| Where followers count commits, no client steps back, one order explains all, and no answer is older than what a client has seen. | `far_zones_keep_one_order.py`: 53 faults of the leader or its zone, of 13 kinds, on 3, 5, 6 and 7 nodes. In 17 the leader heard all 30 ms late. It judged 770,000 routes and 39,000 answers of `/v1/routes`. | Nothing. The longest pause was 0.9 s. The control for stale answers fails; the check of one order has none. |
+
+At b91ab5c5, without postponing, the four listed cases of both bugs pass, and a flooder's single changes take 0.3 s at most. Three alarms were the model's own mistakes: a wrong hold time, a prefix that a new policy refused, and a version that may be skipped.
+
+One doubt is left, seen at both commits. After a blackout, a new peer that floods changes without a pause and sends no End-of-RIB kept clients waiting for the 30 s that were watched, although its table did not grow. With two changes a second the wait ended after 5 s, as documented.
+
+Not tried: IPv6 and ADD-PATH in floods; small memory budgets; export policies; which node sent a segment, so P5 was judged only by what clients held; changes of the roster between zones; real routers.
