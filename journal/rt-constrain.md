@@ -75,6 +75,14 @@ A cache as large as the table took 230 MiB more, and saved little.
 At first two runs of three also failed, and one of them showed a PE closed by our hold timer (bug 556). The four since have passed. Pacing shut some windows for 14 s. Scaling rounds a window down to 128 bytes, so one that seemed to have room for a segment
 had none. Linux then sends nothing while it hears from us, and our hold timer ran. It now allows for the rounding. Without that, the test closes 7 peers of 200.
 
+## Two failures without a cause
+
+Both are of `services-small` at `40931b3a` (bug 558).
+
+- With six copies at once on four cores, 3 runs of 12 were still in `connect` after 60 s. The leader is then killed while sessions are still opening. In one such run the logs had 59 sessions of 60.
+  The lab's PEs have no timer while they open, so the fault may be the lab's.
+- One run on a busy machine ended with a panic's backtrace. Its message was not kept, so we do not know whether it was a node's. The next ten runs passed.
+
 ## The operator's questions
 
 At first `why`, `show route --to`, the advertised counts and `config diff` asked the update group alone, and so named routes that the filter held back (bug 555).
