@@ -165,6 +165,8 @@ fn a_copy_of_its_own_slot_is_not_its_growth() {
 fn with_standbys() -> Pair {
     let mut pair = Pair::new("max_prefixes = 1_000_000", "memory.budget_mib = 256");
     flood(&mut pair, 2);
+    // The rest of the flood is still waiting for credit.
+    pair.run(Duration::from_secs(10));
     let node = NodeId::of("a");
     pair.change(|map, since| {
         (map.shards.iter_mut()).for_each(|it| it.standby = Some(Holder { node, since }))

@@ -78,7 +78,7 @@ fn cards_that_all_change_their_speed_together_cost_no_node_its_service() {
 #[test]
 #[should_panic(expected = "was taken out of service")]
 fn a_lasting_flood_on_equal_cards_that_serve_the_peers_too_takes_no_node_out() {
-    [99, 80, 60, 40].into_iter().for_each(flood_equal_cards);
+    [40, 60, 80, 99].into_iter().for_each(flood_equal_cards);
 }
 
 fn flood_equal_cards(mbit: u64) {

@@ -391,8 +391,10 @@ fn a_lone_peer_is_helped_at_the_last_rack_that_a_pretender_has_left() {
         script.world.run_for(seconds(2))?;
         script.pretend(3, 2)?;
         script.pretend(3, 1)?;
+        let open = script.open_racks();
+        (0..RACKS).for_each(|it| flaps[it] = usize::from(!open.contains(&it)));
         let flow = Scope::FlowToDoor(script.world.peers[6].profile.end());
-        script.world.defect = Some(deaf(script.open_racks(), flow, 0));
+        script.world.defect = Some(deaf(open, flow, 0));
         script.count_flaps(seconds(10), &mut flaps)?;
         for _ in 0..6 {
             script.world.muted.push(3);
@@ -401,7 +403,9 @@ fn a_lone_peer_is_helped_at_the_last_rack_that_a_pretender_has_left() {
             script.count_flaps(seconds(4), &mut flaps)?;
         }
         script.world.defect = None;
-        Ok(())
+        // A rack's fourth withdrawal lasts 40 s by design, and recovery is given 30.
+        let is_damped = flaps.contains(&4);
+        script.world.run_for(seconds(10 * u64::from(is_damped)))
     });
 }
 
