@@ -259,7 +259,7 @@ The first two would pass without judging anything if their markers came within 1
 
 ## The backbone's witness, and the audit's storm
 
-Neither change has had a second reader.
+A second reader found the first as strict. The second was a narrower fault, so the audit's `resort` now runs three empty disks beside two survivors.
 
 - `backbone` expected its witness to hear of IPv4 routes with IPv6 next hops, which it cannot take. Only needless withdrawals met that. It now expects exactly the changes of the table that the witness is due.
 - The audit's `storm` could empty most disks at once, after which the nodes now wait for a restore. Such a majority is restarted with its disks. `procedures.py` has the restore.
@@ -273,10 +273,20 @@ A second reader, who wrote none of these changes, compared them with 3a013fcf. T
 | pacing: floods at a slow stage | One flood at 100 bytes a millisecond, or four at 400, may queue 350 ms, where it was 90. | **Less strict,** by design. Bystanders wait longer behind costly floods; see also [bug 620](bugs/bug-620-many-costly-floods.md). |
 | pacing: a long trip with no queue | It asks for 90% of the least rate, where it asked for 80% of the stage's: 6 to 19 times less. | **Less strict.** Only a timed load with all clients up now shows that such a flood gets the cluster's whole speed. |
 | pacing: far sites | Trips of 400 and 700 ms became 340 and 640. The old two need only the least rate, a sixth of what they did. | **Less strict.** |
-| `nor_does_it_among_three_nodes` (194) | None of 10 runs could take over 3 s. Now 8 of 100 may, and none 5 s. | **Less strict** for each run, with ten times the runs. That 4% were late before too was not checked. |
+| `nor_does_it_among_three_nodes` (194) | None of 10 runs could take over 3 s. Now 6 of 100 may, and none 5 s. | **Less strict** for each run, with ten times the runs. That 4% were late before too was not checked. |
 | `heartbeats_without_a_connection_for_the_log…` | Both of the node's connections are reported closed, where it was one. | The same assertions, but it no longer tries the single one. |
 | `no_proof_is_given_for_a_state_that_was_old…` | Half of its seeds run over three sites. | As strict. |
 | the faults' `checker.rs` | A suspended copy may become a joiner, and a suspension is not counted among the limits. | That copy has checks of its own. Tests that forbid limits do not forbid a suspension. |
 | `no_departures_that_are_accepted…` | It goes through the table sizes that it drew. | As strict. |
 | the expected failures of 157 and 172 | They search 1,000 seeds. | As strict. |
 | the lull's | It went with lulls. | It showed nothing of peers. |
+
+## Three tests that the new timings upset
+
+A second reader saw a first form of each change. What they asked for is done, but they have not read that.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `a_lone_peer_is_helped_at_the_last_rack…` | Recovery is timed from when a rack's fourth withdrawal is 10 s old, as that lasts 40 s by design. | The old test was wrong. In such a run all recovery still gets up to 10 s more. |
+| `a_lasting_flood_on_equal_cards…` (135) | Its four rates run side by side, and any other failure counts first. At 99 and 60 Mbit/s all twelve timings now pass. | As strict. To begin with the slowest, as we first did, hid the other rates. |
+| `a_standby_takes_over_with_the_paths_that_it_has` | It waits for its flood to end before it counts. | The old test was wrong. As strict. |

@@ -165,8 +165,6 @@ fn a_copy_of_its_own_slot_is_not_its_growth() {
 fn with_standbys() -> Pair {
     let mut pair = Pair::new("max_prefixes = 1_000_000", "memory.budget_mib = 256");
     flood(&mut pair, 2);
-    // The rest of the flood is still waiting for credit.
-    pair.run(Duration::from_secs(10));
     let node = NodeId::of("a");
     pair.change(|map, since| {
         (map.shards.iter_mut()).for_each(|it| it.standby = Some(Holder { node, since }))
@@ -179,6 +177,8 @@ fn with_standbys() -> Pair {
 #[test]
 fn a_standby_takes_over_with_the_paths_that_it_has() {
     let mut pair = with_standbys();
+    // The rest of the flood is still waiting for credit.
+    pair.run(Duration::from_secs(10));
     let paths = pair.workers[1].stats(pair.now).paths;
     assert_eq!(pair.workers[0].shards().path_count() as u64, paths);
     pair.most_paths_in_a_step = 0;

@@ -2,10 +2,11 @@
 
 use std::{net::Ipv4Addr, ops::Range};
 
-use super::tell;
+use super::{TIMINGS, failures, tell};
 use crate::{
     check::require,
     plan::{Plan, Profile, prefix},
+    script::Script,
     time::millis,
 };
 
@@ -78,10 +79,14 @@ fn cards_that_all_change_their_speed_together_cost_no_node_its_service() {
 #[test]
 #[should_panic(expected = "was taken out of service")]
 fn a_lasting_flood_on_equal_cards_that_serve_the_peers_too_takes_no_node_out() {
-    [40, 60, 80, 99].into_iter().for_each(flood_equal_cards);
+    let runs = [99, 80, 60, 40].map(|mbit| std::thread::spawn(move || flood_equal_cards(mbit)));
+    let all = Vec::from_iter(runs.into_iter().filter_map(|it| it.join().unwrap()));
+    let other = (all.iter()).find(|it| !it.contains("was taken out of service"));
+    assert_eq!(other.or(all.first()), None);
 }
 
-fn flood_equal_cards(mbit: u64) {
+/// Returns the first failure.
+fn flood_equal_cards(mbit: u64) -> Option<String> {
     const CROWD: usize = 30;
     let crowded = |plan: &mut Plan| {
         plan.prefixes = (0..1500).map(prefix).collect();
@@ -93,7 +98,7 @@ fn flood_equal_cards(mbit: u64) {
             });
         }
     };
-    tell(5, crowded, |script| {
+    let story = |script: &mut Script| {
         let (world, flood) = (&mut script.world, bgp::KEEPALIVE.repeat(10_000));
         world.cap_cards(Some(mbit), true);
         for _ in 0..6000 {
@@ -107,5 +112,6 @@ fn flood_equal_cards(mbit: u64) {
         }
         world.cap_cards(None, false);
         Ok(())
-    });
+    };
+    (0..TIMINGS).find_map(|seed| failures(seed, 5, crowded, story).next())
 }

@@ -396,16 +396,17 @@ fn a_lone_peer_is_helped_at_the_last_rack_that_a_pretender_has_left() {
         let flow = Scope::FlowToDoor(script.world.peers[6].profile.end());
         script.world.defect = Some(deaf(open, flow, 0));
         script.count_flaps(seconds(10), &mut flaps)?;
-        for _ in 0..6 {
-            script.world.muted.push(3);
-            script.count_flaps(millis(3500), &mut flaps)?;
+        let mut damped_at = None;
+        for (is_muted, ms) in [(true, 3500), (false, 4000)].repeat(6) {
+            script.world.muted.extend(is_muted.then_some(3));
+            script.count_flaps(millis(ms), &mut flaps)?;
             script.world.muted.clear();
-            script.count_flaps(seconds(4), &mut flaps)?;
+            damped_at = damped_at.or(flaps.contains(&4).then_some(script.world.now));
         }
         script.world.defect = None;
         // A rack's fourth withdrawal lasts 40 s by design, and recovery is given 30.
-        let is_damped = flaps.contains(&4);
-        script.world.run_for(seconds(10 * u64::from(is_damped)))
+        let left = damped_at.map(|at| (at + seconds(10)).saturating_sub(script.world.now));
+        script.world.run_for(left.unwrap_or_default())
     });
 }
 
