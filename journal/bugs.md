@@ -492,6 +492,7 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 546 | [a new copy dropped the passes that a takeover added](bugs/bug-546-joiner-drops-a-members-passes.md) | mended |
 | 504 | [a node's death takes room from a stalled client](bugs/bug-504-death-sheds-a-stalled-client.md) | open |
 | 540 | [IPv6 fragments were never reassembled](bugs/bug-540-ipv6-fragments-are-misread.md) | mended |
+| 542 | [clients are behind for over 30 s after crowded routes have churned](bugs/bug-542-late-after-crowded-routes.md) | open |
 | 541 | [`config diff` added the old IGP costs to AIGP](bugs/bug-541-preview-keeps-old-costs-in-aigp.md) | mended |
 | 495 | [a last copy that had skipped part of the log ended its sessions](bugs/bug-495-last-copy-replaces-its-table.md) | **open in part** |
 | 496 | [a cached step repeated the withdrawal of a route that had moved](bugs/bug-496-cached-withdrawal-of-a-moved-route.md) | mended |

@@ -42,6 +42,7 @@ before the budget, and unlike the fourth it still has a bound. None of them pass
 In all rows but the first, a question names 32 ranges, owners are asked side by side, and ranges that no session holds are dropped. The last row was a wrong guess: a joiner fetched 130 MB with it and without,
 so the bytes are what lagging clients hold, and not the list of what they lack. It also failed four tests, and was dropped.
 
-**Left.** A joiner fetches up to a table for each client that lags with views of its own.
+**Left.** A joiner fetches up to a table for each client that lags with views of its own. In the whole of `all-at-once` at 70715502, on a busy machine, growth took a node to 314 MiB.
+But peers that connect, send and reset took one to 393: none of them is evicted, so no range is on probation. In both attacks a restarted node took over a minute.
 
 **Test.** `repeats_under_attack.py`, and `memory/probation.rs`.
