@@ -26,9 +26,10 @@ for lab in "${labs[@]}"; do wait "$lab" || failed=1; done
 tail -n 40 /run/m?.log
 
 # The timed clients are all on other machines than the judge. Their samples must be there, and on
-# the judge's clock. And the faults must have reached the nodes, which stalls some session.
+# the judge's clock. And the faults must have reached the nodes, which stalls some session
+# until its node is suspended, 48 ms after its last heartbeat.
 awk '/"samples"/ && $2 + 0 > 0 { timed++ }
     /"p50_ms"/ && $2 + 0 > 5000 { wrong = 1 }
-    /"takeover_s"/ && $2 + 0 > 0.1 { stalled++ }
+    /"takeover_s"/ && $2 + 0 > 0.03 { stalled++ }
     END { exit wrong || timed != 3 || stalled != 2 }' /run/report.json
 exit $failed
