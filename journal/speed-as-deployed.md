@@ -58,3 +58,22 @@ their seeds. Two runs show a direction, and not the spread.
 - In the `burst` with a death, the whole phase's p99 is nearly three times that around the death. So
   the longest delays fall outside that window. Their cause was not looked for.
 - Worse than before: memory (by 23% on 16 nodes, 43% on 5), and on 5 nodes `peel` (47%) and `join` (13%).
+
+## Without the merging of floods
+
+70715502 still [merged floods](merging-floods.md), which has since been taken out. **So its gains in bulk work do not hold today:** bc515307 loads in 8.2 to 9.6 s, as the release does.
+These are single runs of bc515307, by the same method. Every run that ended kept every promise.
+
+| scenario | | measured | target |
+| --- | --- | --- | --- |
+| `kestrel-sites` | p99 of `burst`, `trickle`, `site-lost`; `load` | 465, 107, 1,138 ms; 17.8 s | 250, 120, 600 ms; 10 s |
+| `kestrel --signed`, on a noisy host | p99 of both bursts; `join` | 175, 2,212 ms; 13 s | 100 ms; 15 s |
+| `kestrel-bystander` | p99; three phases of six meet it | 66 to 137 ms | 100 ms |
+| `kestrel --nodes 5` | `burst` | 16.5 ms on 16.6 cores | 16 ms on 12 |
+| `kestrel-kill` | p99 around a death, and the leader's | 36, 192 ms | 100 ms |
+| `kestrel-worst` | the same for the source and the door | 228, 264 ms | 150 ms |
+| `kestrel-midtable` | what a death costs | 7 s | 3 s |
+| `kestrel-flap` | `back-to-back` | 25.7 s | 12 s |
+| `next-hop-large` | `bfd` | 0.59 s | 1 s |
+
+`kestrel-talking` was cut off after 130 s in `reconnect`, and may have been stuck.
