@@ -14,8 +14,8 @@ pub(super) struct Protocol {
 }
 
 pub(super) const PROTOCOL: Protocol = Protocol {
-    version: 11,
-    oldest: 11,
+    version: 12,
+    oldest: 12,
 };
 
 impl Protocol {
