@@ -17,6 +17,7 @@ scenarios=(
     "takeover --tcp $other_tcp" "restart --tcp $other_tcp"
     services-small
     talking
+    carrier-small
     roles "agree-roles --target bird"
     blackout
     bfd next-hop

@@ -85,6 +85,15 @@ struct RunArgs {
     /// Use this many iBGP clients instead of the scenario's
     #[arg(long)]
     clients: Option<usize>,
+    /// Use this many export policies instead of the scenario's
+    #[arg(long)]
+    policies: Option<u16>,
+    /// Use this many prefixes instead of the scenario's, with paths in proportion
+    #[arg(long)]
+    prefixes: Option<usize>,
+    /// End after this phase
+    #[arg(long, value_name = "PHASE")]
+    until: Option<String>,
     /// Use this steering instead of the scenario's
     #[arg(long, value_enum)]
     steering: Option<Steering>,

@@ -6,7 +6,7 @@ use reference::{Attributes, Audience, Barred, Form, Rank, Reflector};
 use rig::{Action, Group, Policy, Role, Speaker, Term};
 
 use crate::peers::PeerId;
-use crate::world::{Feed, Peer};
+use crate::world::{ExportPolicy, Feed, Peer};
 
 pub(crate) const ASN: u32 = 65000;
 /// The reflector's router id and cluster id.
@@ -33,6 +33,7 @@ pub(crate) fn speaker(peers: &[Peer], hold_time: u16) -> Speaker {
         communities: vec![(ASN as u16, value)],
         local_pref,
         action: Some(Action::Accept),
+        ..Term::default()
     };
     let terms = PREFERENCES
         .map(|value| term(value, Some(value.into())))
@@ -55,7 +56,8 @@ pub(crate) fn speaker(peers: &[Peer], hold_time: u16) -> Speaker {
         ..group(name, Role::Ebgp)
     };
     let costs = |location| {
-        let sources = peers.iter().filter(|peer| peer.feed != Feed::Silent);
+        let has_cost = |peer: &&Peer| peer.feed != Feed::Silent && (location == 0 || !peer.timed);
+        let sources = peers.iter().filter(has_cost);
         let cost =
             |peer: &Peer| [false, true].map(|v6| (peer.next_hop(v6), peer.cost_from(location)));
         sources.flat_map(cost).collect()
@@ -66,6 +68,7 @@ pub(crate) fn speaker(peers: &[Peer], hold_time: u16) -> Speaker {
         external("filtered", customers),
         external("full", Policy::accept_all()),
     ];
+    let mut policies = Vec::new();
     let member = |peer: &Peer| {
         let usual = &groups[match peer.role {
             Role::Client => 0,
@@ -73,20 +76,30 @@ pub(crate) fn speaker(peers: &[Peer], hold_time: u16) -> Speaker {
             Role::Ebgp if peer.customers_only => 2,
             Role::Ebgp => 3,
         }];
-        let name = match (peer.location, peer.update_group, peer.reflector_is) {
+        let mut name = match (peer.location, peer.update_group, peer.reflector_is) {
             (.., Some(role)) => format!("{}-as-{}", usual.name, role.word()),
             (0, 0, None) => usual.name.clone(),
             (location, update_group, None) => format!("{}-{location}-{update_group}", usual.name),
         };
+        if let Some(policy) = peer.policy {
+            policies.extend((!policies.contains(&policy)).then_some(policy));
+            let number = policies.iter().take_while(|it| **it != policy).count();
+            name += &format!("-policy-{number}");
+        }
+        if peer.add_path {
+            name += "-add-path";
+        }
         if groups.iter().all(|group| group.name != name) {
             groups.push(Group {
                 name: name.clone(),
                 local_role: peer.reflector_is,
                 igp_costs: (peer.location > 0).then(|| costs(peer.location)),
-                export: match peer.update_group {
-                    0 => usual.export.clone(),
-                    n => Some(policy_apart(n)),
+                export: match (peer.policy, peer.update_group) {
+                    (Some(policy), _) => Some(policy.written()),
+                    (None, 0) => usual.export.clone(),
+                    (None, n) => Some(policy_apart(n)),
                 },
+                add_path: peer.add_path.then_some(2),
                 ..usual.clone()
             });
         }
@@ -152,6 +165,7 @@ pub(crate) fn barred(sent: &Attributes, from: &Peer) -> Barred {
 pub(crate) struct View {
     audience: Audience,
     own: Option<PeerId>,
+    pub(crate) policy: ExportPolicy,
 }
 
 impl View {
@@ -159,6 +173,7 @@ impl View {
     pub(crate) const LISTENER: Self = Self {
         audience: Audience::CLIENT,
         own: None,
+        policy: ExportPolicy::NONE,
     };
 
     pub(crate) fn of(peer: &Peer) -> Self {
@@ -169,6 +184,7 @@ impl View {
                 false => audience,
             },
             own: (peer.feed != Feed::Silent).then_some(peer.id),
+            policy: peer.policy.unwrap_or(ExportPolicy::NONE),
         }
     }
 

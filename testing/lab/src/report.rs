@@ -103,6 +103,9 @@ pub(crate) struct PhaseReport {
     pub(crate) sessions_lost: usize,
     /// The longest time between two messages to one peer.
     pub(crate) longest_silence_s: f64,
+    /// The same as `converged_s` for the clients that read at full speed, if others never do.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(crate) prompt_clients_s: Option<f64>,
     /// From the start of a join until half of the clients held the table.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(crate) median_client_s: Option<f64>,
@@ -318,6 +321,7 @@ impl fmt::Display for PhaseReport {
             ("bystander p99", timed(|it| it.bystander_p99_ms), " ms"),
             ("disturbance", self.disturbance_s, " s"),
             ("after outage", timed(|it| it.max_after_outage_ms), " ms"),
+            ("prompt clients", self.prompt_clients_s, " s"),
             ("median client", self.median_client_s, " s"),
             ("near clients", self.near_clients_s, " s"),
             ("packing", self.packing, "x"),

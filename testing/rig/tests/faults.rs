@@ -99,6 +99,7 @@ fn speaker() -> Speaker {
         terms: vec![Term {
             communities: vec![(65000, 80)],
             local_pref: Some(80),
+            add_community: None,
             action: None,
         }],
         default: Action::Accept,

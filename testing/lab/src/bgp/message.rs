@@ -21,6 +21,9 @@ const AS_TRANS: u16 = 23456;
 /// The capability to send and receive several paths in both families (RFC 7911 section 4).
 pub(crate) const ADD_PATH: [u8; 10] = [69, 8, 0, 1, 1, 3, 0, 2, 1, 3];
 
+/// The same, only to receive them.
+pub(crate) const TAKES_ADD_PATH: [u8; 10] = [69, 8, 0, 1, 1, 1, 0, 2, 1, 1];
+
 /// The capability of RFC 8654.
 pub(crate) const EXTENDED_MESSAGES: [u8; 2] = [6, 0];
 
@@ -218,6 +221,7 @@ pub(crate) struct Update {
 }
 
 impl Update {
+    #[cfg(test)]
     pub(crate) fn decode(message: &[u8]) -> Result<Self> {
         Self::decode_as(message, false)
     }

@@ -8,9 +8,9 @@ mod prefix;
 
 pub(crate) use attributes::{Attributes, OPTIONAL, Other, PARTIAL, Segment, TRANSITIVE};
 pub(crate) use message::{
-    ADD_PATH, EXTENDED_MESSAGES, HEADER, KEEPALIVE, Kind, LONGEST, LONGEST_EXTENDED, Update,
-    announce, announce_with_two_byte_path, announce_within, frame, frame_within, hold_time_in,
-    message, offering, open, open_with, withdraw,
+    ADD_PATH, EXTENDED_MESSAGES, HEADER, KEEPALIVE, Kind, LONGEST, LONGEST_EXTENDED,
+    TAKES_ADD_PATH, Update, announce, announce_with_two_byte_path, announce_within, frame,
+    frame_within, hold_time_in, message, offering, open, open_with, withdraw,
 };
 pub(crate) use prefix::{Nlri, Prefix};
 

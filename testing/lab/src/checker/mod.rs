@@ -4,6 +4,7 @@
 //! into a scratch table that starts as the reference's table before the phase, and must end as the
 //! reference's table after it. On the way, [`order`] must be able to explain every advertisement.
 
+mod add_path;
 mod decoded;
 mod ledger;
 mod order;
@@ -16,6 +17,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use rayon::prelude::*;
 
+pub(crate) use add_path::PathIds;
 pub(crate) use decoded::Decoded;
 pub(crate) use ledger::Ledger;
 pub(crate) use propagation::{Samples, Windows};
@@ -24,10 +26,11 @@ use crate::peers::PeerId;
 use crate::reflector::View;
 use crate::report::Violation;
 use crate::world::{NOTHING, Peer, PrefixId, Version, World};
+use add_path::TwoPaths;
 use decoded::{DecodedTrace, DecodedUpdate};
 use order::{CutId, Cuts, Wrong};
 
-const MOST_THREADS: usize = 16;
+pub(crate) const MOST_THREADS: usize = 16;
 /// Building cuts over one state of the input costs about as much as replaying this many bytes.
 const BYTES_FOR_EACH_STATE: usize = 32;
 
@@ -37,6 +40,7 @@ pub(crate) struct Evidence<'a> {
     ledger: &'a Ledger,
     /// For each peer that had a session, its traces in order.
     peers: Vec<(&'a Peer, Vec<DecodedTrace<'a>>)>,
+    most_threads: usize,
 }
 
 #[derive(Default)]
@@ -48,6 +52,8 @@ pub(crate) struct Verdict {
     pub(crate) advertisements: u64,
     /// One for each peer that was sent something of no use to it. BGP allows that, and Stratus promises not to.
     pub(crate) needless: Vec<Needless>,
+    /// For the next phase.
+    pub(crate) path_ids: Vec<(PeerId, PathIds)>,
 }
 
 #[derive(Default)]
@@ -66,6 +72,7 @@ impl Verdict {
         self.violations.extend(other.violations);
         self.unconverged.extend(other.unconverged);
         self.needless.extend(other.needless);
+        self.path_ids.extend(other.path_ids);
         self.advertisements += other.advertisements;
         self
     }
@@ -82,6 +89,8 @@ struct Replay<'a> {
     evidence: &'a Evidence<'a>,
     cuts: Cuts<'a>,
     table: Vec<Held>,
+    /// The same for clients with ADD-PATH, once there has been one.
+    two_paths: Option<TwoPaths<'a>>,
     needless: Needless,
     verdict: Verdict,
 }
@@ -101,11 +110,13 @@ impl<'a> Evidence<'a> {
             world,
             ledger,
             peers,
+            most_threads: rayon::current_num_threads().min(MOST_THREADS),
         }
     }
 
-    /// Leaves only the peers of one location.
-    pub(crate) fn at(mut self, location: usize) -> Self {
+    /// Leaves only the peers of one location, of so many that are judged `at_once`.
+    pub(crate) fn at(mut self, location: usize, at_once: usize) -> Self {
+        self.most_threads = (rayon::current_num_threads() / at_once).clamp(1, self.most_threads);
         self.peers.retain(|(peer, _)| peer.location == location);
         self
     }
@@ -114,11 +125,12 @@ impl<'a> Evidence<'a> {
     pub(crate) fn check(&self) -> Verdict {
         let next = AtomicUsize::new(0);
         let replays = (0..self.threads()).into_par_iter().map(|_| {
-            let cuts = Cuts::new(self.world, self.ledger);
+            let cuts = Cuts::new(self.world, self.ledger, false);
             let mut replay = Replay {
                 evidence: self,
                 cuts,
                 table: vec![],
+                two_paths: None,
                 needless: Needless::default(),
                 verdict: Verdict::default(),
             };
@@ -142,10 +154,12 @@ impl<'a> Evidence<'a> {
     fn threads(&self) -> usize {
         let traces = self.peers.iter().flat_map(|(_, traces)| traces);
         let bytes: u64 = traces.map(|part| part.trace.update_bytes).sum();
-        let histories = self.ledger.histories.par_iter().flatten();
+        let histories = (0..self.ledger.before.len() as PrefixId)
+            .into_par_iter()
+            .filter_map(|it| self.ledger.history(it));
         let states: usize = histories.map(|history| history.states.len()).sum();
         let worthwhile = bytes as usize / (BYTES_FOR_EACH_STATE * states + 1);
-        worthwhile.clamp(1, rayon::current_num_threads().min(MOST_THREADS))
+        worthwhile.clamp(1, self.most_threads)
     }
 
     /// When each peer got each UPDATE that says anything, latest first.
@@ -165,6 +179,15 @@ impl<'a> Evidence<'a> {
         self.arrivals()
             .filter_map(|(_, mut times)| times.next())
             .max()
+    }
+
+    /// The same for the peers that read at full speed, if others never do.
+    pub(crate) fn last_prompt_update_us(&self) -> Option<u64> {
+        self.peers.iter().find_map(|(peer, _)| peer.read_limit)?;
+        let prompt = self
+            .arrivals()
+            .filter(|(peer, _)| peer.read_limit.is_none());
+        prompt.filter_map(|(_, mut times)| times.next()).max()
     }
 
     /// When the last UPDATE came that speaks of some prefix for which `counts` holds.
@@ -229,14 +252,14 @@ impl<'a> Evidence<'a> {
     /// The input for a prefix in this phase, for people.
     fn story(&self, prefix: PrefixId) -> String {
         let name = self.world.prefixes[prefix as usize];
-        let Some(history) = &self.ledger.histories[prefix as usize] else {
+        let Some(history) = self.ledger.history(prefix) else {
             let best = self
                 .world
                 .describe(self.ledger.before[prefix as usize].version);
             return format!("{name} had no input, and its best path is {best}");
         };
         let mut story = format!("input for {name}, with due and acknowledged ms:");
-        for lane in history.lanes.iter().take(8) {
+        for lane in history.lanes.iter().take(16) {
             let states = &history.states[lane.start as usize..lane.end as usize];
             story += &format!("\n    {}:", self.world.peer(states[0].path.source).address);
             for state in states.iter().take(12) {
@@ -252,7 +275,7 @@ impl<'a> Evidence<'a> {
             story += if states.len() > 12 { " ..." } else { "" };
             if let Some(rank) = states
                 .last()
-                .and_then(|last| self.world.rank(last.path.version))
+                .and_then(|last| self.ledger.rank(self.world, last.path))
             {
                 story += &format!("; at last {rank}");
             }
@@ -263,6 +286,18 @@ impl<'a> Evidence<'a> {
 
 impl Replay<'_> {
     fn run(&mut self, peer: &Peer, traces: &[DecodedTrace]) {
+        match peer.add_path {
+            true => self.run_with_two_paths(peer, traces),
+            false => self.run_with_best_path(peer, traces),
+        }
+        let needless = Needless {
+            peer: peer.id,
+            ..std::mem::take(&mut self.needless)
+        };
+        (self.verdict.needless).extend(needless.example.is_some().then_some(needless));
+    }
+
+    fn run_with_best_path(&mut self, peer: &Peer, traces: &[DecodedTrace]) {
         let (view, ledger) = (View::of(peer), self.evidence.ledger);
         let mut violation = None;
         for (n, part) in traces.iter().enumerate() {
@@ -295,11 +330,28 @@ impl Replay<'_> {
         }
         self.verdict.violations.extend(violation);
         self.compare(peer, view);
-        let needless = Needless {
-            peer: peer.id,
-            ..std::mem::take(&mut self.needless)
-        };
-        (self.verdict.needless).extend(needless.example.is_some().then_some(needless));
+    }
+
+    /// Whether a peer may get this message at all.
+    #[inline]
+    fn check_form(&self, peer: &Peer, view: View, update: &DecodedUpdate) -> Result<(), Violation> {
+        let (world, told) = (self.evidence.world, update.path.version);
+        if let Some(flaw) = &update.flaw {
+            return Err(Violation::new("P3", format!("{} got {flaw}", peer.address)));
+        }
+        if let Some(&prefix) = update.announced().first()
+            && (update.path.seen_by(view) != told
+                || update.editor != view.policy.editor
+                || update.form != view.form().for_route(update.path.barred))
+        {
+            let (name, route) = (world.prefixes[prefix as usize], world.describe(told));
+            let detail = format!(
+                "{} got {name} {route}, not meant for it like this",
+                peer.address
+            );
+            return Err(Violation::new("P3", detail));
+        }
+        Ok(())
     }
 
     #[cold]
@@ -331,37 +383,26 @@ impl Replay<'_> {
         update: &DecodedUpdate,
         at_us: u64,
     ) -> Result<(), Violation> {
-        let (world, told) = (self.evidence.world, update.path.version);
-        if let Some(flaw) = &update.flaw {
-            return Err(Violation::new("P3", format!("{} got {flaw}", peer.address)));
-        }
+        let told = update.path.version;
+        self.check_form(peer, view, update)?;
         for &prefix in update.withdrawn() {
             let entry = self.table[prefix as usize];
             if entry.held == NOTHING {
                 self.note_needless(prefix, NOTHING, at_us);
             } else if !self.cuts.may_be_hidden(prefix, entry.cut, view) {
-                self.advance(prefix, NOTHING, at_us)
-                    .map_err(|wrong| self.blame(peer, prefix, NOTHING, at_us, wrong))?;
+                self.advance(prefix, NOTHING, at_us).map_err(|wrong| {
+                    self.blame(peer, prefix, [entry.held, NOTHING], at_us, wrong)
+                })?;
             }
             self.table[prefix as usize].held = NOTHING;
         }
-        if let Some(&prefix) = update.announced().first()
-            && (update.path.seen_by(view) != told
-                || update.form != view.form().for_route(update.path.barred))
-        {
-            let (name, route) = (world.prefixes[prefix as usize], world.describe(told));
-            let detail = format!(
-                "{} got {name} {route}, not meant for it like this",
-                peer.address
-            );
-            return Err(Violation::new("P3", detail));
-        }
         for &prefix in update.announced() {
-            if self.table[prefix as usize].held == told {
+            let held = self.table[prefix as usize].held;
+            if held == told {
                 self.note_needless(prefix, told, at_us);
             }
             self.advance(prefix, told, at_us)
-                .map_err(|wrong| self.blame(peer, prefix, told, at_us, wrong))?;
+                .map_err(|wrong| self.blame(peer, prefix, [held, told], at_us, wrong))?;
         }
         Ok(())
     }
@@ -384,19 +425,21 @@ impl Replay<'_> {
         &self,
         peer: &Peer,
         prefix: PrefixId,
-        told: Version,
+        versions: [Version; 2],
         at_us: u64,
         wrong: Wrong,
     ) -> Violation {
         let (promise, what) = match wrong {
             Wrong::Backwards => ("P4", "a step backwards"),
             Wrong::NeverBest => ("P4", "a route that cannot be the best"),
-            Wrong::Early if told != NOTHING => ("P4", "a route that could not be the best yet"),
+            Wrong::Early if versions[1] != NOTHING => {
+                ("P4", "a route that could not be the best yet")
+            }
             Wrong::Gap | Wrong::Early => ("P2", "a gap while a path was saved (I8)"),
             Wrong::Duplicate => ("P1", "a duplicate"),
         };
         let Evidence { world, ledger, .. } = self.evidence;
-        let [held, told] = [self.table[prefix as usize].held, told].map(|v| world.describe(v));
+        let [held, told] = versions.map(|v| world.describe(v));
         let at_ms = at_us.saturating_sub(ledger.start_us) / 1000;
         let (address, story) = (peer.address, self.evidence.story(prefix));
         let detail = format!("{what}: {address} held {held} and got {told} at {at_ms} ms; {story}");

@@ -9,8 +9,11 @@
 //!
 //! Cuts are numbered and remember their last move, so a client that is told what the one before it
 //! was told costs one comparison for each advertisement.
+//!
+//! Under ADD-PATH a path may be sent although another beats it, so it moves only its own lane.
 
 use std::hash::BuildHasher;
+use std::ops::Range;
 
 use foldhash::fast::FixedState;
 use hashbrown::HashTable;
@@ -24,7 +27,7 @@ use crate::world::{NOTHING, PrefixId, Version, World};
 /// A cut's number. That of a prefix's first cut is the prefix's own.
 pub(super) type CutId = u32;
 /// For each lane, an offset in the history's states.
-type Offsets = SmallVec<[u32; 8]>;
+type Offsets = SmallVec<[u32; 24]>;
 
 const FIRST_CUT: Cut = Cut {
     last_told: NOTHING - 1,
@@ -56,7 +59,18 @@ struct Cut {
 struct Position {
     prefix: PrefixId,
     told: Version,
-    offsets: Offsets,
+    /// Where its offsets begin in [`Cuts::offsets`].
+    first: u32,
+}
+
+/// The last move that was worked out. The other prefixes of its run mostly make the same next.
+#[derive(Clone, Copy)]
+struct Move {
+    /// The run, the offsets that it began at, and what the client was told.
+    cause: (usize, Option<u32>, Version),
+    first: u32,
+    hash: u64,
+    earliest_us: u64,
 }
 
 /// The cuts that one thread has come across.
@@ -66,10 +80,13 @@ pub(super) struct Cuts<'a> {
     cuts: Vec<Cut>,
     positions: Vec<Position>,
     known: HashTable<(u32, u64)>,
+    offsets: Vec<u32>,
+    last_move: Option<Move>,
+    add_path: bool,
 }
 
 impl<'a> Cuts<'a> {
-    pub(super) fn new(world: &'a World, ledger: &'a Ledger) -> Self {
+    pub(super) fn new(world: &'a World, ledger: &'a Ledger, add_path: bool) -> Self {
         let cuts = vec![FIRST_CUT; ledger.before.len()];
         Self {
             world,
@@ -77,6 +94,9 @@ impl<'a> Cuts<'a> {
             cuts,
             positions: Vec::new(),
             known: HashTable::new(),
+            offsets: Vec::new(),
+            last_move: None,
+            add_path,
         }
     }
 
@@ -104,9 +124,18 @@ impl<'a> Cuts<'a> {
         }
     }
 
+    fn first_offset(&self, cut: CutId) -> Option<u32> {
+        let index = (cut as usize).checked_sub(self.ledger.before.len())?;
+        Some(self.positions[index].first)
+    }
+
+    fn stored(&self, history: &History, first: u32) -> &[u32] {
+        &self.offsets[first as usize..][..history.lanes.len()]
+    }
+
     fn offsets(&self, history: &History, cut: CutId) -> Offsets {
-        match (cut as usize).checked_sub(self.ledger.before.len()) {
-            Some(index) => self.positions[index].offsets.clone(),
+        match self.first_offset(cut) {
+            Some(first) => self.stored(history, first).into(),
             None => history.lanes.iter().map(|lane| lane.start).collect(),
         }
     }
@@ -118,43 +147,98 @@ impl<'a> Cuts<'a> {
             last_move,
             earliest_us,
         };
-        let Some(history) = &self.ledger.histories[prefix as usize] else {
+        let Some(history) = self.ledger.history(prefix) else {
+            let [best, second] = self.ledger.two_before(prefix);
             return match told {
-                _ if told == self.ledger.before[prefix as usize].version => Ok(moved(from, 0)),
+                _ if told == best.version => Ok(moved(from, 0)),
                 NOTHING => Err(Wrong::Gap),
+                _ if self.add_path && told == second.version => Ok(moved(from, 0)),
                 _ => Err(Wrong::NeverBest),
             };
         };
-        let mut offsets = self.offsets(history, from);
-        match told {
-            NOTHING => reach_withdrawal(history, &mut offsets)?,
-            _ => reach_route(self.world, history, &mut offsets, told)?,
-        }
-        let earliest_us = self.ledger.start_us + latest_due_us(history, &offsets);
-        let hash = FixedState::default().hash_one((prefix, told, &offsets));
-        let same = |&(index, _): &(u32, u64)| {
-            let known = &self.positions[index as usize];
-            (known.prefix, known.told, &known.offsets) == (prefix, told, &offsets)
+        let cause = (self.ledger.run_of(prefix), self.first_offset(from), told);
+        let stored_before = self.offsets.len();
+        let mut step = match self.last_move.filter(|it| it.cause == cause) {
+            Some(last) => last,
+            None => {
+                let mut offsets = self.offsets(history, from);
+                match told {
+                    NOTHING => reach_withdrawal(history, &mut offsets)?,
+                    _ => self.reach_route(history, &mut offsets, told, !self.add_path)?,
+                }
+                self.offsets.extend(&offsets);
+                Move {
+                    cause,
+                    first: stored_before as u32,
+                    hash: FixedState::default().hash_one((told, &offsets)),
+                    earliest_us: self.ledger.start_us + latest_due_us(history, &offsets),
+                }
+            }
         };
-        let first_cuts = self.ledger.before.len() as CutId;
-        if let Some((index, _)) = self.known.find(hash, same) {
-            return Ok(moved(first_cuts + index, earliest_us));
+        let hash = FixedState::default().hash_one((prefix, step.hash));
+        let same = |&(index, its_hash): &(u32, u64)| {
+            let known = &self.positions[index as usize];
+            (its_hash, known.prefix, known.told) == (hash, prefix, told)
+                && self.stored(history, known.first) == self.stored(history, step.first)
+        };
+        let index = match self.known.find(hash, same) {
+            Some(&(index, _)) => {
+                self.offsets.truncate(stored_before);
+                step.first = self.positions[index as usize].first;
+                index
+            }
+            None => {
+                let (index, first) = (self.positions.len() as u32, step.first);
+                (self.known).insert_unique(hash, (index, hash), |&(_, hash)| hash);
+                self.cuts.push(FIRST_CUT);
+                self.positions.push(Position {
+                    prefix,
+                    told,
+                    first,
+                });
+                index
+            }
+        };
+        self.last_move = Some(step);
+        Ok(moved(
+            self.ledger.before.len() as CutId + index,
+            step.earliest_us,
+        ))
+    }
+
+    fn reach_route(
+        &self,
+        history: &History,
+        offsets: &mut Offsets,
+        told: Version,
+        is_best: bool,
+    ) -> Result<(), Wrong> {
+        let path = self.world.path(told).ok_or(Wrong::NeverBest)?;
+        let rank = self.ledger.rank(self.world, path).ok_or(Wrong::NeverBest)?;
+        let own =
+            |lane: &Range<u32>| history.states[lane.start as usize].path.source == path.source;
+        let own = history.lanes.iter().position(own).ok_or(Wrong::NeverBest)?;
+        for lane in (0..offsets.len()).filter(|&lane| is_best || lane == own) {
+            let allows = |(_, state): &(u32, &State)| match lane == own {
+                true => state.path.version == told,
+                false => (self.ledger.rank(self.world, state.path))
+                    .is_none_or(|other| !other.always_beats(&rank)),
+            };
+            let Some((offset, _)) = history.rest(lane, offsets[lane]).find(allows) else {
+                let mut all = history.rest(lane, history.lanes[lane].start);
+                return Err(match all.any(|state| allows(&state)) {
+                    true => Wrong::Backwards,
+                    false => Wrong::NeverBest,
+                });
+            };
+            offsets[lane] = offset;
         }
-        let index = self.positions.len() as u32;
-        self.known
-            .insert_unique(hash, (index, hash), |&(_, hash)| hash);
-        self.cuts.push(FIRST_CUT);
-        self.positions.push(Position {
-            prefix,
-            told,
-            offsets,
-        });
-        Ok(moved(first_cuts + index, earliest_us))
+        Ok(())
     }
 
     /// Whether a path that `view` hides may be best, which a peer sees as a withdrawal.
     pub(super) fn may_be_hidden(&self, prefix: PrefixId, cut: CutId, view: View) -> bool {
-        let Some(history) = &self.ledger.histories[prefix as usize] else {
+        let Some(history) = self.ledger.history(prefix) else {
             return false;
         };
         if view == View::LISTENER && !history.hides_from_listeners {
@@ -165,21 +249,16 @@ impl<'a> Cuts<'a> {
         let mut ahead = (0..offsets.len()).flat_map(|lane| history.rest(lane, offsets[lane]));
         ahead.any(|(_, state)| {
             hidden(state)
-                && reach_route(
-                    self.world,
-                    history,
-                    &mut offsets.clone(),
-                    state.path.version,
-                )
-                .is_ok()
+                && (self.reach_route(history, &mut offsets.clone(), state.path.version, true))
+                    .is_ok()
         })
     }
 
     /// Whether the decision may have left `held` and come back, with the step between merged away.
     pub(super) fn may_repeat(&self, prefix: PrefixId, cut: CutId, held: Version) -> bool {
         let (Some(history), Some(rank)) = (
-            &self.ledger.histories[prefix as usize],
-            self.world.rank(held),
+            self.ledger.history(prefix),
+            (self.world.path(held)).and_then(|it| self.ledger.rank(self.world, it)),
         ) else {
             return false;
         };
@@ -190,9 +269,8 @@ impl<'a> Cuts<'a> {
                 .all(|(_, s)| s.path.version != held)
         });
         let threatens = |(_, state): (u32, &State)| {
-            self.world
-                .rank(state.path.version)
-                .is_some_and(|other| !rank.always_beats(other))
+            (self.ledger.rank(self.world, state.path))
+                .is_some_and(|other| !rank.always_beats(&other))
         };
         others
             .clone()
@@ -209,41 +287,6 @@ fn latest_due_us(history: &History, offsets: &Offsets) -> u64 {
         .map(|&offset| history.states[offset as usize].due_us)
         .max()
         .unwrap_or(0)
-}
-
-fn reach_route(
-    world: &World,
-    history: &History,
-    offsets: &mut Offsets,
-    told: Version,
-) -> Result<(), Wrong> {
-    let (source, rank) = (
-        world.source(told),
-        world.rank(told).ok_or(Wrong::NeverBest)?,
-    );
-    let own = |lane: &std::ops::Range<u32>| {
-        Some(history.states[lane.start as usize].path.source) == source
-    };
-    let own = history.lanes.iter().position(own).ok_or(Wrong::NeverBest)?;
-    for lane in 0..offsets.len() {
-        let allows = |(_, state): &(u32, &State)| match world.rank(state.path.version) {
-            _ if lane == own => state.path.version == told,
-            Some(other) => !other.always_beats(rank),
-            None => true,
-        };
-        let Some((offset, _)) = history.rest(lane, offsets[lane]).find(allows) else {
-            let passed = history
-                .rest(lane, history.lanes[lane].start)
-                .any(|state| allows(&state));
-            return Err(if passed {
-                Wrong::Backwards
-            } else {
-                Wrong::NeverBest
-            });
-        };
-        offsets[lane] = offset;
-    }
-    Ok(())
 }
 
 fn reach_withdrawal(history: &History, offsets: &mut Offsets) -> Result<(), Wrong> {
@@ -271,13 +314,14 @@ fn reach_withdrawal(history: &History, offsets: &mut Offsets) -> Result<(), Wron
 /// the other. No one order of decisions explains both clients.
 pub(super) fn crossing(all: &[Cuts]) -> Option<(PrefixId, Version, Version)> {
     let ledger = all.first()?.ledger;
-    let history = |prefix: PrefixId| ledger.histories[prefix as usize].as_deref();
-    let races = |history: &History| history.lanes.iter().filter(|lane| lane.len() > 1).count() > 1;
-    let positions = all.par_iter().flat_map_iter(|cuts| &cuts.positions);
-    let positions = positions.filter(|p| p.told != NOTHING && history(p.prefix).is_some_and(races));
-    let mut positions: Vec<_> = positions
-        .map(|p| ((p.prefix, p.told), &p.offsets))
-        .collect();
+    let history = |prefix: PrefixId| ledger.history(prefix);
+    let races = |history: &&History| history.lanes.iter().filter(|lane| lane.len() > 1).count() > 1;
+    let mut positions = Vec::from_par_iter(all.par_iter().flat_map_iter(|cuts| {
+        cuts.positions.iter().filter_map(|it| {
+            let history = history(it.prefix).filter(races)?;
+            (it.told != NOTHING).then(|| ((it.prefix, it.told), cuts.stored(history, it.first)))
+        })
+    }));
     positions.par_sort_unstable_by_key(|&(key, _)| key);
 
     positions

@@ -2,7 +2,8 @@
 //! a later one.
 //!
 //! There is one sample for each timed change of best path and each client that is no border or edge router, is
-//! not slow on purpose, and is not the source of that path. The results are those of the reference, taking changes in the order of their
+//! not slow on purpose, and may see that path. Under ADD-PATH the best path that the client holds counts.
+//! The results are those of the reference, taking changes in the order of their
 //! due times. An advertisement is matched with the earliest result that it can be, which is never
 //! in the reflector's favour.
 //!
@@ -14,10 +15,9 @@ use hdrhistogram::Histogram;
 use rayon::prelude::*;
 
 use super::{DecodedTrace, Evidence};
-use crate::peers::PeerId;
 use crate::reflector::View;
 use crate::report::Propagation;
-use crate::world::{NOTHING, Peer, PrefixId, Version};
+use crate::world::{NOTHING, Path, Peer, PrefixId, Version};
 
 /// The sample of a change that never arrives: an hour, which ranks last.
 const NEVER_US: u64 = 3_600_000_000;
@@ -37,30 +37,26 @@ pub(crate) struct Windows {
     pub(crate) outage_end_us: Option<u64>,
 }
 
-/// A result as a client sees it.
+/// A result: the best path, and under ADD-PATH the second.
 struct Outcome {
     due_us: u64,
-    version: Version,
-    source: PeerId,
+    paths: [Path; 2],
+    /// The best path before it.
+    former: Path,
     timed: bool,
 }
 
-impl Outcome {
-    /// What a client is to hold. Its own path is hidden from it.
-    fn seen_by(&self, client: PeerId) -> Version {
-        if self.source == client {
-            NOTHING
-        } else {
-            self.version
-        }
+/// The best of these that a client is to hold.
+#[inline]
+fn seen_by([best, second]: [Path; 2], view: &View) -> Version {
+    match best.seen_by(*view) {
+        NOTHING => second.seen_by(*view),
+        version => version,
     }
 }
 
 /// One client's progress through one prefix's outcomes.
-#[derive(Clone)]
 struct Progress {
-    /// In [`Expected`], the source of what is held.
-    client: PeerId,
     awaited: Range<u32>,
     held: Version,
     since_us: u64,
@@ -72,7 +68,8 @@ struct Expected {
     outcomes: Vec<Outcome>,
     /// Where each prefix is in `start`.
     indexes: Vec<u32>,
-    start: Vec<Progress>,
+    /// Those prefixes, each with its paths before the phase and its outcomes.
+    start: Vec<(PrefixId, [Path; 2], Range<u32>)>,
 }
 
 pub(crate) struct Samples {
@@ -106,21 +103,23 @@ impl Window {
 
 impl Evidence<'_> {
     pub(crate) fn samples(&self, windows: &Windows) -> Option<Samples> {
-        let expected = Expected::new(self);
+        let kinds = [false, true].map(|add_path| self.samples_of(add_path, windows));
+        kinds.into_iter().flatten().reduce(Samples::merge)
+    }
+
+    fn samples_of(&self, add_path: bool, windows: &Windows) -> Option<Samples> {
+        let is_meant = |peer: &Peer| peer.timed && !peer.slow && peer.add_path == add_path;
+        self.peers.iter().find(|(peer, _)| is_meant(peer))?;
+        let expected = Expected::new(self, add_path);
         let steps = expected
             .outcomes
             .iter()
             .map(|o| o.due_us / TIMELINE_STEP_US + 1)
             .max()?;
         let clients = self.peers.par_iter();
-        let clients = clients.filter(|(peer, _)| peer.timed && !peer.slow);
+        let clients = clients.filter(|(peer, _)| is_meant(peer));
         let time = |(peer, traces): &(&Peer, Vec<DecodedTrace>)| {
-            expected.time(
-                peer.id,
-                traces,
-                self.ledger.start_us,
-                Samples::new(steps as usize, windows)?,
-            )
+            expected.time(self, peer, traces, Samples::new(steps as usize, windows)?)
         };
         clients.filter_map(time).reduce_with(Samples::merge)
     }
@@ -149,37 +148,40 @@ impl Samples {
 }
 
 impl Expected {
-    fn new(evidence: &Evidence) -> Self {
+    fn new(evidence: &Evidence, add_path: bool) -> Self {
         let mut expected = Self {
             indexes: vec![u32::MAX; evidence.ledger.before.len()],
             ..Self::default()
+        };
+        let visible = |[best, second]: [Path; 2]| {
+            [(best, true), (second, add_path)].map(|(path, is_taken)| {
+                match is_taken && path.seen_by(View::LISTENER) != NOTHING {
+                    true => path,
+                    false => Path::nothing(0),
+                }
+            })
         };
         for (prefix, decisions) in evidence.ledger.decisions() {
             if !decisions.iter().any(|decision| decision.timed) {
                 continue;
             }
-            let held = evidence.ledger.before[prefix as usize].seen_by(View::LISTENER);
+            let held = visible(evidence.ledger.two_before(prefix));
             let (first, mut last) = (expected.outcomes.len() as u32, held);
             for decision in decisions {
-                let version = decision.best.seen_by(View::LISTENER);
-                if version != std::mem::replace(&mut last, version) {
-                    let (due_us, timed) = (decision.due_us, decision.timed);
+                let paths = visible([decision.best, decision.second]);
+                let former = std::mem::replace(&mut last, paths);
+                if paths != former {
                     expected.outcomes.push(Outcome {
-                        due_us,
-                        version,
-                        source: decision.best.source,
-                        timed,
+                        due_us: decision.due_us,
+                        paths,
+                        former: former[0],
+                        timed: decision.timed,
                     });
                 }
             }
             expected.indexes[prefix as usize] = expected.start.len() as u32;
             let awaited = first..expected.outcomes.len() as u32;
-            expected.start.push(Progress {
-                client: evidence.ledger.before[prefix as usize].source,
-                awaited,
-                held,
-                since_us: 0,
-            });
+            expected.start.push((prefix, held, awaited));
         }
         expected
     }
@@ -187,40 +189,54 @@ impl Expected {
     /// Times one client, unless its session began in this phase.
     fn time(
         &self,
-        client: PeerId,
+        evidence: &Evidence,
+        client: &Peer,
         traces: &[DecodedTrace],
-        start_us: u64,
         mut samples: Samples,
     ) -> Option<Samples> {
         if traces.iter().any(|part| part.trace.began) {
             return None;
         }
-        let mut all = self.start.clone();
-        for progress in &mut all {
-            if std::mem::replace(&mut progress.client, client) == client {
-                progress.held = NOTHING;
-            }
-        }
-        traces
+        let (Evidence { world, ledger, .. }, view) = (evidence, &View::of(client));
+        let mut all = Vec::from_iter(self.start.iter().map(|(_, paths, awaited)| Progress {
+            awaited: awaited.clone(),
+            held: seen_by(*paths, view),
+            since_us: 0,
+        }));
+        let with_ids = self
+            .start
             .iter()
-            .flat_map(|part| part.updates())
-            .for_each(|(at_us, update)| {
-                let mut tell = |prefix: PrefixId, told| {
-                    if let Some(progress) = all.get_mut(self.indexes[prefix as usize] as usize) {
-                        self.arrive(progress, told, at_us.saturating_sub(start_us), &mut samples);
-                    }
-                };
-                update
-                    .withdrawn()
-                    .iter()
-                    .for_each(|&prefix| tell(prefix, NOTHING));
-                update
-                    .announced()
-                    .iter()
-                    .for_each(|&prefix| tell(prefix, update.path.version));
-            });
+            .take_while(|_| client.add_path)
+            .map(|it| it.0);
+        let mut all_paths = Vec::from_iter(with_ids.map(evidence.paths_before(client)));
+        let updates = traces.iter().flat_map(|part| part.updates());
+        updates.for_each(|(at_us, update)| {
+            let at_us = at_us.saturating_sub(ledger.start_us);
+            let index = |prefix: PrefixId| self.indexes[prefix as usize] as usize;
+            let mut tell = |prefix, told| {
+                if let Some(progress) = all.get_mut(index(prefix)).filter(|it| it.held != told) {
+                    self.arrive((progress, view), told, at_us, &mut samples);
+                }
+            };
+            if !client.add_path {
+                (update.withdrawn().iter()).for_each(|&prefix| tell(prefix, NOTHING));
+                (update.announced().iter()).for_each(|&prefix| tell(prefix, update.path.version));
+            }
+            for (prefix, id, told) in update.paths() {
+                if let Some(paths) = all_paths.get_mut(index(prefix)) {
+                    paths.set(id, told);
+                    let ranks = paths
+                        .versions
+                        .map(|it| Some((it, ledger.rank(world, world.path(it)?)?)));
+                    let best =
+                        reference::best(ranks.iter().flatten().map(|(it, rank)| (*it, rank)));
+                    tell(prefix, best.unwrap_or(NOTHING));
+                }
+            }
+        });
         for progress in &mut all {
-            self.settle(progress, progress.awaited.len(), u64::MAX, &mut samples);
+            let count = progress.awaited.len();
+            self.settle((progress, view), count, u64::MAX, &mut samples);
         }
         samples.worst_client_p99_us = samples.histogram.value_at_percentile(99.0);
         Some(samples)
@@ -231,7 +247,13 @@ impl Expected {
     }
 
     #[inline]
-    fn arrive(&self, progress: &mut Progress, told: Version, at_us: u64, samples: &mut Samples) {
+    fn arrive(
+        &self,
+        (progress, view): (&mut Progress, &View),
+        told: Version,
+        at_us: u64,
+        samples: &mut Samples,
+    ) {
         let mut reached = 0;
         let due = self
             .awaited(progress)
@@ -240,7 +262,7 @@ impl Expected {
         for (count, outcome) in (1..).zip(due) {
             // A race between sources can bring a result that the reference never had. Then only
             // what the client held until now counts.
-            let version = outcome.seen_by(progress.client);
+            let version = seen_by(outcome.paths, view);
             if version == told || version == progress.held {
                 reached = count;
             }
@@ -248,20 +270,28 @@ impl Expected {
                 break;
             }
         }
-        self.settle(progress, reached, at_us, samples);
+        self.settle((progress, view), reached, at_us, samples);
         (progress.held, progress.since_us) = (told, at_us);
     }
 
     /// Takes the samples of the next `count` outcomes, which the client had by `at_us` at the latest.
     #[inline]
-    fn settle(&self, progress: &mut Progress, count: usize, mut at_us: u64, samples: &mut Samples) {
+    fn settle(
+        &self,
+        (progress, view): (&mut Progress, &View),
+        count: usize,
+        mut at_us: u64,
+        samples: &mut Samples,
+    ) {
         for outcome in self.awaited(progress)[..count].iter().rev() {
             // A change that is undone before it is passed on leaves the client with a later result.
-            let version = outcome.seen_by(progress.client);
+            let version = seen_by(outcome.paths, view);
             if version == progress.held {
                 at_us = at_us.min(outcome.due_us.max(progress.since_us));
             }
-            if outcome.timed && version == outcome.version {
+            let is_news =
+                version == outcome.paths[0].version && version != outcome.former.seen_by(*view);
+            if outcome.timed && is_news {
                 samples.add(
                     outcome.due_us,
                     at_us.saturating_sub(outcome.due_us).min(NEVER_US),

@@ -7,10 +7,10 @@ use reference::Form;
 use smallvec::smallvec;
 
 use super::*;
-use crate::bgp::{self, Attributes, Prefix, Segment};
+use crate::bgp::{self, Attributes, Nlri, Prefix, Segment};
 use crate::peers::{Recording, Trace};
 use crate::report::Propagation;
-use crate::world::{Change, Intent, Operation, PeersShape, Table, populate};
+use crate::world::{Change, ExportPolicy, Intent, Operation, PeersShape, Table, populate};
 
 const A: PeerId = 0;
 const B: PeerId = 1;
@@ -385,4 +385,54 @@ fn a_window_holds_only_the_changes_that_were_due_in_it() {
 
     let timing = story().timing();
     assert_eq!([timing.fault_p99_ms, timing.bystander_p99_ms], [None, None]);
+}
+
+/// A new session with ADD-PATH is told these versions under these ids. `A` has had 0 and has 3, `B` has the second best, 1, and `C` has 2.
+fn with_two_paths(told: &[(u32, Version)]) -> Story {
+    let mut story = Story::new();
+    for (source, hops) in [(B, 5), (C, 6), (A, 4)] {
+        story.announce(10, source, hops);
+    }
+    story.world.peers[usize::from(CLIENT)].add_path = true;
+    let mut trace = Trace {
+        peer: CLIENT,
+        began: true,
+        ..Trace::default()
+    };
+    for &(id, version) in told {
+        let (mut message, prefix, path_id) = (Vec::new(), story.world.prefixes[0], Some(id));
+        let nlri = [Nlri { prefix, path_id }].into_iter();
+        match story.world.exported(version, Form::Internal) {
+            Some(attributes) => bgp::announce(&mut message, &attributes, nlri),
+            None => bgp::withdraw(&mut message, nlri),
+        }
+        trace.record(&mut story.recording.messages, &message, 20_000);
+    }
+    story.recording.traces.push(trace);
+    story
+}
+
+#[test]
+fn a_client_with_add_path_must_end_with_the_best_two_and_never_step_back() {
+    with_two_paths(&[(1, 0), (2, 2), (3, 1), (2, NOTHING), (1, 3)]).passes();
+    with_two_paths(&[(1, 3)]).breaks("P3", "holds");
+    with_two_paths(&[(1, 3), (2, 2)]).breaks("P3", "holds");
+    with_two_paths(&[(1, 3), (2, 2), (3, 1)]).breaks("P3", "holds");
+    with_two_paths(&[(1, 3), (2, 0), (2, 1)]).breaks("P4", "backwards");
+    with_two_paths(&[(1, 0), (1, NOTHING), (1, 3), (2, 1)]).breaks("P2", "gap");
+}
+
+#[test]
+fn a_route_must_have_passed_the_clients_own_policy() {
+    let under = |policy, alter| {
+        let mut story = three_versions();
+        story.world.peers[usize::from(CLIENT)].policy = Some(policy);
+        story.hears_as(CLIENT, &[(40, 3)], alter);
+        story
+    };
+    let [filter, editor] = [(0, 0.01), (1, 1.0)].map(|(n, share)| ExportPolicy::new(n, share));
+    under(editor, |it| ExportPolicy::edit(1, it)).passes();
+    under(editor, |it| ExportPolicy::edit(3, it)).breaks("P3", "not meant");
+    under(editor, |_| {}).breaks("P3", "not meant");
+    under(filter, |_| {}).breaks("P3", "not meant");
 }

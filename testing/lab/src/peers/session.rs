@@ -34,6 +34,10 @@ pub(crate) struct Identity {
     pub(crate) dial: Option<SocketAddr>,
     /// Keeps the kernel from reading megabytes on behalf of a peer that is meant to be slow.
     pub(crate) small_buffer: bool,
+    /// The most bytes to read in a second, until it is told otherwise.
+    pub(crate) read_limit: Option<usize>,
+    /// Whether it offers to receive several paths.
+    pub(crate) add_path: bool,
     /// The TCP-MD5 key of its connections.
     pub(crate) password: Option<String>,
 }
@@ -67,10 +71,10 @@ pub(super) struct Connection {
 impl Session {
     pub(super) fn new(identity: Identity) -> Self {
         Self {
+            read_limit: identity.read_limit,
             identity,
             connection: None,
             playback: None,
-            read_limit: None,
             allowance: 0,
             trace: None,
             finished: Vec::new(),
@@ -108,13 +112,17 @@ impl Session {
             router_id,
             ..
         } = self.identity;
+        let mut open = bgp::open(asn, hold_time_s, router_id);
+        if self.identity.add_path {
+            open = bgp::offering(&open, &bgp::TAKES_ADD_PATH);
+        }
         self.connection = Some(Connection {
             stream,
             readable: false,
             writable: false,
             closing: false,
             partial: Vec::new(),
-            control: bgp::open(asn, hold_time_s, router_id),
+            control: open,
             hold_time_us: None,
             heard_us: now_us,
             wrote_us: now_us,

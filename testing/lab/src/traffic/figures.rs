@@ -27,6 +27,8 @@ impl Run {
         let mut report = PhaseReport {
             name: current.phase.name.clone(),
             converged_s: seconds(last_update_us.unwrap_or(0).saturating_sub(current.start_us)),
+            prompt_clients_s: (evidence.last_prompt_update_us())
+                .map(|at_us| seconds(at_us.saturating_sub(current.start_us))),
             longest_silence_s: seconds(silences_us.max().unwrap_or(0)),
             ..self.costs(current, last_update_us)
         };

@@ -12,7 +12,7 @@ use crate::bgp;
 use crate::checker::Ledger;
 use crate::peers::Script;
 use crate::reflector::View;
-use crate::world::{NOTHING, Peer, PrefixId, Version, World};
+use crate::world::{ExportPolicy, NOTHING, Peer, PrefixId, Version, World};
 
 /// When a peer is told which route for which prefix.
 type Advertisement = (u64, Version, PrefixId);
@@ -26,7 +26,12 @@ fn script(world: &World, view: View, mut advertisements: Vec<Advertisement>) -> 
             .iter()
             .map(|&(_, _, prefix)| world.prefixes[prefix as usize]);
         match world.exported(version, view.form()) {
-            Some(attributes) => bgp::announce(&mut script.bytes, &attributes, prefixes),
+            Some(mut attributes) => {
+                if let Some(editor) = view.policy.editor {
+                    ExportPolicy::edit(editor, &mut attributes);
+                }
+                bgp::announce(&mut script.bytes, &attributes, prefixes)
+            }
             None => bgp::withdraw(&mut script.bytes, prefixes),
         }
         script.cue(due_us);

@@ -3,38 +3,35 @@
 //! Such a client must be served as if the reflector stood where it does. So each location is a case of
 //! its own, with the world's costs as they are from there, and every check applies unchanged.
 
+use rayon::prelude::*;
+
 use super::Run;
 use super::phase::Current;
-use crate::checker::{Evidence, Ledger, Samples, Verdict, Windows};
+use crate::checker::{Evidence, Ledger, MOST_THREADS, Samples, Verdict, Windows};
 use crate::report::Propagation;
 
 impl Run {
     /// Looks at a phase from each location. `ledger` is that of the reflector's own.
-    fn in_each_location<T>(
-        &mut self,
+    fn in_each_location<T: Send>(
+        &self,
         current: &Current,
         ledger: &Ledger,
-        look: impl Fn(Evidence) -> T,
+        look: impl Fn(Evidence) -> T + Sync,
     ) -> Vec<T> {
-        let mut all = vec![look(
-            Evidence::new(&self.world, ledger, &current.decoded).at(0),
-        )];
-        let last = self.world.peers.iter().map(|peer| peer.location).max();
-        for location in 1..=last.unwrap_or(0) {
-            self.world.look_from(location);
-            let (before, changes) = (&current.input.before, &current.input.changes);
-            let ledger = Ledger::new(&self.world, before, changes, current.start_us);
-            all.push(look(
-                Evidence::new(&self.world, &ledger, &current.decoded).at(location),
-            ));
-        }
-        if all.len() > 1 {
-            self.world.look_from(0);
+        let (world, decoded) = (&self.world, &current.decoded);
+        let mut all = vec![look(Evidence::new(world, ledger, decoded).at(0, 1))];
+        let last = world.peers.iter().map(|peer| peer.location).max();
+        // Each location in hand takes some hundred bytes for each prefix.
+        for some in Vec::from_iter(1..=last.unwrap_or(0)).chunks(MOST_THREADS) {
+            all.par_extend(some.par_iter().map(|&location| {
+                let ledger = ledger.seen_from(world, &current.input.before, location);
+                look(Evidence::new(world, &ledger, decoded).at(location, some.len()))
+            }));
         }
         all
     }
 
-    pub(super) fn check(&mut self, current: &Current, ledger: &Ledger) -> Verdict {
+    pub(super) fn check(&self, current: &Current, ledger: &Ledger) -> Verdict {
         let verdicts = self.in_each_location(current, ledger, |evidence| evidence.check());
         verdicts
             .into_iter()
@@ -42,7 +39,7 @@ impl Run {
     }
 
     pub(super) fn propagation(
-        &mut self,
+        &self,
         current: &Current,
         ledger: &Ledger,
         windows: &Windows,

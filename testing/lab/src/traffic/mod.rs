@@ -99,6 +99,10 @@ impl Run {
             !has_locations || args.target == Target::Stratus,
             "only Stratus has locations"
         );
+        ensure!(
+            !scenario.peers.add_path || args.target == Target::Stratus,
+            "only Stratus is tested with ADD-PATH"
+        );
         let mut peers = world::populate(&scenario.peers)?;
         if args.target == Target::Frr {
             // It runs without an IGP.

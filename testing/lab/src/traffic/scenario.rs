@@ -5,7 +5,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use rand::prelude::*;
 use rand::seq::SliceRandom;
 use serde::Deserialize;
@@ -230,10 +230,17 @@ impl Scenario {
             let mut between = |[least, most]: [usize; 2]| rng.random_range(least..=most.max(least));
             scenario.nodes = between(draw.nodes);
             scenario.peers.clients = between(draw.clients);
-            let (table, prefixes) = (&mut scenario.table, between(draw.prefixes));
-            table.paths = table.paths * prefixes / table.prefixes.max(1);
-            table.prefixes = prefixes;
+            scenario.table.resize(between(draw.prefixes));
         }
+        if let Some(prefixes) = args.prefixes {
+            scenario.table.resize(prefixes);
+        }
+        if let Some(name) = &args.until {
+            let last = scenario.phases.iter().position(|it| it.name == *name);
+            (scenario.phases)
+                .truncate(1 + last.with_context(|| format!("no phase is called {name}"))?);
+        }
+        scenario.peers.policies = args.policies.unwrap_or(scenario.peers.policies);
         scenario.nodes = args.nodes.unwrap_or(scenario.nodes);
         scenario.steering = args.steering.unwrap_or(scenario.steering);
         let steering = scenario.steering;

@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::thread::available_parallelism;
 
 use anyhow::{Result, ensure};
+use foldhash::HashMap;
 use rig::{Layout, NodeRef, Plan, RelayCounters, Rig, Role, SERVICE_V4, Site};
 
 use super::input::Scripts;
@@ -48,22 +49,24 @@ pub(super) struct Usage {
     pub(super) relays: RelayCounters,
 }
 
-/// Sources get hosts of their own, so that reading for many clients does not make a change late.
+/// The large sources get hosts of their own, so that reading for many clients does not make a change late.
+/// A host stores each distinct UPDATE once, so clients with the same policy stay together.
 fn host_indexes(peers: &[Peer], cores: usize) -> Vec<usize> {
-    let sources = peers
-        .iter()
-        .filter(|peer| peer.feed != Feed::Silent)
-        .count();
+    let sources = peers.iter().filter(|peer| !peer.timed).count();
     let for_sources = sources.div_ceil(16).min(cores.div_ceil(8));
-    let for_listeners = (peers.len() - sources).div_ceil(40).min(cores.div_ceil(2));
-    let host_of = |id| {
-        if id < sources {
-            id % for_sources
-        } else {
-            for_sources + id % for_listeners
-        }
+    let for_clients = (peers.len() - sources).div_ceil(40).min(cores.div_ceil(2));
+    let mut groups = HashMap::default();
+    for peer in &peers[sources..] {
+        let next = groups.len();
+        groups.entry((peer.policy, peer.add_path)).or_insert(next);
+    }
+    let host_of = |(n, peer): (usize, &Peer)| match groups.get(&(peer.policy, peer.add_path)) {
+        _ if n < sources => n % for_sources,
+        // Of two neighbours one edits, and so costs its host more.
+        Some(group) if groups.len() >= 2 * for_clients => for_sources + group / 2 % for_clients,
+        _ => for_sources + n % for_clients,
     };
-    (0..peers.len()).map(host_of).collect()
+    peers.iter().enumerate().map(host_of).collect()
 }
 
 impl Testbed {
@@ -152,6 +155,8 @@ impl Testbed {
             asn,
             router_id,
             slow,
+            read_limit,
+            add_path,
             ..
         } = peer;
         let hold_time_s = self.hold_time_s;
@@ -163,6 +168,8 @@ impl Testbed {
             hold_time_s,
             dial: None,
             small_buffer: slow,
+            read_limit,
+            add_path,
             password: self.password.clone(),
         }
     }

@@ -63,6 +63,7 @@ impl Run {
             if can_go_on { "converged" } else { "gave up" },
             figures.converged_s
         );
+        self.world.path_ids.extend(verdict.path_ids);
         let report = &mut self.report;
         if current.phase.deposes && self.target == Target::Stratus && figures.depositions == 0 {
             let detail = format!(

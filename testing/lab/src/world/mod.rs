@@ -7,6 +7,7 @@
 
 mod mrt;
 mod paths;
+mod policies;
 mod population;
 mod table;
 mod workload;
@@ -18,11 +19,13 @@ use reference::{Barred, Form, Rank};
 use smallvec::SmallVec;
 
 pub(crate) use mrt::replay;
+pub(crate) use policies::ExportPolicy;
 pub(crate) use population::{Feed, PRIMARY, Peer, PeersShape, populate};
 pub(crate) use table::TableShape;
 pub(crate) use workload::{Spread, Workload};
 
 use crate::bgp::{Attributes, Prefix};
+use crate::checker::PathIds;
 use crate::peers::PeerId;
 use crate::reflector::{self, REFLECTOR, View};
 
@@ -42,6 +45,7 @@ pub(crate) struct Path {
     pub(crate) version: Version,
     pub(crate) source: PeerId,
     pub(crate) barred: Barred,
+    region: u8,
 }
 
 /// The version of no route at all.
@@ -53,12 +57,14 @@ impl Path {
             version: NOTHING,
             source,
             barred: Barred::default(),
+            region: 0,
         }
     }
 
     /// What a peer holds while this is the best path.
+    #[inline]
     pub(crate) fn seen_by(self, view: View) -> Version {
-        if view.shows(self.source, self.barred) {
+        if view.shows(self.source, self.barred) && view.policy.passes(self.region) {
             self.version
         } else {
             NOTHING
@@ -137,6 +143,8 @@ pub(crate) struct World {
     ranks: Vec<Rank>,
     /// After all changes made so far.
     pub(crate) table: Table,
+    /// What the clients with ADD-PATH have been told in earlier phases.
+    pub(crate) path_ids: HashMap<PeerId, PathIds>,
     /// FRR sends a peer its own path back, to be dropped as a loop, and adds a MED of 0 to what it
     /// reflects. Both are harmless, but Stratus promises to do neither.
     pub(crate) allow_frr_habits: bool,
@@ -152,6 +160,7 @@ impl World {
             routes: vec![],
             ranks: vec![],
             table: vec![],
+            path_ids: HashMap::default(),
             allow_frr_habits: false,
         }
     }
@@ -176,16 +185,8 @@ impl World {
         self.ranks.get(version as usize)
     }
 
-    /// Makes all routes rank as they do from a location (RFC 9107 section 3.1).
-    pub(crate) fn look_from(&mut self, location: usize) {
-        let costs = Vec::from_iter(self.peers.iter().map(|peer| peer.cost_from(location)));
-        for (rank, (path, _)) in self.ranks.iter_mut().zip(&self.routes) {
-            rank.after_med.igp_cost = costs[usize::from(path.source)];
-        }
-    }
-
-    pub(crate) fn source(&self, version: Version) -> Option<PeerId> {
-        Some(self.routes.get(version as usize)?.0.source)
+    pub(crate) fn path(&self, version: Version) -> Option<Path> {
+        Some(self.routes.get(version as usize)?.0)
     }
 
     /// A route's attributes as its source sent them.
@@ -287,6 +288,7 @@ impl World {
             version,
             source,
             barred: reflector::barred(&attributes, from),
+            region: policies::region_of(&attributes),
         };
         self.ranks.push(reflector::rank(&attributes, from));
         self.routes.push((path, attributes));

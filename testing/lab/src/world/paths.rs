@@ -13,6 +13,7 @@ use reference::{Role, only_to_customer};
 use smallvec::smallvec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::policies::{self, REGIONS};
 use super::population::FIRST_NEIGHBOUR_AS;
 use super::table::{Block, Contest, streak};
 use super::{PRIMARY, Peer};
@@ -70,6 +71,16 @@ pub(super) fn draw(
     route
         .communities
         .extend(block.customer.then_some(community(CUSTOMER)));
+    if from.names_regions {
+        // A few paths come in elsewhere, so that a change of best path can hide a prefix.
+        let place = if rng.random_bool(0.02) {
+            rng.random()
+        } else {
+            block.origin_as
+        };
+        let region = 1 + (place % u32::from(REGIONS)) as u8;
+        route.communities.push(policies::community_of(region));
+    }
     if contest != Contest::Settled {
         add_contention(rng, &mut route, external);
         add_oddities(rng, &mut route, from.role);

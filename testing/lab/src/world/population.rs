@@ -7,6 +7,7 @@ use reference::{Neighbour, Relation, Role};
 use serde::Deserialize;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::ExportPolicy;
 use crate::peers::PeerId;
 use crate::reflector::ASN;
 
@@ -41,10 +42,18 @@ pub(crate) struct PeersShape {
     pub(crate) far: usize,
     /// The share of clients that `slow-down` hits.
     pub(crate) slow_share: f64,
+    /// If set, those never read more than so many MB a second, each something between the two. ADD-PATH doubles it.
+    pub(crate) read_mb_s: Option<[f64; 2]>,
     /// Over how many locations, each with IGP costs of its own, the clients that send nothing are spread.
     pub(crate) locations: usize,
     /// Over how many export policies they are spread. All let the same routes pass.
     pub(crate) update_groups: usize,
+    /// Or over how many that let different routes pass. Every second one also edits them.
+    pub(crate) policies: u16,
+    /// The share of routes that each of those lets pass.
+    pub(crate) passed_share: f64,
+    /// Whether half of each policy's clients take two paths (ADD-PATH).
+    pub(crate) add_path: bool,
     pub(crate) non_clients: usize,
     pub(crate) ebgp: usize,
     /// eBGP peers that send a full table. The others send a small part.
@@ -76,6 +85,12 @@ pub(crate) struct Peer {
     pub(crate) location: usize,
     /// Which export policy a client has. 0 is none.
     pub(crate) update_group: usize,
+    pub(crate) policy: Option<ExportPolicy>,
+    /// Its routes carry the community of their region, by which those policies filter.
+    pub(crate) names_regions: bool,
+    pub(crate) add_path: bool,
+    /// The most bytes that it reads in a second.
+    pub(crate) read_limit: Option<usize>,
     pub(crate) customers_only: bool,
     /// What the reflector is to it.
     pub(crate) reflector_is: Option<Relation>,
@@ -106,6 +121,10 @@ impl Peer {
             igp_cost: [10, 10, 20][id % 3],
             location: 0,
             update_group: 0,
+            policy: None,
+            names_regions: false,
+            add_path: false,
+            read_limit: None,
             customers_only: false,
             reflector_is: None,
             marks: false,
@@ -131,6 +150,8 @@ impl Peer {
     pub(crate) fn cost_from(&self, location: usize) -> u32 {
         match location {
             0 => self.igp_cost,
+            // Thousands of clients in each location's table would make the configuration huge.
+            _ if self.timed => 0,
             _ => 1 + (xxh3_64_with_seed(&self.id.to_le_bytes(), location as u64) % 20) as u32,
         }
     }
@@ -187,7 +208,9 @@ pub(crate) fn populate(shape: &PeersShape) -> Result<Vec<Peer>> {
         .map(|(id, (role, feed))| Peer::new(id, role, feed))
         .collect();
 
-    peers.iter_mut().for_each(|peer| peer.marks = shape.roles);
+    for peer in &mut peers {
+        (peer.marks, peer.names_regions) = (shape.roles, shape.policies > 0);
+    }
     let (external, internal) = peers.split_at_mut(shape.ebgp);
     for (n, peer) in external.iter_mut().enumerate() {
         peer.address = nth_address(Ipv4Addr::new(198, 18, 1, 0), n);
@@ -207,11 +230,19 @@ pub(crate) fn populate(shape: &PeersShape) -> Result<Vec<Peer>> {
             .checked_rem(shape.locations)
             .map_or(0, |location| location + 1);
         peer.update_group = n.checked_rem(shape.update_groups).unwrap_or(0);
+        let policies = usize::from(shape.policies);
+        peer.policy = (n.checked_rem(policies))
+            .map(|number| ExportPolicy::new(number as u16, shape.passed_share));
+        peer.add_path = shape.add_path && n / policies.max(1) % 2 == 1;
         peer.late = n >= shape.early && !shape.talking;
         if shape.talking {
             peer.feed = Feed::Partial;
         }
         peer.slow = n + slow >= listeners;
+        peer.read_limit = shape.read_mb_s.filter(|_| peer.slow).map(|[least, most]| {
+            let speed = (xxh3_64_with_seed(&peer.id.to_le_bytes(), 0) % 100) as f64 / 100.0;
+            ((least + speed * (most - least)) * 1e6) as usize * (1 + usize::from(peer.add_path))
+        });
         peer.far = peer.late && n + shape.far >= listeners;
         if peer.far {
             peer.address = nth_address(Ipv4Addr::new(198, 19, 128, 0), listeners - 1 - n);

@@ -67,6 +67,14 @@ impl Default for TableShape {
     }
 }
 
+impl TableShape {
+    /// Paths keep their ratio to prefixes.
+    pub(crate) fn resize(&mut self, prefixes: usize) {
+        self.paths = self.paths * prefixes / self.prefixes.max(1);
+        self.prefixes = prefixes;
+    }
+}
+
 /// Who tends to win a block.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Contest {

@@ -101,6 +101,9 @@ fn term(term: &Term) -> String {
     if let Some(local_pref) = term.local_pref {
         text += &format!("bgp_local_pref = {local_pref}; ");
     }
+    if let Some((asn, value)) = term.add_community {
+        text += &format!("bgp_community.add(({asn},{value})); ");
+    }
     if let Some(action) = term.action {
         text += &format!("{}; ", action.word());
     }

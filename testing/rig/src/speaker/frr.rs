@@ -107,6 +107,9 @@ fn route_map(name: &str, policy: &Policy) -> String {
         if let Some(local_pref) = term.local_pref {
             map += &format!(" set local-preference {local_pref}\n");
         }
+        if let Some((asn, value)) = term.add_community {
+            map += &format!(" set community {asn}:{value} additive\n");
+        }
         if term.action.is_none() {
             map += " on-match next\n";
         }

@@ -43,7 +43,7 @@ pub struct Group {
     pub keep_next_hop: bool,
     /// Whether Stratus offers extended messages (RFC 8654). The others keep their defaults.
     pub extended_messages: bool,
-    /// The cost of next hops from its own location, if it has one. Only Stratus can do this.
+    /// The cost of next hops from its location, which groups with equal costs share. Only Stratus can do this.
     pub igp_costs: Option<Vec<(IpAddr, u32)>>,
     /// ADD-PATH both ways, with this many paths sent. It is written only for Stratus.
     pub add_path: Option<usize>,
@@ -88,6 +88,8 @@ pub struct Term {
     pub communities: Vec<(u16, u16)>,
     /// The LOCAL_PREF to set.
     pub local_pref: Option<u32>,
+    /// A community to add.
+    pub add_community: Option<(u16, u16)>,
     /// The verdict. Without one, the next term is tried.
     pub action: Option<Action>,
 }

@@ -14,7 +14,8 @@ impl Speaker {
         );
         text += &cost_keys(&self.igp_costs);
         for group in &self.groups {
-            text += &group_sections(group);
+            let first_there = (self.groups.iter()).find(|it| it.igp_costs == group.igp_costs);
+            text += &group_sections(group, &first_there.unwrap_or(group).name);
             for peer in self.members(group) {
                 let (address, name) = (peer.address, &group.name);
                 text += &format!("\n[[peer]]\naddress = \"{address}\"\ngroup = \"{name}\"\n");
@@ -32,7 +33,8 @@ fn cost_keys(costs: &[(IpAddr, u32)]) -> String {
     costs.iter().map(key).collect()
 }
 
-fn group_sections(group: &Group) -> String {
+/// A location has the name of its first group.
+fn group_sections(group: &Group, location: &str) -> String {
     let role = match group.role {
         Role::Client => "client",
         Role::NonClient => "non-client",
@@ -74,8 +76,10 @@ fn group_sections(group: &Group) -> String {
     if let Some(send) = group.add_path {
         text += &format!("add_path = {{ receive = true, send = {send} }}\n");
     }
-    if let Some(costs) = &group.igp_costs {
-        text += &format!("location = \"{}\"\n", group.name);
+    if group.igp_costs.is_some() {
+        text += &format!("location = \"{location}\"\n");
+    }
+    if let Some(costs) = (group.igp_costs.as_ref()).filter(|_| location == group.name) {
         sections += &format!(
             "\n[igp.location.{0}]\ndefault_cost = 0\n[igp.location.{0}.costs]\n{1}",
             group.name,
@@ -104,6 +108,9 @@ fn term_keys(term: &Term) -> String {
     }
     if let Some(local_pref) = term.local_pref {
         text += &format!("then.local_pref = {local_pref}\n");
+    }
+    if let Some((asn, value)) = term.add_community {
+        text += &format!("then.add_community = [\"{asn}:{value}\"]\n");
     }
     if let Some(action) = term.action {
         text += &format!("then.action = \"{}\"\n", action.word());

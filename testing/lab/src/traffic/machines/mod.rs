@@ -137,7 +137,13 @@ impl Machines {
 
 /// The same on all machines that were given the same run.
 pub(super) fn fingerprint(args: &RunArgs, text: &str) -> u64 {
-    let given = (text, args.seed, args.clients, args.signed, &args.machines);
+    let given = (
+        text,
+        args.seed,
+        (args.clients, args.policies, args.prefixes),
+        args.signed,
+        &args.machines,
+    );
     xxh3_64(format!("{given:?}").as_bytes())
 }
 
