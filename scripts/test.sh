@@ -20,6 +20,7 @@ scenarios=(
     carrier-small
     roles "agree-roles --target bird"
     blackout
+    bmp
     bfd next-hop
     "rack-loss --fabric frr-racks,frr-spine,two-routers"
     "half-broken --part door-deaf --part follower-large --part one-connection"

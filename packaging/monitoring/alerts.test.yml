@@ -54,6 +54,8 @@ tests:
       - { series: 'stratus_peer_flaps_total{job="stratus",instance="b",peer="p"}', values: _x33 8x17 }
       - { series: 'stratus_peer_family_not_agreed{job="stratus",instance="b",peer="p",family="evpn",offered_by="peer"}', values: 1x50 }
       - { series: 'stratus_contained_bugs_total{job="stratus",instance="b"}', values: 0x30 1x20 }
+      - { series: 'stratus_bmp_up{job="stratus",instance="b",collector="c"}', values: 0x50 }
+      - { series: 'stratus_bmp_lag_seconds{job="stratus",instance="b",collector="d"}', values: 301x50 }
       - { series: 'stratus_quarantined_peers{job="stratus",instance="b"}', values: 1x50 }
       - { series: 'stratus_commit_duration_seconds_bucket{job="stratus",le="0.2"}', values: 0+90x50 }
       - { series: 'stratus_commit_duration_seconds_bucket{job="stratus",le="0.5"}', values: 0+100x50 }
@@ -81,5 +83,7 @@ tests:
           - { labels: '{alertname="StratusSlowLog"}', value: 1 }
           - { labels: '{alertname="StratusSlowPropagation"}', value: 1 }
           - { labels: '{alertname="StratusBugContained"}', value: 1 }
+          - { labels: '{alertname="StratusCollectorDown"}', value: 1 }
+          - { labels: '{alertname="StratusCollectorBehind"}', value: 1 }
           - { labels: '{alertname="StratusQuarantine"}', value: 1 }
           - { labels: '{alertname="StratusUnsendableRoutes"}', value: 1 }

@@ -70,6 +70,20 @@ groups:
         annotations:
           summary: "More than five sessions have ended in ten minutes"
           runbook: docs/runbook.md#sessions-ending
+      - alert: StratusCollectorDown
+        expr: min by (job, collector) (min_over_time(stratus_bmp_up[1m])) == 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "BMP collector {{ $labels.collector }} has had no lasting connection for five minutes"
+          runbook: docs/runbook.md#a-bmp-collector-is-down-or-behind
+      - alert: StratusCollectorBehind
+        expr: max by (job, collector) (stratus_bmp_lag_seconds) > 300
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "BMP collector {{ $labels.collector }} is over five minutes behind"
+          runbook: docs/runbook.md#a-bmp-collector-is-down-or-behind
       - alert: StratusPeerDown
         expr: max by (job, peer) (max_over_time(stratus_peer_up[1m])) == 0 unless on (job, peer) stratus_peer_state{state="disabled"}
         for: 4m

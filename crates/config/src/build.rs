@@ -83,6 +83,7 @@ pub(crate) fn config(
         reflector_ids: own_ids.chain([router.cluster_id]).collect(),
         locations: location::locations(&file.igp, &parts.groups, age)?,
         cluster_id: crate::identity::cluster_id(&file.cluster)?,
+        collectors: crate::bmp::collectors(&file.bmp, &router)?,
         is_standalone: file.cluster.standalone,
         certificates: certificates.into(),
         timing: timing::timing(&file.cluster)?,

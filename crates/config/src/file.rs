@@ -119,6 +119,8 @@ pub(crate) struct File {
     #[serde(default)]
     pub(crate) memory: Memory,
     #[serde(default)]
+    pub(crate) bmp: Vec<crate::bmp::CollectorKeys>,
+    #[serde(default)]
     pub(crate) node: Vec<Node>,
     #[serde(default)]
     pub(crate) igp: Igp,

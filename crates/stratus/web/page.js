@@ -271,6 +271,13 @@ async function refreshPeers() {
   ]));
 }
 
+async function refreshCollectors() {
+  const all = await (await ask("v1/bmp")).json();
+  byId("bmp").hidden = !all.length;
+  fill("collectors", ["Address", "State", "Speaker", "Peers", "Routes", "Lag", "Last error"], all.map((it) =>
+    [it.address, it.state, it.speaker, number(it.peers), number(it.routes), `${it.lag_s.toFixed(1)} s`, it.last_error]));
+}
+
 function verdict({ prefix, to, verdict: { cause, reason } }) {
   const answer = {
     sent: `${prefix} is sent to ${to}`,
@@ -342,3 +349,4 @@ every(500, refreshSummary);
 every(1000, quietly(refreshEvents));
 every(2000, quietly(refreshPeers));
 every(2000, quietly(refreshPeer));
+every(2000, quietly(refreshCollectors));

@@ -12,6 +12,7 @@ mod add_path;
 mod backbone;
 mod bfd;
 mod bgp;
+mod bmp;
 mod bystanders;
 mod capture;
 mod checker;
@@ -217,6 +218,7 @@ fn run_kind(args: &RunArgs, text: &str) -> Result<Report> {
     match kind.as_str() {
         Some("add-path") => add_path::run(args, &keys.try_into()?),
         Some("backbone") => backbone::run(args, &keys.try_into()?),
+        Some("bmp") => bmp::run(args, &keys.try_into()?),
         Some("bystanders") => bystanders::run(args, &keys.try_into()?),
         Some("hostile") => hostile::run(args, &keys.try_into()?),
         Some("migrate") => migrate::run(args, &keys.try_into()?),

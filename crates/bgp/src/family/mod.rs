@@ -160,7 +160,7 @@ impl Family {
 
     /// The AFI in two bytes, then the SAFI.
     #[inline]
-    pub(crate) fn numbers(self) -> [u8; 3] {
+    pub fn numbers(self) -> [u8; 3] {
         let [high, low] = self.spec().afi.to_be_bytes();
         [high, low, self.spec().safi]
     }

@@ -31,6 +31,8 @@ pub struct Agreement {
     pub peer_router_id: Ipv4Addr,
     /// The families that the peer has offered, which may be more than the dialect has.
     pub peer_families: crate::Families,
+    /// The peer's OPEN as it came, for BMP. Whoever has those bytes fills it in.
+    pub peer_open: std::sync::Arc<[u8]>,
     /// The peer's graceful restart capability, if we sent one too. It has the N bit only if ours does,
     /// and no long-lived stale time beyond ours.
     pub graceful_restart: Option<GracefulRestart>,
@@ -81,6 +83,7 @@ pub fn negotiate(
         peer_asn: theirs.asn,
         peer_router_id: theirs.router_id,
         peer_families: they.families,
+        peer_open: Default::default(),
         graceful_restart: (we.graceful_restart.zip(they.graceful_restart)).map(granted),
     })
 }

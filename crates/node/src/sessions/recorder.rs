@@ -15,10 +15,13 @@ use crate::observe::{Counters, Effect, EventLog, SlotLife};
 /// With so many marks, those are dropped that make a lag no more exact than one part in [`PRECISION`].
 const MARKS: usize = 4096;
 const PRECISION: u32 = 100;
+const ENDINGS: usize = 1024;
 
 #[derive(Default)]
 pub(crate) struct Recorder {
     pub(crate) counters: Counters,
+    /// How the last sessions ended, for BMP.
+    pub(crate) endings: std::collections::VecDeque<(rib::SessionId, bmp::Ending)>,
     /// When the table's newest change was which. They turn a view into a lag.
     marks: Vec<(LogIndex, Instant)>,
 }
@@ -65,6 +68,12 @@ impl Recorder {
             }
             Event::Ended { reason, last_state } => {
                 self.note_end((peer, life), reason, last_state, log, now)
+            }
+            Event::Down(session, ending) => {
+                if self.endings.len() == ENDINGS {
+                    self.endings.pop_front();
+                }
+                self.endings.push_back((session, ending.shortened()));
             }
             Event::BfdUp => {
                 tracing::info!(%peer, "BFD is up");

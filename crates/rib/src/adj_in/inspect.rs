@@ -3,11 +3,37 @@
 use super::{AdjIn, Routes};
 use crate::{
     Source,
-    inspect::{Keys, Picker},
+    inspect::{ChangeCursor, ChangeLog, Changes, Keys, Picker},
     tables::each_table,
 };
 
 impl AdjIn {
+    /// Where it may have changed since a cursor. `name` is a random number.
+    pub fn changes(&self, since: ChangeCursor, name: u64) -> Changes {
+        let sizes = self
+            .routes
+            .iter()
+            .flat_map(|it| (0..).zip(&it.totals.shard_bytes));
+        let filled = sizes.filter(|it| *it.1 > 0).map(|it| it.0);
+        ChangeLog::read(
+            &mut self.change_log.borrow_mut(),
+            (since, name),
+            self.len(),
+            filled,
+        )
+    }
+
+    /// Without a reader this costs one test for each UPDATE, and nothing for each route.
+    #[inline]
+    pub(super) fn log_changes(&mut self, routes: bgp::WireRoutes<'_>) {
+        let log = self.change_log.get_mut();
+        if log.is_some() {
+            bgp::with_format!(routes.family(), F => for (route, _) in routes.read::<F>() {
+                ChangeLog::note(log, route.key.into());
+            });
+        }
+    }
+
     /// Offers its live routes, as those of `source`.
     pub fn pick<'a>(&'a self, source: Source, picker: &mut Picker<'a>) {
         let Some(Routes { parts, totals, .. }) = self.routes.as_deref() else {

@@ -33,6 +33,9 @@ impl AdjIn {
 
     /// Routes of earlier epochs count as withdrawn from now on.
     pub fn set_stale_below(&mut self, stale_below: StaleBelow) {
+        if self.stale_below != stale_below {
+            self.change_log.take();
+        }
         self.stale_below = stale_below;
         self.discount_below(stale_below);
     }

@@ -53,7 +53,8 @@ pub struct Window {
 /// What an NLRI has besides its key.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Nlri {
-    pub(crate) payload: Vec<u8>,
+    /// As [`Payload::write`] writes it.
+    pub payload: Vec<u8>,
     /// Its whole length on the wire, without a path id.
     pub(crate) len: u16,
 }
@@ -127,6 +128,11 @@ impl Excerpt {
         self.sets.len()
     }
 
+    /// What those take together.
+    pub fn set_bytes(&self) -> usize {
+        self.bytes.len()
+    }
+
     /// A route's attribute set as it was received, or in the Loc-RIB its decision.
     pub fn bytes(&self, row: &Row) -> &[u8] {
         let end = |set: u32| self.sets[set as usize].1 as usize;
@@ -155,6 +161,8 @@ impl Excerpt {
 /// Collects an [`Excerpt`] from tables that it borrows.
 pub struct Picker<'a> {
     window: Window,
+    /// It takes only keys of these buckets.
+    buckets: u64,
     /// Keys above this have been given up.
     cut_at: Option<Key>,
     /// Until the end, `set` is the offset of the route's source.
@@ -169,7 +177,13 @@ pub struct Picker<'a> {
 impl<'a> Picker<'a> {
     /// It has nothing yet.
     pub fn new(window: Window) -> Picker<'a> {
+        Picker::of_buckets(window, u64::MAX)
+    }
+
+    /// The same, for only some [buckets](super::bucket_of).
+    pub fn of_buckets(window: Window, buckets: u64) -> Picker<'a> {
         Picker {
+            buckets,
             full_at: 2 * window.most_routes,
             window,
             cut_at: None,
@@ -201,7 +215,8 @@ impl<'a> Picker<'a> {
         let is_wanted = match &self.window.keys {
             Keys::One(only) => named == *only,
             Keys::After(_, after) => Some(&named) > after.as_ref(),
-        } && self.cut_at.as_ref().is_none_or(|last| named <= *last);
+        } && self.cut_at.as_ref().is_none_or(|last| named <= *last)
+            && (self.buckets == u64::MAX || self.buckets & super::bucket_of(&named) != 0);
         let Some(set) = is_wanted.then(set).flatten() else {
             return;
         };

@@ -7,6 +7,7 @@
 
 mod by_targets;
 mod census;
+mod changes;
 mod excerpt;
 mod inbound;
 mod outbound;
@@ -14,8 +15,10 @@ mod preview;
 #[cfg(test)]
 mod tests;
 
+pub(crate) use self::changes::ChangeLog;
 pub use self::{
     census::{ExportCensus, Hits, ImportCensus, Likes},
+    changes::{Buckets, ChangeCursor, Changes, bucket_of},
     excerpt::{Excerpt, Keys, Nlri, Picker, Row, Window},
     inbound::{Accepted, Importer, Refusal},
     outbound::{Outbound, Withheld},

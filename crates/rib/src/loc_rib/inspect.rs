@@ -7,14 +7,40 @@ use super::{Decided, LocRib};
 use crate::{
     Path,
     family::typed,
-    inspect::{Excerpt, Keys, Nlri, Picker, Row, Window},
+    inspect::{ChangeCursor, ChangeLog, Changes, Excerpt, Keys, Nlri, Picker, Row, Window},
     tables::each_table,
 };
 
 impl LocRib {
     /// Copies the decisions that are in `window`.
     pub fn excerpt(&self, window: Window) -> Excerpt {
-        let mut picker = Picker::new(window);
+        self.pick(Picker::new(window))
+    }
+
+    /// Where it has changed since a cursor. `name` is a random number.
+    pub fn changed_buckets(&mut self, since: ChangeCursor, name: u64) -> Changes {
+        let routes = self.len();
+        ChangeLog::read(
+            &mut self.change_log,
+            (since, name),
+            routes,
+            0..ids::SHARDS as u16,
+        )
+    }
+
+    /// Notes the keys of one part of a batch. To read that twice keeps this out of the loop that every node runs.
+    #[cold]
+    pub(super) fn log_changes(&mut self, family: bgp::Family, part: &[u8]) {
+        with_format!(family, F => {
+            let part = crate::batch::read::<F>(bgp::Reader::new(part), &|_| true);
+            for change in part.into_iter().flat_map(|it| it.changes) {
+                ChangeLog::note(&mut self.change_log, change.key.into());
+            }
+        });
+    }
+
+    /// Copies the decisions that `picker` takes.
+    pub fn pick<'a>(&'a self, mut picker: Picker<'a>) -> Excerpt {
         let keys = picker.keys();
         each_table!(&self.tables, (F, _, table) => for shard in keys.shards() {
             match &keys {

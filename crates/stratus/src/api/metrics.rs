@@ -63,6 +63,7 @@ pub(super) async fn metrics(State(api): State<Api>) -> Result<impl IntoResponse,
     }
     work(&mut text, &stats);
     ways(&mut text, &stats);
+    super::bmp::metrics(&api, &mut text);
     memory(&mut text, &crate::heap::with_resident(stats).memory);
     let map = status.map.as_deref().filter(|_| status.has_majority);
     api.peer_metrics(&mut text, map, (peers, slots))?;

@@ -8,6 +8,7 @@ mod access;
 mod audit;
 #[cfg(test)]
 mod bench;
+mod bmp;
 mod cluster;
 mod consequences;
 mod counts;
@@ -95,6 +96,7 @@ struct Api {
     counted: Arc<Mutex<counts::Counted>>,
     reading: Arc<reading::Reading>,
     trail: Arc<audit::Trail>,
+    speaking: Arc<Mutex<bmp::Speaking>>,
 }
 
 /// The cluster, as a node that is in touch with a majority sees it.
@@ -120,6 +122,7 @@ pub(crate) async fn serve(
     tokio::spawn(lags::learn_on_return(api.clone()));
     tokio::spawn(settings::roll_back_when_due(api.clone()));
     tokio::spawn(audit::keep_on_disk(api.clone(), data_dir.into()));
+    bmp::start(api.clone())?;
     let audit = axum::middleware::from_fn_with_state(api.clone(), audit::record);
     server
         .serve(operations::router().route_layer(audit).with_state(api))
@@ -168,6 +171,7 @@ impl Api {
             counted: Arc::default(),
             reading: Arc::default(),
             trail: Arc::default(),
+            speaking: Arc::default(),
         }
     }
 

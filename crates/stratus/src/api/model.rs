@@ -2,6 +2,7 @@
 //! become the OpenAPI description.
 
 mod answers;
+mod bmp;
 mod counts;
 
 use std::net::{IpAddr, Ipv4Addr};
@@ -10,7 +11,7 @@ use node::observe::{HoldDownInfo, SessionInfo, Stats};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::{answers::*, counts::*};
+pub(crate) use self::{answers::*, bmp::*, counts::*};
 
 /// Why a request failed.
 #[derive(Serialize, Deserialize, JsonSchema)]

@@ -74,6 +74,8 @@ fn operations() -> Vec<Operation> {
             .query::<Disabling>().gives::<Outcome>(),
         op("post /v1/peers/{address}/enable", "Let a peer up again", reach::enable)
             .query::<NoWait>().gives::<Outcome>(),
+        op("get /v1/bmp", "The BMP collectors", super::bmp::list)
+            .gives::<Vec<Collector>>(),
         op("get /v1/quarantine", "The peers and routes that have triggered bugs", quarantine::list)
             .gives::<Vec<Quarantined>>(),
         op("post /v1/quarantine/{address}/release", "Try a peer and its routes again", quarantine::release)

@@ -79,6 +79,7 @@ pub(super) enum Question {
     Acted(Vec<super::Action>),
     /// The node's audit trail.
     Actions,
+    Bmp(super::bmp::Ask),
 }
 
 impl Question {
@@ -198,6 +199,7 @@ pub(super) async fn answer(api: &Api, question: &[u8]) -> Bytes {
             call(handle, thread, move |w, _| w.is_cleared(&clearing)).await
         }
         Question::Try(task) => super::doctor::try_out(api, task).await.unwrap_or_default(),
+        Question::Bmp(ask) => super::bmp::answer(api, ask).await.unwrap_or_default(),
         Question::Acted(actions) => encode(&api.trail.add(actions)),
         Question::Actions => encode(&api.trail.all()),
         Question::Prepare(text) => encode_answer(api.prepare(text).await),

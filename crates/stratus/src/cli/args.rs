@@ -197,6 +197,8 @@ pub(super) enum Show {
     Cluster,
     /// The peers and routes that are kept out because they have triggered a bug
     Quarantine,
+    /// The BMP collectors: the state and lag of each, and the node that speaks to it
+    Bmp,
 }
 
 #[derive(Args)]

@@ -164,6 +164,11 @@ async fn show(api: &Connection, what: Show) -> anyhow::Result<()> {
             let call = api.get("/v1/quarantine");
             call.show(|all: &Vec<_>| text::quarantine(all)).await
         }
+        Show::Bmp => {
+            api.get("/v1/bmp")
+                .show(|all: &Vec<_>| text::collectors(all))
+                .await
+        }
         Show::Cluster => api.get("/v1/summary").show(text::cluster).await,
     }
 }

@@ -160,6 +160,24 @@ fn broken_ways(node: &Node) -> String {
     text
 }
 
+pub(super) fn collectors(all: &[crate::api::model::Collector]) -> String {
+    if all.is_empty() {
+        return "No BMP collector is configured.\n".to_owned();
+    }
+    let rows = all.iter().map(|it| {
+        let (state, lag) = (
+            format!("{:?}", it.state).to_lowercase(),
+            format!("{:.1} s", it.lag_s),
+        );
+        let error = it.last_error.as_deref().unwrap_or_default();
+        row![
+            it.address, state, it.speaker, it.peers, it.routes, lag, error
+        ]
+    });
+    let heading = heading("COLLECTOR, STATE, SPEAKER, PEERS, ROUTES, LAG, LAST ERROR");
+    table([heading].into_iter().chain(rows))
+}
+
 pub(super) fn quarantine(all: &[Quarantined]) -> String {
     if all.is_empty() {
         return "Nothing is quarantined.\n".to_owned();

@@ -7,6 +7,7 @@
 
 mod bloom;
 mod code;
+mod collectors;
 mod queue;
 #[cfg(test)]
 mod tests;
@@ -23,6 +24,7 @@ use node::{FilterSpec, Flow, TagKey, Trust};
 use wire::Mac;
 
 use code::*;
+pub(crate) use collectors::of_collectors;
 pub(crate) use queue::Queue;
 
 /// With more nodes than these, their frames are not told from others by their MACs.
@@ -350,6 +352,12 @@ impl Rules {
         [
             [for_us.unwrap_or_default(), Queue::Dropped.pick()].concat(),
             [op(BPF_LD | BPF_W | BPF_IND, 0), store(PORTS)].concat(),
+            // BMP has a socket of its own.
+            [
+                alu(BPF_AND, 0xffff),
+                if_is(bmp::LOCAL_PORT.into(), Queue::Dropped.pick()),
+            ]
+            .concat(),
             [op(BPF_LD | BPF_B | BPF_IND, 4), store(FIRST_SEQ_BYTE)].concat(),
             [op(BPF_LD | BPF_W | BPF_IND, 8), store(ACK_NUMBER)].concat(),
             [

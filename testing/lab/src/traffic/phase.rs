@@ -155,6 +155,7 @@ impl Run {
                     .stick_worker(rig, node, Duration::from_secs_f64(*seconds))
             }
             Action::Configure => self.faults.configure(rig),
+            Action::Collect => crate::bmp::collect(rig),
             Action::Reimport => self.faults.reimport(rig),
             Action::EditImport => self.faults.edit_import(rig),
             Action::Settle => match &mut self.testbed.partners {

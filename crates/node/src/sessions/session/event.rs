@@ -15,6 +15,8 @@ pub(crate) enum Event {
         reason: String,
         last_state: LastState,
     },
+    /// It has left the state Established, as one of those two says in words.
+    Down(rib::SessionId, bmp::Ending),
     /// No End-of-RIB or End-of-RR came in time, and the stale routes are dropped.
     StaleRoutesExpired,
     BfdUp,

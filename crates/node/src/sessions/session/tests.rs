@@ -67,6 +67,7 @@ pub(crate) fn taken_over_in(dialect: Dialect, input: Vec<u8>, now: Instant) -> S
         peer_asn: config.router.asn,
         peer_router_id: PEER,
         peer_families: dialect.families,
+        peer_open: Default::default(),
         graceful_restart: None,
     }))));
     replica.apply(Record::Input(input.into()));

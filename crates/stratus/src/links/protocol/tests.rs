@@ -13,8 +13,11 @@ use super::PROTOCOL;
 use crate::api::model::Event;
 
 /// Below `crates`: all that can define a message.
-const SOURCES: [&str; 16] = [
+const SOURCES: [&str; 19] = [
     "bgp/src",
+    "bmp/src/monitor.rs",
+    "bmp/src/peer.rs",
+    "stratus/src/api/bmp",
     "cluster/src",
     "ids/src",
     "node/src",

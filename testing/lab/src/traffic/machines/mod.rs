@@ -170,6 +170,7 @@ pub(super) fn check(args: &RunArgs, scenario: &Scenario) -> Result<()> {
             | Action::Starve { .. }
             | Action::StickWorker { .. }
             | Action::Configure
+            | Action::Collect
             | Action::EditImport
             | Action::Reimport => {
                 bail!("{:?} cannot be done across machines", step.action)

@@ -1,0 +1,320 @@
+//! One connection's view of the router: which peers the collector knows, and what is left to read for it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::hash::RandomState;
+use std::net::{IpAddr, Ipv4Addr};
+use std::time::Duration;
+
+use bgp::{ByFamily, Families, Key};
+use config::{Collector, Monitored};
+use rib::SessionId;
+use rib::inspect::{Buckets, ChangeCursor, Changes, Importer};
+use serde::{Deserialize, Serialize};
+
+use crate::message::{self, About};
+use crate::mirror::{ACCEPTED, Mirror, RECEIVED};
+use crate::{Comparison, Ending, PeerUp, SessionNews};
+
+/// A table that is followed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Table {
+    /// The best paths.
+    LocRib,
+    /// The Adj-RIB-In of one session.
+    Peer(IpAddr, SessionId),
+}
+
+/// A part of a table that has to be read.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Read {
+    /// The table.
+    pub table: Table,
+    /// One of its shards.
+    pub shard: u16,
+    /// Some of that shard's buckets.
+    pub buckets: u64,
+    /// Only keys above this one.
+    pub after: Option<Key>,
+    /// Even routes that have not changed must be imported again.
+    pub has_new_import: bool,
+}
+
+pub(crate) struct Followed {
+    up: PeerUp,
+    pub(crate) mirror: Mirror,
+    /// These two are by version: received, and accepted.
+    pub(crate) is_sent: [bool; 2],
+    pub(crate) counts: [ByFamily<u64>; 2],
+    cursor: ChangeCursor,
+    unread: Buckets,
+    /// The shards that were last read under other rules of import.
+    outdated: BTreeSet<u16>,
+    /// Shards are read in a circle from here, so that a busy one starves no other.
+    next_shard: u16,
+    /// The table that has waited longest goes first.
+    last_turn: u64,
+    /// The rest of a read that did not fit one excerpt.
+    unfinished: Option<Read>,
+    /// The families whose End-of-RIB has been sent or is owed.
+    whole: Families,
+    /// Those for which it is owed, once these shards have been read.
+    owed: Option<(Families, Buckets)>,
+}
+
+impl Followed {
+    fn new(up: PeerUp, is_sent: [bool; 2]) -> Followed {
+        Followed {
+            up,
+            mirror: Mirror::default(),
+            is_sent,
+            counts: Default::default(),
+            cursor: ChangeCursor::default(),
+            unread: Buckets::new(),
+            outdated: BTreeSet::new(),
+            next_shard: 0,
+            last_turn: 0,
+            unfinished: None,
+            whole: Families::NONE,
+            owed: None,
+        }
+    }
+
+    fn handle_changes(&mut self, changes: Changes, whole: Families) {
+        self.cursor = changes.cursor;
+        let held = changes.is_everything.then(|| self.mirror.filled_shards());
+        let held = held.into_iter().flatten().map(|shard| (shard, u64::MAX));
+        for (shard, buckets) in changes.buckets.into_iter().chain(held) {
+            *self.unread.entry(shard).or_default() |= buckets;
+        }
+        let new = Families::from_iter(whole.iter().filter(|&it| !self.whole.contains(it)));
+        if self.owed.is_none() && !new.is_empty() {
+            self.whole = self.whole.iter().chain(new.iter()).collect();
+            self.owed = Some((new, self.unread.clone()));
+        }
+    }
+
+    fn reads(&self, table: Table) -> impl Iterator<Item = Read> {
+        let circle =
+            (self.unread.range(self.next_shard..)).chain(self.unread.range(..self.next_shard));
+        let whole_shards = circle.map(move |(&shard, &buckets)| Read {
+            table,
+            shard,
+            buckets,
+            after: None,
+            has_new_import: self.outdated.contains(&shard),
+        });
+        self.unfinished.clone().into_iter().chain(whole_shards)
+    }
+
+    fn write_end_of_rib(&mut self, time: Duration, out: &mut Vec<u8>) {
+        let is_due =
+            |(_, shards): &mut (_, Buckets)| shards.is_empty() && self.unfinished.is_none();
+        for family in self
+            .owed
+            .take_if(is_due)
+            .into_iter()
+            .flat_map(|it| it.0.iter())
+        {
+            for version in [RECEIVED, ACCEPTED]
+                .into_iter()
+                .filter(|&it| self.is_sent[it])
+            {
+                About { up: &self.up, time }.routes(
+                    out,
+                    version == ACCEPTED,
+                    &bgp::end_of_rib(family),
+                );
+            }
+        }
+    }
+}
+
+/// Writes one BMP stream. Every `time` is since 1970.
+pub struct Monitor {
+    tables: BTreeMap<Table, Followed>,
+    /// Which versions of the peers' routes the collector wants.
+    is_sent: [bool; 2],
+    /// How many reads have been compared.
+    turns: u64,
+    began: Duration,
+    hasher: RandomState,
+    output: Vec<u8>,
+}
+
+impl Monitor {
+    /// Begins the stream of a router with this AS and identifier, which carries these families.
+    pub fn new(
+        collector: &Collector,
+        (asn, router_id, families): (u32, Ipv4Addr, Families),
+        time: Duration,
+    ) -> Monitor {
+        let (mut tables, mut output) = (BTreeMap::new(), Vec::new());
+        message::initiation(&mut output, router_id);
+        if collector.tables.contains(&Monitored::LocRib) {
+            let up = message::loc_rib_peer(asn, router_id, families);
+            About { up: &up, time }.peer_up(&mut output);
+            tables.insert(Table::LocRib, Followed::new(up, [false, true]));
+        }
+        Monitor {
+            tables,
+            is_sent: [Monitored::PrePolicy, Monitored::PostPolicy]
+                .map(|it| collector.tables.contains(&it)),
+            turns: 0,
+            began: time,
+            hasher: RandomState::new(),
+            output,
+        }
+    }
+
+    /// The tables that the collector knows, and how far the changes of each have been noted.
+    pub fn cursors(&self) -> impl Iterator<Item = (Table, ChangeCursor)> {
+        self.tables.iter().map(|(&table, it)| (table, it.cursor))
+    }
+
+    /// Takes the changes of the Loc-RIB.
+    pub fn handle_loc_rib(&mut self, changes: Changes, time: Duration) {
+        if let Some(table) = self.tables.get_mut(&Table::LocRib) {
+            table.handle_changes(changes, table.up.families);
+            table.write_end_of_rib(time, &mut self.output);
+        }
+    }
+
+    /// Takes the state of a session. The end of that peer's last one must have been handled.
+    pub fn handle_session(&mut self, news: SessionNews, time: Duration) {
+        /// So long after its start, a peer that sends no End-of-RIB is taken to have sent its table.
+        const TABLE_TIME_S: u64 = 60;
+        let name = Table::Peer(news.peer, news.session);
+        if let Some(up) = news.up {
+            About { up: &up, time }.peer_up(&mut self.output);
+            self.tables.insert(name, Followed::new(up, self.is_sent));
+        }
+        let table = self
+            .tables
+            .get_mut(&name)
+            .expect("a new session comes with its OPENs");
+        if self.is_sent.contains(&true) {
+            let is_old =
+                (table.up.since_s).is_some_and(|it| it + TABLE_TIME_S < self.began.as_secs());
+            table.handle_changes(
+                news.changes,
+                if is_old {
+                    table.up.families
+                } else {
+                    news.whole
+                },
+            );
+            table.write_end_of_rib(time, &mut self.output);
+        } else {
+            table.cursor = news.changes.cursor;
+        }
+    }
+
+    /// Says that a session is no longer established, which withdraws its routes.
+    pub fn handle_end(&mut self, session: Table, ending: &Ending, time: Duration) {
+        if let Some(Followed { up, .. }) = &self.tables.remove(&session) {
+            About { up, time }.peer_down(&mut self.output, ending);
+        }
+    }
+
+    /// What to read next of the tables that `is_wanted` admits: a shard of each in turn, and so many at most.
+    /// Any may be left out, but the rest must be compared in this order, and before further changes are
+    /// handled. None may follow one that was cut short.
+    pub fn reads(&self, most: usize, is_wanted: impl Fn(Table) -> bool) -> Vec<Read> {
+        let behind =
+            (self.tables.iter()).filter(|(_, it)| !it.unread.is_empty() || it.unfinished.is_some());
+        let mut tables = Vec::from_iter(behind.filter(|it| is_wanted(*it.0)));
+        tables.sort_by_key(|it| it.1.last_turn);
+        let mut queues =
+            Vec::from_iter(tables.iter().take(most).map(|(name, it)| it.reads(**name)));
+        let mut reads = Vec::new();
+        while !queues.is_empty() && reads.len() < most {
+            queues.retain_mut(|it| it.next().map(|read| reads.push(read)).is_some());
+        }
+        reads.truncate(most);
+        reads
+    }
+
+    /// Goes on with a comparison until `must_pause` says so. Returns whether it is done.
+    pub fn compare(
+        &mut self,
+        (comparison, importer): (&mut Comparison, &mut Importer),
+        time: Duration,
+        must_pause: &dyn Fn() -> bool,
+    ) -> bool {
+        let table = self
+            .tables
+            .get_mut(&comparison.read.table)
+            .expect("it named this read");
+        if !comparison.step(table, (importer, &self.hasher), must_pause) {
+            return false;
+        }
+        comparison.write(
+            &About {
+                up: &table.up,
+                time,
+            },
+            &mut self.output,
+        );
+        let read = comparison.read.clone();
+        if read.after.is_none() {
+            table.unread.remove(&read.shard);
+            table.outdated.remove(&read.shard);
+            table
+                .owed
+                .iter_mut()
+                .for_each(|(_, shards)| _ = shards.remove(&read.shard));
+        }
+        self.turns += 1;
+        (table.last_turn, table.next_shard) = (self.turns, read.shard + 1);
+        let after = comparison.excerpt.cut_at.clone();
+        table.unfinished = after.is_some().then_some(Read { after, ..read });
+        table.write_end_of_rib(time, &mut self.output);
+        true
+    }
+
+    /// Has every peer's routes read again, as import may now make something else of them.
+    pub fn handle_new_import(&mut self) {
+        for (_, table) in self.tables.iter_mut().filter(|it| *it.0 != Table::LocRib) {
+            table.outdated = table.mirror.filled_shards().collect();
+            (table.unread).extend(table.outdated.iter().map(|&shard| (shard, u64::MAX)));
+        }
+    }
+
+    /// Reports how many routes each table has, as far as the stream has come.
+    pub fn write_statistics(&mut self, time: Duration) {
+        for table in self.tables.values().filter(|it| it.is_sent.contains(&true)) {
+            About {
+                up: &table.up,
+                time,
+            }
+            .statistics(&mut self.output, &table.counts);
+        }
+    }
+
+    /// The stream's next bytes.
+    pub fn take_output(&mut self) -> Vec<u8> {
+        std::mem::take(&mut self.output)
+    }
+
+    /// How many peers the collector knows to be up.
+    pub fn peers(&self) -> usize {
+        self.tables.len() - usize::from(self.tables.contains_key(&Table::LocRib))
+    }
+
+    /// How many routes it holds, in all tables.
+    pub fn routes(&self) -> u64 {
+        let sent = self
+            .tables
+            .values()
+            .flat_map(|it| it.counts.iter().zip(it.is_sent));
+        let counts = sent
+            .filter(|it| it.1)
+            .flat_map(|(it, _)| Families::ALL.iter().map(|family| it[family]));
+        counts.sum()
+    }
+
+    /// The memory of the mirrors.
+    pub fn bytes(&self) -> usize {
+        self.tables.values().map(|it| it.mirror.bytes()).sum()
+    }
+}
