@@ -42,7 +42,20 @@ before the budget, and unlike the fourth it still has a bound. None of them pass
 In all rows but the first, a question names 32 ranges, owners are asked side by side, and ranges that no session holds are dropped. The last row was a wrong guess: a joiner fetched 130 MB with it and without,
 so the bytes are what lagging clients hold, and not the list of what they lack. It also failed four tests, and was dropped.
 
-**Left.** A joiner fetches up to a table for each client that lags with views of its own. In the whole of `all-at-once` at 70715502, on a busy machine, growth took a node to 314 MiB.
-But peers that connect, send and reset took one to 393: none of them is evicted, so no range is on probation. In both attacks a restarted node took over a minute.
+That rule for ranges (*probation*) did nothing against peers that connect, send and reset, as none of them is evicted. They took a node to 368 to 437 MiB.
 
-**Test.** `repeats_under_attack.py`, and `memory/probation.rs`.
+**Backpressure in its place.** Pacing does not wait for sessions that have fallen behind, and each new session brings its own credit. So nothing tied the floods to the readers.
+Now a node whose prompt readers' old values fill their room answers no marker, and closes the range from which most peers have departed. Probation is deleted.
+The nodes and peers had eight cores of a busy machine.
+
+| attack | peak of 320 MiB, before | after | both nodes restarted within, before | after |
+| --- | --- | --- | --- | --- |
+| connect, send and reset | 394, 368 | 276 | 73, 46 s | 36, 40 s |
+| growth | 300, 306 | 307, 317 | 155, 116 s | 56, 76 s |
+
+The price is that slow readers can now delay a flood, by 20 s at a time, when the budget is full.
+
+**Left.** A joiner fetches up to a table for each client that lags with views of its own, which took up to 58 s. A trace also showed that a lagging session takes one step for each trip through the journal,
+even while the encoder is idle: 42% of those offers were under 20 KB.
+
+**Test.** The audit's `all-at-once`, `repeats_under_attack.py`, and `exporting/overflow.rs`.

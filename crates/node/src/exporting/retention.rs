@@ -7,7 +7,7 @@
 //! A node that has taken on a dead one's routes has less left. That must cause no UPDATE (P1), so until the cluster
 //! is whole again, stalled peers may use the share of the others too.
 //!
-//! Only peers that leave output unread pay, until old values are half a budget beyond their share: the others' lag may be ours.
+//! Only peers that leave output unread pay, as the others' lag may be ours. For those, floods wait first (`overflow`).
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
@@ -15,6 +15,7 @@ use std::time::{Duration, Instant};
 use cluster::Node;
 use rib::{ExportRules, LocRib, LogIndex, Pin, Pins, PolicyVersion};
 
+use super::overflow::Overflow;
 use crate::bus::messages::{Holdings, Joining};
 use crate::view::View;
 
@@ -28,6 +29,7 @@ const RECOVERED_AFTER: Duration = Duration::from_secs(10);
 pub(super) struct Retention {
     /// What routes take of the node's memory, without the sessions' output.
     pub(super) routes_bytes: usize,
+    pub(super) overflow: Overflow,
     /// The latest of each group of sessions.
     reports: BTreeMap<usize, Holdings>,
     next_review: Option<Instant>,
@@ -92,8 +94,14 @@ impl Retention {
         let unserved = unserved.map(|floor| old.map_or(floor, |it| floor.max(it.1)));
         let floors = self.reports.values().map(|it| it.floor);
         let whole_from = (floors.chain(unserved).chain(base)).fold(table.changed(), Ord::min);
-        // A peer that keeps reading may be behind through no fault of its own, so its session comes before the budget.
-        if table.history_bytes() > most_bytes + budget.total_bytes / 2 {
+        // What is on its way needs the last quarter. Stalled peers must not take all the room, and so stop floods.
+        let slow_bytes = table.pinned_bytes().min(table.history_bytes());
+        let room_bytes = (most_bytes / 4 * 3).saturating_sub(slow_bytes);
+        let prompt_bytes = table.history_bytes() - slow_bytes;
+        (self.overflow).review(prompt_bytes, room_bytes.max(most_bytes / 2), now);
+        if self.overflow.is_overdue(now)
+            || table.history_bytes() > most_bytes + budget.total_bytes / 2
+        {
             self.raise_overdue(now);
         }
         let mut pins = Pins::new(whole_from);

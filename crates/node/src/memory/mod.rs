@@ -4,12 +4,11 @@
 //! so their bytes are counted by peer: in Adj-RIBs-In, in shards and in the Loc-RIB. When they take
 //! too much, `payers` says whom to close, and the owner of that peer's slot is told to do so,
 //! whichever node that is. `ranges` bounds what one address after another can take. The old values that
-//! are kept for peers that are behind give way to routes, and only a range on `probation` pays for them here. The
+//! are kept for peers that are behind give way to routes, and no peer is closed for them here. The
 //! shards that the node only stands by for give way too.
 
 mod load;
 mod payers;
-mod probation;
 mod ranges;
 #[cfg(test)]
 mod tests;
@@ -32,7 +31,6 @@ use crate::mesh::Mesh;
 use crate::observe::MemoryStats;
 use crate::view::{self, View};
 use payers::{Census, Charge, Entry, Payers};
-use probation::Probation;
 use ranges::{CappedRanges, ClosedRanges};
 
 /// However short a node is, its shards may grow by this much between two reviews.
@@ -57,7 +55,8 @@ pub(crate) struct Memory {
     usages: Vec<Usage>,
     pub(crate) capped_ranges: CappedRanges,
     pub(crate) closed_ranges: ClosedRanges,
-    probation: Probation,
+    /// Floods wait, as old values have outgrown their room.
+    pub(crate) overflows: bool,
     /// What the sessions' output took at the last review.
     output_bytes: usize,
     evictions: BTreeMap<IpAddr, Eviction>,
@@ -103,7 +102,7 @@ impl Memory {
             usages: (0..groups).map(|_| Usage::default()).collect(),
             capped_ranges: CappedRanges::default(),
             closed_ranges: ClosedRanges::default(),
-            probation: Probation::default(),
+            overflows: false,
             output_bytes: 0,
             evictions: BTreeMap::new(),
             tenure: None,
@@ -207,11 +206,11 @@ impl Memory {
         let mut named = self.payers.name(&census, now);
         let is_spared = |peer| self.usages.iter().any(|it| it.spared.contains(&peer));
         named.retain(|&(peer, excess)| excess != Excess::UnreadOutput || !is_spared(peer));
-        self.probation.follow(self.closed_ranges.at(now), now);
-        let most_bytes = view.budget.old_values_bytes(self.held_bytes());
-        let are_over_budget = holders.table.history_bytes() > most_bytes / 8 * 7;
-        let growers = self.probation.growers(&census.charges, are_over_budget);
-        named.extend(growers.into_iter().map(|peer| (peer, Excess::Growth)));
+        if self.overflows
+            && let Some(range) = ranges::with_most(departed(&holders), &view.config)
+        {
+            (view.map.in_service()).for_each(|node| _ = mesh.send(node, &Feed::CloseRange(range)));
+        }
         for (peer, excess) in crowding.chain(named) {
             if matches!(excess, Excess::Growth | Excess::OversizedAttributes)
                 && let Some(entry) = view.config.entry_for(peer.into())
@@ -290,7 +289,6 @@ impl Memory {
         self.reviews += 1;
         if census.used_bytes > census.room_bytes / 2
             || self.reviews.is_multiple_of(REVIEWS_PER_NOTE)
-            || !self.probation.is_empty()
         {
             census.unread = usages().flat_map(|it| &it.unread).copied().collect();
             census.charges = charges(holders, &self.usages, &joined, &view.config);
@@ -318,6 +316,13 @@ pub(crate) fn crowding(table: &mut LocRib, config: &Config) -> Vec<IpAddr> {
         payers::largest(crowd.to_vec(), excess, |peer| Entry::of(peer, config))
     };
     table.crowds().flat_map(payers).collect()
+}
+
+/// The peers that have no route any more, and whose routes lagging peers still hold.
+fn departed(holders: &Holders<'_>) -> impl Iterator<Item = IpAddr> {
+    let present = BTreeSet::from_iter(holders.shards.charges().map(|(peer, _)| peer));
+    let all = holders.table.accounts();
+    all.filter_map(move |(peer, it)| (it.prefixes == 0 && !present.contains(&peer)).then_some(peer))
 }
 
 /// The part of what routes take that is quick enough to count at every step.

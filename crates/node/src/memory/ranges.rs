@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::time::{Duration, Instant};
 
+use config::Config;
 use ipnet::IpNet;
 
 /// What each copy of a session can take while its peer floods and does not read.
@@ -24,6 +25,17 @@ const EVICTIONS_THAT_CLOSE: usize = 4;
 /// How many sessions the cluster can hold, if each of its `nodes` has `room_bytes` for them.
 pub(super) fn most_sessions(room_bytes: usize, nodes: usize) -> usize {
     room_bytes / FLOODING_SESSION_BYTES * nodes.max(COPIES) / COPIES
+}
+
+/// The range that has most of the `departed` peers, if those are several. Each new session brings
+/// credit of its own, so only closing a range stops a flood that comes from one session after another.
+pub(super) fn with_most(departed: impl Iterator<Item = IpAddr>, config: &Config) -> Option<IpNet> {
+    let mut counts = BTreeMap::<IpNet, usize>::new();
+    for entry in departed.filter_map(|peer| config.entry_for(peer.into())) {
+        *counts.entry(entry.range).or_default() += 1;
+    }
+    let (range, count) = counts.into_iter().max_by_key(|it| it.1)?;
+    (count >= EVICTIONS_THAT_CLOSE).then_some(range)
 }
 
 /// The ranges that some node has lately complained of, each with how many addresses it may have,
@@ -69,8 +81,8 @@ impl ClosedRanges {
     pub(crate) fn close(&mut self, range: IpNet) {
         if self.closed.insert(range, None).is_none() {
             tracing::warn!(
-                "{range} takes no new address for {} s, as several of its peers have been closed \
-                 for the memory that their routes took",
+                "{range} takes no new address for {} s, as the routes of several of its former \
+                 peers took too much memory",
                 CLOSED_FOR.as_secs()
             );
         }

@@ -40,7 +40,7 @@ use peak::Peak;
 /// A real table has a few oversized sets. Less than this of them counts as ordinary.
 const FEW_OVERSIZED_BYTES: usize = 1 << 20;
 /// So much growth is everyday churn, however little room is left.
-pub(super) const CHURN_BYTES: usize = 256 << 10;
+const CHURN_BYTES: usize = 256 << 10;
 /// When none is left, address after address is adding what it can, and each may add only this.
 const FEW_ROUTES_BYTES: usize = 64 << 10;
 
