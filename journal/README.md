@@ -66,6 +66,7 @@ are those of the day. The ones to quote are in [the performance page](../docs/pe
 | **Program** | How does a node use its cores? | [threads](threads.md) |
 | | Which thread has which connection? | [threads-and-links](threads-and-links.md) |
 | **Program** | Which thread does what? | [threads-and-links](threads-and-links.md) |
+| | How do nodes outlive the loss of their own switch? | [second-path](second-path.md) |
 | | What did a second reader find in the threaded node? | [second-reading](second-reading.md) |
 | | What happens when a route triggers a panic or an endless loop? | [containing-bugs](containing-bugs.md) |
 | | Where do the memory and an idle node's time go? | [memory](memory.md), [idle](idle.md) |

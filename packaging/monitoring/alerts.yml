@@ -37,6 +37,13 @@ groups:
         annotations:
           summary: "Nodes that cannot reach the peers: {{ $value }}"
           runbook: docs/runbook.md#a-node-cannot-reach-the-peers
+      - alert: StratusPathBetweenNodesFailed
+        expr: stratus_link_paths_failed > 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "Nodes that {{ $labels.instance }} hears on only one of two paths: {{ $value }}"
+          runbook: docs/deployment.md#a-second-path-between-nodes
       - alert: StratusWayBroken
         expr: stratus_way_broken_seconds > 60
         labels: { severity: warning }

@@ -286,8 +286,9 @@ fn steering(file: &File, router: &Router) -> Checked<Steering> {
 
 fn nodes(file: &File, router: &Router) -> Checked<Vec<Node>> {
     let mut nodes: Vec<Node> = Vec::new();
+    let mut addresses = std::collections::BTreeSet::new();
     for written in &file.node {
-        let (name, address) = (&written.name, &written.address);
+        let name = &written.name;
         require(
             nodes
                 .iter()
@@ -296,25 +297,35 @@ fn nodes(file: &File, router: &Router) -> Checked<Vec<Node>> {
             "two nodes have this name",
             "give each node its own",
         )?;
-        require(
-            nodes.iter().all(|other| other.address != **address),
-            address,
-            "two nodes have this address",
-            "give each node its own",
-        )?;
-        require(
-            !router.addresses.contains(&address.ip()),
-            address,
-            "no node may own a service address",
-            "give the node's own address; Stratus answers for the service address by itself",
-        )?;
+        if let Some(second) = &written.second_address {
+            require(
+                second.ip() != written.address.ip(),
+                second,
+                "this is the node's first address again",
+                "give its address on another network",
+            )?;
+        }
+        for address in written.addresses() {
+            require(
+                addresses.insert(**address),
+                address,
+                "two nodes have this address",
+                "give each node its own",
+            )?;
+            require(
+                !router.addresses.contains(&address.ip()),
+                address,
+                "no node may own a service address",
+                "give the node's own address; Stratus answers for the service address by itself",
+            )?;
+        }
         nodes.push(node(written, &file.steering, router)?);
     }
     Ok(nodes)
 }
 
 fn node(written: &file::Node, steering: &file::Steering, router: &Router) -> Checked<Node> {
-    let (name, address) = (&written.name, &written.address);
+    let name = &written.name;
     let plain = name.bytes().all(|b| b.is_ascii_alphanumeric() || b == b'-');
     let lettered = name.starts_with(|c: char| c.is_ascii_alphabetic()) && !name.ends_with('-');
     require(
@@ -323,12 +334,14 @@ fn node(written: &file::Node, steering: &file::Steering, router: &Router) -> Che
         "this cannot be a node's name, which also names its certificate",
         "use up to 63 letters, digits and inner hyphens, beginning with a letter; not `ca`",
     )?;
-    require(
-        !address.ip().is_unspecified() && address.port() != 0,
-        address,
-        "other nodes cannot connect to this address",
-        "write it like 192.0.2.10:7179",
-    )?;
+    for address in written.addresses() {
+        require(
+            !address.ip().is_unspecified() && address.port() != 0,
+            address,
+            "other nodes cannot connect to this address",
+            "write it like 192.0.2.10:7179",
+        )?;
+    }
     let interface = written.interface.as_ref().or(steering.interface.as_ref());
     let interface = interface.ok_or_else(|| {
         let remedy = "set `interface` in [steering], or for this node";
@@ -364,7 +377,8 @@ fn node(written: &file::Node, steering: &file::Steering, router: &Router) -> Che
     Ok(Node {
         threads: written.threads.as_deref().copied(),
         name: name.to_string(),
-        address: **address,
+        address: *written.address,
+        second_address: written.second_address.as_deref().copied(),
         api: written.api.unwrap_or(DEFAULT_API),
         zone: written.zone.clone(),
         interface: interface.clone(),

@@ -17,6 +17,8 @@ pub struct NewNode {
     pub name: String,
     /// Where other nodes reach it.
     pub address: SocketAddr,
+    /// The same on a second network, if it has one.
+    pub second_address: Option<SocketAddr>,
     /// Where its HTTP API listens, if not at the default.
     pub api: Option<SocketAddr>,
     /// Its failure zone.
@@ -34,6 +36,10 @@ impl Config {
         let keys = [
             ("name", Some(node.name.clone())),
             ("address", Some(node.address.to_string())),
+            (
+                "second_address",
+                node.second_address.map(|it| it.to_string()),
+            ),
             ("api", node.api.map(|api| api.to_string())),
             ("zone", node.zone.clone()),
             ("interface", node.interface.clone()),
@@ -148,6 +154,7 @@ fn nodes_that_are_listed_inline_can_be_added_and_removed() {
         { name = 'b', address = '192.0.2.11:7179' },\n]\nsteering.interface = 'eth1'\n\
         [router]\nasn = 1\nrouter_id = '1.1.1.1'\naddresses = ['1.1.1.1']\n";
     let new = NewNode {
+        second_address: None,
         name: "c".into(),
         address: "192.0.2.12:7179".parse().unwrap(),
         api: None,

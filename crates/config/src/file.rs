@@ -227,6 +227,8 @@ pub(crate) struct Node {
     pub(crate) name: At<String>,
     /// The address and TCP port at which other nodes reach it.
     pub(crate) address: At<SocketAddr>,
+    /// The same on another network, which they use while the first has failed. It holds from the node's next start.
+    pub(crate) second_address: Option<At<SocketAddr>>,
     /// Where its HTTP API listens. Default: "127.0.0.1:7180".
     pub(crate) api: Option<SocketAddr>,
     /// Its failure zone. The copies of a session are kept in different zones.
@@ -238,6 +240,12 @@ pub(crate) struct Node {
     pub(crate) interface: Option<String>,
     /// Its next hops towards peers, if not those of `steering`. In `routed` mode, its rack's one or two routers.
     pub(crate) gateways: Option<At<Vec<IpAddr>>>,
+}
+
+impl Node {
+    pub(crate) fn addresses(&self) -> impl Iterator<Item = &At<SocketAddr>> {
+        [&self.address].into_iter().chain(&self.second_address)
+    }
 }
 
 /// The cost of reaching each next hop.

@@ -75,6 +75,8 @@ pub struct Node {
     pub name: String,
     /// Where other nodes reach it.
     pub address: SocketAddr,
+    /// Where they reach it while the network of that address has failed.
+    pub second_address: Option<SocketAddr>,
     /// Where its HTTP API listens.
     pub api: SocketAddr,
     /// Its failure zone.

@@ -92,6 +92,7 @@ impl OwnFile {
         let Some(own) = self.own else { return };
         if let Some(it) = saved.nodes.iter_mut().find(|it| it.name == own.name) {
             (it.address, it.api) = (own.address, own.api);
+            it.second_address = own.second_address;
             (it.threads, it.interface) = (own.threads, own.interface);
         }
     }

@@ -462,6 +462,7 @@ fn only_to_customer_cannot_be_taken_off_where_roles_are_in_use() {
 #[test]
 fn edits_keep_the_rest_of_the_text() {
     let node = NewNode {
+        second_address: None,
         name: "n1".into(),
         address: "192.0.2.11:7179".parse().unwrap(),
         api: None,

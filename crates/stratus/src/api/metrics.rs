@@ -77,6 +77,7 @@ fn membership(text: &mut Text, status: &Status, me: NodeId) {
         ("has_majority", status.has_majority.into(), "Whether it is in touch with a majority"),
         ("leader", (status.leader == Some(me)).into(), "Whether it leads the cluster's Raft log"),
         ("settled", status.settled.into(), "Whether nothing is left to copy or move, and no node is suspect"),
+        ("link_paths_failed", crate::links::failed_paths() as u64, "The nodes that it hears on only one of two paths"),
     ]);
 }
 

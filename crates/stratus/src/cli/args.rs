@@ -377,6 +377,9 @@ pub(super) enum Node {
         /// Where other nodes reach it
         #[arg(value_name = "ADDRESS:PORT")]
         address: SocketAddr,
+        /// The same on a second network, for while the first has failed
+        #[arg(long, value_name = "ADDRESS:PORT")]
+        second_address: Option<SocketAddr>,
         /// Its failure zone
         #[arg(long)]
         zone: Option<String>,

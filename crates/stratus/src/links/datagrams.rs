@@ -5,22 +5,27 @@
 //! A datagram is a number and a sealed message. It is taken only if its number is higher than all
 //! before, so the lane may lose messages, but never repeats or reorders them.
 //!
-//! Each link has a connected socket of its own, so that strangers cannot fill its buffer. It sends
+//! Each path of a link has a connected socket of its own, so that strangers cannot fill its buffer. It sends
 //! through another, which is not connected: on a connected one any ICMP error fails the next send,
 //! and anybody can forge those.
 
 use std::{
     io::{self, ErrorKind},
     net::SocketAddr,
+    sync::{Arc, LazyLock},
     time::Instant,
 };
 
 use bytes::Bytes;
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
-use socket2::{Domain, SockFilter, Socket, Type};
-use tracing::{error, info};
+use socket2::{SockFilter, Socket, Type};
+use tokio::sync::watch;
+use tracing::{error, info, warn};
 
-use super::hello::HEARTBEAT_SILENCE;
+use super::{
+    hello::HEARTBEAT_SILENCE,
+    paths::{self, PathWatch},
+};
 
 /// DSCP CS6, the class of network control traffic (RFC 4594, 3.2).
 const NETWORK_CONTROL: u32 = 48 << 2;
@@ -81,28 +86,31 @@ fn nonce(number: u64) -> Nonce {
     Nonce::assume_unique_for_key(nonce)
 }
 
-pub(super) struct Datagrams {
-    pub(super) socket: mio::net::UdpSocket,
-    sender: Socket,
-    pub(super) readable: bool,
-    name: String,
-    ends: [SocketAddr; 2],
-    outgoing: Direction,
-    incoming: Direction,
-    next_keepalive: Instant,
-    keepalives_since_datagram: u32,
+/// Each link that has a failed path holds a clone.
+static FAILURES: LazyLock<Arc<()>> = LazyLock::new(Arc::default);
+
+/// How many nodes are heard on only one of two paths.
+pub(crate) fn failed_paths() -> usize {
+    Arc::strong_count(&FAILURES) - 1
 }
 
-impl Datagrams {
-    pub(super) fn open(link: &super::Established) -> io::Result<Datagrams> {
-        let [own, other] = link.ends;
+pub(super) struct Path {
+    pub(super) socket: mio::net::UdpSocket,
+    /// That takes a route, which a network that is down may lack.
+    is_connected: bool,
+    sender: Socket,
+    ends: [SocketAddr; 2],
+    incoming: Direction,
+}
+
+impl Path {
+    fn open(ends @ [own, other]: [SocketAddr; 2], incoming: Direction) -> io::Result<Path> {
         let bound = || {
-            let socket = Socket::new(Domain::for_address(own), Type::DGRAM.nonblocking(), None)?;
+            let socket = paths::socket(own, Type::DGRAM, true)?;
             socket.set_reuse_port(true)?;
             socket.bind(&own.into()).map(|()| socket)
         };
         let (socket, sender) = (bound()?, bound()?);
-        socket.connect(&other.into())?;
         // What no link's socket takes comes to one of these.
         sender.attach_filter(&[SockFilter::new(libc::BPF_RET as u16, 0, 0, 0)])?;
         match own {
@@ -110,42 +118,116 @@ impl Datagrams {
             SocketAddr::V6(_) => sender.set_tclass_v6(NETWORK_CONTROL)?,
         }
         sender.set_priority(QUEUE_PRIORITY)?;
-        let is_caller = matches!(*link.tls, rustls::Connection::Client(_));
-        Ok(Datagrams {
+        Ok(Path {
+            is_connected: socket.connect(&other.into()).is_ok(),
             socket: mio::net::UdpSocket::from_std(socket.into()),
             sender,
+            ends,
+            incoming,
+        })
+    }
+
+    fn send(&mut self, datagram: &[u8]) -> bool {
+        let [_, other] = self.ends;
+        self.is_connected = self.is_connected || self.socket.connect(other).is_ok();
+        self.sender.send_to(datagram, &other.into()).is_ok()
+    }
+
+    /// Shows each message with its number, and returns whether more may wait. Errors are ignored.
+    /// They come from ICMP, which anybody can forge.
+    fn read(&mut self, scratch: &mut [u8], mut each: impl FnMut(u64, &[u8])) -> bool {
+        for _ in 0..DATAGRAMS_PER_TURN {
+            let received = self.socket.recv(scratch);
+            if matches!(&received, Err(it) if it.kind() == ErrorKind::WouldBlock) {
+                return false;
+            }
+            if let Some(message) = self.incoming.open(&mut scratch[..received.unwrap_or(0)]) {
+                each(self.incoming.last, message);
+            }
+        }
+        true
+    }
+}
+
+pub(super) struct Datagrams {
+    pub(super) paths: Vec<Path>,
+    pub(super) readable: bool,
+    name: String,
+    outgoing: Direction,
+    /// The number of the newest message on any path.
+    delivered: u64,
+    watch: PathWatch,
+    wanted_path: watch::Sender<usize>,
+    failure: Option<Arc<()>>,
+    next_keepalive: Instant,
+    keepalives_since_datagram: u32,
+}
+
+impl Datagrams {
+    pub(super) fn open(link: &super::Established) -> io::Result<Datagrams> {
+        let is_caller = matches!(*link.tls, rustls::Connection::Client(_));
+        let open = |&ends| Path::open(ends, Direction::new(&link.tls, !is_caller)?);
+        Ok(Datagrams {
+            paths: link.paths.iter().map(open).collect::<io::Result<_>>()?,
             readable: true,
             name: link.name.clone(),
-            ends: link.ends,
             outgoing: Direction::new(&link.tls, is_caller)?,
-            incoming: Direction::new(&link.tls, !is_caller)?,
+            delivered: 0,
+            watch: PathWatch::default(),
+            wanted_path: link.wanted_path.clone(),
+            failure: None,
             next_keepalive: Instant::now(),
             keepalives_since_datagram: 0,
         })
     }
 
-    /// Returns whether the kernel took it.
+    /// Returns whether the kernel took it for some path.
     pub(super) fn send(&mut self, message: &[u8]) -> bool {
         let datagram = self.outgoing.seal(message);
-        datagram.is_some_and(|it| self.sender.send_to(&it, &self.ends[1].into()).is_ok())
+        let paths = self.paths.iter_mut();
+        datagram.is_some_and(|it| paths.fold(false, |is_sent, path| path.send(&it) | is_sent))
     }
 
-    /// Errors are ignored. They come from ICMP, which anybody can forge.
     pub(super) fn read(&mut self, scratch: &mut [u8], deliver: &mut impl FnMut(Bytes)) {
-        for _ in 0..DATAGRAMS_PER_TURN {
-            if !self.readable {
-                return;
-            }
-            let received = self.socket.recv(scratch);
-            self.readable = !matches!(&received, Err(it) if it.kind() == ErrorKind::WouldBlock);
-            let datagram = &mut scratch[..received.unwrap_or(0)];
-            if let Some(message) = self.incoming.open(datagram) {
-                if self.is_blocked() {
-                    info!("heartbeats from {} arrive again", self.name);
+        if !std::mem::take(&mut self.readable) {
+            return;
+        }
+        let mut heard = [0; 2];
+        for (path, heard) in self.paths.iter_mut().zip(&mut heard) {
+            self.readable |= path.read(scratch, |number, message| {
+                *heard += 1;
+                if number > self.delivered {
+                    self.delivered = number;
+                    deliver(Bytes::copy_from_slice(message));
                 }
-                self.keepalives_since_datagram = 0;
-                deliver(Bytes::copy_from_slice(message));
+            });
+        }
+        if heard != [0; 2] {
+            if self.is_blocked() {
+                info!("heartbeats from {} arrive again", self.name);
             }
+            self.keepalives_since_datagram = 0;
+            if self.paths.len() > 1 {
+                self.judge_paths(heard, Instant::now());
+            }
+        }
+    }
+
+    fn judge_paths(&mut self, heard: [usize; 2], now: Instant) {
+        let (name, before) = (&self.name, self.watch.failed());
+        self.watch.note(heard, now);
+        let failed = self.watch.failed();
+        if failed != before {
+            self.failure = failed.map(|_| FAILURES.clone());
+            match failed.map(|it| self.paths[it].ends) {
+                Some([own, other]) => warn!(
+                    "one of the two paths to {name} has failed: no heartbeat comes from {other} to {own}"
+                ),
+                None => info!("both paths to {name} work again"),
+            }
+        }
+        if let Some(wanted) = self.watch.wanted(now) {
+            (self.wanted_path).send_if_modified(|it| std::mem::replace(it, wanted) != wanted);
         }
     }
 
@@ -166,7 +248,7 @@ impl Datagrams {
     pub(super) fn handle_keepalive(&mut self) {
         self.keepalives_since_datagram = self.keepalives_since_datagram.saturating_add(1);
         if self.keepalives_since_datagram == BLOCKED_AFTER_KEEPALIVES {
-            let (name, [own, other]) = (&self.name, self.ends);
+            let (name, [own, other]) = (&self.name, self.paths[0].ends);
             error!(
                 "UDP from {name} is blocked: TCP gets through, but no heartbeat does, so the two \
                  nodes cannot work together; allow UDP from {other} to {own}"
