@@ -22,6 +22,8 @@ scenarios=(
     blackout
     bmp
     bfd next-hop
+    rpki-small
+    igp-small
     "rack-loss --fabric frr-racks,frr-spine,two-routers"
     "half-broken --part door-deaf --part follower-large --part one-connection"
     "half-broken --nodes 6 --part leaders-zone-deaf --part between-zones"

@@ -57,6 +57,10 @@ tests:
       - { series: 'stratus_bmp_up{job="stratus",instance="b",collector="c"}', values: 0x50 }
       - { series: 'stratus_bmp_lag_seconds{job="stratus",instance="b",collector="d"}', values: 301x50 }
       - { series: 'stratus_quarantined_peers{job="stratus",instance="b"}', values: 1x50 }
+      - { series: 'stratus_rpki_cache_failed{job="stratus",instance="b",cache="c"}', values: 1x50 }
+      - { series: 'stratus_rpki_current{job="stratus",instance="b"}', values: 0x50 }
+      - { series: 'stratus_rpki_roas{job="stratus",instance="b"}', values: 100x10 50x40 }
+      - { series: 'stratus_igp_current{job="stratus",instance="b"}', values: 0x50 }
       - { series: 'stratus_commit_duration_seconds_bucket{job="stratus",le="0.2"}', values: 0+90x50 }
       - { series: 'stratus_commit_duration_seconds_bucket{job="stratus",le="0.5"}', values: 0+100x50 }
       - { series: 'stratus_commit_duration_seconds_bucket{job="stratus",le="+Inf"}', values: 0+100x50 }
@@ -86,4 +90,8 @@ tests:
           - { labels: '{alertname="StratusCollectorDown"}', value: 1 }
           - { labels: '{alertname="StratusCollectorBehind"}', value: 1 }
           - { labels: '{alertname="StratusQuarantine"}', value: 1 }
+          - { labels: '{alertname="StratusRpkiCacheFailed"}', value: 1 }
+          - { labels: '{alertname="StratusRpkiStale"}', value: 1 }
+          - { labels: '{alertname="StratusRoasVanished"}', value: 1 }
+          - { labels: '{alertname="StratusIgpStale"}', value: 1 }
           - { labels: '{alertname="StratusUnsendableRoutes"}', value: 1 }

@@ -146,6 +146,34 @@ groups:
         annotations:
           summary: "A tenth of the route changes take more than a second to reach peers"
           runbook: docs/runbook.md#slow-propagation
+      - alert: StratusRpkiCacheFailed
+        expr: max by (job, cache) (stratus_rpki_cache_failed) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The RPKI cache {{ $labels.cache }} cannot be used"
+          runbook: docs/runbook.md#rpki
+      - alert: StratusRpkiStale
+        expr: max by (job) (stratus_rpki_current) == 0
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: "No RPKI cache works"
+          runbook: docs/runbook.md#rpki
+      - alert: StratusRoasVanished
+        expr: max by (job) (stratus_rpki_roas) < 0.8 * max by (job) (max_over_time(stratus_rpki_roas[1h]))
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "A fifth of the ROAs have gone"
+          runbook: docs/runbook.md#rpki
+      - alert: StratusIgpStale
+        expr: max by (job) (stratus_igp_current) == 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "IGP costs do not follow BGP-LS"
+          runbook: docs/runbook.md#igp-costs-are-stale
       - alert: StratusBugContained
         expr: sum by (job) (increase(stratus_contained_bugs_total[10m])) > 0
         labels: { severity: warning }

@@ -146,7 +146,7 @@ impl Bench {
                 (asn, config.router.router_id, Families::ALL),
                 TIME,
             ),
-            importer: Importer::new(&config, &Arc::default()),
+            importer: Importer::new(&config, &Arc::default(), &Arc::default()),
             routes: AdjIn::default(),
             source: Source {
                 session: SessionId(1),

@@ -60,6 +60,7 @@ pub(crate) fn config(
     let strictness = Strictness {
         age,
         has_roles: has_roles || overrides.have("local_role"),
+        has_caches: file.rpki.is_some(),
     };
     let mut parts = Parts {
         policies: Policies::new(file, text, strictness, most_bytes)?,
@@ -82,6 +83,8 @@ pub(crate) fn config(
         nodes,
         reflector_ids: own_ids.chain([router.cluster_id]).collect(),
         locations: location::locations(&file.igp, &parts.groups, age)?,
+        tracked: location::tracked(&file.igp)?,
+        rpki: file.rpki.as_ref().map(crate::Rpki::of).transpose()?,
         cluster_id: crate::identity::cluster_id(&file.cluster)?,
         collectors: crate::bmp::collectors(&file.bmp, &router)?,
         is_standalone: file.cluster.standalone,
@@ -490,6 +493,14 @@ fn group(
         None => Ok(Arc::new(Policy::always(otherwise))),
     };
     let of_default = (written.default_originate.as_ref()).and_then(|it| it.policy.as_ref());
+    for chain in written.export.iter().chain(of_default) {
+        require(
+            !policy(Some(chain), unfiltered)?.validates(),
+            chain,
+            "only an import policy can match on `rpki`",
+            "add a community on import, and match on that here",
+        )?;
+    }
     let of_default = policy(of_default, Verdict::Accept)?;
     if let Some(accepts) = &written.accept_own {
         let fits = written.role != Role::Ebgp || !**accepts;

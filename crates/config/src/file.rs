@@ -124,6 +124,7 @@ pub(crate) struct File {
     pub(crate) node: Vec<Node>,
     #[serde(default)]
     pub(crate) igp: Igp,
+    pub(crate) rpki: Option<crate::rpki::Written>,
     #[serde(default)]
     pub(crate) group: BTreeMap<String, Group>,
     #[serde(default)]
@@ -252,6 +253,12 @@ impl Node {
 #[derive(Default, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct Igp {
+    /// Loopback addresses of routers next to the reflector. Costs are learned from BGP-LS, and counted from
+    /// the first of these that is in the IGP.
+    pub(crate) routers: Option<At<Vec<IpAddr>>>,
+    /// Addresses or prefixes of next hops that are used only while the IGP has a route to them. It needs `routers`.
+    #[serde(default)]
+    pub(crate) track: Texts,
     /// The cost of a next hop that is not listed. Default: more than any that is.
     pub(crate) default_cost: Option<u32>,
     /// Costs by address or prefix; the longest match counts.
@@ -267,6 +274,9 @@ pub(crate) struct Igp {
 #[derive(Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct Location {
+    /// Loopback addresses of routers at this location. Its costs are learned from BGP-LS, and counted from
+    /// the first of these that is in the IGP.
+    pub(crate) routers: Option<At<Vec<IpAddr>>>,
     /// The cost of a next hop that is not listed. Default: more than any that is.
     pub(crate) default_cost: Option<u32>,
     /// Costs by address or prefix; the longest match counts.

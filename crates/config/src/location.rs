@@ -5,6 +5,7 @@
 //! locations of a configuration are all that a shard's owner needs to know of either.
 
 use std::collections::BTreeMap;
+use std::net::IpAddr;
 use std::sync::Arc;
 
 use bgp::Families;
@@ -42,7 +43,11 @@ impl LocationId {
 pub struct Location {
     /// What decisions call it.
     pub id: LocationId,
-    /// The cost of each next hop from here.
+    /// Empty for the reflector's own.
+    pub name: String,
+    /// Learned costs are counted from the first of these that is in the IGP. Without any, none are learned.
+    pub routers: Vec<IpAddr>,
+    /// The cost of each next hop from here, unless it is learned.
     pub igp: Igp,
     /// The most paths to a prefix that any of its groups is sent.
     pub depth: u8,
@@ -116,19 +121,61 @@ pub(crate) fn locations(
     groups: &[Arc<Group>],
     age: Age,
 ) -> Checked<Vec<Location>> {
-    let location = |id, default_cost, costs| {
-        let here = groups.iter().filter(|group| group.location == id);
-        let depth = here.filter_map(|group| group.add_path.send).max();
-        Ok(Location {
-            id,
-            igp: igp(default_cost, costs, age)?,
-            depth: depth.unwrap_or(1),
-        })
-    };
-    let own = location(LocationId::OWN, written.default_cost, &written.costs);
-    let named = (written.location.iter())
-        .map(|(name, named)| location(LocationId::named(name), named.default_cost, &named.costs));
+    let location =
+        |(id, name): (_, &str), routers: &Option<At<Vec<IpAddr>>>, default_cost, costs| {
+            if let Some(routers) = routers {
+                let remedy = "list the loopback address of one, or leave this out";
+                require(!routers.is_empty(), routers, "this names no router", remedy)?;
+                let problem = "`igp.routers` is missing, which says what the reflector can reach";
+                require(
+                    written.routers.is_some(),
+                    routers,
+                    problem,
+                    "add `routers` under [igp]",
+                )?;
+            }
+            let here = groups.iter().filter(|group| group.location == id);
+            let depth = here.filter_map(|group| group.add_path.send).max();
+            Ok(Location {
+                id,
+                name: name.to_owned(),
+                routers: routers.as_deref().cloned().unwrap_or_default(),
+                igp: igp(default_cost, costs, age)?,
+                depth: depth.unwrap_or(1),
+            })
+        };
+    let own = location(
+        (LocationId::OWN, ""),
+        &written.routers,
+        written.default_cost,
+        &written.costs,
+    );
+    let named = (written.location.iter()).map(|(name, named)| {
+        location(
+            (LocationId::named(name), name),
+            &named.routers,
+            named.default_cost,
+            &named.costs,
+        )
+    });
     std::iter::once(own).chain(named).collect()
+}
+
+/// A route to the whole of a tracked range is a summary, and would outlast any next hop in it.
+pub(crate) fn tracked(written: &file::Igp) -> Checked<Longest<u8>> {
+    let mut tracked = Longest::default();
+    for text in &written.track {
+        let problem = "next hops are tracked in the IGP that BGP-LS tells of";
+        require(
+            written.routers.is_some(),
+            text,
+            problem,
+            "add `routers` under [igp]",
+        )?;
+        let hosts = host_range(text)?;
+        tracked.insert(hosts, hosts.max_prefix_len().min(hosts.prefix_len() + 1));
+    }
+    Ok(tracked)
 }
 
 fn igp(default_cost: Option<u32>, written: &BTreeMap<At<String>, u32>, age: Age) -> Checked<Igp> {

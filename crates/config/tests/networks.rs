@@ -403,3 +403,46 @@ fn a_saved_text_keeps_its_meaning() {
     );
     assert_eq!(imported.unwrap().med, Some(10));
 }
+
+#[test]
+fn the_example_refuses_invalid_routes_from_every_kind_of_peer() {
+    use stratus_config::{Destination, Validity};
+    let (config, prefix) = (example(), "192.175.48.0/24".parse::<Prefix>().unwrap());
+    for peer in [TRANSIT, PEER, CUSTOMER].map(ip) {
+        let accepts = |state| {
+            let to = Destination::from(prefix).with_validity(Some(state));
+            let policy = &config.peer(peer).unwrap().group.import;
+            policy.run(to, peer, &mut route(&[112]), 65000) == Verdict::Accept
+        };
+        let states = [Validity::Valid, Validity::Invalid, Validity::NotFound];
+        assert_eq!(states.map(accepts), [true, false, true]);
+    }
+}
+
+#[test]
+fn what_needs_caches_or_a_learned_igp_is_refused_without_them() {
+    let term = "policy.p.term = [{ match.not.rpki = ['valid'], then.action = 'reject' }]\n";
+    let on_export =
+        format!("{term}rpki.caches = ['a:1']\ngroup.g = {{ role = 'client', export = 'p' }}");
+    for (keys, error) in [
+        (term, "add `caches` under [rpki]"),
+        (&on_export, "only an import policy"),
+        ("rpki.caches = ['192.0.2.53']", "not a host and a port"),
+        (
+            "rpki.caches = ['2001:db8::53:323']",
+            "not a host and a port",
+        ),
+        ("rpki = { caches = ['a:1'], expire = 10 }", "use 60 to"),
+        ("igp.track = ['10.0.0.0/8']", "add `routers` under [igp]"),
+        (
+            "igp.location.a.routers = ['10.0.0.1']",
+            "add `routers` under [igp]",
+        ),
+    ] {
+        let router = "router = { asn = 1, router_id = '1.1.1.1', addresses = ['1.1.1.1'] }";
+        let said = Config::parse(&format!("{router}\n{keys}"))
+            .unwrap_err()
+            .to_string();
+        assert!(said.contains(error), "{said}");
+    }
+}

@@ -19,4 +19,16 @@ pub(crate) struct Senders {
     pub(crate) is_reached: bool,
     /// A count that grows with the tables of its peers which send only what others ask for (RFC 4684), if it has such.
     pub(crate) on_demand: Option<usize>,
+    pub(crate) producers: Vec<Producer>,
+}
+
+/// A session that has sent BGP-LS routes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Producer {
+    /// Its peer.
+    pub address: IpAddr,
+    /// The session.
+    pub session: rib::SessionId,
+    /// It has sent End-of-RIB for them.
+    pub is_whole: bool,
 }

@@ -83,6 +83,10 @@ pub(crate) const MATCHED_BYTES: usize = sized(8 << 20, 50_000);
 pub(crate) const COMPARED_PATHS: usize = sized(32_768, 512);
 /// The paths that one slice of a review looks at: a whole shard of a full table with four feeds.
 pub(crate) const REVIEWED_PATHS: usize = sized(24_576, 3);
+/// What one slice of reconsidering may do, as so many bytes that import reads: about a millisecond.
+pub(crate) const RECONSIDERED_BYTES: usize = sized(256 << 10, 300);
+/// An entry of the log takes no further page of facts at this size.
+pub(crate) const FACT_ENTRY_BYTES: usize = sized(96 << 10, 64);
 /// The next hops whose costs from every location are kept at hand.
 pub(crate) const KNOWN_NEXT_HOPS: usize = sized(16_384, 1);
 /// The paths of released shards that one slice frees.

@@ -12,7 +12,7 @@ use crate::{Weight, family::spread, secret::SecretHash};
 const INDEX_PARTS: usize = 32;
 
 /// Names a string for as long as it has a user.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct PoolId(u32);
 
 /// Strings, each with a `T`. The same bytes with another `T` have another id, and are still kept once.

@@ -15,6 +15,7 @@ mod lifecycle;
 mod links;
 mod logs;
 mod machine;
+mod outside;
 mod packets;
 mod pulse;
 mod queues;

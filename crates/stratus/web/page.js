@@ -179,6 +179,15 @@ async function refreshSummary() {
   }
 }
 
+async function refreshFacts() {
+  const [rpki, igp] = await Promise.all(["v1/rpki", "v1/igp"].map(async (path) => (await ask(path)).json()));
+  byId("facts").textContent = [
+    rpki.state !== "off" && `RPKI: ${rpki.state}, ${number(rpki.ipv4_roas + rpki.ipv6_roas)} ROAs.`,
+    ...rpki.caches.map((cache) => cache.error && `${cache.name} cannot be used: ${cache.error}.`),
+    igp.state !== "off" && `IGP costs: ${igp.state}, ${number(igp.routers)} routers${igp.reason ? `; ${igp.reason}` : ""}.`,
+  ].filter(Boolean).join(" ");
+}
+
 // Events, peers and the looking glass
 
 async function refreshEvents() {
@@ -312,9 +321,15 @@ async function explain() {
     if (others) byId("verdict").textContent += ` Other announced prefixes that cover it: ${others}.`;
     if (silent) byId("verdict").textContent += ` (Some sessions of ${silent} are not accounted for.)`;
     const headings = ["Result", "From", "Next hop", "Pref", "MED", "IGP", "Path and communities"];
+    const roas = answer.roas?.map((roa) => `${roa.prefix} up to /${roa.max_length} for AS ${roa.asn}`);
+    if (roas) {
+      byId("verdict").textContent += ` ROAs: ${roas.join(", ") || "none"}.`;
+      headings.push("RPKI");
+    }
     fill("paths", headings, answer.paths.map(({ route, ...path }) => [
       result(path), route.from, route.next_hop, route.local_pref, route.med, path.igp_cost,
       element("span", "", route.as_path, " ", element("span", "quiet", [route.origin, ...route.communities].join(" "))),
+      ...(roas ? [path.rpki] : []),
     ]));
   } catch (error) {
     byId("verdict").textContent = error.message;
@@ -348,5 +363,6 @@ if (shownPeer()) {
 every(500, refreshSummary);
 every(1000, quietly(refreshEvents));
 every(2000, quietly(refreshPeers));
+every(2000, quietly(refreshFacts));
 every(2000, quietly(refreshPeer));
 every(2000, quietly(refreshCollectors));

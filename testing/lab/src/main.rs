@@ -22,6 +22,7 @@ mod interop;
 mod measure;
 mod migrate;
 mod open;
+mod outside;
 mod peers;
 mod planted;
 mod raw_peer;
@@ -227,6 +228,8 @@ fn run_kind(args: &RunArgs, text: &str) -> Result<Report> {
         Some("interop") => interop::run(args, &keys.try_into()?),
         Some("bfd") => bfd::routers::run(args, &keys.try_into()?),
         Some("next-hop") => bfd::next_hop::run(args, &keys.try_into()?),
+        Some("rpki") => outside::rpki::run(args, &keys.try_into()?),
+        Some("igp") => outside::igp::run(args, &keys.try_into()?),
         Some("blackout") => interop::blackout::run(args, &keys.try_into()?),
         Some("vpn") => interop::vpn::run(args, &keys.try_into()?),
         Some("interop-services") => interop::services::run(args, &keys.try_into()?),

@@ -157,6 +157,17 @@ impl Rig {
         &self.network.peers
     }
 
+    /// Gives the peers' namespace an address in the nodes' own network, for servers that the nodes' kernels call.
+    pub fn connect_peers_to_mesh(&self, address: std::net::Ipv4Addr) -> Result<()> {
+        self.network.switch.ip(&format!(
+            "link add servers up master mesh type veth peer name mesh0 netns {}\n",
+            self.peers().path().display()
+        ))?;
+        (self.peers()).ip(&format!(
+            "link set mesh0 up\naddress add {address}/24 dev mesh0\n"
+        ))
+    }
+
     /// The namespace of one node, from which its API and the mesh can be reached.
     pub fn namespace_of(&self, node: usize) -> &Namespace {
         &self.network.nodes[node]

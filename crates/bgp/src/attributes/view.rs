@@ -69,6 +69,15 @@ impl<'a> AttrView<'a> {
         words(segments(self.value(code::AS_PATH), 4).last()?.asns).last()
     }
 
+    /// The origin that ROAs are held against (RFC 6811 section 2). A path that ends with a set has none.
+    #[inline]
+    pub fn route_origin(&self, own_asn: u32) -> Option<u32> {
+        let Some(last) = segments(self.value(code::AS_PATH), 4).last() else {
+            return Some(own_asn);
+        };
+        (words(last.asns).last()).filter(|_| last.kind() == Some(SegmentKind::Sequence))
+    }
+
     /// The route targets among its extended communities (RFC 4360 section 4, RFC 5668).
     pub fn route_targets(&self) -> impl Iterator<Item = u64> + use<'a> {
         self.import_targets().filter(|it| it >> 56 <= 2)
@@ -80,6 +89,11 @@ impl<'a> AttrView<'a> {
         let (all, _) = self.value(code::EXTENDED_COMMUNITIES).as_chunks::<8>();
         let targets = all.iter().filter(|it| matches!(it, [0..=2 | 6, 2, ..]));
         targets.map(|&it| u64::from_be_bytes(it))
+    }
+
+    /// The TLVs of its BGP-LS attribute (RFC 9552 section 5.3).
+    pub fn link_state(&self) -> &'a [u8] {
+        self.value(code::LINK_STATE)
     }
 
     /// The communities of RFC 1997, in the order received.

@@ -14,6 +14,7 @@ use super::sets::{self, Sets, Shared};
 use super::term::{Condition, Edit, Place, Quantity, Scope, Term, Verdict};
 use super::written::{self, Match};
 use super::{Age, Strictness, variables};
+use crate::Validity;
 use crate::build::{Checked, require, resolve};
 use crate::file::{At, Texts, Word};
 
@@ -125,6 +126,14 @@ impl<'a> Compiler<'a> {
         }
         if let Some(lengths) = &written.prefix_length {
             all.push(Scope::Length(self.range(lengths)?));
+        }
+        if let Some(list) = &written.rpki {
+            let (problem, remedy) = ("no cache gives ROAs", "add `caches` under [rpki]");
+            require(self.strictness.has_caches, list, problem, remedy)?;
+            let has = |state| list.contains(&state);
+            items(list)?;
+            let states = [Validity::Valid, Validity::Invalid, Validity::NotFound];
+            all.push(Scope::Validity(states.map(has)));
         }
         if let Some(list) = &written.route_type {
             let each = self.list(list)?.into_iter().map(|it| route_types(&it));

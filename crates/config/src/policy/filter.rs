@@ -110,6 +110,8 @@ pub(crate) struct Strictness {
     pub(crate) age: Age,
     /// Some peer has `local_role`. Any counts, as a route may be marked at one border and checked at another.
     pub(crate) has_roles: bool,
+    /// The file has `[rpki]`.
+    pub(crate) has_caches: bool,
 }
 
 impl Strictness {

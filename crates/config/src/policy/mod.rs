@@ -64,6 +64,7 @@ pub struct Policy {
     default: Verdict,
     constant: Option<Verdict>,
     is_selective: bool,
+    validates: bool,
     has_many_expressions: bool,
     /// How often its conditions go through a route's attributes, at worst.
     readings: usize,
@@ -84,6 +85,7 @@ impl Policy {
             index: PathIndex::new(&expressions).map(Arc::new),
             constant: uniform.then_some(default),
             is_selective: terms.iter().any(|it| it.is_selective()),
+            validates: terms.iter().any(|it| it.validates()),
             has_many_expressions: expressions.iter().flatten().count() >= LEAST_MISSES,
             readings: terms.iter().map(|it| it.readings()).sum(),
             weight: terms.iter().map(|it| it.weight()).sum(),
@@ -375,6 +377,12 @@ impl Policy {
     /// Whether it may change a route, besides accepting or rejecting it.
     pub fn edits(&self) -> bool {
         self.terms.iter().any(|term| !term.edits.is_empty())
+    }
+
+    /// Whether some term asks for a route's [`Validity`](crate::Validity).
+    #[inline]
+    pub fn validates(&self) -> bool {
+        self.validates
     }
 
     /// False if all destinations are of class zero.

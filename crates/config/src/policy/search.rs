@@ -96,6 +96,7 @@ impl Search {
         let strictness = Strictness {
             age: Age::New,
             has_roles: false,
+            has_caches: false,
         };
         let term =
             Compiler::new(Sets::default(), &text, strictness).term(&written, Default::default());

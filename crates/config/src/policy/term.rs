@@ -15,6 +15,7 @@ use super::community::{Community, CommunitySet};
 use super::numbers::{Adjustment, AsSet, Range};
 use super::prefix_set::PrefixSet;
 use super::sets::Shared;
+use crate::Validity;
 
 /// What a route without LOCAL_PREF counts as having.
 pub const DEFAULT_LOCAL_PREF: u32 = 100;
@@ -32,7 +33,7 @@ pub enum Verdict {
     Reject,
 }
 
-/// What a policy can see of a route's key.
+/// What a policy can see of a route's key, and what ROAs say of the route.
 #[derive(Clone, Copy, Debug)]
 pub struct Destination {
     family: Family,
@@ -40,6 +41,7 @@ pub struct Destination {
     prefix: Option<Prefix>,
     rd: Option<RouteDistinguisher>,
     route_type: Option<u8>,
+    validity: Option<Validity>,
 }
 
 impl Destination {
@@ -51,7 +53,20 @@ impl Destination {
             prefix: F::prefix(key),
             rd: F::rd(key),
             route_type: F::route_type(key),
+            validity: None,
         }
+    }
+
+    /// The same for a route in this state.
+    #[inline]
+    pub fn with_validity(self, validity: Option<Validity>) -> Destination {
+        Destination { validity, ..self }
+    }
+
+    /// Its prefix, if it is of IPv4 or IPv6 unicast.
+    #[inline]
+    pub fn unicast_prefix(self) -> Option<Prefix> {
+        self.prefix.filter(|it| it.family() == self.family)
     }
 
     /// Its family.
@@ -67,6 +82,7 @@ impl From<Prefix> for Destination {
             prefix: Some(prefix),
             rd: None,
             route_type: None,
+            validity: None,
         }
     }
 }
@@ -98,6 +114,8 @@ pub(super) enum Scope {
     Not(Vec<Scope>),
     /// All of one of these hold.
     Any(Vec<Vec<Scope>>),
+    /// Whether it holds in each state, in their order.
+    Validity([bool; 3]),
 }
 
 #[derive(Debug, Serialize)]
@@ -189,6 +207,16 @@ impl Term {
         !self.scopes.is_empty() || !self.inner_scopes.is_empty()
     }
 
+    pub(super) fn validates(&self) -> bool {
+        let mut is_found = false;
+        for scopes in [&self.scopes, &self.inner_scopes] {
+            Scope::visit(scopes, &mut |it| {
+                is_found |= matches!(it, Scope::Validity(_))
+            });
+        }
+        is_found
+    }
+
     pub(super) fn decides_everything(&self) -> bool {
         self.scopes.is_empty() && self.conditions.is_empty() && self.verdict.is_some()
     }
@@ -219,6 +247,7 @@ impl Scope {
             Scope::Prefixes(sets) => {
                 (to.prefix).is_some_and(|prefix| sets.iter().any(|set| set.contains(prefix)))
             }
+            Scope::Validity(states) => to.validity.is_some_and(|it| states[it as usize]),
             Scope::Not(scopes) => !all(scopes),
             Scope::Any(choices) => choices.iter().any(all),
         }

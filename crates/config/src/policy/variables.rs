@@ -69,7 +69,7 @@ fn visit(table: &Match, see: &mut dyn FnMut(&str)) {
         prefix_length, community_count, large_community_count, extended_community_count,
         as_path_length, med, local_pref, route_type, as_path_contains, first_as, origin_as,
         prefix_set, as_path, not, any, all,
-        family: _, origin: _, attribute: _, attribute_longer_than: _,
+        family: _, origin: _, rpki: _, attribute: _, attribute_longer_than: _,
     } = table;
     let sets = &prefix_set.as_ref().map(|it| it.each());
     #[rustfmt::skip]

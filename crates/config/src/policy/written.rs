@@ -72,6 +72,8 @@ pub(crate) struct Match {
     pub(crate) prefix: Option<At<Texts>>,
     /// A number, or a range such as "ge 25", "le 7" or "ge 8 le 24".
     pub(crate) prefix_length: Option<At<Word>>,
+    /// States of origin validation. Only import policies can ask, and only IPv4 and IPv6 unicast routes have one.
+    pub(crate) rpki: Option<At<Vec<crate::Validity>>>,
     /// Route distinguishers, such as "65000:1", "192.0.2.1:*" or "65000:100-199".
     pub(crate) rd: Option<At<Texts>>,
     /// Types of EVPN, MVPN or BGP-LS routes, by name or number: "mac-ip", 5.

@@ -13,7 +13,7 @@ use cluster::{Request, RestartFinding, RestartReport, SlotId, slot_of};
 use super::decider::Decider;
 use crate::clock::{REPEAT_INTERVAL, TICK};
 use crate::feed::Feed;
-use crate::senders::{QUIET_TIME, Senders};
+use crate::senders::{Producer, QUIET_TIME, Senders};
 use crate::view::View;
 
 /// A peer stays known for ten seconds after its routes have gone, as an outage ends sessions before the log says so.
@@ -99,6 +99,10 @@ impl Deferral {
         if let Some(Stage::Committing(left)) = self.wait.as_mut().map(|it| &mut it.stage) {
             *left = left.saturating_sub(proposals);
         }
+    }
+
+    pub(super) fn producers(&self) -> impl Iterator<Item = Producer> {
+        self.slots.values().flat_map(|it| &it.producers).copied()
     }
 
     /// The peers whose tables the restart still waits for.
@@ -272,6 +276,7 @@ mod tests {
             (node.deferral).handle_senders(
                 slot_of(PEER),
                 Senders {
+                    producers: Vec::new(),
                     with_routes,
                     restart,
                     done,

@@ -40,8 +40,12 @@ pub(crate) enum Entry {
         batch: Bytes,
         map: Arc<Map>,
     },
-    /// An entry that holds no decisions.
-    Other(LogIndex),
+    /// A new map, as far as the facts depend on it.
+    Map {
+        index: LogIndex,
+        writer: Option<cluster::Epoch>,
+        has_caches: bool,
+    },
 }
 
 /// What a step has done to the table.
@@ -50,7 +54,7 @@ pub(crate) struct Applied {
     pub(crate) bytes: usize,
     /// How many of the batches were proposed in our present tenure.
     pub(crate) own: usize,
-    /// It may have reached a shard's epoch, or have become whole.
+    /// It may have reached a shard's epoch, have become whole, or have new facts.
     pub(crate) ends_a_wait: bool,
 }
 
@@ -102,6 +106,7 @@ impl Decisions {
             own: 0,
             ends_a_wait: self.is_behind() && !self.is_complete(),
         };
+        let facts = self.table.read().facts().version();
         while done.bytes < APPLY_BYTES_PER_STEP
             && let Some(entry) = self.queue.pop_front()
         {
@@ -127,12 +132,17 @@ impl Decisions {
                                 .is_some_and(|since| since.index() <= seen.index()),
                     );
                 }
-                Entry::Other(index) => {
-                    self.table.write().advance(index);
+                Entry::Map {
+                    index,
+                    writer,
+                    has_caches,
+                } => {
+                    self.table.write().follow_map(index, writer, has_caches);
                     done.ends_a_wait = true;
                 }
             }
         }
+        done.ends_a_wait |= self.table.read().facts().version() != facts;
         if (self
             .copying
             .take_if(|it| it.step(view, &mut self.outbox, now)))

@@ -195,7 +195,12 @@ impl Applying {
             bus.requests.push_back(Request::Halt);
             return self.leave(bus);
         };
-        self.decisions.push(Entry::Other(map.version.index()));
+        let writer = map.shards[rib::facts::WRITER_SHARD.index()];
+        self.decisions.push(Entry::Map {
+            index: map.version.index(),
+            writer: map.tenure(writer.owner).map(|_| writer.epoch),
+            has_caches: config.rpki.is_some(),
+        });
         let budget = Budget::new(&config, self.machine_bytes).less(self.lost_bytes);
         let view = View {
             me: self.me,

@@ -7,7 +7,9 @@ use bgp::{Family, Key};
 use config::Chain;
 use hashbrown::HashMap;
 
-use super::{Excerpt, Importer, Outbound, Row, by_targets::ByTargets, class_of, own_key};
+use super::{
+    Excerpt, Importer, Outbound, Row, by_targets::ByTargets, class_of, import_class, own_key,
+};
 use crate::secret::SecretHash;
 use crate::{
     TargetFilter,
@@ -99,7 +101,12 @@ impl ImportCensus {
         let sources = excerpt.sources().iter();
         let groups = Vec::from_iter(sources.map(|it| config.peer(it.address).map(|it| &it.group)));
         let group = |row: &Row| groups[excerpt.source_number(row)];
-        let class = |row: &Row| group(row).map_or(0, |it| class_of(&row.key, &it.import));
+        let facts = self.importer.facts.clone();
+        let class = |row: &Row| {
+            group(row).map_or(0, |it| {
+                import_class((&row.key, excerpt.bytes(row)), &it.import, &config, &facts)
+            })
+        };
         let mut terms = Vec::new();
         let judge = |row: &Row, count| {
             let source = excerpt.source(row);

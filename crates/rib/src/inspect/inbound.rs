@@ -6,9 +6,9 @@ use bgp::Key;
 use config::{Config, Filtered};
 use guard::Quarantine;
 
-use super::destination;
+use super::{destination, import_class};
 use crate::{
-    Source,
+    Facts, Source,
     best::{Merit, Ties},
     import::{Buffers, Import, Refused},
 };
@@ -31,23 +31,31 @@ pub(super) enum Cause {
     SessionEnds,
     Family,
     Quarantined,
+    NextHopGone(std::net::IpAddr),
 }
 
 /// Runs import, as a shard's owner does. Its caller guards it, and discards it after a bug.
 pub struct Importer {
     pub(super) config: Arc<Config>,
+    pub(super) facts: Arc<Facts>,
     quarantine: Arc<Quarantine>,
     buffers: Buffers,
 }
 
 impl Importer {
     /// For the rules of `config`.
-    pub fn new(config: &Arc<Config>, quarantine: &Arc<Quarantine>) -> Importer {
+    pub fn new(config: &Arc<Config>, quarantine: &Arc<Quarantine>, facts: &Arc<Facts>) -> Importer {
         Importer {
             config: Arc::clone(config),
             quarantine: Arc::clone(quarantine),
+            facts: Arc::clone(facts),
             buffers: Buffers::new(0),
         }
+    }
+
+    /// Routes of one family and class fare alike under `policy`, given these attributes.
+    pub fn class_of(&self, key: &Key, attrs: &[u8], policy: &config::Policy) -> u64 {
+        import_class((key, attrs), policy, &self.config, &self.facts)
     }
 
     /// Imports one route, and tells `matched` the terms that it matches. A long policy can take seconds
@@ -77,14 +85,21 @@ impl Importer {
         if !import.match_ahead(attrs, &mut self.buffers) {
             return Poll::Pending;
         }
-        let imported = import.trace(destination(key), attrs, &mut self.buffers, matched);
-        let accepted = imported.map(|it| Accepted {
-            attrs: (it.decision.best()).map_or_else(Vec::new, |path| path.attrs.to_vec()),
-            merit: it.merit,
-            ties: it.ties,
+        let to = import.validated(destination(key), attrs, &self.facts);
+        let imported = import.trace((to, &self.facts), attrs, &mut self.buffers, matched);
+        let accepted = imported.map_err(Cause::Import).and_then(|it| {
+            let attrs = it.decision.best().map_or(&[][..], |path| path.attrs);
+            match bgp::AttrView::new(attrs) {
+                Ok(view) if it.is_unreachable => Err(Cause::NextHopGone(view.next_hop())),
+                _ => Ok(Accepted {
+                    attrs: attrs.to_vec(),
+                    merit: it.merit,
+                    ties: it.ties,
+                }),
+            }
         });
         self.buffers.misses.keep_if(true);
-        Poll::Ready(accepted.map_err(|refused| Refusal(Cause::Import(refused))))
+        Poll::Ready(accepted.map_err(Refusal))
     }
 
     /// Why it has refused a route of `source`.
@@ -94,6 +109,11 @@ impl Importer {
             (Cause::Import(refused), Some(peer)) => (refused, &peer.group),
             (Cause::Quarantined, _) => {
                 return "quarantined, as it has triggered a bug".to_owned();
+            }
+            (Cause::NextHopGone(next_hop), _) => {
+                return format!(
+                    "not used, as the IGP has no route to its next hop {next_hop} (`igp.track`)"
+                );
             }
             (Cause::Family, _) => {
                 return "refused on import, as its peer's group lacks this family".to_owned();
@@ -108,6 +128,9 @@ impl Importer {
             Refused::Membership => {
                 return "it counts for its peer's filter, and is passed on to no other peer"
                     .to_owned();
+            }
+            Refused::AwaitsRoas => {
+                return "held back until the first ROAs have come (`rpki.startup_wait`)".to_owned();
             }
             Refused::Unreadable => "its attributes cannot be read".to_owned(),
             Refused::OwnAs if group.import.allowas_in() > 0 => format!(

@@ -41,6 +41,20 @@ pub fn own_key(family: Family) -> Option<Key> {
         .or((family == Family::RtConstrain).then(|| Membership::DEFAULT.key().into()))
 }
 
+/// [`class_of`] for import, where ROAs can tell routes apart too.
+fn import_class(
+    (key, attrs): (&Key, &[u8]),
+    policy: &Policy,
+    config: &config::Config,
+    facts: &crate::Facts,
+) -> u64 {
+    if !policy.validates() {
+        return class_of(key, policy);
+    }
+    let to = destination(key);
+    policy.class(to.with_validity(facts.validity(to, attrs, config.router.asn)))
+}
+
 /// Keys of one family and class fare alike under `policy`, given the same path.
 pub fn class_of(key: &Key, policy: &Policy) -> u64 {
     match policy.is_selective() {

@@ -195,7 +195,7 @@ fn a_preview_counts_what_the_shards_and_export_then_do() {
         peers.push(([10, 0, 3, 1].into(), peers[0].1));
         let mut preview = Preview::new(
             configs.each_ref(),
-            &Arc::default(),
+            (&Arc::default(), &Arc::default()),
             &peers,
             Default::default(),
             BTreeSet::new(),
@@ -313,7 +313,7 @@ fn a_preview_adds_the_new_igp_costs_to_aigp() {
     let peers = [([10, 0, 0, 3].into(), dialect)];
     let mut preview = Preview::new(
         configs.each_ref(),
-        &Arc::default(),
+        (&Arc::default(), &Arc::default()),
         &peers,
         Default::default(),
         BTreeSet::new(),

@@ -15,7 +15,7 @@ use super::{
     store::{Candidate, Store},
 };
 use crate::{
-    DecisionWriter, Step,
+    DecisionWriter, Facts, Step,
     best::{self, Contender, Shortlist},
     decision::{Choice, Pick, Ranking},
     limits::{KNOWN_NEXT_HOPS, MANY_CONTENDERS},
@@ -28,6 +28,8 @@ pub(super) struct Ranker {
     depth: usize,
     /// The costs of the next hops that have come up, from each location in turn.
     known_costs: HashMap<IpAddr, Box<[u32]>, SecretHash>,
+    /// What those were taken from, besides the configuration.
+    facts: Arc<Facts>,
     /// The paths that some location may choose, the greatest merit first, and their costs.
     field: Vec<Contender>,
     costs: Vec<u32>,
@@ -56,6 +58,7 @@ impl Ranker {
             config: Arc::clone(config),
             depth: depth.into(),
             known_costs: HashMap::default(),
+            facts: Arc::default(),
             field: Vec::new(),
             costs: Vec::new(),
             left: Vec::new(),
@@ -70,6 +73,15 @@ impl Ranker {
     /// What must be kept of a decision for the next to go on with its path ids, if anything.
     pub(super) fn path_ids<P: Payload>(&self, choice: Choice<'_, P>) -> Option<PathIds> {
         (self.depth > 1).then(|| PathIds::of(choice, &self.config.locations, &|_, _| None))
+    }
+
+    /// Says which facts the next route goes by.
+    #[inline]
+    pub(super) fn go_by(&mut self, facts: &Arc<Facts>) {
+        if self.facts.version() != facts.version() && self.config.learns_igp() {
+            self.facts = Arc::clone(facts);
+            self.known_costs.clear();
+        }
     }
 
     pub(super) fn depth(&self) -> usize {
@@ -169,9 +181,9 @@ impl Ranker {
             guard::progress();
             let next_hop = store.next_hop(&paths[contender.offset]);
             let costs = self.known_costs.entry(next_hop).or_insert_with(|| {
-                let locations = self.config.locations.iter();
+                let (locations, reach) = (self.config.locations.iter(), self.facts.reach(next_hop));
                 locations
-                    .map(|location| location.igp.cost(next_hop))
+                    .map(|location| reach.cost(location, next_hop))
                     .collect()
             });
             self.costs.extend_from_slice(costs);

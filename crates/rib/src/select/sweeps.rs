@@ -60,6 +60,7 @@ impl Shards {
     /// Whether some shard has yet to be reviewed, or what came of that to be queued.
     pub fn is_sweeping(&self) -> bool {
         each_table!(&self.tables, table => table.is_sweeping()).contains(&true)
+            || self.is_reconsidering()
     }
 
     /// How many routes sweeps have ever changed.
@@ -70,6 +71,7 @@ impl Shards {
     /// Has sweeps pause when [`Shards::swept`] reaches `limit`.
     pub fn limit_sweeps(&mut self, limit: Option<u64>) {
         self.store.sweeps.limit = limit;
-        self.store.sweeps.is_hurried &= self.is_sweeping();
+        self.store.sweeps.is_hurried &=
+            each_table!(&self.tables, table => table.is_sweeping()).contains(&true);
     }
 }

@@ -52,7 +52,8 @@ impl Api {
         whose: Whose,
         deadline: Option<Instant>,
     ) -> Result<Share<ImportCensus>, Failure> {
-        let importer = Importer::new(&self.running(map)?.config, &map.quarantine);
+        let facts = self.outside_facts().await?;
+        let importer = Importer::new(&self.running(map)?.config, &map.quarantine, &facts);
         let (mut census, mut done) = (ImportCensus::new(importer), 0);
         let mut pieces = self.pieces(Table::Received(whose), map);
         while let Some((piece, shards)) = pieces.recv().await.transpose()? {

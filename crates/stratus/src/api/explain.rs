@@ -102,6 +102,10 @@ impl Api {
             None => (None, Vec::new()),
         };
 
+        let facts = Some(self.outside_facts().await?).filter(|_| config.rpki.is_some());
+        let destination = rib::inspect::destination(&paths.key);
+        let roas = facts.as_ref().zip(destination.unicast_prefix());
+
         // There is room for the text of one answer, so no other request may run from here on.
         let mut fates = fates.into_iter();
         let accepted = paths.accepted.iter().map(|ranked| {
@@ -123,6 +127,8 @@ impl Api {
                     lost_at,
                     igp_cost,
                     fate,
+                    rpki: (facts.as_ref())
+                        .and_then(|it| it.validity(destination, &route.attrs, config.router.asn)),
                     route: readable(route)?,
                 })
             });
@@ -132,6 +138,7 @@ impl Api {
             verdict,
             decided_by,
             paths: candidates.collect(),
+            roas: roas.map(|(facts, prefix)| super::outside::covering(facts, prefix)),
             other_matches: covering.iter().map(Key::to_string).collect(),
             silent_nodes: Vec::from_iter(paths.silent_nodes),
         }))
@@ -181,9 +188,9 @@ impl Api {
         offers.retain(|(_, id, route)| !passed.contains(&(route.from, *id)));
         offers.sort_by_key(|(source, id, _)| (source.address, *id));
         let (config, deadline) = (&self.running(map)?.config, Instant::now() + IMPORT_TIME);
-        let mut others = Vec::new();
+        let (facts, mut others) = (self.outside_facts().await?, Vec::new());
         for (source, _, route) in offers {
-            let fate = why_absent(map, config, (&source, &route), deadline).await;
+            let fate = why_absent(map, (config, &facts), (&source, &route), deadline).await;
             others.push((route, fate));
         }
         let paths = Paths {
@@ -196,14 +203,14 @@ impl Api {
     }
 }
 
-/// A shard's owner keeps nothing of a path that it has refused, so import is run again.
+/// A shard's owner keeps no reason for refusing a path, so import is run again.
 async fn why_absent(
     map: &Map,
-    config: &Arc<Config>,
+    (config, facts): (&Arc<Config>, &Arc<rib::Facts>),
     (source, route): (&Source, &RawRoute),
     deadline: Instant,
 ) -> Fate {
-    let mut importer = Importer::new(config, &map.quarantine);
+    let mut importer = Importer::new(config, &map.quarantine, facts);
     while Instant::now() < deadline {
         tokio::task::yield_now().await;
         let import = || importer.run((source, &route.key, &route.attrs), |_| {});

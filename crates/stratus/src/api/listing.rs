@@ -53,6 +53,7 @@ struct Listing {
     table: Table,
     search: Search,
     within: Option<Lookup>,
+    validity: Option<config::Validity>,
 }
 
 /// The rules that make the routes of a listing from a piece of its table.
@@ -77,6 +78,8 @@ type Shown = (Vec<u8>, Option<String>);
 struct Page<'a> {
     listing: &'a Listing,
     rules: Rules,
+    /// With our own AS.
+    facts: (Arc<rib::Facts>, u32),
     /// The rows that are yet to be looked at, the lowest key last, each with the number of its excerpt.
     rows: Vec<(usize, &'a Row)>,
     /// What is listed of each set of each excerpt, by family and class.
@@ -135,6 +138,7 @@ impl<'a> Page<'a> {
     /// Equal for routes that export treats alike.
     fn export_likeness(&self, row: &Row) -> Option<(u32, Family, u64, u32)> {
         let policy = match &self.rules {
+            _ if self.listing.validity.is_some() => return None,
             Rules::Sent(.., policy) => policy.as_ref()?,
             Rules::Withheld(_, rules) => &rules.group.export,
             _ => return None,
@@ -150,7 +154,12 @@ impl<'a> Page<'a> {
     fn add(&mut self, number: usize, excerpt: &Excerpt, row: &Row) -> Result<Poll<()>, Failure> {
         let (key, bytes, search) = (&row.key, excerpt.bytes(row), &self.listing.search);
         let mut matches = |from, attrs: &[u8]| search.matches(from, attrs, &mut self.scratch);
+        let ((facts, own_asn), validity) = (&self.facts, self.listing.validity);
         let mut list = |labels, from, (attrs, reason): Shown| {
+            if validity.is_some() && facts.validity(destination(key), &attrs, *own_asn) != validity
+            {
+                return;
+            }
             self.bytes += ROUTE_BYTES + attrs.len();
             let key = key.clone();
             (self.routes).push((
@@ -187,7 +196,8 @@ impl<'a> Page<'a> {
             }
             Rules::Import(importer, config, wanted) => {
                 let (source, from) = (excerpt.source(row), excerpt.source(row).address);
-                let class = (config.peer(from)).map_or(0, |it| class_of(key, &it.group.import));
+                let class = (config.peer(from))
+                    .map_or(0, |it| importer.class_of(key, bytes, &it.group.import));
                 if let Entry::Vacant(place) = self.known.entry(likeness(class)) {
                     let Poll::Ready(outcome) = importer.run((source, key, bytes), |_| {}) else {
                         return Ok(Poll::Pending);
@@ -263,6 +273,7 @@ impl Listing {
             table,
             search,
             within: None,
+            validity: query.rpki,
         })
     }
 
@@ -312,7 +323,8 @@ impl Listing {
             self.table,
             Table::Best | Table::Received(Some(_), Import::Anything) | Table::Sent(..)
         );
-        if lists_most && self.search.is_empty() && self.within.is_none() {
+        if lists_most && self.search.is_empty() && self.within.is_none() && self.validity.is_none()
+        {
             window.most_routes = PAGE_BYTES / ROUTE_BYTES;
             window.most_bytes = window.most_bytes.min(PAGE_BYTES);
         }
@@ -360,7 +372,7 @@ impl Api {
         &self,
         listing: &Listing,
         keys: Keys,
-        map: &cluster::Map,
+        (map, facts): (&cluster::Map, &Arc<rib::Facts>),
     ) -> Result<(Piece, Rules), Failure> {
         let (config, mut window) = (
             self.running(map)?.config.clone(),
@@ -372,7 +384,7 @@ impl Api {
                 if peer.is_none() {
                     window = listing.window(keys, map.in_service().count());
                 }
-                let importer = || Box::new(Importer::new(&config, &map.quarantine));
+                let importer = || Box::new(Importer::new(&config, &map.quarantine, facts));
                 let rules = match import {
                     Import::Anything => Rules::Received,
                     _ => Rules::Import(importer(), config.clone(), import),
@@ -417,7 +429,16 @@ impl Api {
     async fn page(&self, listing: &Listing, keys: Keys) -> Result<(Bytes, Option<Keys>), Failure> {
         let _turn = self.listing.lock().await;
         let map = self.view_again().await?.map;
-        let (piece, rules) = self.read(listing, keys.clone(), &map).await?;
+        let needs_facts = listing.validity.is_some()
+            || matches!(
+                listing.table,
+                Table::Received(_, Import::Accepted | Import::Refused)
+            );
+        let facts = match needs_facts {
+            true => self.outside_facts().await?,
+            false => Arc::default(),
+        };
+        let (piece, rules) = self.read(listing, keys.clone(), (&map, &facts)).await?;
         let all = piece.excerpts.iter().enumerate();
         let all = all.flat_map(|(number, it)| it.rows.iter().map(move |row| (number, row)));
         let mut rows =
@@ -427,6 +448,7 @@ impl Api {
             listing,
             rules,
             rows,
+            facts: (facts, self.running(&map)?.config.router.asn),
             known: HashMap::default(),
             barren: HashSet::default(),
             scratch: Attributes::default(),

@@ -57,6 +57,7 @@ pub(super) async fn metrics(State(api): State<Api>) -> Result<impl IntoResponse,
     if let Some(map) = status.map.as_ref().filter(|_| status.has_majority) {
         placement(&mut text, map, me, &peers);
         redundancy(&mut text, &status.redundancy);
+        api.outside_metrics(&mut text, map).await?;
     }
     if let Some(map) = &status.map {
         links(&mut text, &status, map, me);

@@ -29,6 +29,7 @@ mod metrics;
 pub(crate) mod model;
 mod mrt;
 mod operations;
+pub(crate) mod outside;
 mod peer_metrics;
 mod peers;
 mod preview;

@@ -275,6 +275,8 @@ pub(crate) struct RouteQuery {
     pub(crate) route_target: Option<String>,
     /// Only EVPN, MVPN or BGP-LS routes of this type, such as `mac-ip` or `2`.
     pub(crate) route_type: Option<String>,
+    /// Only IPv4 and IPv6 unicast routes in this state of origin validation.
+    pub(crate) rpki: Option<config::Validity>,
 }
 
 /// How routes are compared with the prefix that was asked for.
@@ -375,6 +377,9 @@ pub(crate) struct Explanation {
     /// The owner of the prefix's shard.
     pub(crate) decided_by: String,
     pub(crate) paths: Vec<Candidate>,
+    /// The ROAs that cover it, if RPKI caches are configured.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) roas: Option<Vec<super::outside::Roa>>,
     /// For an address, or a prefix with no accepted path: the other announced prefixes that cover it, the longest first.
     pub(crate) other_matches: Vec<String>,
     /// Nodes that did not answer, or are still taking sessions over. Paths that those sessions have
@@ -391,6 +396,9 @@ pub(crate) struct Candidate {
     pub(crate) igp_cost: Option<u32>,
     /// Whether the peer that was asked about is sent this path.
     pub(crate) fate: Option<Fate>,
+    /// Its state of origin validation, if RPKI caches are configured.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) rpki: Option<config::Validity>,
     pub(crate) route: Route,
 }
 

@@ -15,8 +15,8 @@ use serde_json::{Value, json};
 
 use super::model::*;
 use super::{
-    Api, Failure, cluster, counts, events, explain, last_resort, listing, metrics, mrt, peers,
-    quarantine, reach, settings, showing,
+    Api, Failure, cluster, counts, events, explain, last_resort, listing, metrics, mrt, outside,
+    peers, quarantine, reach, settings, showing,
 };
 
 const JSON: &str = "application/json";
@@ -88,6 +88,10 @@ fn operations() -> Vec<Operation> {
             .query::<WhyQuery>().gives::<Explanation>(),
         op("get /v1/policies", "How many routes match each term", counts::hits)
             .query::<HitsQuery>().gives::<PolicyHits>(),
+        op("get /v1/rpki", "The RPKI caches, and the ROAs that cover a prefix", outside::rpki)
+            .query::<outside::RpkiQuery>().gives::<outside::Rpki>(),
+        op("get /v1/igp", "What has been learned from BGP-LS, and the costs of a next hop", outside::igp)
+            .query::<outside::IgpQuery>().gives::<outside::Igp>(),
         op("get /v1/mrt", "All paths as MRT TABLE_DUMP_V2", mrt::dump)
             .reply::<String>("application/octet-stream").in_chunks(),
         op("get /v1/config", "The configuration, without passwords", showing::show)

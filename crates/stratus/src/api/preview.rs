@@ -65,7 +65,16 @@ impl Api {
             }
         }
         let (both, quarantine) = ([old.clone(), new.clone()], map.quarantine.clone());
-        let begin = move || Preview::new(both.each_ref(), &quarantine, &sessions, filters, leaving);
+        let facts = self.outside_facts().await?;
+        let begin = move || {
+            Preview::new(
+                both.each_ref(),
+                (&quarantine, &facts),
+                &sessions,
+                filters,
+                leaving,
+            )
+        };
         let (mut preview, mut tried) = (aside(begin).await?, 0);
         let deadline = Instant::now() + PREVIEW_TIME;
         let mut pieces = self.pieces(Table::Received(Whose::All), &map);

@@ -20,7 +20,7 @@ pub(super) fn explanation(explanation: &Explanation) -> String {
     } = explanation;
     let rows = paths.iter().map(|candidate| {
         let route = &candidate.route;
-        row![
+        let mut row = row![
             result(candidate),
             route.from,
             route.next_hop,
@@ -28,9 +28,12 @@ pub(super) fn explanation(explanation: &Explanation) -> String {
             or_dash(route.med),
             or_dash(candidate.igp_cost),
             path(route),
-        ]
+        ];
+        row.extend(candidate.rpki.map(|it| it.to_string()));
+        row
     });
-    let heading = heading("RESULT, FROM, NEXT HOP, LOCPREF, MED, IGP, PATH");
+    let mut heading = heading("RESULT, FROM, NEXT HOP, LOCPREF, MED, IGP, PATH");
+    heading.extend(explanation.roas.is_some().then(|| "RPKI".to_owned()));
     let whence = to.map(|peer| format!(" from the location of {peer}"));
     let mut text = verdict(explanation).unwrap_or_default();
     text += &match (paths.is_empty(), silent_nodes.is_empty()) {
@@ -44,6 +47,7 @@ pub(super) fn explanation(explanation: &Explanation) -> String {
             ) + &table([heading].into_iter().chain(rows))
         }
     };
+    text.extend(explanation.roas.as_deref().map(super::outside::roas));
     if !other_matches.is_empty() {
         text += &format!(
             "Other announced prefixes that cover it: {}\n",
@@ -190,6 +194,7 @@ mod tests {
         });
         let route: crate::api::model::Route = serde_json::from_value(route).unwrap();
         let text = explanation(&Explanation {
+            roas: None,
             prefix: route.prefix.clone(),
             to: None,
             verdict: None,
@@ -197,6 +202,7 @@ mod tests {
             decided_by: "n0".to_owned(),
             silent_nodes: Vec::new(),
             paths: vec![Candidate {
+                rpki: None,
                 lost_at: None,
                 igp_cost: None,
                 fate: None,

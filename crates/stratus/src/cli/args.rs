@@ -195,6 +195,16 @@ pub(super) enum Show {
     },
     /// The nodes, and each one's sessions, standby copies, shards, and doors (VIPs or ECMP next hops)
     Cluster,
+    /// The RPKI caches, and how many ROAs routes are held against
+    Rpki {
+        /// Also list the ROAs that cover this prefix or address
+        prefix: Option<String>,
+    },
+    /// What has been learned of the IGP from BGP-LS
+    Igp {
+        /// Also say whether this next hop is reached, and its cost from each location
+        next_hop: Option<IpAddr>,
+    },
     /// The peers and routes that are kept out because they have triggered a bug
     Quarantine,
     /// The BMP collectors: the state and lag of each, and the node that speaks to it
@@ -228,6 +238,14 @@ pub(super) struct Search {
     /// Only EVPN, MVPN or BGP-LS routes of this type, such as mac-ip or 2
     #[arg(long, value_name = "TYPE")]
     pub(super) route_type: Option<String>,
+    /// Only IPv4 and IPv6 unicast routes in this state of origin validation
+    #[arg(long, value_name = "STATE", value_parser = validity())]
+    pub(super) rpki: Option<config::Validity>,
+}
+
+fn validity() -> impl clap::builder::TypedValueParser<Value = config::Validity> {
+    let words = clap::builder::PossibleValuesParser::new(["valid", "invalid", "not-found"]);
+    clap::builder::TypedValueParser::try_map(words, |word| serde_json::from_value(word.into()))
 }
 
 #[derive(Subcommand)]

@@ -9,6 +9,7 @@ mod doctor;
 mod dump;
 mod migrate;
 mod nodes;
+mod outside;
 mod seen;
 mod text;
 
@@ -151,6 +152,7 @@ async fn show(api: &Connection, what: Show) -> anyhow::Result<()> {
                 rd: search.rd,
                 route_target: search.route_target,
                 route_type: search.route_type,
+                rpki: search.rpki,
             };
             let mut heading = Some(text::route_heading());
             let line = |route: &_| heading.take().unwrap_or_default() + &text::route(route);
@@ -159,6 +161,18 @@ async fn show(api: &Connection, what: Show) -> anyhow::Result<()> {
                 eprintln!("No route.");
             }
             Ok(())
+        }
+        Show::Rpki { prefix } => {
+            let call = api
+                .get("/v1/rpki")
+                .query(crate::api::outside::RpkiQuery { prefix })?;
+            call.show(outside::rpki).await
+        }
+        Show::Igp { next_hop } => {
+            let call = api
+                .get("/v1/igp")
+                .query(crate::api::outside::IgpQuery { next_hop })?;
+            call.show(outside::igp).await
         }
         Show::Quarantine => {
             let call = api.get("/v1/quarantine");

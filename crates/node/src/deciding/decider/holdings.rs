@@ -276,7 +276,7 @@ impl Holdings {
         if is_repeat || !shards.holds(shard) {
             let reading = self.read(shard, view::all_slots(), shards, view, mesh);
             (reading.proposals, reading.is_repeat) = (in_flight, is_repeat);
-        } else {
+        } else if shards.catch_up(shard, view.shard(shard).epoch.index(), table) {
             self.reading.remove(&shard);
             shards.activate(shard, table);
         }

@@ -5,13 +5,14 @@ use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::time::{Duration, Instant};
 
+use bgp::Family::LinkState;
 use cluster::{Request, RestartFinding, RestartReport, SlotId};
 
 use super::Slots;
 use super::owner::Stage;
 use crate::clock::REPEAT_INTERVAL;
 use crate::feed::Feed;
-use crate::senders::Senders;
+use crate::senders::{Producer, Senders};
 use crate::sessions::session::{Replica, Session, time_between_keepalives};
 use crate::view::View;
 
@@ -92,7 +93,7 @@ impl Slots {
             let report = RestartReport::new(&view.map, RestartFinding::Outage);
             self.output.requests.push(Request::Restart(report));
         }
-        if view.config.restart.deferral_time == 0 {
+        if view.config.restart.deferral_time == 0 && !view.config.learns_igp() {
             return;
         }
         for owner in self
@@ -107,6 +108,15 @@ impl Slots {
             for session in &mut owner.sessions {
                 if session.fsm.is_routing() && session.replica.routes.live_len() > 0 {
                     senders.with_routes.insert(session.address());
+                }
+                if session.fsm.established().is_some()
+                    && session.replica.routes.live_len_of(LinkState) > 0
+                {
+                    senders.producers.push(Producer {
+                        address: session.address(),
+                        session: session.replica.source(),
+                        is_whole: session.replica.staleness.whole.contains(LinkState),
+                    });
                 }
                 if view.is_restarting() && session.has_sent_table(senders.restart, now) {
                     senders.done.insert(session.address());

@@ -140,8 +140,8 @@ impl<'a> Field<'a> {
             );
             let mut ties = accepted.ties;
             if self.offers.len() > 1 {
-                ties.igp_cost =
-                    (location.igp).cost(AttrView::new(&accepted.attrs).ok()?.next_hop());
+                let next_hop = AttrView::new(&accepted.attrs).ok()?.next_hop();
+                ties.igp_cost = self.importers[side].facts.cost(location, next_hop);
             }
             Some(Contender {
                 merit: accepted.merit,

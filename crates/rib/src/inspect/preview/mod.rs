@@ -24,7 +24,7 @@ use self::{
     audience::{Audience, Exported},
     field::{Field, Offer, Rankings},
 };
-use super::{Accepted, Excerpt, Importer, Outbound, Refusal, class_of, inbound::Cause};
+use super::{Accepted, Excerpt, Importer, Outbound, Refusal, inbound::Cause};
 use crate::{Source, import::Import, secret::SecretHash};
 
 /// Indexes what there is one of for the old configuration, and one for the new.
@@ -75,7 +75,7 @@ impl Preview {
     /// `sessions` are those that are established, and `filters` those of the ones that have any.
     pub fn new(
         configs: [&Arc<Config>; 2],
-        quarantine: &Arc<Quarantine>,
+        (quarantine, facts): (&Arc<Quarantine>, &Arc<crate::Facts>),
         sessions: &[(IpAddr, Dialect)],
         filters: BTreeMap<IpAddr, crate::TargetFilter>,
         leaving: BTreeSet<IpAddr>,
@@ -112,7 +112,7 @@ impl Preview {
         findings.filters = filters;
         findings.tallies = audiences.iter().map(Audience::of_own_defaults).collect();
         Preview {
-            importers: configs.map(|it| Importer::new(it, quarantine)),
+            importers: configs.map(|it| Importer::new(it, quarantine, facts)),
             is_common_import_same: configs[OLD].common_import() == configs[NEW].common_import(),
             leaving,
             audiences,
@@ -214,7 +214,9 @@ impl Preview {
                 break;
             }
             let group = sender.groups[side].as_ref();
-            let class = group.map_or(0, |it| class_of(key, &it.import));
+            let class = group.map_or(0, |it| {
+                self.importers[side].class_of(key, excerpt.bytes(row), &it.import)
+            });
             let likeness = (side, offer.excerpt, row.set, key.family(), class);
             if let Some(&known) = batch.imported.get(&likeness) {
                 offer.outcomes[side] = known;

@@ -293,7 +293,12 @@ fn a_route_gets_its_own_peers_cluster_id_and_has_looped_if_it_has_any_of_ours() 
             Import::of(from, &config).unwrap(),
             prefix("20.0.0.0/24").into(),
         );
-        let imported = import.trace(to, &attrs.to_bytes(), buffers, |_| {})?;
+        let imported = import.trace(
+            (to, &Default::default()),
+            &attrs.to_bytes(),
+            buffers,
+            |_| {},
+        )?;
         let stored = Attributes::parse(imported.decision.best().unwrap().attrs).unwrap();
         Ok(stored.cluster_list[0].to_bits())
     };

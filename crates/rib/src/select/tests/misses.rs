@@ -143,7 +143,7 @@ fn what_import_remembers_of_paths_changes_no_result() {
                 import.match_ahead(&bytes, &mut warm);
             }
             let result = |buffers: &mut Buffers| {
-                let imported = import.run(to, &bytes, buffers)?;
+                let imported = import.run((to, &Default::default()), &bytes, buffers)?;
                 Some(imported.decision.best().unwrap().attrs.to_vec())
             };
             let expected = result(&mut Buffers::new(seed));

@@ -53,17 +53,23 @@ impl<'a> Follower<'a> {
 
     pub(super) async fn run(&mut self) -> anyhow::Result<Infallible> {
         let (mut imported_by, mut reported_at) = (None, Instant::now());
+        let mut last_facts = std::sync::Arc::default();
         loop {
             let began = Instant::now();
-            if let Ok(view) = self.api.view_again().await {
+            if let Ok(view) = self.api.view_again().await
+                && let Ok(facts) = self.api.outside_facts().await
+            {
                 let (map, config) = (&view.map, &self.api.running(&view.map)?.config);
                 let import_terms = Some((map.settings_version, map.quarantine.clone()));
-                if std::mem::replace(&mut imported_by, import_terms) != imported_by {
+                let former = std::mem::replace(&mut last_facts, facts.clone());
+                if std::mem::replace(&mut imported_by, import_terms) != imported_by
+                    || facts.may_change_import(&former, config)
+                {
                     self.monitor().handle_new_import();
                 }
                 let has_heard_all = self.ask_for_sessions(map).await & self.ask_for_loc_rib().await;
                 self.flush().await?;
-                let mut importer = Importer::new(config, &map.quarantine);
+                let mut importer = Importer::new(config, &map.quarantine, &facts);
                 let until = Instant::now() + ROUND;
                 while Instant::now() < until
                     && let Some(answers) = self.read(map).await

@@ -1,0 +1,189 @@
+//! The IGP as best paths need it: which prefixes it reaches, and at what cost from each location.
+
+use std::{collections::BTreeMap, net::IpAddr, sync::Arc};
+
+use bgp::{Family, Prefix};
+use config::{Config, Location, LocationId};
+use serde::{Deserialize, Serialize};
+
+use super::{COST_LAYOUT, COST_PAGES, COST_SUMMARY, Facts, Page, page_of};
+
+/// What the shortest-path searches have found.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct CostTable {
+    /// Those that have costs.
+    pub locations: Vec<LocationId>,
+    /// Every prefix that is reached, but for default routes, with its cost from each of those.
+    pub rows: BTreeMap<Prefix, Vec<u32>>,
+}
+
+/// Where the costs have come from.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CostSummary {
+    /// How many routers are reached.
+    pub routers: u32,
+    /// The router from which each location's costs are counted.
+    pub roots: Vec<(LocationId, IpAddr)>,
+    /// Why the costs do not follow BGP-LS at present, if they do not.
+    pub frozen: Option<String>,
+}
+
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Layout {
+    locations: Vec<LocationId>,
+    /// The lengths in use, the longest first, for IPv4 and for IPv6.
+    lengths: [Vec<u8>; 2],
+}
+
+/// In rising order.
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct CostPage(Vec<(Prefix, Vec<u32>)>);
+
+impl CostPage {
+    pub(super) fn bytes(&self) -> usize {
+        let rows = self.0.iter();
+        rows.map(|it| size_of_val(it) + 4 * it.1.len()).sum()
+    }
+}
+
+/// What the IGP has for one next hop.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Reach<'a> {
+    /// Nothing has been learned yet.
+    Unknown,
+    NoRoute,
+    /// By a prefix of this length, with its costs from these locations.
+    Route(u8, &'a [LocationId], &'a [u32]),
+}
+
+impl Reach<'_> {
+    /// The learned cost, or else the configured one.
+    #[inline]
+    pub(crate) fn cost(self, location: &Location, next_hop: IpAddr) -> u32 {
+        if let (Reach::Route(_, locations, costs), false) = (self, location.routers.is_empty())
+            && let Some(column) = locations.iter().position(|&it| it == location.id)
+        {
+            return costs[column];
+        }
+        location.igp.cost(next_hop)
+    }
+
+    /// Whether a path of `family` by that next hop may not be used (RFC 4271 section 9.1.2.1).
+    #[inline]
+    pub(crate) fn is_gone(self, config: &Config, family: Family, next_hop: IpAddr) -> bool {
+        let length = match self {
+            Reach::Unknown => return false,
+            Reach::NoRoute => 0,
+            Reach::Route(length, ..) => length,
+        };
+        // No packet follows the routes of these families, and BGP-LS must not depend on itself.
+        let is_signalling = family.is_flowspec()
+            || matches!(
+                family,
+                Family::LinkState
+                    | Family::RtConstrain
+                    | Family::Ipv4SrPolicy
+                    | Family::Ipv6SrPolicy
+            );
+        !is_signalling && (config.shortest_igp_route(next_hop)).is_some_and(|least| length < least)
+    }
+}
+
+impl Facts {
+    fn cost_page(&self, number: usize) -> &[(Prefix, Vec<u32>)] {
+        match self.page(number) {
+            Some(Page::Costs(CostPage(rows))) => rows,
+            _ => &[],
+        }
+    }
+
+    /// By the longest match.
+    #[inline]
+    pub(crate) fn reach(&self, next_hop: IpAddr) -> Reach<'_> {
+        let Some(Page::CostLayout(layout)) = self.page(COST_LAYOUT) else {
+            return Reach::Unknown;
+        };
+        let next_hop = next_hop.to_canonical();
+        let route = |&length: &u8| {
+            let prefix = Prefix::new(next_hop, length)?;
+            let rows = self.cost_page(page_of(prefix, COST_PAGES));
+            let at = rows.binary_search_by_key(&prefix, |it| it.0).ok()?;
+            Some(Reach::Route(length, &layout.locations, &rows[at].1))
+        };
+        let mut lengths = layout.lengths[usize::from(next_hop.is_ipv6())].iter();
+        lengths.find_map(route).unwrap_or(Reach::NoRoute)
+    }
+
+    /// The cost of a next hop from a location.
+    pub fn cost(&self, location: &Location, next_hop: IpAddr) -> u32 {
+        self.reach(next_hop).cost(location, next_hop)
+    }
+
+    /// The IGP's route to a next hop, and whether paths by it are used.
+    pub fn resolve(&self, config: &Config, next_hop: IpAddr) -> (Option<Prefix>, bool) {
+        let reach = self.reach(next_hop);
+        let route = match reach {
+            Reach::Route(length, ..) => Prefix::new(next_hop.to_canonical(), length),
+            _ => None,
+        };
+        (route, !reach.is_gone(config, Family::Ipv4, next_hop))
+    }
+
+    /// How many prefixes the IGP reaches, if it has been learned.
+    pub fn igp_prefixes(&self) -> Option<usize> {
+        self.page(COST_LAYOUT)?;
+        Some(COST_PAGES.map(|it| self.cost_page(it).len()).sum())
+    }
+
+    /// None unless costs are to be learned.
+    pub fn cost_summary(&self) -> Option<&CostSummary> {
+        match self.page(COST_SUMMARY)? {
+            Page::CostSummary(summary) => Some(summary),
+            _ => None,
+        }
+    }
+
+    /// Replaces the summary.
+    pub fn set_cost_summary(&mut self, summary: CostSummary) {
+        self.pages_mut()[COST_SUMMARY] = Some(Arc::new(Page::CostSummary(summary)));
+    }
+
+    /// Replaces all costs.
+    pub fn set_costs(&mut self, CostTable { locations, rows }: CostTable) {
+        let mut pages = BTreeMap::<usize, CostPage>::new();
+        let mut lengths = [Vec::new(), Vec::new()];
+        for (prefix, costs) in rows {
+            lengths[usize::from(prefix.family() == Family::Ipv6)].push(prefix.len());
+            let page = pages.entry(page_of(prefix, COST_PAGES)).or_default();
+            page.0.push((prefix, costs));
+        }
+        for lengths in &mut lengths {
+            lengths.sort_unstable_by(|a, b| b.cmp(a));
+            lengths.dedup();
+        }
+        let all = self.pages_mut();
+        all[COST_LAYOUT] = Some(Arc::new(Page::CostLayout(Layout { locations, lengths })));
+        for number in COST_PAGES {
+            all[number] = pages.remove(&number).map(|it| Arc::new(Page::Costs(it)));
+        }
+    }
+
+    /// Forgets all that has been learned of the IGP.
+    pub fn clear_costs(&mut self) {
+        self.pages_mut()[COST_SUMMARY..COST_PAGES.end].fill(None);
+    }
+
+    pub(super) fn reaches_the_same_as(&self, other: &Facts) -> bool {
+        let is_same = |number| {
+            let [ours, theirs] =
+                [self, other].map(|it| it.cost_page(number).iter().map(|row| row.0));
+            self.shares_page(other, number) || ours.eq(theirs)
+        };
+        { COST_PAGES }.all(is_same)
+    }
+
+    /// False if every next hop has the same [`Reach`] under both.
+    pub(crate) fn may_differ_in_costs(&self, other: &Facts) -> bool {
+        !(COST_LAYOUT..COST_PAGES.end).all(|it| self.shares_page(other, it))
+    }
+}

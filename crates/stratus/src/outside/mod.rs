@@ -1,0 +1,143 @@
+//! The thread that fetches [facts from outside](rib::facts), on the one node that writes them.
+//!
+//! `roas` chooses among the caches, with each of which `rtr` speaks. `costs` watches the BGP-LS routes, from
+//! which `topology` finds shortest paths. Both say what the facts should be, and the difference goes to the log.
+//! A new writer fetches everything afresh, and so proposes only what has changed meanwhile.
+
+mod costs;
+mod roas;
+mod rtr;
+mod topology;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use node::{Worker, Writer, WriterTerm};
+use rib::Facts;
+use tokio::sync::{Mutex, oneshot};
+use tokio::time::sleep;
+
+use crate::handle::Handle;
+use crate::threads::worker::Letter;
+
+/// How often a node looks whether it is the writer, and under which configuration.
+const ROLE_POLL: Duration = Duration::from_millis(50);
+const COMMIT_POLL: Duration = Duration::from_millis(5);
+
+pub(crate) fn start(handle: Handle) -> std::io::Result<()> {
+    crate::spawn("outside", move || {
+        let turn = Mutex::new(());
+        let log = |writer: &Writer| Log {
+            handle: &handle,
+            term: writer.term,
+            turn: &turn,
+        };
+        let of_roas = |it: &Writer| (it.config.rpki.clone(), roas::most_roas(it.budget_bytes));
+        let of_costs = |it: &Writer| (topology::roots(&it.config), it.budget_bytes);
+        crate::run::runtime()?.block_on(async {
+            tokio::join!(
+                while_writer(&handle, of_roas, async |it, settings| roas::run(
+                    log(it),
+                    settings
+                )
+                .await),
+                while_writer(&handle, of_costs, async |it, settings| costs::run(
+                    log(it),
+                    settings
+                )
+                .await),
+            )
+        });
+        Ok(())
+    })
+}
+
+/// Runs `work` whenever this node is the writer, afresh for each term and each change of its `settings`.
+async fn while_writer<S: PartialEq>(
+    handle: &Handle,
+    settings: impl Fn(&Writer) -> S,
+    work: impl AsyncFn(&Writer, S),
+) {
+    // An idle node is not woken for this.
+    let look = async || {
+        sleep(ROLE_POLL).await;
+        let (reply, answer) = oneshot::channel();
+        let call = move |worker: &mut Worker, _| drop(reply.send(worker.writer()));
+        handle.workers[handle.threads.of_deciding()].send_quietly(Letter::Call(Box::new(call)));
+        answer.await.ok().flatten()
+    };
+    loop {
+        let Some(mut writer) = look().await else {
+            continue;
+        };
+        // That version must not be kept for the whole term.
+        writer.facts = Arc::default();
+        let began = (writer.term, settings(&writer));
+        let work = async {
+            work(&writer, settings(&writer)).await;
+            std::future::pending().await
+        };
+        let end = async {
+            while look()
+                .await
+                .is_some_and(|it| (it.term, settings(&it)) == began)
+            {}
+        };
+        tokio::select! {
+            () = work => {}
+            () = end => {}
+        }
+    }
+}
+
+/// The cluster log, for one term. After that its calls never return, and the caller is dropped.
+#[derive(Clone, Copy)]
+struct Log<'a> {
+    handle: &'a Handle,
+    term: WriterTerm,
+    turn: &'a Mutex<()>,
+}
+
+impl Log<'_> {
+    /// Asks the deciding thread until it has an answer.
+    async fn ask<T: Send + 'static>(
+        self,
+        question: impl FnOnce(&mut Worker) -> Option<T> + Clone + Send + 'static,
+    ) -> T {
+        loop {
+            let (thread, question) = (self.handle.threads.of_deciding(), question.clone());
+            if let Ok(Some(answer)) = self.handle.on_worker(thread, |it, _| question(it)).await {
+                return answer;
+            }
+            sleep(COMMIT_POLL).await;
+        }
+    }
+
+    async fn writer_once(self, holds: fn(&Writer) -> bool) -> Writer {
+        let term = self.term;
+        (self.ask(move |it| it.writer().filter(|it| it.term == term && holds(it)))).await
+    }
+
+    async fn writer(self) -> Writer {
+        self.writer_once(|_| true).await
+    }
+
+    /// Returns the facts once the log has them as `edit` leaves them.
+    async fn commit(self, edit: impl Fn(&mut Facts)) -> Arc<Facts> {
+        let _turn = self.turn.lock().await;
+        loop {
+            let Writer { facts, term, .. } = self.writer_once(|it| !it.is_busy).await;
+            let mut wanted = Facts::clone(&facts);
+            edit(&mut wanted);
+            let (base, entries) = (facts.version(), facts.transaction_to(&wanted));
+            if entries.is_empty() {
+                return facts;
+            }
+            let propose = move |worker: &mut Worker| {
+                worker.propose_facts(term, base, entries);
+                Some(())
+            };
+            self.ask(propose).await;
+        }
+    }
+}

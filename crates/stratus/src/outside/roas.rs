@@ -1,0 +1,235 @@
+//! Which cache's ROAs count, and for how long.
+//!
+//! The first cache that works is used alone. A later one is called only while all before it have failed, and
+//! those are tried again and again. While none works, the last ROAs stay until they expire (RFC 8210 section 6).
+
+use std::convert::Infallible;
+use std::io::{self, ErrorKind};
+use std::time::{Duration, SystemTime};
+
+use config::Rpki;
+use futures_util::future::join_all;
+use rib::facts::{CacheState, RoaState, RoaSummary, RoaTable};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tracing::{info, warn};
+
+use super::{Log, rtr};
+
+const MOST_ROAS: usize = 4_000_000;
+/// A ROA takes up to 27 bytes, and a node may hold several versions. That comes out of the budget's slack.
+const BUDGET_BYTES_PER_ROA: usize = 1024;
+const FIRST_RETRY: Duration = Duration::from_secs(1);
+const LONGEST_RETRY: Duration = Duration::from_secs(16);
+/// However often a cache notifies us.
+const LEAST_QUERY_GAP: Duration = Duration::from_millis(50);
+/// RFC 8210 section 6.
+const EXPIRE_S: std::ops::RangeInclusive<u32> = 600..=172_800;
+/// A new writer's clock may differ from the last one's, so it first has so long to reach a cache.
+const GRACE: Duration = Duration::from_secs(5);
+
+pub(super) fn most_roas(budget_bytes: usize) -> usize {
+    MOST_ROAS.min(budget_bytes / BUDGET_BYTES_PER_ROA)
+}
+
+pub(super) fn too_many(most_roas: usize) -> String {
+    let remedy =
+        (most_roas < MOST_ROAS).then_some("; raise `memory.budget_mib` to 1024 for each million");
+    format!(
+        "it has more than {most_roas} ROAs{}",
+        remedy.unwrap_or_default()
+    )
+}
+
+/// What is known of one cache.
+#[derive(Clone)]
+enum Finding {
+    Idle,
+    Failed(String),
+    Data {
+        table: RoaTable,
+        serial: u32,
+        at: u64,
+        lasts: Duration,
+    },
+}
+
+pub(super) async fn run(log: Log<'_>, (rpki, most_roas): (Option<Rpki>, usize)) {
+    let Some(rpki) = rpki else {
+        let clear = |facts: &mut rib::Facts| {
+            facts.set_roas(&RoaTable::default());
+            facts.set_roa_summary(RoaSummary {
+                state: RoaState::Absent,
+                ..RoaSummary::default()
+            });
+        };
+        log.commit(clear).await;
+        return;
+    };
+    let findings = watch::Sender::new(vec![Finding::Idle; rpki.caches.len()]);
+    let caches = (0..rpki.caches.len()).map(|number| Cache {
+        log,
+        rpki: &rpki,
+        number,
+        most_roas,
+        findings: &findings,
+    });
+    tokio::join!(
+        publish(log, &rpki, findings.subscribe()),
+        join_all(caches.map(Cache::run))
+    );
+}
+
+/// Keeps the log up with the findings, and with the time.
+async fn publish(log: Log<'_>, rpki: &Rpki, mut findings: watch::Receiver<Vec<Finding>>) {
+    let inherited = log.writer().await.facts.roa_summary().cloned();
+    let mut summary = inherited.unwrap_or_else(|| RoaSummary {
+        expires_at: unix_time() + rpki.startup_wait.as_secs(),
+        ..RoaSummary::default()
+    });
+    let began = Instant::now();
+    loop {
+        let found = findings.borrow_and_update().clone();
+        let may_expire = summary.state == RoaState::Awaited || began.elapsed() >= GRACE;
+        let table = conclude(
+            &mut summary,
+            rpki.caches.iter().cloned().zip(found),
+            may_expire,
+        );
+        let edit = |facts: &mut rib::Facts| {
+            facts.set_roa_summary(summary.clone());
+            table.iter().for_each(|it| facts.set_roas(it));
+        };
+        let proposed = Instant::now();
+        log.commit(edit).await;
+        drop(table);
+        // A cache that keeps changing everything has the log for a third of the time at most.
+        sleep(2 * proposed.elapsed().min(LONGEST_RETRY)).await;
+        _ = timeout(Duration::from_secs(1), findings.changed()).await;
+    }
+}
+
+/// Brings `summary` up to date. Returns the ROAs that count, unless those in the log stay.
+fn conclude(
+    summary: &mut RoaSummary,
+    findings: impl Iterator<Item = (String, Finding)>,
+    may_expire: bool,
+) -> Option<RoaTable> {
+    let (before, mut chosen) = (std::mem::take(&mut summary.caches), None);
+    for (name, finding) in findings {
+        let was = before.iter().find(|it| it.0 == name).map(|it| &it.1);
+        let state = match finding {
+            Finding::Data {
+                table,
+                serial,
+                at,
+                lasts,
+            } if chosen.is_none() => {
+                if !matches!(was, Some(CacheState::InUse(_))) {
+                    info!(
+                        "{} ROAs have come from the RPKI cache {name}",
+                        table.count()
+                    );
+                }
+                (summary.state, chosen) = (RoaState::Loaded, Some(table));
+                (summary.refreshed_at, summary.expires_at) = (at, at + lasts.as_secs());
+                CacheState::InUse(serial)
+            }
+            Finding::Failed(reason) => {
+                if !matches!(was, Some(CacheState::Failed(it)) if *it == reason) {
+                    warn!("cannot use the RPKI cache {name}: {reason}");
+                }
+                CacheState::Failed(reason)
+            }
+            Finding::Idle | Finding::Data { .. } => CacheState::Idle,
+        };
+        summary.caches.push((name, state));
+    }
+    if chosen.is_some() || !may_expire || unix_time() < summary.expires_at {
+        return chosen;
+    }
+    summary.state = match summary.state {
+        RoaState::Awaited => RoaState::Absent,
+        RoaState::Loaded => RoaState::Expired,
+        RoaState::Absent | RoaState::Expired => return None,
+    };
+    warn!("no RPKI cache has worked in time, so every route counts as not-found");
+    Some(RoaTable::default())
+}
+
+#[derive(Clone, Copy)]
+struct Cache<'a> {
+    log: Log<'a>,
+    rpki: &'a Rpki,
+    number: usize,
+    most_roas: usize,
+    findings: &'a watch::Sender<Vec<Finding>>,
+}
+
+impl Cache<'_> {
+    fn report(self, finding: Finding) {
+        self.findings.send_modify(|all| all[self.number] = finding);
+    }
+
+    async fn run(self) {
+        let mut findings = self.findings.subscribe();
+        let is_needed = |all: &Vec<Finding>| {
+            (all[..self.number].iter()).all(|it| matches!(it, Finding::Failed(_)))
+        };
+        loop {
+            _ = findings.wait_for(is_needed).await;
+            tokio::select! {
+                () = self.keep_trying() => {}
+                _ = findings.wait_for(|all| !is_needed(all)) => {}
+            }
+            self.report(Finding::Idle);
+        }
+    }
+
+    async fn keep_trying(self) {
+        let mut retry = FIRST_RETRY;
+        loop {
+            let mut worked_since = None;
+            let Err(error) = self.follow(&mut worked_since).await;
+            if worked_since.is_some_and(|at| at.elapsed() >= LONGEST_RETRY) {
+                retry = FIRST_RETRY;
+                // A Serial Notify that crosses our query ends the connection, and is no reason to fail over.
+                if error.kind() != ErrorKind::TimedOut {
+                    continue;
+                }
+            }
+            self.report(Finding::Failed(rtr::describe(&error)));
+            sleep(retry).await;
+            retry = LONGEST_RETRY.min(2 * retry);
+        }
+    }
+
+    async fn follow(self, worked_since: &mut Option<Instant>) -> io::Result<Infallible> {
+        let mut connection = rtr::connect(&self.rpki.caches[self.number], self.most_roas).await?;
+        loop {
+            let asked = Instant::now();
+            connection.query().await?;
+            worked_since.get_or_insert_with(Instant::now);
+            let theirs = connection.timing.refresh_duration().max(FIRST_RETRY);
+            let refresh = self.rpki.refresh.min(theirs);
+            let expire_s = (connection.timing.expire).clamp(*EXPIRE_S.start(), *EXPIRE_S.end());
+            let expire = Duration::from_secs(expire_s.into()).max(2 * refresh);
+            self.report(Finding::Data {
+                table: connection.table.clone(),
+                serial: connection.serial(),
+                at: unix_time(),
+                lasts: self.rpki.expire.unwrap_or(expire),
+            });
+            sleep_until(asked + LEAST_QUERY_GAP).await;
+            connection.table.share_with(&self.log.writer().await.facts);
+            connection.await_news(refresh).await?;
+        }
+    }
+}
+
+fn unix_time() -> u64 {
+    SystemTime::UNIX_EPOCH
+        .elapsed()
+        .unwrap_or_default()
+        .as_secs()
+}
