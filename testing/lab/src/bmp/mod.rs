@@ -5,7 +5,7 @@ mod pmbmpd;
 mod sink;
 
 use std::collections::BTreeMap;
-use std::io::Write;
+use std::io::{Read, Write};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
@@ -382,7 +382,7 @@ impl Run<'_> {
         anyhow::Context::context(other, "the speaker has all sessions")
     }
 
-    /// Over IPv6. It sends all that it can, reads nothing, and in the end resets its connection.
+    /// Over IPv6. It sends all that it can, and only in the end reads its Peer Ups and resets its connection.
     fn add_a_bad_collector(&mut self) -> Result<()> {
         let address: SocketAddr = "[2001:db8:1::ffff]:1790".parse()?;
         let listener = self
@@ -400,7 +400,17 @@ impl Run<'_> {
         while stream.write(&[0xff; 1 << 16]).is_ok() {}
         await_state(self.rig, address, "stalled")?;
         self.change(self.prefixes)?;
-        eventually(|| self.check_routes())
+        eventually(|| self.check_routes())?;
+        let (mut start, Call { asn, from, .. }) = ([0; 2048], call(1));
+        stream.set_nonblocking(false)?;
+        stream.read_exact(&mut start)?;
+        // Stratus would put all capabilities into one parameter.
+        let open = bgp::offering(&bgp::open(asn, 9, from.to_bits()), &bgp::ADD_PATH);
+        ensure!(
+            start.windows(open.len()).any(|it| it == open),
+            "no Peer Up has the OPEN of {from}"
+        );
+        Ok(())
     }
 
     /// Each in another way, which RFC 7854 section 4.9 has a reason for.

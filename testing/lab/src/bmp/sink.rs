@@ -42,8 +42,9 @@ pub(crate) fn collect(rig: &Rig) -> Result<()> {
         SocketAddr::from(([198, 19, 255, 250], 1790)),
         Instant::now(),
     );
-    let text = rig.configurations()?.remove(0);
-    if !text.contains("[[bmp]]") {
+    if !rig.configurations()?[0].contains("[[bmp]]") {
+        // The running configuration is shown without its passwords.
+        let text = std::fs::read_to_string(rig.dir().join("stratus.toml"))?;
         let listener = rig.peers().run(|| TcpListener::bind(address))??;
         thread::spawn(move || {
             for stream in listener.incoming().flatten() {

@@ -182,7 +182,8 @@ pub(super) enum Action {
     },
     /// Adds a comment to the configuration. Every later `settle` fails if a node lacks it.
     Configure,
-    /// Waits until a BMP collector has all that the tables have now. The first such step adds that collector.
+    /// Waits until a BMP collector has all that the tables have now. The first such step adds that
+    /// collector to the configuration that the run began with.
     Collect,
     /// Does so with the cost of a next hop that no route has, so that every path is imported again.
     Reimport,
