@@ -18,6 +18,7 @@ scenarios=(
     services-small
     talking
     carrier-small
+    upgrade
     roles "agree-roles --target bird"
     blackout
     bmp

@@ -39,6 +39,8 @@ pub enum Change {
     Inherit(Quarantine, Releases),
     /// Begins a restart, or brings its end nearer. Only workers ask for this.
     Restart(crate::RestartReport),
+    /// One step of an upgrade.
+    Duty(crate::Attempt, crate::DutyStep),
 }
 
 /// Why a change was not made, or not confirmed.

@@ -46,6 +46,7 @@ pub use map::{Content, Holder, Map, Node, NodeState, Shard, Slot};
 pub use member::Member;
 pub use restart::{Restart, RestartFinding, RestartReport};
 pub use safety::admission::Admitted;
+pub use safety::duty::{Attempt, Duty, DutyStep};
 pub use safety::formation::Notice;
 pub use safety::record::{DiskFile, Unreadable};
 pub use safety::releases::Releases;

@@ -49,6 +49,12 @@ pub struct Map {
     pub quarantine: Arc<Quarantine>,
     /// Whether the router is restarting, as its peers see it.
     pub restart: crate::Restart,
+    /// Whether this cluster is the router, or the shadow of another.
+    pub duty: crate::Duty,
+    /// The last attempt to which it has offered its sessions. At first it is the generation, which no other has had.
+    pub last_offer: crate::Attempt,
+    /// The secret from which BFD's discriminators follow. It moves with the sessions in an upgrade.
+    pub bfd_key: u64,
 }
 
 /// The owner of each slot and shard, and the standby of each shard, while all configured nodes are well.

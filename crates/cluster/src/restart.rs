@@ -46,6 +46,10 @@ impl Restart {
         Restart { number, ready }
     }
 
+    pub(crate) fn end(&mut self) {
+        self.ready = None;
+    }
+
     /// Whether it has yet to end.
     pub fn is_running(&self) -> bool {
         self.ready.is_some()

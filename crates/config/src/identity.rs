@@ -34,6 +34,27 @@ pub fn with_identity(text: &str, id: ClusterId, is_standalone: bool) -> Result<S
     })
 }
 
+/// A configuration with the `[cluster]` and the nodes of another. None unless both are valid TOML.
+pub fn with_cluster_of(text: &str, other: &str) -> Option<String> {
+    let (mut document, other): (DocumentMut, DocumentMut) =
+        (text.parse().ok()?, other.parse().ok()?);
+    for key in ["cluster", "node"] {
+        document.remove(key);
+        // A table remembers its place in its own document, and a value does not.
+        let value = other
+            .get(key)
+            .cloned()
+            .and_then(|it| it.into_value().ok())
+            .map(Item::Value);
+        let item = value.map(|it| match it.into_array_of_tables() {
+            Ok(tables) => Item::ArrayOfTables(tables),
+            Err(it) => it.into_table().map_or_else(|it| it, Item::Table),
+        });
+        document.extend(item.map(|it| (key, it)));
+    }
+    Some(document.to_string())
+}
+
 #[test]
 fn the_keys_are_written_and_replaced_however_the_file_is_laid_out() {
     let router = "router = { asn = 1, router_id = '1.1.1.1', addresses = ['1.1.1.1'] } # ours";

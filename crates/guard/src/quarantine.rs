@@ -51,6 +51,11 @@ impl Case {
         self.sets.len()
     }
 
+    /// The XXH3 of each.
+    pub fn digests(&self) -> impl Iterator<Item = u64> {
+        self.sets.iter().copied()
+    }
+
     fn covers(&self, other: &Case) -> bool {
         self.is_whole_peer || !other.is_whole_peer && self.sets.is_superset(&other.sets)
     }

@@ -24,8 +24,8 @@ pub(crate) struct BfdPacket {
 
 impl BfdPacket {
     /// Ours and the peer's. Ours shows nothing of the discriminator, and is the same on every node.
-    pub(crate) fn ports(&self, generation: u64) -> [u16; 2] {
-        let own = *bfd::SOURCE_PORTS.start() | (secret(generation, self.peer) >> 32) as u16;
+    pub(crate) fn ports(&self, key: u64) -> [u16; 2] {
+        let own = *bfd::SOURCE_PORTS.start() | (secret(key, self.peer) >> 32) as u16;
         [
             own,
             if self.is_multihop {
@@ -45,22 +45,22 @@ pub(crate) struct Listening {
     pub(crate) until: Instant,
 }
 
-fn secret(generation: u64, peer: IpAddr) -> u64 {
+fn secret(key: u64, peer: IpAddr) -> u64 {
     let address = match peer {
         IpAddr::V4(it) => it.to_ipv6_mapped(),
         IpAddr::V6(it) => it,
     };
-    SipHasher24::new_with_keys(generation, u64::from_be_bytes(*b"peer bfd")).hash(&address.octets())
+    SipHasher24::new_with_keys(key, u64::from_be_bytes(*b"peer bfd")).hash(&address.octets())
 }
 
 /// The first byte of all our discriminators, by which the kernel sets most of a blind flood apart.
-pub(crate) fn mark(generation: u64) -> u8 {
-    (secret(generation, [0; 4].into()) as u8).max(1)
+pub(crate) fn mark(key: u64) -> u8 {
+    (secret(key, [0; 4].into()) as u8).max(1)
 }
 
 /// Our name for the session with `peer`. Every node can check it, and no stranger can tell it.
-pub(crate) fn discriminator(generation: u64, peer: IpAddr) -> u32 {
-    u32::from(mark(generation)) << 24 | secret(generation, peer) as u32 >> 8
+pub(crate) fn discriminator(key: u64, peer: IpAddr) -> u32 {
+    u32::from(mark(key)) << 24 | secret(key, peer) as u32 >> 8
 }
 
 /// The BFD session with a peer.

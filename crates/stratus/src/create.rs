@@ -30,6 +30,7 @@ pub(crate) struct Order {
     pub(crate) from: Option<PathBuf>,
     pub(crate) without: Vec<String>,
     pub(crate) discards_newer: bool,
+    pub(crate) is_shadow: bool,
 }
 
 #[derive(Serialize)]
@@ -83,6 +84,9 @@ pub(crate) fn create(order: &Order) -> anyhow::Result<Created> {
     }
     if order.discards_newer {
         first.discard_newer();
+    }
+    if order.is_shadow {
+        first.make_shadow();
     }
     let failure = || {
         format!(
@@ -181,6 +185,7 @@ mod tests {
             from: None,
             without: Vec::new(),
             discards_newer: false,
+            is_shadow: false,
         }
     }
 

@@ -41,6 +41,8 @@ pub(crate) struct Handle {
     pub(crate) threads: Threads,
     pub(crate) workers: Vec<Mailbox<worker::Letter>>,
     pub(crate) admin: Mailbox<admin::Letter>,
+    /// Takes the connections that are for an upgrade.
+    pub(crate) upgrade: tokio::sync::mpsc::Sender<crate::links::Stream>,
     /// Stops the process, whatever that costs.
     pub(crate) stop: Arc<Notify>,
     /// Held for reading by each `cluster stop` that this node runs. The process outlives those.
@@ -108,7 +110,14 @@ impl Handle {
     pub(crate) async fn stats(&self) -> Result<(Stats, Vec<SlotId>), NoAnswer> {
         let parts = self.on_workers(|worker, now| (worker.stats(now), worker.known_slots()));
         let (stats, slots): (Vec<_>, Vec<_>) = parts.await?.into_iter().unzip();
-        Ok((Stats::sum(stats), slots.concat()))
+        let commit = crate::COMMIT.to_owned();
+        Ok((
+            Stats {
+                commit,
+                ..Stats::sum(stats)
+            },
+            slots.concat(),
+        ))
     }
 
     /// The peers that this node owns, and the slots of which those are all.
@@ -212,6 +221,7 @@ mod tests {
             stop: Arc::default(),
             stopping: Arc::default(),
             kept: Arc::default(),
+            upgrade: tokio::sync::mpsc::channel(1).0,
         };
         let answer_late = async {
             tokio::time::sleep(ANSWER_TIMEOUT + STATUS_POLL).await;

@@ -23,7 +23,12 @@ mod reactor;
 mod run;
 mod sys;
 mod threads;
+mod upgrade;
 mod uplinks;
+
+const COMMIT: &str = env!("STRATUS_COMMIT");
+/// The release, and the commit that it was built from.
+const VERSION: &str = concat!(env!("CARGO_PKG_VERSION"), " (", env!("STRATUS_COMMIT"), ")");
 
 use std::{fmt, process::ExitCode};
 

@@ -35,6 +35,12 @@ impl Rig {
     /// Makes a fault happen. Restarts return once the process runs, not once it is ready.
     pub fn inject(&self, fault: &Fault) -> Result<Applied> {
         let mut nodes = self.resolve_all(&fault.nodes)?;
+        if matches!(fault.kind, FaultKind::Kill | FaultKind::Crash)
+            && crate::upgrade::precedes_deaths()
+            && self.program.is_cluster()
+        {
+            self.upgrade(None).and_then(|()| self.upgrade(None))?;
+        }
         let at = match fault.kind {
             FaultKind::Kill => self.power_off(&nodes),
             FaultKind::KillRack => self.power_off_racks(&mut nodes),

@@ -29,6 +29,7 @@ mod site;
 mod speaker;
 mod sys;
 mod target;
+mod upgrade;
 mod wires;
 
 pub use address::{
@@ -45,4 +46,5 @@ pub use rig::{Layout, Plan, Rig};
 pub use site::{Credentials, Site};
 pub use speaker::{Action, Group, Peer, Policy, Relation, Role, Speaker, Term};
 pub use target::{Target, frr_command, set_threads, stratus, threads};
+pub use upgrade::Mishap;
 pub use wires::RelayCounters;

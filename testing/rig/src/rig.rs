@@ -48,9 +48,18 @@ pub struct Layout {
     pub links: Vec<Fault>,
     /// What is special about the routers, under `routed` steering.
     pub fabric: Vec<FabricOption>,
+    /// There is room for a second cluster, for [`Rig::upgrade`].
+    pub has_second_cluster: bool,
 }
 
 impl Plan {
+    pub(crate) fn clusters(&self) -> usize {
+        let is_stratus = matches!(self.target, Target::Stratus(_) | Target::StratusFile(_));
+        1 + usize::from(
+            is_stratus && (self.layout.has_second_cluster || crate::upgrade::precedes_deaths()),
+        )
+    }
+
     pub(crate) fn zones(&self) -> usize {
         self.racks.max(self.layout.zones)
     }
@@ -61,6 +70,7 @@ impl Plan {
 pub struct Rig {
     // Dropped in this order: the processes are gone before their folder is.
     nodes: Vec<Mutex<Node>>,
+    pub(crate) second: Mutex<Option<crate::upgrade::SecondCluster>>,
     pub(crate) racks: Option<Racks>,
     _cleanup: Cleanup,
     pub(crate) network: Network,
@@ -68,7 +78,7 @@ pub struct Rig {
     pub(crate) hooks: Mutex<Hooks>,
     pub(crate) bytes_between_nodes: AtomicU64,
     zones: usize,
-    program: Program,
+    pub(crate) program: Program,
     site: Option<Site>,
     dir: PathBuf,
 }
@@ -108,7 +118,12 @@ impl Rig {
         );
         let folder = tempfile::Builder::new().prefix("stratus-rig-").tempdir()?;
         let program = Program::prepare(&plan, folder.path(), site.is_some())?;
-        let network = Network::build(program.nodes, &program.services, program.steering, site)?;
+        let network = Network::build(
+            program.nodes * plan.clusters(),
+            &program.services,
+            program.steering,
+            site,
+        )?;
         crate::page::serve_if_asked(&network.nodes)?;
         let cleanup = Cleanup::start(&network.peers, folder.path())?;
         let dir = folder.keep();
@@ -136,6 +151,7 @@ impl Rig {
         });
         let rig = Self {
             nodes: nodes.collect::<Result<_>>()?,
+            second: Mutex::default(),
             racks,
             _cleanup: cleanup,
             network,
@@ -199,6 +215,10 @@ impl Rig {
         for node in 0..self.nodes() {
             let report = |how| format!("node {node} ended by itself, {how}");
             reports.extend(self.node(node).unexpected_exits().iter().map(report));
+        }
+        for node in lock(&self.second).iter_mut().flat_map(|it| &mut it.nodes) {
+            let report = |how| format!("a node of the second cluster ended by itself, {how}");
+            reports.extend(node.unexpected_exits().iter().map(report));
         }
         reports
     }

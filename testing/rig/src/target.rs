@@ -98,7 +98,14 @@ impl Program {
             racks => Steering::Routed { racks },
         };
         self.config.set_file_name("stratus.toml");
-        self.cluster_sections = cluster_sections(plan, &self.services, self.peers_on_link);
+        let sections = |nodes| cluster_sections(plan, nodes, &self.services, self.peers_on_link);
+        if plan.clusters() > 1 {
+            fs::write(
+                self.config.with_file_name("second.toml"),
+                text.clone() + &sections(plan.nodes..2 * plan.nodes),
+            )?;
+        }
+        self.cluster_sections = sections(0..plan.nodes);
         fs::write(&self.config, text + &self.cluster_sections)?;
         let init = self.stratus("init")?.output()?;
         let complaint = String::from_utf8_lossy(&init.stderr);
@@ -257,7 +264,12 @@ fn service_addresses(config: &str) -> Result<Vec<IpAddr>> {
     Ok(addresses)
 }
 
-fn cluster_sections(plan: &Plan, services: &[IpAddr], peers_on_link: bool) -> String {
+fn cluster_sections(
+    plan: &Plan,
+    nodes: std::ops::Range<usize>,
+    services: &[IpAddr],
+    peers_on_link: bool,
+) -> String {
     let mut text = String::from(
         "\n[cluster]\ncertificates = \"certs\"\n\n[steering]\ninterface = \"peer0\"\n",
     );
@@ -271,9 +283,16 @@ fn cluster_sections(plan: &Plan, services: &[IpAddr], peers_on_link: bool) -> St
     } else {
         text += &format!("mode = \"routed\"\nasn = {NODES_AS}\npassword = \"{PASSWORD}\"\n");
     }
-    for node in 0..plan.nodes {
-        let (name, address) = (node_name(node), mesh_address(node));
+    for node in nodes {
+        let (name, mut address) = (node_name(node), mesh_address(node));
+        let shares_machine = node >= plan.nodes && plan.racks == 0;
+        if shares_machine {
+            address = (mesh_address(node - plan.nodes).ip(), 7279).into();
+        }
         text += &format!("\n[[node]]\nname = \"{name}\"\naddress = \"{address}\"\n");
+        if shares_machine {
+            text += "api = \"127.0.0.1:7280\"\n";
+        }
         if plan.racks > 0 {
             let rack = racks::rack_of(node, plan.racks);
             let routers = Place::all_in(rack, &plan.layout.fabric);

@@ -84,6 +84,27 @@ impl Attributes {
         self.dropped_list().iter().map(read)
     }
 
+    /// Parts a canonical set into what may be passed on, and the type and length of each dropped attribute.
+    pub fn split_dropped(received: &[u8]) -> (&[u8], &[u8]) {
+        let others = super::AttrView::new(received).map_or(&[][..], |it| it.others);
+        match wire::each(others).find(lists_dropped).map(|it| it.value) {
+            Some(list) => (
+                &received[..received.len() - list.len() - wire::header_len(list.len())],
+                list,
+            ),
+            None => (received, &[]),
+        }
+    }
+
+    /// Undoes [`Attributes::split_dropped`].
+    pub fn join_dropped<'a>(kept: &'a [u8], dropped: &[u8]) -> std::borrow::Cow<'a, [u8]> {
+        let mut received = std::borrow::Cow::Borrowed(kept);
+        if !dropped.is_empty() {
+            write_dropped(received.to_mut(), dropped.as_chunks().0);
+        }
+        received
+    }
+
     /// Leaves only what may be passed on.
     pub fn forget_dropped(&mut self) {
         let len = size_of_val(self.dropped_list());

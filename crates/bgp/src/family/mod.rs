@@ -154,7 +154,7 @@ impl Family {
 
     /// The family with these AFI and SAFI numbers, if we carry it.
     #[inline]
-    pub(crate) fn from_numbers(afi: u16, safi: u8) -> Option<Family> {
+    pub fn from_numbers(afi: u16, safi: u8) -> Option<Family> {
         (Family::ALL.into_iter()).find(|it| (it.spec().afi, it.spec().safi) == (afi, safi))
     }
 

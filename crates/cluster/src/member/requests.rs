@@ -70,7 +70,9 @@ impl PendingSubmission {
     fn failure(&self) -> Refusal {
         match (&self.stage, &self.submission.change) {
             (Stage::Saving(..), Change::CheckDisks) => Refusal::CannotSave,
-            (Stage::Saving(..), Change::Drain(_) | Change::Undrain(_)) => Refusal::DrainNotSaved,
+            (Stage::Saving(..), Change::Drain(_) | Change::Undrain(_) | Change::Duty(..)) => {
+                Refusal::DrainNotSaved
+            }
             (Stage::Saving(..), Change::Release(_)) => Refusal::ReleaseNotSaved,
             (Stage::Saving(..) | Stage::Removing, _) => Refusal::NotSaved,
             (Stage::Unsent | Stage::Sent, _) => Refusal::NoMajority,
@@ -155,9 +157,11 @@ impl Requests {
     ) {
         let saved_bytes = match &change {
             Change::Configure { settings, .. } => settings.text_bytes(),
-            Change::CheckDisks | Change::Drain(_) | Change::Undrain(_) | Change::Release(_) => {
-                local.disk.known().settings.text_bytes()
-            }
+            Change::CheckDisks
+            | Change::Drain(_)
+            | Change::Undrain(_)
+            | Change::Release(_)
+            | Change::Duty(..) => local.disk.known().settings.text_bytes(),
             _ => 0,
         };
         let saves = match &change {
@@ -246,7 +250,7 @@ impl Requests {
                 | Change::Drain(_)
                 | Change::Undrain(_)
                 | Change::Release(_)
-        );
+        ) || matches!(&first.submission.change, Change::Duty(_, step) if step.is_saved());
         if result.is_ok() && saves {
             first.stage = match removes {
                 true => Stage::Removing,

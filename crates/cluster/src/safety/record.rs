@@ -12,6 +12,7 @@ use ids::{ClusterId, NodeId};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::Duty;
 use crate::safety::old_formats::{self, OldRecord};
 use crate::safety::releases::Releases;
 use crate::safety::voters::Voters;
@@ -19,6 +20,8 @@ use crate::settings::{Settings, Stamp};
 
 /// Seeds the checksum. A later release may add to the end of this format, and keep the number.
 const FORMAT: u64 = 5;
+/// The same with a [`Duty`] at its end. It is only for a silent cluster, from which no earlier release may start.
+const SILENT_FORMAT: u64 = 6;
 /// Up to here, a number is known to be that of a later format.
 const LAST_FORMAT: u64 = 32;
 /// The version of a configuration that came from the file and was never changed.
@@ -48,6 +51,7 @@ pub(crate) struct Record {
     /// Its generation has removed a node, which may still hold a lease.
     pub(crate) has_removed: bool,
     pub(crate) releases: Releases,
+    pub(crate) duty: Duty,
 }
 
 impl Record {
@@ -62,7 +66,31 @@ impl Record {
             drained: BTreeSet::new(),
             has_removed: false,
             releases: Releases::default(),
+            duty: Duty::Speaking,
         }
+    }
+
+    fn read(body: &[u8], format: u64) -> postcard::Result<(Record, &[u8])> {
+        let ((identity, stamp, voters, version, settings, drained, has_removed, releases), rest) =
+            postcard::take_from_bytes(body)?;
+        let (duty, rest) = match format {
+            FORMAT => (Duty::Speaking, rest),
+            _ => postcard::take_from_bytes(rest)?,
+        };
+        Ok((
+            Record {
+                identity,
+                stamp,
+                voters,
+                version,
+                settings,
+                drained,
+                has_removed,
+                releases,
+                duty,
+            },
+            rest,
+        ))
     }
 
     /// The configured nodes and the voters, most of them twice.
@@ -164,7 +192,13 @@ impl DiskFile {
         (record.version, record.identity.source) = (version, old.position());
         record.drained = &old.drained & &record.settings.node_ids().collect();
         record.releases = old.releases.clone();
+        record.duty = old.duty.clone();
         new
+    }
+
+    /// Keeps a new cluster silent until another hands its sessions over.
+    pub fn make_shadow(&mut self) {
+        self.record.duty = Duty::Shadow;
     }
 
     /// Lets a new cluster take the place of any record on its nodes' disks.
@@ -180,7 +214,12 @@ impl DiskFile {
     /// The contents of the file.
     pub fn to_bytes(&self) -> Bytes {
         let mut bytes = postcard::to_stdvec(&self.record).expect("a record is plain data");
-        bytes.extend(xxh3_64_with_seed(&bytes, FORMAT).to_le_bytes());
+        // `Duty::Speaking` is one byte, and without it earlier releases can read the rest.
+        let format = match bytes.pop_if(|_| self.record.duty == Duty::Speaking) {
+            Some(_) => FORMAT,
+            None => SILENT_FORMAT,
+        };
+        bytes.extend(xxh3_64_with_seed(&bytes, format).to_le_bytes());
         bytes.into()
     }
 
@@ -189,9 +228,8 @@ impl DiskFile {
         let (body, checksum) = bytes.split_last_chunk().ok_or(Unreadable::Corrupt)?;
         let is_in = |&format: &_| xxh3_64_with_seed(body, format) == u64::from_le_bytes(*checksum);
         match (FORMAT..=LAST_FORMAT).find(is_in) {
-            Some(FORMAT) => {
-                let (record, rest) =
-                    postcard::take_from_bytes(body).or(Err(Unreadable::Corrupt))?;
+            Some(format @ (FORMAT | SILENT_FORMAT)) => {
+                let (record, rest) = Record::read(body, format).or(Err(Unreadable::Corrupt))?;
                 Ok(DiskFile {
                     has_more: !rest.is_empty(),
                     ..DiskFile::of(record)

@@ -47,6 +47,9 @@ pub(crate) struct Applying {
     /// How far it had got at the last report of progress, and when that was.
     reported: (LogIndex, Instant),
     is_report_due: bool,
+    /// The end of the last lease, and a moment that is past. No stage of a silent cluster is given a lease.
+    lease: Instant,
+    started: Instant,
 }
 
 impl Applying {
@@ -69,6 +72,8 @@ impl Applying {
             told_change: LogIndex(0),
             reported: (LogIndex(0), now),
             is_report_due: true,
+            lease: now,
+            started: now,
         }
     }
 
@@ -109,8 +114,10 @@ impl Applying {
                 });
             }
             Event::Lease { until } => {
-                bus.tell_steering(ToSteering::Lease(until));
-                bus.tell_all_groups(|| ToSessions::Lease(until));
+                self.lease = until;
+                if self.speaks() {
+                    tell_lease(until, bus);
+                }
             }
             Event::Proved(id) => bus.tell_group(id.group, ToSessions::Proved(id.asked)),
         }
@@ -155,7 +162,7 @@ impl Applying {
     }
 
     fn leave(&mut self, bus: &mut Bus) {
-        self.view = None;
+        (self.view, self.lease) = (None, self.started);
         self.health.forget_sessions();
         bus.publish(None);
     }
@@ -208,7 +215,17 @@ impl Applying {
             config,
             budget,
         };
+        let spoke = self.speaks();
         bus.publish(Some(self.view.insert(view)));
+        match (spoke, self.speaks()) {
+            (false, true) => tell_lease(self.lease, bus),
+            (true, false) => tell_lease(self.started, bus),
+            _ => {}
+        }
+    }
+
+    fn speaks(&self) -> bool {
+        self.view.as_ref().is_none_or(|it| it.map.duty.speaks())
     }
 
     /// Returns whether any message was about the copying of a Loc-RIB.
@@ -323,4 +340,9 @@ impl Applying {
         stats.memory.used_bytes = stats.memory.history_bytes;
         stats
     }
+}
+
+fn tell_lease(until: Instant, bus: &mut Bus) {
+    bus.tell_steering(ToSteering::Lease(until));
+    bus.tell_all_groups(|| ToSessions::Lease(until));
 }

@@ -20,6 +20,8 @@ pub const BUCKETS_S: [f64; 20] = [
 pub struct Stats {
     /// The release that it runs.
     pub release: String,
+    /// The commit that this was built from.
+    pub commit: String,
     /// Established sessions that it owns.
     pub sessions: u64,
     /// Those of them that keep up, and so share one stream of output with their update group.
@@ -90,8 +92,9 @@ impl Stats {
                 streaming_sessions,
                 sessions, copied_sessions, received_routes, paths, prefixes, tombstones, update_groups,
                 held_down_peers, awaited_peers, detoured_sessions, unshared_route_bytes, standby_shards;
-                release, longest_lag_s, counters, memory, broken_ways, has_unpinned_gateways
+                release, commit, longest_lag_s, counters, memory, broken_ways, has_unpinned_gateways
             });
+            sum.commit = commit;
             sum.broken_ways.extend(broken_ways);
             sum.has_unpinned_gateways |= has_unpinned_gateways;
             (sum.release, sum.longest_lag_s) = (release, sum.longest_lag_s.max(longest_lag_s));

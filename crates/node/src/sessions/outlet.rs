@@ -79,13 +79,9 @@ impl Outlet {
             Outbound::Bfd(packet, _) if let Some((standby, _)) = standby => {
                 bus.tell_steering(ToSteering::BfdBy(standby, packet))
             }
-            Outbound::Bfd(it, _) => port.send_udp(
-                it.peer,
-                it.ports(view.map.generation),
-                &it.bytes,
-                frames,
-                now,
-            ),
+            Outbound::Bfd(it, _) => {
+                port.send_udp(it.peer, it.ports(view.map.bfd_key), &it.bytes, frames, now)
+            }
             Outbound::BfdOverdue { is_ipv6 } if bus.has_room(Address::Steering) => {
                 bus.tell_steering(ToSteering::BfdOverdue { is_ipv6 })
             }

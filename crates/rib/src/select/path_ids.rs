@@ -89,6 +89,27 @@ impl PathIds {
         PathIds(given.collect())
     }
 
+    /// Moves paths from one id to another. A path that is in the way gets the id that is left.
+    pub(super) fn renumber(&mut self, moves: &[(LocationId, [u8; 2])]) {
+        let before = self.clone();
+        for &(location, [from, to]) in moves
+            .iter()
+            .filter(|it| (1..=MOST_PATHS).contains(&it.1[1]))
+        {
+            let find = |ids: &PathIds, id| {
+                ids.0
+                    .iter()
+                    .position(|it| (it.location, it.id) == (location, id))
+            };
+            if let Some(moved) = find(&before, from) {
+                if let Some(other) = find(self, to) {
+                    self.0[other].id = self.0[moved].id;
+                }
+                self.0[moved].id = to;
+            }
+        }
+    }
+
     /// Gives ids to the paths of a new ranking. None is higher than its location's depth.
     pub(super) fn number<'p, P: Payload>(
         &self,

@@ -111,6 +111,7 @@ pub(super) fn describe(view: &View) -> Cluster {
         id: view.status.cluster.to_string(),
         leader: view.status.leader.map(|leader| name_of(map, leader)),
         settled: view.status.settled,
+        duty: map.duty.name().to_owned(),
         degraded: redundancy.degraded,
         failures_tolerated: redundancy.failures_tolerated,
         doubts: redundancy.doubts.clone(),

@@ -197,6 +197,43 @@ pub(crate) fn begin_history(mut settings: Settings) -> Settings {
     settings
 }
 
+/// Another cluster's configuration and history, with the nodes of our `own`, which has `version`. A rollback so keeps those.
+pub(crate) fn taken_over(
+    own: &Settings,
+    version: u64,
+    theirs: &handover::Configuration,
+) -> anyhow::Result<Settings> {
+    use anyhow::Context;
+    let history = History::decode(&theirs.history);
+    anyhow::ensure!(
+        history.confirm_within_s.is_none(),
+        "a change of the configuration has yet to be confirmed"
+    );
+    let ours = config::with_cluster_of("", &own.text)
+        .context("its own configuration is not valid TOML")?;
+    let with_our_nodes = |text: &str| {
+        config::with_cluster_of(text, &ours).context("a configuration is not valid TOML")
+    };
+    let config = Config::parse(&with_our_nodes(&theirs.text)?)
+        .context("it cannot read the configuration in force")?;
+    let comment = format!("taken over by release {}", crate::VERSION);
+    let mut history = history.after_repeat(theirs.version, super::unix_time().as_secs(), comment);
+    history.revision = Some(format!("{}-{:08x}", version + 1, rand::random::<u32>()));
+    let History {
+        former,
+        has_all_former,
+        ..
+    } = History::decode(&own.history);
+    (history.former, history.has_all_former) = (former, has_all_former);
+    for (_, text) in history.earlier.iter_mut().filter(|it| !it.1.is_empty()) {
+        *text = with_our_nodes(text)?;
+    }
+    Ok(Settings {
+        history: history.encode(),
+        ..node::settings_after(own, &*Config::shared(&own.text)?, &config)
+    })
+}
+
 /// The revision of the first version, and of those that 0.1.0 made. That release's notes have the same two numbers.
 fn undrawn_revision(version: u64, time_s: Option<u64>) -> String {
     time_s.map_or(version.to_string(), |it| format!("{version}-{it}"))

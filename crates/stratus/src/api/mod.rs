@@ -63,7 +63,7 @@ pub(crate) use audit::{AUTHOR, Action};
 pub(crate) use doctor::Diagnosis;
 pub(crate) use forecast::why_too_large;
 pub(crate) use history::begin_history;
-pub(crate) use history::former_nodes;
+pub(crate) use history::{former_nodes, taken_over};
 pub(crate) use identity::carry_on;
 pub(crate) use reach::LONGEST_CHANGE;
 pub(crate) use server::{LARGEST_REQUEST_BYTES, Server, too_long};

@@ -28,6 +28,9 @@ pub(crate) struct Cluster {
     pub(crate) leader: Option<String>,
     /// No move or copy is pending. That is also so when a node is missing, and there is no more to do.
     pub(crate) settled: bool,
+    /// "speaking", or in an upgrade "offered" or "paused". A silent one is "shadow", "following" or "released".
+    #[serde(default)]
+    pub(crate) duty: String,
     /// A configured node is out of service, or some sessions lack a standby.
     pub(crate) degraded: bool,
     /// How many more nodes, whichever they are, may fail at once with no session lost.

@@ -11,7 +11,7 @@ use crate::api::model::Match;
 ///
 /// `run` starts a node. Most other commands ask a running node, and any node will do.
 #[derive(Parser)]
-#[command(name = "stratus", version)]
+#[command(name = "stratus", version = crate::VERSION)]
 pub(super) struct Arguments {
     #[command(subcommand)]
     pub(super) command: Command,
@@ -116,6 +116,9 @@ pub(super) enum Command {
     /// Create, restore or stop the whole cluster, or go on without nodes that are gone for good
     #[command(subcommand)]
     Cluster(Cluster),
+    /// Move the live sessions to a second cluster, of any release
+    #[command(subcommand)]
+    Upgrade(super::upgrade::Upgrade),
     /// Wait until the node that is asked has joined the cluster, and is a standby for its share of the sessions
     Wait {
         /// Also wait until the cluster is settled, and not degraded
@@ -440,6 +443,9 @@ pub(super) enum Cluster {
         /// Leave these nodes of that state out
         #[arg(long, value_name = "NAME", num_args = 1.., value_delimiter = ',', requires = "from")]
         without: Vec<String>,
+        /// Keep it silent, beside a cluster that speaks, until `stratus upgrade run` gives it the sessions
+        #[arg(long, conflicts_with = "from")]
+        shadow: bool,
     },
     /// Stop every node, with or without a majority. Every session ends
     Stop {

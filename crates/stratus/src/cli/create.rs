@@ -10,6 +10,7 @@ pub(super) fn create(
     place: Place,
     from: Option<PathBuf>,
     without: Vec<String>,
+    is_shadow: bool,
 ) -> anyhow::Result<()> {
     let order = Order {
         file: place.config,
@@ -18,6 +19,7 @@ pub(super) fn create(
         from,
         without,
         discards_newer: place.discard_newer,
+        is_shadow,
     };
     api.print(&crate::create::create(&order)?, |it| text(it, &order))
 }
@@ -38,7 +40,7 @@ pub(super) fn recover(
         without.join(", ")
     );
     let own = crate::disk::state_in(&place.data_dir);
-    create(api, place, Some(own), without)
+    create(api, place, Some(own), without, false)
 }
 
 fn text(Created { id, nodes, version }: &Created, order: &Order) -> String {

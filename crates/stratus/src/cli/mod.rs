@@ -12,6 +12,7 @@ mod nodes;
 mod outside;
 mod seen;
 mod text;
+mod upgrade;
 
 use std::io::{ErrorKind, Write};
 use std::net::IpAddr;
@@ -70,7 +71,9 @@ pub(crate) fn main() -> anyhow::Result<()> {
             place,
             from,
             without,
-        }) => create::create(api, place, from, without),
+            shadow,
+        }) => create::create(api, place, from, without, shadow),
+        Command::Upgrade(what) => wait(upgrade::upgrade(api, what)),
         Command::Cluster(Cluster::Recover {
             place,
             without,

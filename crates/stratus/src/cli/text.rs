@@ -217,13 +217,17 @@ pub(super) fn cluster(all: &Summary) -> String {
             or_dash(node.link.map(|it| format!("{:.1}ms", it.round_trip_ms))),
             or_dash(node.stats.as_ref().map(memory)),
             or_dash(node.stats.as_ref().map(|stats| &stats.release)),
+            or_dash(node.stats.as_ref().map(|stats| &stats.commit)),
         ]
     });
     let heading = heading(
-        "NODE, STATE, ZONE, SESSIONS, COPIES, SLOTS, SHARDS, PATHS, DOORS, LOSS, RTT, MEMORY, RELEASE",
+        "NODE, STATE, ZONE, SESSIONS, COPIES, SLOTS, SHARDS, PATHS, DOORS, LOSS, RTT, MEMORY, RELEASE, COMMIT",
     );
     summary(all)
-        + &format!("Cluster id: {}\n\n", all.cluster.id)
+        + &format!(
+            "Cluster id: {}\nDuty: {}\n\n",
+            all.cluster.id, all.cluster.duty
+        )
         + &table([heading].into_iter().chain(rows))
 }
 

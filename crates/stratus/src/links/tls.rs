@@ -68,12 +68,33 @@ pub(crate) fn identity(
 }
 
 /// A node's credentials, ready for both ends of a connection.
+#[derive(Clone)]
 pub(crate) struct Tls {
     pub(super) connector: TlsConnector,
     pub(super) acceptor: TlsAcceptor,
 }
 
 impl Tls {
+    /// Connects to a node of any release and cluster, for the hand-over format.
+    pub(crate) async fn call_for_upgrade(
+        &self,
+        name: &str,
+        address: std::net::SocketAddr,
+    ) -> anyhow::Result<super::Stream> {
+        let mut client = ClientConfig::clone(self.connector.config());
+        client.alpn_protocols = vec![handover::ALPN.to_vec()];
+        let socket = tokio::net::TcpStream::connect(address).await?;
+        super::hello::tune(&socket, Some(cluster::Lane::Heartbeat))?;
+        let stream = TlsConnector::from(Arc::new(client))
+            .connect(certificate_name(name)?, socket)
+            .await?;
+        anyhow::ensure!(
+            stream.get_ref().1.alpn_protocol().is_some(),
+            "its release is from before upgrades in service"
+        );
+        Ok(stream.into())
+    }
+
     pub(crate) fn load(folder: &Path, node: &str) -> anyhow::Result<Self> {
         let (roots, (certificate, key)) = (authorities(folder)?, identity(folder, node)?);
         let (roots, provider) = (Arc::new(roots), provider());
@@ -89,6 +110,7 @@ impl Tls {
             .with_client_cert_verifier(verifier.build()?)
             .with_single_cert(vec![certificate], key)?;
         server.send_tls13_tickets = 0;
+        server.alpn_protocols = vec![handover::ALPN.to_vec()];
         Ok(Self {
             connector: Arc::new(client).into(),
             acceptor: Arc::new(server).into(),

@@ -44,6 +44,7 @@ pub(super) fn keep(instance: &Instance, args: UpArgs) -> Result<()> {
         doors: args.doors,
         racks: args.racks,
         layout: Layout {
+            has_second_cluster: false,
             zones: args.zones,
             ..Layout::default()
         },

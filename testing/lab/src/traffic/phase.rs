@@ -65,6 +65,11 @@ impl Run {
     }
 
     fn prepare<'a>(&mut self, index: usize, phase: &'a Phase) -> Result<Current<'a>> {
+        if self.target == Target::Stratus
+            && phase.has(|it| matches!(it, Action::Upgrade { dies: None }))
+        {
+            self.testbed.rig.await_second_cluster()?;
+        }
         let mut input = Input::new(&mut self.world, &mut self.workload, phase)?;
         let mut scripts = self.write_scripts(&mut input);
         input::hold_in_mid_message(&mut scripts, phase)?;
@@ -166,6 +171,15 @@ impl Run {
                 self.faults.roll(rig)?;
                 let under_churn = now_us() < current.start_us + current.input.last_due_us();
                 ensure!(under_churn, "the rolling restart outlasted the churn");
+                Ok(())
+            }
+            Action::Upgrade { dies } => {
+                rig.upgrade(dies.as_ref())?;
+                let churn_us = current.input.last_due_us();
+                ensure!(
+                    dies.is_some() || churn_us == 0 || now_us() < current.start_us + churn_us,
+                    "the upgrade outlasted the churn"
+                );
                 Ok(())
             }
             Action::ChangePeers => self.change_peers_settings(),

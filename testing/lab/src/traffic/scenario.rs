@@ -193,6 +193,10 @@ pub(super) enum Action {
     Settle,
     /// Drains and restarts every node in turn.
     Roll,
+    /// Moves the sessions to a second cluster, or back.
+    Upgrade {
+        dies: Option<rig::Mishap>,
+    },
     /// Changes one setting each for some peers. Just the sessions that `config diff` lists must end.
     ChangePeers,
     /// Sends SIGTERM to all nodes at once, and starts each again when it has left.

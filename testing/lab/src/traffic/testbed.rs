@@ -101,6 +101,8 @@ impl Testbed {
                 zones: scenario.zones,
                 links: scenario.links.clone(),
                 fabric: scenario.fabric.clone(),
+                has_second_cluster: (scenario.phases.iter())
+                    .any(|it| it.has(|it| matches!(it, Action::Upgrade { .. }))),
             },
         };
         let rig = match site {

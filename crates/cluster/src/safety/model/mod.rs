@@ -10,6 +10,7 @@ mod commit;
 mod generations;
 mod identity;
 mod takeover;
+mod upgrade;
 
 use ids::{Incarnation, NodeId};
 

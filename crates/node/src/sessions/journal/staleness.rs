@@ -9,6 +9,8 @@
 //!
 //! Only the owner changes this value, and it goes through the journal whole.
 
+mod portable;
+
 use bgp::{ByFamily, Families, Family, GracefulRestart};
 use rib::{RefreshEpoch, SessionId, StaleBelow};
 use serde::{Deserialize, Serialize};

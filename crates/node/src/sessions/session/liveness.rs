@@ -131,15 +131,10 @@ impl Replica {
 impl Session {
     /// Call it at every tick. Returns whether the peer's packet is overdue.
     #[inline]
-    pub(crate) fn run_bfd(
-        &mut self,
-        generation: u64,
-        out: &mut Vec<Outbound>,
-        now: Instant,
-    ) -> bool {
+    pub(crate) fn run_bfd(&mut self, key: u64, out: &mut Vec<Outbound>, now: Instant) -> bool {
         let wanted = self.peer.as_ref().and_then(|it| it.group.bfd);
         let start = |settings, up| {
-            let discriminator = peer_bfd::discriminator(generation, self.replica.peer());
+            let discriminator = peer_bfd::discriminator(key, self.replica.peer());
             Box::new(Liveness::new(settings, discriminator, up, now))
         };
         // A session that is up keeps its timers, as some routers take any end of BFD for a failure (P7).

@@ -42,7 +42,9 @@ impl Deferral {
             .retain(|&slot, _| !has_entered && view.slot(slot).epoch == old.slot(slot).epoch);
         (self.outage).take_if(|(number, _)| *number != view.map.restart.number);
         // A majority that serves on takes this node's copies away.
-        if !(view.map.slots.iter()).any(|slot| slot.copies().any(|it| it == view.me)) {
+        if !view.map.duty.speaks()
+            || !(view.map.slots.iter()).any(|slot| slot.copies().any(|it| it == view.me))
+        {
             self.patience = None;
         }
     }
@@ -84,8 +86,9 @@ impl Slots {
     }
 
     /// Call it at each tick.
-    pub(super) fn review_deferral(&mut self, now: Instant) {
-        let replicas = (self.view.config.restart.deferral_time > 0).then(|| self.replicas());
+    pub(crate) fn review_deferral(&mut self, now: Instant) {
+        let replicas = (self.view.config.restart.deferral_time > 0 && self.view.map.duty.speaks())
+            .then(|| self.replicas());
         self.deferral.patience = replicas.and_then(|it| it.filter_map(patience).min());
         let (view, deferral) = (&self.view, &mut self.deferral);
         if let Some((_, due)) = deferral.outage.as_mut().filter(|it| it.1 <= now) {

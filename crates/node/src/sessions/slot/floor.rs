@@ -49,6 +49,11 @@ impl Floor {
         }
     }
 
+    /// Whether a new view may still have this index.
+    pub(super) fn allows(&self, index: LogIndex) -> bool {
+        self.promised <= index
+    }
+
     pub(super) fn to_record(self) -> (SessionId, Record) {
         (NO_SESSION, Record::Floor(self.applied))
     }

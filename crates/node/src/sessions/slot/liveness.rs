@@ -13,9 +13,9 @@ use crate::sessions::session::Session;
 impl Slots {
     pub(super) fn run_bfd(&mut self, now: Instant) {
         self.overdue_bfd.clear();
-        let generation = self.view.map.generation;
+        let key = self.view.map.bfd_key;
         for session in self.owned.values_mut().flat_map(|it| &mut it.sessions) {
-            if session.run_bfd(generation, &mut self.output.packets, now) {
+            if session.run_bfd(key, &mut self.output.packets, now) {
                 self.overdue_bfd.push(session.address());
             }
             self.output.take_events(session);

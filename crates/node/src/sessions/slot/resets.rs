@@ -39,9 +39,12 @@ impl Slots {
         });
         let sessions = self.sessions().map(|it| (&it.transport.tcp, &it.replica));
         let behind = sessions.filter(|(tcp, it)| it.phase.is_closing() && tcp.acked() < it.written);
-        uncommitted.chain(behind.flat_map(|(tcp, replica)| {
+        let all = uncommitted.chain(behind.flat_map(|(tcp, replica)| {
             [replica.origin.tcp.reset_at(tcp.acked()), tcp.abort()].map(|reset| (reset, replica))
-        }))
+        }));
+        // Another cluster may have these sessions by now, at the very same positions.
+        let duty = &self.view.map.duty;
+        all.filter(|_| duty.speaks() && duty.pause().is_none())
     }
 }
 

@@ -41,7 +41,7 @@ impl Gate {
         now: Instant,
     ) -> Option<BfdPacket> {
         let packet = self.check(udp, view, directory);
-        if udp.body.get(MARK_AT) != Some(&mark(view.map.generation)) {
+        if udp.body.get(MARK_AT) != Some(&mark(view.map.bfd_key)) {
             return packet;
         }
         self.read += 1;
@@ -72,7 +72,7 @@ impl Gate {
         let is_valid = is_near
             && view.config.router.addresses.contains(&udp.dst)
             && directory.is_connected(peer)
-            && (named == 0 || named == discriminator(view.map.generation, peer))
+            && (named == 0 || named == discriminator(view.map.bfd_key, peer))
             && udp.is_intact();
         let count = is_valid.then(|| self.passed.entry((peer, named == 0)).or_default())?;
         *count = count.saturating_add(1);

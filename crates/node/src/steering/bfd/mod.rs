@@ -157,7 +157,7 @@ impl Steering {
                 bus.tell_slot(slot_of(packet.peer), ToSessions::Bfd(packet))
             }
             BfdMessage::ToPeer(it) => {
-                door.send_udp(it.peer, it.ports(view.map.generation), &it.bytes, now)
+                door.send_udp(it.peer, it.ports(view.map.bfd_key), &it.bytes, now)
             }
             BfdMessage::Ask { is_ipv6, number } => {
                 self.bfd.self_tests[usize::from(is_ipv6)].ask(from, number);

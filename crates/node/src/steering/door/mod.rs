@@ -95,7 +95,9 @@ impl Door {
             .pin_gateways(|gateway| pinned.get(&gateway).copied().map(Mac));
         self.directory.configure(&view.config);
         let doors = view.config.doors().into_iter().zip(&view.map.doors);
-        let held = doors.filter(|&(_, &holder)| holder == view.me && view.tenure().is_some());
+        let held = doors.filter(|&(_, &holder)| {
+            holder == view.me && view.tenure().is_some() && view.map.duty.speaks()
+        });
         self.port
             .hold_doors(held.map(|(door, _)| door).collect(), now);
         let bypass = self.forwarder.forwarding_table.bypass.clone();
@@ -132,6 +134,8 @@ impl Door {
             Via::Link => self.port.receive(frame, now),
             Via::Node | Via::Replay => self.port.receive_carried(frame, now),
         }?;
+        // A shadow may share its interface with the cluster that speaks.
+        view.map.duty.speaks().then_some(())?;
         let peer = inbound.peer();
         let owner = view.slot(cluster::slot_of(peer)).owner;
         let packet = match &inbound {
@@ -275,7 +279,7 @@ impl Door {
             config: view.config.clone(),
             gateways: self.gateways.clone(),
             probe_mark,
-            bfd_mark: crate::peer_bfd::mark(view.map.generation),
+            bfd_mark: crate::peer_bfd::mark(view.map.bfd_key),
             tag_keys: [tags, earlier_tags.or(tags)].map(Option::unwrap_or_default),
             noisy: self.noise.addresses(),
             loud: self.admission.flooded.loud(),
@@ -283,7 +287,10 @@ impl Door {
             own_slots: view::all_slots()
                 .filter(|&it| view.slot(it).owner == view.me)
                 .collect(),
-            listings: self.directory.listings.clone(),
+            listings: match view.map.duty.speaks() {
+                true => self.directory.listings.clone(),
+                false => Directory::new(view.config.clone()).listings,
+            },
         }
     }
 

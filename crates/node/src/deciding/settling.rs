@@ -1,0 +1,32 @@
+//! Whether the node's shards are at rest, for which an upgrade waits on both clusters.
+
+use handover::Reply;
+use rib::{SHARDS, Shards};
+
+use super::{Deciding, Running};
+use crate::{upgrade, view};
+
+impl Deciding {
+    pub(crate) fn shards_mut(&mut self) -> Option<&mut Shards> {
+        Some(&mut self.running.as_mut()?.decider.shards)
+    }
+
+    /// None until all that its shards were fed is decided and in its Loc-RIB, and that has no fallback and one policy version.
+    pub(crate) fn settled(&self) -> Option<Reply> {
+        let (Running { view, decider, .. }, table) = (self.running.as_ref()?, self.loc_rib.read());
+        let mine = || view::all_shards().filter(|&it| view.shard(it).owner == view.me);
+        let shards = &decider.shards;
+        let is_settled = decider.proposals.in_flight() == 0
+            && !(shards.has_work() || shards.is_sweeping() || shards.wants_barrier())
+            && mine().all(|it| shards.is_deciding(it))
+            && shards.goes_by(table.facts())
+            && table.is_ready()
+            && table.barrier() == table.changed()
+            && table.oldest_version() >= view.policy_version();
+        is_settled.then(|| Reply {
+            shares: vec![upgrade::share(view, mine().count(), SHARDS)],
+            index: table.changed().0,
+            ..Reply::default()
+        })
+    }
+}

@@ -1,0 +1,82 @@
+//! Stale routes and their timers, to and from the hand-over format.
+
+use bgp::{Families, Family};
+use handover::{Deadline, Result, StaleFamily, stale_family};
+
+use super::{Marker, Overtaken, Staleness, Wait};
+use crate::upgrade::terms;
+
+impl Staleness {
+    pub(crate) fn write(&self, overtaken: &Overtaken, families: Families) -> Vec<StaleFamily> {
+        let deadline = |it: &Wait| Deadline {
+            below: it.begun,
+            left_s: it.due_s - self.counted_s,
+        };
+        let one = |family: Family| StaleFamily {
+            family: terms::number(family),
+            awaited: i32::from(match self.awaited[family] {
+                None => stale_family::Marker::None,
+                Some(Marker::EndOfRib) => stale_family::Marker::EndOfRib,
+                Some(Marker::EndOfRefresh) => stale_family::Marker::EndOfRefresh,
+            }),
+            stale_below: self.begun[family],
+            long_lived_below: self.long_lived_below[family],
+            dead_below: self.dead_below[family],
+            left_s: self.left_s[family],
+            then_s: self.then_s[family],
+            overtaken: Vec::from_iter(
+                overtaken
+                    .0
+                    .iter()
+                    .filter(|it| it.family == family)
+                    .map(deadline),
+            ),
+        };
+        families
+            .iter()
+            .filter(|&it| self.begun[it] > 0)
+            .map(one)
+            .collect()
+    }
+
+    pub(crate) fn read(session: &handover::Session) -> Result<(Staleness, Overtaken)> {
+        let last = session
+            .stale
+            .iter()
+            .map(|it| it.stale_below)
+            .max()
+            .unwrap_or(0);
+        let mut state = Staleness {
+            base: last,
+            handled: last,
+            lost: session.state() == handover::session::State::Restarting,
+            whole: terms::known(&session.received_end_of_rib),
+            ..Staleness::default()
+        };
+        // The peer's next connection counts on from any family's.
+        if state.lost {
+            state.begun.fill(last);
+            (state.dead_below, state.swept) = (state.begun, state.begun);
+        }
+        let mut overtaken = Vec::new();
+        for it in &session.stale {
+            let family = terms::family(it.family)?;
+            state.awaited[family] = match it.awaited() {
+                stale_family::Marker::None => None,
+                stale_family::Marker::EndOfRib => Some(Marker::EndOfRib),
+                stale_family::Marker::EndOfRefresh => Some(Marker::EndOfRefresh),
+            };
+            (state.begun[family], state.long_lived_below[family]) =
+                (it.stale_below, it.long_lived_below);
+            // No dead route has been copied.
+            (state.dead_below[family], state.swept[family]) = (it.dead_below, it.dead_below);
+            (state.left_s[family], state.then_s[family]) = (it.left_s, it.then_s);
+            overtaken.extend(it.overtaken.iter().map(|it| Wait {
+                family,
+                begun: it.below,
+                due_s: it.left_s,
+            }));
+        }
+        Ok((state, Overtaken(overtaken)))
+    }
+}

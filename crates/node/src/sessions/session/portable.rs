@@ -1,0 +1,237 @@
+//! A replica, to and from the hand-over format. Its routes and its output travel apart.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use config::Config;
+use handover::{Result, narrow, parse, refused, session::State};
+use rib::{Chunk, SessionId};
+
+use super::Replica;
+use crate::{
+    peer_bfd::BfdPacket,
+    sessions::journal::{
+        BfdUp, Clocks, Elapsed, Origin, Parting, Phase, Reading, Record, Staleness,
+    },
+    upgrade::terms,
+};
+
+/// Output is cut into chunks of this size, so that it is freed as the peer reads it.
+const CHUNK_BYTES: usize = 256 << 10;
+
+impl Replica {
+    /// The peer has `acked` so much of our stream at least.
+    pub(crate) fn to_portable(&self, acked: u64) -> handover::Session {
+        let (state, close_reason) = match &self.phase {
+            Phase::OpenSent => (State::OpenSent, ""),
+            Phase::OpenConfirm(_) => (State::OpenConfirm, ""),
+            Phase::Established(_) => (State::Established, ""),
+            Phase::Restarting(_) => (State::Restarting, ""),
+            Phase::Closing(reason) => (State::Closing, reason.as_str()),
+        };
+        let families = self.phase.routing().map(|it| it.dialect.families);
+        handover::Session {
+            requires: Vec::new(),
+            state: state.into(),
+            connection: Some(self.write_connection(acked)),
+            our_open: self.origin.open.encode().into(),
+            agreement: self.phase.agreement().map(terms::write),
+            timers: Some(write_timers(&self.clocks)),
+            stale: (self.staleness).write(&self.overtaken, families.unwrap_or(bgp::Families::NONE)),
+            received_end_of_rib: terms::numbers(self.staleness.whole),
+            owed_end_of_rib: Vec::new(),
+            owed_refresh: Vec::new(),
+            awaits_memberships: false,
+            bfd: self.bfd.as_deref().map(write_bfd),
+            close_reason: close_reason.to_owned(),
+            is_patient: (self.parting != Parting::Ordinary)
+                .then_some(self.parting == Parting::Patient),
+            is_slow_reader: self.reading == Reading::Slow,
+            established_unix_s: self.life.since_s,
+            moves: self.life.moves,
+        }
+    }
+
+    fn write_connection(&self, acked: u64) -> handover::Connection {
+        let Origin {
+            tcp,
+            dialed,
+            open: _,
+            terms: _,
+            password,
+        } = &self.origin;
+        let &tcp::Opened {
+            local,
+            remote,
+            local_isn,
+            remote_isn,
+            remote_mss,
+            local_scale,
+            remote_scale,
+            sack,
+        } = tcp;
+        let parsed = if self.phase.is_closing() {
+            self.input.end()
+        } else {
+            self.parsed
+        };
+        handover::Connection {
+            local: local.to_string(),
+            remote: remote.to_string(),
+            local_isn,
+            remote_isn,
+            remote_mss: remote_mss.into(),
+            local_scale: local_scale.into(),
+            remote_scale: remote_scale.into(),
+            sack,
+            md5_key: password.as_deref().map(Bytes::copy_from_slice),
+            is_dialed: *dialed,
+            parsed,
+            input: Bytes::copy_from_slice(self.input.from(parsed)),
+            acked,
+            output: Bytes::new(),
+            has_peer_fin: self.peer_fin,
+            has_peer_reset: self.peer_reset,
+            has_peer_notification: self.peer_notified,
+            path_mtu: self.path_mtu.map(u32::from),
+            round_trip_ms: self.round_trip_ms.map(u32::from),
+            received_ttl: self.ttl.map(u32::from),
+        }
+    }
+
+    /// A replica without routes, whose peer holds nothing. Both clusters must have the same `config`.
+    pub(crate) fn from_portable(
+        id: SessionId,
+        session: &handover::Session,
+        config: &Config,
+    ) -> Result<Replica> {
+        handover::require(&session.requires)?;
+        let it = (session.connection.as_ref())
+            .ok_or_else(|| refused("a session lacks its connection"))?;
+        let mut replica = Replica::new(
+            id,
+            read_origin(it, &session.our_open, config)?,
+            it.parsed,
+            it.acked,
+        );
+        let agreement = || terms::read(session.agreement.as_ref());
+        replica.phase = match session.state() {
+            State::OpenSent => Phase::OpenSent,
+            State::OpenConfirm => Phase::OpenConfirm(agreement()?),
+            State::Established => Phase::Established(agreement()?),
+            State::Restarting => Phase::Restarting(agreement()?),
+            State::Closing => Phase::Closing(session.close_reason.clone()),
+            State::Unknown => return Err(refused("this release does not know a session's state")),
+        };
+        replica.apply(Record::Input(it.input.clone()));
+        let chunks = it.output.chunks(CHUNK_BYTES).map(Bytes::copy_from_slice);
+        replica.write(chunks.map(|it| Chunk::new(it).into()));
+        (replica.peer_fin, replica.peer_reset) = (it.has_peer_fin, it.has_peer_reset);
+        replica.peer_notified = it.has_peer_notification;
+        replica.path_mtu = it.path_mtu.map(narrow).transpose()?;
+        replica.round_trip_ms = it.round_trip_ms.map(narrow).transpose()?;
+        replica.ttl = it.received_ttl.map(narrow).transpose()?;
+        replica.clocks = read_timers(&session.timers.unwrap_or_default());
+        (replica.staleness, replica.overtaken) = Staleness::read(session)?;
+        let bfd = session.bfd.as_ref().map(|it| read_bfd(it, &replica));
+        replica.bfd = bfd.transpose()?.map(Box::new);
+        replica.parting = match session.is_patient {
+            None => Parting::Ordinary,
+            Some(true) => Parting::Patient,
+            Some(false) => Parting::Hurried,
+        };
+        if session.is_slow_reader {
+            replica.reading = Reading::Slow;
+        }
+        (replica.life.since_s, replica.life.moves) = (session.established_unix_s, session.moves);
+        Ok(replica)
+    }
+}
+
+fn read_origin(it: &handover::Connection, our_open: &[u8], config: &Config) -> Result<Origin> {
+    let mut decoder = bgp::Decoder::default();
+    let Ok(bgp::Message::Open(open)) = decoder.decode(our_open, &Default::default()) else {
+        return Err(refused(
+            "this release cannot read the OPEN that a peer was sent",
+        ));
+    };
+    let tcp = tcp::Opened {
+        local: parse(&it.local)?,
+        remote: parse(&it.remote)?,
+        local_isn: it.local_isn,
+        remote_isn: it.remote_isn,
+        remote_mss: narrow(it.remote_mss)?,
+        local_scale: narrow(it.local_scale)?,
+        remote_scale: narrow(it.remote_scale)?,
+        sack: it.sack,
+    };
+    Ok(Origin {
+        terms: config.session_fingerprint(tcp.remote.ip()).unwrap_or(0),
+        tcp,
+        dialed: it.is_dialed,
+        open,
+        password: it.md5_key.as_deref().map(Into::into),
+    })
+}
+
+fn write_timers(clocks: &Clocks) -> handover::Timers {
+    let write = |Elapsed { counted, total }| handover::Elapsed {
+        counted_ms: counted.as_millis() as u64,
+        total_ms: total.as_millis() as u64,
+    };
+    handover::Timers {
+        hold: Some(write(clocks.hold)),
+        send_hold: clocks.send_hold.map(|it| write(it.1)),
+        send_hold_acked: clocks.send_hold.map_or(0, |it| it.0),
+        stale: Some(write(clocks.stale)),
+        age_ms: clocks.age.as_millis() as u64,
+    }
+}
+
+fn read_timers(timers: &handover::Timers) -> Clocks {
+    let read = |it: handover::Elapsed| Elapsed {
+        counted: Duration::from_millis(it.counted_ms),
+        total: Duration::from_millis(it.total_ms),
+    };
+    let mut clocks = Clocks::default();
+    clocks.hold = read(timers.hold.unwrap_or_default());
+    clocks.send_hold = timers
+        .send_hold
+        .map(|it| (timers.send_hold_acked, read(it)));
+    clocks.stale = read(timers.stale.unwrap_or_default());
+    clocks.age = Duration::from_millis(timers.age_ms);
+    clocks
+}
+
+fn write_bfd(&BfdUp { settings, theirs }: &BfdUp) -> handover::Bfd {
+    let config::Bfd {
+        receive,
+        transmit,
+        multiplier,
+        graceful,
+    } = settings;
+    handover::Bfd {
+        peer_packet: Bytes::copy_from_slice(&theirs.bytes),
+        is_multihop: theirs.is_multihop,
+        receive_ms: receive.as_millis() as u32,
+        transmit_ms: transmit.as_millis() as u32,
+        multiplier: multiplier.into(),
+        is_graceful: graceful,
+    }
+}
+
+fn read_bfd(it: &handover::Bfd, replica: &Replica) -> Result<BfdUp> {
+    Ok(BfdUp {
+        settings: config::Bfd {
+            receive: Duration::from_millis(it.receive_ms.into()),
+            transmit: Duration::from_millis(it.transmit_ms.into()),
+            multiplier: narrow(it.multiplier)?,
+            graceful: it.is_graceful,
+        },
+        theirs: BfdPacket {
+            peer: replica.peer(),
+            is_multihop: it.is_multihop,
+            bytes: it.peer_packet[..].try_into().map_err(refused)?,
+        },
+    })
+}

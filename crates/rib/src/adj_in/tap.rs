@@ -1,0 +1,123 @@
+//! An Adj-RIB-In as UPDATEs, for the cluster that is to take its session over.
+
+use bgp::{Attributes, Dialect, Family, Route, Update, with_format};
+use handover::{Result, Run, refused};
+
+use super::{AdjIn, RefreshEpoch};
+use crate::{RouteList, SHARDS, ShardId};
+
+/// Gives out all routes, and then those that change, each as it is by then.
+#[derive(Default)]
+pub struct Tap {
+    listed_shards: usize,
+    names: RouteList,
+    /// Those that have changed since `names` was made.
+    changed: RouteList,
+}
+
+/// Routes that can share UPDATEs. Withdrawals have no attributes.
+struct Alike {
+    family: Family,
+    dated: Option<(Vec<u8>, RefreshEpoch)>,
+    routes: RouteList,
+}
+
+impl Tap {
+    /// How the UPDATEs of a session with this dialect are written, and read again.
+    pub fn dialect(session: &Dialect) -> Dialect {
+        Dialect {
+            four_byte_as: true,
+            max_message: bgp::MAX_EXTENDED_MESSAGE,
+            add_path_out: session.add_path_in,
+            most_labels: bgp::ByFamily::from_fn(|it| match session.most_labels[it] {
+                0 => 0,
+                _ => bgp::MOST_LABELS,
+            }),
+            ..*session
+        }
+    }
+
+    /// Notes the routes that an UPDATE changes.
+    pub fn note(&mut self, update: &Update) {
+        self.changed.push_all(update);
+    }
+
+    /// How many changes wait.
+    pub fn backlog(&self) -> usize {
+        self.changed.len()
+    }
+
+    /// Whether it has given out all that there is.
+    pub fn is_empty(&self) -> bool {
+        self.listed_shards == SHARDS && self.names.is_empty() && self.changed.is_empty()
+    }
+
+    /// Adds about `most_bytes` to `out`. Returns what that has cost, in bytes.
+    pub fn read(
+        &mut self,
+        (routes, dialect): (&AdjIn, &Dialect),
+        most_bytes: usize,
+        out: &mut Vec<Run>,
+    ) -> Result<usize> {
+        const ROUTE_BYTES: usize = 16;
+        let (dialect, mut buffer) = (Tap::dialect(dialect), Vec::new());
+        let (mut all, mut bytes) = (Vec::<Alike>::new(), 0);
+        while bytes < most_bytes && !self.is_empty() {
+            let Some(name) = self.names.pop() else {
+                self.list_more(routes);
+                continue;
+            };
+            let (_, route, dated) = (routes.look_up(name, routes.stale_below, &mut buffer))
+                .expect("only parsed routes are listed");
+            let dated = dated.as_ref().map(|(attrs, epoch)| (&attrs[..], *epoch));
+            let fits = |it: &Alike| {
+                it.family == route.family && it.dated.as_ref().map(|it| (&it.0[..], it.1)) == dated
+            };
+            if !all.last().is_some_and(fits) {
+                bytes += dated.map_or(0, |it| it.0.len());
+                all.push(Alike {
+                    family: route.family,
+                    dated: dated.map(|(attrs, epoch)| (attrs.to_vec(), epoch)),
+                    routes: RouteList::default(),
+                });
+            }
+            all.last_mut()
+                .expect("one was just added")
+                .routes
+                .push(route);
+            bytes += ROUTE_BYTES + route.nlri.len();
+        }
+        for alike in all {
+            out.push(alike.encode(&dialect)?);
+        }
+        Ok(bytes)
+    }
+
+    fn list_more(&mut self, routes: &AdjIn) {
+        if routes.is_empty() || self.listed_shards == SHARDS {
+            (self.listed_shards, self.names) = (SHARDS, std::mem::take(&mut self.changed));
+        } else {
+            self.names = routes.list_shard(ShardId(self.listed_shards as u16));
+            self.listed_shards += 1;
+        }
+    }
+}
+
+impl Alike {
+    fn encode(mut self, dialect: &Dialect) -> Result<Run> {
+        let (mut run, mut updates) = (Run::default(), Vec::new());
+        with_format!(self.family, F => {
+            let routes = Vec::from_iter(std::iter::from_fn(|| self.routes.pop()?.parse::<F>()));
+            if let Some((received, epoch)) = &self.dated {
+                let (attrs, discarded) = Attributes::split_dropped(received);
+                (run.epoch, run.discarded) = (*epoch, discarded.to_vec().into());
+                Route::announce(&mut updates, attrs, &routes, dialect)
+                    .map_err(|why| refused(format!("{} cannot be carried: {why}", routes[0].key)))?;
+            } else {
+                Route::withdraw(&mut updates, &routes, dialect);
+            }
+        });
+        run.updates = updates.into();
+        Ok(run)
+    }
+}

@@ -1,0 +1,211 @@
+//! Changing which cluster speaks, and finishing what a command that has died has begun.
+
+use std::{rc::Rc, time::Duration};
+
+use cluster::{Change, Duty, DutyStep, Map, NodeId};
+use handover::{
+    Reply, Result, Status, Step, failed, parse, refused, request::Question, step::Kind,
+};
+use tokio::time::{Instant, sleep};
+use tracing::{info, warn};
+
+use super::{LONGEST_WAIT, Service};
+use crate::{handle::Handle, links::Tls, upgrade::channel::Client};
+
+const WATCH_INTERVAL: Duration = Duration::from_millis(100);
+/// Freeing a table takes processors that the new cluster may need at first.
+const FORGET_AFTER: Duration = Duration::from_secs(10);
+
+pub(super) async fn submit(handle: &Handle, change: Change) -> Result<()> {
+    handle.submit(change).await.map_err(failed)?.map_err(failed)
+}
+
+impl Service {
+    pub(super) async fn status(&self) -> Result<Reply> {
+        let ((status, map), (_, config)) = (self.proved().await?, self.view().await?);
+        let (duty, round) = match map.duty {
+            Duty::Speaking => (handover::Duty::Speaking, 0),
+            Duty::Offered(_, round) => (handover::Duty::Offered, round),
+            Duty::Paused { round, .. } => (handover::Duty::Paused, round),
+            Duty::Released(_) => (handover::Duty::Released, 0),
+            Duty::Shadow => (handover::Duty::Shadow, 0),
+            Duty::Following(..) => (handover::Duty::Following, 0),
+        };
+        let node = |it: &config::Node| handover::Node {
+            name: it.name.clone(),
+            address: it.address.to_string(),
+            is_in_service: map.tenure(NodeId::of(&it.name)).is_some(),
+            mac: (map.nodes.get(&NodeId::of(&it.name)))
+                .map_or(Vec::new(), |it| it.mac.to_vec())
+                .into(),
+        };
+        let has_facts =
+            (self.handle).on_worker(self.handle.threads.of_deciding(), |it, _| it.has_facts());
+        let status = Status {
+            lacks_facts: !has_facts.await.map_err(failed)?,
+            requires: Vec::new(),
+            cluster: status.cluster.to_string(),
+            release: crate::VERSION.to_owned(),
+            protocol: crate::links::PROTOCOL_VERSION,
+            duty: duty.into(),
+            attempt: map.duty.attempt(),
+            round,
+            nodes: config.nodes.iter().map(node).collect(),
+            configuration_version: map.settings_version,
+            obstacles: obstacles(&status, &map, &config),
+            is_routed: config.steering.mode == config::Mode::Routed,
+            last_offer: if self.is_member { map.last_offer } else { 0 },
+            bfd_key: if self.is_member { map.bfd_key } else { 0 },
+        };
+        Ok(Reply {
+            status: Some(status),
+            ..Reply::default()
+        })
+    }
+
+    pub(super) async fn step(&self, it: Step) -> Result<Reply> {
+        let step = match it.kind() {
+            Kind::Offer => DutyStep::Offer(it.last_offer),
+            Kind::Pause => DutyStep::Pause {
+                round: it.round,
+                longest_ms: it.longest_pause_ms,
+                settings_version: it.configuration_version,
+            },
+            Kind::Resume => DutyStep::Resume(it.round),
+            Kind::Release => DutyStep::Release(it.round),
+            Kind::Confirm => DutyStep::Confirm,
+            Kind::Withdraw => DutyStep::Withdraw,
+            Kind::Follow => {
+                self.follow(it.source.unwrap_or_default(), it.last_attempt)
+                    .await?
+            }
+            Kind::Activate => DutyStep::Activate,
+            Kind::Abandon => DutyStep::Abandon,
+            Kind::Force => DutyStep::Force,
+            Kind::Unknown => return Err(refused("this release does not know the step")),
+        };
+        submit(&self.handle, Change::Duty(self.attempt, step)).await?;
+        Ok(Reply::default())
+    }
+
+    async fn follow(&self, source: Status, last: u64) -> Result<DutyStep> {
+        handover::require(&source.requires)?;
+        let nodes = source
+            .nodes
+            .into_iter()
+            .map(|it| Ok((it.name, parse(&it.address)?)));
+        let nodes: Vec<_> = nodes.collect::<Result<_>>()?;
+        let unreachable = |why| {
+            failed(format!(
+                "it could not ask the old cluster how a pause has ended: {why}"
+            ))
+        };
+        Client::any_of(&self.tls, &nodes)
+            .await
+            .map_err(unreachable)?;
+        let (bfd_key, settings_version) = (source.bfd_key, source.configuration_version);
+        Ok(DutyStep::Follow {
+            last,
+            nodes,
+            bfd_key,
+            settings_version,
+        })
+    }
+}
+
+fn obstacles(status: &cluster::Status, map: &Map, config: &config::Config) -> Vec<String> {
+    let all = [
+        (!map.duty.speaks() && !status.settled, "it is not settled"),
+        (
+            config.text() != map.settings.text,
+            "it is taking up a configuration",
+        ),
+        (
+            map.duty.speaks() && map.restart.is_running() && config.restart.deferral_time > 0,
+            "it still waits for its peers' tables after a restart",
+        ),
+    ];
+    Vec::from_iter(all.into_iter().filter(|it| it.0).map(|it| it.1.to_owned()))
+}
+
+/// Every node does this, and the first to be heard counts.
+pub(super) async fn watch(handle: Handle, tls: Rc<Tls>) {
+    let (mut known, mut since, mut source) = (Duty::Speaking, Instant::now(), None);
+    loop {
+        sleep(WATCH_INTERVAL).await;
+        let Some(map) = handle.status().await.ok().and_then(|it| it.map) else {
+            continue;
+        };
+        if map.duty != known {
+            log_change(&known, &map.duty);
+            (known, since, source) = (map.duty.clone(), Instant::now(), None);
+        }
+        let has_sessions = || {
+            map.slots
+                .iter()
+                .any(|it| it.content > cluster::Content::Nothing)
+        };
+        let step = match &known {
+            &Duty::Paused {
+                round, longest_ms, ..
+            } if since.elapsed().as_millis() >= longest_ms.into() => {
+                warn!("the pause for an upgrade has taken too long, so this cluster goes on");
+                DutyStep::Resume(round)
+            }
+            Duty::Released(_) if since.elapsed() >= FORGET_AFTER && has_sessions() => {
+                DutyStep::Forget
+            }
+            Duty::Following(attempt, nodes) => {
+                if source.is_none() {
+                    source = Client::any_of(&tls, nodes).await.ok().map(|it| it.0);
+                }
+                let Some(client) = &mut source else { continue };
+                match has_released(client, *attempt).await {
+                    Ok(true) => DutyStep::Activate,
+                    outcome => {
+                        source.take_if(|_| outcome.is_err());
+                        continue;
+                    }
+                }
+            }
+            _ => continue,
+        };
+        _ = submit(&handle, Change::Duty(known.attempt(), step)).await;
+    }
+}
+
+async fn has_released(client: &mut Client, attempt: u64) -> Result<bool> {
+    let reply = client
+        .ask(
+            0,
+            Question::Status(handover::Empty {}),
+            cluster::RETRY_AFTER,
+        )
+        .await?;
+    let is_released = |it: Status| it.duty() == handover::Duty::Released && it.attempt == attempt;
+    if !reply.status.is_some_and(is_released) {
+        return Ok(false);
+    }
+    let confirm = Step {
+        kind: Kind::Confirm.into(),
+        ..Step::default()
+    };
+    client
+        .ask(attempt, Question::Step(confirm), LONGEST_WAIT)
+        .await
+        .map(|_| true)
+}
+
+fn log_change(old: &Duty, new: &Duty) {
+    match (old.speaks(), new) {
+        (_, Duty::Released(_)) => warn!("this cluster has handed its sessions over, and is silent"),
+        (_, Duty::Shadow) => {
+            info!("this cluster is a shadow, and is silent until `stratus upgrade run`")
+        }
+        (_, Duty::Following(..)) => info!("this cluster copies another's routes, and is silent"),
+        (false, _) => warn!("this cluster now speaks for the router"),
+        (true, Duty::Offered(_, 0)) => info!("another cluster copies this one's routes"),
+        (true, Duty::Offered(..)) => info!("a pause for an upgrade was called off"),
+        (true, Duty::Speaking | Duty::Paused { .. }) => {}
+    }
+}

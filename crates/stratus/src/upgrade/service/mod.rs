@@ -1,0 +1,204 @@
+//! A node's answers to `stratus upgrade`. They have a thread to themselves, as a comparison takes long.
+
+mod configuration;
+mod duty;
+mod routes;
+mod sessions;
+
+use std::{rc::Rc, sync::Arc, time::Duration};
+
+use cluster::{Attempt, Map};
+use config::Config;
+use handover::{Reply, Request, Result, failed, refused, request::Question, step::Kind};
+use node::{Digester, UpgradingSessions, Worker};
+use tokio::{
+    sync::mpsc,
+    time::{Instant, sleep, timeout},
+};
+
+use super::channel;
+use crate::{
+    handle::Handle,
+    links::{self, Stream, Tls},
+};
+
+/// Peers wait while a node looks again for what it awaits.
+const POLL: Duration = Duration::from_millis(1);
+const LONGEST_WAIT: Duration = Duration::from_secs(5);
+/// A command that hangs must not have the Loc-RIB list its changes for ever.
+const LONGEST_SILENCE: Duration = Duration::from_secs(30);
+/// All that another cluster's node may ask is short.
+const STRANGER_BYTES: usize = 1 << 10;
+
+/// What lasts for one connection.
+struct Service {
+    handle: Handle,
+    tls: Rc<Tls>,
+    attempt: Attempt,
+    /// The caller has the key of one of this cluster's nodes, and not just any from its authority.
+    is_member: bool,
+    digester: Option<Digester>,
+}
+
+pub(crate) fn start(
+    handle: Handle,
+    tls: Tls,
+    mut callers: mpsc::Receiver<Stream>,
+) -> std::io::Result<()> {
+    crate::spawn("upgrade", move || {
+        let (tasks, tls) = (tokio::task::LocalSet::new(), Rc::new(tls));
+        tasks.spawn_local(duty::watch(handle.clone(), tls.clone()));
+        tasks.block_on(&crate::run::runtime()?, async {
+            while let Some(stream) = callers.recv().await {
+                let (handle, tls) = (handle.clone(), tls.clone());
+                let service = Service {
+                    handle,
+                    tls,
+                    attempt: 0,
+                    is_member: false,
+                    digester: None,
+                };
+                tokio::task::spawn_local(service.serve(stream));
+            }
+        });
+        Ok(())
+    })
+}
+
+impl Service {
+    async fn serve(mut self, mut stream: Stream) -> anyhow::Result<()> {
+        let settings = self.handle.status().await?.settings;
+        self.is_member = settings
+            .nodes
+            .iter()
+            .any(|it| links::is_named(&stream, &it.name));
+        let most_bytes = if self.is_member {
+            handover::LONGEST_MESSAGE_BYTES
+        } else {
+            STRANGER_BYTES
+        };
+        loop {
+            let request: Request =
+                timeout(LONGEST_SILENCE, channel::receive(&mut stream, most_bytes)).await??;
+            self.attempt = request.attempt;
+            channel::send(
+                &mut stream,
+                &Reply::from(self.answer(request.question).await),
+            )
+            .await?;
+        }
+    }
+
+    async fn answer(&mut self, question: Option<Question>) -> Result<Reply> {
+        match question.ok_or_else(|| refused("this release does not know the request"))? {
+            Question::Status(_) => self.status().await,
+            Question::Step(it) if self.is_member || it.kind() == Kind::Confirm => {
+                self.step(it).await
+            }
+            _ if !self.is_member => Err(refused(
+                "the caller's certificate is not that of one of this cluster's nodes",
+            )),
+            Question::Step(_) => unreachable!("a member's step is taken above"),
+            Question::GetConfiguration(_) => self.configuration().await,
+            Question::SetConfiguration(it) => self.configure(it).await,
+            Question::Locate(it) => self.locate(&it.peers).await,
+            Question::Tap(it) => self.tap(it).await,
+            Question::Mirror(it) => self.mirror(it).await,
+            Question::Settle(_) => self.settle().await,
+            Question::Digest(it) => self.digest(it).await,
+            Question::Describe(it) => self.describe(it).await,
+            Question::Renumber(it) => self.renumber(it).await,
+            Question::Seal(it) => self.seal(it).await,
+            Question::Adopt(it) => self.adopt(it).await,
+        }
+    }
+
+    /// The cluster with all that was committed before this call.
+    async fn proved(&self) -> Result<(cluster::Status, Arc<Map>)> {
+        let is_proved = self.handle.prove().await.map_err(failed)?;
+        let status = self.handle.status().await.map_err(failed)?;
+        let map = status.map.clone().filter(|_| is_proved);
+        Ok((
+            status,
+            map.ok_or_else(|| failed("it is not in touch with a majority"))?,
+        ))
+    }
+
+    async fn view(&self) -> Result<(Arc<Map>, Arc<Config>)> {
+        self.until(0, "it has no configuration", |it| Ok(Some(it.view())))
+            .await
+    }
+
+    /// Calls `poll` on a thread until it returns something.
+    async fn on_thread<T: Send + 'static>(
+        &self,
+        (thread, interval): (usize, Duration),
+        otherwise: &str,
+        mut poll: impl FnMut(&mut Worker) -> Result<Option<T>> + Send + 'static,
+    ) -> Result<T> {
+        let deadline = Instant::now() + LONGEST_WAIT;
+        while Instant::now() < deadline {
+            let outcome;
+            (outcome, poll) = (self
+                .handle
+                .on_worker(thread, move |it, _| (poll(it), poll))
+                .await)
+                .map_err(failed)?;
+            match outcome? {
+                Some(done) => return Ok(done),
+                None if interval.is_zero() => {}
+                None => sleep(interval).await,
+            }
+        }
+        Err(failed(otherwise))
+    }
+
+    /// The same on a group of sessions.
+    async fn until<T: Send + 'static>(
+        &self,
+        group: usize,
+        otherwise: &str,
+        mut poll: impl FnMut(&mut UpgradingSessions<'_>) -> Result<Option<T>> + Send + 'static,
+    ) -> Result<T> {
+        let thread = (self.handle.threads.of_group(group), POLL);
+        self.on_thread(thread, otherwise, move |it| {
+            poll(&mut it.upgrading_sessions()?)
+        })
+        .await
+    }
+
+    /// Has each group of sessions give its part of a reply.
+    async fn on_groups(&self, part: impl AsyncFn(usize) -> Result<Reply>) -> Result<Reply> {
+        let (groups, mut all) = (0..self.handle.threads.groups(), Reply::default());
+        for part in futures_util::future::try_join_all(groups.map(|it| part(it))).await? {
+            all.shares.extend(part.shares);
+            all.streams.extend(part.streams);
+            all.pieces.extend(part.pieces);
+            all.sessions.extend(part.sessions);
+            all.hold_downs.extend(part.hold_downs);
+            all.has_more |= part.has_more;
+        }
+        Ok(all)
+    }
+
+    /// Those of `all` that are for a group of sessions.
+    fn part_for<T: Clone>(
+        &self,
+        group: usize,
+        all: &[T],
+        peer: impl Fn(&T) -> &str,
+    ) -> Result<Vec<T>> {
+        let mut part = Vec::new();
+        for item in all {
+            if self
+                .handle
+                .threads
+                .group_of(cluster::slot_of(handover::parse(peer(item))?))
+                == group
+            {
+                part.push(item.clone());
+            }
+        }
+        Ok(part)
+    }
+}

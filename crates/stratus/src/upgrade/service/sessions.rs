@@ -1,0 +1,108 @@
+//! Giving the sessions out in the pause, and taking them in.
+
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use handover::{Adopt, Reply, Result, Seal, failed};
+use node::{Departure, Threads};
+use rib::{Corrections, LogIndex};
+
+use super::Service;
+
+/// What peers can still read in this time need not cross to the other cluster.
+const LAST_OUTPUT: Duration = Duration::from_millis(50);
+/// What all of a node's peers may lack of the table. It is written out and copied while they wait.
+const BACKLOG_BYTES: usize = 96 << 20;
+const NAMED_PEERS: usize = 8;
+
+impl Service {
+    pub(super) async fn seal(
+        &self,
+        Seal {
+            round,
+            index,
+            is_rehearsal,
+        }: Seal,
+    ) -> Result<Reply> {
+        let (pause, index, began) = ((self.attempt, round), LogIndex(index), Instant::now());
+        let room_bytes = Arc::new(BACKLOG_BYTES.min(crate::heap::budget_bytes() / 16).into());
+        self.on_groups(async |group| {
+            let sealed = self.until(group, "its sessions do not come to rest", move |it| {
+                let reply = match is_rehearsal {
+                    true => Some(Reply::default()),
+                    false if began.elapsed() < LAST_OUTPUT && !it.has_sent(index) => None,
+                    false => it.seal(pause)?,
+                };
+                Ok(reply.map(|reply| (reply, it.departures())))
+            });
+            let (mut reply, all) = sealed.await?;
+            let all = self
+                .write_backlogs(
+                    all,
+                    (!is_rehearsal).then_some(index),
+                    Arc::clone(&room_bytes),
+                )
+                .await?;
+            if !is_rehearsal {
+                reply.sessions = all.into_iter().map(Departure::into_parcel).collect();
+            }
+            Ok(reply)
+        })
+        .await
+    }
+
+    async fn write_backlogs(
+        &self,
+        mut all: Vec<Departure>,
+        index: Option<LogIndex>,
+        room_bytes: Arc<std::sync::atomic::AtomicUsize>,
+    ) -> Result<Vec<Departure>> {
+        use std::sync::atomic::Ordering::Relaxed;
+        let (mut done, behind) = (
+            0,
+            Vec::from_iter(
+                all.iter()
+                    .filter(|it| it.is_behind())
+                    .map(|it| it.peer().to_string()),
+            ),
+        );
+        self.on_thread((Threads::LOG, Duration::ZERO), "its peers lack too much", move |worker| {
+            let more = worker.write_backlogs(&mut all[done..], index)?;
+            let bytes = all[done..done + more].iter().map(Departure::output_bytes).sum();
+            done += more;
+            let unfinished = all.get(done).map_or(0, Departure::output_bytes);
+            let take = |room: usize| room.checked_sub(bytes).filter(|&left| left >= unfinished);
+            if room_bytes.fetch_update(Relaxed, Relaxed, take).is_err() {
+                return Err(failed(format!(
+                    "{} peers are too far behind, such as {}; wait until they have read more, or use `stratus peer disable`",
+                    behind.len(),
+                    behind[..behind.len().min(NAMED_PEERS)].join(", ")
+                )));
+            }
+            Ok((done == all.len()).then(|| std::mem::take(&mut all)))
+        })
+        .await
+    }
+
+    pub(super) async fn adopt(&self, all: Adopt) -> Result<Reply> {
+        let corrections = all.corrections.into_iter().map(Corrections::new);
+        let (attempt, corrections) = (self.attempt, corrections.collect::<Result<Arc<[_]>>>()?);
+        self.on_groups(async |group| {
+            let part = Adopt {
+                sessions: self.part_for(group, &all.sessions, |it| &it.peer)?,
+                hold_downs: self.part_for(group, &all.hold_downs, |it| &it.peer)?,
+                index: all.index,
+                corrections: Vec::new(),
+            };
+            let corrections = corrections.clone();
+            self.until(group, "it takes no sessions", move |it| {
+                Ok(it.adopt(attempt, &part, &corrections)?.then_some(()))
+            })
+            .await?;
+            self.await_commit(group).await
+        })
+        .await
+    }
+}
