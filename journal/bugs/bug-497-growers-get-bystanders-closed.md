@@ -53,7 +53,8 @@ The nodes and peers had eight cores of a busy machine.
 | connect, send and reset | 394, 368 | 276 | 73, 46 s | 36, 40 s |
 | growth | 300, 306 | 307, 317 | 155, 116 s | 56, 76 s |
 
-The price is that slow readers can now delay a flood, by 20 s at a time, when the budget is full.
+At first the oldest views were shed once floods had waited for 20 s. On four starved cores that closed five bystanders, while crawling clients could hold up an honest feed.
+Time cannot tell whose fault a lag is, but TCP can: a peer whose own window is nearly always full is shed when memory overflows, and only the others are waited for.
 
 **Left.** A joiner fetches up to a table for each client that lags with views of its own, which took up to 58 s. A trace also showed that a lagging session takes one step for each trip through the journal,
 even while the encoder is idle: 42% of those offers were under 20 KB.

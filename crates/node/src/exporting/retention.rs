@@ -17,6 +17,7 @@ use rib::{ExportRules, LocRib, LogIndex, Pin, Pins, PolicyVersion};
 
 use super::overflow::Overflow;
 use crate::bus::messages::{Holdings, Joining};
+use crate::sessions::journal::Reading;
 use crate::view::View;
 
 const REVIEW_INTERVAL: Duration = Duration::from_millis(200);
@@ -99,18 +100,20 @@ impl Retention {
         let room_bytes = (most_bytes / 4 * 3).saturating_sub(slow_bytes);
         let prompt_bytes = table.history_bytes() - slow_bytes;
         (self.overflow).review(prompt_bytes, room_bytes.max(most_bytes / 2), now);
-        if self.overflow.is_overdue(now)
-            || table.history_bytes() > most_bytes + budget.total_bytes / 2
-        {
+        if table.history_bytes() > most_bytes + budget.total_bytes / 2 {
             self.raise_overdue(now);
         }
+        let spared = match self.overflow.is_recent(now) {
+            true => Reading::Prompt,
+            false => Reading::Steady,
+        };
         let mut pins = Pins::new(whole_from);
-        for (pin, &is_late) in self.reports.values().flat_map(|it| &it.pins) {
+        for (pin, &reading) in self.reports.values().flat_map(|it| &it.pins) {
             pins.add(
                 pin.family,
                 pin.span,
                 pin.index,
-                is_late || pin.index <= self.overdue,
+                reading > spared || pin.index <= self.overdue,
             );
         }
         table.keep(&pins);
@@ -123,7 +126,7 @@ impl Retention {
         let limit = (self.changes.front()).filter(|it| it.0 + STUCK_AFTER <= now);
         let pins = self.reports.values().flat_map(|it| &it.pins);
         let prompt = pins
-            .filter(|(_, is_late)| !**is_late)
+            .filter(|(_, reading)| **reading == Reading::Prompt)
             .map(|(pin, _)| pin.index);
         if let Some(&(_, limit)) = limit
             && let Some(oldest) = prompt.filter(|&it| self.overdue < it && it < limit).min()

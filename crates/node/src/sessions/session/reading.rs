@@ -20,6 +20,8 @@ pub(super) struct ReadingMeter {
     /// What the journal has been told.
     verdict: Reading,
     mark: Option<Mark>,
+    /// Rises while the peer's window is full, and falls four times as fast while it is not.
+    full_for: Duration,
 }
 
 /// Output that is being timed.
@@ -34,6 +36,7 @@ impl ReadingMeter {
     pub(super) fn after(replica: &Replica, now: Instant) -> ReadingMeter {
         ReadingMeter {
             verdict: replica.reading,
+            full_for: 2 * SLOW_AFTER * u32::from(replica.reading == Reading::Steady),
             mark: Some(Mark::at(replica.written, now)),
         }
     }
@@ -68,6 +71,13 @@ impl ReadingMeter {
                 _ if now >= mark.late_at => Reading::Unheard,
                 _ => Reading::Prompt,
             };
+        }
+        self.full_for = match sample.is_window_full && !tick.is_pause() {
+            true => (self.full_for + tick.length()).min(2 * SLOW_AFTER),
+            false => self.full_for.saturating_sub(4 * tick.length()),
+        };
+        if self.verdict == Reading::Prompt && self.full_for >= SLOW_AFTER {
+            self.verdict = Reading::Steady;
         }
         if self.verdict != before {
             fsm.propose(Record::Reading(self.verdict));

@@ -139,7 +139,8 @@ impl Slots {
         }
         for replica in served(self.replicas()) {
             for pin in replica.holds.pins() {
-                *holdings.pins.entry(pin).or_insert(true) &= replica.reading != Reading::Prompt;
+                let best = holdings.pins.entry(pin).or_insert(replica.reading);
+                *best = replica.reading.min(*best);
             }
             holdings.versions.extend(replica.holds.versions());
         }
@@ -158,7 +159,7 @@ impl Slots {
                 }
             }
             for pin in moved.values().flat_map(Holds::pins) {
-                holdings.pins.entry(pin).or_insert(false);
+                holdings.pins.entry(pin).or_insert(Reading::Prompt);
             }
         }
         Some(holdings)
