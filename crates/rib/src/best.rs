@@ -52,6 +52,8 @@ pub enum Step {
     MacMobility,
     /// Another has a higher LOCAL_PREF.
     LocalPref,
+    /// Another VPN path has ACCEPT_OWN, and came from a group with `accept_own`.
+    AcceptOwn,
     /// Another has a lower AIGP with the cost to its next hop, or this one has none.
     Aigp,
     /// Another has a shorter AS path.
@@ -80,6 +82,7 @@ impl fmt::Display for Step {
             Step::LongLivedStale => "long-lived stale",
             Step::MacMobility => "lower MAC mobility",
             Step::LocalPref => "lower LOCAL_PREF",
+            Step::AcceptOwn => "no ACCEPT_OWN",
             Step::Aigp => "higher AIGP",
             Step::AsPathLength => "longer AS path",
             Step::Origin => "higher origin",

@@ -10,7 +10,8 @@ const DEFAULT_GATEWAY: u64 = 0x030d;
 const STICKY: u64 = 1 << 40;
 
 const IS_EVPN: u8 = 1;
-const IS_STALE: u8 = 2;
+const IS_IP_VPN: u8 = 2;
+const IS_STALE: u8 = 4;
 
 /// What the first steps compare, in their order. Lower is better.
 ///
@@ -33,15 +34,25 @@ impl Merit {
         igp_cost: u32,
     ) -> Merit {
         let local_pref = !attrs.local_pref.unwrap_or_default();
+        let (flags, leading) = match family {
+            Family::Evpn => (IS_EVPN, [!mobility(attrs), local_pref]),
+            Family::Vpnv4 | Family::Vpnv6 => (IS_IP_VPN, [local_pref, 1]),
+            _ => (0, [local_pref, accumulated_cost(attrs, igp_cost)]),
+        };
         Merit {
-            leading: match family {
-                Family::Evpn => [!mobility(attrs), local_pref],
-                _ => [local_pref, accumulated_cost(attrs, igp_cost)],
-            },
+            leading,
             as_path_len,
             origin: attrs.origin,
-            flags: IS_EVPN * u8::from(family == Family::Evpn),
+            flags,
         }
+    }
+
+    /// RFC 7611 section 3: where that is configured, a VPN-IP path with the community beats one without.
+    pub(crate) fn with_accept_own(mut self, is_configured: bool, attrs: &Attributes) -> Merit {
+        if is_configured && self.flags & IS_IP_VPN != 0 {
+            self.leading[1] = (!attrs.communities.contains(&bgp::ACCEPT_OWN)).into();
+        }
+        self
     }
 
     /// RFC 9494 section 4.4: a long-lived stale path loses to any other.
@@ -56,9 +67,10 @@ impl Merit {
 
     /// The steps that its leading words stand for.
     pub(crate) fn leading_steps(self) -> [Step; 2] {
-        match self.flags & IS_EVPN != 0 {
-            true => [Step::MacMobility, Step::LocalPref],
-            false => [Step::LocalPref, Step::Aigp],
+        match self.flags & !IS_STALE {
+            IS_EVPN => [Step::MacMobility, Step::LocalPref],
+            IS_IP_VPN => [Step::LocalPref, Step::AcceptOwn],
+            _ => [Step::LocalPref, Step::Aigp],
         }
     }
 }

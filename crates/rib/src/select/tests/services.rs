@@ -7,7 +7,11 @@ use crate::Step;
 
 /// The step at which the first of two paths loses. Its peer has the lower router id.
 fn second_wins(family: bgp::Family, paths: [Attributes; 2]) -> Option<Step> {
-    let (mut owner, key) = (Owner::new(), OpaqueKey::example(family).unwrap());
+    second_wins_at(Owner::new(), family, paths)
+}
+
+fn second_wins_at(mut owner: Owner, family: bgp::Family, paths: [Attributes; 2]) -> Option<Step> {
+    let key = OpaqueKey::example(family).unwrap();
     for (host, attrs) in (1..).zip(paths) {
         let (from, mut routes) = (source(Role::Client, host), RouteWriter::default());
         let route = Route::<Opaque> {
@@ -84,4 +88,25 @@ fn aigp_comes_between_local_pref_and_the_as_path() {
         wins([path(Some(7), &[1]), preferred]),
         Some(Step::LocalPref)
     );
+}
+
+#[test]
+fn accept_own_follows_local_pref_in_ip_vpns_where_it_is_configured() {
+    use bgp::Family::{Evpn, Vpnv4, Vpnv6};
+    const PEER: &str = "[[peer]]\naddress = '10.0.0.2'\ngroup = 'clients'\nfamilies = ['vpnv4']\naccept_own = true";
+    for (peer, family, local_pref, step) in [
+        (PEER, Vpnv4, 100, Some(Step::AcceptOwn)),
+        (PEER, Vpnv6, 100, Some(Step::AcceptOwn)),
+        (PEER, Vpnv4, 99, None),
+        (PEER, Evpn, 100, None),
+        ("", Vpnv4, 100, None),
+    ] {
+        let marked = Attributes {
+            communities: vec![bgp::ACCEPT_OWN],
+            local_pref: Some(local_pref),
+            ..through(&[1, 2])
+        };
+        let found = second_wins_at(Owner::with(peer), family, [through(&[1]), marked]);
+        assert_eq!(found, step, "{family} {local_pref} {peer}");
+    }
 }
