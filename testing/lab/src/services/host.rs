@@ -28,8 +28,8 @@ pub(super) enum Command<'a> {
     Start(Instant),
     /// One that follows an order of another thread.
     Follow(&'a Order),
-    /// Answers whether all is sent and all tables are right.
-    IsDone(Sender<bool>),
+    /// Answers whether all is sent and all tables are right. None says that they never will be, as a session is lost.
+    IsDone(Sender<Option<bool>>),
     /// Answers with the findings, which then include what is not done.
     Finish(Sender<Findings>),
     Stop,
@@ -48,6 +48,8 @@ struct Session<'a> {
     socket: TcpStream,
     judge: Judge<'a>,
     state: State,
+    /// The reflector sends no byte until all copies know of the connection.
+    has_read: bool,
     has_end_of_rib: bool,
     is_readable: bool,
     /// The start of a message.
@@ -130,8 +132,10 @@ impl<'a> Host<'a> {
             while let Some(order) = self.orders.pop_front_if(|it| Some(it.at) <= elapsed) {
                 self.queue(order);
             }
-            for place in &mut self.sessions {
+            for at in 0..self.sessions.len() {
+                let place = &mut self.sessions[at];
                 let Some(session) = place else { continue };
+                let pe = session.pe;
                 let read = session.read(
                     self.workload,
                     &mut buffer,
@@ -139,7 +143,12 @@ impl<'a> Host<'a> {
                     &mut self.findings,
                 );
                 if let Err(error) = read.and_then(|()| session.write(&self.hosts, now)) {
-                    let address = self.workload.pes[session.pe].address;
+                    // A node takes its TCP handshakes with it, and a real PE then dials again.
+                    if let Some(lost) = place.take_if(|it| !it.has_read && self.findings.has_fault()) {
+                        self.redial(lost);
+                        continue;
+                    }
+                    let address = self.workload.pes[pe].address;
                     self.findings
                         .violate("P1", || format!("{address}: {error:#}"));
                     self.findings.sessions_lost += 1;
@@ -147,6 +156,12 @@ impl<'a> Host<'a> {
                 }
             }
         }
+    }
+
+    /// It has sent none of its orders, and none is queued until it has dialled.
+    fn redial(&mut self, lost: Session<'a>) {
+        (lost.orders.into_iter().rev()).for_each(|it| self.orders.push_front(it));
+        self.to_dial.push((lost.pe, lost.judge));
     }
 
     fn prepare(&mut self, script: &'a Script) {
@@ -179,11 +194,12 @@ impl<'a> Host<'a> {
         }
     }
 
-    fn is_done(&self) -> bool {
-        self.findings.sessions_lost > 0
-            || self.orders.is_empty()
+    fn is_done(&self) -> Option<bool> {
+        (self.findings.sessions_lost == 0).then(|| {
+            self.orders.is_empty()
                 && self.to_dial.is_empty()
                 && self.sessions.iter().flatten().all(Session::is_done)
+        })
     }
 
     fn finish(&mut self) -> Findings {
@@ -225,6 +241,7 @@ impl<'a> Host<'a> {
                 socket,
                 judge,
                 state: State::Opening,
+                has_read: false,
                 has_end_of_rib: false,
                 is_readable: false,
                 unread: Vec::new(),
@@ -304,7 +321,7 @@ impl<'a> Session<'a> {
         let (now, mut rest) = (Instant::now(), &buffer[..len]);
         self.is_readable = len == buffer.len();
         findings.longest_silence = findings.longest_silence.max(now - self.heard.max(start));
-        self.heard = now;
+        (self.heard, self.has_read) = (now, true);
         while let Some((kind, message)) = bgp::frame(rest)? {
             rest = &rest[message.len()..];
             match kind {

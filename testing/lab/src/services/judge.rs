@@ -48,6 +48,10 @@ impl Findings {
         }
     }
 
+    pub(super) fn has_fault(&self) -> bool {
+        !self.around_fault.is_empty()
+    }
+
     #[cold]
     pub(super) fn violate(&mut self, promise: &str, detail: impl FnOnce() -> String) {
         if self.violations.len() < MOST_VIOLATIONS {

@@ -247,7 +247,8 @@ impl<'a> Run<'a> {
         // The hosts say what is left undone.
         _ = within(INPUT_TIME + TIME_LIMIT, || {
             for pause in [LINGER, Duration::ZERO] {
-                ensure!(!self.ask(Command::IsDone)?.contains(&false), "not yet");
+                let done = self.ask(Command::IsDone)?;
+                ensure!(done.contains(&None) || !done.contains(&Some(false)), "not yet");
                 thread::sleep(pause);
             }
             Ok(())
