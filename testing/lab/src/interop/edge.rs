@@ -9,6 +9,7 @@ use rig::{Rig, SERVICE_V4};
 use serde::Deserialize;
 use serde_json::Value;
 
+use super::exabgp::{self, ExaBgp};
 use super::gobgp::GoBgpd;
 use super::relay::{self, Relay};
 use super::router::{HOLD_TIME_S, REFLECTOR_AS};
@@ -68,6 +69,7 @@ pub(super) enum Software {
     Changing,
     Frr,
     Bird,
+    ExaBgp,
     /// GoBGP with a client behind it.
     Relay,
 }
@@ -82,6 +84,7 @@ impl Software {
             }
             Software::Frr => !frr.is_empty(),
             Software::Bird => !bird.is_empty(),
+            Software::ExaBgp => exabgp::FAMILIES.iter().any(|it| it.0 == family),
             Software::Relay => relay::FAMILIES.iter().any(|it| it.0 == family),
         }
     }
@@ -99,6 +102,7 @@ impl Software {
                 let text = gobgp_configuration(address, &own);
                 Box::new(GoBgpd::start(rig, &folder, address.octets()[3], &text)?)
             }
+            Software::ExaBgp => Box::new(ExaBgp::start(rig, folder, address)?),
             Software::Relay => Box::new(Relay::start(rig, &folder, address)?),
             Software::Frr => {
                 let text = frr_configuration(address);
@@ -174,7 +178,7 @@ fn frr_configuration(address: Ipv4Addr) -> String {
     text
 }
 
-fn entries(object: &Value) -> impl Iterator<Item = (&String, &Value)> {
+pub(super) fn entries(object: &Value) -> impl Iterator<Item = (&String, &Value)> {
     object.as_object().into_iter().flatten()
 }
 

@@ -8,6 +8,7 @@
 mod bird;
 pub(crate) mod blackout;
 mod edge;
+mod exabgp;
 mod frr;
 mod gobgp;
 mod relay;
