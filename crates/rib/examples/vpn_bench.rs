@@ -190,11 +190,11 @@ fn main() {
             bench.tidy();
         }
     }
+    (0..=KEPT_ROUNDS).for_each(|_| bench.tidy());
     bench.report("load", routes);
 
     bench.connect(&vrfs);
     bench.serve();
-    (0..=KEPT_ROUNDS).for_each(|_| bench.tidy());
     bench.report("join", routes);
 
     // 80,000 changes a second for five seconds, four to an UPDATE, and a pass every 4 ms.

@@ -13,7 +13,7 @@ use ids::LogIndex;
 use smallvec::SmallVec;
 
 use super::{
-    chunk::{ChunkMeter, Slice},
+    chunk::{Chunk, ChunkMeter, Slice},
     encoder::{Encoder, Stop, Terms},
     parcel::{MOST_PINNED_PER_BYTE, Part},
     rows::{Cost, Row, Rows},
@@ -28,6 +28,8 @@ const MOST_SETS: usize = 3;
 /// While chunks have memory to spare, a peer that takes this fraction of one gets slices of it and no copy. A copy
 /// crosses the links to the standbys once for each peer.
 const MOST_PINNED_WITH_ROOM: usize = 64;
+/// A class has about so many.
+const USUAL_ROWS: usize = 8;
 
 /// The numbers of some sets, rising.
 type Sets = SmallVec<[u32; 4]>;
@@ -43,6 +45,8 @@ pub(super) struct ByTarget {
     classes: Vec<Class>,
     /// Each with a bit for each set of its class that its readers do not pass.
     parts: Vec<(u8, Part)>,
+    /// The bytes of the parts, until they are one chunk.
+    unsealed: Vec<u8>,
     /// The targets of some old value are lost, so no peer can tell whether it needs a message.
     has_shed_row: bool,
 }
@@ -76,6 +80,9 @@ impl ByTarget {
         }
         let (mut cost, mut done) = (sorter.cost, 0);
         (sorter.classes).sort_by(|a, b| (a.0.0, &a.0.1).cmp(&(b.0.0, &b.0.1)));
+        let (mut encoder, no_chunk) = (Encoder::new(terms, quarantine, rows, USUAL_ROWS), Chunk::new(Default::default()));
+        all.classes.reserve(sorter.classes.len());
+        all.parts.reserve(sorter.classes.len());
         for ((home, sets, period), numbers) in &sorter.classes {
             let sets =
                 SmallVec::<[_; 4]>::from_iter(sets.iter().map(|&it| &*sorter.sets[it as usize]));
@@ -88,23 +95,20 @@ impl ByTarget {
             } else {
                 1
             } {
-                let filter = (refused != 0).then(|| all_but(&sets, refused));
-                let after = filter.as_ref().map(|it| terms.after.filtered(it));
-                let before = filter
-                    .as_ref()
-                    .and_then(|it| Some(terms.before?.filtered(it)));
-                let terms = Terms {
-                    before: before.as_ref().or(terms.before),
-                    after: after.as_ref().unwrap_or(terms.after),
-                    most: terms.most.less(cost),
-                    ..terms
+                let (most, start) = (terms.most.less(cost), all.unsealed.len());
+                let (some, out) = ((rows, &numbers[..]), (&mut all.unsealed, &no_chunk));
+                let (spent, part) = if refused == 0 {
+                    encoder.encode_next(some, most, out)
+                } else {
+                    let filter = all_but(&sets, refused);
+                    let (before, after) = (terms.before.map(|it| it.filtered(&filter)), &terms.after.filtered(&filter));
+                    let terms = Terms { before: before.as_ref(), after, ..terms };
+                    Encoder::new(terms, quarantine, rows, numbers.len()).encode_next(some, most, out)
                 };
-                let (spent, part) =
-                    Encoder::encode(terms, quarantine, rows, numbers.iter().copied());
                 cost += spent;
                 match part {
-                    Ok(_) if spent.exceeds(terms.most) => return (cost, Err(Stop::Full(done))),
-                    Ok(part) if part.chunk.bytes().is_empty() => {}
+                    Ok(_) if spent.exceeds(most) => return (cost, Err(Stop::Full(done))),
+                    Ok(_) if all.unsealed.len() == start => {}
                     Ok(part) => all.parts.push((refused, part)),
                     Err(Stop::Full(more)) => return (cost, Err(Stop::Full(done + more))),
                     Err(stop) => return (cost, Err(stop)),
@@ -141,17 +145,8 @@ impl ByTarget {
 
     /// Puts all parts into one chunk. Returns how many routes no UPDATE can carry.
     pub(super) fn seal(&mut self, meter: &ChunkMeter) -> usize {
-        let each = Vec::from_iter(self.parts.iter().map(|it| &it.1.chunk.bytes()[..]));
-        let (chunk, mut offset) = (meter.chunk(each.concat().into()), 0);
-        for (_, part) in &mut self.parts {
-            let shift = |range: &mut Range<u32>| *range = range.start + offset..range.end + offset;
-            shift(&mut part.usual);
-            part.exceptions.iter_mut().for_each(|it| shift(&mut it.1));
-            part.withdrawals_at += offset;
-            offset += std::mem::replace(&mut part.chunk, chunk.clone())
-                .bytes()
-                .len() as u32;
-        }
+        let chunk = meter.chunk(Box::<[u8]>::from(&std::mem::take(&mut self.unsealed)[..]).into());
+        (self.parts.iter_mut()).for_each(|it| it.1.chunk = chunk.clone());
         (self.parts.iter().filter(|it| it.0 == 0))
             .map(|it| it.1.unsendable)
             .sum()
@@ -307,7 +302,7 @@ impl Sorter {
         if let Some((_, numbers)) = self.classes.get_mut(self.last_class)
             && let last = &rows.rows[numbers[numbers.len() - 1]]
             && (last.home, last.period) == (row.home, row.period)
-            && ids(last).eq(ids(row))
+            && ((&last.old, &last.new) == (&row.old, &row.new) || ids(last).eq(ids(row)))
         {
             return numbers.push(number);
         }

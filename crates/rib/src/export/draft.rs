@@ -9,6 +9,7 @@ use bgp::{Dialect, Family, HEADER_LEN, Route};
 use foldhash::fast::FixedState;
 use guard::planted::{self, Site};
 use hashbrown::{HashMap, HashTable};
+use smallvec::SmallVec;
 
 use super::{
     audience::{Readers, Source},
@@ -72,6 +73,8 @@ pub(super) struct Draft<'a, F: TableFormat> {
     other_lists: HashMap<(Readers, FormNumber), u32, FixedState>,
     /// Each route, and the next line of its list.
     lines: Vec<(Route<F>, u32)>,
+    /// Those of the list that is being written.
+    routes: Vec<Route<F>>,
     /// About how long the chunk will be. Routes of different lengths may pack better or worse.
     pub(super) bytes: usize,
     pub(super) unsendable: usize,
@@ -95,6 +98,7 @@ impl<'a, F: TableFormat> Draft<'a, F> {
             lists: Vec::with_capacity(runs),
             other_lists: HashMap::default(),
             lines: Vec::with_capacity(rows),
+            routes: Vec::new(),
             bytes: 0,
             unsendable: 0,
             needless: 0,
@@ -237,6 +241,12 @@ impl<'a, F: TableFormat> Draft<'a, F> {
 
     /// Lays the lists out as `parcel` describes.
     pub(super) fn write(mut self) -> Part {
+        let mut out = Vec::with_capacity(self.bytes + self.bytes / 64);
+        self.write_to(&mut out, |out| Chunk::new(std::mem::take(out).into_boxed_slice().into()))
+    }
+
+    /// The same at the end of `out`. The draft is then empty, and keeps its memory for the next part.
+    pub(super) fn write_to(&mut self, out: &mut Vec<u8>, chunk_of: impl FnOnce(&mut Vec<u8>) -> Chunk) -> Part {
         let stretch = |list: &List| match (list.form == NO_FORM, list.readers.is_usual) {
             (false, false) => 0,
             (false, true) => 1,
@@ -245,27 +255,41 @@ impl<'a, F: TableFormat> Draft<'a, F> {
         };
         let mut lists = std::mem::take(&mut self.lists);
         lists.sort_unstable_by_key(|list| (stretch(list), list.readers, list.lines[0]));
-        let mut out = Vec::with_capacity(self.bytes + self.bytes / 64);
-        let (mut ends, mut exceptions, mut routes) = ([0; 4], Vec::new(), Vec::new());
+        let (mut ends, mut routes) = ([out.len() as u32; 4], std::mem::take(&mut self.routes));
+        let mut exceptions = SmallVec::<[(IpAddr, Range<u32>); 4]>::new();
         for section in lists.chunk_by(|a, b| (stretch(a), a.readers) == (stretch(b), b.readers)) {
             let start = out.len() as u32;
             for list in section {
-                self.write_list(list, &mut routes, &mut out);
+                self.write_list(list, &mut routes, out);
             }
             let (end, peers) = (out.len() as u32, section[0].readers.exceptions());
             exceptions.extend(peers.map(|it| (self.address_of(it), start..end)));
             ends[stretch(&section[0])..].fill(end);
         }
-        exceptions.retain(|(_, section)| !section.is_empty());
+        exceptions.retain(|it| !it.1.is_empty());
         exceptions.sort_unstable_by_key(|(address, section)| (*address, section.start));
+        (self.lists, self.routes) = (lists, routes);
+        self.clear();
         Part {
-            chunk: Chunk::new(out.into_boxed_slice().into()),
+            chunk: chunk_of(out),
             usual: ends[0]..ends[2],
             withdrawals_at: ends[1],
-            exceptions: exceptions.into(),
-            unsendable: self.unsendable,
-            needless: self.needless,
+            exceptions: exceptions[..].into(),
+            unsendable: std::mem::take(&mut self.unsendable),
+            needless: std::mem::take(&mut self.needless),
         }
+    }
+
+    fn clear(&mut self) {
+        self.forms.clear();
+        self.rewritten.clear();
+        self.first_lists.clear();
+        self.sources.clear();
+        self.source_numbers.clear();
+        self.lists.clear();
+        self.other_lists.clear();
+        self.lines.clear();
+        self.bytes = 0;
     }
 
     #[inline]

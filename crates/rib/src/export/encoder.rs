@@ -13,6 +13,7 @@ use hashbrown::HashMap;
 
 use super::{
     audience::{Audience, Audiences, Readers, Source},
+    chunk::Chunk,
     draft::{Draft, FormNumber, NO_FORM},
     parcel::Part,
     rows::{Cost, Level, ROW_BYTES, Row, Rows},
@@ -32,6 +33,7 @@ const AMPLE_ROOM: usize = 128;
 
 /// So many decisions are remembered. Routes that share one lie close together, and a larger table would leave the cache.
 const REMEMBERED: usize = 512;
+const UNUSED: ((u32, u64), Range<u32>) = ((u32::MAX, 0), 0..0);
 
 /// Which messages a chunk has.
 #[derive(Clone, Copy, PartialEq)]
@@ -121,6 +123,8 @@ pub(super) struct Encoder<'a, F: TableFormat> {
     /// How many paths of the side in hand fit no message.
     too_long: usize,
     precedent: Precedent<F::Payload>,
+    /// For the offers of a row, the old and the new.
+    sides: [Vec<Offer<F::Payload>>; 2],
     read: usize,
 }
 
@@ -132,17 +136,40 @@ impl<'a, F: TableFormat> Encoder<'a, F> {
         rows: &Rows<'a, F>,
         numbers: impl ExactSizeIterator<Item = usize>,
     ) -> (Cost, Result<Part, Stop>) {
-        let levels = rows.levels.len().min(2 * numbers.len());
-        let mut encoder = Encoder::<F> {
+        let mut encoder = Encoder::new(terms, quarantine, rows, numbers.len());
+        let added = encoder.add_all(rows, numbers);
+        (encoder.cost(), added.map(|()| encoder.draft.write()))
+    }
+
+    /// The same at the end of `out`, for one of many small parts that will share a `chunk`. Setting an encoder up
+    /// takes longer than a few routes do. It is of no further use once it has stopped.
+    pub(super) fn encode_next(
+        &mut self,
+        (rows, numbers): (&Rows<'a, F>, &[usize]),
+        most: Cost,
+        (out, chunk): (&mut Vec<u8>, &Chunk),
+    ) -> (Cost, Result<Part, Stop>) {
+        (self.terms.most, self.read) = (most, 0);
+        self.decisions.fill(UNUSED);
+        self.paths.clear();
+        self.forms.clear();
+        let added = self.add_all(rows, numbers.iter().copied());
+        (self.cost(), added.map(|()| self.draft.write_to(out, |_| chunk.clone())))
+    }
+
+    /// One for about `count` of these rows at a time.
+    pub(super) fn new(terms: Terms<'a>, quarantine: &'a Quarantine, rows: &Rows<'a, F>, count: usize) -> Self {
+        let levels = rows.levels.len().min(2 * count);
+        Encoder {
             terms,
             quarantine,
             draft: Draft::new(
                 terms.after.family(),
                 terms.after.dialect(),
-                [numbers.len(), levels / 2],
+                [count, levels / 2],
             ),
             decisions: vec![
-                ((u32::MAX, 0), 0..0);
+                UNUSED;
                 (2 * levels).next_power_of_two().min(REMEMBERED)
             ],
             paths: Vec::with_capacity(levels),
@@ -150,16 +177,22 @@ impl<'a, F: TableFormat> Encoder<'a, F> {
             scratch: Attributes::default(),
             too_long: 0,
             precedent: Precedent::default(),
+            sides: Default::default(),
             read: 0,
-        };
-        let (mut sides, mut first) = ([Vec::new(), Vec::new()], None::<&Row<F>>);
+        }
+    }
+
+    #[inline]
+    fn add_all(&mut self, rows: &Rows<'a, F>, numbers: impl Iterator<Item = usize>) -> Result<(), Stop> {
+        let terms = self.terms;
+        let (mut sides, mut first) = (std::mem::take(&mut self.sides), None::<&Row<F>>);
         let groups = || terms.before.into_iter().chain([terms.after]);
         let ignores_keys = groups().all(UpdateGroup::ignores_keys);
         let cost_of_repeat = ROW_BYTES + groups().map(UpdateGroup::cost_of_key).sum::<usize>();
         for (done, number) in numbers.enumerate() {
             guard::progress();
-            if encoder.cost().exceeds(terms.most) {
-                return (encoder.cost(), Err(Stop::Full(done)));
+            if self.cost().exceeds(terms.most) {
+                return Err(Stop::Full(done));
             }
             let row @ Row { key, .. } = &rows.rows[number];
             let is_ordinary = F::heap_bytes(key) == 0 && !F::is_default_route(key);
@@ -167,18 +200,19 @@ impl<'a, F: TableFormat> Encoder<'a, F> {
                 && is_ordinary
                 && (ignores_keys || groups().all(|it| it.treats_alike::<F>(&first.key, key)))
             {
-                encoder.read += cost_of_repeat;
-                for (offer, list) in &encoder.precedent.lines {
-                    encoder.draft.append(*list, offer.route(key));
+                self.read += cost_of_repeat;
+                for (offer, list) in &self.precedent.lines {
+                    self.draft.append(*list, offer.route(key));
                 }
                 continue;
             }
-            if encoder.add(rows, row, &mut sides).is_err() {
-                return (encoder.cost(), Err(Stop::Quarantined(number)));
+            if self.add(rows, row, &mut sides).is_err() {
+                return Err(Stop::Quarantined(number));
             }
-            first = Some(row).filter(|_| is_ordinary && encoder.precedent.is_repeatable);
+            first = Some(row).filter(|_| is_ordinary && self.precedent.is_repeatable);
         }
-        (encoder.cost(), Ok(encoder.draft.write()))
+        self.sides = sides;
+        Ok(())
     }
 
     #[inline]

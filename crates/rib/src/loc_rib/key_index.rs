@@ -6,7 +6,7 @@
 use hashbrown::HashTable;
 
 use super::pages::RowId;
-use crate::limits::{SPARE_KEYS, WHOLE_INDEX};
+use crate::{limits::{SPARE_KEYS, WHOLE_INDEX}, warm::{WARM_RUN, warm}};
 
 const PARTS: usize = 64;
 
@@ -70,6 +70,22 @@ impl KeyIndex {
         match self.parts.is_empty() {
             true => &mut self.whole,
             false => &mut self.parts[part_of(hash)],
+        }
+    }
+
+    /// Grows the table for this hash if it is full. By itself it would wait for each key's row in turn,
+    /// so `touch` reads many of them ahead.
+    #[inline]
+    pub(super) fn make_room(&mut self, hash: u64, touch: impl Fn(&RowId) -> u8, rehash: impl Fn(&RowId) -> u64) {
+        let table = self.table_mut(hash);
+        if table.len() < table.capacity() {
+            return;
+        }
+        let all = Vec::from_iter(table.drain());
+        *table = HashTable::with_capacity(2 * all.len());
+        for run in all.chunks(WARM_RUN) {
+            warm(run.iter().map(&touch));
+            (run.iter()).for_each(|id| _ = table.insert_unique(rehash(id), *id, &rehash));
         }
     }
 

@@ -45,6 +45,12 @@ impl<F: TableFormat> Row<F> {
         self.home == Home::NONE
     }
 
+    /// Reads both its key and its value, which may lie in two cache lines.
+    #[inline]
+    pub(super) fn touch(&self) -> u8 {
+        F::family(&self.key) as u8 ^ u8::from(self.value.is_absent())
+    }
+
     pub(super) fn position(&self) -> Position {
         self.home.position::<F>(&self.key)
     }

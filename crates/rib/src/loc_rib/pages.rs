@@ -43,6 +43,8 @@ pub(super) struct Pages<F: TableFormat> {
     unused: Vec<u32>,
     /// Where each page starts, and its offset in `all`.
     order: Vec<(Position, u32)>,
+    /// The page of the last new row. The next most likely has the same home.
+    last_placed: u32,
     /// For each shard, its rows that are not retired.
     keys: Vec<KeyIndex>,
     /// How many of the retired rows were retired at each index.
@@ -60,6 +62,7 @@ impl<F: TableFormat> Default for Pages<F> {
             all: vec![Page::new(Span::ALL)],
             unused: Vec::new(),
             order: vec![(0, 0)],
+            last_placed: 0,
             keys: vec![KeyIndex::default(); SHARDS],
             moves: BTreeMap::new(),
             rows: 0,
@@ -147,18 +150,17 @@ impl<F: TableFormat> Pages<F> {
     /// Routes that change together mostly appeared together, and so have neighbouring rows. The index, where each
     /// key costs two cache misses, is therefore asked first only for those that begin a run.
     pub(super) fn locate(&self, changes: &[Change<F>], hints: &mut [RowId]) {
-        let guess = |change: &Change<F>| {
-            let found = self.keys[change.shard.index()].guess(SecretHash.hash_one(&change.key));
-            found.unwrap_or(RowId::NONE)
-        };
         let begins = |&at: &usize| at == 0 || changes[at].decision() != changes[at - 1].decision();
         let mut sought = ArrayVec::<_, WARM_RUN>::from_iter((0..changes.len()).filter(begins));
         for is_first_round in [true, false] {
-            sought
-                .iter()
-                .for_each(|&at| hints[at] = guess(&changes[at]));
+            // Hashing has a loop of its own, so that more of the index's cache misses overlap.
+            let hash = |&at: &usize| (at, SecretHash.hash_one(&changes[at].key));
+            for (at, hash) in ArrayVec::<_, WARM_RUN>::from_iter(sought.iter().map(hash)) {
+                let found = self.keys[changes[at].shard.index()].guess(hash);
+                hints[at] = found.unwrap_or(RowId::NONE);
+            }
             let rows = sought.drain(..).filter_map(|at| self.get(hints[at]));
-            warm(rows.map(|it| it.home.0 as u8));
+            warm(rows.map(Row::touch));
             for at in (1..changes.len()).filter(|at| is_first_round && !begins(at)) {
                 let (page, row) = (hints[at - 1].page, hints[at - 1].row.wrapping_add(1));
                 hints[at] = RowId { page, row };
@@ -183,7 +185,9 @@ impl<F: TableFormat> Pages<F> {
     pub(super) fn add(&mut self, key: &F::Key, home: Home) -> RowId {
         let id = self.place(key, home);
         let (keys, all) = (&mut self.keys[F::shard(key).index()], &self.all);
-        keys.insert(SecretHash.hash_one(key), id, |id| hash_of(all, id));
+        let (hash, rehash) = (SecretHash.hash_one(key), |id: &RowId| hash_of(all, id));
+        keys.make_room(hash, |id| all[id.page as usize].rows[id.row as usize].touch(), rehash);
+        keys.insert(hash, id, rehash);
         id
     }
 
@@ -199,12 +203,16 @@ impl<F: TableFormat> Pages<F> {
             first if pages.page(first).span.end >= home.span().end => first,
             _ => pages.at(home.position::<F>(key)),
         };
-        let mut page = number_for(self);
+        let last = self.page(self.last_placed).span;
+        let mut page = match last.within(home.span()) == Some(home.span()) {
+            true => self.last_placed,
+            false => number_for(self),
+        };
         if self.page(page).len() >= self.page(page).most_rows {
             self.split(page);
             page = number_for(self);
         }
-        self.rows += 1;
+        (self.rows, self.last_placed) = (self.rows + 1, page);
         self.urgent_rows += usize::from(home == Home::URGENT);
         self.heap_bytes += F::heap_bytes(key);
         let (key, value) = (key.clone(), Value::default());
@@ -301,12 +309,11 @@ impl<F: TableFormat> Pages<F> {
     fn move_rows(&mut self, from: u32, to: u32, is_moved: impl Fn(&Row<F>) -> bool) {
         let both = self.all.get_disjoint_mut([from as usize, to as usize]);
         let [old, new] = both.expect("they are two pages");
-        let (mut new_numbers, mut indexed) = (vec![None; old.rows.len()], Vec::new());
-        for number in 0..old.rows.len() as u32 {
-            let row = &old.rows[number as usize];
-            if row.is_vacant() || !is_moved(row) {
-                continue;
-            }
+        let moved = (0..).zip(&old.rows).filter(|it| !it.1.is_vacant() && is_moved(it.1));
+        let moved = Vec::from_iter(moved.map(|it| it.0));
+        let (mut new_numbers, mut indexed) = (vec![None; old.rows.len()], Vec::with_capacity(moved.len()));
+        new.rows.reserve_exact(moved.len() + moved.len() / 8);
+        for number in moved {
             let (row, retired_at) = old.take(number);
             let (shard, hash) = (F::shard(&row.key), SecretHash.hash_one(&row.key));
             let row = new.put(row);
@@ -318,6 +325,8 @@ impl<F: TableFormat> Pages<F> {
             let ids = [(from, number), (to, row)].map(|(page, row)| RowId { page, row });
             indexed.push((shard.index(), hash, ids));
         }
+        // Routes that appear together then get rising rows, by which `locate` finds them.
+        old.vacant.reverse();
         for run in indexed.chunks(WARM_RUN) {
             let likely = |it: &(usize, u64, _)| self.keys[it.0].guess(it.1);
             warm(run.iter().filter_map(likely).map(|id| id.row as u8));

@@ -78,7 +78,9 @@ impl<F: TableFormat> Table<F> {
     pub(super) fn index_targets(&mut self, id: RowId) {
         let page = self.pages.page_mut(id.page);
         let Row { key, home, value } = &page.rows[id.row as usize];
-        if !F::family(key).is_constrained() {
+        // Routes that change alike are mostly neighbours, and the index covers every present value.
+        let is_like = |it: &Row<F>| (it.home, it.value.id) == (*home, value.id);
+        if !F::family(key).is_constrained() || page.rows[..id.row as usize].last().is_some_and(is_like) {
             return;
         }
         // Only a copy brings fallbacks that have not been this row's decision.
@@ -97,7 +99,8 @@ impl<F: TableFormat> Page<F> {
     #[cold]
     fn index_afresh(&mut self, values: &Values<F::Payload>) {
         let mut entries = HashSet::with_hasher(SecretHash);
-        for Row { home, value, .. } in &self.rows {
+        let runs = (self.rows).chunk_by(|a, b| (a.home, a.value.id) == (b.home, b.value.id));
+        for Row { home, value, .. } in runs.map(|it| &it[0]) {
             for (decision, _) in values.levels(value) {
                 let decision = values.decisions.get(decision);
                 match entries.len() > self.len() + INDEXED_TARGETS {
@@ -115,7 +118,8 @@ impl<F: TableFormat> Page<F> {
         for page in [self, old] {
             let mut entries = std::mem::take(&mut page.targets.entries);
             if !entries.is_empty() {
-                let homes = HashSet::<_, SecretHash>::from_iter(page.rows.iter().map(|it| it.home));
+                let runs = page.rows.chunk_by(|a, b| a.home == b.home);
+                let homes = HashSet::<_, SecretHash>::from_iter(runs.map(|it| it[0].home));
                 entries.retain(|it| homes.contains(&it.1));
             }
             if entries.len() > 4 * (page.len() + INDEXED_TARGETS) {
