@@ -78,7 +78,7 @@ impl Format for Opaque {
     /// RFC 8277 section 3.2.1.
     #[inline]
     fn suits(key: &OpaqueKey, payload: OpaquePayload, dialect: &Dialect) -> bool {
-        payload.len <= 3 * dialect.most_labels[key.family()].clamp(1, MOST_LABELS)
+        payload.0[0] <= 3 * dialect.most_labels[key.family()].clamp(1, MOST_LABELS)
             || !key.codec().has_label_stacks()
     }
 
@@ -154,14 +154,33 @@ impl Opaque {
 }
 
 /// A family, and bytes that only its codec can read. Keys are ordered by both.
-#[derive(Clone, PartialEq, Eq)]
+#[derive(PartialEq, Eq)]
 pub struct OpaqueKey(Stored);
 
 #[derive(Clone, PartialEq, Eq)]
 enum Stored {
-    /// Zeros follow the key.
-    Inline(Family, u8, [u8; INLINE_KEY]),
+    Inline(Short),
     Heap(Family, Arc<[u8]>),
+}
+
+/// With its length. Zeros follow the key.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Short(Family, u8, [u8; INLINE_KEY]);
+
+/// A derived clone writes field by field, and the next move, which reads whole words, must wait for those stores.
+impl Clone for OpaqueKey {
+    #[inline]
+    fn clone(&self) -> OpaqueKey {
+        #[cold]
+        #[inline(never)]
+        fn share(key: &OpaqueKey) -> OpaqueKey {
+            OpaqueKey(key.0.clone())
+        }
+        match self.0 {
+            Stored::Inline(short) => OpaqueKey(Stored::Inline(short)),
+            Stored::Heap(..) => share(self),
+        }
+    }
 }
 
 const _: () = assert!(size_of::<OpaqueKey>() == 32);
@@ -175,7 +194,7 @@ impl OpaqueKey {
         Some(OpaqueKey(match inline.get_mut(..bytes.len()) {
             Some(start) => {
                 start.copy_from_slice(bytes);
-                Stored::Inline(family, bytes.len() as u8, inline)
+                Stored::Inline(Short(family, bytes.len() as u8, inline))
             }
             None => Stored::Heap(family, bytes.into()),
         }))
@@ -190,7 +209,7 @@ impl OpaqueKey {
     /// Its family.
     #[inline]
     pub fn family(&self) -> Family {
-        let (Stored::Inline(family, ..) | Stored::Heap(family, _)) = self.0;
+        let (Stored::Inline(Short(family, ..)) | Stored::Heap(family, _)) = self.0;
         family
     }
 
@@ -198,7 +217,7 @@ impl OpaqueKey {
     #[inline]
     pub fn bytes(&self) -> &[u8] {
         match &self.0 {
-            Stored::Inline(_, len, bytes) => &bytes[..usize::from(*len)],
+            Stored::Inline(Short(_, len, bytes)) => &bytes[..usize::from(*len)],
             Stored::Heap(_, bytes) => bytes,
         }
     }
@@ -206,7 +225,7 @@ impl OpaqueKey {
     /// The family, the length and the bytes of a key that is as short as a VPN-IPv4 one, and then zeros.
     #[inline]
     pub fn pack(&self) -> Option<[u8; 16]> {
-        let Stored::Inline(family, len @ ..=14, bytes) = &self.0 else {
+        let Stored::Inline(Short(family, len @ ..=14, bytes)) = &self.0 else {
             return None;
         };
         let mut packed = [0; 16];
@@ -220,7 +239,7 @@ impl OpaqueKey {
     pub fn unpack([family, len, start @ ..]: [u8; 16]) -> OpaqueKey {
         let mut bytes = [0; INLINE_KEY];
         bytes[..14].copy_from_slice(&start);
-        OpaqueKey(Stored::Inline(Family::ALL[usize::from(family)], len, bytes))
+        OpaqueKey(Stored::Inline(Short(Family::ALL[usize::from(family)], len, bytes)))
     }
 
     /// What chooses its shard: some of its bytes, and the block in which a prefix lies.
@@ -299,7 +318,7 @@ impl fmt::Debug for OpaqueKey {
 impl Default for OpaqueKey {
     #[inline]
     fn default() -> OpaqueKey {
-        OpaqueKey(Stored::Inline(Family::Vpnv4, 0, [0; INLINE_KEY]))
+        OpaqueKey(Stored::Inline(Short(Family::Vpnv4, 0, [0; INLINE_KEY])))
     }
 }
 
@@ -341,11 +360,10 @@ impl<'de> Deserialize<'de> for OpaqueKey {
 
 /// The rest of an NLRI, in the form that its family's codec chooses. In most families a withdrawal's is empty.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub struct OpaquePayload {
-    len: u8,
-    /// Zeros follow the payload.
-    bytes: [u8; LONGEST_PAYLOAD],
-}
+pub struct OpaquePayload(
+    /// The length, the payload, and zeros. As one array it is copied and compared in the same words.
+    [u8; 1 + LONGEST_PAYLOAD],
+);
 
 impl OpaquePayload {
     /// None if it is longer than any family needs.
@@ -357,12 +375,13 @@ impl OpaquePayload {
     /// The parts end to end, unless they are too long.
     #[inline]
     pub(crate) fn of_parts(parts: &[&[u8]]) -> Option<OpaquePayload> {
-        let mut payload = OpaquePayload::default();
+        let (mut payload, mut len) = (OpaquePayload::default(), 0);
         for part in parts {
-            let room = &mut payload.bytes[usize::from(payload.len)..];
+            let room = &mut payload.0[1 + len..];
             room.get_mut(..part.len())?.copy_from_slice(part);
-            payload.len += part.len() as u8;
+            len += part.len();
         }
+        payload.0[0] = len as u8;
         Some(payload)
     }
 
@@ -378,15 +397,12 @@ impl OpaquePayload {
 
     #[inline]
     fn bytes(&self) -> &[u8] {
-        &self.bytes[..usize::from(self.len)]
+        &self.0[1..][..usize::from(self.0[0])]
     }
 }
 
 impl Payload for OpaquePayload {
-    const WITHDRAWN: OpaquePayload = OpaquePayload {
-        len: 0,
-        bytes: [0; LONGEST_PAYLOAD],
-    };
+    const WITHDRAWN: OpaquePayload = OpaquePayload([0; _]);
 
     #[inline]
     fn read(reader: &mut Reader<'_>) -> Option<OpaquePayload> {
@@ -396,7 +412,7 @@ impl Payload for OpaquePayload {
 
     #[inline]
     fn write(self, out: &mut Vec<u8>) {
-        out.push(self.len);
+        out.push(self.0[0]);
         out.extend_from_slice(self.bytes());
     }
 }

@@ -196,13 +196,14 @@ impl<'a, F: TableFormat> Encoder<'a, F> {
             }
             let row @ Row { key, .. } = &rows.rows[number];
             let is_ordinary = F::heap_bytes(key) == 0 && !F::is_default_route(key);
-            if let Some(first) = first.filter(|it| it.new == row.new && it.old == row.old)
-                && is_ordinary
+            if let Some(first) = first.filter(|_| is_ordinary)
+                && let Some(payload) = self.repeats(rows, first, row)
                 && (ignores_keys || groups().all(|it| it.treats_alike::<F>(&first.key, key)))
             {
                 self.read += cost_of_repeat;
                 for (offer, list) in &self.precedent.lines {
-                    self.draft.append(*list, offer.route(key));
+                    let payload = *payload.unwrap_or(&offer.payload);
+                    self.draft.append(*list, Offer { payload, ..*offer }.route(key));
                 }
                 continue;
             }
@@ -213,6 +214,21 @@ impl<'a, F: TableFormat> Encoder<'a, F> {
         }
         self.sides = sides;
         Ok(())
+    }
+
+    /// Whether a row fares like the first of a run. A new route may have a payload of its own, such as a label.
+    #[inline]
+    fn repeats<'r>(&self, rows: &'r Rows<'a, F>, first: &Row<F>, row: &Row<F>) -> Option<Option<&'r F::Payload>> {
+        if first.new == row.new && first.old == row.old {
+            return Some(None);
+        }
+        let is_new = |it: &Row<F>| it.old.as_ref().is_some_and(Range::is_empty);
+        (size_of::<F::Payload>() > 0 && is_new(first) && is_new(row)).then_some(())?;
+        let ([one], [Level { id, choice }]) = (rows.levels(&first.new), rows.levels(&row.new)) else {
+            return None;
+        };
+        (one.id == *id && choice.decision.is_single() && F::suits(&row.key, choice.payload, self.terms.after.dialect()))
+            .then_some(Some(&choice.payload))
     }
 
     #[inline]

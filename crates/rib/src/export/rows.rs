@@ -54,7 +54,8 @@ impl<'t, F: TableFormat> Rows<'t, F> {
         let (mut old, mut new) = (None, 0..0);
         let mut rows = Vec::with_capacity(routes.len());
         for ((key, home, period), values) in routes {
-            if last.replace(values) != Some(values) {
+            if last.as_ref() != Some(&values) {
+                last = Some(values);
                 let mut list = |value| {
                     let first = ids.len() as u32;
                     (table.levels(value)).for_each(|(id, &payload)| ids.push((id, payload)));

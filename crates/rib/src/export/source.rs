@@ -335,6 +335,9 @@ fn gather<'t, F: TableFormat>(table: &'t Table<F>, job: &Job<'_>) -> (Rows<'t, F
     let mut periods = Vec::new();
     for &span in job.spans {
         for page in table.pages(span) {
+            if job.is_by_target && job.scope != Scope::Changed {
+                found.reserve(page.len());
+            }
             let mut add = |(home, key): (_, &F::Key), old: &_, new: &_| {
                 found.push(((key.clone(), home, 0), [*old, *new]))
             };
