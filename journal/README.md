@@ -38,6 +38,7 @@ are those of the day. The ones to quote are in [the performance page](../docs/pe
 | | How does the Loc-RIB know what a route was, and what does that cost? | [loc-rib-views](loc-rib-views.md) |
 | | How does what a peer holds move with its session? | [moving-views](moving-views.md) |
 | | How is work shared when every client wants other VPNs? | [rt-constrain](rt-constrain.md) |
+| | Why did six million VPN routes take so long to load? | [vpn-load](vpn-load.md) |
 | | How do clients that keep up share their output? | [shared-stream](shared-stream.md) |
 | | Where does a chunk end, whatever the size of the routes? | [chunk-size](chunk-size.md) |
 | | How do ADD-PATH and locations fit in? | [several-paths](several-paths.md) |

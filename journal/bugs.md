@@ -501,7 +501,7 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 555 | [`why`, listings, counts and `config diff` ignored a peer's filter](rt-constrain.md#the-operators-questions) | mended |
 | 556 | [the hold timer ran while a rounded window kept the peer from sending](rt-constrain.md#the-full-load) | mended |
 | 557 | [the full load of `services` misses its targets](rt-constrain.md#the-full-load) | open |
-| 558 | [`services-small` can stall in `connect`, and once ended in a panic](rt-constrain.md#two-failures-without-a-cause) | open |
+| 558 | [`services-small` once ended in a panic. Its stall in `connect` was the lab's](rt-constrain.md#a-stall-and-a-panic) | open |
 | 590 | [after an outage of the links to the peers, End-of-RIB came before the sources](outliving-the-cluster.md#an-outage-of-the-links-to-the-peers) | mended |
 | 591 | [sessions that ended before the lease returned hid an outage](outliving-the-cluster.md#whom-to-wait-for) | mended |
 | 610 | [a restart ended before the routes that a late PE's memberships drew](outside-check.md#rt-constrain-restarts-bfd-and-import) | mended |

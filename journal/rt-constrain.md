@@ -48,7 +48,7 @@ The search found a livelock here: a common page that did not suit used up the st
 
 ## The full load
 
-**Most targets are missed** (bug 557). These are single runs at scale 1 on 32 cores. In the first the crowd's wait was 10 s, which is shorter than the load, and the cores waited 30 s for their host.
+**Most targets were missed** (bug 557). These are single runs at scale 1 on 32 cores. In the first the crowd's wait was 10 s, which is shorter than the load, and the cores waited 30 s for their host.
 The others are of `40931b3a`. Five threads are a node's default there, and with seven replication has its own.
 
 | | target | at first | now | with `--threads 7` |
@@ -75,13 +75,18 @@ A cache as large as the table took 230 MiB more, and saved little.
 At first two runs of three also failed, and one of them showed a PE closed by our hold timer (bug 556). The four since have passed. Pacing shut some windows for 14 s. Scaling rounds a window down to 128 bytes, so one that seemed to have room for a segment
 had none. Linux then sends nothing while it hears from us, and our hold timer ran. It now allows for the rounding. Without that, the test closes 7 peers of 200.
 
-## Two failures without a cause
+[A later entry](vpn-load.md) has what came of these.
+
+## A stall and a panic
 
 Both are of `services-small` at `40931b3a` (bug 558).
 
-- With six copies at once on four cores, 3 runs of 12 were still in `connect` after 60 s. The leader is then killed while sessions are still opening. In one such run the logs had 59 sessions of 60.
-  The lab's PEs have no timer while they open, so the fault may be the lab's.
-- One run on a busy machine ended with a panic's backtrace. Its message was not kept, so we do not know whether it was a node's. The next ten runs passed.
+**The stall was the lab's.** On starved nodes the leader is killed while TCP handshakes are under way. Those live on their owner alone, so the peer gets a reset, and a real one dials again.
+The lab's PE did not, and the others waited for its routes until time was up. With the kill at 2 ms, 4 runs of 4 failed in that way.
+A PE now dials again if a phase has a fault and it has not read a byte, and 4 of 4 pass. Any later loss is still a violation.
+
+**The panic has no known cause.** Its message was not kept, so we do not know whether it was a node's. It did not return in about 20 starved runs with backtraces on, though most of those ended early:
+threads ran for 10 to 35 ms in a second, so nodes took over 30 s to rejoin, and PEs' hold times of 9 s expired.
 
 ## The operator's questions
 

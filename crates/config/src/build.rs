@@ -78,6 +78,8 @@ pub(crate) fn config(
         .as_deref()
         .unwrap_or(DEFAULT_CERTIFICATES);
     Ok(Config {
+        has_rt_constrain: (parts.groups.iter())
+            .any(|it| it.families.contains(bgp::Family::RtConstrain)),
         reflects_memberships: (parts.groups.iter()).any(|it| it.rt_constrain.sends_memberships),
         steering,
         nodes,

@@ -234,7 +234,7 @@ pub(crate) struct Node {
     pub(crate) api: Option<SocketAddr>,
     /// Its failure zone. The copies of a session are kept in different zones.
     pub(crate) zone: Option<String>,
-    /// How many of its threads work on routes, from its next start. Default: one fewer than its cores, from 1 to 11.
+    /// How many of its threads work on routes, from its next start. Default: one fewer than its cores, from 1 to 11, but 6 on six cores.
     #[schemars(range(min = 1, max = 32))]
     pub(crate) threads: Option<At<usize>>,
     /// Its interface towards peers, if not that of `steering`.

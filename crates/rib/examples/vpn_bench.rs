@@ -75,8 +75,13 @@ impl Vrf {
             extended_communities: vec![self.target()],
             ..Attributes::new(source)
         };
-        let (role, attrs, mut writer) = (Role::Client, &attrs.to_bytes(), DecisionWriter::default());
-        let decision = writer.single(Path { source, role, attrs });
+        let (role, attrs, mut writer) =
+            (Role::Client, &attrs.to_bytes(), DecisionWriter::default());
+        let decision = writer.single(Path {
+            source,
+            role,
+            attrs,
+        });
         for route in routes {
             let route = Route::<Opaque> {
                 payload: OpaquePayload::of_labels(&[16 + u32::from(route) * (self.pe as u32 % 2)]),
@@ -103,7 +108,12 @@ struct Bench {
 impl Bench {
     fn connect(&mut self, vrfs: &[Vrf]) {
         self.peers = vec![Holds::default(); SESSIONS];
-        for (pe, holds) in self.peers.iter_mut().enumerate().filter(|it| it.0 % 12 != 11) {
+        for (pe, holds) in self
+            .peers
+            .iter_mut()
+            .enumerate()
+            .filter(|it| it.0 % 12 != 11)
+        {
             let own = vrfs.iter().filter(|it| it.pe == pe);
             holds.set_filter(own.map(|it| it.target()..=it.target()).collect(), true);
         }
@@ -111,7 +121,10 @@ impl Bench {
 
     /// The batch also has all earlier decisions pass the withdraw barrier.
     fn commit(&mut self, mut batch: BatchWriter) {
-        let (shards, rules) = (Vec::from_iter(ShardId::all()), (PolicyVersion(0), &self.config));
+        let (shards, rules) = (
+            Vec::from_iter(ShardId::all()),
+            (PolicyVersion(0), &self.config),
+        );
         batch.confirm(&shards, self.table.applied(), rules);
         let (index, batch) = (LogIndex(self.table.applied().0 + 1), batch.take());
         (self.calls[0].time(|| self.table.apply(index, &batch, |_| true))).expect("it is sound");
@@ -138,7 +151,13 @@ impl Bench {
     fn tidy(&mut self) {
         self.floors.push_back(self.table.changed());
         let pins = Pins::new(self.floors.pop_front().expect("there are several"));
-        self.calls[2].time(|| (self.exporter.trim(), self.table.keep(&pins), self.table.weight()));
+        self.calls[2].time(|| {
+            (
+                self.exporter.trim(),
+                self.table.keep(&pins),
+                self.table.weight(),
+            )
+        });
         while self.calls[2].time(|| self.table.tidy()) {}
     }
 
@@ -146,16 +165,29 @@ impl Bench {
         for (calls, stage) in self.calls.iter_mut().zip(["apply", "serve", "tidy"]) {
             calls.report(&format!("{phase}: {stage}"), routes);
         }
-        let [sent, table] = [std::mem::take(&mut self.sent_bytes), self.table.weight().bytes];
-        println!("    {} MiB sent; the table takes {} MiB", sent >> 20, table >> 20);
+        let [sent, table] = [
+            std::mem::take(&mut self.sent_bytes),
+            self.table.weight().bytes,
+        ];
+        println!(
+            "    {} MiB sent; the table takes {} MiB",
+            sent >> 20,
+            table >> 20
+        );
     }
 }
 
 fn main() {
     let (rng, mut vrfs) = (&mut StdRng::seed_from_u64(1), Vec::new());
-    let vpns = VPNS.into_iter().flat_map(|it| std::iter::repeat_n(it, it.0));
+    let vpns = VPNS
+        .into_iter()
+        .flat_map(|it| std::iter::repeat_n(it, it.0));
     for (vpn, (_, pes, routes)) in (0..).zip(vpns) {
-        vrfs.extend(index::sample(rng, PES, pes).iter().map(|pe| Vrf { pe, vpn, routes }));
+        vrfs.extend(
+            index::sample(rng, PES, pes)
+                .iter()
+                .map(|pe| Vrf { pe, vpn, routes }),
+        );
     }
     vrfs.shuffle(rng);
     let config = Config::parse(CONFIG).expect("the configuration is valid");
@@ -198,7 +230,9 @@ fn main() {
     bench.report("join", routes);
 
     // 80,000 changes a second for five seconds, four to an UPDATE, and a pass every 4 ms.
-    let fours = vrfs.iter().flat_map(|it| (0..it.routes).step_by(4).map(move |at| (it, at..at + 4)));
+    let fours = vrfs
+        .iter()
+        .flat_map(|it| (0..it.routes).step_by(4).map(move |at| (it, at..at + 4)));
     let fours = Vec::from_iter(fours);
     for pass in 1..=1250 {
         let mut batch = BatchWriter::default();

@@ -41,6 +41,8 @@ pub(crate) const LINK_CHANGES: usize = sized(65_536, 60);
 pub(crate) const BUSY_PAGE_CHANGES: usize = sized(64, 1);
 /// A table that gains so many routes between two trims is being loaded.
 pub(crate) const LOADED_ROUTES: usize = sized(8192, 16);
+/// A crowd waits out a load only once chunks have less than this budget for each route. The chain takes a third.
+pub(crate) const BUDGET_PER_ROUTE: usize = sized(80, EXPORT_BYTES);
 /// While a table has had no more than so many in the last second or two, they overtake backlogs wherever they lie.
 pub(crate) const CALM_CHANGES: usize = sized(2048, 12);
 /// None does once the peer has so many ranges in that table.

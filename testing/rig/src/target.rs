@@ -45,7 +45,10 @@ pub fn threads() -> &'static [usize] {
 /// The threads that a node would choose on a machine with its share of this one's cores.
 fn share_of_cores(nodes: usize) -> usize {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    (cores / nodes).saturating_sub(1).clamp(1, 11)
+    match cores / nodes {
+        6 => 6,
+        share => share.saturating_sub(1).clamp(1, 11),
+    }
 }
 
 /// A target whose configuration has been written.

@@ -239,7 +239,11 @@ impl OpaqueKey {
     pub fn unpack([family, len, start @ ..]: [u8; 16]) -> OpaqueKey {
         let mut bytes = [0; INLINE_KEY];
         bytes[..14].copy_from_slice(&start);
-        OpaqueKey(Stored::Inline(Short(Family::ALL[usize::from(family)], len, bytes)))
+        OpaqueKey(Stored::Inline(Short(
+            Family::ALL[usize::from(family)],
+            len,
+            bytes,
+        )))
     }
 
     /// What chooses its shard: some of its bytes, and the block in which a prefix lies.

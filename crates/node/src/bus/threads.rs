@@ -70,7 +70,11 @@ impl Threads {
 
     /// How many suit a node with so many cores. One core is left to the cluster log and the kernel.
     pub fn for_cores(cores: usize) -> usize {
-        cores.saturating_sub(1).clamp(1, MOST_BY_DEFAULT)
+        match cores {
+            // Journals that wait for applying and encoding at both ends cost more than a shared core does.
+            LEAST_FOR_OWN_LINKS => cores,
+            _ => cores.saturating_sub(1).clamp(1, MOST_BY_DEFAULT),
+        }
     }
 
     /// How many there are.

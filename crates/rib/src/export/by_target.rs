@@ -80,7 +80,10 @@ impl ByTarget {
         }
         let (mut cost, mut done) = (sorter.cost, 0);
         (sorter.classes).sort_by(|a, b| (a.0.0, &a.0.1).cmp(&(b.0.0, &b.0.1)));
-        let (mut encoder, no_chunk) = (Encoder::new(terms, quarantine, rows, USUAL_ROWS), Chunk::new(Default::default()));
+        let (mut encoder, no_chunk) = (
+            Encoder::new(terms, quarantine, rows, USUAL_ROWS),
+            Chunk::new(Default::default()),
+        );
         all.classes.reserve(sorter.classes.len());
         all.parts.reserve(sorter.classes.len());
         for ((home, sets, period), numbers) in &sorter.classes {
@@ -101,9 +104,17 @@ impl ByTarget {
                     encoder.encode_next(some, most, out)
                 } else {
                     let filter = all_but(&sets, refused);
-                    let (before, after) = (terms.before.map(|it| it.filtered(&filter)), &terms.after.filtered(&filter));
-                    let terms = Terms { before: before.as_ref(), after, ..terms };
-                    Encoder::new(terms, quarantine, rows, numbers.len()).encode_next(some, most, out)
+                    let (before, after) = (
+                        terms.before.map(|it| it.filtered(&filter)),
+                        &terms.after.filtered(&filter),
+                    );
+                    let terms = Terms {
+                        before: before.as_ref(),
+                        after,
+                        ..terms
+                    };
+                    Encoder::new(terms, quarantine, rows, numbers.len())
+                        .encode_next(some, most, out)
                 };
                 cost += spent;
                 match part {

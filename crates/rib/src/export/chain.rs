@@ -30,6 +30,9 @@ use crate::{
     limits::{IDLE_TRIMS, LINK_CHANGES},
 };
 
+/// In a load a pull may take so many times its room, or a peer that wants every route could not keep up.
+const LOAD_ROOMS: usize = 4;
+
 #[derive(Default)]
 pub(super) struct Chains(BTreeMap<RulesId, Chain>);
 
@@ -173,6 +176,14 @@ impl Pull<'_> {
         {
             self.steps.extend_chain(id, lane.source, lane.now.index);
         }
+        let mut room_bytes = self.pace.room_bytes;
+        if self.steps.demand.is_loading() {
+            room_bytes = room_bytes.max(
+                room_bytes
+                    .saturating_mul(LOAD_ROOMS)
+                    .min(self.pace.step_bytes),
+            );
+        }
         let (mut done, mut links) = (LogIndex(0), 0);
         loop {
             let views = lane.holds.ranges.views();
@@ -196,7 +207,7 @@ impl Pull<'_> {
             {
                 // The floor must then stay behind for a while.
                 self.tally.has_backlog |= link.changes.is_some() && link.to < chain.head;
-                if links > 0 && !self.has_room() {
+                if links > 0 && !self.has_less_than(room_bytes) {
                     return Some(view.index);
                 }
                 links += usize::from(self.take_link(lane, view, &link));

@@ -19,7 +19,7 @@ use super::{
 };
 use crate::{
     Position, Span,
-    limits::{IDLE_TRIMS, LOADED_ROUTES},
+    limits::{BUDGET_PER_ROUTE, IDLE_TRIMS, LOADED_ROUTES},
 };
 
 /// So many peers ask for a step before it is encoded for all.
@@ -37,6 +37,10 @@ pub(super) struct Demand {
     /// Since the last trim, and between the two before.
     lately: [Spell; 2],
     waited_trims: u32,
+    /// Up to this size, first tables are cheap, and the chain can bring what changes meanwhile.
+    small_routes: usize,
+    /// A load counts as over after so many more trims.
+    loading_trims: u64,
 }
 
 #[derive(Default)]
@@ -94,16 +98,33 @@ impl Demand {
         self.lately.iter().any(|it| it.peers.len() == CROWD)
     }
 
-    /// Whether backlogs wait, as a crowd has them and the tables are growing fast. Each page would be out of date
+    #[inline]
+    fn is_growing(&self) -> bool {
+        (self.lately.iter()).any(|it| it.gained_routes >= LOADED_ROUTES as isize)
+    }
+
+    /// Whether the tables have lately grown fast. New routes do not merge, so a peer gains nothing by leaving the chain.
+    #[inline]
+    pub(super) fn is_loading(&self) -> bool {
+        self.loading_trims > 0
+    }
+
+    /// Whether backlogs wait, as a crowd has them and large tables are growing fast. Each page would be out of date
     /// before a second peer had it. Afterwards all set out together, and share every step.
     #[inline]
     pub(super) fn must_wait(&self) -> bool {
         self.has_crowd()
-            && (self.lately.iter()).any(|it| it.gained_routes >= LOADED_ROUTES as isize)
+            && self.is_growing()
+            && self.routes.iter().flatten().sum::<usize>() > self.small_routes
             && self.waited_trims < MOST_WAITED_TRIMS
     }
 
-    pub(super) fn trim(&mut self) {
+    pub(super) fn trim(&mut self, budget_bytes: usize) {
+        self.small_routes = budget_bytes / BUDGET_PER_ROUTE;
+        self.loading_trims = match self.is_growing() {
+            true => IDLE_TRIMS,
+            false => self.loading_trims.saturating_sub(1),
+        };
         self.waited_trims = match self.must_wait() {
             true => self.waited_trims + 1,
             false => self.waited_trims.saturating_sub(1),

@@ -242,11 +242,17 @@ impl<'a, F: TableFormat> Draft<'a, F> {
     /// Lays the lists out as `parcel` describes.
     pub(super) fn write(mut self) -> Part {
         let mut out = Vec::with_capacity(self.bytes + self.bytes / 64);
-        self.write_to(&mut out, |out| Chunk::new(std::mem::take(out).into_boxed_slice().into()))
+        self.write_to(&mut out, |out| {
+            Chunk::new(std::mem::take(out).into_boxed_slice().into())
+        })
     }
 
     /// The same at the end of `out`. The draft is then empty, and keeps its memory for the next part.
-    pub(super) fn write_to(&mut self, out: &mut Vec<u8>, chunk_of: impl FnOnce(&mut Vec<u8>) -> Chunk) -> Part {
+    pub(super) fn write_to(
+        &mut self,
+        out: &mut Vec<u8>,
+        chunk_of: impl FnOnce(&mut Vec<u8>) -> Chunk,
+    ) -> Part {
         let stretch = |list: &List| match (list.form == NO_FORM, list.readers.is_usual) {
             (false, false) => 0,
             (false, true) => 1,

@@ -154,11 +154,19 @@ impl<'a, F: TableFormat> Encoder<'a, F> {
         self.paths.clear();
         self.forms.clear();
         let added = self.add_all(rows, numbers.iter().copied());
-        (self.cost(), added.map(|()| self.draft.write_to(out, |_| chunk.clone())))
+        (
+            self.cost(),
+            added.map(|()| self.draft.write_to(out, |_| chunk.clone())),
+        )
     }
 
     /// One for about `count` of these rows at a time.
-    pub(super) fn new(terms: Terms<'a>, quarantine: &'a Quarantine, rows: &Rows<'a, F>, count: usize) -> Self {
+    pub(super) fn new(
+        terms: Terms<'a>,
+        quarantine: &'a Quarantine,
+        rows: &Rows<'a, F>,
+        count: usize,
+    ) -> Self {
         let levels = rows.levels.len().min(2 * count);
         Encoder {
             terms,
@@ -168,10 +176,7 @@ impl<'a, F: TableFormat> Encoder<'a, F> {
                 terms.after.dialect(),
                 [count, levels / 2],
             ),
-            decisions: vec![
-                UNUSED;
-                (2 * levels).next_power_of_two().min(REMEMBERED)
-            ],
+            decisions: vec![UNUSED; (2 * levels).next_power_of_two().min(REMEMBERED)],
             paths: Vec::with_capacity(levels),
             forms: HashMap::default(),
             scratch: Attributes::default(),
@@ -183,7 +188,11 @@ impl<'a, F: TableFormat> Encoder<'a, F> {
     }
 
     #[inline]
-    fn add_all(&mut self, rows: &Rows<'a, F>, numbers: impl Iterator<Item = usize>) -> Result<(), Stop> {
+    fn add_all(
+        &mut self,
+        rows: &Rows<'a, F>,
+        numbers: impl Iterator<Item = usize>,
+    ) -> Result<(), Stop> {
         let terms = self.terms;
         let (mut sides, mut first) = (std::mem::take(&mut self.sides), None::<&Row<F>>);
         let groups = || terms.before.into_iter().chain([terms.after]);
@@ -203,7 +212,8 @@ impl<'a, F: TableFormat> Encoder<'a, F> {
                 self.read += cost_of_repeat;
                 for (offer, list) in &self.precedent.lines {
                     let payload = *payload.unwrap_or(&offer.payload);
-                    self.draft.append(*list, Offer { payload, ..*offer }.route(key));
+                    self.draft
+                        .append(*list, Offer { payload, ..*offer }.route(key));
                 }
                 continue;
             }
@@ -218,17 +228,25 @@ impl<'a, F: TableFormat> Encoder<'a, F> {
 
     /// Whether a row fares like the first of a run. A new route may have a payload of its own, such as a label.
     #[inline]
-    fn repeats<'r>(&self, rows: &'r Rows<'a, F>, first: &Row<F>, row: &Row<F>) -> Option<Option<&'r F::Payload>> {
+    fn repeats<'r>(
+        &self,
+        rows: &'r Rows<'a, F>,
+        first: &Row<F>,
+        row: &Row<F>,
+    ) -> Option<Option<&'r F::Payload>> {
         if first.new == row.new && first.old == row.old {
             return Some(None);
         }
         let is_new = |it: &Row<F>| it.old.as_ref().is_some_and(Range::is_empty);
         (size_of::<F::Payload>() > 0 && is_new(first) && is_new(row)).then_some(())?;
-        let ([one], [Level { id, choice }]) = (rows.levels(&first.new), rows.levels(&row.new)) else {
+        let ([one], [Level { id, choice }]) = (rows.levels(&first.new), rows.levels(&row.new))
+        else {
             return None;
         };
-        (one.id == *id && choice.decision.is_single() && F::suits(&row.key, choice.payload, self.terms.after.dialect()))
-            .then_some(Some(&choice.payload))
+        (one.id == *id
+            && choice.decision.is_single()
+            && F::suits(&row.key, choice.payload, self.terms.after.dialect()))
+        .then_some(Some(&choice.payload))
     }
 
     #[inline]

@@ -133,8 +133,11 @@ impl Pull<'_> {
     }
 
     pub(super) fn has_room(&self) -> bool {
-        self.tally.sent_bytes < self.pace.room_bytes.max(1)
-            && self.tally.pinned_bytes < 4 * CHUNK_BYTES
+        self.has_less_than(self.pace.room_bytes)
+    }
+
+    pub(super) fn has_less_than(&self, room_bytes: usize) -> bool {
+        self.tally.sent_bytes < room_bytes.max(1) && self.tally.pinned_bytes < 4 * CHUNK_BYTES
     }
 
     /// Sends all that goes ahead of a lane's backlog, and returns the views of that.

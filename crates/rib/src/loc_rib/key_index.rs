@@ -6,7 +6,10 @@
 use hashbrown::HashTable;
 
 use super::pages::RowId;
-use crate::{limits::{SPARE_KEYS, WHOLE_INDEX}, warm::{WARM_RUN, warm}};
+use crate::{
+    limits::{SPARE_KEYS, WHOLE_INDEX},
+    warm::{WARM_RUN, warm},
+};
 
 const PARTS: usize = 64;
 
@@ -76,7 +79,12 @@ impl KeyIndex {
     /// Grows the table for this hash if it is full. By itself it would wait for each key's row in turn,
     /// so `touch` reads many of them ahead.
     #[inline]
-    pub(super) fn make_room(&mut self, hash: u64, touch: impl Fn(&RowId) -> u8, rehash: impl Fn(&RowId) -> u64) {
+    pub(super) fn make_room(
+        &mut self,
+        hash: u64,
+        touch: impl Fn(&RowId) -> u8,
+        rehash: impl Fn(&RowId) -> u64,
+    ) {
         let table = self.table_mut(hash);
         if table.len() < table.capacity() {
             return;

@@ -186,7 +186,11 @@ impl<F: TableFormat> Pages<F> {
         let id = self.place(key, home);
         let (keys, all) = (&mut self.keys[F::shard(key).index()], &self.all);
         let (hash, rehash) = (SecretHash.hash_one(key), |id: &RowId| hash_of(all, id));
-        keys.make_room(hash, |id| all[id.page as usize].rows[id.row as usize].touch(), rehash);
+        keys.make_room(
+            hash,
+            |id| all[id.page as usize].rows[id.row as usize].touch(),
+            rehash,
+        );
         keys.insert(hash, id, rehash);
         id
     }
@@ -309,9 +313,12 @@ impl<F: TableFormat> Pages<F> {
     fn move_rows(&mut self, from: u32, to: u32, is_moved: impl Fn(&Row<F>) -> bool) {
         let both = self.all.get_disjoint_mut([from as usize, to as usize]);
         let [old, new] = both.expect("they are two pages");
-        let moved = (0..).zip(&old.rows).filter(|it| !it.1.is_vacant() && is_moved(it.1));
+        let moved = (0..)
+            .zip(&old.rows)
+            .filter(|it| !it.1.is_vacant() && is_moved(it.1));
         let moved = Vec::from_iter(moved.map(|it| it.0));
-        let (mut new_numbers, mut indexed) = (vec![None; old.rows.len()], Vec::with_capacity(moved.len()));
+        let (mut new_numbers, mut indexed) =
+            (vec![None; old.rows.len()], Vec::with_capacity(moved.len()));
         new.rows.reserve_exact(moved.len() + moved.len() / 8);
         for number in moved {
             let (row, retired_at) = old.take(number);

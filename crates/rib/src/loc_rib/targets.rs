@@ -80,7 +80,9 @@ impl<F: TableFormat> Table<F> {
         let Row { key, home, value } = &page.rows[id.row as usize];
         // Routes that change alike are mostly neighbours, and the index covers every present value.
         let is_like = |it: &Row<F>| (it.home, it.value.id) == (*home, value.id);
-        if !F::family(key).is_constrained() || page.rows[..id.row as usize].last().is_some_and(is_like) {
+        if !F::family(key).is_constrained()
+            || page.rows[..id.row as usize].last().is_some_and(is_like)
+        {
             return;
         }
         // Only a copy brings fallbacks that have not been this row's decision.

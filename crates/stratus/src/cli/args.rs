@@ -67,7 +67,7 @@ pub(super) enum Command {
         /// Where the node keeps the confirmed configuration
         #[arg(long, value_name = "DIR")]
         data_dir: PathBuf,
-        /// How many threads work on routes [default: the node's `threads`, or one fewer than its cores]
+        /// How many threads work on routes [default: the node's `threads`, or about one for each core]
         #[arg(long, value_name = "N", env = "STRATUS_THREADS", value_parser = clap::value_parser!(u8).range(1..=config::MOST_THREADS as i64))]
         threads: Option<u8>,
     },

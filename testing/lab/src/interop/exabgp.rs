@@ -98,7 +98,10 @@ impl Edge for ExaBgp {
             }
             for (next_hop, routes) in entries(&update["announce"][name]) {
                 for nlri in items(routes) {
-                    let text = format!("{nlri} {next_hop} {} {}", update["attribute"], event["body"]);
+                    let text = format!(
+                        "{nlri} {next_hop} {} {}",
+                        update["attribute"], event["body"]
+                    );
                     table.insert(key_of(nlri), text.to_lowercase());
                 }
             }

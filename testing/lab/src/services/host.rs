@@ -144,7 +144,9 @@ impl<'a> Host<'a> {
                 );
                 if let Err(error) = read.and_then(|()| session.write(&self.hosts, now)) {
                     // A node takes its TCP handshakes with it, and a real PE then dials again.
-                    if let Some(lost) = place.take_if(|it| !it.has_read && self.findings.has_fault()) {
+                    if let Some(lost) =
+                        place.take_if(|it| !it.has_read && self.findings.has_fault())
+                    {
                         self.redial(lost);
                         continue;
                     }

@@ -248,7 +248,10 @@ impl<'a> Run<'a> {
         _ = within(INPUT_TIME + TIME_LIMIT, || {
             for pause in [LINGER, Duration::ZERO] {
                 let done = self.ask(Command::IsDone)?;
-                ensure!(done.contains(&None) || !done.contains(&Some(false)), "not yet");
+                ensure!(
+                    done.contains(&None) || !done.contains(&Some(false)),
+                    "not yet"
+                );
                 thread::sleep(pause);
             }
             Ok(())

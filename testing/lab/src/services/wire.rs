@@ -161,9 +161,19 @@ impl Nlri {
                 u32::from_be_bytes([0, bytes[at], bytes[at + 1], bytes[at + 2]]) >> 4
             }),
         };
-        let ours = &mut [0; 36][..bytes.len()];
-        nlri.fill(ours);
-        if ours[0] != bytes[0] || !is_withdrawn && ours != bytes {
+        let ours = kind.layout().bytes;
+        let is_in = |at: usize, field: Option<usize>, len| {
+            field.is_some_and(|it| (it..it + len).contains(&at))
+        };
+        let is_right = |at| {
+            is_in(at, kind.layout().rd, 8)
+                || is_in(at, label, 3)
+                || is_in(at, Some(site), 3)
+                || ours[at] == bytes[at]
+        };
+        let is_ours =
+            (0..ours.len()).all(is_right) && label.is_none_or(|at| bytes[at + 2] & 0xf == 1);
+        if ours[0] != bytes[0] || !is_withdrawn && !is_ours {
             bail!("a route that nobody announced: {bytes:02x?}");
         }
         Ok(nlri)

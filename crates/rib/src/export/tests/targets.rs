@@ -6,7 +6,7 @@ use super::{
     bench::{Bench, Peer, SOURCE, announced, config, path, prefix, withdrawn},
     wire::TestPath,
 };
-use crate::{Pace, test_names as names};
+use crate::{EXPORT_BYTES, Pace, test_names as names};
 
 fn target(vpn: u32) -> u64 {
     0x0002_fde8 << 32 | u64::from(vpn)
@@ -96,10 +96,12 @@ fn peers_that_a_flood_has_left_at_different_views_share_each_page() {
     assert!(cost(7) <= cost(2) * 3 / 2, "{} and {}", cost(7), cost(2));
 }
 
-#[test]
-fn a_crowd_waits_out_a_load_but_not_for_ever() {
+/// The trim at which the last of a crowd gets its first route, while the table grows.
+fn served_in_a_load(budget_bytes: usize) -> Option<u32> {
     let (mut bench, mut peers) = (loaded(1), crowd(9, 1));
-    let served = (1..140).find(|&trim| {
+    bench.exporter.limit(budget_bytes);
+    bench.exporter.trim();
+    (1..140).find(|&trim| {
         for (n, peer) in (0..).zip(&mut peers) {
             bench.decide(routes(trim * 10 + n..trim * 10 + n + 1, 0));
             bench.pull(peer, Pace::AT_ONCE);
@@ -109,6 +111,47 @@ fn a_crowd_waits_out_a_load_but_not_for_ever() {
             peers.splice(..8, crowd(8, 1));
             false
         }
-    });
-    assert_eq!(served, Some(121));
+    })
+}
+
+#[test]
+fn a_crowd_waits_out_a_load_but_not_for_ever() {
+    assert_eq!(served_in_a_load(EXPORT_BYTES), Some(121));
+}
+
+#[test]
+fn it_does_not_wait_while_the_chain_could_hold_the_table() {
+    assert_eq!(served_in_a_load(1000 * EXPORT_BYTES), Some(1));
+}
+
+#[test]
+fn a_slow_peer_stays_on_the_chain_in_a_load_but_not_in_churn_or_if_memory_is_short() {
+    let is_still_following = |grows: bool, budget_bytes| {
+        let (mut bench, mut peer) = (loaded(5), Peer::new(1).with_vpn());
+        bench.exporter.limit(budget_bytes);
+        ask(&mut peer, 0..1000);
+        bench.drain(&mut peer);
+        let pace = Pace {
+            room_bytes: 1,
+            step_bytes: 1,
+            oldest: crate::LogIndex(0),
+            may_begin: true,
+        };
+        let (mut prompt, mut ends) = (crowd(1, 1).remove(0), Vec::new());
+        for link in 0..40 {
+            let first = 5 * link * u32::from(grows);
+            bench.drain(&mut prompt);
+            bench.decide(routes(first..first + 5, 1 + link));
+            if link % 2 == 1 {
+                bench.pull(&mut peer, pace);
+                bench.exporter.trim();
+                bench.exporter.raise_floor(&bench.table);
+            }
+            ends.push(bench.table.changed());
+        }
+        peer.holds.reached() == ends[19]
+    };
+    assert!(is_still_following(true, 1000 * EXPORT_BYTES));
+    assert!(!is_still_following(false, 1000 * EXPORT_BYTES));
+    assert!(!is_still_following(true, EXPORT_BYTES / 4));
 }
