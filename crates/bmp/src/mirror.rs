@@ -75,6 +75,20 @@ impl Mirror {
         self.shards.keys().copied()
     }
 
+    /// The buckets of a shard that have a wanted key.
+    pub(crate) fn buckets_with(&self, shard: u16, is_wanted: impl Fn(&Key) -> bool) -> u64 {
+        let (mut routes, mut buckets) = (self.shard(shard), 0);
+        while let Some((bucket, len)) = Held::head_of(routes) {
+            if buckets & bucket == 0
+                && Held::first_of(routes).is_some_and(|it| is_wanted(&it.0.key))
+            {
+                buckets |= bucket;
+            }
+            routes = &routes[len..];
+        }
+        buckets
+    }
+
     pub(crate) fn bytes(&self) -> usize {
         const BYTES_OF_A_SHARD: usize = 48;
         self.packed_bytes + self.shards.len() * BYTES_OF_A_SHARD

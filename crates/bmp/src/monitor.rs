@@ -280,6 +280,17 @@ impl Monitor {
         }
     }
 
+    /// The same for only some routes of one shard.
+    pub fn import_again(&mut self, shard: u16, is_touched: impl Fn(&Key) -> bool) {
+        for (_, table) in self.tables.iter_mut().filter(|it| *it.0 != Table::LocRib) {
+            let buckets = table.mirror.buckets_with(shard, &is_touched);
+            if buckets != 0 {
+                table.outdated.insert(shard);
+                *table.unread.entry(shard).or_default() |= buckets;
+            }
+        }
+    }
+
     /// Reports how many routes each table has, as far as the stream has come.
     pub fn write_statistics(&mut self, time: Duration) {
         for table in self.tables.values().filter(|it| it.is_sent.contains(&true)) {

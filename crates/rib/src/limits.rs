@@ -87,6 +87,8 @@ pub(crate) const COMPARED_PATHS: usize = sized(32_768, 512);
 pub(crate) const REVIEWED_PATHS: usize = sized(24_576, 3);
 /// What one slice of reconsidering may do, as so many bytes that import reads: about a millisecond.
 pub(crate) const RECONSIDERED_BYTES: usize = sized(256 << 10, 300);
+/// Fewer routes than this, changed by new facts, delay no others if they are decided all at once.
+pub(crate) const MANY_RECONSIDERED: usize = sized(2048, 4);
 /// An entry of the log takes no further page of facts at this size.
 pub(crate) const FACT_ENTRY_BYTES: usize = sized(96 << 10, 64);
 /// The next hops whose costs from every location are kept at hand.

@@ -136,7 +136,9 @@ impl Deferral {
                  known peers have sent their tables, or for {most_s} s"
             );
         }
-        let has_all = self.awaited(view).next().is_none() && decider.has_reviewed_all();
+        let awaits_costs = decider.shards.lacks_costs() && self.producers().next().is_some();
+        let has_all =
+            self.awaited(view).next().is_none() && decider.has_reviewed_all() && !awaits_costs;
         let wait = self.wait.get_or_insert(Wait {
             number: restart.number,
             began: None,

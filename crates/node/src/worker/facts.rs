@@ -24,6 +24,8 @@ pub struct Writer {
     pub is_busy: bool,
     /// What [`Worker::check_sessions`] began is over.
     pub has_checked_sessions: bool,
+    /// Every shard decides by the configuration in force.
+    pub has_reached_config: bool,
     /// Its memory budget.
     pub budget_bytes: usize,
     /// It rises with each change of a BGP-LS route.
@@ -60,6 +62,7 @@ impl Worker {
             facts: Arc::clone(table.facts()),
             is_busy: decider.facts.is_busy(),
             has_checked_sessions: decider.session_check == SessionCheck::Done,
+            has_reached_config: table.oldest_version() >= view.policy_version(),
             budget_bytes: view.budget.total_bytes,
             link_state_changes: table.changes()[Family::LinkState as usize],
             producers: stage.producers(),

@@ -53,9 +53,9 @@ impl Facts {
         self.version
     }
 
-    /// False if the same paths are accepted, with the same attributes, as under the `former`.
-    pub fn may_change_import(&self, former: &Facts, config: &config::Config) -> bool {
-        self.may_differ_in_roas(former) || config.learns_igp() && !self.reaches_the_same_as(former)
+    /// Whether import may make something else of any route than under the `former`, whatever its ROAs.
+    pub fn may_change_any_route(&self, former: &Facts, config: &config::Config) -> bool {
+        self.differs_in_waiting(former) || config.learns_igp() && !self.reaches_the_same_as(former)
     }
 
     /// The memory that they take.

@@ -249,7 +249,7 @@ impl Facts {
     }
 
     /// False if import makes the same of every route under both, as far as ROAs go.
-    pub(crate) fn may_differ_in_roas(&self, other: &Facts) -> bool {
+    pub fn may_differ_in_roas(&self, other: &Facts) -> bool {
         self.differs_in_waiting(other) || !{ ROA_PAGES }.all(|it| self.shares_page(other, it))
     }
 
@@ -258,6 +258,13 @@ impl Facts {
     pub(crate) fn may_differ_for(&self, other: &Facts, prefix: Prefix) -> bool {
         self.differs_in_waiting(other)
             || !blocks(prefix).all(|it| self.shares_page(other, page_of(it, ROA_PAGES)))
+    }
+
+    /// Whether the ROAs that cover a destination differ.
+    pub fn has_other_roas_for(&self, other: &Facts, to: Destination) -> bool {
+        to.unicast_prefix().is_some_and(|it| {
+            self.may_differ_for(other, it) && self.covering_roas(it) != other.covering_roas(it)
+        })
     }
 
     #[inline]

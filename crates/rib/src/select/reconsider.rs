@@ -27,7 +27,7 @@ use crate::{
     family::TableFormat,
     import::{Buffers, Import},
     key_map::KeyMap,
-    limits::RECONSIDERED_BYTES,
+    limits::{MANY_RECONSIDERED, RECONSIDERED_BYTES},
     pool::PoolId,
     secret::SecretHash,
     tables::each_table,
@@ -41,6 +41,10 @@ const PATH_BYTES: usize = 32;
 const SET_BYTES: usize = 128;
 /// The sets that are kept for other routes with the same attributes.
 const REMEMBERED_SETS: usize = 64;
+
+/// Standbys in which new facts touch [`MANY_RECONSIDERED`] may be far ahead of the shards' owners, whom the pace
+/// holds back, for so many calls of [`Shards::cool`]. No sweep lasts longer.
+const LEAD_TICKS: u32 = 200;
 
 /// The facts that a shard's routes go by, and its dormant paths.
 #[derive(Clone, Default)]
@@ -145,6 +149,8 @@ pub(super) struct Reconsidering {
     target: Arc<Facts>,
     /// The shards that may not have reached that, the next one first.
     behind: Vec<ShardId>,
+    /// How many routes of standbys have lately changed, and for how long that is remembered.
+    lead: (usize, u32),
     /// What has become of a set, by its session, the versions of the policy and the facts, and the class.
     made: HashMap<(PoolId, SessionId, PolicyVersion, LogIndex, u64), Set, SecretHash>,
 }
@@ -175,6 +181,11 @@ impl Shards {
             && self.reconsidering.newest.roa_state() == RoaState::Awaited
     }
 
+    /// Whether IGP costs are to be learned, and none have been.
+    pub fn lacks_costs(&self) -> bool {
+        self.rules.newest.config.learns_igp() && self.reconsidering.newest.igp_prefixes().is_none()
+    }
+
     fn retarget(&mut self) {
         let it = &mut self.reconsidering;
         if it.target.version() == it.newest.version() {
@@ -184,7 +195,7 @@ impl Shards {
         each_table!(&self.tables, table => for held in table.shards.iter().flatten() {
             versions.extend([held.basis.version(), held.basis.facts.version()]);
         });
-        if versions.len() <= MOST_VERSIONS {
+        if versions.len() <= MOST_VERSIONS || it.behind.is_empty() {
             it.target = Arc::clone(&it.newest);
             let held = ShardId::all().filter(|&shard| self.tables.ipv4.shard(shard).is_some());
             let others = Vec::from_iter(held.filter(|shard| !it.behind.contains(shard)));
@@ -198,7 +209,7 @@ impl Shards {
             let mut behind = self.reconsidering.behind.iter().copied();
             behind.find(|&it| self.is_deciding(it) == is_deciding)
         };
-        let has_room = self.store.sweeps.room() > 0;
+        let has_room = self.store.sweeps.paced_room() > 0;
         first(true).filter(|_| has_room).or_else(|| first(false))
     }
 
@@ -250,6 +261,15 @@ impl Shards {
 }
 
 impl Reconsidering {
+    /// Whether most of what a takeover finds to differ may come of new facts, and so must be paced.
+    pub(super) fn may_be_ahead(&self) -> bool {
+        self.lead.0 >= MANY_RECONSIDERED
+    }
+
+    pub(super) fn cool(&mut self) {
+        self.lead = (self.lead.1.checked_sub(1)).map_or((0, 0), |left| (self.lead.0, left));
+    }
+
     fn forget_sets(&mut self, store: &mut Store) {
         (self.made.drain()).for_each(|(_, set)| store.release_set(set));
     }
@@ -280,7 +300,7 @@ impl<F: TableFormat> Slice<'_, F> {
             let mut transition = begun.unwrap_or_else(|| self.begin(target));
             let facts = Arc::clone(&self.held.basis.facts);
             while let Some(key) = transition.left.last() {
-                let must_pause = self.held.is_deciding() && self.store.sweeps.room() == 0;
+                let must_pause = self.held.is_deciding() && self.store.sweeps.paced_room() == 0;
                 if must_pause || *self.budget_bytes == 0 || !self.route(key, &transition, &facts) {
                     self.held.basis.transition = Some(transition);
                     return false;
@@ -355,6 +375,14 @@ impl<F: TableFormat> Slice<'_, F> {
             self.store.release_set(set);
         }
         self.store.sweeps.changed += u64::from(may_change && self.held.is_undecided(key));
+        if may_change && !self.held.is_deciding() {
+            let (count, ticks) = &mut self.shared.lead;
+            // A trickle must not add up, so the time begins again only with many more.
+            if count.is_multiple_of(MANY_RECONSIDERED) {
+                *ticks = LEAD_TICKS;
+            }
+            *count += 1;
+        }
         is_complete
     }
 

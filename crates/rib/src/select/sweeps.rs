@@ -51,8 +51,14 @@ pub(super) struct Sweeps {
 
 impl Sweeps {
     pub(super) fn room(&self) -> usize {
-        let limit = self.limit.filter(|_| !self.is_hurried);
-        limit.map_or(usize::MAX, |it| it.saturating_sub(self.changed) as usize)
+        match self.is_hurried {
+            true => usize::MAX,
+            false => self.paced_room(),
+        }
+    }
+
+    pub(super) fn paced_room(&self) -> usize {
+        (self.limit).map_or(usize::MAX, |it| it.saturating_sub(self.changed) as usize)
     }
 }
 

@@ -36,7 +36,7 @@ pub(super) const TOO_LARGE: &str = "the IGP is too large for `memory.budget_mib`
 
 pub(super) async fn run(log: Log<'_>, (roots, budget_bytes): (Roots, usize)) {
     if roots.is_empty() {
-        log.commit(rib::Facts::clear_costs).await;
+        log.forget(rib::Facts::clear_costs).await;
         return;
     }
     let mut summary = (log.writer().await.facts.cost_summary().cloned()).unwrap_or_default();

@@ -122,6 +122,12 @@ impl Log<'_> {
         self.writer_once(|_| true).await
     }
 
+    /// Forgets what the configuration no longer asks for, once no shard goes by an earlier one that did.
+    async fn forget(self, clear: impl Fn(&mut Facts)) {
+        self.writer_once(|it| it.has_reached_config).await;
+        self.commit(clear).await;
+    }
+
     /// Returns the facts once the log has them as `edit` leaves them.
     async fn commit(self, edit: impl Fn(&mut Facts)) -> Arc<Facts> {
         let _turn = self.turn.lock().await;

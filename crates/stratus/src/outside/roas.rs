@@ -63,7 +63,7 @@ pub(super) async fn run(log: Log<'_>, (rpki, most_roas): (Option<Rpki>, usize)) 
                 ..RoaSummary::default()
             });
         };
-        log.commit(clear).await;
+        log.forget(clear).await;
         return;
     };
     let findings = watch::Sender::new(vec![Finding::Idle; rpki.caches.len()]);

@@ -149,9 +149,21 @@ fn failures(run: &mut Run<'_>, all: usize, mut real: StayRtr, mut played: Played
         run.replace_every_node()?;
         run.await_shown("rpki", "/ipv4_roas", &all.to_string())
     })?;
-    run.phase("expiry", |run| {
+    // Each configuration gives the same routes, but the first without its ROAs gives none.
+    run.phase("turned-off", |run| {
+        let strict = config(&[PLAYED_PORT], "").replace("['invalid']", "['invalid', 'not-found']");
+        run.rig.configure_text(&strict)?;
+        let by_origin = config(&[], "").replace("rpki = ['invalid']", "origin_as = [64501]");
+        (run.rig).configure_text(&by_origin.replace("[rpki]\ncaches = []", ""))?;
+        run.await_shown("rpki", "/age_s", "null")?;
         played.behave(Conduct::Proper);
+        let caches = format!("caches = ['{SERVERS}:{PLAYED_PORT}']");
+        (run.rig).configure_text(&by_origin.replace("caches = []", &caches))?;
+        run.await_shown("rpki", "/state", "current")
+    })?;
+    run.phase("expiry", |run| {
         (run.rig).configure_text(&config(&[PLAYED_PORT], "refresh = 1\nexpire = 2"))?;
+        sleep(CALM);
         run.await_shown("rpki", "/state", "current")?;
         played.behave(Conduct::HangsUp);
         run.clients.expect(0..all, [Exit::First; 2]);

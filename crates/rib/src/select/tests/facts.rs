@@ -211,3 +211,38 @@ fn a_standby_that_is_behind_undoes_nothing_when_it_takes_over() {
     standby.outcome();
     assert_eq!(standby.table.changes(), changes);
 }
+
+#[test]
+fn shards_that_were_acquired_under_many_versions_all_reach_the_last() {
+    let mut owner = owner(false);
+    for number in 0..3 {
+        owner.learn(&only_origin(7));
+        owner.learn(&only_origin(1));
+        let shard = shard_of(numbered(number));
+        owner.shards.acquire(shard);
+        owner.shards.activate(shard, &owner.table);
+    }
+    offer_both_origins(&mut owner);
+    owner.learn(&only_origin(7));
+    assert!(owner.outcome().iter().all(Option::is_none));
+}
+
+#[test]
+fn a_standby_that_is_ahead_keeps_the_pace_when_it_takes_over() {
+    let mut owner = owner(false);
+    offer_both_origins(&mut owner);
+    owner.learn(&only_origin(1));
+    let before = owner.outcome();
+    let shards = BTreeSet::from_iter((0..PREFIXES).map(|it| shard_of(numbered(it))));
+    owner.pass_barrier();
+    owner.settle();
+    shards.iter().for_each(|&it| owner.shards.stand_by(it));
+    owner.learn(&only_origin(2));
+    owner.settle();
+    (owner.shards).limit_sweeps(Some(owner.shards.swept() + 2));
+    (shards.iter()).for_each(|&it| owner.shards.activate(it, &owner.table));
+    owner.settle();
+    let is_new = |&it: &u8| owner.best(numbered(it)).unwrap().0 == source(Role::Ebgp, 2).address;
+    assert_eq!((0..PREFIXES).filter(is_new).count(), 2);
+    assert!(owner.outcome().iter().zip(before).all(|it| *it.0 != it.1));
+}

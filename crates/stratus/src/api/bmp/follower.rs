@@ -12,8 +12,8 @@ use bmp::{Comparison, Ending, Monitor, Read, SessionNews, Table};
 use cluster::{Map, NodeId, SlotId, slot_of};
 use futures_util::future::join_all;
 use node::Threads;
-use rib::SessionId;
-use rib::inspect::{Excerpt, Importer, Keys};
+use rib::inspect::{Excerpt, Importer, Keys, destination};
+use rib::{Facts, SessionId, ShardId};
 use tokio::sync::mpsc;
 
 use super::connection::Output;
@@ -63,9 +63,11 @@ impl<'a> Follower<'a> {
                 let import_terms = Some((map.settings_version, map.quarantine.clone()));
                 let former = std::mem::replace(&mut last_facts, facts.clone());
                 if std::mem::replace(&mut imported_by, import_terms) != imported_by
-                    || facts.may_change_import(&former, config)
+                    || facts.may_change_any_route(&former, config)
                 {
                     self.monitor().handle_new_import();
+                } else if facts.may_differ_in_roas(&former) {
+                    self.follow_roas(&former, &facts).await;
                 }
                 let has_heard_all = self.ask_for_sessions(map).await & self.ask_for_loc_rib().await;
                 self.flush().await?;
@@ -97,6 +99,16 @@ impl<'a> Follower<'a> {
             .outlet
             .send(Output::Bytes(bmp::termination().into()))
             .await;
+    }
+
+    /// ROAs change every minute or so, which is too often to read all tables again.
+    async fn follow_roas(&mut self, former: &Facts, facts: &Facts) {
+        for ShardId(shard) in ShardId::all() {
+            (self.monitor()).import_again(shard, |key| {
+                facts.has_other_roas_for(former, destination(key))
+            });
+            tokio::task::yield_now().await;
+        }
     }
 
     /// This is where a slow collector holds its follower up.
