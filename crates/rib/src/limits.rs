@@ -63,6 +63,8 @@ pub(crate) const URGENT_WORK_BYTES: usize = 2 * CHUNK_BYTES;
 pub(crate) const BULK_WORK_BYTES: usize = CHUNK_BYTES / 2;
 /// The fewest update groups that share an encoder. Comparing them costs as much as encoding once.
 pub(crate) const LEAST_SHARING_GROUPS: usize = sized(3, 2);
+/// So many of them stay on one thread. More would save work if they agree, and take too long if they do not.
+pub(crate) const GROUPS_TOGETHER: usize = 16;
 /// The most that chunks may take, be they cached or kept by sessions that have yet to send them.
 /// Beyond that, a session is given only one step at a time.
 pub const EXPORT_BYTES: usize = sized(80 << 20, 100_000);

@@ -138,6 +138,14 @@ impl Bus {
         });
     }
 
+    /// Takes over what a part of this stage has sent on a bus of its own.
+    pub(crate) fn take_messages(&mut self, other: &mut Bus) {
+        for (own, other) in self.handovers.iter_mut().zip(&mut other.handovers) {
+            own.envelopes.append(&mut other.envelopes);
+            own.is_urgent |= std::mem::take(&mut other.is_urgent);
+        }
+    }
+
     /// What has been sent to a stage, and not yet handled.
     pub(crate) fn queued_bytes(&self, to: Address) -> usize {
         self.threads.queue(to).load(Relaxed)

@@ -20,6 +20,9 @@ const LEAST_FOR_OWN_LINKS: usize = 6;
 /// More than eight groups of sessions send faster than one card, and only cost an idle node more.
 const MOST_BY_DEFAULT: usize = 11;
 
+/// More would encode faster than one thread passes their chunks to the standbys.
+const MOST_ENCODERS: usize = 8;
+
 /// Where a message goes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Address {
@@ -80,6 +83,11 @@ impl Threads {
     /// How many there are.
     pub fn count(&self) -> usize {
         self.count
+    }
+
+    /// On how many threads exporting may take a step: its own, and others that do nothing else.
+    pub fn encoders(&self) -> usize {
+        self.count.min(MOST_ENCODERS)
     }
 
     /// How many of them run sessions.

@@ -16,7 +16,7 @@ use rib::{Holds, LocRib, Recipient, Uncut, UpdateGroups};
 use super::Key;
 use super::subscriber::Encoder;
 use crate::bus::messages::{Invitation, ToReplication, Want};
-use crate::bus::{Address, Bus};
+use crate::bus::{Address, Bus, Threads};
 use crate::stream::{News, Pass, PassHeader, Place, StreamId};
 use crate::view::View;
 
@@ -64,6 +64,14 @@ pub(super) struct Heads {
 }
 
 impl Heads {
+    /// No two encoders give a stream the same id.
+    pub(super) fn of_encoder(number: usize) -> Heads {
+        Heads {
+            begun: number as u64,
+            ..Heads::default()
+        }
+    }
+
     /// Forgets all but which ids have been used.
     pub(super) fn cleared(&self) -> Heads {
         Heads {
@@ -127,7 +135,7 @@ impl Heads {
             && want.holds.is_up_to_date(groups, table)
             && !groups.send_nothing()
         {
-            self.begun += 1;
+            self.begun += Threads::MOST as u64;
             let id = StreamId {
                 owner: view.me,
                 tenure: view.tenure()?,

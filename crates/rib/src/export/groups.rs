@@ -119,11 +119,14 @@ impl Groups {
     }
 
     /// How many groups sessions have, in the family that has the most.
-    pub(super) fn count(&self) -> usize {
-        let used = (self.states.values()).filter(|it| Arc::strong_count(&it.group) > 1);
-        let mut families = Vec::from_iter(used.map(|it| it.group.family()));
-        families.sort_unstable();
-        let counts = families.chunk_by(|a, b| a == b).map(<[_]>::len);
+    pub(super) fn count<'a>(all: impl Iterator<Item = &'a Groups>) -> usize {
+        let mut known = Vec::from_iter(all.flat_map(|it| it.states.values()).map(|it| &it.group));
+        known.sort_unstable_by_key(|it| (it.family(), it.fingerprint(), Arc::as_ptr(it)));
+        let copies = known.chunk_by(|a, b| Arc::ptr_eq(a, b));
+        let used = copies.filter(|it| Arc::strong_count(it[0]) > it.len());
+        let mut used = Vec::from_iter(used.map(|it| (it[0].family(), it[0].fingerprint())));
+        used.dedup();
+        let counts = used.chunk_by(|a, b| a.0 == b.0).map(<[_]>::len);
         counts.max().unwrap_or(0)
     }
 }

@@ -4,6 +4,7 @@
 pub(crate) mod admin;
 pub(crate) mod bfd;
 pub(crate) mod control;
+pub(crate) mod encoders;
 pub(crate) mod filter;
 pub(crate) mod forwarder;
 pub(crate) mod known_peers;

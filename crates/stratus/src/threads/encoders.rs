@@ -1,0 +1,53 @@
+//! The threads that help the first worker to encode. They are started when it first has work for them.
+
+use std::{
+    cell::RefCell,
+    sync::{Arc, OnceLock},
+};
+
+use node::TICK;
+use rayon_core::{ThreadPool, ThreadPoolBuilder};
+use tracing::warn;
+
+use crate::heap::ThreadHeap;
+
+/// Returns a [`node::RunJobs`] that uses the calling thread and so many `others`.
+pub(crate) fn on(others: usize) -> node::RunJobs {
+    let pool = OnceLock::new();
+    Arc::new(move |jobs| {
+        if let [own, rest @ ..] = jobs
+            && !rest.is_empty()
+            && let Some(pool) = pool.get_or_init(|| start(others))
+        {
+            return pool.in_place_scope(|scope| {
+                (rest.iter_mut()).for_each(|job| scope.spawn(|_| help(job)));
+                own();
+            });
+        }
+        jobs.iter_mut().for_each(|job| job());
+    })
+}
+
+/// None if the process may have no more threads, which must not end it.
+fn start(threads: usize) -> Option<ThreadPool> {
+    let start = || {
+        let builder = ThreadPoolBuilder::new().num_threads(threads);
+        let pool = builder.thread_name(|_| "encoder".into()).build()?;
+        for watched in pool.broadcast(|_| guard::watchdog::watch_this_thread("encoder", TICK)) {
+            watched?;
+        }
+        anyhow::Ok(pool)
+    };
+    let complain =
+        |error: &_| warn!("cannot start threads for encoding, so one does it all: {error}");
+    start().inspect_err(complain).ok()
+}
+
+fn help(job: &mut dyn FnMut()) {
+    thread_local!(static HEAP: RefCell<ThreadHeap> = RefCell::default());
+    guard::step();
+    job();
+    // The watchdog takes back a raised priority only when the step has ended.
+    guard::step();
+    HEAP.with_borrow_mut(|heap| heap.tend(None));
+}
