@@ -22,7 +22,7 @@ use crate::{Group, Igp, fingerprint};
 pub const MOST_PATHS: u8 = 64;
 
 /// A decision counts its locations in one byte.
-const MOST_LOCATIONS: usize = 255;
+const MOST_LOCATIONS: usize = 1000;
 
 /// Names a location. It comes from the name alone, so it means the same in every configuration.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

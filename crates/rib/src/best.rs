@@ -31,7 +31,7 @@ pub(crate) struct Ties {
 }
 
 /// A candidate for best path.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) struct Contender {
     pub(crate) merit: Merit,
     pub(crate) ties: Ties,
@@ -183,16 +183,19 @@ pub(crate) fn enough_exits(
     next_hops.position(|next_hop| exits.insert(next_hop) && exits.0.len() == count)
 }
 
+/// The steps of [`eliminate`] that follow the MED. Lower is better.
+#[inline]
+pub(crate) fn after_med(path: &Contender) -> impl Ord + use<> {
+    let ties = path.ties;
+    let nearness = (!ties.external, ties.igp_cost, ties.originator.to_bits());
+    let name = (path.peer, path.path_id, Reverse(path.session));
+    (nearness, ties.cluster_list_len, name)
+}
+
 /// Tells `more` the offset of each path that [`eliminate`] would leave, if each were then taken away, until
 /// that returns false. It reads the others only once. `paths` must be in the order of their merit,
 /// neighbouring AS and MED.
 pub(crate) fn in_turn(paths: &[Contender], mut more: impl FnMut(usize) -> bool) {
-    let after_med = |path: &Contender| {
-        let ties = path.ties;
-        let nearness = (!ties.external, ties.igp_cost, ties.originator.to_bits());
-        let name = (path.peer, path.path_id, Reverse(path.session));
-        (nearness, ties.cluster_list_len, name)
-    };
     for equals in paths.chunk_by(|a, b| a.merit == b.merit) {
         // For each AS: how many of its paths are running, and those that wait behind their MED.
         let by_as = equals.chunk_by(|a, b| a.ties.neighbour_as == b.ties.neighbour_as);

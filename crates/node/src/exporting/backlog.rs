@@ -18,7 +18,8 @@ impl Exporting {
         if index.is_some_and(|it| it != table.changed()) || self.former.is_some() {
             return Err(failed("the Loc-RIB has changed in the pause"));
         }
-        self.exporter.begin_step();
+        let exporter = &mut self.encoders.all[0].exporter;
+        exporter.begin_step();
         let mut done = 0;
         for _ in 0..MOST_PULLS {
             let Some(Departure {
@@ -41,7 +42,7 @@ impl Exporting {
                 dialect,
                 groups,
             };
-            match (self.exporter).pull(table, &self.rules, to, holds, Pace::AT_ONCE, output) {
+            match exporter.pull(table, &self.rules, to, holds, Pace::AT_ONCE, output) {
                 Pulled::UpToDate => match filter.take() {
                     Some(filter) => holds.set_filter(filter, false),
                     None => done += 1,

@@ -9,21 +9,22 @@
 //! A shard's new owner reads the ids from the last decision, which lacks the peer's. Until it has
 //! decided the route once, it goes by the next hop instead.
 
-use std::{hash::BuildHasher, net::IpAddr};
+use std::{hash::BuildHasher, net::IpAddr, sync::Arc};
 
 use bgp::{AttrView, Payload};
 use config::{Location, LocationId, MOST_PATHS};
 use foldhash::fast::FixedState;
+use smallvec::SmallVec;
 
 use crate::{
     Path,
-    decision::{Choice, Ranking},
+    decision::{Choice, Pick, Ranking},
 };
 
 const UNSET: u8 = 0;
 
 /// Short hashes by which a path is recognised. A collision costs only a needless UPDATE.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 struct Likeness {
     source: u32,
     attrs: u32,
@@ -31,104 +32,178 @@ struct Likeness {
 }
 
 /// What tells a path from its source's others when its attributes change.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 enum Name {
     ReceivedAs(u32),
     NextHop(u32),
 }
 
-impl Name {
-    fn of_next_hop(path: &Path<'_>) -> Name {
-        let next_hop = AttrView::new(path.attrs).ok().map(|it| it.next_hop());
-        Name::NextHop(FixedState::default().hash_one(next_hop) as u32)
-    }
-}
-
 impl Likeness {
-    fn of<P: Payload>((path, payload): (Path<'_>, P), name: Name) -> Likeness {
+    fn by_next_hop<P: Payload>((path, payload): (Path<'_>, P)) -> Likeness {
+        let next_hop = AttrView::new(path.attrs).ok().map(|it| it.next_hop());
         Likeness {
             source: FixedState::default().hash_one::<IpAddr>(path.source) as u32,
             attrs: FixedState::default().hash_one((path.attrs, payload)) as u32,
-            name,
+            name: Name::NextHop(FixedState::default().hash_one(next_hop) as u32),
         }
     }
 }
 
-#[derive(Clone)]
+/// Those of the paths that are picked for one route, each with the id under which its peer sent it.
+#[derive(Default)]
+pub(super) struct Likenesses(Vec<Option<(Likeness, u32)>>);
+
+impl Likenesses {
+    pub(super) fn clear(&mut self, paths: usize) {
+        self.0.clear();
+        self.0.resize(paths, None);
+    }
+
+    pub(super) fn note<'p, P: Payload>(
+        &mut self,
+        at: usize,
+        path: impl FnOnce() -> ((Path<'p>, P), u32),
+    ) {
+        self.0[at].get_or_insert_with(|| {
+            let (path, received_as) = path();
+            (Likeness::by_next_hop(path), received_as)
+        });
+    }
+
+    fn of(&self, pick: Pick, by_next_hop: bool) -> Likeness {
+        let (likeness, id) = self.0[pick.path].expect("each pick has been noted");
+        let name = if by_next_hop {
+            likeness.name
+        } else {
+            Name::ReceivedAs(id)
+        };
+        Likeness { name, ..likeness }
+    }
+}
+
+#[derive(PartialEq, Eq)]
 struct Given {
-    location: LocationId,
+    ranking: u16,
     id: u8,
     path: Likeness,
 }
 
-/// The ids in a decision, for the locations that are sent more than one path.
-#[derive(Clone, Default)]
-pub(super) struct PathIds(Box<[Given]>);
+/// The ids in a decision. Neighbouring routes with the same decision share them.
+#[derive(Clone, Default, PartialEq)]
+pub(super) struct PathIds(Option<Arc<Rankings>>);
+
+#[derive(PartialEq, Eq)]
+struct Rankings {
+    locations: Arc<[LocationId]>,
+    /// The number of each one's ranking.
+    of_location: SmallVec<[u16; 8]>,
+    /// In the order of those numbers.
+    given: SmallVec<[Given; 2]>,
+}
 
 impl PathIds {
-    /// `received_as` says which of its peer's ids a path has, by the number of a location and its id there.
-    pub(super) fn of<P: Payload>(
-        choice: Choice<'_, P>,
-        locations: &[Location],
-        received_as: &impl Fn(usize, u8) -> Option<u32>,
+    pub(super) fn of(
+        locations: &Arc<[LocationId]>,
+        of_location: &[u16],
+        rankings: &[Ranking],
+        likenesses: &Likenesses,
     ) -> PathIds {
-        let deep = (locations.iter().enumerate()).filter(|(_, location)| location.depth > 1);
-        let given = deep.flat_map(|(number, location)| {
-            let ranking = choice.ranking(location.id);
-            let usable = ranking.filter(|(id, ..)| (1..=location.depth).contains(id));
-            usable.map(move |(id, path, payload)| {
-                let name = received_as(number, id)
-                    .map_or_else(|| Name::of_next_hop(&path), Name::ReceivedAs);
-                Given {
-                    location: location.id,
-                    id,
-                    path: Likeness::of((path, payload), name),
+        let mut given = SmallVec::with_capacity(rankings.iter().map(|it| it.picks.len()).sum());
+        for (ranking, Ranking { picks, .. }) in (0..).zip(rankings) {
+            // The paths of locations that take only one are not noted.
+            for &pick in picks.iter().filter(|it| likenesses.0[it.path].is_some()) {
+                let (id, path) = (pick.id, likenesses.of(pick, false));
+                given.push(Given { ranking, id, path });
+            }
+        }
+        PathIds::new(locations, SmallVec::from_slice(of_location), given)
+    }
+
+    /// Those in a decision of another owner. `ids` are those of the `locations`.
+    pub(super) fn read<P: Payload>(
+        choice: Choice<'_, P>,
+        ids: &Arc<[LocationId]>,
+        locations: &[Location],
+    ) -> PathIds {
+        let (mut known, mut given) = (SmallVec::<[_; 16]>::new(), SmallVec::new());
+        let of_location = SmallVec::from_iter(locations.iter().map(|location| {
+            let list = (choice.decision.list_of(location.id), location.depth);
+            known.iter().position(|it| *it == list).unwrap_or_else(|| {
+                let (ranking, paths) = (known.len() as u16, choice.ranking(location.id));
+                for (id, path, payload) in paths.filter(|it| (1..=location.depth).contains(&it.0)) {
+                    let path = Likeness::by_next_hop((path, payload));
+                    given.push(Given { ranking, id, path });
                 }
-            })
-        });
-        PathIds(given.collect())
+                known.push(list);
+                ranking.into()
+            }) as u16
+        }));
+        PathIds::new(ids, of_location, given)
+    }
+
+    fn new(
+        locations: &Arc<[LocationId]>,
+        of_location: SmallVec<[u16; 8]>,
+        given: SmallVec<[Given; 2]>,
+    ) -> PathIds {
+        let locations = Arc::clone(locations);
+        PathIds(Some(Arc::new(Rankings {
+            locations,
+            of_location,
+            given,
+        })))
+    }
+
+    /// Which ranking a location had. Unless the configuration has changed, it was the one of this `number`.
+    #[inline]
+    pub(super) fn ranking_of(&self, number: usize, location: LocationId) -> Option<u16> {
+        let Rankings {
+            locations,
+            of_location,
+            ..
+        } = self.0.as_deref()?;
+        let at = Some(number).filter(|&it| locations.get(it) == Some(&location));
+        Some(of_location[at.or_else(|| locations.iter().position(|&it| it == location))?])
+    }
+
+    fn given_in(&self, ranking: Option<u16>) -> &[Given] {
+        let given = self.0.as_ref().map_or(&[][..], |it| &it.given);
+        let rest = &given[given.partition_point(|it| Some(it.ranking) < ranking)..];
+        &rest[..rest.partition_point(|it| Some(it.ranking) == ranking)]
     }
 
     /// Moves paths from one id to another. A path that is in the way gets the id that is left.
     pub(super) fn renumber(&mut self, moves: &[(LocationId, [u8; 2])]) {
-        let before = self.clone();
-        for &(location, [from, to]) in moves
-            .iter()
-            .filter(|it| (1..=MOST_PATHS).contains(&it.1[1]))
-        {
-            let find = |ids: &PathIds, id| {
-                ids.0
-                    .iter()
-                    .position(|it| (it.location, it.id) == (location, id))
-            };
-            if let Some(moved) = find(&before, from) {
-                if let Some(other) = find(self, to) {
-                    self.0[other].id = self.0[moved].id;
+        let Some(old) = &self.0 else { return };
+        let mut given = SmallVec::<[Given; 2]>::new();
+        for (ranking, (&location, &was)) in (0..).zip(old.locations.iter().zip(&old.of_location)) {
+            let (before, first) = (self.given_in(Some(was)), given.len());
+            given.extend(before.iter().map(|it| Given { ranking, ..*it }));
+            let own = &mut given[first..];
+            let is_meant =
+                |it: &&(_, [u8; 2])| it.0 == location && (1..=MOST_PATHS).contains(&it.1[1]);
+            for &(_, [from, to]) in moves.iter().filter(is_meant) {
+                if let Some(moved) = before.iter().position(|it| it.id == from) {
+                    if let Some(other) = own.iter().position(|it| it.id == to) {
+                        own[other].id = own[moved].id;
+                    }
+                    own[moved].id = to;
                 }
-                self.0[moved].id = to;
             }
         }
+        *self = PathIds::new(
+            &old.locations,
+            (0..old.locations.len() as u16).collect(),
+            given,
+        );
     }
 
-    /// Gives ids to the paths of a new ranking. None is higher than its location's depth.
-    pub(super) fn number<'p, P: Payload>(
-        &self,
-        ranking: &mut Ranking,
-        path: impl Fn(usize) -> (Path<'p>, P),
-        received_as: impl Fn(usize) -> u32,
-    ) {
-        let mut each = self.0.chunk_by(|a, b| a.location == b.location);
-        let own = each.find(|it| it[0].location == ranking.location);
-        let before = || own.unwrap_or_default().iter();
+    /// Gives ids to the paths that follow one of its rankings. None is higher than their location's depth.
+    pub(super) fn number(&self, ranking: Option<u16>, picks: &mut [Pick], likenesses: &Likenesses) {
+        let own = self.given_in(ranking);
+        let before = || own.iter();
         let by_next_hop = before().any(|given| matches!(given.path.name, Name::NextHop(_)));
-        let mut likenesses = [None; MOST_PATHS as usize];
-        for (pick, likeness) in ranking.picks.iter_mut().zip(&mut likenesses) {
-            let name = match by_next_hop {
-                true => Name::of_next_hop(&path(pick.path).0),
-                false => Name::ReceivedAs(received_as(pick.path)),
-            };
-            (pick.id, *likeness) = (UNSET, Some(Likeness::of(path(pick.path), name)));
-        }
+        picks.iter_mut().for_each(|pick| pick.id = UNSET);
         // Attributes come first, as a peer that restarts may send the same paths under other ids.
         let claims: [fn(Likeness, Likeness) -> bool; 5] = [
             |old, new| (old.source, old.attrs, old.name) == (new.source, new.attrs, new.name),
@@ -140,17 +215,16 @@ impl PathIds {
         // Bit zero stands for no id.
         let mut taken = 1_u128;
         for may_claim in claims {
-            for (pick, &new) in ranking.picks.iter_mut().zip(likenesses.iter().flatten()) {
+            for pick in picks.iter_mut().filter(|pick| pick.id == UNSET) {
+                let new = likenesses.of(*pick, by_next_hop);
                 let free = |given: &&Given| taken >> given.id & 1 == 0;
-                if pick.id == UNSET
-                    && let Some(old) = before().filter(free).find(|old| may_claim(old.path, new))
-                {
+                if let Some(old) = before().filter(free).find(|old| may_claim(old.path, new)) {
                     pick.id = old.id;
                     taken |= 1 << pick.id;
                 }
             }
         }
-        for pick in ranking.picks.iter_mut().filter(|pick| pick.id == UNSET) {
+        for pick in picks.iter_mut().filter(|pick| pick.id == UNSET) {
             pick.id = taken.trailing_ones() as u8;
             taken |= 1 << pick.id;
         }

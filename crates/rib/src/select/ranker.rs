@@ -7,20 +7,24 @@
 use std::{net::IpAddr, sync::Arc};
 
 use bgp::Payload;
-use config::Config;
+use config::{Config, LocationId};
 use hashbrown::HashMap;
 
 use super::{
-    path_ids::PathIds,
+    path_ids::{Likenesses, PathIds},
     store::{Candidate, Store},
+    turns::Turns,
 };
 use crate::{
     DecisionWriter, Facts, Step,
     best::{self, Contender, Shortlist},
-    decision::{Choice, Pick, Ranking},
+    decision::{Choice, Path, Pick, Picks, Ranking},
     limits::{KNOWN_NEXT_HOPS, MANY_CONTENDERS},
     secret::SecretHash,
 };
+
+/// A route whose candidates take more is not compared with the last.
+const COMPARED_BYTES: usize = 16 << 10;
 
 pub(super) struct Ranker {
     config: Arc<Config>,
@@ -34,12 +38,42 @@ pub(super) struct Ranker {
     field: Vec<Contender>,
     costs: Vec<u32>,
     left: Vec<Contender>,
-    running: Vec<Contender>,
-    shortlist: Shortlist,
-    rankings: Vec<Ranking>,
+    locations: Arc<[LocationId]>,
+    work: Work,
+    last: Last,
     writer: DecisionWriter,
     /// The work done since it was last asked for, in units of one path in a plain best-path selection.
     effort: usize,
+}
+
+/// A location's last turn, its depth, and its ranking in the last decision.
+type Cause = (usize, u8, Option<u16>);
+
+/// Locations mostly agree, so all but the comparing of costs is done once for each distinct ranking.
+#[derive(Default)]
+struct Work {
+    /// For each path of the field, the first with its next hop.
+    exits: Vec<usize>,
+    turns: Turns,
+    order: Vec<usize>,
+    shortlist: Shortlist,
+    likenesses: Likenesses,
+    /// The distinct ones, and which each location has.
+    rankings: Vec<Ranking>,
+    of_location: Vec<u16>,
+    /// The ranking that follows from each cause so far.
+    known: Vec<(Cause, u16)>,
+}
+
+/// All that the last ranked decision was made from. Neighbouring prefixes mostly have the same paths.
+#[derive(Default)]
+struct Last {
+    field: Vec<Contender>,
+    costs: Vec<u32>,
+    /// The field's paths, and those of the route in hand.
+    paths: [Vec<u8>; 2],
+    /// Those before it, and its own.
+    ids: [Option<PathIds>; 2],
 }
 
 impl Ranker {
@@ -50,10 +84,6 @@ impl Ranker {
             .iter()
             .map(|location| location.depth)
             .max()?;
-        let rankings = config.locations.iter().map(|location| Ranking {
-            location: location.id,
-            picks: Vec::new(),
-        });
         (depth > 1 || config.locations.len() > 1).then(|| Ranker {
             config: Arc::clone(config),
             depth: depth.into(),
@@ -62,9 +92,9 @@ impl Ranker {
             field: Vec::new(),
             costs: Vec::new(),
             left: Vec::new(),
-            running: Vec::new(),
-            shortlist: Shortlist::default(),
-            rankings: rankings.collect(),
+            locations: config.locations.iter().map(|it| it.id).collect(),
+            work: Work::default(),
+            last: Last::default(),
             writer: DecisionWriter::new(secret),
             effort: 0,
         })
@@ -72,7 +102,7 @@ impl Ranker {
 
     /// What must be kept of a decision for the next to go on with its path ids, if anything.
     pub(super) fn path_ids<P: Payload>(&self, choice: Choice<'_, P>) -> Option<PathIds> {
-        (self.depth > 1).then(|| PathIds::of(choice, &self.config.locations, &|_, _| None))
+        (self.depth > 1).then(|| PathIds::read(choice, &self.locations, &self.config.locations))
     }
 
     /// Says which facts the next route goes by.
@@ -92,16 +122,16 @@ impl Ranker {
     pub(super) fn renew(&mut self, bug: &guard::Bug) {
         bug.renew(&mut self.known_costs);
         bug.renew(&mut self.costs);
-        bug.renew(&mut self.shortlist);
-        for contenders in [&mut self.field, &mut self.left, &mut self.running] {
+        bug.renew(&mut self.work);
+        bug.renew(&mut self.last);
+        for contenders in [&mut self.field, &mut self.left] {
             bug.renew(contenders);
         }
-        (self.rankings.iter_mut()).for_each(|ranking| bug.renew(&mut ranking.picks));
         self.writer.renew(bug);
     }
 
     pub(super) fn take_effort(&mut self) -> usize {
-        std::mem::take(&mut self.effort)
+        std::mem::take(&mut self.effort) + std::mem::take(&mut self.work.turns.effort)
     }
 
     /// The decision for a route with these paths, at least one. With a depth above one, `ids` are
@@ -112,41 +142,46 @@ impl Ranker {
         paths: &[Candidate<P>],
         ids: Option<&PathIds>,
     ) -> (Choice<'_, P>, Option<PathIds>) {
-        let path = |offset: usize| (store.path(&paths[offset]), paths[offset].payload);
         self.gather(store, paths);
-        let Choice { decision, payload } = if let ([only], None) = (&self.field[..], &ids) {
-            let (path, payload) = path(only.offset);
-            Choice {
-                decision: self.writer.single(path),
-                payload,
+        let path = |it: &Contender| (store.path(&paths[it.offset]), paths[it.offset].payload);
+        if let ([only], None) = (&self.field[..], &ids) {
+            let (path, payload) = path(only);
+            self.last.field.clear();
+            let decision = self.writer.single(path);
+            return (Choice { decision, payload }, None);
+        }
+        self.look_up_costs(store, paths);
+        let [former, present] = &mut self.last.paths;
+        present.clear();
+        for (path, payload) in self.field.iter().map(path) {
+            guard::progress();
+            if present.len() <= COMPARED_BYTES {
+                path.write(present);
+                payload.write(present);
             }
-        } else {
-            self.look_up_costs(store, paths);
-            for number in 0..self.rankings.len() {
-                self.rank(number, |offset| store.next_hop(&paths[offset]));
-                if let (Some(ids), 2..) = (&ids, self.config.locations[number].depth) {
-                    ids.number(&mut self.rankings[number], path, |offset| {
-                        paths[offset].path_id
-                    });
-                }
-            }
-            self.writer.ranked(&self.rankings, path)
-        };
-        let received_as = |number: usize, id| {
-            let pick = self.rankings[number]
-                .picks
-                .iter()
-                .find(|pick| pick.id == id)?;
-            Some(paths[pick.path].path_id)
-        };
-        let ids = ids.map(|_| {
-            PathIds::of(
-                Choice { decision, payload },
-                &self.config.locations,
-                &received_as,
-            )
-        });
-        (Choice { decision, payload }, ids)
+        }
+        let is_repeat = present.len() <= COMPARED_BYTES
+            && (&*present, &self.field, &self.costs)
+                == (&*former, &self.last.field, &self.last.costs)
+            && ids == self.last.ids[0].as_ref();
+        if !is_repeat {
+            std::mem::swap(former, present);
+            self.rank_all(|it| store.next_hop(&paths[it.offset]), path, ids);
+            let Work {
+                rankings,
+                of_location,
+                likenesses,
+                ..
+            } = &self.work;
+            let new_ids =
+                ids.map(|_| PathIds::of(&self.locations, of_location, rankings, likenesses));
+            self.last.ids = [ids.cloned(), new_ids];
+            self.last.field.clone_from(&self.field);
+            std::mem::swap(&mut self.last.costs, &mut self.costs);
+            self.writer.ranked(rankings, |at| path(&self.field[at]));
+        }
+        let (_, payload) = path(&self.field[self.work.rankings[0].picks[0].path]);
+        (self.writer.last(payload), self.last.ids[1].clone())
     }
 
     /// Collects the candidates into `field`, leaving out the paths that no location can choose.
@@ -177,6 +212,7 @@ impl Ranker {
             self.known_costs.clear();
         }
         self.costs.clear();
+        self.effort += self.field.len() * self.locations.len() / 64;
         for contender in &self.field {
             guard::progress();
             let next_hop = store.next_hop(&paths[contender.offset]);
@@ -190,37 +226,89 @@ impl Ranker {
         }
     }
 
-    /// Ranks the candidates for one location. Every path gets id 1, until `path_ids` numbers them.
-    fn rank(&mut self, number: usize, next_hop: impl Fn(usize) -> IpAddr) {
-        let locations = &self.config.locations;
-        let costs = self.costs[number..].iter().step_by(locations.len());
-        self.left.clone_from(&self.field);
-        (self.left.iter_mut().zip(costs)).for_each(|(path, &cost)| path.ties.igp_cost = cost);
-        let (shortlist, depth) = (&mut self.shortlist, usize::from(locations[number].depth));
-        shortlist.clear();
-        if depth > 1 && self.left.len() > MANY_CONTENDERS {
+    fn rank_all<'p, P: Payload>(
+        &mut self,
+        next_hop: impl Fn(&Contender) -> IpAddr,
+        path: impl Fn(&Contender) -> (Path<'p>, P),
+        ids: Option<&PathIds>,
+    ) {
+        let (field, work, locations) = (&self.field[..], &mut self.work, &self.config.locations);
+        let is_crowded = self.depth > 1 && field.len() > MANY_CONTENDERS;
+        let exit = |at: usize| next_hop(&field[at]).to_canonical();
+        work.begin(field.len(), |at| match self.depth > 1 && !is_crowded {
+            true => (0..at).find(|&other| exit(other) == exit(at)).unwrap_or(at),
+            false => at,
+        });
+        for (number, location) in locations.iter().enumerate() {
             guard::progress();
-            self.effort += self.left.len();
-            best::in_turn(&self.left, |path| {
-                self.effort += 1;
-                shortlist.offer(path, next_hop(path), depth)
-            });
-        } else {
-            while let Some(first) = self.left.first() {
-                guard::progress();
-                let leaders = self.left.iter().take_while(|p| p.merit == first.merit);
-                self.running.extend(leaders);
-                self.effort += 2 + self.running.len();
-                best::eliminate(&mut self.running, |_, _| {});
-                let path = self.running.pop().expect("one path is left").offset;
-                if !shortlist.offer(path, next_hop(path), depth) {
-                    break;
-                }
-                self.left.retain(|other| other.offset != path);
+            let cost = |at: usize| self.costs[at * locations.len() + number];
+            let depth = usize::from(location.depth);
+            let ids = ids.filter(|_| depth > 1);
+            let before = ids.and_then(|it| it.ranking_of(number, location.id));
+            if work.turns.is_full() {
+                work.turns.clear();
+                work.known.clear();
             }
+            let turn = (!is_crowded).then(|| work.turns.take((field, &work.exits), depth, cost));
+            let cause = turn.map(|turn| (turn, location.depth, before));
+            let known = work.known.iter().find(|it| Some(it.0) == cause);
+            let ranking = known.map(|it| it.1).unwrap_or_else(|| {
+                work.shortlist.clear();
+                let mut offer = |at| work.shortlist.offer(at, exit(at), depth);
+                if let Some(turn) = turn {
+                    work.order.extend(work.turns.picked(turn));
+                    work.order.drain(..).rev().for_each(|at| _ = offer(at));
+                } else {
+                    self.left.clone_from(&self.field);
+                    for (at, path) in self.left.iter_mut().enumerate() {
+                        (path.offset, path.ties.igp_cost) = (at, cost(at));
+                    }
+                    self.effort += field.len();
+                    best::in_turn(&self.left, |at| {
+                        self.effort += 1;
+                        offer(at)
+                    });
+                }
+                let mut picks =
+                    Picks::from_iter(work.shortlist.first(depth).map(|path| Pick { id: 1, path }));
+                self.effort += 2 * picks.len() + work.rankings.len() / 8;
+                if let Some(ids) = ids {
+                    for &Pick { path: at, .. } in &picks {
+                        work.likenesses
+                            .note(at, || (path(&field[at]), field[at].path_id));
+                    }
+                    ids.number(before, &mut picks, &work.likenesses);
+                }
+                let ranking = work.add(picks);
+                work.known.extend(cause.map(|it| (it, ranking)));
+                ranking
+            });
+            work.rankings[usize::from(ranking)]
+                .locations
+                .push(location.id);
+            work.of_location.push(ranking);
         }
-        let picks = &mut self.rankings[number].picks;
-        picks.clear();
-        picks.extend(shortlist.first(depth).map(|path| Pick { id: 1, path }));
+    }
+}
+
+impl Work {
+    fn begin(&mut self, paths: usize, exit: impl Fn(usize) -> usize) {
+        self.exits.clear();
+        self.exits.extend((0..paths).map(exit));
+        self.turns.clear();
+        self.likenesses.clear(paths);
+        self.rankings.clear();
+        self.of_location.clear();
+        self.known.clear();
+    }
+
+    /// Returns the number of the ranking that has these.
+    fn add(&mut self, picks: Picks) -> u16 {
+        let known = self.rankings.iter().position(|it| it.picks == picks);
+        known.unwrap_or_else(|| {
+            let locations = Default::default();
+            self.rankings.push(Ranking { locations, picks });
+            self.rankings.len() - 1
+        }) as u16
     }
 }

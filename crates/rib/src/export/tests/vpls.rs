@@ -25,10 +25,7 @@ fn announce(bench: &mut Bench, source: u8, payload: &[u8]) {
         attrs: &attrs,
     };
     let picks = [Pick { id: 1, path: 0 }].into_iter().collect();
-    let rankings = [Ranking {
-        location: LocationId::OWN,
-        picks,
-    }];
+    let rankings = [Ranking::of(LocationId::OWN, picks)];
     let mut writer = DecisionWriter::new(1);
     let [before, after] = (writer.ranked(&rankings, |_| (only, payload)).decision).around_version();
     let bytes = [before, &bench.version.0.to_be_bytes(), after].concat();

@@ -42,7 +42,7 @@ pub(super) fn announce(
                 path,
             };
             let picks = order.iter().map(pick).collect();
-            Ranking { location, picks }
+            Ranking::of(location, picks)
         });
     let (rankings, mut writer) = (Vec::from_iter(rankings), DecisionWriter::new(1));
     let attrs = Vec::from_iter(paths.iter().map(|it| it.attrs.to_bytes()));

@@ -43,7 +43,7 @@ fn a_crowded_shard_is_counted_by_peer_without_its_withdrawn_routes() {
 #[test]
 fn each_path_of_a_decision_is_charged_to_its_own_peer() {
     let pick = |id, path| Pick { id, path };
-    let ranking = |location, picks| Ranking { location, picks };
+    let ranking = Ranking::of;
     let second = vec![ranking(LocationId::OWN, vec![pick(1, 0), pick(2, 1)])];
     let elsewhere = vec![
         ranking(LocationId::OWN, vec![pick(1, 0)]),
@@ -81,7 +81,7 @@ fn copies_count_against_the_peer_that_varies_its_path_and_not_one_that_churns() 
             let picks = vec![Pick { id: 1, path: 0 }, Pick { id: 2, path: 1 }];
             let location = LocationId::OWN;
             let (mut batch, mut writer) = (BatchWriter::default(), DecisionWriter::default());
-            let choice = writer.ranked(&[Ranking { location, picks }], |at| {
+            let choice = writer.ranked(&[Ranking::of(location, picks)], |at| {
                 let (source, role, attrs) = (peer(paths[at].0), Role::Client, paths[at].1);
                 (
                     Path {
@@ -116,7 +116,7 @@ fn rank(table: &mut LocRib, number: u8, paths: &[(u8, u8)]) {
     }));
     let location = LocationId::OWN;
     let (mut batch, mut writer) = (BatchWriter::default(), DecisionWriter::default());
-    let choice = writer.ranked(&[Ranking { location, picks }], |at| {
+    let choice = writer.ranked(&[Ranking::of(location, picks)], |at| {
         let (source, role, attrs) = (peer(paths[at].0), Role::Client, &sets[at][..]);
         (
             Path {
