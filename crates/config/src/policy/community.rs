@@ -9,6 +9,7 @@ use std::net::Ipv4Addr;
 use bgp::{Attributes, RouteDistinguisher};
 use serde::Serialize;
 
+use super::Mark;
 use super::numbers::Range;
 
 const WELL_KNOWN: [(&str, u32); 8] = [
@@ -72,6 +73,20 @@ fn extended(community: u64) -> Parts {
 pub(crate) struct Community(Kind, Parts);
 
 impl Community {
+    pub(super) fn mark(self) -> Mark {
+        Mark::of_community(self.1)
+    }
+
+    #[inline]
+    pub(super) fn each_of(attrs: &Attributes, mut see: impl FnMut(Community)) {
+        for kind in Kind::ALL {
+            has(attrs, kind, |parts| {
+                see(Community(kind, parts));
+                false
+            });
+        }
+    }
+
     /// Appends it, unless the route has it.
     pub(crate) fn add_to(self, attrs: &mut Attributes) {
         if !has(attrs, self.0, |parts| parts == self.1) {
@@ -82,12 +97,7 @@ impl Community {
     /// Does that for each of many, without searching the route's lists again for each.
     pub(crate) fn add_all_to(all: &[Community], attrs: &mut Attributes) {
         let mut present = HashSet::new();
-        for kind in Kind::ALL {
-            has(attrs, kind, |parts| {
-                present.insert(Community(kind, parts));
-                false
-            });
-        }
+        Community::each_of(attrs, |it| _ = present.insert(it));
         for community in all.iter().filter(|it| present.insert(**it)) {
             community.append_to(attrs);
         }
@@ -234,6 +244,23 @@ impl CommunitySet {
         }
         set.0.iter_mut().for_each(|it| it.exact.sort_unstable());
         set
+    }
+
+    /// That of each member.
+    pub(super) fn marks(&self) -> impl Iterator<Item = Mark> {
+        let exact = self.0.iter().flat_map(|it| &it.exact);
+        let exact = exact.map(|&it| [64, 32, 0].map(|shift| (it >> shift) as u32));
+        let ranged = self
+            .0
+            .iter()
+            .flat_map(|it| &it.ranged)
+            .flat_map(|&[first, second, third]| {
+                let two = first
+                    .members()
+                    .flat_map(move |a| second.members().map(move |b| (a, b)));
+                two.flat_map(move |(a, b)| third.members().map(move |c| [a, b, c]))
+            });
+        exact.chain(ranged).map(Mark::of_community)
     }
 
     pub(crate) fn ranged_count(&self) -> usize {

@@ -14,6 +14,7 @@ mod compile;
 mod cost;
 mod expressions;
 mod filter;
+mod marks;
 mod misses;
 mod names;
 mod numbers;
@@ -26,7 +27,7 @@ mod variables;
 pub(crate) mod written;
 
 use std::net::{IpAddr, Ipv4Addr};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use bgp::{AsPath, Attributes, Family};
 
@@ -35,6 +36,7 @@ pub(crate) use as_ranges::most_growth as growth_by_ranges;
 pub(crate) use chains::Policies;
 pub use filter::Filtered;
 pub(crate) use filter::{Age, Filter, Strictness, withheld};
+pub use marks::Mark;
 pub use misses::Misses;
 use misses::{LEAST_MISSES, Streak};
 pub use names::Chain;
@@ -61,6 +63,7 @@ pub struct Policy {
     filter: Filter,
     terms: Arc<[Arc<Term>]>,
     index: Option<Arc<PathIndex>>,
+    marks: OnceLock<Option<Vec<Mark>>>,
     default: Verdict,
     constant: Option<Verdict>,
     is_selective: bool,
@@ -94,6 +97,7 @@ impl Policy {
                 default,
             )),
             filter: Filter::default(),
+            marks: OnceLock::new(),
             terms: terms.into(),
             default,
         }
@@ -111,6 +115,7 @@ impl Policy {
             chain: self.chain.clone(),
             terms: self.terms.clone(),
             index: self.index.clone(),
+            marks: OnceLock::new(),
             ..*self
         })
     }

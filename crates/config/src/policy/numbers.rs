@@ -46,6 +46,10 @@ impl Range {
         (self.low == self.high).then_some(self.low)
     }
 
+    pub(super) fn members(self) -> impl Iterator<Item = u32> {
+        self.low..=self.high
+    }
+
     pub(crate) fn contains(self, number: u32) -> bool {
         self.low <= number && number <= self.high
     }
@@ -70,6 +74,10 @@ impl AsSet {
 
     pub(crate) fn bytes(&self) -> usize {
         size_of::<AsSet>() + self.0.capacity() * size_of::<Range>()
+    }
+
+    pub(super) fn members(&self) -> impl Iterator<Item = u32> {
+        self.0.iter().flat_map(|it| it.members())
     }
 
     pub(crate) fn contains(&self, asn: u32) -> bool {

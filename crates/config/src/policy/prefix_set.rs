@@ -8,6 +8,8 @@
 use bgp::{Family, Prefix};
 use serde::Serialize;
 
+use super::Mark;
+
 /// A prefix and the lengths allowed inside it, none shorter than its own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Entry {
@@ -42,6 +44,26 @@ impl PrefixSet {
     pub(super) fn bytes(&self) -> usize {
         let bytes = |it: &Stretches| size_of_val(&it.list[..]) + size_of_val(&it.index[..]);
         size_of::<PrefixSet>() + bytes(&self.ipv4) + bytes(&self.ipv6)
+    }
+
+    /// Those of all its members, some more than once.
+    pub(super) fn marks(&self) -> impl Iterator<Item = Mark> {
+        [(Family::Ipv4, &self.ipv4), (Family::Ipv6, &self.ipv6)]
+            .into_iter()
+            .flat_map(|(family, it)| {
+                let lasts = it.list[1..]
+                    .iter()
+                    .map(|next| next.0 - 1)
+                    .chain([u128::MAX]);
+                let allowed = it
+                    .list
+                    .iter()
+                    .zip(lasts)
+                    .filter(|(stretch, _)| stretch.1 != 0);
+                let allowed = allowed.map(|(stretch, last)| stretch.0..=last);
+                let all = allowed.chain(it.default_route.then_some(0..=0));
+                all.flat_map(move |addresses| Mark::of_blocks(family, addresses))
+            })
     }
 
     pub(crate) fn contains(&self, prefix: Prefix) -> bool {

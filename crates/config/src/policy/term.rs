@@ -38,7 +38,7 @@ pub enum Verdict {
 pub struct Destination {
     family: Family,
     /// A key without one matches no prefix condition.
-    prefix: Option<Prefix>,
+    pub(super) prefix: Option<Prefix>,
     rd: Option<RouteDistinguisher>,
     route_type: Option<u8>,
     validity: Option<Validity>,

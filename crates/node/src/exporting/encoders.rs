@@ -25,7 +25,7 @@ pub type RunJobs = Arc<dyn Fn(&mut [&mut (dyn FnMut() + Send)]) + Send + Sync>;
 pub(super) struct Encoders {
     pub(super) all: Vec<Subscribers>,
     pub(super) run: RunJobs,
-    seats: Seats,
+    pub(super) seats: Seats,
     /// The last change of the table that the sessions which are level have had.
     level_at: Option<LogIndex>,
 }

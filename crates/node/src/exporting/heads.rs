@@ -220,7 +220,7 @@ impl Head {
             dialect: &self.dialect,
             groups: &self.groups,
         };
-        let (table, rules) = (encoder.table, &*encoder.rules);
+        let (table, rules) = (encoder.table, encoder.rules);
         let output =
             (encoder.exporter).pull_for_all(table, rules, to, &mut self.holds, MOST_PASS_BYTES);
         output.filter(|it| it.bytes() <= MOST_PASS_BYTES)

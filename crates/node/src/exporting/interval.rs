@@ -10,11 +10,14 @@
 
 use std::time::{Duration, Instant};
 
+use super::seats::FEW_GROUPS;
 use crate::bus::Threads;
 use crate::clock::TICK;
 
 /// The least interval, for each session of a thread that runs nothing else.
 const PER_SESSION: Duration = Duration::from_micros(50);
+/// Each update group has a pass of its own, which also crosses to the standbys.
+const PER_UPDATE_GROUP: Duration = Duration::from_micros(150);
 /// A thread that also has the links and the Loc-RIB must keep more of its time for those.
 const SHARED_THREAD_STRETCH: f64 = 1.6;
 /// The cores that a group's sending may take before the interval grows.
@@ -25,6 +28,7 @@ const MOST_FOR_LOAD: Duration = TICK.checked_div(2).unwrap();
 
 #[derive(Default)]
 pub(super) struct Interval {
+    pub(super) update_groups: usize,
     period: Duration,
     last_pass: Option<Instant>,
 }
@@ -36,7 +40,8 @@ impl Interval {
             least = least.mul_f64(SHARED_THREAD_STRETCH);
         }
         let for_load = least.mul_f64(threads.sending_load() / EASY_LOAD);
-        self.period = for_load.min(MOST_FOR_LOAD).max(least);
+        let for_groups = PER_UPDATE_GROUP * self.update_groups.saturating_sub(FEW_GROUPS) as u32;
+        self.period = for_load.max(for_groups).min(MOST_FOR_LOAD).max(least);
         self.last_pass = Some(now);
     }
 

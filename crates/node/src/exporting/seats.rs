@@ -9,7 +9,7 @@ use std::sync::{Arc, Weak};
 use rib::Sharing;
 
 /// So many groups are not worth waking another thread.
-const FEW_GROUPS: usize = 4;
+pub(super) const FEW_GROUPS: usize = 4;
 
 /// The place of one update group, for as long as a session holds it.
 pub(super) struct Seat {
@@ -22,6 +22,15 @@ pub(super) struct Seat {
 pub(super) struct Seats(BTreeMap<u64, Weak<Seat>>);
 
 impl Seats {
+    /// As of the last trim.
+    pub(super) fn count(&self) -> usize {
+        self.0.len()
+    }
+
+    pub(super) fn trim(&mut self) {
+        self.0.retain(|_, seat| seat.strong_count() > 0);
+    }
+
     pub(super) fn take(
         &mut self,
         Sharing {
@@ -34,7 +43,7 @@ impl Seats {
         if let Some(seat) = self.0.get(&group).and_then(Weak::upgrade) {
             return seat;
         }
-        self.0.retain(|_, seat| seat.strong_count() > 0);
+        self.trim();
         let (mut loads, mut alike) = (vec![0; encoders], vec![0; encoders]);
         let seats = self.0.values().filter_map(Weak::upgrade);
         for seat in seats.filter(|it| it.encoder < encoders) {

@@ -101,6 +101,7 @@ impl Steps {
         let mut changes = None;
         if source.changed() > from {
             let job = Job {
+                sieve: None,
                 spans: &[Span::ALL],
                 from,
                 scope: Scope::Changed,

@@ -7,7 +7,7 @@ use guard::Bug;
 use hashbrown::{HashMap, HashSet};
 use ids::LogIndex;
 
-use super::{cache::Name, holds::View, update_group::UpdateGroup};
+use super::{cache::Name, holds::View, sieve::Sieve, update_group::UpdateGroup};
 use crate::{Position, Span, limits::IDLE_TRIMS};
 
 /// Whether encoding for a group has failed whatever the route.
@@ -30,7 +30,7 @@ pub(super) struct GroupState {
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 struct Expected {
     fingerprint: u64,
-    sharing_class: u64,
+    company: u64,
     span: Span,
     from: LogIndex,
     is_stale: bool,
@@ -41,17 +41,24 @@ pub(super) struct Groups {
     /// By fingerprint.
     states: HashMap<u64, GroupState, FixedState>,
     expected: HashSet<Expected, FixedState>,
+    /// The fingerprints of all groups of each session that is expected.
+    pub(super) served: HashSet<u64, FixedState>,
+    /// It has the groups of `states`.
+    pub(super) sieve: Sieve,
 }
 
 impl Groups {
     /// Makes a group known, or keeps it so.
     #[inline]
     pub(super) fn meet(&mut self, group: &Arc<UpdateGroup>) -> &mut GroupState {
-        let state = (self.states.entry(group.fingerprint())).or_insert_with(|| GroupState {
-            group: Arc::clone(group),
-            health: Health::Sound,
-            frontier: Default::default(),
-            idle_trims: 0,
+        let state = (self.states.entry(group.fingerprint())).or_insert_with(|| {
+            self.sieve.add(group);
+            GroupState {
+                group: Arc::clone(group),
+                health: Health::Sound,
+                frontier: Default::default(),
+                idle_trims: 0,
+            }
         });
         if !Arc::ptr_eq(&state.group, group) {
             state.group = Arc::clone(group);
@@ -71,7 +78,7 @@ impl Groups {
     pub(super) fn expect(&mut self, group: &Arc<UpdateGroup>, span: Span, view: View) {
         let expected = Expected {
             fingerprint: group.fingerprint(),
-            sharing_class: group.sharing_class(),
+            company: group.company(),
             span,
             from: view.index,
             is_stale: view.is_stale,
@@ -84,6 +91,7 @@ impl Groups {
 
     pub(super) fn expect_nothing(&mut self) {
         self.expected.clear();
+        self.served.clear();
     }
 
     /// The other groups of its sharing class that will ask for this step of `group` in a moment: they
@@ -91,8 +99,7 @@ impl Groups {
     pub(super) fn companions(&self, group: &UpdateGroup, name: &Name) -> Vec<Arc<UpdateGroup>> {
         let is_sound = |state: &&GroupState| matches!(state.health, Health::Sound);
         let alike = self.expected.iter().filter(|it| {
-            (it.sharing_class, it.from, it.is_stale)
-                == (group.sharing_class(), name.from, name.is_stale)
+            (it.company, it.from, it.is_stale) == (group.company(), name.from, name.is_stale)
                 && it.span.within(name.span) == Some(name.span)
         });
         let own = alike.clone().filter(|it| it.fingerprint == name.after);
@@ -110,11 +117,32 @@ impl Groups {
         others
     }
 
+    /// All others that sessions have, and that could take a step with a group.
+    pub(super) fn whole_company(&self, group: &UpdateGroup) -> Vec<Arc<UpdateGroup>> {
+        let is_sound = |state: &&GroupState| matches!(state.health, Health::Sound);
+        let own = self.states.get(&group.fingerprint()).filter(is_sound);
+        let all = own
+            .iter()
+            .flat_map(|_| self.states.values())
+            .filter(is_sound)
+            .map(|it| &it.group);
+        let others = all.filter(|it| {
+            it.company() == group.company()
+                && it.fingerprint() != group.fingerprint()
+                && Arc::strong_count(it) > 1
+        });
+        others.cloned().collect()
+    }
+
     /// Forgets those that no session has, and that have not been asked for lately.
     pub(super) fn trim(&mut self) {
         self.states.retain(|_, state| {
             state.idle_trims += 1;
-            state.idle_trims <= IDLE_TRIMS || Arc::strong_count(&state.group) > 1
+            let stays = state.idle_trims <= IDLE_TRIMS || Arc::strong_count(&state.group) > 1;
+            if !stays {
+                self.sieve.remove(&state.group);
+            }
+            stays
         });
     }
 

@@ -32,6 +32,9 @@ use crate::{Position, Span, TargetFilter, limits::CHUNK_BYTES};
 /// A peer with short steps is overtaken only by as many changes as fit one, at this size each.
 const CHANGE_BYTES: usize = 1 << 10;
 
+/// Sifted groups are sent so little that they take so many times the changes in one step.
+const SIFTED_STRETCH: usize = 8;
+
 /// One family of the session.
 pub(super) struct Lane<'a> {
     pub(super) source: &'a dyn Source,
@@ -84,7 +87,7 @@ pub(super) struct Tally {
     pub(super) has_stepped: bool,
     /// Something was left for the budget of work.
     pub(super) is_cut_short: bool,
-    /// Some table is left with several ranges.
+    /// Some table is left with several ranges, or follows a convoy.
     pub(super) has_backlog: bool,
     pub(super) oldest_followed: Option<LogIndex>,
     pub(super) needless_routes: usize,
@@ -512,10 +515,18 @@ impl Pull<'_> {
             true => Scope::Changed,
             false => Scope::Whole,
         };
+        let (mut unencoded_from, mut most) = (view.index, self.limits.near_changes);
+        if self.steps.groups.sieve.has_many_like(&present.group)
+            && filtering.is_none()
+            && lane.holds.ranges.len() == 1
+        {
+            let end = self.steps.convoys.end_from(lane.holds.family, view.index);
+            (unencoded_from, most) = (end.unwrap_or(view.index), most * SIFTED_STRETCH);
+        }
+        // The floor must leave it time to follow.
+        self.tally.has_backlog |= unencoded_from > view.index;
         let is_near = scope == Scope::Changed
-            && lane
-                .source
-                .has_few_changes(view.index, self.limits.near_changes)
+            && lane.source.has_few_changes(unencoded_from, most)
             && (lane.holds.ranges.len() == 1 || self.is_calm(lane));
         Past {
             view,

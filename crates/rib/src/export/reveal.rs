@@ -82,6 +82,7 @@ impl Comparison {
         let mut span = Span::new(rest.start, table.extent(rest, from, Scope::Whole, 1).end);
         let reveals = loop {
             let job = Job {
+                sieve: None,
                 spans: slice::from_ref(&span),
                 from,
                 scope: Scope::Whole,

@@ -40,7 +40,13 @@ pub(super) type Parts = Vec<(Range<usize>, Part)>;
 
 /// Sorts groups so that neighbours are most alike.
 pub(super) fn line_up(groups: &mut [Arc<UpdateGroup>]) {
-    groups.sort_unstable_by_key(|group| (group.policy().fingerprint(), group.location()));
+    groups.sort_unstable_by_key(|group| {
+        (
+            group.sharing_class(),
+            group.policy().fingerprint(),
+            group.location(),
+        )
+    });
 }
 
 /// Where the answer for one group differs from that for the next.
@@ -65,12 +71,12 @@ pub(super) fn encode<'a, F: TableFormat>(
     (terms, groups): (Terms<'a>, &'a [Arc<UpdateGroup>]),
     quarantine: &'a Quarantine,
     rows: &Rows<'a, F>,
-    numbers: Range<usize>,
+    numbers: impl Iterator<Item = usize>,
 ) -> (Cost, Result<Parts, Stop>) {
-    let (mut sorter, first) = (Sorter::new(groups, quarantine), numbers.start);
-    for number in numbers {
+    let mut sorter = Sorter::new(groups, quarantine);
+    for (done, number) in numbers.enumerate() {
         if sorter.read > READ_BYTES {
-            return (sorter.cost(), Err(Stop::Full(number - first)));
+            return (sorter.cost(), Err(Stop::Full(done)));
         }
         let differences = sorter.of_row(rows, &rows.rows[number]);
         sorter.halve(1, 0..groups.len(), differences, number);
@@ -80,7 +86,7 @@ pub(super) fn encode<'a, F: TableFormat>(
     for (some, numbers) in sorter.tree.into_iter().flatten() {
         let after = &*groups[some.start];
         let terms = Terms {
-            before: Some(after),
+            before: terms.before.and(Some(after)),
             after,
             ..terms
         };

@@ -14,6 +14,7 @@ use super::{
     retarget,
     rows::{Cost, ROW_BYTES, Row, Rows},
     shared_encoder::{self, Parts},
+    sieve::Sieve,
     update_group::UpdateGroup,
 };
 use crate::{
@@ -51,8 +52,10 @@ pub(super) struct Job<'a> {
     pub(super) terms: Terms<'a>,
     /// It is cut at so many bytes even inside a home.
     pub(super) home_bytes: usize,
-    /// The group of the terms, or several of one sharing class in their order.
+    /// The group of the terms, or several of one company in their order.
     pub(super) groups: &'a [Arc<UpdateGroup>],
+    /// It has those, if they are several and sifted.
+    pub(super) sieve: Option<&'a Sieve>,
     pub(super) filtering: Option<&'a Filtering>,
     /// It is for all filters, and not only for that one.
     pub(super) is_by_target: bool,
@@ -187,7 +190,7 @@ impl<F: TableFormat> Source for Table<F> {
     }
 
     fn has_moves(&self, span: Span, after: LogIndex) -> bool {
-        self.pages(span).any(|page| page.last_move() > after)
+        self.last_move() > after && self.pages(span).any(|page| page.last_move() > after)
     }
 
     fn has_urgent_routes(&self) -> bool {
@@ -287,8 +290,10 @@ impl<F: TableFormat> Source for Table<F> {
                     return (cost, all.map(Encoded::ByTarget));
                 }
                 if !is_alone {
-                    let (cost, parts) =
-                        shared_encoder::encode((terms, job.groups), held, rows, some);
+                    let (cost, parts) = match job.sieve {
+                        Some(sieve) => sieve.encode((terms, job.groups), held, rows, some),
+                        None => shared_encoder::encode((terms, job.groups), held, rows, some),
+                    };
                     return (cost, parts.map(Encoded::Parts));
                 }
                 let (cost, part) = Encoder::encode(terms, held, rows, some);

@@ -9,6 +9,7 @@ use super::{
     cache::{Cache, Made, Name, Takers, Verdict},
     chain::Chains,
     chunk::ChunkMeter,
+    convoy::Convoys,
     demand::Demand,
     encoder::{Sending, Terms},
     filters::Filtering,
@@ -18,12 +19,16 @@ use super::{
     reveal::Comparisons,
     rows::Cost,
     shared_encoder::{self, MOST_SHARING_GROUPS, Parts},
+    sieve::Sieve,
     source::{Encoded, Job, Scope, Source},
     update_group::UpdateGroup,
 };
 use crate::{
     Span,
-    limits::{BULK_WORK_BYTES, EXPORT_BYTES, LEAST_SHARING_GROUPS, URGENT_WORK_BYTES},
+    limits::{
+        BULK_WORK_BYTES, EXPORT_BYTES, LEAST_SHARING_GROUPS, MOST_WORKS, URGENT_WORK_BYTES,
+        weight_of_a_step,
+    },
 };
 
 /// Which share of the work between two calls of `begin_step` is drawn on. Bulk so delays no small change.
@@ -57,6 +62,7 @@ pub(super) struct Steps {
     pub(super) groups: Groups,
     pub(super) comparisons: Comparisons,
     pub(super) chains: Chains,
+    pub(super) convoys: Convoys,
     pub(super) demand: Demand,
     pub(super) suspects: Suspects,
     /// Counts all chunks, be they in the cache or kept by sessions.
@@ -75,6 +81,7 @@ impl Default for Steps {
             groups: Groups::default(),
             comparisons: Comparisons::default(),
             chains: Chains::default(),
+            convoys: Convoys::default(),
             demand: Demand::default(),
             suspects: Suspects::default(),
             meter: ChunkMeter::default(),
@@ -96,7 +103,10 @@ impl Steps {
     }
 
     pub(super) fn may_spend(&self, work: Work) -> bool {
-        self.spent_bytes[work as usize] < [URGENT_WORK_BYTES, BULK_WORK_BYTES][work as usize]
+        // Many groups would otherwise each get a sliver, and no two would be left with the same view.
+        let works = weight_of_a_step(self.groups.served.len());
+        self.spent_bytes[work as usize]
+            < works * [URGENT_WORK_BYTES, BULK_WORK_BYTES][work as usize]
     }
 
     /// Whether most of the work for small changes is left.
@@ -111,7 +121,9 @@ impl Steps {
             (groups.iter()).position(|it| it.fingerprint() == step.name.after)
         };
         let mut verdicts = loop {
-            let (cost, encoded) = step.source.encode(&step.job(&groups), &mut self.suspects);
+            let (cost, encoded) = step
+                .source
+                .encode(&step.job(&groups, &self.groups.sieve), &mut self.suspects);
             self.spent_bytes[work as usize] += cost.bytes();
             match encoded {
                 Encoded::Parts(parts) => break self.parcels(parts, groups.len()),
@@ -137,7 +149,7 @@ impl Steps {
                 step.name_for(group),
                 verdict.clone(),
                 step.now,
-                step.is_near,
+                step.is_near && !self.groups.sieve.has_many_like(group),
             );
         }
         self.has_room();
@@ -150,6 +162,14 @@ impl Steps {
         let keeps_rules = step.name.from == LogIndex(0) || before == Some(after);
         let is_plain = step.name.holes == 0 && !matches!(step.name.scope, Scope::Moved(..));
         let mut groups = match keeps_rules && is_plain && step.name.takers == Takers::Unfiltered {
+            true if step.is_near
+                && self.groups.sieve.has_many_like(step.after)
+                && self
+                    .convoys
+                    .lead(step.name.family, step.name.from, step.now.index) =>
+            {
+                self.groups.whole_company(step.after)
+            }
             true => self.groups.companions(step.after, &step.name),
             false => Vec::new(),
         };
@@ -159,6 +179,7 @@ impl Steps {
         });
         groups.truncate(match groups.len() + 1 < LEAST_SHARING_GROUPS {
             true => 0,
+            false if step.after.is_sifted() => usize::MAX,
             false => MOST_SHARING_GROUPS - 1,
         });
         groups.push(Arc::clone(step.after));
@@ -184,7 +205,7 @@ impl Steps {
     /// Groups that fail together are encoded for one by one from now on, which shows the one at fault.
     #[cold]
     fn blame(&mut self, groups: &[Arc<UpdateGroup>], failure: Failure) {
-        self.spent_bytes = [URGENT_WORK_BYTES, BULK_WORK_BYTES];
+        self.spent_bytes = [URGENT_WORK_BYTES, BULK_WORK_BYTES].map(|it| MOST_WORKS * it);
         let Failure::Group(bug) = failure else {
             return;
         };
@@ -217,7 +238,7 @@ impl Steps {
 }
 
 impl Step<'_> {
-    fn job<'a>(&'a self, groups: &'a [Arc<UpdateGroup>]) -> Job<'a> {
+    fn job<'a>(&'a self, groups: &'a [Arc<UpdateGroup>], sieve: &'a Sieve) -> Job<'a> {
         Job {
             spans: self.spans,
             from: self.name.from,
@@ -242,6 +263,7 @@ impl Step<'_> {
             },
             home_bytes: self.most_bytes,
             groups,
+            sieve: self.after.is_sifted().then_some(sieve),
             filtering: self.filtering,
             is_by_target: self.name.takers == Takers::Filtered,
         }

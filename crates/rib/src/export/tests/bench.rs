@@ -54,18 +54,24 @@ pub(super) fn table(numbers: Range<u32>, med: u32) -> impl Iterator<Item = (Pref
 
 /// The peer of each number below that of `groups` is in a group with those keys, and all others in the first.
 /// The policy `out` accepts what its terms leave, and is that of every group that names none.
+/// In place of keys, `terms` and `only` begin a policy of its own, which accepts or rejects by default.
 pub(super) fn config(terms: &str, groups: &[&str]) -> Config {
     let mut text = format!(
         "router = {{ asn = 65000, router_id = '198.18.0.1', addresses = ['198.18.0.1'] }}
         igp.location.east = {{}}
         policy.out = {{ default = 'accept', term = [{terms}] }}
+        policy.most = {{ default = 'accept', term = [{{ match.med = 77, then.action = 'reject' }}] }}
         policy.nothing.default = 'reject'\n"
     );
     let mut peers = String::from("{ address = '192.0.2.0/24', group = 'g0' },");
     for (n, keys) in groups.iter().enumerate() {
-        let (export, keys) = match keys.strip_prefix("terms") {
-            Some(terms) => {
-                text += &format!("policy.p{n} = {{ default = 'accept', term = [{terms}] }}\n");
+        let own = |(word, default)| Some((keys.strip_prefix(word)?, default));
+        let (export, keys) = match [("terms", "accept"), ("only", "reject")]
+            .into_iter()
+            .find_map(own)
+        {
+            Some((terms, default)) => {
+                text += &format!("policy.p{n} = {{ default = '{default}', term = [{terms}] }}\n");
                 (format!("export = 'p{n}'"), "")
             }
             None if keys.contains("export") => (String::new(), *keys),

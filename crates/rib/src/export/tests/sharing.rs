@@ -235,3 +235,15 @@ fn a_slow_peers_steps_are_short_even_inside_one_origin() {
     }
     assert_eq!(peer.routes.len(), 30);
 }
+
+/// Bug 680.
+#[test]
+fn groups_that_share_their_first_table_are_sent_our_default_route() {
+    let groups = ["", ", location = 'east'", ", export = 'most'"]
+        .map(|it| format!("default_originate.next_hops = ['9.9.9.9']{it}"));
+    let mut bench = Bench::new(config("", &groups.each_ref().map(String::as_str)));
+    bench.decide(table(0..3, 0));
+    let mut peers = [0, 1, 2].map(Peer::new);
+    assert!(bench.settle(&mut peers.each_mut()));
+    assert_eq!(peers.map(|it| it.routes.len()), [4; 3]);
+}
