@@ -80,6 +80,7 @@ are those of the day. The ones to quote are in [the performance page](../docs/pe
 | | What does the page's propagation time measure? | [propagation-time](propagation-time.md) |
 | | What is left when the whole cluster is lost? | [outliving-the-cluster](outliving-the-cluster.md) |
 | | How can BFD be fast, and outlive a takeover? | [bfd-with-peers](bfd-with-peers.md) |
+| | How do ROAs and IGP costs reach every shard alike? | [facts-from-outside](facts-from-outside.md) |
 | | How does a BMP collector see one router, and stay right? | [bmp](bmp.md) |
 | **Evidence** | What do the checks see, and what not? | [simulator](simulator.md), [lab-checker](lab-checker.md), [outside-check](outside-check.md) |
 | | Why do the simulator and the lab share a reference? | [one-reference](one-reference.md) |
