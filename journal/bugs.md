@@ -517,5 +517,6 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 630 | [End-of-RIB passed routes whose decisions were postponed](bugs/bug-630-end-of-rib-passes-postponed-routes.md) | mended |
 | 631 | [one peer's flood kept a restart from ending](bugs/bug-631-flood-prolongs-a-restart.md) | mended |
 | 680 | [groups that shared their first table were not sent our default route](bugs/bug-680-shared-first-table-lacks-default-route.md) | mended |
+| 650 | [a BMP collector kept the routes of a stopped cluster](bugs/bug-650-stopped-cluster-tells-no-collector.md) | mended |
 
 [Doubts that were tried](doubts.md) have a page of their own.

@@ -3,6 +3,7 @@
 
 In a round peers churn, restart, gracefully or not, and refresh; ROAs, the IGP and the import policy change; one
 collector stalls or hangs up; and a node fails. The IGP is OSPF on a broadcast network, told of by two producers.
+At last the cluster is stopped, which the collectors must be told (bug 650).
 
     collectors_at_random.py SEED [ROUNDS] [NODES] [PREFIXES]
 """
@@ -255,6 +256,7 @@ class Collector:
                 _, size, kind = struct.unpack("!BIB", head)
                 while time.monotonic() < self.resumes_at:
                     time.sleep(0.05)
+                self.last_kind = kind
                 if len(body := stream.read(size - 6)) == size - 6 and kind < 4:
                     self.take(kind, body, peers, counts)
         except OSError:
@@ -368,7 +370,10 @@ def check(lab):
         if complaints := ended + wrong + [it for collector in collectors for it in collector.complaints]:
             print(*(said(cli(lab, "show", it)) for it in ["bmp", "rpki", "igp"]), *lab.log("BMP|RPKI|IGP|ERROR")[-15:], sep="\n")
             return complaints
-    return lab.log("contained a bug|panicked")
+    collectors[1].resumes_at = 0
+    cli(lab, "cluster", "stop", "--force")
+    are_told = wait_for(lambda: all(it.last_kind == 5 for it in collectors), 5)
+    return lab.log("contained a bug|panicked") + ["a collector got no Termination"] * (not are_told)
 
 
 run(check, TEXT, NODES, 120 + 20 * ROUNDS)

@@ -72,6 +72,11 @@ impl Worker {
         }
     }
 
+    /// Whether [`Self::shut_down`] has been called.
+    pub fn is_shut_down(&self) -> bool {
+        (self.sessions.as_ref().and_then(|it| it.stage.slots())).is_some_and(|it| it.is_stopping)
+    }
+
     /// Whether [`Self::reset_all`] has yet to be called, and would find any.
     pub fn awaits_resets(&mut self) -> bool {
         (self.sessions.as_mut()).is_some_and(|it| it.touch().awaits_resets())

@@ -79,7 +79,6 @@ impl<'a> Follower<'a> {
                     importer = self.compare(answers, importer).await?;
                     self.check_memory(config.collectors.len())?;
                 }
-                self.note_sizes();
                 if has_heard_all && self.monitor().reads(1, |_| true).is_empty() {
                     self.outlet.send(Output::CurrentAt(began)).await?;
                 }
@@ -113,6 +112,7 @@ impl<'a> Follower<'a> {
 
     /// This is where a slow collector holds its follower up.
     async fn flush(&mut self) -> anyhow::Result<()> {
+        self.note_sizes();
         let bytes = self.monitor().take_output();
         if !bytes.is_empty() {
             self.outlet.send(Output::Bytes(bytes.into())).await?;

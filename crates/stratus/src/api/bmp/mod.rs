@@ -106,14 +106,16 @@ async fn follow_the_map(api: Api) -> anyhow::Result<()> {
         let rest = order.as_ref().map_or(IDLE_INTERVAL, |_| POLL_INTERVAL);
         relayed.send_if_modified(|it| std::mem::replace(it, order) != *it);
 
-        let own = plan.filter(|it| it.0 == NodeId::of(&api.handle.name));
+        let mut own = plan.filter(|it| it.0 == NodeId::of(&api.handle.name));
+        if own.is_some() && is_cluster_stopping(&api).await {
+            own = None;
+        }
         let wanted = own.map_or_else(Vec::new, |(_, config, generation)| {
             Terms::of_all(&config, generation)
         });
-        for (terms, stop, task) in
-            Vec::from_iter(tasks.extract_if(.., |it| !wanted.contains(&it.0)))
-        {
-            drop(stop);
+        // Dropping its sender stops a task, and all of them close side by side.
+        let ended = tasks.extract_if(.., |it| !wanted.contains(&it.0));
+        for (terms, task) in Vec::from_iter(ended.map(|(terms, _stop, task)| (terms, task))) {
             task.await?;
             lock(&api.speaking).remove(&terms.collector.address);
         }
@@ -129,6 +131,13 @@ async fn follow_the_map(api: Api) -> anyhow::Result<()> {
         }
         sleep(rest).await;
     }
+}
+
+/// A collector sends nothing, so unless it is told it would keep the routes of a stopped cluster for ever.
+async fn is_cluster_stopping(api: &Api) -> bool {
+    let thread = api.handle.threads.of_group(0);
+    let asked = api.handle.on_worker(thread, |it, _| it.is_shut_down());
+    asked.await.unwrap_or(false)
 }
 
 /// Keeps one collector connected, until the sender of `stopped` is dropped.
