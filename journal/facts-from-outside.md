@@ -43,6 +43,7 @@ The target for `swing` is 100 ms. It has not been timed on a quiet machine.
   reconsidering itself is never hurried, and it no longer fills the list of recent input. Together: 200 ms, and a fifth of the bytes to peers. The three were not timed apart.
 - **The bound on versions could stop all progress.** Shards that were acquired under more than three versions were never given a newer target.
 - **Removing `[rpki]` dropped the ROAs at once,** while shards still had a policy that might refuse `not-found`. The writer now waits for the end of the change.
+- **A next hop that the IGP lacked cost 0** unless `costs` were listed too, and so beat every learned one. It showed while routes from GoBGP's encoder were tried.
 - **BMP read all tables again at each change of a ROA.** It now searches its own mirror for the covered prefixes.
 
 ## Left open

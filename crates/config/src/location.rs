@@ -140,7 +140,12 @@ pub(crate) fn locations(
                 id,
                 name: name.to_owned(),
                 routers: routers.as_deref().cloned().unwrap_or_default(),
-                igp: igp(default_cost, costs, age)?,
+                // A next hop that the IGP lacks must not beat those with learned costs.
+                igp: igp(
+                    Option::or(default_cost, routers.as_ref().map(|_| u32::MAX)),
+                    costs,
+                    age,
+                )?,
                 depth: depth.unwrap_or(1),
             })
         };

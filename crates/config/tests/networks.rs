@@ -446,3 +446,10 @@ fn what_needs_caches_or_a_learned_igp_is_refused_without_them() {
         assert!(said.contains(error), "{said}");
     }
 }
+
+#[test]
+fn a_next_hop_that_a_learned_igp_lacks_costs_the_most() {
+    let router = "router = { asn = 1, router_id = '1.1.1.1', addresses = ['1.1.1.1'] }";
+    let config = Config::parse(&format!("{router}\nigp.routers = ['10.0.0.1']")).unwrap();
+    assert_eq!(config.igp().cost(ip("192.0.2.1")), u32::MAX);
+}
