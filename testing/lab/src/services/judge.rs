@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Result, bail};
 use hdrhistogram::Histogram;
 
 use super::script::Script;
@@ -111,9 +111,25 @@ struct Sight<'a> {
 /// A route of a uniform block that was right. The next of the same list fares alike if it has the same entry, and its label the same version.
 #[derive(Clone, Copy)]
 struct Precedent {
-    entry_and_label: (u8, u32),
-    new_entry: u8,
-    more_wrong: isize,
+    /// The old one and the new.
+    entries: [u8; 2],
+    /// What the version adds to a label, unless they are withdrawn.
+    label: Option<u32>,
+}
+
+impl Precedent {
+    /// Takes all such routes off the start of a list, and returns their number. This is most of the lab's work.
+    fn follow(self, block: &Block, list: &mut &[u8], table: &mut [u8]) -> usize {
+        let ([old, new], first) = (self.entries, block.label(0, 0));
+        let step = block.label(1, 0) - first;
+        Nlri::take_while(block.name, list, self.label.is_none(), |route, label| {
+            let is_right = |&it: &u32| label == it.wrapping_add(first + step * u32::from(route));
+            let entry = table
+                .get_mut(usize::from(route))
+                .filter(|it| **it == old && self.label.as_ref().is_none_or(is_right));
+            entry.map(|it| *it = new).is_some()
+        })
+    }
 }
 
 impl Sight<'_> {
@@ -229,51 +245,42 @@ impl<'a> Judge<'a> {
     ) -> Result<()> {
         for (lists, is_withdrawn) in [(update.withdrawn, true), (update.announced, false)] {
             for (family, mut list) in lists {
-                let mut precedent = None::<Precedent>;
                 while !list.is_empty() {
                     let Nlri { name, route, label } = Nlri::take(family, &mut list, is_withdrawn)?;
                     if self.last.is_none_or(|it| it.block.name != name) {
                         let block = self.workload.by_name.get(&name);
                         self.last = block.map(|&it| self.sight(&self.workload.blocks[it]));
-                        precedent = None;
                     }
-                    let sight = self
+                    let Some(sight) = self
                         .last
-                        .filter(|it| usize::from(route) < it.block.routes.len());
-                    let sight =
-                        sight.with_context(|| format!("nobody has route {route} of {name:x?}"))?;
-                    let read = (!is_withdrawn).then_some((update.digest, update.med, label));
-                    self.take_after(&mut precedent, (sight, route), read, now, findings);
+                        .filter(|it| usize::from(route) < it.block.routes.len())
+                    else {
+                        bail!("nobody has route {route} of {name:x?}");
+                    };
+                    let (block, wrong) = (sight.block, self.wrong);
+                    let at = block.routes.start + usize::from(route);
+                    let (entry, read) = (
+                        self.table[at],
+                        (!is_withdrawn).then_some((update.digest, update.med, label)),
+                    );
+                    self.take(sight, route, read, now, findings);
+                    if sight.is_uniform && self.table[at] != entry {
+                        let precedent = Precedent {
+                            entries: [entry, self.table[at]],
+                            label: read.map(|_| label.wrapping_sub(block.label(route, 0))),
+                        };
+                        let count = precedent.follow(
+                            block,
+                            &mut list,
+                            &mut self.table[block.routes.clone()],
+                        );
+                        findings.advertisements += count as u64;
+                        self.wrong = self.wrong * (count + 1) - wrong * count;
+                    }
                 }
             }
         }
         Ok(())
-    }
-
-    #[inline]
-    fn take_after(
-        &mut self,
-        precedent: &mut Option<Precedent>,
-        (sight, route): (Sight<'a>, u8),
-        read: Option<Shown>,
-        now: Duration,
-        findings: &mut Findings,
-    ) {
-        let (at, wrong) = (sight.block.routes.start + usize::from(route), self.wrong);
-        let label = read.map_or(0, |it| it.2.wrapping_sub(sight.block.label(route, 0)));
-        let entry_and_label = (self.table[at], label);
-        if let Some(same) = precedent.filter(|it| it.entry_and_label == entry_and_label) {
-            findings.advertisements += 1;
-            (self.table[at], self.wrong) =
-                (same.new_entry, wrong.wrapping_add_signed(same.more_wrong));
-            return;
-        }
-        self.take(sight, route, read, now, findings);
-        *precedent = (sight.is_uniform && self.table[at] != entry_and_label.0).then(|| Precedent {
-            entry_and_label,
-            new_entry: self.table[at],
-            more_wrong: self.wrong as isize - wrong as isize,
-        });
     }
 
     fn take(

@@ -142,6 +142,43 @@ impl Nlri {
         }
     }
 
+    /// Takes the routes of one block off a list, while `accept` agrees to each with its label. Returns their number.
+    #[inline]
+    pub(super) fn take_while(
+        name: Name,
+        list: &mut &[u8],
+        is_withdrawn: bool,
+        accept: impl FnMut(u8, u32) -> bool,
+    ) -> usize {
+        #[inline(always)]
+        fn of(
+            name: Name,
+            list: &mut &[u8],
+            is_withdrawn: bool,
+            mut accept: impl FnMut(u8, u32) -> bool,
+        ) -> usize {
+            let (ours, mut count) = (name.0.layout().bytes, 0);
+            for mut bytes in list.chunks_exact(ours.len()) {
+                if bytes[0] != ours[0] {
+                    break;
+                }
+                match Nlri::take_of(name.0, &mut bytes, is_withdrawn) {
+                    Ok(it) if it.name == name && accept(it.route, it.label) => count += 1,
+                    _ => break,
+                }
+            }
+            *list = &list[count * ours.len()..];
+            count
+        }
+        match name {
+            (Kind::Vpnv4, rd, site) => of((Kind::Vpnv4, rd, site), list, is_withdrawn, accept),
+            (Kind::Unicast, rd, site) => of((Kind::Unicast, rd, site), list, is_withdrawn, accept),
+            // Their first byte does not tell these two apart.
+            (Kind::Alias | Kind::PerSegment, ..) => 0,
+            _ => of(name, list, is_withdrawn, accept),
+        }
+    }
+
     #[inline(always)]
     fn take_of(kind: Kind, list: &mut &[u8], is_withdrawn: bool) -> Result<Nlri> {
         let Layout {
