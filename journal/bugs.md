@@ -500,8 +500,9 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 570 | [a withdrawal overtook the route of a MAC that had moved](bugs/bug-570-withdrawal-overtakes-a-moved-mac.md) | mended |
 | 555 | [`why`, listings, counts and `config diff` ignored a peer's filter](rt-constrain.md#the-operators-questions) | mended |
 | 556 | [the hold timer ran while a rounded window kept the peer from sending](rt-constrain.md#the-full-load) | mended |
-| 557 | [the full load of `services` misses its targets](rt-constrain.md#the-full-load) | open |
+| 557 | [the full load of `services` misses some targets](vpn-load.md#the-result) | open |
 | 558 | [`services-small` once ended in a panic. Its stall in `connect` was the lab's](rt-constrain.md#a-stall-and-a-panic) | open |
+| 686 | [a load on starved nodes can end sessions](bugs/bug-686-starved-load-ends-sessions.md) | open |
 | 590 | [after an outage of the links to the peers, End-of-RIB came before the sources](outliving-the-cluster.md#an-outage-of-the-links-to-the-peers) | mended |
 | 591 | [sessions that ended before the lease returned hid an outage](outliving-the-cluster.md#whom-to-wait-for) | mended |
 | 610 | [a restart ended before the routes that a late PE's memberships drew](outside-check.md#rt-constrain-restarts-bfd-and-import) | mended |

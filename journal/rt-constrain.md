@@ -85,8 +85,8 @@ Both are of `services-small` at `40931b3a` (bug 558).
 The lab's PE did not, and the others waited for its routes until time was up. With the kill at 2 ms, 4 runs of 4 failed in that way.
 A PE now dials again if a phase has a fault and it has not read a byte, and 4 of 4 pass. Any later loss is still a violation.
 
-**The panic has no known cause.** Its message was not kept, so we do not know whether it was a node's. It did not return in about 20 starved runs with backtraces on, though most of those ended early:
-threads ran for 10 to 35 ms in a second, so nodes took over 30 s to rejoin, and PEs' hold times of 9 s expired.
+**The panic has no known cause.** Its message was not kept, so we do not know whether it was a node's. It did not return in over 30 starved runs with backtraces on, though about half of those ended early:
+threads ran for 10 to 35 ms in a second, so nodes took over 30 s to rejoin, and PEs' hold times of 9 s expired ([bug 686](bugs/bug-686-starved-load-ends-sessions.md)).
 
 ## The operator's questions
 

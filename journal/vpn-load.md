@@ -46,3 +46,20 @@ But never waiting is dangerous. With five threads on 17 busy cores and 800 PEs i
 
 Applying waits for memory: a new route is written to its row, the undo log, the index and the list of unproven routes, and moves about once more when its page splits.
 Huge pages took 13% off that, and made serving slower. An index that survives a split is the next thing to try.
+
+## The result
+
+All runs of `0a267830` on 32 quiet cores, each with a fresh seed. The earlier figures are those of [the last entry](rt-constrain.md#the-full-load), and were not taken in turn with these.
+
+| | target | before | now |
+| --- | --- | --- | --- |
+| `connect`, s | 15 | 37, 39 | 14.8, 15.4, 18.4, 18.9 |
+| burst, p99, ms | 40 | 127 | 41, 48 |
+| `mass-withdraw`, bystanders' p99, ms | 100 | 442 | 628 |
+| a node's peak, MiB | 2,048 | 2,294, 2,301 | 2,034, 2,060, 2,213; with deaths 2,252 |
+| `services-kill`, p99 around a death, ms | 200 | 623, 449 | 178, 186 |
+| `services-large`: `connect`, s; burst, ms | 60; 250 | over 60 | 35.7; 107 |
+
+The slower `connect`s probably have some peers that fall off the chain. We did not trace them.
+
+In `mass-withdraw` the PEs' 13 threads used 11.4 cores, so urgent routes probably wait in their sockets, behind unicast routes that they have yet to check.
