@@ -39,6 +39,8 @@ pub enum FaultKind {
     Impostor,
     /// The spine dampens flapping routes from now on.
     Dampen,
+    /// Moves the sessions to the second cluster, or back.
+    Upgrade,
     /// SIGKILL. The host closes the process's connections.
     Crash,
     /// SIGSTOP.
@@ -81,12 +83,13 @@ pub enum FaultKind {
     Heal,
 }
 
-const KINDS: [(&str, FaultKind); 23] = [
+const KINDS: [(&str, FaultKind); 24] = [
     ("kill", FaultKind::Kill),
     ("kill-rack", FaultKind::KillRack),
     ("kill-router", FaultKind::KillRouter),
     ("impostor", FaultKind::Impostor),
     ("dampen", FaultKind::Dampen),
+    ("upgrade", FaultKind::Upgrade),
     ("crash", FaultKind::Crash),
     ("pause", FaultKind::Pause),
     ("resume", FaultKind::Resume),
@@ -176,7 +179,7 @@ impl FromStr for Fault {
         let nodes: Vec<_> = words.map(str::parse).collect::<Result<_>>()?;
         match kind {
             FaultKind::Heal => {}
-            FaultKind::Loss(_) | FaultKind::Dampen => {
+            FaultKind::Loss(_) | FaultKind::Dampen | FaultKind::Upgrade => {
                 ensure!(nodes.is_empty(), "{kind} takes no node")
             }
             FaultKind::Impair(it) if it.scope.port == Some(PortKind::Router) => {

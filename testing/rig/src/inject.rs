@@ -49,6 +49,7 @@ impl Rig {
                 racks.add_impostor(node, &self.network.switch)
             }),
             FaultKind::Dampen => self.fabric()?.dampen().map(|()| Instant::now()),
+            FaultKind::Upgrade => self.upgrade(None).map(|()| Instant::now()),
             FaultKind::Crash => self.crash(&nodes),
             FaultKind::Pause => self.each(&nodes, |n| n.signal(Signal::SIGSTOP, State::Paused)),
             FaultKind::Resume => self.each(&nodes, |n| n.signal(Signal::SIGCONT, State::Running)),

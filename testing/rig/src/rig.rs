@@ -56,7 +56,7 @@ impl Plan {
     pub(crate) fn clusters(&self) -> usize {
         let is_stratus = matches!(self.target, Target::Stratus(_) | Target::StratusFile(_));
         1 + usize::from(
-            is_stratus && (self.layout.has_second_cluster || crate::upgrade::precedes_deaths()),
+            is_stratus && (self.layout.has_second_cluster || crate::upgrade::is_asked_for()),
         )
     }
 

@@ -4,7 +4,7 @@
 
 use std::{
     env,
-    io::{BufRead, BufReader},
+    io::{BufRead, BufReader, Write},
     path::{Path, PathBuf},
     process::{Command, Stdio},
     str::FromStr,
@@ -29,6 +29,10 @@ use crate::{
 /// Whether every fault that ends a process is to follow an upgrade and the way back.
 pub(crate) fn precedes_deaths() -> bool {
     env::var_os("STRATUS_LAB_UPGRADES").is_some()
+}
+
+pub(crate) fn is_asked_for() -> bool {
+    precedes_deaths() || env::var_os("STRATUS_SECOND_BIN").is_some()
 }
 
 #[derive(Debug)]
@@ -81,6 +85,11 @@ impl TryFrom<String> for Mishap {
 /// The second cluster's program is where `STRATUS_SECOND_BIN` says, or else the first one's.
 fn program() -> Result<Command> {
     env::var_os("STRATUS_SECOND_BIN").map_or_else(crate::stratus, |it| Ok(Command::new(it)))
+}
+
+/// Nobody reads the errors of an open lab once it is up.
+fn show(line: &str) {
+    _ = writeln!(std::io::stderr(), "             {line}");
 }
 
 fn succeed(command: &mut Command) -> Result<()> {
@@ -149,7 +158,10 @@ impl Rig {
 
     fn create_second_cluster(&self) -> Result<SecondCluster> {
         let (config, first) = (self.dir().join("second.toml"), node_name(self.nodes()));
-        ensure!(config.exists(), "this lab has no room for a second cluster");
+        ensure!(
+            config.exists(),
+            "for a second cluster, start the lab with STRATUS_SECOND_BIN set"
+        );
         succeed(program()?.args(["init", "--config"]).arg(&config))?;
         let mut create = program()?;
         create
@@ -248,12 +260,12 @@ impl Rig {
                 )?;
                 struck?;
             }
-            eprintln!("             {said}");
+            show(&said);
         }
         let output = child.wait_with_output()?;
         String::from_utf8_lossy(&output.stdout)
             .lines()
-            .for_each(|it| eprintln!("             {it}"));
+            .for_each(show);
         ensure!(output.status.success(), "the upgrade failed: {said}");
         ensure!(mishap.is_none(), "the upgrade never came to {mishap:?}");
         Ok(())

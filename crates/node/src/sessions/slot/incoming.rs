@@ -165,6 +165,9 @@ impl Slots {
         if !self.is_idle_shadow(attempt) {
             return Ok(false);
         }
+        if order.configuration_version != self.view.map.settings_version {
+            return Err(failed("its configuration has changed"));
+        }
         let (mut batches, mut inherited) = (Batches::new(), std::collections::BTreeSet::new());
         for parcel in &order.sessions {
             let id = SessionId(self.rng.random_range(1..u64::MAX));

@@ -70,8 +70,7 @@ struct Upgrade<'a> {
     order: &'a Order,
     old: Side,
     new: Side,
-    /// Of the configuration that was copied.
-    version: u64,
+
     copy: Copy,
     comparison: Comparison,
     stopwatch: Stopwatch,
@@ -102,7 +101,7 @@ pub(crate) async fn run(order: &Order) -> anyhow::Result<Outcome> {
         order,
         old: Side::new("old", &order.old.0, &order.old.1, attempt)?,
         new: Side::new("new", &order.new.0, &order.new.1, attempt)?,
-        version: 0,
+
         copy: Copy::default(),
         comparison: Comparison::default(),
         stopwatch: Stopwatch(Instant::now()),
@@ -247,11 +246,10 @@ impl Upgrade<'_> {
             .ask_one(Question::GetConfiguration(Empty {}))
             .await?;
         let theirs = theirs.configuration.unwrap_or_default();
-        self.version = theirs.version;
-        self.new
-            .ask_one(Question::SetConfiguration(theirs))
-            .await
-            .map(drop)
+        self.old.version = theirs.version;
+        let ours = self.new.ask_one(Question::SetConfiguration(theirs)).await?;
+        self.new.version = ours.configuration.unwrap_or_default().version;
+        Ok(())
     }
 
     async fn require_fit(&mut self) -> Result<()> {
@@ -263,13 +261,11 @@ impl Upgrade<'_> {
             if let Some(obstacle) = side.status.obstacles.first() {
                 return Err(side.blame(failed(obstacle)));
             }
+            if side.status.configuration_version != side.version {
+                return Err(side.blame(refused("its configuration has changed meanwhile")));
+            }
         }
-        match self.old.status.configuration_version == self.version {
-            true => Ok(()),
-            false => Err(refused(
-                "the configuration has changed meanwhile; repeat the command",
-            )),
-        }
+        Ok(())
     }
 
     /// Returns once the new cluster keeps up, and what differs is known.

@@ -31,7 +31,7 @@ impl Upgrade<'_> {
         (self.old.deadline, self.new.deadline) = (deadline, deadline);
         let pause = Step {
             longest_pause_ms: longest.as_millis() as u32,
-            configuration_version: self.version,
+            configuration_version: self.old.version,
             ..self.old.step_of(Kind::Pause)
         };
         self.old.ask_one(Question::Step(pause)).await?;
@@ -175,11 +175,13 @@ impl Upgrade<'_> {
                 .push(hold);
         }
         let corrections = comparison::corrections(self.copy.classes.len(), differences);
+        let configuration_version = self.new.version;
         let question = |_, node: &str| {
             let part = parts.remove(node).unwrap_or_default();
             Some(Question::Adopt(Adopt {
                 index,
                 corrections: corrections.clone(),
+                configuration_version,
                 ..part
             }))
         };

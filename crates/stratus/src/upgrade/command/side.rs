@@ -21,6 +21,8 @@ pub(super) struct Side {
     pub(super) status: Status,
     /// As the command first found it.
     pub(super) last_offer: u64,
+    /// Its number for the configuration that both share.
+    pub(super) version: u64,
     /// One for each node in service.
     clients: Vec<Client>,
     /// In a pause, no answer is of use after this.
@@ -46,6 +48,7 @@ impl Side {
             attempt,
             status: Status::default(),
             last_offer: 0,
+            version: 0,
             clients: Vec::new(),
             deadline: None,
             is_watched: false,

@@ -54,7 +54,14 @@ impl Service {
             }
         }
         submit(&self.handle, Change::Quarantine(quarantine)).await?;
-        Ok(Reply::default())
+        let configuration = Some(Configuration {
+            version: map.settings_version + 1,
+            ..Configuration::default()
+        });
+        Ok(Reply {
+            configuration,
+            ..Reply::default()
+        })
     }
 }
 

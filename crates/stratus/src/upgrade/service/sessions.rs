@@ -94,6 +94,7 @@ impl Service {
                 sessions: self.part_for(group, &all.sessions, |it| &it.peer)?,
                 hold_downs: self.part_for(group, &all.hold_downs, |it| &it.peer)?,
                 index: all.index,
+                configuration_version: all.configuration_version,
                 corrections: Vec::new(),
             };
             let corrections = corrections.clone();
