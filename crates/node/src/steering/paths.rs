@@ -61,3 +61,18 @@ pub(crate) fn reach(paths: PeerPaths, door: &Door) -> [Reach; 2] {
         _ => Reach::Nothing,
     })
 }
+
+impl super::Steering {
+    /// A shadow sends no probes, so this is all that it knows before it is given sessions.
+    pub(crate) fn first_out_of_reach(&self, peers: &[IpAddr], now: Instant) -> Option<IpAddr> {
+        let (door, view) = self.door.as_ref()?;
+        let paths = peer_paths(self.has_carrier, Some((door, view)), &self.announcer, now);
+        let is_near = |peer| {
+            self.has_carrier && (view.config.steering.on_link.iter()).any(|it| it.contains(peer))
+        };
+        let mut peers = peers.iter().filter(|_| view.map.attracts_traffic(view.me));
+        peers
+            .find(|&it| paths[usize::from(it.is_ipv6())] != PeerPath::Up && !is_near(it))
+            .copied()
+    }
+}

@@ -1,6 +1,6 @@
 //! What the runtime asks of a thread's stages in an [upgrade](crate::upgrade). Each call is as short as a step.
 
-use std::sync::Arc;
+use std::{net::IpAddr, sync::Arc, time::Instant};
 
 use cluster::{Attempt, Map};
 use config::Config;
@@ -60,24 +60,24 @@ impl UpgradingSessions<'_> {
         self.0.departures()
     }
 
-    /// Takes in another cluster's routes. `live` is sorted.
+    /// Takes in another cluster's routes. A `request` is named by its attempt and serial number. `live` is sorted.
     pub fn mirror(
         &mut self,
-        attempt: Attempt,
+        request: (Attempt, u64),
         live: &[u64],
         pieces: &[handover::Piece],
     ) -> Result<bool> {
-        self.0.mirror(attempt, live, pieces)
+        self.0.mirror(request, live, pieces)
     }
 
     /// Takes in another cluster's sessions.
     pub fn adopt(
         &mut self,
-        attempt: Attempt,
+        request: (Attempt, u64),
         order: &handover::Adopt,
         corrections: &[Corrections],
     ) -> Result<bool> {
-        self.0.adopt(attempt, order, corrections)
+        self.0.adopt(request, order, corrections)
     }
 
     /// Its streams, once all that it has taken in has committed.
@@ -93,6 +93,11 @@ impl Worker {
         slots
             .map(UpgradingSessions)
             .ok_or_else(|| failed(NO_CLUSTER))
+    }
+
+    /// On the thread of steering: a peer that the node could not serve, although the map may ask it to.
+    pub fn first_out_of_reach(&self, peers: &[IpAddr], now: Instant) -> Option<IpAddr> {
+        self.steering.as_ref()?.stage.first_out_of_reach(peers, now)
     }
 
     /// On the thread of export: writes out a slice of what these peers lack. Returns how many are done.

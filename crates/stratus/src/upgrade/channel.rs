@@ -1,6 +1,10 @@
 //! Requests and replies on a connection to a node's own port.
 
-use std::{net::SocketAddr, time::Duration};
+use std::{
+    net::SocketAddr,
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    time::Duration,
+};
 
 use handover::{Message, Reply, Request, Result, failed, request::Question};
 use tokio::{
@@ -11,6 +15,8 @@ use tokio::{
 use crate::links::{Stream, Tls};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+
+static SERIAL: AtomicU64 = AtomicU64::new(0);
 
 pub(super) async fn send(stream: &mut Stream, message: &impl Message) -> anyhow::Result<()> {
     let mut bytes = u32::try_from(message.encoded_len())?.to_be_bytes().to_vec();
@@ -91,6 +97,7 @@ impl Client {
                 &Request {
                     attempt,
                     question: Some(question),
+                    serial: SERIAL.fetch_add(1, Relaxed),
                 },
             )
             .await?;

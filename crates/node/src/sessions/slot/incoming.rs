@@ -51,6 +51,18 @@ impl Slots {
             && (self.owned.values()).all(|it| it.mirrors.batches.is_empty() && !it.sources_changed)
     }
 
+    /// A request that the command has given up on may come after the sessions have been adopted.
+    fn may_take(&mut self, request @ (attempt, serial): (Attempt, u64)) -> Result<bool> {
+        if !self.is_idle_shadow(attempt) {
+            return Ok(false);
+        }
+        if self.last_request.0 == attempt && self.last_request.1 > serial {
+            return Err(failed("a later request has overtaken it"));
+        }
+        self.last_request = request;
+        Ok(true)
+    }
+
     fn append(&mut self, batches: Batches) {
         for (slot, batch) in batches {
             let owner = self
@@ -78,11 +90,11 @@ impl Slots {
     /// Ends the streams that are not in the sorted list `live`, and takes pieces of the others. Returns false if it has no room yet.
     pub(crate) fn mirror(
         &mut self,
-        attempt: Attempt,
+        request: (Attempt, u64),
         live: &[u64],
         pieces: &[handover::Piece],
     ) -> Result<bool> {
-        if !self.is_idle_shadow(attempt) || !self.feeder.full.is_empty() {
+        if !self.may_take(request)? || !self.feeder.full.is_empty() {
             return Ok(false);
         }
         let (mut batches, mut taken) = (Batches::new(), BTreeMap::new());
@@ -158,11 +170,11 @@ impl Slots {
     /// Replaces all its sessions and hold-downs with these. Returns false if it must be called again.
     pub(crate) fn adopt(
         &mut self,
-        attempt: Attempt,
+        request: (Attempt, u64),
         order: &handover::Adopt,
         corrections: &[Corrections],
     ) -> Result<bool> {
-        if !self.is_idle_shadow(attempt) {
+        if !self.may_take(request)? {
             return Ok(false);
         }
         if order.configuration_version != self.view.map.settings_version {

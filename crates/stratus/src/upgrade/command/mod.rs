@@ -202,14 +202,16 @@ impl Upgrade<'_> {
         self.retry(self.deadline, async |it| it.begin(last_attempt).await)
             .await?;
         progress(format_args!("Copying the routes."));
+        let began = Instant::now();
         for _ in 0..MOST_PAUSES {
             let outcome = self.retry(self.deadline, Upgrade::catch_up).await?;
             if self.order.is_check || outcome.differing_routes > self.order.allowed_differences {
                 return Ok(outcome);
             }
             progress(format_args!(
-                "Pausing, with {} MB of routes copied.",
-                self.copy.bytes / 1_000_000
+                "Pausing, with {} MB of routes copied and compared in {:.1?}.",
+                self.copy.bytes / 1_000_000,
+                began.elapsed()
             ));
             if let Some(outcome) = self.hand_over().await? {
                 return Ok(outcome);
@@ -255,7 +257,9 @@ impl Upgrade<'_> {
     async fn require_fit(&mut self) -> Result<()> {
         self.refresh().await?;
         for side in [&self.old, &self.new] {
-            if side.status.attempt != side.attempt {
+            // A shadow that restarts still follows, but has lost all that it was given.
+            if side.status.attempt != side.attempt || side.status.bfd_key != self.old.status.bfd_key
+            {
                 return Err(side.blame(refused("it has restarted, or another upgrade has begun")));
             }
             if let Some(obstacle) = side.status.obstacles.first() {
@@ -314,6 +318,17 @@ impl Upgrade<'_> {
                 is_rehearsal: true,
                 ..Seal::default()
             }))
+            .await?;
+        let peers = self
+            .copy
+            .sessions()
+            .map(|it| handover::Peer {
+                address: it.peer.address.clone(),
+                agreement: None,
+            })
+            .collect();
+        self.new
+            .ask_all(Question::Reach(handover::Peers { peers }))
             .await?;
         // Only a release that is saved lets the new cluster speak, so the disks are tried first.
         self.old.step(Kind::Offer).await?;

@@ -35,6 +35,7 @@ struct Service {
     handle: Handle,
     tls: Rc<Tls>,
     attempt: Attempt,
+    serial: u64,
     /// The caller has the key of one of this cluster's nodes, and not just any from its authority.
     is_member: bool,
     digester: Option<Digester>,
@@ -55,6 +56,7 @@ pub(crate) fn start(
                     handle,
                     tls,
                     attempt: 0,
+                    serial: 0,
                     is_member: false,
                     digester: None,
                 };
@@ -80,7 +82,7 @@ impl Service {
         loop {
             let request: Request =
                 timeout(LONGEST_SILENCE, channel::receive(&mut stream, most_bytes)).await??;
-            self.attempt = request.attempt;
+            (self.attempt, self.serial) = (request.attempt, request.serial);
             channel::send(
                 &mut stream,
                 &Reply::from(self.answer(request.question).await),
@@ -108,6 +110,7 @@ impl Service {
             Question::Digest(it) => self.digest(it).await,
             Question::Describe(it) => self.describe(it).await,
             Question::Renumber(it) => self.renumber(it).await,
+            Question::Reach(it) => self.reach(&it.peers).await,
             Question::Seal(it) => self.seal(it).await,
             Question::Adopt(it) => self.adopt(it).await,
         }

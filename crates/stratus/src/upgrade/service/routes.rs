@@ -67,7 +67,7 @@ impl Service {
 
     pub(super) async fn mirror(&self, Mirror { pieces, mut live }: Mirror) -> Result<Reply> {
         live.sort_unstable();
-        let (attempt, live) = (self.attempt, Arc::new(live));
+        let (request, live) = ((self.attempt, self.serial), Arc::new(live));
         self.on_groups(async |group| {
             let mut left = self.part_for(group, &pieces, |it| &it.peer)?;
             loop {
@@ -78,7 +78,7 @@ impl Service {
                 };
                 let some = Vec::from_iter(left.drain(..left.iter().take_while(fits).count()));
                 self.until(group, "it takes no more routes", move |it| {
-                    Ok(it.mirror(attempt, &live, &some)?.then_some(()))
+                    Ok(it.mirror(request, &live, &some)?.then_some(()))
                 })
                 .await?;
                 if left.is_empty() {

@@ -86,9 +86,31 @@ impl Service {
         .await
     }
 
+    pub(super) async fn reach(&self, peers: &[handover::Peer]) -> Result<Reply> {
+        let peers: Vec<_> = peers
+            .iter()
+            .map(|it| handover::parse(&it.address))
+            .collect::<Result<_>>()?;
+        let find = move |it: &mut node::Worker, now| it.first_out_of_reach(&peers, now);
+        match (self
+            .handle
+            .on_worker(self.handle.threads.of_steering(), find)
+            .await)
+            .map_err(failed)?
+        {
+            Some(peer) => Err(failed(format!(
+                "it has no path to {peer}; check its `interface`, its `gateways` and any uplinks"
+            ))),
+            None => Ok(Reply::default()),
+        }
+    }
+
     pub(super) async fn adopt(&self, all: Adopt) -> Result<Reply> {
         let corrections = all.corrections.into_iter().map(Corrections::new);
-        let (attempt, corrections) = (self.attempt, corrections.collect::<Result<Arc<[_]>>>()?);
+        let (request, corrections) = (
+            (self.attempt, self.serial),
+            corrections.collect::<Result<Arc<[_]>>>()?,
+        );
         self.on_groups(async |group| {
             let part = Adopt {
                 sessions: self.part_for(group, &all.sessions, |it| &it.peer)?,
@@ -99,7 +121,7 @@ impl Service {
             };
             let corrections = corrections.clone();
             self.until(group, "it takes no sessions", move |it| {
-                Ok(it.adopt(attempt, &part, &corrections)?.then_some(()))
+                Ok(it.adopt(request, &part, &corrections)?.then_some(()))
             })
             .await?;
             self.await_commit(group).await
