@@ -59,6 +59,7 @@ are those of the day. The ones to quote are in [the performance page](../docs/pe
 | | What may the others do while a slot has no copy in reach? | [slots-out-of-reach](slots-out-of-reach.md) |
 | | What survives a loss of power, and why can no rival cluster form? | [generations](generations.md) |
 | | Why is a cluster created once, and how do its voters change? | [cluster-identity](cluster-identity.md) |
+| | How do sessions move to a release with another protocol? | [upgrade](upgrade.md) |
 | | Who decides that a node may stop, and how do survivors go on? | [maintenance](maintenance.md) |
 | | How does a configuration of 50 MB reach every node? | [long-configuration](long-configuration.md) |
 | | How does `config diff` know which sessions will end? | [sessions-at-risk](sessions-at-risk.md) |

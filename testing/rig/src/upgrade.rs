@@ -199,6 +199,14 @@ impl Rig {
         self.start_second_cluster()?;
         let mut outcome = self.run_upgrade(mishap);
         // An operator would repeat the command.
+        for _ in 0..20 {
+            if outcome
+                .as_ref()
+                .is_err_and(|it| it.to_string().contains("changed meanwhile"))
+            {
+                outcome = self.run_upgrade(None);
+            }
+        }
         if mishap.is_some_and(|it| {
             matches!(
                 it.victim,
