@@ -21,3 +21,6 @@ New connections are made before the old ones close, since a closed heartbeat con
 | the second fails | 0.03, 0.03 |
 
 The leader's links move half a second before the others, as followers send each other fewer heartbeats. Fewer than eight missed heartbeats would shorten the pause, and let random loss move connections. That was not tried.
+
+A second tester tried loss in one direction, one port, a flapping switch and a death during the move. P1 to P4 held, with pauses of 0.6 to 1.5 s. But connections that had left the first path for TCP's own timeouts
+never returned, as their caller had heard every heartbeat. The recommendation is now repeated, and a connection follows it only if a SYN is answered there.

@@ -34,10 +34,15 @@ def check(net):
                 net.sh(name, f"ip address {'add' if works else 'del'} 10.1.0.{10 + n}/24 dev eth0")
         net.sh(None, f"ip link set inner {'up' if works else 'down'}")
 
-    def fail_second_path():
-        rule = "add table ip t; add chain ip t c { type filter hook input priority 0; }; add rule ip t c ip daddr 198.18.0.0/24 drop"
-        for name in NAMES:
-            net.sh(name, f"nft '{rule}'")
+    def deafen(names, network):
+        rule = "add table ip t; add chain ip t c { type filter hook input priority 0; }; add rule ip t c ip daddr"
+        for name in names:
+            net.sh(name, f"nft '{rule} {network} drop'")
+
+    def fail_one_way():
+        deafen(["n1"], "10.1.0.0/24")
+        time.sleep(3)
+        net.sh("n1", "nft delete table ip t")
 
     def uses_only(network):
         sockets = "".join(net.sh(it, "ss -Htn state established dport = :7179") for it in NAMES).splitlines()
@@ -67,7 +72,9 @@ def check(net):
     if not complaints:
         restart("n1", lambda it: it.kill())
         step("it returns", lambda: first_path(True), "10.1.0.", 0)
-        step("the second fails", fail_second_path, "10.1.0.", 4)
+        if os.environ.get("HOW") != "carrier":
+            step("it fails one way, and returns", fail_one_way, "10.1.0.", 0)
+        step("the second fails", lambda: deafen(NAMES, "198.18.0.0/24"), "10.1.0.", 4)
     return complaints
 
 

@@ -158,6 +158,7 @@ pub(super) struct Datagrams {
     delivered: u64,
     watch: PathWatch,
     wanted_path: watch::Sender<usize>,
+    told_at: Instant,
     failure: Option<Arc<()>>,
     next_keepalive: Instant,
     keepalives_since_datagram: u32,
@@ -175,6 +176,7 @@ impl Datagrams {
             delivered: 0,
             watch: PathWatch::default(),
             wanted_path: link.wanted_path.clone(),
+            told_at: Instant::now(),
             failure: None,
             next_keepalive: Instant::now(),
             keepalives_since_datagram: 0,
@@ -226,8 +228,12 @@ impl Datagrams {
                 None => info!("both paths to {name} work again"),
             }
         }
-        if let Some(wanted) = self.watch.wanted(now) {
-            (self.wanted_path).send_if_modified(|it| std::mem::replace(it, wanted) != wanted);
+        // It is repeated for the connections that have taken the other path by themselves.
+        if let Some(wanted) = self.watch.wanted(now)
+            && (wanted != *self.wanted_path.borrow() || now >= self.told_at + paths::RETURN_AFTER)
+        {
+            self.told_at = now;
+            self.wanted_path.send_replace(wanted);
         }
     }
 

@@ -10,13 +10,13 @@ use std::{
 };
 
 use socket2::{Domain, Socket, Type};
-use tokio::{net::TcpStream, task::JoinSet, time::timeout_at};
+use tokio::{net::TcpStream, sync::watch, task::JoinSet, time::timeout_at};
 
 use super::dialer::CALL_INTERVAL;
 
 const MISSED_HEARTBEATS: usize = 8;
 /// A switch that restarts may come and go for a while, and each move resends what was in flight.
-const RETURN_AFTER: Duration = Duration::from_secs(10);
+pub(super) const RETURN_AFTER: Duration = Duration::from_secs(10);
 /// One call sends so many SYNs on a path, a `CALL_INTERVAL` apart, and ends before the kernel would resend the first.
 const SYNS_PER_CALL: usize = 9;
 
@@ -105,6 +105,20 @@ pub(super) async fn connect(
         }
     }
     anyhow::bail!("no answer")
+}
+
+/// Returns once a path other than the `used` one is `wanted`, and answers a SYN. Heartbeats show only one of its directions.
+pub(super) async fn time_to_leave(
+    used: usize,
+    paths: &[[SocketAddr; 2]],
+    wanted: &mut watch::Receiver<usize>,
+) {
+    while wanted.changed().await.is_ok() {
+        let other = *wanted.borrow();
+        if other != used && connect(&paths[other..=other], 0).await.is_ok() {
+            return;
+        }
+    }
 }
 
 /// Judges two paths by the heartbeats that come over them.
