@@ -519,5 +519,8 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 631 | [one peer's flood kept a restart from ending](bugs/bug-631-flood-prolongs-a-restart.md) | mended |
 | 680 | [groups that shared their first table were not sent our default route](bugs/bug-680-shared-first-table-lacks-default-route.md) | mended |
 | 650 | [a BMP collector kept the routes of a stopped cluster](bugs/bug-650-stopped-cluster-tells-no-collector.md) | mended |
+| 675 | [one large round made a busy cluster wait 160 ms for a dead node](bugs/bug-675-spike-disables-suspension.md) | mended |
+| 676 | [a node that died while it joined was shown as `joining` until it restarted](bugs/bug-676-dead-node-shown-as-joining.md) | mended |
+| 677 | [after a takeover, the busiest peer waited for its retransmission timer](bugs/bug-677-busiest-source-waits-for-its-timer.md) | mended |
 
 [Doubts that were tried](doubts.md) have a page of their own.

@@ -22,11 +22,16 @@ These are of the first build, in `experiments/day-two-and-speed.patch`, in which
 | 15 nodes to 16 at 20,000 updates a second, settled 1.5 s later | 16 | 59 over 6 s | 262 |
 | and back, in 0.7 s | 16 | 41 over 6 s | 128 |
 
-## Built there, and not taken over
+## New homes by load
 
-**New homes by load.** A hash of addresses cannot know which peers send full tables. Owners reported each slot's sessions and routes in their heartbeats, and 10,000 routes counted as a session.
-A node was relieved if, not counting its heaviest slot, it had a quarter more than its share, and more than 100 sessions' worth. Nothing moved unless all nodes were fit, and loads had been steady for 5 s.
-One of four nodes had 131 sessions, and 9 s later none had more than 35. Traffic did not count: a burst is over before a full feed has been copied, and the copy would compete with it.
+A hash of addresses cannot know which peers send full tables, and has spacings at which it bunches. The log already has each slot's bytes, for the forecast of a drain, and now its sessions too.
+A MiB of routes counts as a session, which makes a full table about twenty. That is reckoned from the costs of parsing and sending in a burst, and was not measured.
+
+The leader relieves a node that, not counting its heaviest slot, has a half more than its share, and more than 100 sessions' worth (`leader/balancer.rs`). Nothing moves unless all nodes are fit, the cluster is settled, loads have been steady for 5 s,
+and the forecast finds room. In `balance`, one of four nodes has 130 sessions, and 7 s later none has more than 45.
+
+The first build sent loads in heartbeats, counted 10,000 routes as a session, and acted at a quarter over the share, with no regard for memory. By those numbers two full tables on one of 16 nodes are parted at the reference load.
+Traffic does not count: a burst is over before a full table has been copied, and the copy would compete with it.
 
 ## Not built
 

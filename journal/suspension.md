@@ -30,7 +30,7 @@ A guess must stay harmless, and rare (`speed/detector/stalls.rs`).
 - No node may have had anything from it for 35 ms, on any link. Each says so in its answer to the heartbeat. So a node whose heartbeats wait behind its data stays, and so does one that has only lost its link to the leader.
 - From 35 ms on the leader asks every 3 ms. With only the regular heartbeats, 0.5% of loss would suspend one of 16 nodes every 13 s, by our reckoning. Now a minute has none.
 - The wait grows by the round trip, and by a scheduling delay that other nodes share. A node's own is no excuse, so one that has just paused is suspended as soon as any other.
-- Nobody is suspended while a link of the leader is full, or most links lose datagrams. Without the first rule, cards of 30 Mbit/s suspended a healthy node.
+- Nobody is suspended while a link of the leader is [full and slow](bugs/bug-675-spike-disables-suspension.md), or most links lose datagrams. Without the first rule, cards of 30 Mbit/s suspended a healthy node.
 - After two false alarms in 30 s, the leader waits for the dead interval. A suspension does not count as a failure of the node, and the rules that take a node out are unchanged.
 - Under `routed` steering the node keeps its route, so the routers see no flap.
 

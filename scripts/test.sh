@@ -17,6 +17,7 @@ scenarios=(
     "takeover --tcp $other_tcp" "restart --tcp $other_tcp"
     services-small
     talking
+    grow balance
     carrier-small
     upgrade
     roles "agree-roles --target bird"

@@ -77,6 +77,8 @@ pub struct Load {
     pub node: NodeLoad,
     /// Each slot that it owns, with what one copy takes.
     pub slots: Vec<(SlotId, RouteBytes)>,
+    /// How many established sessions each of those has.
+    pub sessions: Vec<(SlotId, u32)>,
     /// Each shard that it owns, or none if it cannot say just now.
     pub shards: Vec<(ShardId, RouteBytes)>,
 }

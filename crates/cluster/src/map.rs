@@ -264,7 +264,7 @@ impl Map {
     /// The state of `node`.
     pub fn state(&self, id: NodeId) -> NodeState {
         match self.nodes.get(&id) {
-            Some(node) if node.joining => NodeState::Joining,
+            Some(node) if node.joining && node.fault.is_none() => NodeState::Joining,
             Some(node) if node.tenure.is_some() => match node.draining {
                 false => NodeState::Up,
                 true if self.holds_anything(id) => NodeState::Draining,

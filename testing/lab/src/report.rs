@@ -100,6 +100,9 @@ pub(crate) struct PhaseReport {
     pub(crate) depositions: usize,
     /// How many of those hit a node that no fault had singled out.
     pub(crate) healthy_depositions: usize,
+    /// The sessions that had another owner after a node was added or removed.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(crate) sessions_moved_percent: Option<f64>,
     pub(crate) sessions_lost: usize,
     /// The longest time between two messages to one peer.
     pub(crate) longest_silence_s: f64,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use stratus_cluster::Role;
+use stratus_cluster::{NodeState, Role};
 
 use crate::world::{World, id, ms};
 
@@ -86,4 +86,41 @@ fn lost_datagrams_suspend_nobody() {
     world.loss = (0..16).map(|node| (node, 0.005)).collect();
     world.run(ms(60_000));
     assert_eq!(world.checker.suspensions, 0);
+}
+
+/// Bug 675. Credit is taken back between the spikes, so each of them overfills every link for a moment.
+#[test]
+fn spikes_on_a_fast_nic_do_not_make_anybody_wait_for_a_dead_node() {
+    for seed in 0..8 {
+        let (nodes, spike_bytes) = [(5, 70_000), (16, 12_000)][seed as usize % 2];
+        let mut world = World::running(nodes, seed);
+        world.mbit_s = Some(10_000);
+        world.run(ms(2500));
+        for _ in 0..4 {
+            for (batch_bytes, span) in [(spike_bytes, ms(20)), (500, ms(300))] {
+                world.load = Some(batch_bytes);
+                world.run(span);
+            }
+        }
+        let node = [world.leader(), world.followers()[1]][seed as usize / 4];
+        world.kill(node);
+        world.wait("a suspension", ms(70), |it| !is_waited_for(it, node));
+    }
+}
+
+/// Bug 676.
+#[test]
+fn a_joining_node_is_shown_as_down_while_it_is_silent() {
+    let mut world = World::running(5, 4);
+    let (leader, node) = (world.leader(), world.followers()[0]);
+    world.crash(node);
+    world.start(node);
+    world.process(node).worker.health.copies_no_table = true;
+    for state in [NodeState::Joining, NodeState::Down, NodeState::Joining] {
+        world.process(node).paused = state == NodeState::Down;
+        world.run(ms(1500));
+        assert_eq!(world.map(leader).state(id(node)), state);
+    }
+    world.process(node).worker.health.copies_no_table = false;
+    world.settle();
 }

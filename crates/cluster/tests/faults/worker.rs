@@ -66,6 +66,7 @@ impl Table {
                 loc_rib: RouteBytes::default(),
             },
             shards: shards.map(|it| (it, weigh(it))).collect(),
+            sessions: Vec::new(),
             slots: owned.map(|(slot, _)| (slot, self.slot)).collect(),
         }
     }

@@ -52,6 +52,7 @@ impl Memory {
         Some(Load {
             node,
             slots: slots.collect(),
+            sessions: Vec::new(),
             shards: weigh(shards, view),
         })
     }

@@ -54,6 +54,7 @@ impl Run {
             peak_node_rss_mib: after.peak_rss_mib,
             depositions: taken_out.sum(),
             healthy_depositions: healthy.map(|(_, times)| times).sum(),
+            sessions_moved_percent: self.growth.moved_percent,
             relay: RelayReport::of(&after.relays.since(&before.relays)),
             ..PhaseReport::default()
         }

@@ -8,6 +8,7 @@ use crate::report::{Report, Violation};
 #[serde(deny_unknown_fields)]
 pub(super) struct Limits {
     depositions: Option<f64>,
+    sessions_moved_percent: Option<f64>,
     silence_s: Option<f64>,
     /// The longest delay of an UPDATE, which in an outage counts from its end.
     delay_s: Option<f64>,
@@ -22,9 +23,11 @@ impl Limits {
             let spread = (phase.median_client_s).map_or(1.0, |median| phase.converged_s / median);
             let delay_ms = (phase.propagation.as_ref())
                 .map_or(0.0, |it| it.max_after_outage_ms.unwrap_or(it.max_ms));
+            let moved = phase.sessions_moved_percent.unwrap_or(0.0);
             for (name, value, limit) in [
                 ("delay_s", delay_ms / 1e3, self.delay_s),
                 ("depositions", phase.depositions as f64, self.depositions),
+                ("sessions_moved_percent", moved, self.sessions_moved_percent),
                 ("silence_s", phase.longest_silence_s, self.silence_s),
                 ("last_over_median", spread, self.last_over_median),
             ] {

@@ -6,6 +6,7 @@
 
 mod faults;
 mod figures;
+mod growth;
 mod ideal;
 mod input;
 mod limits;
@@ -46,6 +47,7 @@ struct Run {
     world: World,
     workload: Workload,
     faults: Faults,
+    growth: growth::Growth,
     /// The late clients that are connected.
     joined: BTreeSet<PeerId>,
     /// Whether a phase that has lost sessions still waits for them to return.
@@ -129,6 +131,7 @@ impl Run {
             workload: Workload::new(&mut world, &scenario.table, args.seed),
             world,
             faults: Faults::new(nodes, args.seed, capture),
+            growth: Default::default(),
             joined: BTreeSet::new(),
             keep_going: scenario.keep_going,
             scripts_written: 0,

@@ -14,7 +14,7 @@ use super::input::{self, HOLD_US, Input, Scripts};
 use super::maintenance::Operator;
 use super::scenario::{Action, Phase, micros};
 use super::testbed::Usage;
-use super::{Run, ideal};
+use super::{Run, growth, ideal};
 use crate::Target;
 use crate::checker::{Decoded, Ledger, Verdict};
 use crate::peers::{PeerId, Script, Status, now_us};
@@ -92,6 +92,7 @@ impl Run {
         };
         self.testbed.start_scripts(start_us)?;
         self.faults.begin_phase(start_us);
+        self.growth.moved_percent = None;
         let (decoded, lost_sources) = (Vec::new(), Vec::new());
         let (input_quiet_us, shown_us) = (start_us, start_us);
         Ok(Current {
@@ -182,6 +183,9 @@ impl Run {
                 );
                 Ok(())
             }
+            Action::RemoveNode { node } => self.growth.remove(rig, *node),
+            Action::AddNode { node } => self.growth.add(rig, *node),
+            Action::AwaitSpread { most_sessions } => growth::await_spread(rig, *most_sessions),
             Action::ChangePeers => self.change_peers_settings(),
             Action::RestartAll => Operator::new(rig, &mut self.faults).restart_all(),
             Action::Maintain { seconds, deaths } => Operator::new(rig, &mut self.faults)

@@ -191,6 +191,18 @@ pub(super) enum Action {
     EditImport,
     /// Waits until the cluster has restored all copies.
     Settle,
+    /// Takes a node out of the configuration, stops it once it has left, and waits as `settle` does.
+    RemoveNode {
+        node: usize,
+    },
+    /// Undoes that, with an empty disk.
+    AddNode {
+        node: usize,
+    },
+    /// Waits until the cluster has moved sessions so that no node has more.
+    AwaitSpread {
+        most_sessions: usize,
+    },
     /// Drains and restarts every node in turn.
     Roll,
     /// Moves the sessions to a second cluster, or back.

@@ -66,6 +66,12 @@ pub(crate) enum Command {
     Waited(BTreeMap<Wait, u64>),
     /// This node has served for long enough to be forgiven one failure.
     Forgive(NodeId),
+    /// A process that has yet to serve has fallen silent, or is heard again.
+    Presence {
+        node: NodeId,
+        incarnation: Incarnation,
+        is_heard: bool,
+    },
 }
 
 /// What the leader gives a long time to return.
@@ -182,6 +188,11 @@ pub(crate) enum Move {
     },
     Door {
         door: usize,
+        to: NodeId,
+    },
+    /// The other moves then take the slot there.
+    Home {
+        slot: SlotId,
         to: NodeId,
     },
 }

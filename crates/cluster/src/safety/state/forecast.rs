@@ -5,9 +5,11 @@
 //! counts, so trouble that a departure does not add to keeps no node from going.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use ids::NodeId;
+use ids::{NodeId, SlotId};
 
+use super::State;
 use super::layout::{Balance, Layout, Work};
 use super::reports::{Doubt, Grade, Reports};
 use crate::health::{Fault, Role};
@@ -37,6 +39,21 @@ pub(super) struct Forecast {
     senders: Vec<[Grade; 3]>,
     /// The most that each node that takes work would hold, also on the way there.
     peaks: BTreeMap<NodeId, RouteBytes>,
+}
+
+impl State {
+    /// Whether every node would have room for what it holds, were these slots given these homes.
+    pub(crate) fn has_room_for(&self, homes: &[(SlotId, NodeId)]) -> bool {
+        let mut after = Map::clone(&self.map);
+        for &(slot, to) in homes {
+            Arc::make_mut(&mut after.homes).slots[usize::from(slot.0)] = to;
+        }
+        let [before, forecast] =
+            [&*self.map, &after].map(|it| Forecast::of(it, &self.reports, |_| false));
+        before.zip(forecast).is_some_and(|(before, forecast)| {
+            (forecast.lack_of_room(&before, &after, &self.reports, Stage::Planned)).is_none()
+        })
+    }
 }
 
 impl Forecast {

@@ -10,6 +10,7 @@
 //! which they stop being promotable.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use ids::{Birth, Epoch, LogIndex, NodeId, SlotId, Tenure};
 
@@ -282,7 +283,12 @@ pub(super) fn make_move(map: &mut Map, planned: Move, index: LogIndex) {
                 *door = to;
             }
         }
-        Move::Shard { .. } | Move::Door { .. } => {}
+        Move::Home { slot, to } if !map.is_draining(to) => {
+            if let Some(home) = (Arc::make_mut(&mut map.homes).slots).get_mut(usize::from(slot.0)) {
+                *home = to;
+            }
+        }
+        Move::Shard { .. } | Move::Door { .. } | Move::Home { .. } => {}
     }
 }
 

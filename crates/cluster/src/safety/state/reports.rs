@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use ids::NodeId;
+use ids::{NodeId, SlotId};
 use serde::{Deserialize, Serialize};
 
 use crate::health::{PathEvidence, PeerPath};
@@ -11,6 +11,10 @@ use crate::map::Map;
 
 /// A node's load is logged again once it is off by its room divided by this.
 const PRECISION: u64 = 128;
+/// Or once its slots' weights are off by so many sessions.
+const WEIGHT_PRECISION: u64 = 16;
+/// In a burst, a full table's changes take about as long to parse as twenty clients take to serve.
+const ROUTE_BYTES_PER_SESSION: u64 = 1 << 20;
 
 /// What a node can do for the peers of one IP version, the least first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -106,6 +110,7 @@ pub(crate) struct Reports {
     /// By slot and by shard, and not by node, so that work which is on the move is counted once.
     slots: Vec<RouteBytes>,
     shards: Vec<RouteBytes>,
+    sessions: BTreeMap<SlotId, u32>,
 }
 
 impl Reports {
@@ -122,6 +127,9 @@ impl Reports {
                 }
             }
             self.nodes.insert(node, load.node);
+            let is_own = |it: &(SlotId, u32)| map.slot(it.0).is_some_and(|it| it.owner == node);
+            self.sessions
+                .extend(load.sessions.into_iter().filter(is_own));
             for (slot, route_bytes) in load.slots {
                 if map.slot(slot).is_some_and(|it| it.owner == node) {
                     self.slots[usize::from(slot.0)] = route_bytes;
@@ -140,6 +148,15 @@ impl Reports {
         self.slots.get(number).copied().unwrap_or_default()
     }
 
+    /// The work that a slot makes for its owner, in sessions.
+    pub(crate) fn weight(&self, slot: SlotId) -> u64 {
+        u64::from(self.sessions(slot)) + self.slot(slot.0.into()).bytes / ROUTE_BYTES_PER_SESSION
+    }
+
+    fn sessions(&self, slot: SlotId) -> u32 {
+        self.sessions.get(&slot).copied().unwrap_or(0)
+    }
+
     pub(super) fn shard(&self, number: usize) -> RouteBytes {
         self.shards.get(number).copied().unwrap_or_default()
     }
@@ -152,7 +169,11 @@ impl Reports {
         let shards =
             (load.shards.iter()).map(|&(shard, it)| it.distance(self.shard(shard.0.into())));
         let parts = shards.chain([now.loc_rib.distance(logged.loc_rib)]);
+        let sessions = (load.sessions.iter()).map(|&(slot, it)| it.abs_diff(self.sessions(slot)));
+        let weights =
+            (slots.clone().map(|it| it / ROUTE_BYTES_PER_SESSION)).chain(sessions.map(u64::from));
         now.room_bytes != logged.room_bytes
+            || weights.sum::<u64>() >= WEIGHT_PRECISION
             || slots.chain(parts).fold(0, u64::saturating_add) > now.room_bytes / PRECISION
     }
 }

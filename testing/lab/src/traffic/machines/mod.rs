@@ -162,6 +162,9 @@ pub(super) fn check(args: &RunArgs, scenario: &Scenario) -> Result<()> {
                 "`{what}` cannot be done across machines: see docs/lab.md for the faults that can"
             ),
             Action::Roll
+            | Action::RemoveNode { .. }
+            | Action::AddNode { .. }
+            | Action::AwaitSpread { .. }
             | Action::ChangePeers
             | Action::RestartAll
             | Action::Maintain { .. }
