@@ -16,6 +16,7 @@ use std::time::{Duration, Instant};
 use cluster::{Content, Epoch, Holder, MapVersion, Request, SlotId};
 use rib::{LocRib, ShardId, Shards};
 
+use crate::copying;
 use crate::feed::{Feed, Wanted};
 use crate::mesh::Mesh;
 use crate::view::{self, View};
@@ -23,10 +24,12 @@ use crate::view::{self, View};
 /// An outdated shard is read again once decisions have caught up with the last, or after this long.
 const LONGEST_RENEWAL_WAIT: Duration = Duration::from_millis(100);
 
-/// Changes wait behind a background read, so it is of about this many routes, or else of one shard.
+/// A background read is of about this many routes, or else of one shard.
 const BACKGROUND_ROUTES: usize = 4096;
 /// A pause as long as that read follows it, but no longer than this.
 const LONGEST_PAUSE: Duration = Duration::from_millis(50);
+/// So many slots whose size it does not know yet fill the window.
+const UNKNOWN_AT_ONCE: usize = 16;
 
 struct Holding {
     holder: Holder,
@@ -40,6 +43,8 @@ pub(super) struct Reading {
     /// What each slot has been asked for, until it reports. It is asked nothing else meanwhile, so no
     /// report can be taken for that of a later request.
     missing: BTreeMap<SlotId, Wanted>,
+    /// The slots that a background read has yet to ask for their routes.
+    unasked: Vec<SlotId>,
     /// Our own proposals that may hold decisions of it, and are not in the table yet.
     proposals: usize,
     /// It follows at once on a read that a change has overtaken.
@@ -48,7 +53,9 @@ pub(super) struct Reading {
 
 impl Reading {
     fn is_over(&self, view: &View) -> bool {
-        !self.missing.keys().any(|&slot| view.awaits(slot)) && self.proposals == 0
+        !self.missing.keys().any(|&slot| view.awaits(slot))
+            && self.unasked.is_empty()
+            && self.proposals == 0
     }
 
     fn ask(
@@ -85,6 +92,15 @@ pub(crate) struct Holdings {
     /// When the next outdated shard is read again, however busy the others are.
     next_renewal: Option<Instant>,
     background: Background,
+    /// Shards are alike, so a slot's last answer in a series of background reads tells the size of its next.
+    answers: BTreeMap<SlotId, AnswerSize>,
+}
+
+#[derive(Default)]
+struct AnswerSize {
+    last_bytes: Option<usize>,
+    /// What the slot has fed since it was last asked, or last reported.
+    fed_bytes: usize,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -153,6 +169,11 @@ impl Holdings {
 
     fn take_over(&mut self, shard: ShardId, shards: &mut Shards, view: &View, mesh: &mut Mesh) {
         self.joining.remove(&shard);
+        if let Some(reading) = self.reading.get_mut(&shard) {
+            for slot in std::mem::take(&mut reading.unasked) {
+                reading.ask((slot, shard), Wanted::Routes, view, mesh);
+            }
+        }
         if !self.cold.remove(&shard) {
             let reading = self.reading.entry(shard).or_default();
             for slot in view::all_slots() {
@@ -181,6 +202,12 @@ impl Holdings {
         self.reading.entry(shard).insert_entry(reading).into_mut()
     }
 
+    pub(crate) fn count_fed(&mut self, slot: SlotId, bytes: usize) {
+        self.answers
+            .entry(slot)
+            .and_modify(|it| it.fed_bytes += bytes);
+    }
+
     /// A slot has reported under the map that it had `seen`.
     pub(crate) fn handle_read_done(
         &mut self,
@@ -189,6 +216,11 @@ impl Holdings {
         view: &View,
         mesh: &mut Mesh,
     ) {
+        if self.epoch(shard).is_none()
+            && let Some(size) = self.answers.get_mut(&slot)
+        {
+            size.last_bytes = Some(std::mem::take(&mut size.fed_bytes));
+        }
         let is_early = self.epoch(shard).is_some_and(|it| !seen.includes(it));
         if let Some(reading) = self.reading.get_mut(&shard)
             && reading.missing.remove(&slot).is_some()
@@ -303,6 +335,33 @@ impl Holdings {
         }
     }
 
+    /// Asks the next slots of the background reads, as far as their answers fit the [window](copying).
+    pub(super) fn continue_background_reads(&mut self, view: &View, mesh: &mut Mesh) {
+        if self.reading.values().all(|it| it.unasked.is_empty()) {
+            return;
+        }
+        let window_bytes = copying::window_bytes(mesh.longest_round_trip());
+        let expected =
+            |size: &AnswerSize| size.last_bytes.unwrap_or(window_bytes / UNKNOWN_AT_ONCE);
+        let asked =
+            (self.reading.values().flat_map(|it| it.missing.keys())).filter(|&&it| view.awaits(it));
+        let mut asked_bytes: usize = asked
+            .filter_map(|it| self.answers.get(it))
+            .map(expected)
+            .sum();
+        for (&shard, reading) in &mut self.reading {
+            while let Some(&slot) = reading.unasked.last() {
+                let size = self.answers.entry(slot).or_default();
+                if asked_bytes > 0 && asked_bytes + expected(size) > window_bytes {
+                    return;
+                }
+                (asked_bytes, size.fed_bytes) = (asked_bytes + expected(size), 0);
+                reading.unasked.pop();
+                reading.ask((slot, shard), Wanted::Routes, view, mesh);
+            }
+        }
+    }
+
     /// Ends the background reads that are over, and tells the log. Without `has_room` for them, it
     /// reports its joiners unread, as no handover may wait for memory.
     pub(super) fn end_background_reads(
@@ -343,7 +402,10 @@ impl Holdings {
             true => &self.cold,
             false => &self.joining,
         };
-        due.first()?;
+        if due.is_empty() {
+            self.answers.clear();
+            return None;
+        }
         if let Background::PausedUntil(at) = self.background
             && now < at
         {
@@ -355,7 +417,8 @@ impl Holdings {
             self.cold.remove(&shard);
             // No other slot acknowledges a route before it has a later map than ours, and so feeds us.
             let slots = view::all_slots().filter(|&it| view.slot(it).content == Content::Routes);
-            self.read(shard, slots, shards, view, mesh);
+            self.read(shard, std::iter::empty(), shards, view, mesh)
+                .unasked = slots.collect();
         }
         Some(now)
     }

@@ -43,6 +43,8 @@ pub(crate) enum Order<B = Batch> {
     HasPast(Holder),
     /// From the last owner to the next: it has applied the batches up to this one, and told their events.
     Applied(u64),
+    /// To a joiner, behind some routes. It sends this back once it has stored them.
+    Stored(Holder),
 }
 
 impl<B> Order<B> {
@@ -86,6 +88,7 @@ impl<B> Order<B> {
             Order::Commit(committed) => Order::Commit(committed),
             Order::Applied(batch) => Order::Applied(batch),
             Order::HasPast(joiner) => Order::HasPast(joiner),
+            Order::Stored(joiner) => Order::Stored(joiner),
             Order::Behind(sessions) => Order::Behind(sessions),
             Order::Unparsed(session) => Order::Unparsed(session),
         }
