@@ -60,6 +60,8 @@ pub(crate) struct Election {
     leader_delay: Duration,
     leader_tolerance: Duration,
     is_busy: bool,
+    /// The same, but it lasts until the next leader is heard.
+    was_busy: bool,
     has_resigned: bool,
     /// The last leader, if it has stepped down. Unlike `has_resigned`, this lasts until the next is heard.
     resigned: Option<NodeId>,
@@ -104,6 +106,10 @@ impl Election {
         self.last_leader.map(|node| (node, self.leader_delay))
     }
 
+    pub(crate) fn was_busy(&self) -> bool {
+        self.was_busy
+    }
+
     pub(crate) fn resigned(&self) -> Option<NodeId> {
         self.resigned
     }
@@ -143,7 +149,7 @@ impl Election {
     pub(crate) fn expect(&mut self, heartbeat: &Heartbeat) {
         (self.leader_delay, self.is_busy) = (heartbeat.delay, heartbeat.is_busy);
         self.leader_tolerance = heartbeat.tolerance.min(MAX_TOLERANCE);
-        self.is_unfit = heartbeat.is_unfit;
+        (self.is_unfit, self.was_busy) = (heartbeat.is_unfit, heartbeat.is_busy);
     }
 
     /// Gives the candidate of a new term its time to win.
@@ -378,10 +384,11 @@ fn turn(local: &Local) -> Duration {
     local.clock.timing().stall_after() + local.meters.distance()
 }
 
-/// The voters in the order in which they should lead after `leader`.
+/// The voters in the order in which they should lead after `leader`. Its zone may have failed with it.
 pub(crate) fn succession(state: &State, leader: Option<NodeId>) -> Vec<Incarnation> {
     let mut voters: Vec<(NodeId, Incarnation)> = state.roster.all().collect();
-    voters.sort_by_key(|&(node, voter)| {
+    let zone = leader.and_then(|it| state.map.settings.zone(it));
+    voters.sort_by_cached_key(|&(node, voter)| {
         let serving = state
             .map
             .nodes
@@ -391,6 +398,7 @@ pub(crate) fn succession(state: &State, leader: Option<NodeId>) -> Vec<Incarnati
             Some(node) == leader,
             serving.is_none(),
             serving.is_some_and(|it| it.draining),
+            zone.is_some() && state.map.settings.zone(node) == zone,
             node,
             voter,
         )

@@ -5,6 +5,7 @@ use std::time::Duration;
 use stratus_cluster::{NodeState, Role};
 
 use crate::world::{World, id, ms};
+use crate::zones::in_zones_apart;
 
 fn is_waited_for(world: &World, node: usize) -> bool {
     world.alive().filter(|&it| it != node).any(|other| {
@@ -105,6 +106,24 @@ fn spikes_on_a_fast_nic_do_not_make_anybody_wait_for_a_dead_node() {
         let node = [world.leader(), world.followers()[1]][seed as usize / 4];
         world.kill(node);
         world.wait("a suspension", ms(70), |it| !is_waited_for(it, node));
+    }
+}
+
+/// The wait is 48 ms, up to three round trips for the election, one for the first answers, and two until all have the entry.
+#[test]
+fn the_leaders_whole_site_is_suspended_as_soon_as_the_others_answer_the_next() {
+    for seed in 0..6 {
+        let nodes = [6, 16][seed as usize % 2];
+        let mut world = in_zones_apart(nodes, seed, 20);
+        world.load = Some(300);
+        world.run(ms(2500));
+        let site = Vec::from_iter((world.leader() % 3..nodes).step_by(3));
+        site.iter().for_each(|&node| world.kill(node));
+        // What gathers during the election overfills the next leader's links.
+        world.load = Some(10_000);
+        let is_spared = |world: &World| site.iter().all(|&it| !is_waited_for(world, it));
+        let took = world.wait("a suspension", ms(190), is_spared);
+        println!("{nodes} nodes: {took:?}");
     }
 }
 

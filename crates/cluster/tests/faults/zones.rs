@@ -18,7 +18,7 @@ fn in_zones(nodes: usize, seed: u64) -> World {
     in_zones_apart(nodes, seed, 0)
 }
 
-fn in_zones_apart(nodes: usize, seed: u64, round_trip_ms: u64) -> World {
+pub(crate) fn in_zones_apart(nodes: usize, seed: u64, round_trip_ms: u64) -> World {
     let mut world = World::new(nodes, seed);
     let pairs = (0..nodes).flat_map(|from| (0..nodes).map(move |to| (from, to)));
     let far = pairs.filter(|(from, to)| from % 3 != to % 3);

@@ -16,6 +16,8 @@ pub(crate) struct Evidence {
     pub(crate) is_lead_unsteady: bool,
     /// Decisions flow, so whatever a node holds is waited for, and the leader's links are not full.
     pub(crate) is_busy: bool,
+    /// That was so until the last leader fell silent. The first heartbeats of this one waited behind nothing.
+    pub(crate) follows_busy_leader: bool,
     /// How many suspended nodes have lately turned out to be alive.
     pub(crate) false_alarms: usize,
     /// The leader has lately stepped down for its links, and was elected again.

@@ -17,7 +17,7 @@ use crate::timing::{Timing, stretch};
 const MOST_FALSE_ALARMS: usize = 2;
 
 pub(super) fn judge(evidence: &Evidence, timing: Timing, verdict: &mut Verdict) {
-    if !evidence.is_busy
+    if !(evidence.is_busy || evidence.follows_busy_leader)
         || evidence.false_alarms >= MOST_FALSE_ALARMS
         || evidence.quorum_silence >= timing.suspect_after()
         || are_most_links_lossy(evidence)
@@ -26,6 +26,7 @@ pub(super) fn judge(evidence: &Evidence, timing: Timing, verdict: &mut Verdict) 
     }
     let suspects = evidence.in_service().filter(|&(id, node)| {
         node.role == Role::Full
+            && (evidence.is_busy || node.worker == Worker::Unknown)
             && node.silence >= timing.suspect_after()
             && can_be_spared(evidence, id, timing)
     });

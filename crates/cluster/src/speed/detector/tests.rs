@@ -48,6 +48,7 @@ pub(super) fn of(count: u64) -> Evidence {
         leader: A,
         is_lead_unsteady: false,
         is_busy: false,
+        follows_busy_leader: false,
         false_alarms: 0,
         has_resigned_in_vain: false,
         awaits_reports: false,
