@@ -31,12 +31,21 @@ const OVERDUE_ROUND_TRIPS: u32 = 2;
 #[derive(Default)]
 pub(super) struct Rounds {
     tick: Duration,
+    first: Moment,
     next: Moment,
     /// The last index of each round that may not have committed, and when it is overdue.
     open: VecDeque<(LogIndex, Moment)>,
 }
 
 impl Rounds {
+    pub(super) fn beginning_at(first: Moment) -> Rounds {
+        Rounds {
+            first,
+            next: first,
+            ..Rounds::default()
+        }
+    }
+
     /// Takes the nodes' advertisement intervals. One that is far slower than most does not set the pace.
     pub(super) fn follow(&mut self, intervals: impl Iterator<Item = Duration>) {
         let mut intervals = Vec::from_iter(intervals);
@@ -51,7 +60,7 @@ impl Rounds {
     pub(super) fn due(&self, waiting_bytes: usize, now: Moment) -> Moment {
         match waiting_bytes < FULL_ROUND_BYTES {
             true => self.next.max(now),
-            false => now,
+            false => self.first.max(now),
         }
     }
 

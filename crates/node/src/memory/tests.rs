@@ -88,6 +88,12 @@ impl Pair {
     pub(super) fn copy_the_slot_to_b(&mut self) {
         let node = NodeId::of("b");
         self.change(|map, since| slot(map).joiners.push(Holder { node, since }));
+        let end = self.now + Duration::from_secs(10);
+        let routes = |it: &Pair, node: usize| it.workers[node].stats(it.now).received_routes;
+        while routes(self, 1) < routes(self, 0) {
+            assert!(self.now < end, "only {} routes are copied", routes(self, 1));
+            self.run(TICK);
+        }
         self.change(|map, _| slot(map).standbys = std::mem::take(&mut slot(map).joiners));
     }
 

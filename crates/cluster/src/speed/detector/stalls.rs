@@ -24,13 +24,20 @@ pub(super) fn judge(evidence: &Evidence, timing: Timing, verdict: &mut Verdict) 
     {
         return;
     }
-    let suspects = evidence.in_service().filter(|&(id, node)| {
+    let suspects = evidence.in_service().filter(|(_, node)| {
         node.role == Role::Full
             && (evidence.is_busy || node.worker == Worker::Unknown)
             && node.silence >= timing.suspect_after()
-            && can_be_spared(evidence, id, timing)
     });
-    for (id, node) in suspects {
+    let (spare, needed): (Vec<_>, Vec<_>) =
+        suspects.partition(|it| can_be_spared(evidence, it.0, timing));
+    // Those of one zone go in one entry, or they would inherit from each other, and the second entry wait for the first.
+    let must_wait = |node: &NodeEvidence| {
+        needed
+            .iter()
+            .any(|it| it.1.zone.is_some() && it.1.zone == node.zone)
+    };
+    for (id, node) in spare.into_iter().filter(|it| !must_wait(it.1)) {
         // Its heartbeats may be waiting behind its data, or only its link to the leader may have failed.
         let last_heard = |by: &NodeEvidence| by.hears.iter().find(|it| it.0 == id).map(|it| it.1);
         let is_heard =
