@@ -62,4 +62,10 @@ All runs of `0a267830` on 32 quiet cores, each with a fresh seed. The earlier fi
 
 The slower `connect`s probably have some peers that fall off the chain. We did not trace them.
 
-In `mass-withdraw` the PEs' 13 threads used 11.4 cores, so urgent routes probably wait in their sockets, behind unicast routes that they have yet to check.
+In `mass-withdraw` the PEs' 13 threads used 11.4 cores, so urgent routes probably waited in their sockets, behind unicast routes that they had yet to check.
+Their judge now takes a quarter less time there. Three more runs, of `dc309ed8`, also have several encoders and other changes, and their cores waited 8 to 30 s for their host.
+`mass-withdraw` took 108 and 150 ms, `connect` 17.0, 17.8 and 19.7 s, and the burst 49 and 62 ms. The peaks were 2,028, 2,046 and 2,051 MiB.
+
+We have not measured what the sixth thread does to unicast loads.
+
+An independent checker with its own PEs passed twice at scale 1, with moving MACs in order and a node killed in each of its nine steps. It shared eight busy cores with the nodes, so its hold time was 30 s.
