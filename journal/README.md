@@ -46,7 +46,7 @@ are those of the day. The ones to quote are in [the performance page](../docs/pe
 | | Why does no peer's change wait for another's flood? | [urgent-before-bulk](urgent-before-bulk.md) |
 | | How much may a flood have on its way, near and far? | [distance-and-credit](distance-and-credit.md) |
 | | Where does a small change wait, and how far apart may sites be? | [round-trips](round-trips.md), [sites](sites.md) |
-| | Could floods merge, although each waits at its source? | [merging-floods](merging-floods.md) |
+| | How do floods merge, and why does no End-of-RIB pass them? | [merging-floods](merging-floods.md) |
 | | Where does the processor time of a flap or a burst go? | [route-cost](route-cost.md), [large-changes](large-changes.md), [burst-cost](burst-cost.md) |
 | **Cluster** | Why one Raft log? | [one-log](one-log.md) |
 | | What does a decision cost in Raft, and who gets which work? | [cluster-log](cluster-log.md) |

@@ -482,7 +482,7 @@ Each file says how the bug showed, its cause, its fix, its test and its cost, an
 | 479 | [a peer with a Restart Time of 0 was refused as a collision](bugs/bug-479-restart-time-zero.md) | mended |
 | 480 | [under a hold time of 9 s, KEEPALIVEs come more often than once a second](bugs/bug-480-keepalives-too-often.md) | a [deviation](../docs/standards.md#deviations) |
 | 481 | [disks of formats 1 and 3 are called corrupt](bugs/bug-481-old-disks-are-called-corrupt.md) | mended |
-| 482 | [flaps that follow each other are each sent in full](merging-floods.md) | **open** |
+| 482 | [flaps that follow each other are each sent in full](merging-floods.md) | mended |
 | 530 | [a peer that was down had no metric, and one flapper filled `events`](bugs/bug-530-down-peers-are-invisible.md) | mended |
 | 524 | [GoBGP ignored our withdrawal of a VPLS route](bugs/bug-524-vpls-withdrawal-lacks-its-block.md) | open in part |
 | 483 | [many slow readers of large routes are closed at the least budget](bugs/bug-483-slow-readers-share-no-chunks.md) | open |

@@ -6,7 +6,7 @@
 
 Five real nodes with one thread and 75 clients each had Kestrel's table. In `load`, `withdraw` and `announce` the workers were busy for 89 to 92% of the time. So one thread binds, and credit does not.
 But credit keeps passes small, and about a third of the worker went on what a pass costs whatever its size. A load made 2.5 million decisions for 1.1 million prefixes, and a third of the rows that export read were only proofs.
-[Merging floods](merging-floods.md) would deal with those two, but is shelved. This file is about the rest.
+[Merging floods](merging-floods.md) deals with those two. This file is about the rest.
 
 ## The roofline
 

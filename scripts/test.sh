@@ -18,6 +18,7 @@ scenarios=(
     services-small
     talking
     grow balance
+    floods
     carrier-small
     upgrade
     roles "agree-roles --target bird"

@@ -6,6 +6,6 @@ A client with graceful restart drops what End-of-RIB passes. No fault was needed
 Shards [postponed](../merging-floods.md) the routes of overlapping floods, and a first table did not wait for those.
 Deciding new prefixes at once mended only a part: where the earlier best path was hidden from the client, as many routes were passed.
 
-**Fix.** Floods are no longer postponed.
+**Fix.** Postponing was taken out. It has returned with a statement in the log, for which End-of-RIB waits.
 
 **Test.** `HOW=join end_of_rib_passes_postponed_routes.py`, also with `HIDDEN=1`.

@@ -5,6 +5,6 @@ No peer was awaited, but a client with graceful restart had been sent nothing 30
 
 A restart ends when the shards have decided what they had received. Postponed routes seem to have kept that from ever being so.
 
-**Fix.** Floods are no longer postponed.
+**Fix.** Postponing was taken out. It has returned in rounds, and a restart waits only for the routes that were postponed when the last table came.
 
 **Test.** `HIDDEN=1 BUSY=1 end_of_rib_passes_postponed_routes.py`.

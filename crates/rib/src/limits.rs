@@ -81,6 +81,10 @@ pub(crate) const IDLE_TRIMS: u64 = sized(16, 4) as u64;
 
 /// A route with so many fallbacks gets no further decision until that is proven.
 pub(crate) const MOST_FALLBACKS: u8 = 16;
+/// A shard postpones no more, which makes two full tables for all shards. They must be sent within 30 s (P3).
+pub(crate) const POSTPONED_ROUTES: usize = sized(8192, 64);
+/// A round gathers for no more calls of `cool`, as clients keep their old routes meanwhile: 5 s.
+pub(crate) const GATHERING_COOLS: u32 = sized(50, 2) as u32;
 /// Beyond so many paths to one route, which take a few milliseconds to rank, peers are closed.
 pub(crate) const CROWDED_ROUTE: usize = 4096;
 /// Beyond so many paths that may be chosen, a location does not compare them all again for each that it takes.

@@ -141,6 +141,24 @@ pub(super) fn draw_handovers(seed: u64) -> (Vec<Edit>, Vec<Step>) {
     (first, steps)
 }
 
+/// Any of these with floods, which begin well before the deeds so that shards have come to postpone.
+pub(super) fn draw_floods(seed: u64) -> (Vec<Edit>, Vec<Step>) {
+    let (first, steps) =
+        [draw_ranked, draw_handovers, |it| draw(false, it)][seed as usize % 3](seed);
+    let mut rng = StdRng::seed_from_u64(seed);
+    let steps = steps.into_iter().flat_map(|step| {
+        let flood = Flood(rng.random_range(0..SOURCES), rng.random_bool(0.8));
+        let mut all = vec![step];
+        if all[0] == Settle {
+            let floods = || (0..SOURCES).map(|it| Flood(it, true));
+            all.extend((0..3).flat_map(|_| floods().chain(round())));
+        }
+        all.extend(rng.random_bool(0.1).then_some(flood));
+        all
+    });
+    (first, steps.collect())
+}
+
 /// The first configuration, and the steps.
 pub(super) fn draw(has_faults: bool, seed: u64) -> (Vec<Edit>, Vec<Step>) {
     let mut author = Author {

@@ -15,7 +15,7 @@ mod world;
 
 use std::collections::BTreeMap;
 
-use author::{draw, draw_handovers, draw_ranked};
+use author::{draw, draw_floods, draw_handovers, draw_ranked};
 use judge::Failure;
 use rules::{CLIENTS, Edit, Rules, SOURCES};
 use world::World;
@@ -29,6 +29,8 @@ enum Step {
     /// A refresh in which it announces nothing.
     Refresh(usize),
     End(usize),
+    /// Its routes are those of a flood from now on, or are not. One of them is fed again.
+    Flood(usize, bool),
     Apply(Vec<Edit>),
     /// The sessions that it ends lose the input that they have not parsed.
     ApplyAndCutOff(Vec<Edit>),
@@ -133,4 +135,9 @@ fn nor_with_path_ids_and_locations_or_a_decider_that_rejoins() {
 #[test]
 fn nor_with_a_standby_that_takes_over() {
     search(draw_handovers);
+}
+
+#[test]
+fn nor_while_floods_are_postponed() {
+    search(draw_floods);
 }

@@ -37,6 +37,7 @@ pub(super) struct Slot {
     parsed: usize,
     session: Option<SessionId>,
     epoch: RefreshEpoch,
+    floods: bool,
     /// The event that announced each route, and its length.
     routes: [Option<(usize, usize)>; PREFIXES],
     pub(super) reads: Vec<Read>,
@@ -71,12 +72,25 @@ impl Slot {
         self.channel.push_back(Item::Feed(self.seen, message));
     }
 
+    /// The shards learn of it by the withdrawal of a route that nobody has.
+    pub(super) fn flood(&mut self, is_flood: bool) {
+        let (mut writer, buffer) = (RouteWriter::default(), &mut Vec::new());
+        writer.set_label(RunLabel {
+            is_flood,
+            ..RunLabel::default()
+        });
+        writer.withdraw(Nlri::from("99.0.0.0/8".parse::<Prefix>().unwrap()).to_wire(buffer));
+        self.floods = is_flood;
+        self.tell_routes(writer);
+    }
+
     fn tell_route(&mut self, prefix: usize) {
         let (mut writer, mut buffer) = (RouteWriter::default(), Vec::new());
         let route = Nlri::from(self.prefixes[prefix]).to_wire(&mut buffer);
         writer.set_label(RunLabel {
             epoch: self.epoch,
             is_unfinished: false,
+            is_flood: self.floods,
         });
         match self.routes[prefix] {
             None => writer.withdraw(route),

@@ -9,6 +9,7 @@ use std::net::IpAddr;
 use std::time::{Duration, Instant};
 
 use cluster::{Request, RestartFinding, RestartReport, SlotId, slot_of};
+use rib::{LocRib, LogIndex};
 
 use super::decider::Decider;
 use crate::clock::{REPEAT_INTERVAL, TICK};
@@ -44,6 +45,8 @@ struct Wait {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Stage {
     Receiving,
+    /// Until the routes that were postponed at this index have been decided.
+    Postponed(LogIndex),
     /// Until so many routes have had their turn.
     Deciding(u64),
     /// Until so many more proposals have returned.
@@ -116,7 +119,12 @@ impl Deferral {
             .filter(move |&it| !is_done(it) && view.config.peer(it).is_some())
     }
 
-    pub(super) fn tick(&mut self, view: &View, decider: &Decider, now: Instant) -> Option<Request> {
+    pub(super) fn tick(
+        &mut self,
+        view: &View,
+        (decider, table): (&Decider, &LocRib),
+        now: Instant,
+    ) -> Option<Request> {
         let restart = &view.map.restart;
         let ended = (self.wait).take_if(|it| !restart.is_running() || it.number != restart.number);
         if !restart.is_running() {
@@ -149,7 +157,7 @@ impl Deferral {
         let on_demand = (self.slots.values().filter_map(|it| it.on_demand)).reduce(|a, b| a + b);
         let on_demand = on_demand.filter(|_| has_all && !self.known.is_empty());
         let is_quiet = wait.is_quiet(on_demand, now);
-        wait.advance(has_all && is_quiet, decider);
+        wait.advance(has_all && is_quiet, decider, table);
         if self
             .slots
             .values()
@@ -193,11 +201,14 @@ impl Wait {
         routes.is_none_or(|it| now >= self.on_demand.get_or_insert((it, now)).1 + QUIET_TIME)
     }
 
-    fn advance(&mut self, has_all: bool, decider: &Decider) {
+    fn advance(&mut self, has_all: bool, decider: &Decider, table: &LocRib) {
         let (turns, backlog) = (decider.shards.turns(), decider.shards.backlog() as u64);
+        let postponed = table.postponed_since();
         self.stage = match self.stage {
             _ if !has_all => Stage::Receiving,
-            Stage::Receiving => Stage::Deciding(turns + backlog),
+            Stage::Receiving if postponed.is_some() => Stage::Postponed(table.changed()),
+            Stage::Postponed(at) if postponed.is_some_and(|it| it <= at) => self.stage,
+            Stage::Receiving | Stage::Postponed(_) => Stage::Deciding(turns + backlog),
             Stage::Deciding(last) if turns >= last || backlog == 0 => {
                 Stage::Committing(decider.proposals.in_flight())
             }
@@ -218,6 +229,7 @@ mod tests {
         deferral: Deferral,
         view: View,
         decider: Decider,
+        table: LocRib,
         now: Instant,
     }
 
@@ -246,6 +258,7 @@ mod tests {
                 deferral,
                 view,
                 decider,
+                table: LocRib::default(),
                 now,
             }
         }
@@ -260,7 +273,8 @@ mod tests {
             while self.now < end {
                 self.now += TICK;
                 if let Some(Request::Restart(it)) =
-                    self.deferral.tick(&self.view, &self.decider, self.now)
+                    self.deferral
+                        .tick(&self.view, (&self.decider, &self.table), self.now)
                 {
                     it.apply(Arc::make_mut(&mut self.view.map));
                 }

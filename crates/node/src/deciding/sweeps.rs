@@ -1,15 +1,19 @@
-//! The [credit](crate::pacing) of this node's sweeps: what comes of a session's end, or of new import rules.
+//! The [credit](crate::pacing) of this node's sweeps: what comes of a session's end, of new import rules,
+//! or of floods that the shards have postponed.
 
 use std::time::{Duration, Instant};
 
-use rib::Shards;
+use rib::{LocRib, Shards};
 
+use super::decider::COOLING_INTERVAL;
 use super::markers::Sent;
 use crate::mesh::Mesh;
 use crate::pacing::Credit;
 
 /// The routes that all nodes' sweeps together may have on their way, however slow the cluster is.
 const LEAST_ROUTES: u64 = 512;
+/// What each trip earns them together, besides what has come through.
+const BASE_ROUTES: u64 = 6000;
 
 /// Until its sweep reaches it, clients hold the route of a session that has ended. So a sweep that
 /// has lasted this long gives way less and less: its least credit doubles every second. To drop all
@@ -17,9 +21,14 @@ const LEAST_ROUTES: u64 = 512;
 const PATIENCE: Duration = Duration::from_secs(8);
 const MOST_DOUBLINGS: u64 = 20;
 
+/// Floods are gathered until none has brought anything for this long, and for the round trips in which credit returns.
+const PAUSE: Duration = Duration::from_millis(50);
+const PAUSE_ROUND_TRIPS: u32 = 4;
+
 pub(super) struct Sweeps {
     credit: Credit,
     since: Option<Instant>,
+    flooded_until: Option<Instant>,
 }
 
 impl Default for Sweeps {
@@ -27,18 +36,37 @@ impl Default for Sweeps {
         Sweeps {
             credit: Credit::new(LEAST_ROUTES, 0),
             since: None,
+            flooded_until: None,
         }
     }
 }
 
 impl Sweeps {
+    /// Tells the shards whether floods are still coming. Returns when that ends, if no more come.
+    pub(super) fn watch_floods(
+        &mut self,
+        shards: &mut Shards,
+        table: &LocRib,
+        sent: &Sent,
+        now: Instant,
+    ) -> Option<Instant> {
+        if shards.take_flooded() {
+            self.flooded_until = Some(now + PAUSE + sent.distance * PAUSE_ROUND_TRIPS);
+        }
+        self.flooded_until.take_if(|it| *it <= now);
+        shards.pace_floods(self.flooded_until.is_some(), table);
+        self.flooded_until
+    }
+
     /// Lets them go as far as their credit allows.
     pub(super) fn allow(&mut self, shards: &mut Shards, sent: &Sent, mesh: &Mesh, now: Instant) {
         let since = self.since.unwrap_or(now);
         // The reviews of one change are one sweep, though each waits for its read.
         self.since = (shards.is_sweeping() || shards.has_outdated()).then_some(since);
+        let age = (now - since).max(COOLING_INTERVAL * shards.round_age().unwrap_or(0));
+        self.credit.bound(least_routes(age, sent.nodes()), u64::MAX);
         self.credit
-            .bound(least_routes(now - since, sent.nodes()), u64::MAX);
+            .share(BASE_ROUTES.div_ceil(sent.nodes().max(1) as u64));
         self.credit.set_distance(sent.distance);
         self.credit.handle_passed(sent.passed(mesh, now), now);
         self.credit.pass_time(shards.swept(), now);

@@ -56,7 +56,7 @@ impl AdjIn {
             if let Some((_, route, Some((attrs, epoch)))) = self.look_up(name, below, &mut buffer) {
                 out.set_label(RunLabel {
                     epoch,
-                    is_unfinished: false,
+                    ..RunLabel::default()
                 });
                 out.announce(&attrs, route);
                 if out.len() >= most_bytes.saturating_add(attrs.len()) {

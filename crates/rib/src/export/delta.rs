@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 
 use super::{
     filters::{FilterId, Filters},
-    holds::{Holds, Owed, RulesId, TableHolds, View},
+    holds::{Holds, Owed, Postponed, RulesId, TableHolds, View},
 };
 use crate::{Position, Span};
 
@@ -26,6 +26,8 @@ struct TableDelta {
     moved_up_to: LogIndex,
     skips: u64,
     owed: Owed,
+    /// None unless it has changed, which is rare.
+    postponed: Option<Box<Postponed>>,
     /// None leaves it as it is, so that a request survives which came while the delta was on its way.
     wants_refresh: Option<bool>,
 }
@@ -94,6 +96,7 @@ impl TableHolds {
             moved_up_to: self.moved_up_to,
             skips: self.skips,
             owed: self.owed,
+            postponed: (self.postponed != old.postponed).then(|| self.postponed.into()),
             wants_refresh: (self.wants_refresh != old.wants_refresh).then_some(self.wants_refresh),
         }
     }
@@ -114,6 +117,7 @@ impl TableHolds {
         }
         (self.moved_up_to, self.owed) = (delta.moved_up_to, delta.owed);
         self.skips = delta.skips;
+        self.postponed = *delta.postponed.as_deref().unwrap_or(&self.postponed);
         self.wants_refresh = delta.wants_refresh.unwrap_or(self.wants_refresh);
     }
 }

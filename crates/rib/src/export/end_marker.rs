@@ -6,12 +6,12 @@ use bgp::{RefreshKind, end_of_rib};
 
 use super::{
     chunk::Chunk,
-    holds::{Owed, View},
+    holds::{Owed, Postponed, View},
     pull::{Lane, Pull},
     source::Scope,
     update_group::UpdateGroup,
 };
-use crate::Span;
+use crate::{LogIndex, Span};
 
 /// What keeps an end marker back.
 pub(super) enum Awaited {
@@ -22,6 +22,28 @@ pub(super) enum Awaited {
     Comparison,
     /// Likewise, and they reveal a route here.
     Span(Span),
+}
+
+impl Lane<'_> {
+    /// Whether the peer may lack a route that shards had postponed when its table began. Later ones
+    /// are not waited for, as they may never stop.
+    fn awaits_postponed(&mut self) -> bool {
+        let (since, stated_at) = self.source.postponed();
+        let awaited = &mut self.holds.postponed;
+        if *awaited == Postponed::None && stated_at > LogIndex(0) && !self.now.is_empty() {
+            *awaited = Postponed::Undecided(self.now.index);
+        }
+        if matches!(*awaited, Postponed::Undecided(at) if since.is_none_or(|it| it > at)) {
+            *awaited = Postponed::Decided(stated_at);
+        }
+        match *awaited {
+            Postponed::None => false,
+            Postponed::Undecided(_) => true,
+            Postponed::Decided(at) => {
+                (self.holds.ranges.views()).any(|it| it != self.now && it.index < at)
+            }
+        }
+    }
 }
 
 impl Pull<'_> {
@@ -78,7 +100,11 @@ impl Pull<'_> {
     }
 
     pub(super) fn send_marker_if_due(&mut self, lane: &mut Lane<'_>) {
-        if lane.holds.owed != Owed::Nothing && matches!(self.awaited(lane), Awaited::Nothing) {
+        if lane.holds.owed != Owed::Nothing
+            && !lane.awaits_postponed()
+            && matches!(self.awaited(lane), Awaited::Nothing)
+        {
+            lane.holds.postponed = Postponed::None;
             if let Some(update) = lane.rules.group.default_target_update() {
                 self.send_message(update);
             }

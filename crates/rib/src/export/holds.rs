@@ -118,6 +118,16 @@ pub(super) enum Owed {
     Nothing,
 }
 
+/// The routes that shards had postponed when a table began, which that message must not pass.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Postponed {
+    None,
+    /// They are those of this index.
+    Undecided(LogIndex),
+    /// The log has them all by this one.
+    Decided(LogIndex),
+}
+
 /// What a peer holds of one family.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) struct TableHolds {
@@ -128,6 +138,7 @@ pub(super) struct TableHolds {
     /// [`TableHolds::skips_in`] the table that last served it.
     pub(super) skips: u64,
     pub(super) owed: Owed,
+    pub(super) postponed: Postponed,
     pub(super) wants_refresh: bool,
 }
 
@@ -139,6 +150,7 @@ impl TableHolds {
             moved_up_to: LogIndex(0),
             skips: 0,
             owed: Owed::EndOfRib,
+            postponed: Postponed::None,
             wants_refresh: false,
         }
     }

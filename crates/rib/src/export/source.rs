@@ -92,6 +92,8 @@ pub(super) struct Extent {
 pub(super) trait Source {
     fn changed(&self) -> LogIndex;
     fn whole_from(&self) -> LogIndex;
+    /// Since when shards postpone routes, and when any last said whether it does.
+    fn postponed(&self) -> (Option<LogIndex>, LogIndex);
     fn versions(&self) -> &Versions;
     fn depths(&self) -> &Depths;
     fn highest_id(&self) -> u8;
@@ -143,6 +145,10 @@ pub(super) fn of(loc_rib: &LocRib, family: Family) -> &dyn Source {
 impl<F: TableFormat> Source for Table<F> {
     fn changed(&self) -> LogIndex {
         self.changed()
+    }
+
+    fn postponed(&self) -> (Option<LogIndex>, LogIndex) {
+        (self.postponed().oldest(), self.postponed().stated_at())
     }
 
     fn whole_from(&self) -> LogIndex {

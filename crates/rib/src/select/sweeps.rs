@@ -40,7 +40,7 @@ impl<F: TableFormat> Review<F> {
     }
 }
 
-/// How many routes reviews have changed, and may change.
+/// How many routes reviews and rounds have changed, and may change.
 #[derive(Default)]
 pub(super) struct Sweeps {
     pub(super) changed: u64,

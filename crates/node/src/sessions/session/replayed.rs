@@ -75,6 +75,7 @@ impl Replayed {
                 out.label = RunLabel {
                     epoch: epoch.unwrap_or(out.label.epoch),
                     is_unfinished: !path_ids.is_empty(),
+                    is_flood: false,
                 };
                 out.push(shard, route, attrs.as_deref());
             }

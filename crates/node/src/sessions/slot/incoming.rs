@@ -366,7 +366,7 @@ impl Owner {
         let taken = replica.mirror(routes, |epoch, shard, route, attrs| {
             changes.label = RunLabel {
                 epoch,
-                is_unfinished: false,
+                ..RunLabel::default()
             };
             changes.push(shard, route, attrs);
         });

@@ -88,6 +88,7 @@ fn samples() -> String {
     routes.set_label(rib::RunLabel {
         epoch: 7,
         is_unfinished: true,
+        is_flood: true,
     });
     routes.announce(attrs, vpn.to_wire(buffer));
     routes.end_stale(bgp::Family::Ipv6, 7);

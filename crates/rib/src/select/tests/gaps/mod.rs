@@ -10,6 +10,7 @@
 
 mod author;
 mod clients;
+mod floods;
 mod judge;
 mod standby;
 mod stories;
@@ -86,6 +87,12 @@ enum Step {
     /// The standby takes one item from that source's channel, or changes places with the owner.
     DeliverToStandby(usize),
     HandOver,
+    /// The sources with these bits flood from now on, and the floods go on or pause.
+    Flood(u8, bool),
+    /// Sweeps and rounds may change so many more routes.
+    Allow(u64),
+    /// A client reconnects or asks for a refresh, and all goes on but the sources and the rounds.
+    Join(usize, bool),
     /// A hold runs out, or the clock ticks.
     Expire,
     Cool,
@@ -164,6 +171,9 @@ struct World {
     unread: usize,
     is_holding: bool,
     holds: usize,
+    floods: (u8, bool),
+    /// How often a marker has had to wait for postponed routes.
+    late_markers: usize,
 }
 
 fn source_of(at: usize, session: u64) -> Source {
@@ -203,6 +213,8 @@ impl World {
             unread: 0,
             is_holding: false,
             holds: 0,
+            floods: (0, false),
+            late_markers: 0,
         };
         // Export waits until every shard is ranked as deep as it needs.
         let mut batch = BatchWriter::default();
@@ -240,6 +252,7 @@ impl World {
             }
             Report => _ = self.shards.begin_barrier_report(&self.table),
             Decide(routes) if self.log.len() < 3 => {
+                self.shards.pace_floods(self.floods.1, &self.table);
                 self.log.extend(self.shards.decide(routes));
                 if !self.shards.wants_hold() {
                     self.resume();
@@ -254,6 +267,9 @@ impl World {
             Read if self.unread == 0 => self.read(),
             DeliverToStandby(at) => self.deliver_to_standby(at),
             HandOver => self.hand_over(),
+            Flood(sources, go_on) => self.floods = (sources, go_on),
+            Allow(routes) => self.shards.limit_sweeps(Some(self.shards.swept() + routes)),
+            Join(client, is_new) => self.join(client, is_new)?,
             Expire => self.resume(),
             Cool => self.shards.cool(),
             Settle => self.settle()?,
@@ -342,6 +358,7 @@ impl World {
                 routes.set_label(RunLabel {
                     epoch,
                     is_unfinished,
+                    is_flood: self.floods.0 >> at & 1 == 1,
                 });
                 names::write(&mut routes, attrs.as_deref(), Nlri { prefix, path_id }, 0);
                 self.feed(source_of(at, session), routes);
@@ -427,11 +444,14 @@ impl World {
     }
 
     fn settle(&mut self) -> Result<(), Failure> {
+        self.floods.1 = false;
+        self.shards.limit_sweeps(None);
         let is_settled = |world: &World| {
             let shards = &world.shards;
             !(shards.has_work() || shards.wants_barrier())
                 && world.nodes.iter().all(|it| it.channel.is_empty())
                 && world.log.is_empty()
+                && world.table.postponed_since().is_none()
                 && world.table.barrier() >= world.table.changed()
         };
         for _ in 0..30 {
@@ -482,14 +502,19 @@ struct Kind {
     /// A route may have only one fallback.
     has_few_fallbacks: bool,
     has_standby: bool,
+    has_floods: bool,
     /// A bug that the search must find: a new owner gets the reports ahead of the routes.
     reports_overtake: bool,
 }
 
 fn draw(kind: Kind, seed: u64) -> Vec<Step> {
-    match kind.has_standby {
+    let steps = match kind.has_standby {
         true => standby::mix_in(author::draw(kind, seed), seed),
         false => author::draw(kind, seed),
+    };
+    match kind.has_floods {
+        true => floods::mix_in(steps, seed),
+        false => steps,
     }
 }
 

@@ -1,0 +1,77 @@
+//! Whether a peer's input is a *flood*, whose routes the shards may postpone.
+//!
+//! Postponing costs a route seconds, so the peer must be sending faster than we take its input. It must also be
+//! sending a table, or have done so for longer than a burst needs to catch up after a failover.
+
+use std::time::{Duration, Instant};
+
+/// A peer that has not had to wait for this long has caught up.
+const CAUGHT_UP: Duration = Duration::from_millis(100);
+/// So many changes without catching up are a flood, and so are so many new routes in a row.
+const CHANGES: usize = 32 << 10;
+const NEW_ROUTES: usize = 512;
+
+#[derive(Default)]
+pub(super) struct Backlog {
+    /// When the peer was last waiting for us, and how much it had sent by then.
+    waited: Option<(Instant, u64)>,
+    is_waiting: bool,
+    changes: usize,
+    new_routes: usize,
+}
+
+impl Backlog {
+    /// Input has come up to `received`, and the peer now `has_to_wait` for credit or its window, or not.
+    pub(super) fn note_input(&mut self, received: u64, has_to_wait: bool, now: Instant) {
+        let has_waited = std::mem::replace(&mut self.is_waiting, has_to_wait);
+        if !has_waited && self.waited.is_none_or(|it| now >= it.0 + CAUGHT_UP) {
+            self.changes = 0;
+        }
+        if has_waited || has_to_wait {
+            self.waited = Some((now, received));
+        }
+    }
+
+    /// An UPDATE has made so many changes, and has added so many routes to the Adj-RIB-In.
+    pub(super) fn note_update(&mut self, changes: usize, added: usize) {
+        self.changes += changes;
+        self.new_routes = (self.new_routes + added) * usize::from(added > 0);
+    }
+
+    /// Whether the UPDATE that ends at `offset` is part of a flood.
+    pub(super) fn is_flood(&self, offset: u64, now: Instant) -> bool {
+        (self.waited).is_some_and(|(at, end)| offset <= end || now < at + CAUGHT_UP)
+            && (self.changes >= CHANGES || self.new_routes >= NEW_ROUTES)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Twenty bursts of so many UPDATEs of 1,000 routes. The peer has to wait after each UPDATE for
+    /// which `waits` says so. Returns how many were of a flood.
+    fn flooded(updates: u64, gap_ms: u64, added: usize, waits: impl Fn(u64) -> bool) -> usize {
+        let (mut backlog, start) = (Backlog::default(), Instant::now());
+        let is_flood = |&number: &u64| {
+            let now = start + Duration::from_millis(number / updates * gap_ms);
+            backlog.note_input(number + 1, waits(number % updates), now);
+            let is_flood = backlog.is_flood(number + 1, now);
+            backlog.note_update(1000, added);
+            is_flood
+        };
+        (0..20 * updates).filter(is_flood).count()
+    }
+
+    #[test]
+    fn a_peer_that_keeps_catching_up_is_no_flood_however_much_it_sends() {
+        assert_eq!(flooded(30, 10, 1000, |_| false), 0);
+        assert_eq!(flooded(30, 110, 0, |it| it < 29), 0);
+    }
+
+    #[test]
+    fn a_table_is_a_flood_at_once_and_a_flap_soon_however_long_the_window_stays_shut() {
+        assert_eq!(flooded(5, 900, 1000, |it| it == 4), 96);
+        assert_eq!(flooded(5, 900, 0, |it| it == 4), 63);
+    }
+}

@@ -1,0 +1,143 @@
+//! Routes of floods that wait, and merge. These tests count the work that every node would have.
+
+use super::*;
+use crate::{RunLabel, limits::GATHERING_COOLS};
+
+const ROUTES: usize = 200;
+
+fn prefixes() -> impl Iterator<Item = Prefix> {
+    (0..ROUTES).map(|n| prefix(&format!("20.{n}.0.0/16")))
+}
+
+impl Owner {
+    fn flooded() -> Owner {
+        let mut owner = Owner::new();
+        owner.decisions(true);
+        owner
+    }
+
+    /// Gives every prefix an AS path of this length, or withdraws them all.
+    fn flood(&mut self, from: &Source, hops: Option<usize>) {
+        let (mut routes, attrs) = (
+            RouteWriter::default(),
+            hops.map(|it| through(&vec![7; it]).to_bytes()),
+        );
+        routes.set_label(RunLabel {
+            is_flood: true,
+            ..RunLabel::default()
+        });
+        prefixes().for_each(|it| names::write(&mut routes, attrs.as_deref(), it, 0));
+        self.shards.add_source(from.clone());
+        (self.shards.apply(from.session, &routes.take(), |_| true)).unwrap();
+    }
+
+    fn take_turn(&mut self, is_flooded: bool) {
+        self.shards.pace_floods(is_flooded, &self.table);
+        self.shards.begin_barrier();
+        self.shards.finish_barrier();
+    }
+
+    /// Does all that it can. Returns how many changes the log has ever had.
+    fn decisions(&mut self, is_flooded: bool) -> usize {
+        for _ in 0..4 {
+            self.take_turn(is_flooded);
+            self.settle();
+        }
+        self.table.changes().iter().sum()
+    }
+
+    fn routes_from(&self, source: &Source) -> usize {
+        let sources = prefixes().filter_map(|it| Some(self.best(it)?.0));
+        sources.filter(|&it| it == source.address).count()
+    }
+}
+
+#[test]
+fn tables_that_come_together_and_flaps_in_a_row_make_one_proven_decision_for_each_route() {
+    let (mut owner, sources) = (
+        Owner::flooded(),
+        [1, 2, 3].map(|it| source(Role::Client, it)),
+    );
+    for (from, hops) in sources.iter().zip([3, 2, 1]) {
+        owner.flood(from, Some(hops));
+        assert_eq!(owner.decisions(true), 0);
+    }
+    assert_eq!(owner.decisions(false), ROUTES);
+    for hops in [None, Some(1), None] {
+        owner.decisions(true);
+        owner.flood(&sources[2], hops);
+    }
+    assert_eq!(owner.decisions(false), 2 * ROUTES);
+    assert_eq!(owner.routes_from(&sources[1]), ROUTES);
+    assert_eq!(owner.table.barrier(), owner.table.changed());
+    assert_eq!(owner.table.postponed_since(), None);
+}
+
+#[test]
+fn a_round_keeps_the_pace_of_a_sweep_also_in_withdrawals() {
+    let (mut owner, from) = (Owner::flooded(), source(Role::Client, 1));
+    for (hops, had) in [(Some(1), 0), (None, ROUTES)] {
+        owner.decisions(true);
+        owner.flood(&from, hops);
+        owner.shards.limit_sweeps(Some(owner.shards.swept() + 4));
+        assert_eq!(owner.decisions(false), had + 4);
+        owner.shards.limit_sweeps(None);
+        assert_eq!(owner.decisions(false), had + ROUTES);
+    }
+}
+
+#[test]
+fn another_peers_change_does_not_wait_even_if_its_path_loses_nor_does_its_end() {
+    let (mut owner, [other, flooder]) =
+        (Owner::flooded(), [1, 2].map(|it| source(Role::Client, it)));
+    let [old, new] = ["20.5.0.0/16", "20.6.0.0/16"].map(prefix);
+    owner.send(&other, old, Some(&through(&[1])));
+    assert_eq!(owner.decisions(true), 1);
+    owner.flood(&flooder, Some(1));
+    owner.send(&other, new, Some(&through(&[1, 2, 3])));
+    assert_eq!((owner.decisions(true), owner.routes_from(&flooder)), (2, 1));
+    owner.shards.remove_source(other.session);
+    assert_eq!((owner.decisions(true), owner.routes_from(&flooder)), (3, 2));
+}
+
+#[test]
+fn nothing_is_postponed_before_the_log_says_so_and_a_barrier_has_followed() {
+    let mut owner = Owner::new();
+    for hops in [1, 2] {
+        owner.shards.pace_floods(true, &owner.table);
+        owner.flood(&source(Role::Client, 1), Some(hops));
+        owner.settle();
+        assert_eq!(owner.table.changes().iter().sum::<usize>(), hops * ROUTES);
+    }
+}
+
+/// Bug 631.
+#[test]
+fn an_endless_flood_keeps_no_marker_waiting_for_more_than_two_rounds() {
+    let (mut owner, from) = (Owner::flooded(), source(Role::Client, 1));
+    let began = owner.table.changed();
+    for hops in 1..=2 * GATHERING_COOLS as usize {
+        owner.flood(&from, Some(hops));
+        owner.shards.cool();
+        owner.decisions(true);
+    }
+    assert!(owner.table.postponed_since() > Some(began));
+    assert_eq!(owner.decisions(true), 2 * ROUTES);
+}
+
+#[test]
+fn a_new_owner_takes_the_statement_back_only_behind_what_the_last_had_postponed() {
+    let (mut owner, from) = (Owner::flooded(), source(Role::Client, 1));
+    let began = owner.table.changed();
+    ShardId::all().for_each(|it| owner.shards.acquire(it));
+    owner.flood(&from, Some(1));
+    ShardId::all().for_each(|it| owner.shards.activate(it, &owner.table));
+    for _ in 0..10_000 {
+        owner.take_turn(false);
+        owner.decide(1);
+        if owner.table.postponed_since().is_none_or(|it| it > began) {
+            return assert_eq!(owner.routes_from(&from), ROUTES);
+        }
+    }
+    panic!("markers wait for ever");
+}
