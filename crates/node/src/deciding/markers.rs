@@ -32,6 +32,8 @@ pub(super) struct Sent {
     wants_marker: bool,
     /// The round trip to the farthest node, as the groups last heard it.
     pub(super) distance: Duration,
+    /// Whether this node's shards gather floods. The others' most likely do the same.
+    pub(super) is_gathering: bool,
 }
 
 impl Sent {
@@ -78,6 +80,7 @@ impl Sent {
         Passed {
             marker: heard.map(|(_, &marker)| marker).min().unwrap_or(self.last),
             round_trip: mesh.prompt_round_trip(),
+            is_gathering: self.is_gathering,
         }
     }
 

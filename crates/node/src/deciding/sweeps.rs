@@ -47,7 +47,7 @@ impl Sweeps {
         &mut self,
         shards: &mut Shards,
         table: &LocRib,
-        sent: &Sent,
+        sent: &mut Sent,
         now: Instant,
     ) -> Option<Instant> {
         if shards.take_flooded() {
@@ -55,6 +55,7 @@ impl Sweeps {
         }
         self.flooded_until.take_if(|it| *it <= now);
         shards.pace_floods(self.flooded_until.is_some(), table);
+        sent.is_gathering = self.flooded_until.is_some() && shards.round_age().is_none();
         self.flooded_until
     }
 
