@@ -21,6 +21,7 @@ impl Deciding {
             && mine().all(|it| shards.is_deciding(it))
             && shards.goes_by(table.facts())
             && table.is_ready()
+            && table.postponed_since().is_none()
             && table.barrier() == table.changed()
             && table.oldest_version() >= view.policy_version();
         is_settled.then(|| Reply {

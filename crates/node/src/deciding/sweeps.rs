@@ -13,7 +13,7 @@ use crate::pacing::Credit;
 /// The routes that all nodes' sweeps together may have on their way, however slow the cluster is.
 const LEAST_ROUTES: u64 = 512;
 /// What each trip earns them together, besides what has come through.
-const BASE_ROUTES: u64 = 6000;
+const BASE_ROUTES: u64 = 3000;
 
 /// Until its sweep reaches it, clients hold the route of a session that has ended. So a sweep that
 /// has lasted this long gives way less and less: its least credit doubles every second. To drop all
