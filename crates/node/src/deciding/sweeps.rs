@@ -55,7 +55,8 @@ impl Sweeps {
         }
         self.flooded_until.take_if(|it| *it <= now);
         shards.pace_floods(self.flooded_until.is_some(), table);
-        sent.is_gathering = self.flooded_until.is_some() && shards.round_age().is_none();
+        sent.is_gathering =
+            self.flooded_until.is_some() && shards.round_age().is_none() && shards.has_postponed();
         self.flooded_until
     }
 

@@ -2,8 +2,8 @@
 //!
 //! Two nodes store a path, but every node applies and encodes a decision. While several tables come in, or
 //! flaps follow each other, most routes would be decided several times. So floods are taken in *rounds*. A round
-//! *gathers* until the floods pause, waits for a withdraw barrier, and then decides shard by shard as far as
-//! sweeps may go. That barrier has proven most of its decisions, so they need no fallback.
+//! *gathers* until the floods pause, waits for a withdraw barrier, and then queues them in the order of the
+//! [`Round`], as far as sweeps may go. That barrier has proven most of its decisions, so they need no fallback.
 //!
 //! A postponed route counts as queued, so proofs and policy versions treat it like any that waits for its turn.
 //! Input that is no part of a flood has it decided at once (I11).
@@ -15,19 +15,20 @@
 //! - Each round ends by stating the index that preceded its barrier, or that the shard postpones no more.
 //! - A new owner takes the statement back once its review has been decided.
 
-use std::collections::VecDeque;
+use serde::{Deserialize, Serialize};
 
 use super::{
     Shards,
     dirty_queue::{BarrierId, DirtyQueue},
+    round::{self, Listed, Round, SLACK},
     table::PathTable,
 };
 use crate::{
-    LocRib, LogIndex, SHARDS, ShardId,
+    LocRib, LogIndex, ShardId,
     batch::PartWriter,
     family::TableFormat,
     limits::{GATHERING_COOLS, POSTPONED_ROUTES},
-    loc_rib::Table,
+    loc_rib::{Home, Table},
     tables::each_table,
 };
 
@@ -35,8 +36,10 @@ use crate::{
 #[derive(Clone, Default)]
 pub(super) struct Postponed<F: TableFormat> {
     statement: Statement,
-    /// In the order of their coming, so routes that shared an UPDATE share a batch. Some have been decided since.
-    keys: VecDeque<F::Key>,
+    /// The routes for the next round. Some have been decided since.
+    gathered: Vec<Listed<F>>,
+    /// How many it has given the present round.
+    in_round: usize,
 }
 
 /// What the log says of a shard, or will once its proposals are through.
@@ -62,46 +65,51 @@ impl<F: TableFormat> Postponed<F> {
         &mut self,
         (key, is_queued): (&F::Key, &mut bool),
         counts: bool,
+        home: impl FnOnce() -> Home,
         queue: &mut DirtyQueue<F>,
     ) {
         let was_queued = std::mem::replace(is_queued, *is_queued || counts);
         if was_queued {
             // It may be among the postponed, and a second turn does no harm.
-            if !queue.is_fed_a_flood && !self.keys.is_empty() {
+            if !queue.is_fed_a_flood && !self.is_empty() {
                 queue.changed.push_back(key.clone());
             }
         } else if counts {
             let may_wait = queue.is_fed_a_flood
                 && self.statement == Statement::InForce
-                && self.keys.len() < POSTPONED_ROUTES;
+                && self.gathered.len() + self.in_round < POSTPONED_ROUTES;
             match may_wait {
-                true => self.keys.push_back(key.clone()),
+                true => self.gathered.push(round::listed::<F>(home(), key)),
                 false => queue.changed.push_back(key.clone()),
             }
         }
     }
 
     pub(super) fn is_empty(&self) -> bool {
-        self.keys.is_empty()
+        self.gathered.len() + self.in_round == 0
     }
 
-    /// Gives back the memory that a flood has left, and returns what it then takes.
-    pub(super) fn trim(&mut self) -> usize {
-        if self.keys.is_empty() {
-            self.keys.shrink_to_fit();
-        }
-        self.keys.capacity() * size_of::<F::Key>()
+    /// The memory that it takes.
+    pub(super) fn bytes(&self) -> usize {
+        self.gathered.capacity() * size_of::<Listed<F>>()
     }
 }
 
+/// How far a node's rounds have come, in each unicast family.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Progress([u32; 2]);
+
 /// One table's part.
 #[derive(Clone, Default)]
-pub(super) struct Rounds {
+pub(super) struct Rounds<F: TableFormat> {
     stage: Stage,
+    pub(super) round: Round<F>,
     /// As [`Shards::pace_floods`] last said.
     is_flooded: bool,
     /// The calls of [`Shards::cool`] since the round began.
     pub(super) age: u32,
+    /// Its age when it stopped gathering.
+    gathered_for: u32,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -109,19 +117,10 @@ enum Stage {
     #[default]
     Idle,
     Gathering,
-    Deciding {
-        /// Its barrier began after this index.
-        index: LogIndex,
-        barrier: BarrierId,
-        /// By so many turns, all that reviews had queued before it has been decided.
-        turns: u64,
-        /// How many shards have had their turn or are having it, and how many routes the last has left.
-        shards: usize,
-        left: usize,
-        /// The round's age when this began.
-        began: u32,
-    },
-    /// Only its statements are left.
+    /// It waits for a barrier, which begins after this index.
+    Proving(LogIndex, BarrierId),
+    Releasing(LogIndex),
+    /// Its statements follow once so many routes have had their turn.
     Ending {
         index: LogIndex,
         turns: u64,
@@ -167,66 +166,49 @@ impl<F: TableFormat> PathTable<F> {
         let gathers = is_flooded && can_gather && rounds.age < GATHERING_COOLS;
         match rounds.stage {
             // The floods had only paused.
-            Stage::Deciding { .. } if gathers => rounds.stage = Stage::Gathering,
-            Stage::Gathering if !gathers => self.begin_deciding(index),
+            Stage::Proving(..) | Stage::Releasing(_) if gathers => rounds.stage = Stage::Gathering,
+            Stage::Gathering if !gathers => {
+                rounds.stage = Stage::Proving(index, queue.demand_barrier());
+                rounds.gathered_for = rounds.age;
+            }
+            Stage::Proving(index, barrier) if queue.is_finished(barrier) => {
+                rounds.stage = Stage::Releasing(index);
+                rounds
+                    .round
+                    .begin(self.shards.iter_mut().flatten().flat_map(|held| {
+                        if held.postponed.statement == Statement::Inherited && held.is_compared() {
+                            held.postponed.statement = Statement::Reviewed;
+                        }
+                        held.postponed.in_round += held.postponed.gathered.len();
+                        std::mem::take(&mut held.postponed.gathered)
+                    }));
+                self.advance_round(Some);
+            }
             _ => {}
         }
     }
 
-    fn begin_deciding(&mut self, index: LogIndex) {
-        for held in self.shards.iter_mut().flatten() {
-            if held.postponed.statement == Statement::Inherited && held.is_compared() {
-                held.postponed.statement = Statement::Reviewed;
-            }
-        }
-        let queue = &mut self.dirty_queue;
-        self.rounds.stage = Stage::Deciding {
-            index,
-            barrier: queue.demand_barrier(),
-            turns: queue.turns + queue.changed.len() as u64,
-            shards: 0,
-            left: 0,
-            began: self.rounds.age,
+    /// The round, if it is releasing its routes.
+    fn releasing(&self) -> Option<&Round<F>> {
+        matches!(self.rounds.stage, Stage::Releasing(_)).then_some(&self.rounds.round)
+    }
+
+    /// Brings that to the progress which `next` makes of its present one. Returns how many routes that stands for.
+    fn advance_round(&mut self, next: impl FnOnce(usize) -> Option<usize>) -> usize {
+        let (Rounds { stage, round, .. }, queue) = (&mut self.rounds, &mut self.dirty_queue);
+        let (Stage::Releasing(index), Some(progress)) = (*stage, next(round.progress())) else {
+            return 0;
         };
+        let share = round.advance(progress, |key| queue.changed.push_back(key));
+        if round.is_over() {
+            let turns = queue.turns + queue.changed.len() as u64;
+            *stage = Stage::Ending { index, turns };
+        }
+        share
     }
 
-    /// Whether the round has something to do. Only its decisions need the sweeps to have room.
-    pub(super) fn is_round_due(&self, has_room: bool) -> bool {
-        match self.rounds.stage {
-            Stage::Idle | Stage::Gathering => false,
-            Stage::Deciding { barrier, .. } => has_room && self.dirty_queue.is_finished(barrier),
-            Stage::Ending { .. } => true,
-        }
-    }
-
-    /// The round's next route, which must have its turn in the present batch.
-    #[inline]
-    pub(super) fn pop_postponed(&mut self) -> Option<F::Key> {
-        while let Stage::Deciding {
-            index,
-            barrier,
-            turns,
-            ref mut shards,
-            ref mut left,
-            ..
-        } = self.rounds.stage
-            && self.dirty_queue.is_finished(barrier)
-        {
-            if *left > 0 {
-                *left -= 1;
-                let held = self.shards[*shards - 1].as_mut();
-                match held.and_then(|it| it.postponed.keys.pop_front()) {
-                    Some(key) => return Some(key),
-                    None => *left = 0,
-                }
-            } else if *shards < SHARDS {
-                *left = (self.shards[*shards].as_ref()).map_or(0, |it| it.postponed.keys.len());
-                *shards += 1;
-            } else {
-                self.rounds.stage = Stage::Ending { index, turns };
-            }
-        }
-        None
+    pub(super) fn is_round_ending(&self) -> bool {
+        matches!(self.rounds.stage, Stage::Ending { .. })
     }
 
     /// Makes the statements with which a round ends, and the first begins.
@@ -242,8 +224,9 @@ impl<F: TableFormat> PathTable<F> {
             let Some(held) = held.as_mut().filter(|it| it.is_deciding()) else {
                 continue;
             };
-            let Postponed { statement, keys } = &mut held.postponed;
-            let is_wanted = self.rounds.is_flooded || !keys.is_empty();
+            held.postponed.in_round = 0;
+            let is_wanted = self.rounds.is_flooded || !held.postponed.is_empty();
+            let statement = &mut held.postponed.statement;
             match (*statement, is_wanted) {
                 (Statement::None, true) => {
                     *statement = Statement::Proposed(index);
@@ -265,10 +248,8 @@ impl<F: TableFormat> PathTable<F> {
     }
 
     fn deciding_age(&self) -> Option<u32> {
-        match self.rounds.stage {
-            Stage::Deciding { began, .. } => Some(self.rounds.age - began),
-            _ => None,
-        }
+        matches!(self.rounds.stage, Stage::Proving(..) | Stage::Releasing(_))
+            .then(|| self.rounds.age - self.rounds.gathered_for)
     }
 }
 
@@ -286,6 +267,36 @@ impl Shards {
         let (tables, index) = (&loc_rib.tables, loc_rib.changed());
         (self.tables.ipv4).pace_floods(is_flooded, &tables.ipv4, index);
         (self.tables.ipv6).pace_floods(is_flooded, &tables.ipv6, index);
+    }
+
+    /// Lets the rounds go on as far as sweeps may, or half as far if some sweep needs room too.
+    /// Returns what the other nodes should be told, if they have.
+    pub fn advance_rounds(&mut self) -> Option<Progress> {
+        let (ipv4, ipv6) = (self.tables.ipv4.releasing(), self.tables.ipv6.releasing());
+        let total = ipv4.map_or(0, Round::total) + ipv6.map_or(0, Round::total);
+        (total > 0).then_some(())?;
+        let room = self.store.sweeps.paced_room() / (1 + usize::from(self.is_sweeping()));
+        let step = Some(round::progress_of(room, total)).filter(|&it| it > 0)?;
+        let further = |it: Option<usize>| it.map_or(0, |it| (it + step) as u32);
+        let progress = Progress([
+            further(ipv4.map(Round::progress)),
+            further(ipv6.map(Round::progress)),
+        ]);
+        self.reach(progress, step);
+        Some(progress)
+    }
+
+    /// Keeps the rounds abreast of another node's, whatever room there is here.
+    pub fn follow_rounds(&mut self, progress: Progress) {
+        self.reach(progress, SLACK);
+    }
+
+    fn reach(&mut self, Progress([ipv4, ipv6]): Progress, most_step: usize) {
+        let next =
+            |to: u32| move |at| Some(to as usize).filter(|it| (at..=at + most_step).contains(it));
+        let routes =
+            self.tables.ipv4.advance_round(next(ipv4)) + self.tables.ipv6.advance_round(next(ipv6));
+        self.store.sweeps.changed += routes as u64;
     }
 
     /// Whether some route may wait for its round.

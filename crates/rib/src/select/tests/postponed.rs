@@ -33,6 +33,7 @@ impl Owner {
 
     fn take_turn(&mut self, is_flooded: bool) {
         self.shards.pace_floods(is_flooded, &self.table);
+        self.shards.advance_rounds();
         self.shards.begin_barrier();
         self.shards.finish_barrier();
     }
@@ -79,8 +80,8 @@ fn a_round_keeps_the_pace_of_a_sweep_also_in_withdrawals() {
     for (hops, had) in [(Some(1), 0), (None, ROUTES)] {
         owner.decisions(true);
         owner.flood(&from, hops);
-        owner.shards.limit_sweeps(Some(owner.shards.swept() + 4));
-        assert_eq!(owner.decisions(false), had + 4);
+        owner.shards.limit_sweeps(Some(owner.shards.swept() + 40));
+        assert!((had + 1..=had + 80).contains(&owner.decisions(false)));
         owner.shards.limit_sweeps(None);
         assert_eq!(owner.decisions(false), had + ROUTES);
     }
@@ -140,4 +141,35 @@ fn a_new_owner_takes_the_statement_back_only_behind_what_the_last_had_postponed(
         }
     }
     panic!("markers wait for ever");
+}
+
+/// Otherwise the routes of one UPDATE would leave in one for each node.
+#[test]
+fn a_node_that_follows_decides_the_routes_of_an_origin_together_with_the_other() {
+    let (mut owners, from) = (
+        [Owner::flooded(), Owner::flooded()],
+        source(Role::Client, 1),
+    );
+    for owner in &mut owners {
+        let mut routes = RouteWriter::default();
+        routes.set_label(RunLabel {
+            is_flood: true,
+            ..RunLabel::default()
+        });
+        for (origin, prefix) in (1..).zip(prefixes()) {
+            names::write(&mut routes, Some(&through(&[origin]).to_bytes()), prefix, 0);
+        }
+        owner.shards.add_source(from.clone());
+        (owner.shards.apply(from.session, &routes.take(), |_| true)).unwrap();
+        owner.shards.limit_sweeps(Some(0));
+        assert_eq!(owner.decisions(false), 0);
+    }
+    let [leader, follower] = &mut owners;
+    for routes in (1..=ROUTES as u64 / 2).step_by(5) {
+        leader.shards.limit_sweeps(Some(routes));
+        (follower.shards).follow_rounds(leader.shards.advance_rounds().unwrap());
+        assert_eq!(leader.settle(), follower.settle());
+        assert!(prefixes().all(|it| leader.best(it) == follower.best(it)));
+    }
+    assert!((ROUTES / 3..ROUTES * 2 / 3).contains(&follower.routes_from(&from)));
 }

@@ -253,6 +253,7 @@ impl World {
             Report => _ = self.shards.begin_barrier_report(&self.table),
             Decide(routes) if self.log.len() < 3 => {
                 self.shards.pace_floods(self.floods.1, &self.table);
+                self.shards.advance_rounds();
                 self.log.extend(self.shards.decide(routes));
                 if !self.shards.wants_hold() {
                     self.resume();
