@@ -8,8 +8,12 @@ use std::time::{Duration, Instant};
 /// A peer that has not had to wait for this long has caught up.
 const CAUGHT_UP: Duration = Duration::from_millis(100);
 /// So many changes without catching up are a flood, and so are so many new routes in a row.
-const CHANGES: usize = 32 << 10;
+const CHANGES: usize = 16 << 10;
 const NEW_ROUTES: usize = 512;
+
+/// So many routes of a flood may be recorded and not parsed, which takes some 15 ms. Every withdraw barrier
+/// waits for those, and markers cannot tell, as they set out behind the parser.
+const UNPARSED_ROUTES: usize = 16 << 10;
 
 #[derive(Default)]
 pub(super) struct Backlog {
@@ -18,6 +22,8 @@ pub(super) struct Backlog {
     is_waiting: bool,
     changes: usize,
     new_routes: usize,
+    /// The bytes and the changes of the latest UPDATEs.
+    latest: [usize; 2],
 }
 
 impl Backlog {
@@ -38,10 +44,25 @@ impl Backlog {
         self.new_routes = (self.new_routes + added) * usize::from(added > 0);
     }
 
+    pub(super) fn note_size(&mut self, bytes: usize, changes: usize) {
+        let halves = self.latest[1] > UNPARSED_ROUTES / 4;
+        let [old_bytes, old_changes] = self.latest.map(|it| it >> u8::from(halves));
+        self.latest = [old_bytes + bytes, old_changes + changes];
+    }
+
+    /// How much input may wait for the parser in one room, if that has a limit.
+    pub(super) fn most_unparsed_bytes(&self) -> Option<usize> {
+        (self.is_large()).then(|| UNPARSED_ROUTES * self.latest[0].div_ceil(self.latest[1].max(1)))
+    }
+
+    fn is_large(&self) -> bool {
+        self.changes >= CHANGES || self.new_routes >= NEW_ROUTES
+    }
+
     /// Whether the UPDATE that ends at `offset` is part of a flood.
     pub(super) fn is_flood(&self, offset: u64, now: Instant) -> bool {
         (self.waited).is_some_and(|(at, end)| offset <= end || now < at + CAUGHT_UP)
-            && (self.changes >= CHANGES || self.new_routes >= NEW_ROUTES)
+            && self.is_large()
     }
 }
 
@@ -70,8 +91,24 @@ mod tests {
     }
 
     #[test]
+    fn a_barrier_waits_for_as_many_routes_of_a_flood_however_they_are_packed() {
+        let mut backlog = Backlog::default();
+        assert_eq!(backlog.most_unparsed_bytes(), None);
+        for route_bytes in [20, 4] {
+            for _ in 0..50 {
+                backlog.note_update(1000, 0);
+                backlog.note_size(1000 * route_bytes - 20, 1000);
+            }
+            assert_eq!(
+                backlog.most_unparsed_bytes(),
+                Some(route_bytes * UNPARSED_ROUTES)
+            );
+        }
+    }
+
+    #[test]
     fn a_table_is_a_flood_at_once_and_a_flap_soon_however_long_the_window_stays_shut() {
         assert_eq!(flooded(5, 900, 1000, |it| it == 4), 96);
-        assert_eq!(flooded(5, 900, 0, |it| it == 4), 63);
+        assert_eq!(flooded(5, 900, 0, |it| it == 4), 79);
     }
 }
