@@ -1,47 +1,64 @@
-# Merging floods that overlap or follow each other
+# Merging floods, in rounds
 
-**This was built, and taken out again.** It is [a patch](../experiments/merge-floods.patch), and bug 482 is open. A client that joined while routes were postponed got its End-of-RIB before routes that had been acknowledged
-before it connected: 731,680 of 800,000 in one test (bug 630). With graceful restart that is a gap. Waiting for only one barrier can do the same, for up to 200 ms, so that went too.
-
-**To take it up again,** a first table's End-of-RIB, and the end of a refresh, must wait until every shard has decided what it had postponed when that table began. A statement in the log could say so, as one does for policy versions.
-It must count routes and not wait for an empty list, or an endless flood keeps End-of-RIB away. The rest of this file describes the patch.
-
-**The problem.** [Pacing](urgent-before-bulk.md) keeps a flood at its source until all before it has been exported. So nothing merges. A load of four million paths made 2.5 million decisions for 1.1 million prefixes,
+**The problem.** [Pacing](urgent-before-bulk.md) keeps a flood at its source until all before it has been exported. So nothing merged. A load of four million paths made 2.5 million decisions for 1.1 million prefixes,
 and each of four flaps in a row was sent in full (bug 482). Every node applies and encodes every decision, which costs it some 2 µs. Storing a path costs 0.6 µs, on two nodes.
+
+## What binds
+
+`kestrel` without its bursts, on 32 quiet cores. Each figure is one run, with the nodes' processor time in brackets.
+
+| | `load` | `withdraw` | `announce` |
+| --- | --- | --- | --- |
+| paced, and decided as they come | 10.3 s (196) | 7.2 s (124) | 8.1 s (141) |
+| the same with three threads a node | 8.0 s (189) | | |
+| no pacing: a queue of 3 s | 7.4 s (123) | 8.1 s (128) | 5.6 s (88) |
+| the first design below, also for new routes | 5.1 s (73) | 5.5 s (87) | 5.5 s (89) |
+| and [bulk on the sender threads](../experiments/bulk-to-senders.patch) | 4.6 s (58) | 5.5 s (86) | 5.6 s (91) |
+| and a queue of 100 ms | 5.6 s (83) | 6.3 s (98) | 5.8 s (93) |
+
+In the first row the workers were busy for 80 to 96% of the time. So work binds, and credit does not. A `join` sends as many bytes as a flap in 2.2 s (39), and the lab's peers take 30 to 48 s more in a flap.
+
+## What we do
+
+- **The session labels a flood.** Its peer has to wait for us, and has sent 512 new routes in a row, or 16,384 changes without catching up. No rate would do: on a busy machine a paced flap and a burst both bring 100,000 routes a second.
+  The first test takes in the small tables of a load, and the second leaves out a burst that catches up after a failover.
+- **Shards gather floods in rounds,** until they pause or for 5 s. Markers then return quickly, and credit grows to what parsing can take. One barrier proves all that was gathered, which saves every node a fallback and a second change.
+- **A postponed route counts as queued,** like one that a sweep has found. So no rule of the withdraw barrier or of policy versions changes. Input without the label has its route decided at once, also if its path loses.
+- **The log says since when each shard postpones,** and a shard does not begin before that statement has come back and a barrier has followed. A table begins with a proof that its node is current, so it sees every statement that matters.
+  End-of-RIB waits until all shards have stated a later index, and until the peer's ranges are as new as that. Each round raises the index, so an endless flood costs two rounds at most (bugs 630 and 631).
+  A new owner inherits the statement, and takes it back after its review.
+- **All nodes decide by home, abreast.** A node whose credit allows more tells the others how far it has gone, and they follow. There is no leader, and a node that is out of step goes by its own credit.
+- **Only unicast is postponed.** In other families a route can move to another key, and its withdrawal must not overtake it.
+
+## What each step gained
+
+Single runs on 32 quiet cores. Here `withdraw` is that of `kestrel-bystander`, without ageing.
+
+| | `load` | `withdraw` | its bytes | bystanders' p99 |
+| --- | --- | --- | --- | --- |
+| rounds that go shard by shard | 6.5 s (85) | 6.9 s (124) | 32 GB | 229 ms |
+| with sorted keys, passes of up to 32,768 changes, and freed pages kept | 4.5 s (56) | 6.3 s (118) | 33 GB | 171 ms |
+| and huge pages, for 70 MiB more | 4.9 s (70) | 5.9 s (109) | 32 GB | 268 ms |
+| and sender threads, a longer queue and passes twice as far apart | 4.3 s (53) | 6.1 s (102) | 33 GB | 188 ms |
+
+Like the second row, `back-to-back` took 8.2 s, the load of `kestrel-sites` 8.1 s, and `peel` on five nodes 5.9 s.
 
 ## The options
 
-| option | why not, or why |
+| option | why not |
 | --- | --- |
 | More credit | The queue then lies at export, where all are behind it. With 64 times the credit, bystanders waited 3.9 s. |
-| [Postpone new routes](large-changes.md) while two sources exceed a rate | It halves a load, but does nothing for flaps. No rate tells a paced flap from a burst: on a busy machine both bring about 100,000 routes a second. |
+| [Postpone new routes](large-changes.md) while two sources exceed a rate | It halves a load, but does nothing for flaps. |
 | One paced queue for all changes | Input and the queue would share one signal, so nothing would make input run ahead. On paper. |
-| Postpone every flood | Each node then decides at its own pace, and routes that came in one UPDATE leave in several. One flap has nothing to merge. |
-| **Postpone floods that overlap, or that last** | The session knows that its peer has to wait, and labels its routes. |
+| Let small changes overtake in export | A view would need an index for each class. On paper. |
+| Have each first table ask all shards to flush | Every table would wait for the slowest feed, also when nothing is postponed. On paper. |
 
-A postponed route counts as queued, like one that a sweep has found, and takes its turn from the sweeps' credit. So no rule of the withdraw barrier changes.
-While floods are *gathered* no postponed route is decided. Markers then return quickly, and the peers' credit grows to what parsing can take.
+## The first design
 
-- Any input that is not labelled has its route decided at once, also if its path loses.
-- A new route is decided at once. One with no path left waits only for its barrier, as before.
-- A barrier has mostly gone by when a postponed route is decided. It is then proposed as proven, which saves every node a fallback and a second change.
-- Only unicast is postponed. In other families a route can move to another key, and its withdrawal must not overtake it.
+It is [a patch](../experiments/merge-floods.patch), and was in the product at 70715502. It gathered only floods that overlapped or had lasted 3 s. A single flap waited for one barrier instead, 16,384 routes and 200 ms at most.
+Nothing told export what was postponed, so a client that joined got its End-of-RIB before 731,680 of 800,000 routes (bug 630). Deciding new routes at once did not mend that, as a present decision can be hidden from the client.
 
-## Figures
-
-Six nodes with one thread each, 450 clients and Kestrel's table, on 17 cores of a busy machine. One run each. The second run also had the shared stream and the new credit.
-
-| | decided as they come | gathered |
-| --- | --- | --- |
-| `back-to-back` | 37.1 s | 11.5 s |
-| its bytes to peers, and between nodes | 29.1 and 7.8 GB | 13.8 and 1.4 GB |
-| peak memory of a node | 700 MiB | 504 MiB |
-| `load`, bytes to peers | 1,350 MB, on four and five nodes | 800 to 840 MB |
-
-## One flap is proven first
-
-A decision that goes out unproven changes its row twice, and export looks at it twice for each group. In a flood nobody gains from that haste. So its routes wait for one barrier, which keeps the nodes in step.
-`kestrel` on 32 quiet cores, aged for 6 s. Each figure is one run.
+`kestrel` on 32 quiet cores, aged for 6 s, one run each:
 
 | a single flood is | `withdraw` | `announce` | bytes to peers |
 | --- | --- | --- | --- |
@@ -49,19 +66,19 @@ A decision that goes out unproven changes its row twice, and export looks at it 
 | gathered from its third second | 6.8 s | 6.2 s | 30 and 23 GB |
 | gathered at once | 6.2 s | 5.1 s | 32 and 25 GB |
 | proven first, and markers wait for that | 6.1 s | 6.8 s | 27 and 21 GB |
-| **proven first, and markers do not** | 5.3, 5.2 s | 5.2, 5.5 s | 27 and 21 GB |
+| proven first, and markers do not | 5.3, 5.2 s | 5.2, 5.5 s | 27 and 21 GB |
 
-Those trials had no limits, and sent all frames on the sender threads. The product lets 16,384 routes of a family wait, for 200 ms at most, and only after a flood's first 65,536, so that catching up after a death never waits for a barrier.
-On the same machine `load` took 4.3 to 5.9 s in seven runs, and `back-to-back` 10.0 s.
+`load` took 4.3 to 5.9 s in seven runs, and `back-to-back` 10.0 s. On six nodes of a busy machine `back-to-back` fell from 37.1 s to 11.5.
 
 ## Wrong guesses
 
-- That a flood is over once it has brought nothing for 80 ms. A paced flood often pauses for longer, so none ever lasted. It now ends when its session sends a route without the label, or after 500 ms.
-- That new routes may wait too, as no peer holds them. A client that joined meanwhile then got its End-of-RIB up to 6 s before prefixes that had been acknowledged before it connected (bug 630).
-  All figures above were taken with that fault, and those of `load` gain most from it. Its time without is not known. To postpone new routes again, the log must say when first tables have to wait.
-  That is also what is left of the bug: a route whose present decision is hidden from the joining client can still follow its End-of-RIB. In a test that was 732,816 routes of 800,000.
-- That a restart of the cluster could simply wait for the postponed routes. One peer that flooded on kept End-of-RIB away. Nothing is postponed during a restart.
+- That the order of a round does not matter. A tenth of the lab's prefixes lie far from their origin's others, and each took an UPDATE of its own.
+- That equal credits stay equal. One that is only ever multiplied does not, so each trip now adds the same amount to every node's.
+- That markers see every queue. They set out behind the parser, which had never been the slowest stage before.
+- That a restart could wait until nothing is postponed. One peer that flooded on kept End-of-RIB away.
 
 ## The price
 
-A route of a gathered flood reaches clients up to 4 s later than it might have, although the last of them does so sooner. Meanwhile they keep the old one.
+- A flood's first routes reach clients up to 5 s later than they might have, although its last do so sooner. Meanwhile clients keep the old ones.
+- A table that begins during floods gets its End-of-RIB up to two rounds later.
+- Input goes quiet sooner, so more of the work falls within P3's 30 s. It is two million routes of a family at most, and after 8 s a round gives way less and less.

@@ -87,7 +87,7 @@ mod tests {
     #[test]
     fn a_peer_that_keeps_catching_up_is_no_flood_however_much_it_sends() {
         assert_eq!(flooded(30, 10, 1000, |_| false), 0);
-        assert_eq!(flooded(30, 110, 0, |it| it < 29), 0);
+        assert_eq!(flooded(16, 110, 0, |it| it < 15), 0);
     }
 
     #[test]
