@@ -6,7 +6,7 @@ PATH=$PATH:/usr/sbin:/sbin
 # Each is a program, and the Debian package that has it.
 needs="cc:build-essential ip:iproute2 nft:nftables"
 if [ "$1" = test ]; then
-    needs="$needs bgpdump:bgpdump curl:curl patch:patch promtool:prometheus socat:socat sysctl:procps"
+    needs="$needs bgpdump:bgpdump curl:curl jq:jq patch:patch promtool:prometheus socat:socat sysctl:procps"
     needs="$needs chromium:chromium c++:build-essential go:golang-go python3:python3 pip3:python3-pip"
     needs="$needs bird:bird2 /usr/lib/frr/bgpd:frr gobgpd:gobgpd exabgp:exabgp pmbmpd:pmacct stayrtr:stayrtr"
 elif [ "$1" = audit ]; then

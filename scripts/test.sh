@@ -123,17 +123,18 @@ check python python_is_clean &
 check clippy cargo clippy --locked --workspace --all-targets -- -D warnings
 check "test build" cargo test --locked --workspace --no-run
 wait
-check tests cargo test --locked --workspace --no-fail-fast
+check tests scripts/cargo-tests.sh
 check dependencies dependencies_are_allowed
 check fuzz scripts/fuzz.sh 10
 if [ -e "$logs/build.passed" ]; then
+    check cases guarding_cases
+    # These two mostly wait, so they need no cores of their own.
     check audit short_audit &
-    check tutorial scripts/tutorial.sh
+    check tutorial scripts/tutorial.sh &
     check "open lab" scripts/try-open-lab.sh
     check "separate machines" scripts/try-separate-machines.sh
+    (run_scenarios)
     wait
-    check cases guarding_cases
-    run_scenarios
     # The tests' build of the program has the planted bugs, so this needs no build of its own.
     check planted env STRATUS_BIN=target/debug/stratus timeout --foreground $scenario_timeout_s \
         target/release/stratus-lab run scenarios/planted.toml
