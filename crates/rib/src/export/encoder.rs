@@ -268,6 +268,9 @@ impl<'a, F: TableFormat> Encoder<'a, F> {
         self.read += ROW_BYTES;
         self.precedent.is_repeatable = true;
         self.precedent.lines.clear();
+        if self.is_unchanged(rows, row) {
+            return Ok(());
+        }
         self.offer(after, key, rows.levels(&row.new), new)?;
         let too_long = std::mem::take(&mut self.too_long);
         old.clear();
@@ -288,6 +291,27 @@ impl<'a, F: TableFormat> Encoder<'a, F> {
         self.draft.needless += usize::from(!is_known && self.draft.len() > lines);
         self.precedent.is_repeatable &= is_known && too_long + was_too_long == 0;
         Ok(())
+    }
+
+    /// Whether a route has changed only for other locations, or below the paths that the group takes.
+    #[inline]
+    fn is_unchanged(&mut self, rows: &Rows<'a, F>, row: &Row<F>) -> bool {
+        let (Terms { before, after, .. }, old) = (self.terms, row.old.clone().unwrap_or_default());
+        let Some(newest) = rows.levels(&row.new).first() else {
+            return false;
+        };
+        !newest.choice.decision.is_single()
+            && !old.is_empty()
+            && self.terms.sending == Sending::Difference
+            && before.is_some_and(|it| it.fingerprint() == after.fingerprint())
+            && !after.is_in_transition()
+            && rows.all_levels(row).skip(1).all(|level| {
+                guard::progress();
+                let taken = after.select(level.choice);
+                let taken = taken
+                    .inspect(|it| self.read += it.1.attrs.len() / SKIMMED_PER_READ + ROW_BYTES);
+                taken.eq(after.select(newest.choice))
+            })
     }
 
     /// Lists what the peers of a group are due of a route that has these levels.

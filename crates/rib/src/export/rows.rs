@@ -9,6 +9,7 @@ use crate::{
     family::TableFormat,
     limits::{CHUNK_BYTES, READ_BYTES},
     loc_rib::{Home, Table, Value},
+    warm::warm,
 };
 
 /// A route's decision, or one of its fallbacks.
@@ -81,6 +82,7 @@ impl<'t, F: TableFormat> Rows<'t, F> {
             },
         }));
         table.warm(ids.iter().map(|it| it.0));
+        warm(levels.iter().map(|it| it.choice.decision.touch_lists()));
         Rows {
             rows,
             levels,
