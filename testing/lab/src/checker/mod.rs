@@ -30,7 +30,7 @@ use add_path::TwoPaths;
 use decoded::{DecodedTrace, DecodedUpdate};
 use order::{CutId, Cuts, Wrong};
 
-pub(crate) const MOST_THREADS: usize = 16;
+const MOST_THREADS: usize = 16;
 /// Building cuts over one state of the input costs about as much as replaying this many bytes.
 const BYTES_FOR_EACH_STATE: usize = 32;
 
@@ -224,6 +224,17 @@ impl<'a> Evidence<'a> {
         self.arrivals().find_map(|(peer, mut times)| {
             let last_before_end_us = times.find(|at_us| *at_us < span_us.end)?;
             span_us.contains(&last_before_end_us).then_some(peer.id)
+        })
+    }
+
+    /// Some peer that got an UPDATE after a time. One that always reads slowly also has the time that its reading takes.
+    pub(crate) fn updated_after(&self, limit_us: u64) -> Option<PeerId> {
+        (self.arrivals().zip(&self.peers)).find_map(|((peer, mut times), (_, traces))| {
+            let bytes: u64 = traces.iter().map(|it| it.trace.update_bytes).sum();
+            let reading_us = peer
+                .read_limit
+                .map_or(0, |rate| bytes * 1_000_000 / rate as u64);
+            (times.next()? >= limit_us + reading_us).then_some(peer.id)
         })
     }
 

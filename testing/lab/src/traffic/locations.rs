@@ -7,7 +7,7 @@ use rayon::prelude::*;
 
 use super::Run;
 use super::phase::Current;
-use crate::checker::{Evidence, Ledger, MOST_THREADS, Samples, Verdict, Windows};
+use crate::checker::{Evidence, Ledger, Samples, Verdict, Windows};
 use crate::report::Propagation;
 
 impl Run {
@@ -22,7 +22,7 @@ impl Run {
         let mut all = vec![look(Evidence::new(world, ledger, decoded).at(0, 1))];
         let last = world.peers.iter().map(|peer| peer.location).max();
         // Each location in hand takes some hundred bytes for each prefix.
-        for some in Vec::from_iter(1..=last.unwrap_or(0)).chunks(MOST_THREADS) {
+        for some in Vec::from_iter(1..=last.unwrap_or(0)).chunks(rayon::current_num_threads()) {
             all.par_extend(some.par_iter().map(|&location| {
                 let ledger = ledger.seen_from(world, &current.input.before, location);
                 look(Evidence::new(world, &ledger, decoded).at(location, some.len()))

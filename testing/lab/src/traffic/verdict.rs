@@ -135,17 +135,25 @@ impl Run {
     /// UPDATEs that are wrong for when they came, whatever they say.
     fn untimely_updates(&self, current: &Current, evidence: &Evidence) -> Vec<Violation> {
         let after = |from_us: u64, limit_us: u64, to_us| from_us + limit_us..to_us;
-        let late = after(current.input_quiet_us, CONVERGENCE_LIMIT_US, u64::MAX);
+        let late = evidence.updated_after(current.input_quiet_us + CONVERGENCE_LIMIT_US);
         let mut bans = vec![("P3", late, "more than 30 s after the input went quiet")];
         if current.input.changes.is_empty() && !traces(current).any(|trace| trace.began) {
-            bans.push(("P1", 0..u64::MAX, "though the input was quiet"));
+            bans.push((
+                "P1",
+                evidence.updated_within(&(0..u64::MAX)),
+                "though the input was quiet",
+            ));
         }
         for span in &self.faults.no_majority_us {
             let cut_off = after(span.start, MINORITY_LIMIT_US, span.end);
-            bans.push(("P5", cut_off, "while no node had a majority"));
+            bans.push((
+                "P5",
+                evidence.updated_within(&cut_off),
+                "while no node had a majority",
+            ));
         }
-        let broken = bans.into_iter().filter_map(|(promise, span_us, when)| {
-            let address = self.world.peer(evidence.updated_within(&span_us)?).address;
+        let broken = bans.into_iter().filter_map(|(promise, peer, when)| {
+            let address = self.world.peer(peer?).address;
             Some(Violation::new(
                 promise,
                 format!("{address} got an UPDATE {when}"),

@@ -39,6 +39,8 @@ const IPV6_LENGTHS: [(u8, u32); 9] = [
     (47, 50),
     (34, 50),
 ];
+/// More would not fit the address space, so the rest of a larger table is IPv6.
+const MOST_IPV4: usize = 3_200_000;
 const IPV6_SHARE: f64 = 0.2;
 /// The share of prefixes that lie far from the rest of their block.
 const STRAY_SHARE: f64 = 0.1;
@@ -186,6 +188,7 @@ impl Carriers {
 pub(super) fn blocks(world: &mut World, shape: &TableShape, rng: &mut impl Rng) -> Vec<Block> {
     let carriers = Carriers::new(world, shape, rng);
     let ipv6_count = (shape.prefixes as f64 * IPV6_SHARE) as usize;
+    let ipv6_count = ipv6_count.max(shape.prefixes.saturating_sub(MOST_IPV4));
     let mut blocks = Vec::new();
     for (ipv6, count) in [(false, shape.prefixes - ipv6_count), (true, ipv6_count)] {
         let mut first = world.prefixes.len();
