@@ -67,10 +67,6 @@ pub(crate) const LEAST_SHARING_GROUPS: usize = sized(3, 2);
 pub(crate) const GROUPS_TOGETHER: usize = 16;
 /// The same for groups that go through the sieve. Reading the rows for it costs as much as so many that pass 1%.
 pub(crate) const SIFTED_TOGETHER: usize = 128;
-/// A step of the exporter has the work of one for every so many groups that it serves.
-const GROUPS_PER_WORK: usize = 4;
-/// It has at most so many times as much, which takes some 20 ms.
-pub(crate) const MOST_WORKS: usize = sized(12, 1);
 /// What the chunks of a few update groups may take, be they cached or kept by sessions that have yet to send them.
 /// Beyond that, a session is given only one step at a time.
 pub const EXPORT_BYTES: usize = sized(80 << 20, 100_000);
@@ -109,8 +105,3 @@ pub(crate) const KNOWN_NEXT_HOPS: usize = sized(16_384, 1);
 pub(crate) const DROPPED_PATHS: usize = sized(8192, 4);
 /// A batch is closed at this size, which only huge attribute sets reach.
 pub(crate) const BATCH_BYTES: usize = 1 << 20;
-
-/// How many times the usual work a step of exporting has, if it serves so many update groups.
-pub fn weight_of_a_step(groups: usize) -> usize {
-    (groups / GROUPS_PER_WORK).clamp(1, MOST_WORKS)
-}

@@ -75,7 +75,7 @@ impl Threads {
     pub fn for_cores(cores: usize) -> usize {
         match cores {
             // Journals that wait for applying and encoding at both ends cost more than a shared core does.
-            LEAST_FOR_OWN_LINKS => cores,
+            5 | 6 => LEAST_FOR_OWN_LINKS,
             _ => cores.saturating_sub(1).clamp(1, MOST_BY_DEFAULT),
         }
     }

@@ -19,6 +19,12 @@ use crate::bus::{Bus, Threads};
 /// Each has buffers of its own, and may meet a loop that allocates at the same moment as the others (I13).
 const BUDGET_FOR_EACH: usize = 512 << 20;
 
+/// A step has the usual work for every so many update groups. Each would otherwise get a sliver, and no two
+/// would be left with the same view.
+const GROUPS_PER_WEIGHT: usize = 4;
+/// That takes some 20 ms.
+const MOST_WEIGHT: usize = 12;
+
 /// Calls each job once, on as many threads as it likes, and returns when all are done.
 pub type RunJobs = Arc<dyn Fn(&mut [&mut (dyn FnMut() + Send)]) + Send + Sync>;
 
@@ -26,6 +32,8 @@ pub(super) struct Encoders {
     pub(super) all: Vec<Subscribers>,
     pub(super) run: RunJobs,
     pub(super) seats: Seats,
+    /// How many times the usual work each has in a step. It is the same for all, as they wait for each other.
+    pub(super) weight: usize,
     /// The last change of the table that the sessions which are level have had.
     level_at: Option<LogIndex>,
 }
@@ -37,6 +45,7 @@ impl Encoders {
             all: (0..threads.encoders()).map(new).collect(),
             run: Arc::new(|jobs| jobs.iter_mut().for_each(|job| job())),
             seats: Seats::default(),
+            weight: 1,
             level_at: None,
         }
     }
@@ -48,6 +57,7 @@ impl Encoders {
             all: self.all.iter().map(cleared).collect(),
             run: Arc::clone(&self.run),
             seats: Seats::default(),
+            weight: 1,
             level_at: None,
         }
     }
@@ -75,6 +85,15 @@ impl Encoders {
             encoder.heads.end_all();
         }
         self.level_at = None;
+    }
+
+    pub(super) fn trim(&mut self) {
+        self.seats.trim();
+        self.weight = (self.seats.most_of_an_encoder() / GROUPS_PER_WEIGHT).clamp(1, MOST_WEIGHT);
+        for Subscribers { exporter, .. } in &mut self.all {
+            exporter.trim();
+            exporter.set_weight(self.weight);
+        }
     }
 
     /// Each cache may have what the others leave, and its even share in any case. They then give way.

@@ -8,6 +8,8 @@ use std::sync::{Arc, Weak};
 
 use rib::Sharing;
 
+use crate::bus::Threads;
+
 /// So many groups are not worth waking another thread.
 pub(super) const FEW_GROUPS: usize = 4;
 
@@ -25,6 +27,12 @@ impl Seats {
     /// As of the last trim.
     pub(super) fn count(&self) -> usize {
         self.0.len()
+    }
+
+    pub(super) fn most_of_an_encoder(&self) -> usize {
+        let mut loads = [0; Threads::MOST];
+        (self.0.values().filter_map(Weak::upgrade)).for_each(|it| loads[it.encoder] += 1);
+        loads.into_iter().max().unwrap_or(0)
     }
 
     pub(super) fn trim(&mut self) {

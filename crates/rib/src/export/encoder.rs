@@ -544,6 +544,10 @@ impl<'a, F: TableFormat> Encoder<'a, F> {
     ) -> Option<FormNumber> {
         self.read += path.attrs.len() / SKIMMED_PER_READ;
         self.forms.get(&name).copied().unwrap_or_else(|| {
+            if self.forms.capacity() == 0 {
+                // To grow, it would hash all attributes again.
+                self.forms.reserve(self.paths.capacity());
+            }
             let form = self.form(group, key, &path);
             self.forms.insert(name, form);
             form

@@ -41,8 +41,6 @@ pub(super) struct Groups {
     /// By fingerprint.
     states: HashMap<u64, GroupState, FixedState>,
     expected: HashSet<Expected, FixedState>,
-    /// The fingerprints of all groups of each session that is expected.
-    pub(super) served: HashSet<u64, FixedState>,
     /// It has the groups of `states`.
     pub(super) sieve: Sieve,
 }
@@ -91,7 +89,6 @@ impl Groups {
 
     pub(super) fn expect_nothing(&mut self) {
         self.expected.clear();
-        self.served.clear();
     }
 
     /// The other groups of its sharing class that will ask for this step of `group` in a moment: they

@@ -25,10 +25,7 @@ use super::{
 };
 use crate::{
     Span,
-    limits::{
-        BULK_WORK_BYTES, EXPORT_BYTES, LEAST_SHARING_GROUPS, MOST_WORKS, URGENT_WORK_BYTES,
-        weight_of_a_step,
-    },
+    limits::{BULK_WORK_BYTES, EXPORT_BYTES, LEAST_SHARING_GROUPS, URGENT_WORK_BYTES},
 };
 
 /// Which share of the work between two calls of `begin_step` is drawn on. Bulk so delays no small change.
@@ -70,6 +67,7 @@ pub(super) struct Steps {
     pub(super) budget_bytes: usize,
     /// By [`Work`].
     pub(super) spent_bytes: [usize; 2],
+    pub(super) weight: usize,
     pub(super) chunks_encoded: u64,
     pub(super) unsendable_routes: u64,
 }
@@ -87,6 +85,7 @@ impl Default for Steps {
             meter: ChunkMeter::default(),
             budget_bytes: EXPORT_BYTES,
             spent_bytes: [0; 2],
+            weight: 1,
             chunks_encoded: 0,
             unsendable_routes: 0,
         }
@@ -103,10 +102,8 @@ impl Steps {
     }
 
     pub(super) fn may_spend(&self, work: Work) -> bool {
-        // Many groups would otherwise each get a sliver, and no two would be left with the same view.
-        let works = weight_of_a_step(self.groups.served.len());
         self.spent_bytes[work as usize]
-            < works * [URGENT_WORK_BYTES, BULK_WORK_BYTES][work as usize]
+            < self.weight * [URGENT_WORK_BYTES, BULK_WORK_BYTES][work as usize]
     }
 
     /// Whether most of the work for small changes is left.
@@ -205,7 +202,7 @@ impl Steps {
     /// Groups that fail together are encoded for one by one from now on, which shows the one at fault.
     #[cold]
     fn blame(&mut self, groups: &[Arc<UpdateGroup>], failure: Failure) {
-        self.spent_bytes = [URGENT_WORK_BYTES, BULK_WORK_BYTES].map(|it| MOST_WORKS * it);
+        self.spent_bytes = [URGENT_WORK_BYTES, BULK_WORK_BYTES].map(|it| self.weight * it);
         let Failure::Group(bug) = failure else {
             return;
         };
