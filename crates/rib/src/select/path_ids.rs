@@ -95,8 +95,8 @@ pub(super) struct PathIds(Option<Arc<Rankings>>);
 #[derive(PartialEq, Eq)]
 struct Rankings {
     locations: Arc<[LocationId]>,
-    /// The number of each one's ranking.
-    of_location: SmallVec<[u16; 8]>,
+    /// Where each run of those ends, and the number of its ranking. So this is small if the decision is.
+    runs: SmallVec<[(u16, u16); 4]>,
     /// In the order of those numbers.
     given: SmallVec<[Given; 2]>,
 }
@@ -116,7 +116,7 @@ impl PathIds {
                 given.push(Given { ranking, id, path });
             }
         }
-        PathIds::new(locations, SmallVec::from_slice(of_location), given)
+        PathIds::new(locations, of_location, given)
     }
 
     /// Those in a decision of another owner. `ids` are those of the `locations`.
@@ -126,7 +126,7 @@ impl PathIds {
         locations: &[Location],
     ) -> PathIds {
         let (mut known, mut given) = (SmallVec::<[_; 16]>::new(), SmallVec::new());
-        let of_location = SmallVec::from_iter(locations.iter().map(|location| {
+        let of_location = SmallVec::<[_; 64]>::from_iter(locations.iter().map(|location| {
             let list = (choice.decision.list_of(location.id), location.depth);
             known.iter().position(|it| *it == list).unwrap_or_else(|| {
                 let (ranking, paths) = (known.len() as u16, choice.ranking(location.id));
@@ -138,18 +138,22 @@ impl PathIds {
                 ranking.into()
             }) as u16
         }));
-        PathIds::new(ids, of_location, given)
+        PathIds::new(ids, &of_location, given)
     }
 
     fn new(
         locations: &Arc<[LocationId]>,
-        of_location: SmallVec<[u16; 8]>,
+        of_location: &[u16],
         given: SmallVec<[Given; 2]>,
     ) -> PathIds {
-        let locations = Arc::clone(locations);
+        let (locations, mut end) = (Arc::clone(locations), 0);
+        let runs = SmallVec::from_iter(of_location.chunk_by(u16::eq).map(|run| {
+            end += run.len() as u16;
+            (end, run[0])
+        }));
         PathIds(Some(Arc::new(Rankings {
             locations,
-            of_location,
+            runs,
             given,
         })))
     }
@@ -158,12 +162,11 @@ impl PathIds {
     #[inline]
     pub(super) fn ranking_of(&self, number: usize, location: LocationId) -> Option<u16> {
         let Rankings {
-            locations,
-            of_location,
-            ..
+            locations, runs, ..
         } = self.0.as_deref()?;
         let at = Some(number).filter(|&it| locations.get(it) == Some(&location));
-        Some(of_location[at.or_else(|| locations.iter().position(|&it| it == location))?])
+        let at = at.or_else(|| locations.iter().position(|&it| it == location))?;
+        Some(runs[runs.partition_point(|it| usize::from(it.0) <= at)].1)
     }
 
     fn given_in(&self, ranking: Option<u16>) -> &[Given] {
@@ -176,8 +179,11 @@ impl PathIds {
     pub(super) fn renumber(&mut self, moves: &[(LocationId, [u8; 2])]) {
         let Some(old) = &self.0 else { return };
         let mut given = SmallVec::<[Given; 2]>::new();
-        for (ranking, (&location, &was)) in (0..).zip(old.locations.iter().zip(&old.of_location)) {
-            let (before, first) = (self.given_in(Some(was)), given.len());
+        for (ranking, &location) in (0_u16..).zip(old.locations.iter()) {
+            let (before, first) = (
+                self.given_in(self.ranking_of(ranking.into(), location)),
+                given.len(),
+            );
             given.extend(before.iter().map(|it| Given { ranking, ..*it }));
             let own = &mut given[first..];
             let is_meant =
@@ -193,7 +199,7 @@ impl PathIds {
         }
         *self = PathIds::new(
             &old.locations,
-            (0..old.locations.len() as u16).collect(),
+            &Vec::from_iter(0..old.locations.len() as u16),
             given,
         );
     }

@@ -51,3 +51,17 @@ fn help(job: &mut dyn FnMut()) {
     guard::step();
     HEAP.with_borrow_mut(|heap| heap.tend(None));
 }
+
+#[test]
+fn jobs_run_side_by_side_and_under_guard() {
+    let meeting = std::sync::Barrier::new(3);
+    let mut caught = [false; 2];
+    let [mut one, mut other] = caught.each_mut().map(|caught| {
+        || {
+            meeting.wait();
+            *caught = guard::run(|| panic!("planted")).is_err();
+        }
+    });
+    on(2)(&mut [&mut || _ = meeting.wait(), &mut one, &mut other]);
+    assert_eq!(caught, [true; 2]);
+}

@@ -145,3 +145,43 @@ fn a_copy_of_the_best_path_gives_way_to_a_backup_by_another_next_hop() {
         assert_eq!(ids(&mut owner, to), [(1, 1), (2, 2)]);
     }
 }
+
+#[test]
+fn each_of_many_locations_gets_its_own_order_under_the_ids_that_it_had() {
+    let location = |n| {
+        let nearest = if n % 3 == 0 { 1 } else { 2 };
+        format!(
+            "[igp.location.l{n}]\ndefault_cost = 9\ncosts = {{ '10.1.1.{nearest}' = 1 }}\n\
+             [group.g{n}]\nrole = 'client'\nadd_path.send = 2\nlocation = 'l{n}'\n"
+        )
+    };
+    let (mut owner, to) = (
+        Owner::with(&String::from_iter((0..600).map(location))),
+        prefix("20.0.0.0/24"),
+    );
+    for host in [1, 2] {
+        let attrs = Attributes {
+            next_hop: [10, 1, 1, host].into(),
+            ..through(&[1])
+        };
+        owner.send(&source(Role::Client, host), to, Some(&attrs));
+        owner.settle();
+    }
+    let [first, second] = [1, 2].map(|id| (id, source(Role::Client, id).address));
+    for n in 0..600 {
+        let ranking = owner
+            .table
+            .get(to)
+            .unwrap()
+            .ranking(LocationId::named(&format!("l{n}")));
+        let expected = if n % 3 == 0 {
+            [first, second]
+        } else {
+            [second, first]
+        };
+        assert_eq!(
+            Vec::from_iter(ranking.map(|(id, it)| (id, it.source))),
+            expected
+        );
+    }
+}
