@@ -25,7 +25,7 @@ pub(crate) const DEFAULT_CERTIFICATES: &str = "certs";
 const DEFAULT_API: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 7180);
 const DEFAULT_HOLD_TIME_S: u16 = 90;
 /// Twice the largest cluster that we measure.
-const DEFAULT_MAX_SESSIONS: u32 = 10_000;
+const DEFAULT_MAX_SESSIONS: u32 = 100_000;
 const DEFAULT_SEND_HOLD_TIME_S: u32 = 8 * 60;
 /// RFC 6793 keeps this number as a stand-in for AS numbers that do not fit two bytes.
 const AS_TRANS: u32 = 23456;

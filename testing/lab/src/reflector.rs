@@ -57,13 +57,16 @@ pub(crate) fn speaker(peers: &[Peer], hold_time: u16) -> Speaker {
     };
     let costs = |location| {
         let has_cost = |peer: &&Peer| peer.feed != Feed::Silent && (location == 0 || !peer.timed);
-        let sources = peers.iter().filter(has_cost);
+        let sources = peers.iter().filter(has_cost).filter(|it| !it.is_host);
         let cost =
             |peer: &Peer| [false, true].map(|v6| (peer.next_hop(v6), peer.cost_from(location)));
         sources.flat_map(cost).collect()
     };
     let mut groups = vec![
-        group("clients", Role::Client),
+        Group {
+            range: (peers.iter().any(|it| it.is_host)).then_some("198.19.0.0/16"),
+            ..group("clients", Role::Client)
+        },
         group("mesh", Role::NonClient),
         external("filtered", customers),
         external("full", Policy::accept_all()),

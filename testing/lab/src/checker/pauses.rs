@@ -23,7 +23,8 @@ impl Evidence<'_> {
         for (peer, traces) in &self.peers {
             let traces = traces.iter().map(|part| part.trace);
             spans.extend(traces.clone().flat_map(|trace| &trace.stalls));
-            if peer.timed && !peer.slow {
+            let was_away = peer.is_host && traces.clone().any(|trace| trace.began);
+            if peer.timed && !peer.slow && !was_away {
                 let times = traces.flat_map(|trace| &trace.runs).map(|run| run.at_us);
                 let gaps = times.clone().zip(times.skip(1));
                 spans.extend(gaps.filter(|(from, to)| to - from > SHORTEST_US));

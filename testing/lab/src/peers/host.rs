@@ -30,11 +30,15 @@ const READ_BYTES: usize = 256 << 10;
 const ROUND_US: u64 = 1000;
 /// It is busy after a tick with so many events.
 const BUSY_EVENTS: usize = 100;
+/// Among so many sessions one nearly always has something to send, so their host keeps to rounds even then.
+const CROWD: usize = 500;
 
 struct Host {
     poll: Poll,
     listener: Option<TcpListener>,
     sessions: BTreeMap<PeerId, Session>,
+    /// The scripts of peers that have yet to be opened.
+    unclaimed: BTreeMap<PeerId, Playback>,
     messages: Messages,
     ticked_us: u64,
     /// Since the last tick.
@@ -60,6 +64,7 @@ pub(crate) fn serve() -> Result<()> {
         poll,
         listener: None,
         sessions: BTreeMap::new(),
+        unclaimed: BTreeMap::new(),
         messages,
         ticked_us: now_us(),
         events: 0,
@@ -90,7 +95,8 @@ impl Host {
             }
             self.events += events.iter().count();
             let only_listens = |it: &Session| it.wake_at_us(now_us).is_none();
-            if self.is_busy && self.sessions.values().all(only_listens) {
+            let is_crowd = self.sessions.len() >= CROWD;
+            if self.is_busy && (is_crowd || self.sessions.values().all(only_listens)) {
                 let rest_us = (now_us + ROUND_US).saturating_sub(super::now_us());
                 thread::sleep(Duration::from_micros(rest_us));
             }
@@ -182,19 +188,24 @@ impl Host {
         match order {
             Order::Listen(address) => self.listen(address)?,
             Order::Open(identities) => {
-                self.sessions.extend(
-                    identities
-                        .into_iter()
-                        .map(|who| (who.peer, Session::new(who))),
-                );
+                for identity in identities {
+                    let (peer, mut session) = (identity.peer, Session::new(identity));
+                    session.playback = self.unclaimed.remove(&peer);
+                    self.sessions.insert(peer, session);
+                }
                 self.tick()?;
             }
             Order::Close(peers) => self.sessions.retain(|peer, _| !peers.contains(peer)),
             Order::HangUp(peer) => self.among(&[peer]).for_each(Session::hang_up),
             Order::Load(scripts) => {
+                self.unclaimed.clear();
                 for (peers, script) in scripts {
-                    for session in self.among(&peers) {
-                        session.playback = Some(Playback::new(Arc::clone(&script)));
+                    for peer in peers {
+                        let playback = Playback::new(Arc::clone(&script));
+                        match self.sessions.get_mut(&peer) {
+                            Some(session) => session.playback = Some(playback),
+                            None => _ = self.unclaimed.insert(peer, playback),
+                        }
                     }
                 }
             }
@@ -203,6 +214,7 @@ impl Host {
                     .sessions
                     .values_mut()
                     .filter_map(|s| s.playback.as_mut())
+                    .chain(self.unclaimed.values_mut())
                 {
                     playback.start_us.get_or_insert(at_us);
                 }

@@ -24,7 +24,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use host::serve;
 pub(crate) use recording::{Ack, Messages, Recording, Trace};
-pub(crate) use script::{Cue, Script};
+pub(crate) use script::{Cue, Departure, Script};
 pub(crate) use session::Identity;
 pub(crate) use sys::{cpu_us, now_us, sign, unacknowledged, use_labs_congestion_control};
 

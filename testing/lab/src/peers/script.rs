@@ -11,6 +11,23 @@ pub(crate) struct Script {
     #[serde(with = "serde_bytes")]
     pub(crate) bytes: Vec<u8>,
     pub(crate) cues: Vec<Cue>,
+    /// It comes before all cues, which are for the next session.
+    pub(crate) departure: Option<Departure>,
+}
+
+/// A peer ends its session on purpose, and later opens another.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Departure {
+    pub(crate) due_us: u64,
+    /// It sends no FIN and answers nothing, like a host that has lost power.
+    pub(crate) is_silent: bool,
+}
+
+impl Departure {
+    /// A silent one outlasts the shortest hold time.
+    pub(crate) fn absence_us(self) -> u64 {
+        if self.is_silent { 4_000_000 } else { 250_000 }
+    }
 }
 
 /// The bytes before `end` are due `due_us` after the start.
@@ -46,6 +63,7 @@ impl Script {
 pub(super) struct Playback {
     pub(super) script: Arc<Script>,
     pub(super) start_us: Option<u64>,
+    departure: Option<Departure>,
     cues_passed: usize,
     pub(super) sent: usize,
     pub(super) acknowledged: usize,
@@ -54,6 +72,7 @@ pub(super) struct Playback {
 impl Playback {
     pub(super) fn new(script: Arc<Script>) -> Self {
         Self {
+            departure: script.departure,
             script,
             start_us: None,
             cues_passed: 0,
@@ -64,6 +83,15 @@ impl Playback {
 
     pub(super) fn next_due_us(&self) -> Option<u64> {
         Some(self.start_us? + self.script.cues.get(self.cues_passed)?.due_us)
+    }
+
+    pub(super) fn departs_at_us(&self) -> Option<u64> {
+        Some(self.start_us? + self.departure?.due_us)
+    }
+
+    pub(super) fn take_departure(&mut self, now_us: u64) -> Option<Departure> {
+        let is_due = self.departs_at_us()? <= now_us;
+        self.departure.take_if(|_| is_due)
     }
 
     pub(super) fn advance(&mut self, now_us: u64) {

@@ -10,10 +10,10 @@ use std::net::{Ipv4Addr, SocketAddr};
 use anyhow::{Result, bail, ensure};
 use mio::net::TcpStream;
 use serde::{Deserialize, Serialize};
-use socket2::{Domain, Socket, Type};
+use socket2::{Domain, SockFilter, SockRef, Socket, Type};
 
 use super::recording::{Ack, Messages, Trace};
-use super::script::Playback;
+use super::script::{Departure, Playback};
 use super::{PeerId, Status, now_us, sys};
 use crate::bgp::{self, Kind};
 
@@ -45,6 +45,8 @@ pub(crate) struct Identity {
 pub(super) struct Session {
     pub(super) identity: Identity,
     pub(super) connection: Option<Connection>,
+    /// The socket of a peer that plays dead. While it is open, the kernel sends no reset.
+    dead: Option<TcpStream>,
     pub(super) playback: Option<Playback>,
     /// The most bytes to read in a second.
     pub(super) read_limit: Option<usize>,
@@ -74,6 +76,7 @@ impl Session {
             read_limit: identity.read_limit,
             identity,
             connection: None,
+            dead: None,
             playback: None,
             allowance: 0,
             trace: None,
@@ -89,7 +92,7 @@ impl Session {
         let Some(remote) = self.identity.dial.filter(|_| wanted) else {
             return Ok(None);
         };
-        self.dial_at_us = now_us + SECOND / 4;
+        (self.dial_at_us, self.dead) = (now_us + SECOND / 4, None);
         let socket = Socket::new(Domain::IPV4, Type::STREAM.nonblocking(), None)?;
         sys::use_labs_congestion_control(&socket);
         if self.identity.small_buffer {
@@ -150,6 +153,18 @@ impl Session {
         self.finished.extend(self.trace.take());
     }
 
+    fn depart(&mut self, departure: Departure) -> io::Result<()> {
+        if let Some(Connection { stream, .. }) = self.connection.take_if(|_| departure.is_silent) {
+            let drop_all = SockFilter::new((libc::BPF_RET | libc::BPF_K) as u16, 0, 0, 0);
+            let socket = SockRef::from(&*self.dead.insert(stream));
+            socket.attach_filter(&[drop_all])?;
+            socket.set_linger(Some(std::time::Duration::ZERO))?;
+        }
+        self.hang_up();
+        self.dial_at_us = now_us() + departure.absence_us();
+        Ok(())
+    }
+
     /// When this session next has work that no socket event will announce.
     pub(super) fn wake_at_us(&self, now_us: u64) -> Option<u64> {
         if self.connection.as_ref()?.readable && self.read_room() > 0 {
@@ -157,7 +172,8 @@ impl Session {
         }
         let playback = self.playback.as_ref().filter(|_| self.trace.is_some())?;
         let ack_poll = (playback.acknowledged < playback.sent).then_some(now_us + 1000);
-        playback.next_due_us().into_iter().chain(ack_poll).min()
+        let all = [playback.next_due_us(), playback.departs_at_us(), ack_poll];
+        all.into_iter().flatten().min()
     }
 
     fn read_room(&self) -> usize {
@@ -199,6 +215,9 @@ impl Session {
         let (Some(playback), Some(trace)) = (&mut self.playback, &mut self.trace) else {
             return Ok(());
         };
+        if let Some(departure) = playback.take_departure(now_us) {
+            return Ok(self.depart(departure)?);
+        }
         if playback.acknowledged == playback.sent {
             connection.waiting_since_us = now_us;
         } else if self.identity.dial.is_none() {

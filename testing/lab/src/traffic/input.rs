@@ -12,7 +12,7 @@ use rayon::prelude::*;
 use super::scenario::{Action, Phase, Step, micros};
 use crate::bgp;
 use crate::checker::Decoded;
-use crate::peers::{Ack, Cue, PeerId, Script};
+use crate::peers::{Ack, Cue, Departure, PeerId, Script};
 use crate::world::{self, Change, Intent, Operation, PRIMARY, Table, Workload, World};
 
 /// How long a source stays in mid-message, waiting for the fault.
@@ -29,6 +29,8 @@ pub(super) struct Input {
     pub(super) changes: Vec<Change>,
     /// For each change, the script that it is in and where it ends there.
     positions: Vec<(u32, usize)>,
+    /// Those that are in no script yet.
+    departures: HashMap<PeerId, Departure>,
 }
 
 /// Where a file of real routing data is.
@@ -70,12 +72,20 @@ impl Input {
                 _ => continue,
             });
         }
+        let mut departures = HashMap::default();
+        for Step { at, action } in &phase.steps {
+            if let Action::Reconnect { rate, seconds, dead_share } = *action {
+                let (span, pace) = (micros(*at)..micros(at + seconds), (rate, dead_share));
+                departures.extend(workload.reconnections(world, span, pace, &mut intents));
+            }
+        }
         workload.add_end_markers(world, &mut intents);
         let before = world.table.clone();
         Ok(Self {
             before,
             changes: world.enact(intents),
             positions: Vec::new(),
+            departures,
         })
     }
 
@@ -94,10 +104,12 @@ impl Input {
         for (index, change) in fresh.filter(|(_, change)| change.is_sent) {
             by_source.entry(change.path.source).or_default().push(index);
         }
+        let departures = std::mem::take(&mut self.departures);
         let write = |(source, indexes): (PeerId, Vec<usize>)| {
             let (mut script, mut ends) = (
                 Script {
                     id,
+                    departure: departures.get(&source).copied(),
                     ..Script::default()
                 },
                 Vec::new(),

@@ -154,6 +154,14 @@ pub(super) enum Action {
         far: Option<usize>,
     },
     Leave,
+    /// `rate` hosts a second end their sessions and come back, each at most once. The `dead_share` of
+    /// them fall silent for 4 s instead of closing. Hosts that churn in the phase are left alone.
+    Reconnect {
+        rate: u64,
+        seconds: f64,
+        #[serde(default)]
+        dead_share: f64,
+    },
     /// Half of the slow clients stop reading, and half trickle.
     SlowDown,
     SpeedUp,

@@ -38,6 +38,9 @@ pub(crate) struct PeersShape {
     pub(crate) early: usize,
     /// Whether all the other clients send a small part of the table too. Then none waits for `join`.
     pub(crate) talking: bool,
+    /// Or whether they are a data centre's hosts: one range admits them, they wait for `join`, and
+    /// the table is dealt out among them, so that each route has one source.
+    pub(crate) hosts: bool,
     /// Clients that wait for `join` in 198.19.128.0/17, so that `links` can put them far away.
     pub(crate) far: usize,
     /// The share of clients that `slow-down` hits.
@@ -98,6 +101,7 @@ pub(crate) struct Peer {
     pub(crate) marks: bool,
     /// It is one of the clients at which propagation is measured, unless it is slow.
     pub(crate) timed: bool,
+    pub(crate) is_host: bool,
     pub(crate) late: bool,
     pub(crate) slow: bool,
     pub(crate) far: bool,
@@ -129,6 +133,7 @@ impl Peer {
             reflector_is: None,
             marks: false,
             timed: feed == Feed::Silent,
+            is_host: false,
             late: false,
             slow: false,
             far: false,
@@ -235,8 +240,11 @@ pub(crate) fn populate(shape: &PeersShape) -> Result<Vec<Peer>> {
             .map(|number| ExportPolicy::new(number as u16, shape.passed_share));
         peer.add_path = shape.add_path && n / policies.max(1) % 2 == 1;
         peer.late = n >= shape.early && !shape.talking;
-        if shape.talking {
+        if shape.talking || shape.hosts {
             peer.feed = Feed::Partial;
+        }
+        if shape.hosts {
+            (peer.is_host, peer.igp_cost) = (true, 0);
         }
         peer.slow = n + slow >= listeners;
         peer.read_limit = shape.read_mb_s.filter(|_| peer.slow).map(|[least, most]| {

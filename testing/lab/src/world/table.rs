@@ -190,6 +190,8 @@ pub(super) fn blocks(world: &mut World, shape: &TableShape, rng: &mut impl Rng) 
     let ipv6_count = (shape.prefixes as f64 * IPV6_SHARE) as usize;
     let ipv6_count = ipv6_count.max(shape.prefixes.saturating_sub(MOST_IPV4));
     let mut blocks = Vec::new();
+    let mut hosts = Vec::from_iter(world.peers.iter().filter(|it| it.is_host).map(|it| it.id));
+    hosts.shuffle(rng);
     for (ipv6, count) in [(false, shape.prefixes - ipv6_count), (true, ipv6_count)] {
         let mut first = world.prefixes.len();
         for prefix in prefixes(rng, count, ipv6) {
@@ -199,7 +201,9 @@ pub(super) fn blocks(world: &mut World, shape: &TableShape, rng: &mut impl Rng) 
             let largest = (world.prefixes.len() - first)
                 .min(shape.prefixes / 50 + 1)
                 .min(3000);
-            let end = first + block_size(rng, largest);
+            let host_share = (shape.prefixes - first).checked_div(hosts.len());
+            let size = host_share.map_or_else(|| block_size(rng, largest), |it| it.max(1));
+            let end = world.prefixes.len().min(first + size);
             blocks.push(Block {
                 prefixes: first as PrefixId..end as PrefixId,
                 ipv6,
@@ -211,7 +215,7 @@ pub(super) fn blocks(world: &mut World, shape: &TableShape, rng: &mut impl Rng) 
                     (true, true) => Contest::Open,
                     (true, false) => Contest::Internal,
                 },
-                carriers: carriers.pick(rng),
+                carriers: (hosts.pop()).map_or_else(|| carriers.pick(rng), |host| smallvec![host]),
             });
             first = end;
         }

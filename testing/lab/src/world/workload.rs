@@ -1,6 +1,7 @@
 //! What peers send: whole tables, churn, flaps and hand-overs, all from one seed.
 
 mod disturbance;
+mod reconnections;
 
 use std::mem;
 use std::ops::Range;
@@ -285,7 +286,10 @@ impl Workload {
             *last = Some(intent.due_us).max(*last);
         }
         for (source, due_us) in (0..).zip(last_due_us) {
-            let Some(due_us) = due_us else { continue };
+            // No host has a losing path.
+            let Some(due_us) = due_us.filter(|_| !world.peer(source).is_host) else {
+                continue;
+            };
             let bits = (223 << 24 | u128::from(source) << 8) << 96;
             let prefix = world.add_prefix(Prefix::new(bits, 24, false));
             let block = Block {

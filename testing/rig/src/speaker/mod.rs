@@ -35,6 +35,8 @@ pub struct Group {
     pub hold_time: u16,
     /// Whether the reflector leaves it to the peer to connect.
     pub passive: bool,
+    /// A prefix that covers all its peers. Stratus is given that in place of their addresses.
+    pub range: Option<&'static str>,
     /// Without one, iBGP accepts everything and eBGP nothing.
     pub import: Option<Policy>,
     /// Likewise.
@@ -116,6 +118,7 @@ impl Group {
             name: name.into(),
             role,
             hold_time: 9,
+            range: None,
             passive: true,
             import: None,
             export: None,

@@ -16,6 +16,11 @@ impl Speaker {
         for group in &self.groups {
             let first_there = (self.groups.iter()).find(|it| it.igp_costs == group.igp_costs);
             text += &group_sections(group, &first_there.unwrap_or(group).name);
+            if let Some(range) = group.range {
+                let name = &group.name;
+                text += &format!("\n[[peer]]\naddress = \"{range}\"\ngroup = \"{name}\"\n");
+                continue;
+            }
             for peer in self.members(group) {
                 let (address, name) = (peer.address, &group.name);
                 text += &format!("\n[[peer]]\naddress = \"{address}\"\ngroup = \"{name}\"\n");
