@@ -103,6 +103,8 @@ pub(crate) struct PhaseReport {
     /// The sessions that had another owner after a node was added or removed.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(crate) sessions_moved_percent: Option<f64>,
+    /// How often a node that stayed in service lost its ingress addresses.
+    pub(crate) ingress_failovers: usize,
     pub(crate) sessions_lost: usize,
     /// The longest time between two messages to one peer.
     pub(crate) longest_silence_s: f64,
@@ -314,6 +316,9 @@ impl fmt::Display for PhaseReport {
         if self.depositions > 0 {
             let (all, healthy) = (self.depositions, self.healthy_depositions);
             write!(f, "  {all} taken out ({healthy} healthy)")?;
+        }
+        if self.ingress_failovers > 0 {
+            write!(f, "  {} ingress failovers", self.ingress_failovers)?;
         }
         if self.sessions_lost > 0 {
             write!(f, "  {} sessions lost", self.sessions_lost)?;

@@ -29,6 +29,8 @@ pub struct Counters {
     pub bytes_between_nodes: u64,
     /// For each node, how often a leader has decided to take it out of service, rightly or not.
     pub depositions: Vec<usize>,
+    /// How often a leader has taken only the ingress addresses from a node.
+    pub ingress_failovers: usize,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -99,6 +101,13 @@ impl Rig {
             bytes_to_peers,
             bytes_between_nodes: between.max(earlier),
             depositions,
+            ingress_failovers: (0..self.nodes())
+                .map(|it| {
+                    self.log_tail(it, usize::MAX)
+                        .matches("moving the doors off")
+                        .count()
+                })
+                .sum(),
         })
     }
 }

@@ -55,6 +55,9 @@ impl Run {
             depositions: taken_out.sum(),
             healthy_depositions: healthy.map(|(_, times)| times).sum(),
             sessions_moved_percent: self.growth.moved_percent,
+            ingress_failovers: after
+                .ingress_failovers
+                .saturating_sub(before.ingress_failovers),
             relay: RelayReport::of(&after.relays.since(&before.relays)),
             ..PhaseReport::default()
         }

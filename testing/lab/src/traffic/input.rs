@@ -74,7 +74,12 @@ impl Input {
         }
         let mut departures = HashMap::default();
         for Step { at, action } in &phase.steps {
-            if let Action::Reconnect { rate, seconds, dead_share } = *action {
+            if let Action::Reconnect {
+                rate,
+                seconds,
+                dead_share,
+            } = *action
+            {
                 let (span, pace) = (micros(*at)..micros(at + seconds), (rate, dead_share));
                 departures.extend(workload.reconnections(world, span, pace, &mut intents));
             }

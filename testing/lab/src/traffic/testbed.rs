@@ -45,6 +45,7 @@ pub(super) struct Usage {
     pub(super) bytes_between_nodes: u64,
     /// For each node, how often it was taken out of service.
     pub(super) depositions: Vec<usize>,
+    pub(super) ingress_failovers: usize,
     pub(super) peak_rss_mib: f64,
     pub(super) relays: RelayCounters,
 }
@@ -290,6 +291,7 @@ impl Testbed {
             bytes_to_peers: counters.bytes_to_peers,
             bytes_between_nodes: counters.bytes_between_nodes,
             depositions: counters.depositions,
+            ingress_failovers: counters.ingress_failovers,
             peak_rss_mib: counters.peak_rss_mib.into_iter().fold(0.0, f64::max),
             relays: self.rig.relay_counters()?,
         })
