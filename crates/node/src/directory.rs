@@ -47,6 +47,14 @@ impl Listing {
         addresses.filter(move |&address| last.replace(address) != Some(address))
     }
 
+    fn peers_not_in(&self, other: &Listing) -> impl Iterator<Item = IpAddr> {
+        let mut others = other.peers().peekable();
+        self.peers().filter(move |peer| {
+            while others.next_if(|it| it < peer).is_some() {}
+            others.next_if_eq(peer).is_none()
+        })
+    }
+
     fn connections_of(&self, peer: IpAddr) -> usize {
         let end = |port| Flow {
             remote: SocketAddr::new(peer, port),
@@ -148,8 +156,8 @@ impl Directory {
         if let Some(key) = old.cookie_key.filter(|&it| Some(it) != listing.cookie_key) {
             self.earlier_keys.insert(slot, (key, EARLIER_KEY_TICKS));
         }
-        old.peers().for_each(|peer| self.count(peer, -1));
-        listing.peers().for_each(|peer| self.count(peer, 1));
+        (old.peers_not_in(&listing)).for_each(|peer| self.count(peer, -1));
+        (listing.peers_not_in(&old)).for_each(|peer| self.count(peer, 1));
         self.has_changed = true;
     }
 

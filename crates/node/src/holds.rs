@@ -32,6 +32,10 @@ pub(crate) struct Hold {
 pub(crate) struct Held(pub(crate) Vec<(Whom, Instant)>);
 
 impl Held {
+    pub(crate) fn is_running(&self, now: Instant) -> bool {
+        self.0.iter().any(|&(_, until)| now < until)
+    }
+
     pub(crate) fn includes(&self, peer: IpAddr, now: Instant) -> bool {
         let mut running = self.0.iter().filter(|&&(_, until)| now < until);
         running.any(|(whom, _)| match whom {

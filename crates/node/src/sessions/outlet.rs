@@ -52,6 +52,12 @@ impl Outlet {
         !self.ways.has_carrier || self.port.misses_gateway_to(peer)
     }
 
+    /// Whether that may hold for any peer.
+    pub(super) fn has_cut(&self) -> bool {
+        let versions = [IpAddr::from([0; 4]), IpAddr::from([0u8; 16])];
+        !self.ways.has_carrier || versions.iter().any(|&it| self.port.is_gateway_silent(it))
+    }
+
     pub(super) fn send(&mut self, outbound: Outbound, view: &View, bus: &mut Bus, now: Instant) {
         let standby = match &outbound {
             Outbound::Detour(turn, transmit, _) => relay_for(*turn, transmit.dst.ip(), view),

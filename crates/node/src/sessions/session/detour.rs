@@ -132,6 +132,11 @@ impl Detour {
         }
     }
 
+    /// Whether [`Self::answers`] says `Some`, which time alone does not change.
+    pub(super) fn is_answered(&self) -> bool {
+        self.called_at.is_none() && self.stalls == 0
+    }
+
     fn is_silent(&self) -> bool {
         self.silent_stalls >= SILENT_AFTER
     }

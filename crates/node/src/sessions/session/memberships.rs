@@ -67,6 +67,19 @@ impl Session {
         true
     }
 
+    /// Whether [`Self::follow_memberships`] has nothing to do before more input comes.
+    pub(super) fn has_followed_memberships(&self) -> bool {
+        let present = || {
+            (
+                self.reader.stale.dead_below()[FAMILY],
+                self.replica.routes.live_len_of(FAMILY),
+            )
+        };
+        !is_agreed(&self.fsm)
+            || self.reader.memberships.made_of == Some(present())
+                && !self.holds().awaits_memberships()
+    }
+
     /// Gives export the filter of the input so far. No replay may be under way.
     pub(crate) fn follow_memberships(&mut self, now: Instant) {
         let Some(peer) = self.peer.as_ref().filter(|_| is_agreed(&self.fsm)) else {

@@ -67,9 +67,13 @@ impl Session {
         }
     }
 
+    pub(crate) fn may_keep_alive(&self, now: Instant) -> bool {
+        self.timers.is_keepalive_near(&self.fsm, now) && self.backlog_bytes() == 0
+    }
+
     /// Sends a KEEPALIVE, also up to half an interval early. Returns whether it did.
     pub(crate) fn keep_alive(&mut self, now: Instant) -> bool {
-        let is_due = self.timers.is_keepalive_near(&self.fsm, now) && self.backlog_bytes() == 0;
+        let is_due = self.may_keep_alive(now);
         if is_due {
             self.fsm.send(bgp::KEEPALIVE);
             self.timers.note_output(&self.fsm, now);

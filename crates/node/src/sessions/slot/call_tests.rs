@@ -153,7 +153,7 @@ impl Call {
     fn converse(&mut self, rounds: usize) {
         for _ in 0..rounds {
             self.now += Duration::from_millis(50);
-            self.worker.slots().tick(|_| false, self.now);
+            self.worker.slots().tick(false, |_| false, self.now);
             self.speak();
             self.listen();
         }
@@ -362,12 +362,12 @@ fn nor_does_it_if_the_slot_moves_around_the_change() {
 fn a_call_of_ours_across_a_new_password_leaves_room_for_the_signature() {
     let mut call = Call::new();
     call.now += Duration::from_millis(50);
-    call.worker.slots().tick(|_| false, call.now);
+    call.worker.slots().tick(false, |_| false, call.now);
     assert_eq!(call.step()[0].flags, Flags::SYN);
     change(call.worker.slots(), "password = 'new'", call.now);
     let syn = (0..200).find_map(|_| {
         call.now += Duration::from_millis(50);
-        call.worker.slots().tick(|_| false, call.now);
+        call.worker.slots().tick(false, |_| false, call.now);
         call.step().pop()
     });
     call.password = Some(b"new");
@@ -547,4 +547,43 @@ fn a_group_caps_the_restart_time() {
     assert_eq!(restart("max_restart_time = 20", 120, true), 20);
     assert_eq!(restart("max_restart_time = 20", 10, true), 10);
     assert_eq!(restart("max_restart_time = 0", 120, false), 0);
+}
+
+/// Bug 477. A tick visits the sessions that are awake, and sums up the slots that have lost their summary.
+#[test]
+fn a_tick_has_work_only_for_the_peers_that_have_spoken() {
+    const PEERS: u32 = 300;
+    let mut call = Call::new();
+    let router = "router = { asn = 65000, router_id = '1.1.1.1', addresses = ['1.1.1.1'] }";
+    let peers = "group.all.role = 'client'\npeer = [{ address = '10.0.0.0/8', group = 'all' }]";
+    call.worker = super::tests::lone_node_with(&format!("{router}\n{peers}"), call.now);
+    for number in 1..=PEERS {
+        let from = SocketAddr::from((std::net::Ipv4Addr::from_bits(10 << 24 | number), 50_000));
+        call.peer = caller(from, ([1, 1, 1, 1], 179).into(), call.now);
+        call.heard_bytes = 0;
+        call.converse(5);
+    }
+    let work_of_ten_ticks = |call: &mut Call| {
+        let (mut visited, mut summed) = (0, 0);
+        for _ in 0..10 {
+            call.converse(1);
+            let slots = call.worker.slots();
+            slots.proofs.begin(call.now);
+            slots.proofs.handle_proved(call.now);
+            if slots.checkpoint.is_running {
+                slots.end_checkpoint();
+            }
+            visited += slots.awake_replicas().count();
+            slots.review();
+            let all = slots.owned.values().map(|it| &it.sessions);
+            summed += all.filter(|it| it.summary.usage.get().is_none()).count();
+            slots.usages().for_each(drop);
+        }
+        (visited, summed)
+    };
+    assert!(work_of_ten_ticks(&mut call).0 >= PEERS as usize);
+    assert_eq!(call.established().len(), PEERS as usize);
+    assert_eq!(work_of_ten_ticks(&mut call), (0, 0));
+    call.peer.send(bgp::KEEPALIVE.into());
+    assert_eq!(work_of_ten_ticks(&mut call), (2, 0));
 }

@@ -22,6 +22,8 @@ pub(super) struct Declared {
     last: Option<(LogIndex, Content)>,
     /// Since when the slot has held less than is allowed.
     emptier_since: Option<Instant>,
+    /// A tick has come since it last looked.
+    pub(super) is_due: bool,
 }
 
 impl Owner {
@@ -37,9 +39,13 @@ impl Owner {
                 *declared.last.insert((replaces, placement.content))
             }
         };
-        // Only a session that is ready can need more, and all are ready at each tick.
+        let summary = &mut self.sessions.summary;
+        let may_need_less = std::mem::take(&mut declared.is_due)
+            && (!std::mem::replace(&mut summary.is_content_declared, true)
+                || declared.emptier_since.is_some());
+        // Only a session that is ready can need more.
         let needs_more = |it: &Session| it.content() > declared.allowed;
-        if !self.sessions.are_all_ready() && !self.sessions.ready().any(needs_more) {
+        if !may_need_less && !self.sessions.ready().any(needs_more) {
             return None;
         }
         let contents = self.sessions.iter().map(Session::content);

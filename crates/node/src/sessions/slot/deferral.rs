@@ -64,7 +64,15 @@ impl Slots {
     }
 
     /// Call it at each tick. To its peers, a cluster that has lost its links to them is as good as dead.
-    pub(super) fn review_cuts(&mut self, is_cut_off_from: impl Fn(IpAddr) -> bool, now: Instant) {
+    pub(super) fn review_cuts(
+        &mut self,
+        is_cut_off_from: Option<impl Fn(IpAddr) -> bool>,
+        now: Instant,
+    ) {
+        let Some(is_cut_off_from) = is_cut_off_from else {
+            self.deferral.cut_off_since = None;
+            return;
+        };
         let since = self.deferral.cut_off_since.unwrap_or(now);
         let (mut is_cut_off, mut is_outage) = (false, false);
         for Session { replica, .. } in self.sessions().filter(|it| is_cut_off_from(it.address())) {
@@ -87,16 +95,20 @@ impl Slots {
 
     /// Call it at each tick.
     pub(crate) fn review_deferral(&mut self, now: Instant) {
-        let replicas = (self.view.config.restart.deferral_time > 0 && self.view.map.duty.speaks())
-            .then(|| self.replicas());
-        self.deferral.patience = replicas.and_then(|it| it.filter_map(patience).min());
+        let is_needed = self.view.config.restart.deferral_time > 0 || self.view.config.learns_igp();
+        if is_needed {
+            self.summarise();
+        }
+        let each = (self.view.config.restart.deferral_time > 0 && self.view.map.duty.speaks())
+            .then(|| self.summaries(|it| &it.patience, |all| all.filter_map(patience).min()));
+        self.deferral.patience = each.and_then(|it| it.flatten().copied().min());
         let (view, deferral) = (&self.view, &mut self.deferral);
         if let Some((_, due)) = deferral.outage.as_mut().filter(|it| it.1 <= now) {
             *due = now + REPEAT_INTERVAL;
             let report = RestartReport::new(&view.map, RestartFinding::Outage);
             self.output.requests.push(Request::Restart(report));
         }
-        if view.config.restart.deferral_time == 0 && !view.config.learns_igp() {
+        if !is_needed {
             return;
         }
         for owner in self
@@ -104,11 +116,15 @@ impl Slots {
             .values_mut()
             .filter(|it| it.stage == Stage::Serving)
         {
+            let is_told = std::mem::replace(&mut owner.sessions.summary.are_senders_told, true);
+            if is_told && !view.is_restarting() {
+                continue;
+            }
             let mut senders = Senders {
                 restart: view.map.restart.number,
                 ..Senders::default()
             };
-            for session in &mut owner.sessions {
+            for session in &owner.sessions {
                 if session.fsm.is_routing() && session.replica.routes.live_len() > 0 {
                     senders.with_routes.insert(session.address());
                 }
@@ -121,11 +137,16 @@ impl Slots {
                         is_whole: session.replica.staleness.whole.contains(LinkState),
                     });
                 }
-                if view.is_restarting() && session.has_sent_table(senders.restart, now) {
+            }
+            if view.is_restarting() {
+                owner.sessions.wake_all();
+            }
+            for session in owner.sessions.awake_mut().filter(|_| view.is_restarting()) {
+                if session.has_sent_table(senders.restart, now) {
                     senders.done.insert(session.address());
                 }
-                senders.is_reached |= view.is_restarting() && session.has_answered(senders.restart);
-                if let Some(routes) = session.routes_on_demand().filter(|_| view.is_restarting()) {
+                senders.is_reached |= session.has_answered(senders.restart);
+                if let Some(routes) = session.routes_on_demand() {
                     *senders.on_demand.get_or_insert(0) += routes;
                 }
             }

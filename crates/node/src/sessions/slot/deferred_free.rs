@@ -16,8 +16,14 @@ impl Slots {
     /// A session that has ended waits some seconds for its peer's FIN, and needs neither its input nor
     /// its routes for that.
     pub(super) fn defer_freeing_closed_sessions(&mut self) {
-        let owned = self.owned.values_mut().flat_map(|it| &mut it.sessions);
-        let copied = self.copies.values_mut().flat_map(|it| &mut it.replicas);
+        let owned = self
+            .owned
+            .values_mut()
+            .flat_map(|it| it.sessions.awake_mut());
+        let copied = self
+            .copies
+            .values_mut()
+            .flat_map(|it| it.replicas.awake_mut());
         for replica in owned.map(|session| &mut session.replica).chain(copied) {
             if replica.phase.is_closing() {
                 self.deferred_free.add(replica.discard());

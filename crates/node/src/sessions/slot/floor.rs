@@ -7,11 +7,11 @@
 //! A new owner keeps its predecessor's promise, as it serves only once its table has reached the
 //! entry that deposed that one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use cluster::{Epoch, Holder, LogIndex, SlotId};
-use rib::{Holds, SessionId};
+use rib::{Holds, Pin, PolicyVersion, SessionId};
 
 use super::Slots;
 use super::copy::Duty;
@@ -106,6 +106,7 @@ impl Slots {
             return None;
         }
         self.reporting.next = Some(now + REPORT_INTERVAL);
+        self.summarise();
         let mut holdings = Holdings {
             generation: self.view.map.generation,
             floor: self.reporting.served,
@@ -137,12 +138,11 @@ impl Slots {
                 });
             }
         }
-        for replica in served(self.replicas()) {
-            for pin in replica.holds.pins() {
-                let best = holdings.pins.entry(pin).or_insert(replica.reading);
-                *best = replica.reading.min(*best);
+        for (pins, versions) in self.summaries(|it| &it.named, named_by) {
+            for (&pin, &reading) in pins {
+                add_pin(&mut holdings.pins, pin, reading);
             }
-            holdings.versions.extend(replica.holds.versions());
+            holdings.versions.extend(versions);
         }
         // If this node has to replace its table, only what is listed is carried over, and its tail will still commit.
         for copy in self
@@ -175,6 +175,24 @@ impl Slots {
             (self.links).tell_owner(slot, placement, Order::HasPast(joiner));
         }
     }
+}
+
+fn add_pin(pins: &mut BTreeMap<Pin, Reading>, pin: Pin, reading: Reading) {
+    let best = pins.entry(pin).or_insert(reading);
+    *best = reading.min(*best);
+}
+
+fn named_by(
+    all: &mut dyn Iterator<Item = &Replica>,
+) -> (BTreeMap<Pin, Reading>, BTreeSet<PolicyVersion>) {
+    let (mut pins, mut versions) = (BTreeMap::new(), BTreeSet::new());
+    for replica in served(all) {
+        for pin in replica.holds.pins() {
+            add_pin(&mut pins, pin, replica.reading);
+        }
+        versions.extend(replica.holds.versions());
+    }
+    (pins, versions)
 }
 
 fn served<'a>(all: impl Iterator<Item = &'a Replica>) -> impl Iterator<Item = &'a Replica> {

@@ -150,7 +150,7 @@ impl Owner {
         for peer in Vec::from_iter(outdated.map(|hold| hold.peer)) {
             self.hold_downs.lift(peer);
         }
-        (self.sessions.ready_mut()).for_each(|session| self.hold_downs.enforce(session));
+        (self.sessions.awake_mut()).for_each(|session| self.hold_downs.enforce(session));
     }
 }
 

@@ -14,7 +14,11 @@ impl Slots {
     pub(super) fn run_bfd(&mut self, now: Instant) {
         self.overdue_bfd.clear();
         let key = self.view.map.bfd_key;
-        for session in self.owned.values_mut().flat_map(|it| &mut it.sessions) {
+        for session in self
+            .owned
+            .values_mut()
+            .flat_map(|it| it.sessions.awake_mut())
+        {
             if session.run_bfd(key, &mut self.output.packets, now) {
                 self.overdue_bfd.push(session.address());
             }

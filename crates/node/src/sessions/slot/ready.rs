@@ -6,7 +6,7 @@
 use cluster::{SLOTS, SlotId};
 
 /// Positions in a list, in rising order.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Ready(Vec<u64>);
 
 impl Ready {
@@ -30,8 +30,8 @@ impl Ready {
         self.0.push((1 << (len % 64)) - 1);
     }
 
-    pub(super) fn count(&self) -> usize {
-        self.0.iter().map(|word| word.count_ones() as usize).sum()
+    pub(super) fn contains(&self, at: usize) -> bool {
+        (self.0.get(at / 64)).is_some_and(|word| word >> (at % 64) & 1 == 1)
     }
 
     /// The first from `at` on.

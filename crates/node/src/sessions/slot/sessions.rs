@@ -5,11 +5,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::ops::{Deref, Index, IndexMut};
+use std::time::Instant;
 
-use rib::SessionId;
+use rib::{Holds, SessionId};
 
 use super::ready::Ready;
-use crate::sessions::session::{Replica, Session};
+use super::summary::{Digests, Summary};
+use crate::bus::earliest;
+use crate::sessions::session::{Digest, Replica, Session};
 
 /// A session on its owner, or on a copy.
 pub(crate) trait Named {
@@ -34,7 +37,15 @@ pub(crate) struct Sessions<S> {
     serials: Vec<u64>,
     by_id: BTreeMap<SessionId, u64>,
     by_peer: BTreeSet<(IpAddr, u64)>,
+    /// Those that the next step visits.
     ready: Ready,
+    /// Those that the next tick visits. All that are ready are among them.
+    awake: Ready,
+    /// When each that sleeps is to wake, and a time no later than all those.
+    wakes_at: Vec<Option<Instant>>,
+    first_wakes_at: Option<Instant>,
+    digests: Digests,
+    pub(super) summary: Summary,
 }
 
 impl<S: Named> Sessions<S> {
@@ -43,7 +54,8 @@ impl<S: Named> Sessions<S> {
         self.by_id.insert(id, serial);
         self.by_peer.insert((peer, serial));
         self.serials.push(serial);
-        self.ready.insert(self.list.len());
+        self.wake(self.list.len());
+        self.wakes_at.push(None);
         self.list.push(session);
     }
 
@@ -52,6 +64,8 @@ impl<S: Named> Sessions<S> {
         self.by_id.remove(&id);
         self.by_peer.remove(&(peer, self.serials.remove(at)));
         self.ready.fill(self.list.len() - 1);
+        self.awake.fill(self.list.len() - 1);
+        self.wakes_at.remove(at);
         self.list.remove(at)
     }
 
@@ -84,6 +98,11 @@ impl<S> Default for Sessions<S> {
             by_id: BTreeMap::new(),
             by_peer: BTreeSet::new(),
             ready: Ready::default(),
+            awake: Ready::default(),
+            wakes_at: Vec::new(),
+            first_wakes_at: None,
+            digests: Digests::default(),
+            summary: Summary::default(),
         }
     }
 }
@@ -106,7 +125,7 @@ impl<S> Index<usize> for Sessions<S> {
 
 impl<S> IndexMut<usize> for Sessions<S> {
     fn index_mut(&mut self, at: usize) -> &mut S {
-        self.ready.insert(at);
+        self.wake(at);
         &mut self.list[at]
     }
 }
@@ -118,21 +137,72 @@ impl<S> Sessions<S> {
     }
 
     pub(super) fn pair_mut(&mut self, positions: [usize; 2]) -> Option<[&mut S; 2]> {
-        positions.into_iter().for_each(|at| self.ready.insert(at));
+        positions.into_iter().for_each(|at| self.wake(at));
         self.list.get_disjoint_mut(positions).ok()
+    }
+
+    fn wake(&mut self, at: usize) {
+        self.ready.insert(at);
+        self.awake.insert(at);
     }
 
     pub(super) fn wake_all(&mut self) {
         self.ready.fill(self.list.len());
+        self.awake.fill(self.list.len());
     }
 
     pub(super) fn wake_if(&mut self, is_due: impl Fn(&S) -> bool) {
-        let due = (0..).zip(&self.list).filter(|(_, it)| is_due(it));
-        due.for_each(|(at, _)| self.ready.insert(at));
+        for at in 0..self.list.len() {
+            if is_due(&self.list[at]) {
+                self.wake(at);
+            }
+        }
     }
 
-    pub(super) fn are_all_ready(&self) -> bool {
-        self.ready.count() == self.list.len()
+    /// Wakes those whose time has come, for a tick.
+    pub(super) fn wake_due(&mut self, now: Instant) {
+        if self.first_wakes_at.take_if(|it| *it <= now).is_some() {
+            for (at, time) in self.wakes_at.iter_mut().enumerate() {
+                if time.take_if(|it| *it <= now).is_some() {
+                    self.awake.insert(at);
+                }
+                self.first_wakes_at = earliest(self.first_wakes_at, *time);
+            }
+        }
+    }
+
+    pub(crate) fn awake(&self) -> impl Iterator<Item = &S> {
+        self.awake.iter().map(|at| &self.list[at])
+    }
+
+    /// It makes none ready. The end of a tick does, unless they are idle.
+    pub(crate) fn awake_mut(&mut self) -> impl Iterator<Item = &mut S> {
+        self.awake.pick(&mut self.list)
+    }
+
+    pub(super) fn ready_awake(&mut self) {
+        self.ready.clone_from(&self.awake);
+    }
+
+    /// Ends a tick, after [`Self::summarise`]. Each sleeps if `until` says how long, and is otherwise ready.
+    pub(super) fn sleep_if(&mut self, mut until: impl FnMut(&mut S) -> Option<Option<Instant>>) {
+        self.awake.retain(|at| {
+            let time = (!self.ready.contains(at))
+                .then(|| until(&mut self.list[at]))
+                .flatten();
+            self.wakes_at[at] = time.flatten();
+            self.first_wakes_at = earliest(self.first_wakes_at, time.flatten());
+            time.is_none()
+        });
+        self.ready_awake();
+    }
+
+    /// Forgets the summary if it no longer holds.
+    pub(super) fn summarise(&mut self, digest: impl Fn(&S) -> (Digest, &Holds)) {
+        let awake = self.awake.iter().map(|at| (at, digest(&self.list[at])));
+        if self.digests.update(self.list.len(), awake) {
+            self.summary = Summary::default();
+        }
     }
 
     /// The position of the first that is ready, from `at` on.

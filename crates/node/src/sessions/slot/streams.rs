@@ -59,7 +59,15 @@ impl Slots {
             Record::Joined(place) => Some(*place),
             _ => None,
         });
-        passes.keep_from(self.replicas().filter_map(|it| it.place).chain(joining));
+        let places = self.summaries(
+            |it| &it.places,
+            |all| {
+                let mut places = Vec::from_iter(all.filter_map(|it| it.place));
+                places.dedup();
+                places
+            },
+        );
+        passes.keep_from(places.flatten().copied().chain(joining));
         self.passes = passes;
     }
 }

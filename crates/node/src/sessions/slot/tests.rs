@@ -317,6 +317,7 @@ fn slow_readers_hold_each_of_their_chunks_whole_and_once() {
         let slots = worker.slots();
         slots.directory.allowance.is_overfull = is_overfull;
         (slots.sessions_mut()).for_each(|it| it.replica.apply(Record::Reading(reading)));
+        slots.review();
         meter.read(slots)
     };
     assert_eq!(read(Reading::Prompt, true).slow_output_bytes, 0);

@@ -29,7 +29,7 @@ const BYTES_PER_TURN: std::ops::RangeInclusive<u64> = 128 << 10..=1 << 20;
 pub(super) struct Alarms(BTreeSet<(Instant, SlotId, Option<SessionId>)>);
 
 impl Alarms {
-    /// Any later deadline is found at the tick, which visits every session.
+    /// Any later deadline is found at the tick, as a session that has one stays awake.
     fn set(
         &mut self,
         slot: SlotId,

@@ -1,0 +1,112 @@
+//! When ticks and steps may pass a session by, and how its slot tells that it has changed.
+
+use std::mem::Discriminant;
+use std::ops::Range;
+use std::time::{Duration, Instant};
+
+use bgp::Family::LinkState;
+use cluster::Content;
+use rib::{SessionId, Weight};
+
+use super::{Replica, Session};
+use crate::sessions::journal::{Phase, Reading};
+use crate::stream::Place;
+
+/// All that a slot's summary may depend on, besides what the peer holds.
+#[derive(PartialEq)]
+pub(crate) struct Digest {
+    ids: [SessionId; 2],
+    phase: Discriminant<Phase>,
+    weight: Weight,
+    /// Whether it has any routes, any of BGP-LS, and all of those.
+    has_routes: [bool; 3],
+    /// Rounded, so that a peer's KEEPALIVE is no change.
+    input_kib: usize,
+    unacked: Range<u64>,
+    reading: Reading,
+    place: Option<Place>,
+    bfd_patience: Option<Duration>,
+    owned: Option<Owned>,
+}
+
+/// What only the owner knows.
+#[derive(PartialEq)]
+struct Owned {
+    /// Whether it is agreed, established, routing and connected, as proposed.
+    state: [bool; 4],
+    content: Content,
+    is_answered: bool,
+    delivered_at: Option<Instant>,
+}
+
+impl Replica {
+    pub(crate) fn digest(&self) -> Digest {
+        Digest {
+            ids: [self.id, self.source()],
+            phase: std::mem::discriminant(&self.phase),
+            weight: self.routes.weight(),
+            has_routes: [
+                self.routes.live_len() > 0,
+                self.routes.live_len_of(LinkState) > 0,
+                self.staleness.whole.contains(LinkState),
+            ],
+            input_kib: self.input_bytes() >> 10,
+            unacked: self.unacked_range(),
+            reading: self.reading,
+            place: self.place,
+            bfd_patience: self.bfd_patience(),
+            owned: None,
+        }
+    }
+
+    /// Whether ticks have nothing to do for a copy, but to count its time.
+    pub(crate) fn is_idle(&self) -> bool {
+        self.reading == Reading::Prompt && !self.is_unparsed
+    }
+
+    pub(crate) fn fall_asleep(&mut self, last_tick: Instant) {
+        self.asleep_since.get_or_insert(last_tick);
+    }
+
+    /// Counts the ticks that have passed a copy by. None of them was a pause.
+    pub(crate) fn count_sleep(&mut self, last_tick: Option<Instant>) {
+        if let Some((since, last_tick)) = self.asleep_since.take().zip(last_tick) {
+            (self.clocks).pass_unpaused(last_tick.saturating_duration_since(since));
+        }
+    }
+}
+
+impl Session {
+    pub(crate) fn digest(&self) -> Digest {
+        let Session { fsm, transport, .. } = self;
+        Digest {
+            owned: Some(Owned {
+                state: [
+                    fsm.agreement().is_some(),
+                    fsm.established().is_some(),
+                    fsm.is_routing(),
+                    fsm.has_connection(),
+                ],
+                content: self.content(),
+                is_answered: transport.is_answered(),
+                delivered_at: transport.delivered_at(),
+            }),
+            ..self.replica.digest()
+        }
+    }
+
+    /// Whether it needs neither a tick nor a step until something happens to it, or until
+    /// [`Self::poll_timeout`]. Whatever polls a session for the passing of time must be named here.
+    pub(crate) fn is_idle(&self, now: Instant) -> bool {
+        self.poll_timeout().is_none_or(|at| at > now)
+            && self.fsm.established().is_some()
+            && (self.open_want().is_some() || self.place().is_some())
+            && self.transport.is_idle(now)
+            && self.replica.is_idle()
+            && self.is_at_rest()
+            && self.unconfirmed_bytes() == 0
+            && self.has_followed_memberships()
+            && self.bfd.is_none()
+            && !self.fsm.is_held
+    }
+}
