@@ -7,6 +7,7 @@
 //! Events are ordered by a clock of their own, which each node puts forward to any other's that it
 //! hears of. Unlike an age, its reading is not spoiled by a message that has waited in a socket.
 
+mod kept;
 mod recent;
 
 use std::cell::OnceCell;
@@ -22,6 +23,7 @@ use tokio::time::Instant;
 use super::facts::Facts;
 use super::model::Event;
 use super::unix_time;
+use kept::Kept;
 
 const CLUSTER_EVENTS: usize = 100;
 const SESSION_EVENTS: usize = 8192;
@@ -51,6 +53,7 @@ pub(super) struct EventLog {
     /// The last flap of each peer that each author has seen.
     last_flaps: Newest<(IpAddr, u64)>,
     facts: Option<Arc<Record>>,
+    kept: Kept,
     versions: OnceCell<Versions>,
 }
 
@@ -110,28 +113,40 @@ pub(super) struct Position {
     until: Stamp,
 }
 
-/// One record for each of the keys that had one last.
-struct Newest<K>(BTreeMap<K, Arc<Record>>);
+/// One record for each of the keys that had one last, and those keys by age.
+struct Newest<K>(BTreeMap<K, Arc<Record>>, BTreeMap<Stamp, K>);
 
-impl<K: Ord> Newest<K> {
-    fn offer(&mut self, key: K, record: &Arc<Record>) {
+impl<K: Ord + Copy> Newest<K> {
+    fn new() -> Self {
+        Newest(BTreeMap::new(), BTreeMap::new())
+    }
+
+    fn offer(&mut self, key: K, record: &Arc<Record>, kept: &mut Kept) {
         if self.0.get(&key).is_none_or(|it| it.stamp < record.stamp) {
-            self.0.insert(key, record.clone());
+            self.replace(key, record, kept);
         }
     }
 
     /// An author's threads hand their events over in any order, so its last need not have the latest stamp.
-    fn offer_by_number(&mut self, key: K, record: &Arc<Record>) {
+    fn offer_by_number(&mut self, key: K, record: &Arc<Record>, kept: &mut Kept) {
         if (self.0.get(&key)).is_none_or(|it| it.stamp.number < record.stamp.number) {
-            self.0.insert(key, record.clone());
+            self.replace(key, record, kept);
         }
     }
 
-    fn trim(&mut self) {
-        if let Some(surplus) = self.0.len().checked_sub(PEERS + 1) {
-            let mut stamps = Vec::from_iter(self.0.values().map(|it| it.stamp));
-            let dropped = *stamps.select_nth_unstable(surplus).1;
-            self.0.retain(|_, it| it.stamp > dropped);
+    fn replace(&mut self, key: K, record: &Arc<Record>, kept: &mut Kept) {
+        if let Some(old) = self.0.insert(key, kept.hold(record)) {
+            self.1.remove(&old.stamp);
+            kept.release(&old);
+        }
+        self.1.insert(record.stamp, key);
+    }
+
+    fn trim(&mut self, kept: &mut Kept) {
+        while self.0.len() > PEERS
+            && let Some(old) = self.1.pop_first().and_then(|(_, key)| self.0.remove(&key))
+        {
+            kept.release(&old);
         }
     }
 }
@@ -144,6 +159,7 @@ impl Record {
         }
     }
 
+    #[cfg(test)]
     fn is_beyond(&self, versions: &Versions) -> bool {
         versions.get(&self.stamp.author) < Some(&self.stamp.number)
     }
@@ -163,10 +179,11 @@ impl Default for EventLog {
             cluster: BTreeMap::new(),
             sessions: BTreeMap::new(),
             arrivals: 0,
-            last_errors: Newest(BTreeMap::new()),
-            last_states: Newest(BTreeMap::new()),
-            last_flaps: Newest(BTreeMap::new()),
+            last_errors: Newest::new(),
+            last_states: Newest::new(),
+            last_flaps: Newest::new(),
             facts: None,
+            kept: Kept::default(),
             versions: OnceCell::new(),
         }
     }
@@ -242,20 +259,25 @@ impl EventLog {
         self.versions.take();
         let Some((event, effect)) = record.event() else {
             if self.facts.as_ref().is_none_or(|it| it.stamp < record.stamp) {
-                self.facts = Some(record);
+                let old = self.facts.replace(self.kept.hold(&record));
+                old.inspect(|it| self.kept.release(it));
             }
             return;
         };
         if let Some(peer) = event.peer {
             if effect.error().is_some() {
-                self.last_errors.offer(peer, &record);
+                self.last_errors.offer(peer, &record, &mut self.kept);
             }
             if let Effect::Up(life) | Effect::Down(life, _) | Effect::NotBack(life, _) = effect {
-                self.last_states.offer((peer, *life), &record);
+                self.last_states
+                    .offer((peer, *life), &record, &mut self.kept);
             }
             if record.flaps > 0 {
-                self.last_flaps
-                    .offer_by_number((peer, record.stamp.author), &record);
+                self.last_flaps.offer_by_number(
+                    (peer, record.stamp.author),
+                    &record,
+                    &mut self.kept,
+                );
             }
         }
         let list = match event.peer {
@@ -263,7 +285,8 @@ impl EventLog {
             None => &mut self.cluster,
         };
         self.arrivals += 1;
-        list.entry(record.stamp).or_insert((self.arrivals, record));
+        list.entry(record.stamp)
+            .or_insert_with(|| (self.arrivals, self.kept.hold(&record)));
     }
 
     pub(super) fn trim(&mut self) {
@@ -272,14 +295,16 @@ impl EventLog {
             (&mut self.sessions, SESSION_EVENTS),
         ];
         for (list, limit) in lists {
-            (limit..list.len()).for_each(|_| _ = list.pop_first());
+            let dropped = (limit..list.len()).filter_map(|_| list.pop_first());
+            dropped.for_each(|(_, (_, it))| self.kept.release(&it));
         }
-        self.last_errors.trim();
-        self.last_states.trim();
-        self.last_flaps.trim();
+        self.last_errors.trim(&mut self.kept);
+        self.last_states.trim(&mut self.kept);
+        self.last_flaps.trim(&mut self.kept);
     }
 
     /// Some of them more than once.
+    #[cfg(test)]
     fn records(&self) -> impl Iterator<Item = &Arc<Record>> {
         let lists = self.cluster.values().chain(self.sessions.values());
         let last = self
@@ -301,17 +326,13 @@ impl EventLog {
 
     /// For a node that has those versions.
     pub(super) fn report(&self, has: &Versions) -> Report {
-        let mut lacking = Vec::new();
-        if has != self.versions() {
-            lacking.extend(self.records().filter(|it| it.is_beyond(has)));
-        }
-        lacking.sort_unstable_by_key(|it| (it.stamp.author, it.stamp.number));
-        lacking.dedup_by_key(|it| it.stamp);
+        let mut lacking = self.kept.beyond(has);
+        let records = Vec::from_iter(lacking.by_ref().take(RECORDS_PER_REPORT).cloned());
         Report {
             sender: self.author,
             clock: self.clock_at(Instant::now()),
-            is_last: lacking.len() <= RECORDS_PER_REPORT,
-            records: Vec::from_iter(lacking.into_iter().take(RECORDS_PER_REPORT).cloned()),
+            is_last: lacking.next().is_none(),
+            records,
             versions: self.versions().clone(),
         }
     }
