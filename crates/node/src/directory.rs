@@ -98,7 +98,7 @@ pub(crate) struct Directory {
     connected: BTreeMap<IpNet, u32>,
     /// The most that each has had.
     most_connected: BTreeMap<IpNet, u32>,
-    all_connected: usize,
+    pub(crate) all_connected: usize,
     pub(crate) allowance: Allowance,
     config: Arc<Config>,
     pub(crate) has_changed: bool,

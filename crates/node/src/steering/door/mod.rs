@@ -47,8 +47,13 @@ pub use noise::MOST_NOISY;
 use noise::Noise;
 use redials::Redials;
 
+/// A new packet filter costs time for every connection, so after one, new connections wait a tick for each
+/// so many peers. Their packets take the slower way through steering meanwhile.
+const FILTERED_PEERS_PER_TICK: usize = 2_000;
+
 pub(crate) struct Door {
     pub(crate) directory: Directory,
+    filter_age_ticks: usize,
     admission: Admission,
     noise: Noise,
     redials: Redials,
@@ -68,6 +73,7 @@ impl Door {
     pub(crate) fn new(view: &View, now: Instant) -> Door {
         Door {
             directory: Directory::new(view.config.clone()),
+            filter_age_ticks: 0,
             admission: Admission::new(view.map.generation, now),
             noise: Noise::new(now),
             redials: Redials::new(),
@@ -269,11 +275,12 @@ impl Door {
     }
 
     pub(crate) fn has_new_filter_spec(&self) -> bool {
-        self.directory.has_changed
+        let peers = self.directory.all_connected;
+        self.directory.has_changed && self.filter_age_ticks > peers / FILTERED_PEERS_PER_TICK
     }
 
     pub(crate) fn take_filter_spec(&mut self, view: &View, probe_mark: u32) -> FilterSpec {
-        self.directory.has_changed = false;
+        (self.directory.has_changed, self.filter_age_ticks) = (false, 0);
         let [tags, earlier_tags] = self.directory.tag_keys();
         FilterSpec {
             config: view.config.clone(),
@@ -297,6 +304,7 @@ impl Door {
     pub(crate) fn tick(&mut self, now: Instant) {
         self.directory.has_changed |= self.noise.tick(now) | self.admission.flooded.tick(now);
         self.directory.tick();
+        self.filter_age_ticks += 1;
         self.log_gateway_events(now);
     }
 
