@@ -5,6 +5,9 @@
 //! and a peer sends one congestion window in that time, so long steps throttle all input. Sending a
 //! table to every client would make them long. Sessions with much to send therefore get only so much
 //! of a step, which does not hold for acknowledgements and small passes.
+//!
+//! Nor may waiting make a step long, or the budget would take that for a queue on the link, shrink, and
+//! keep still more sessions waiting. So when many wait they stand in a line, of which a step visits only the head.
 
 use std::collections::BTreeSet;
 use std::time::Instant;
@@ -23,6 +26,13 @@ const BULK_BYTES_PER_STEP: u64 = 2 << 20;
 
 /// What one session sends in a turn, while many others are waiting or none.
 const BYTES_PER_TURN: std::ops::RangeInclusive<u64> = 128 << 10..=1 << 20;
+
+/// So many of the sessions that wait for a turn are visited in one step.
+const WAITING_PER_STEP: usize = 128;
+
+/// The sessions that wait for a turn while more than those do, by what they had lately sent. Each tick visits them all.
+#[derive(Default)]
+pub(super) struct Line(BTreeSet<(u64, SlotId, SessionId)>);
 
 /// The TCP deadlines that come before the next tick. One without a session is that of a handshake.
 #[derive(Default)]
@@ -47,8 +57,17 @@ impl Alarms {
 }
 
 impl Slots {
-    /// Makes the sessions ready whose deadlines have come.
+    /// Makes the sessions ready whose deadlines or turns have come.
     pub(super) fn ring_alarms(&mut self, now: Instant) {
+        for (_, slot, id) in std::iter::from_fn(|| self.line.0.pop_first()).take(WAITING_PER_STEP) {
+            if let Some(session) = self
+                .owned
+                .get_mut(slot)
+                .and_then(|it| it.sessions.by_id(id))
+            {
+                session.transport.place_in_line = None;
+            }
+        }
         while let Some(&(at, slot, session)) = self.alarms.0.first()
             && at <= now
         {
@@ -77,6 +96,9 @@ impl Slots {
             );
             (alarms.0).extend(due.filter(|&at| at < next_tick).map(|at| (at, slot, None)));
             for session in owner.sessions.ready_mut() {
+                if let Some(place) = session.transport.place_in_line.take() {
+                    self.line.0.remove(&(place, slot, session.replica.id));
+                }
                 if session.transport.tcp.has_data_to_send() {
                     senders.push((slot, session));
                 } else {
@@ -102,15 +124,26 @@ impl Slots {
                 bulk_left = bulk_left.saturating_sub(sent);
             }
         }
+        let waiting = senders
+            .iter()
+            .filter(|it| it.1.transport.tcp.has_data_to_send());
+        let is_crowded = waiting.count() + self.line.0.len() > WAITING_PER_STEP;
         let mut deadline = None;
         for (slot, session) in senders {
             let due = budget.deadline(&session.transport.tcp, now);
-            // One that has more to send stays ready.
-            match session.transport.tcp.has_data_to_send() {
-                true => deadline = earliest(deadline, due),
-                false => alarms.set(slot, session, due, next_tick),
+            if !session.transport.tcp.has_data_to_send() {
+                alarms.set(slot, session, due, next_tick);
+                continue;
+            }
+            // One that has more to send stays ready, unless it goes into the line.
+            deadline = earliest(deadline, due);
+            if is_crowded {
+                let place = session.transport.tcp.recent_bytes();
+                session.transport.place_in_line = Some(place);
+                self.line.0.insert((place, slot, session.replica.id));
             }
         }
+        let deadline = deadline.or((!self.line.0.is_empty()).then_some(now));
         earliest(deadline, alarms.0.first().map(|&(at, ..)| at))
     }
 }
