@@ -110,7 +110,7 @@ impl Slots {
         }
         for copy in self.copies.values_mut() {
             copy.replicas.sleep_if(|replica| {
-                replica.is_idle().then(|| replica.fall_asleep(last_tick))?;
+                replica.fall_asleep(copy.last_tick.filter(|_| replica.is_idle())?);
                 Some(None)
             });
         }
@@ -158,11 +158,11 @@ impl Slots {
 
 impl SlotReplica {
     fn tick(&mut self, tick: Tick) {
-        if tick.is_pause() {
+        if tick.is_pause() || self.last_tick != Some(tick.previous) {
             self.replicas.wake_all();
         }
         for replica in self.replicas.awake_mut() {
-            replica.count_sleep(Some(tick.previous));
+            replica.count_sleep(self.last_tick);
             replica.pass_time(tick.length());
         }
         self.last_tick = Some(tick.now);
