@@ -20,6 +20,7 @@ scenarios=(
     grow balance
     floods
     carrier-small
+    data-centre-small
     upgrade
     roles "agree-roles --target bird"
     blackout

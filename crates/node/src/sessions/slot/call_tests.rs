@@ -585,5 +585,5 @@ fn a_tick_has_work_only_for_the_peers_that_have_spoken() {
     assert_eq!(call.established().len(), PEERS as usize);
     assert_eq!(work_of_ten_ticks(&mut call), (0, 0));
     call.peer.send(bgp::KEEPALIVE.into());
-    assert_eq!(work_of_ten_ticks(&mut call), (2, 0));
+    assert_eq!(work_of_ten_ticks(&mut call), (3, 0));
 }
