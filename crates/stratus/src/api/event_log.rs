@@ -304,7 +304,6 @@ impl EventLog {
     }
 
     /// Some of them more than once.
-    #[cfg(test)]
     fn records(&self) -> impl Iterator<Item = &Arc<Record>> {
         let lists = self.cluster.values().chain(self.sessions.values());
         let last = self
@@ -317,11 +316,7 @@ impl EventLog {
     }
 
     pub(super) fn versions(&self) -> &Versions {
-        self.versions.get_or_init(|| {
-            let mut versions = Versions::new();
-            self.records().for_each(|it| count_in(&mut versions, it));
-            versions
-        })
+        self.versions.get_or_init(|| self.kept.versions())
     }
 
     /// For a node that has those versions.

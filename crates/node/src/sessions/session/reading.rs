@@ -41,6 +41,11 @@ impl ReadingMeter {
         }
     }
 
+    /// Whether it needs no review while all output is acknowledged.
+    pub(super) fn is_at_rest(&self) -> bool {
+        self.full_for.is_zero()
+    }
+
     /// `stalls` is TCP's count of them.
     pub(super) fn review(
         &mut self,

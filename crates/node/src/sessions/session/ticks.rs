@@ -39,7 +39,7 @@ impl Session {
         (self.events).extend(self.transport.review_flood(tick, &self.fsm));
         let peer = self.peer.as_ref().filter(|_| !self.fsm.has_ended());
         (self.events).extend(peer.and_then(|it| self.warning.review(&self.replica, it)));
-        if sample.is_at_rest() && self.transport.is_at_rest() {
+        if sample.is_at_rest() && self.transport.is_at_rest() && self.reading.is_at_rest() {
             let deadlines = Timer::ALL.into_iter().filter_map(|it| self.deadline(it));
             self.timers.sleep_until(deadlines.min());
         }
