@@ -1,7 +1,6 @@
 //! When ticks and steps may pass a session by, and how its slot tells that it has changed.
 
 use std::mem::Discriminant;
-use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use bgp::Family::LinkState;
@@ -20,9 +19,10 @@ pub(crate) struct Digest {
     weight: Weight,
     /// Whether it has any routes, any of BGP-LS, and all of those.
     has_routes: [bool; 3],
-    /// Rounded, so that a peer's KEEPALIVE is no change.
-    input_kib: usize,
-    unacked: Range<u64>,
+    /// Its input and its output, rounded so that a KEEPALIVE is no change.
+    buffered_kib: [u64; 2],
+    /// The address of the oldest chunk that it keeps, unless that is a KEEPALIVE.
+    first_chunk: Option<usize>,
     reading: Reading,
     place: Option<Place>,
     bfd_patience: Option<Duration>,
@@ -36,7 +36,7 @@ struct Owned {
     state: [bool; 4],
     content: Content,
     is_answered: bool,
-    delivered_at: Option<Instant>,
+    has_delivered: bool,
 }
 
 impl Replica {
@@ -50,8 +50,10 @@ impl Replica {
                 self.routes.live_len_of(LinkState) > 0,
                 self.staleness.whole.contains(LinkState),
             ],
-            input_kib: self.input_bytes() >> 10,
-            unacked: self.unacked_range(),
+            buffered_kib: [self.input_bytes() as u64, self.written - self.acked].map(|it| it >> 10),
+            first_chunk: (self.unacked().next())
+                .filter(|it| it.end as usize > bgp::KEEPALIVE.len())
+                .map(|it| it.chunk.address()),
             reading: self.reading,
             place: self.place,
             bfd_patience: self.bfd_patience(),
@@ -89,7 +91,7 @@ impl Session {
                 ],
                 content: self.content(),
                 is_answered: transport.is_answered(),
-                delivered_at: transport.delivered_at(),
+                has_delivered: transport.delivered_at().is_some(),
             }),
             ..self.replica.digest()
         }

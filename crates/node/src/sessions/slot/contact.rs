@@ -26,6 +26,19 @@ impl Contact {
     }
 }
 
+impl super::owner::Owner {
+    /// Every KEEPALIVE is a delivery, which is to cost no other part of the summary.
+    pub(super) fn note_deliveries(&mut self) {
+        let is_outdated = self.sessions.summary.contact.get().is_some_and(|known| {
+            let known = |it: &Session| known.delivered_at[usize::from(it.address().is_ipv6())];
+            (self.sessions.awake()).any(|it| it.transport.delivered_at() > known(it).flatten())
+        });
+        if is_outdated {
+            self.sessions.summary.contact.take();
+        }
+    }
+}
+
 impl Slots {
     pub(crate) fn contact(&self, now: Instant) -> Contact {
         let of = |session| self.contact_of(session, now);

@@ -106,6 +106,7 @@ impl Slots {
         for owner in self.owned.values_mut() {
             owner.followers.tell_commit(&owner.journal, &mut self.links);
             owner.declared.is_due = true;
+            owner.note_deliveries();
             (owner.sessions).sleep_if(|it| it.is_idle(last_tick).then(|| it.poll_timeout()));
         }
         for copy in self.copies.values_mut() {
