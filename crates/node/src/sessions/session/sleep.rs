@@ -7,9 +7,14 @@ use bgp::Family::LinkState;
 use cluster::Content;
 use rib::{SessionId, Weight};
 
+use super::timers::Timer;
 use super::{Replica, Session};
+use crate::clock::TICK;
 use crate::sessions::journal::{Phase, Reading};
 use crate::stream::Place;
+
+/// With the wait for the next tick, this is still too short for timers to take it for a pause.
+const LONGEST_DELAY: Duration = TICK.saturating_mul(3);
 
 /// All that a slot's summary may depend on, besides what the peer holds.
 #[derive(PartialEq)]
@@ -61,13 +66,16 @@ impl Replica {
         }
     }
 
-    /// Whether ticks have nothing to do for a copy, but to count its time.
-    pub(crate) fn is_idle(&self) -> bool {
-        self.reading == Reading::Prompt && !self.is_unparsed
+    fn is_idle(&self) -> bool {
+        self.reading == Reading::Prompt && !self.is_unparsed && !self.phase.is_closing()
     }
 
-    pub(crate) fn fall_asleep(&mut self, last_tick: Instant) {
-        self.asleep_since.get_or_insert(last_tick);
+    /// Returns whether it has, which it does if ticks have nothing to do for a copy but to count its time.
+    pub(crate) fn fall_asleep(&mut self, last_tick: Option<Instant>) -> bool {
+        if self.is_idle() {
+            self.asleep_since = self.asleep_since.or(last_tick);
+        }
+        self.is_idle() && last_tick.is_some()
     }
 
     /// Counts the ticks that have passed a copy by. None of them was a pause.
@@ -97,18 +105,49 @@ impl Session {
         }
     }
 
-    /// Whether it needs neither a tick nor a step until something happens to it, or until
-    /// [`Self::poll_timeout`]. Whatever polls a session for the passing of time must be named here.
+    /// Whether it needs neither a tick nor a step until something happens to it, or until [`Self::poll_timeout`].
     pub(crate) fn is_idle(&self, now: Instant) -> bool {
         self.poll_timeout().is_none_or(|at| at > now)
-            && self.fsm.established().is_some()
-            && (self.open_want().is_some() || self.place().is_some())
-            && self.transport.is_idle(now)
-            && self.replica.is_idle()
+            && self.transport.tcp.deadline().is_none()
+            && self.transport.place_in_line.is_none()
             && self.is_at_rest()
+            && self.is_untroubled(now)
+    }
+
+    /// Until when ticks may pass it by, now that a step has found it at rest. None if its next is needed.
+    pub(crate) fn put_off_tick(&mut self, now: Instant) -> Option<Instant> {
+        let Session { transport, fsm, .. } = &*self;
+        let sample = transport.sample(&self.replica, fsm, now);
+        let is_routine = sample.is_at_rest()
+            && !sample.is_window_full
+            && transport.is_at_rest()
+            && self.reading.is_at_rest()
+            && self.is_untroubled(now);
+        is_routine.then_some(())?;
+        self.timers.note_output(&self.fsm, now);
+        // A step sets the alarm for a deadline that is less than a tick away.
+        let of_tcp = self
+            .transport
+            .tcp
+            .deadline()
+            .map(|at| at.checked_sub(TICK).unwrap_or(at));
+        let timers = [Timer::Keepalive, Timer::Stale].map(|it| self.deadline(it));
+        let all = timers.into_iter().chain([of_tcp]).flatten();
+        Some(all.fold(now + LONGEST_DELAY, Ord::min))
+    }
+
+    /// Whatever polls a session for the passing of time must be named here.
+    fn is_untroubled(&self, now: Instant) -> bool {
+        self.fsm.established().is_some()
+            && (self.open_want().is_some()
+                || self.place().is_some()
+                || self.transport.tcp.unsent() > 0)
+            && self.transport.is_untroubled(now)
+            && self.replica.is_idle()
             && self.unconfirmed_bytes() == 0
             && self.has_followed_memberships()
             && self.bfd.is_none()
+            && self.peer.as_ref().is_some_and(|it| it.group.bfd.is_none())
             && !self.fsm.is_held
     }
 }

@@ -45,7 +45,7 @@ impl Session {
         }
     }
 
-    fn deadline(&self, timer: Timer) -> Option<Instant> {
+    pub(super) fn deadline(&self, timer: Timer) -> Option<Instant> {
         self.timers.deadline(timer, &self.fsm, self.peer.as_ref())
     }
 

@@ -31,7 +31,7 @@ impl super::owner::Owner {
     pub(super) fn note_deliveries(&mut self) {
         let is_outdated = self.sessions.summary.contact.get().is_some_and(|known| {
             let known = |it: &Session| known.delivered_at[usize::from(it.address().is_ipv6())];
-            (self.sessions.awake()).any(|it| it.transport.delivered_at() > known(it).flatten())
+            (self.sessions.changed()).any(|it| it.transport.delivered_at() > known(it).flatten())
         });
         if is_outdated {
             self.sessions.summary.contact.take();

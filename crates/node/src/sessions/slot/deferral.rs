@@ -95,13 +95,16 @@ impl Slots {
 
     /// Call it at each tick.
     pub(crate) fn review_deferral(&mut self, now: Instant) {
-        let is_needed = self.view.config.restart.deferral_time > 0 || self.view.config.learns_igp();
+        let config = &self.view.config;
+        let has_patience = config.restart.deferral_time > 0 && self.view.map.duty.speaks();
+        let is_needed = (config.restart.deferral_time > 0 || config.learns_igp())
+            && (self.is_census_due() || self.view.is_restarting());
         if is_needed {
             self.summarise();
+            let each = self.summaries(|it| &it.patience, |all| all.filter_map(patience).min());
+            self.deferral.patience = each.flatten().copied().min();
         }
-        let each = (self.view.config.restart.deferral_time > 0 && self.view.map.duty.speaks())
-            .then(|| self.summaries(|it| &it.patience, |all| all.filter_map(patience).min()));
-        self.deferral.patience = each.and_then(|it| it.flatten().copied().min());
+        self.deferral.patience.take_if(|_| !has_patience);
         let (view, deferral) = (&self.view, &mut self.deferral);
         if let Some((_, due)) = deferral.outage.as_mut().filter(|it| it.1 <= now) {
             *due = now + REPEAT_INTERVAL;

@@ -41,6 +41,8 @@ pub(crate) struct Sessions<S> {
     ready: Ready,
     /// Those that the next tick visits. All that are ready are among them.
     awake: Ready,
+    /// Those that have been awake since their digests were taken. All that are awake are among them.
+    changed: Ready,
     /// When each that sleeps is to wake, and a time no later than all those.
     wakes_at: Vec<Option<Instant>>,
     first_wakes_at: Option<Instant>,
@@ -63,10 +65,11 @@ impl<S: Named> Sessions<S> {
         let (peer, id) = self.list[at].name();
         self.by_id.remove(&id);
         self.by_peer.remove(&(peer, self.serials.remove(at)));
-        self.ready.fill(self.list.len() - 1);
-        self.awake.fill(self.list.len() - 1);
         self.wakes_at.remove(at);
-        self.list.remove(at)
+        let session = self.list.remove(at);
+        self.wake_all();
+        self.forget_summary();
+        session
     }
 
     pub(crate) fn take(&mut self, id: SessionId) -> Option<S> {
@@ -99,6 +102,7 @@ impl<S> Default for Sessions<S> {
             by_peer: BTreeSet::new(),
             ready: Ready::default(),
             awake: Ready::default(),
+            changed: Ready::default(),
             wakes_at: Vec::new(),
             first_wakes_at: None,
             digests: Digests::default(),
@@ -144,11 +148,13 @@ impl<S> Sessions<S> {
     fn wake(&mut self, at: usize) {
         self.ready.insert(at);
         self.awake.insert(at);
+        self.changed.insert(at);
     }
 
     pub(super) fn wake_all(&mut self) {
         self.ready.fill(self.list.len());
         self.awake.fill(self.list.len());
+        self.changed.fill(self.list.len());
     }
 
     pub(super) fn wake_if(&mut self, is_due: impl Fn(&S) -> bool) {
@@ -165,6 +171,7 @@ impl<S> Sessions<S> {
             for (at, time) in self.wakes_at.iter_mut().enumerate() {
                 if time.take_if(|it| *it <= now).is_some() {
                     self.awake.insert(at);
+                    self.changed.insert(at);
                 }
                 self.first_wakes_at = earliest(self.first_wakes_at, *time);
             }
@@ -173,6 +180,10 @@ impl<S> Sessions<S> {
 
     pub(crate) fn awake(&self) -> impl Iterator<Item = &S> {
         self.awake.iter().map(|at| &self.list[at])
+    }
+
+    pub(super) fn changed(&self) -> impl Iterator<Item = &S> {
+        self.changed.iter().map(|at| &self.list[at])
     }
 
     /// It makes none ready. The end of a tick does, unless they are idle.
@@ -184,7 +195,7 @@ impl<S> Sessions<S> {
         self.ready.clone_from(&self.awake);
     }
 
-    /// Ends a tick, after [`Self::summarise`]. Each sleeps if `until` says how long, and is otherwise ready.
+    /// Ends a tick. Each sleeps if `until` says how long, and is otherwise ready.
     pub(super) fn sleep_if(&mut self, mut until: impl FnMut(&mut S) -> Option<Option<Instant>>) {
         self.awake.retain(|at| {
             let time = (!self.ready.contains(at))
@@ -199,10 +210,17 @@ impl<S> Sessions<S> {
 
     /// Forgets the summary if it no longer holds.
     pub(super) fn summarise(&mut self, digest: impl Fn(&S) -> (Digest, &Holds)) {
-        let awake = self.awake.iter().map(|at| (at, digest(&self.list[at])));
-        if self.digests.update(self.list.len(), awake) {
+        let changed = self.changed.iter().map(|at| (at, digest(&self.list[at])));
+        if self.digests.update(self.list.len(), changed) {
             self.summary = Summary::default();
         }
+        self.changed.clone_from(&self.awake);
+    }
+
+    /// Whatever is summed up before the next [`Self::summarise`] is forgotten then too.
+    pub(super) fn forget_summary(&mut self) {
+        (self.summary, self.digests) = Default::default();
+        self.changed.fill(self.list.len());
     }
 
     /// The position of the first that is ready, from `at` on.
@@ -219,8 +237,21 @@ impl<S> Sessions<S> {
     }
 
     /// Visits those that are ready. Returns whether all were found at rest, and so no longer are.
-    pub(super) fn visit(&mut self, mut is_at_rest: impl FnMut(&mut S) -> bool) -> bool {
-        self.ready.retain(|at| !is_at_rest(&mut self.list[at]));
+    /// One of those also sleeps if `until` says for how long at most. No earlier time to wake is put off.
+    pub(super) fn visit(
+        &mut self,
+        mut is_at_rest: impl FnMut(&mut S) -> bool,
+        mut until: impl FnMut(&mut S) -> Option<Option<Instant>>,
+    ) -> bool {
+        self.ready.retain(|at| {
+            let is_at_rest = is_at_rest(&mut self.list[at]);
+            if is_at_rest && let Some(time) = until(&mut self.list[at]) {
+                self.awake.remove(at);
+                self.wakes_at[at] = earliest(self.wakes_at[at], time);
+                self.first_wakes_at = earliest(self.first_wakes_at, time);
+            }
+            !is_at_rest
+        });
         self.ready.next(0).is_none()
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! Each part is worked out by its reader when it is first asked for. It may depend only on the view, and
 //! on what a session's [`Digest`] and its holds show. A sleeping session cannot change, so only those
-//! that are awake are compared with their last digest.
+//! that have been awake are compared with their last digest.
 
 use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -40,11 +40,11 @@ impl Digests {
     pub(super) fn update<'a>(
         &mut self,
         len: usize,
-        awake: impl Iterator<Item = (usize, (Digest, &'a Holds))>,
+        changed: impl Iterator<Item = (usize, (Digest, &'a Holds))>,
     ) -> bool {
         let mut has_changed = self.0.len() != len;
         self.0.resize_with(len, || None);
-        for (at, (digest, holds)) in awake {
+        for (at, (digest, holds)) in changed {
             match &mut self.0[at] {
                 Some((old, old_holds)) if old_holds == holds => {
                     has_changed |= *old != digest;

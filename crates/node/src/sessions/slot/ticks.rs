@@ -2,6 +2,9 @@
 //!
 //! A session is *awake* from when anything is done to it until a tick finds it idle. It then sleeps until
 //! its next timer. Ticks pass sleeping sessions by, and reports take them from their slot's `summary`.
+//!
+//! Under churn every session is sent something all the time. In a *crowded* group, one that only sends therefore
+//! sleeps through three ticks in four, and only every fifth tick is a *census*, which renews the summaries.
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
@@ -14,6 +17,10 @@ use super::Slots;
 use super::copy::SlotReplica;
 use crate::clock::Tick;
 use crate::sessions::session::{Event, Replica};
+
+/// With more sessions a group is crowded. A tick that visits so many takes a few milliseconds.
+const CROWD: usize = 512;
+const TICKS_PER_CENSUS: u32 = 5;
 
 /// The peers to which we open a connection ourselves.
 pub(super) fn active_peers(config: &Config) -> BTreeMap<SlotId, Vec<IpAddr>> {
@@ -84,6 +91,9 @@ impl Slots {
             });
             for &remote in unconnected {
                 if owner.hold_downs.get(remote).is_none()
+                    && sessions
+                        .find(remote, |it| it.fsm.has_connection())
+                        .is_none()
                     && let Some(peer) = config.peer(remote)
                     && let Some(&local) =
                         (config.router.addresses.iter()).find(|it| it.is_ipv4() == remote.is_ipv4())
@@ -95,30 +105,40 @@ impl Slots {
     }
 
     /// The part of a tick that needs no lease. Idle sessions fall asleep, and all slots and other sessions become ready.
-    pub(crate) fn review(&mut self) {
+    /// Returns whether it was a census.
+    pub(crate) fn review(&mut self) -> bool {
         self.defer_freeing_closed_sessions();
         self.repeat_unparsed();
-        self.summarise();
-        self.drop_unneeded_passes();
+        let is_census = self.is_census_due();
+        if is_census {
+            self.summarise();
+            self.drop_unneeded_passes();
+        }
+        let ticks = self
+            .crowded_ticks
+            .map_or(0, |it| (it + 1) % TICKS_PER_CENSUS);
+        self.crowded_ticks = (self.session_count() > CROWD).then_some(ticks);
         self.pacing.has_news = true;
         (self.checkpoint.is_due, self.samples.has_begun) = (true, false);
         let last_tick = self.last_tick;
         for owner in self.owned.values_mut() {
             owner.followers.tell_commit(&owner.journal, &mut self.links);
             owner.declared.is_due = true;
-            owner.note_deliveries();
             (owner.sessions).sleep_if(|it| it.is_idle(last_tick).then(|| it.poll_timeout()));
         }
         for copy in self.copies.values_mut() {
-            copy.replicas.sleep_if(|replica| {
-                replica.fall_asleep(copy.last_tick.filter(|_| replica.is_idle())?);
-                Some(None)
-            });
+            (copy.replicas).sleep_if(|replica| replica.fall_asleep(copy.last_tick).then_some(None));
         }
+        is_census
+    }
+
+    pub(super) fn is_census_due(&self) -> bool {
+        self.crowded_ticks.is_none_or(|it| it == 0)
     }
 
     /// Forgets the summaries that no longer hold. Call it before reading any.
     pub(super) fn summarise(&mut self) {
+        self.owned.values_mut().for_each(|it| it.note_deliveries());
         (self.owned.values_mut())
             .for_each(|it| it.sessions.summarise(|it| (it.digest(), &it.replica.holds)));
         (self.copies.values_mut())
@@ -128,7 +148,7 @@ impl Slots {
     /// A new view may concern any session, and any summary.
     pub(super) fn review_all(&mut self) {
         self.wakes_all = true;
-        (self.owned.values_mut()).for_each(|it| it.sessions.summary = Default::default());
+        (self.owned.values_mut()).for_each(|it| it.sessions.forget_summary());
     }
 
     /// Those of [`Self::replicas`] that are awake.
