@@ -440,7 +440,7 @@ pub(crate) struct Peer {
     pub(crate) group: At<String>,
     /// The AS that an eBGP peer must have. Default: any but ours.
     pub(crate) asn: Option<At<u32>>,
-    /// How many addresses of a range may be connected at once. Default: 10,000.
+    /// How many addresses of a range may be connected at once. Default: 100,000.
     pub(crate) max_sessions: Option<At<u32>>,
     /// A note for people.
     pub(crate) description: Option<String>,
