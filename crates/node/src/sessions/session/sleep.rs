@@ -109,7 +109,7 @@ impl Session {
     pub(crate) fn is_idle(&self, now: Instant) -> bool {
         self.poll_timeout().is_none_or(|at| at > now)
             && self.transport.tcp.deadline().is_none()
-            && self.transport.place_in_line.is_none()
+            && !self.transport.is_in_line()
             && self.is_at_rest()
             && self.is_untroubled(now)
     }

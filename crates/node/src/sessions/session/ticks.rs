@@ -25,7 +25,11 @@ impl Session {
         let stale_second = self.reader.stale.get().second();
         (self.timers).run(tick, sample, stale_second, &mut self.replica, &self.fsm);
         self.transport.detour.held_for = self.timers.held_for();
-        let heard = (sample, self.transport.tcp.stalls());
+        let mut heard = (sample, self.transport.tcp.stalls());
+        // It is not the peer's fault that its output waits for a turn.
+        if self.transport.is_in_line() {
+            heard.0.hearing = crate::sessions::journal::Hearing::Deaf;
+        }
         (self.reading).review(tick, heard, self.replica.written, &mut self.fsm);
         for timer in Timer::ALL {
             if self.deadline(timer).is_some_and(|at| at <= tick.now) {

@@ -5,9 +5,7 @@
 //! and a peer sends one congestion window in that time, so long steps throttle all input. Sending a
 //! table to every client would make them long. Sessions with much to send therefore get only so much
 //! of a step, which does not hold for acknowledgements and small passes.
-//!
-//! Nor may waiting make a step long, or the budget would take that for a queue on the link, shrink, and
-//! keep still more sessions waiting. So when many wait they stand in a line, of which a step visits only the head.
+//! When many wait, they stand in a `line`.
 
 use std::collections::BTreeSet;
 use std::time::Instant;
@@ -26,13 +24,6 @@ const BULK_BYTES_PER_STEP: u64 = 2 << 20;
 
 /// What one session sends in a turn, while many others are waiting or none.
 const BYTES_PER_TURN: std::ops::RangeInclusive<u64> = 128 << 10..=1 << 20;
-
-/// So many of the sessions that wait for a turn are visited in one step.
-const WAITING_PER_STEP: usize = 128;
-
-/// The sessions that wait for a turn while more than those do, by what they had lately sent. Each tick visits them all.
-#[derive(Default)]
-pub(super) struct Line(BTreeSet<(u64, SlotId, SessionId)>);
 
 /// The TCP deadlines that come before the next tick. One without a session is that of a handshake.
 #[derive(Default)]
@@ -59,15 +50,7 @@ impl Alarms {
 impl Slots {
     /// Makes the sessions ready whose deadlines or turns have come.
     pub(super) fn ring_alarms(&mut self, now: Instant) {
-        for (_, slot, id) in std::iter::from_fn(|| self.line.0.pop_first()).take(WAITING_PER_STEP) {
-            if let Some(session) = self
-                .owned
-                .get_mut(slot)
-                .and_then(|it| it.sessions.by_id(id))
-            {
-                session.transport.place_in_line = None;
-            }
-        }
+        self.call_from_line();
         while let Some(&(at, slot, session)) = self.alarms.0.first()
             && at <= now
         {
@@ -96,11 +79,9 @@ impl Slots {
             );
             (alarms.0).extend(due.filter(|&at| at < next_tick).map(|at| (at, slot, None)));
             for session in owner.sessions.ready_mut() {
-                if let Some(place) = session.transport.place_in_line.take() {
-                    self.line.0.remove(&(place, slot, session.replica.id));
-                }
+                let place = self.line.take(slot, session);
                 if session.transport.tcp.has_data_to_send() {
-                    senders.push((slot, session));
+                    senders.push((slot, session, place));
                 } else {
                     session.transport.transmit(budget, 0, out, now);
                     alarms.set(
@@ -112,13 +93,17 @@ impl Slots {
                 }
             }
         }
-        senders.sort_by_cached_key(|(_, session)| session.transport.tcp.recent_bytes());
+        senders.sort_by_cached_key(|(_, session, _)| session.transport.tcp.recent_bytes());
         let turn =
             (BYTES_PER_TURN.end() / senders.len().max(1) as u64).max(*BYTES_PER_TURN.start());
         let mut bulk_left = BULK_BYTES_PER_STEP;
-        for (_, Session { transport, .. }) in &mut senders {
+        for (_, Session { transport, .. }, place) in &mut senders {
             let is_bulk = transport.tcp.unsent() > IDLE_BYTES;
-            let most_bytes = if is_bulk && bulk_left == 0 { 0 } else { turn };
+            let most_bytes = if is_bulk && (bulk_left == 0 || place.is_some()) {
+                0
+            } else {
+                turn
+            };
             let sent = transport.transmit(budget, most_bytes, out, now);
             if is_bulk {
                 bulk_left = bulk_left.saturating_sub(sent);
@@ -127,9 +112,9 @@ impl Slots {
         let waiting = senders
             .iter()
             .filter(|it| it.1.transport.tcp.has_data_to_send());
-        let is_crowded = waiting.count() + self.line.0.len() > WAITING_PER_STEP;
+        let is_crowded = self.line.is_needed_for(waiting.count());
         let mut deadline = None;
-        for (slot, session) in senders {
+        for (slot, session, place) in senders {
             let due = budget.deadline(&session.transport.tcp, now);
             if !session.transport.tcp.has_data_to_send() {
                 alarms.set(slot, session, due, next_tick);
@@ -138,12 +123,10 @@ impl Slots {
             // One that has more to send stays ready, unless it goes into the line.
             deadline = earliest(deadline, due);
             if is_crowded {
-                let place = session.transport.tcp.recent_bytes();
-                session.transport.place_in_line = Some(place);
-                self.line.0.insert((place, slot, session.replica.id));
+                self.line.join(slot, session, place);
             }
         }
-        let deadline = deadline.or((!self.line.0.is_empty()).then_some(now));
+        let deadline = deadline.or((self.line.len() > 0).then_some(now));
         earliest(deadline, alarms.0.first().map(|&(at, ..)| at))
     }
 }
