@@ -18,9 +18,15 @@ pub(super) struct SilentPeers(BTreeMap<IpAddr, Instant>);
 
 impl SilentPeers {
     /// Returns whether so many are silent that an ingress failover is due. The cluster has `peers` in this IP version.
-    pub(super) fn add(&mut self, peer: IpAddr, peers: usize, now: Instant) -> bool {
+    pub(super) fn add(
+        &mut self,
+        peer: IpAddr,
+        (peers, nodes): (usize, usize),
+        now: Instant,
+    ) -> bool {
         self.0.insert(peer, now);
-        peers <= CROWD || self.0.len() >= peers / PEERS_PER_WITNESS
+        // A quarter of those that come in by one node are always enough.
+        peers <= CROWD || self.0.len() >= peers / PEERS_PER_WITNESS.max(4 * nodes * nodes)
     }
 
     pub(super) fn hear(&mut self, peer: IpAddr) {
@@ -40,13 +46,13 @@ fn steady_deaths_in_a_crowd_cause_no_failover_and_a_fault_that_silences_many_doe
     for number in 0..1000 {
         now += REST / 10;
         silent.tick(now);
-        assert!(!silent.add(peer(number), 20_000, now));
+        assert!(!silent.add(peer(number), (20_000, 5), now));
     }
-    assert!(silent.add(peer(999), CROWD, now));
+    assert!(silent.add(peer(999), (CROWD, 5), now));
     assert_eq!(
-        (0..20).find(|&it| silent.add(peer(it), 20_000, now)),
+        (0..20).find(|&it| silent.add(peer(it), (20_000, 5), now)),
         Some(9)
     );
     (0..2).for_each(|number| silent.hear(peer(number)));
-    assert!(!silent.add(peer(0), 20_000, now));
+    assert!(!silent.add(peer(0), (20_000, 5), now));
 }

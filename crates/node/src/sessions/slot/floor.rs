@@ -98,11 +98,13 @@ impl Slots {
         self.reporting.has_new_copy
     }
 
-    /// What its sessions name, if a report is due. A joiner waits for the answer, so it asks at every tick.
+    /// What its sessions name, if a report is due. A joiner waits for the answer, so it asks at every tick,
+    /// unless the group is crowded.
     pub(crate) fn poll_holdings(&mut self, now: Instant) -> Option<Holdings> {
         self.reporting.has_new_copy = false;
         let is_joining = self.copies.values().any(|it| it.lacks_past.is_some());
-        if !is_joining && self.reporting.next.is_some_and(|next| now < next) {
+        let is_urgent = is_joining && self.crowded_ticks.is_none();
+        if !is_urgent && self.reporting.next.is_some_and(|next| now < next) {
             return None;
         }
         self.reporting.next = Some(now + REPORT_INTERVAL);
@@ -186,7 +188,12 @@ fn named_by(
     all: &mut dyn Iterator<Item = &Replica>,
 ) -> (BTreeMap<Pin, Reading>, BTreeSet<PolicyVersion>) {
     let (mut pins, mut versions) = (BTreeMap::new(), BTreeSet::new());
+    let mut last = None;
     for replica in served(all) {
+        let named = (replica.reading, &replica.holds);
+        if last.replace(named) == Some(named) {
+            continue;
+        }
         for pin in replica.holds.pins() {
             add_pin(&mut pins, pin, replica.reading);
         }
