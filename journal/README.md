@@ -16,6 +16,7 @@ are those of the day. The ones to quote are in [the performance page](../docs/pe
 | | How do standbys stay exact copies? | [session-journal](session-journal.md) |
 | | How much may be on a link between nodes, and who goes first? | [link-credit](link-credit.md) |
 | | How is a session cut into objects, and why does an idle one sleep? | [session-objects](session-objects.md) |
+| | What does it take to serve 20,000 sessions? | [many-sessions](many-sessions.md) |
 | | What moves with a session, and when do its timers stand still? | [moving-timers](moving-timers.md) |
 | | How does a flood of packets cost nobody else, and which node gets which peer? | [floods](floods.md), [slot-hash](slot-hash.md) |
 | | How does a packet reach its owner, on one segment and across racks? | [doors](doors.md), [routed-steering](routed-steering.md) |
