@@ -127,6 +127,7 @@ def operator(lab):
         return json.loads(cli(lab, "--json", "show", "cluster", node=node).stdout or "{}").get("cluster", {}).get("duty")
 
     refused = not connects(1), not connects(9)
+    misdirected = cli(lab, "peer", "disable", "198.18.1.2")
     say(said(cli(lab, "config", "history", node=NEW)))
     say(said(cli(lab, "config", "rollback", "1", "--force", node=NEW)), said(cli(lab, "peer", "clear", "198.18.1.1", node=NEW)))
     say(said(cli(lab, "cluster", "stop", "--force")))
@@ -138,6 +139,7 @@ def operator(lab):
         the_hold_down_is_lost=refused[0],
         the_configuration_is_lost=refused[1],
         the_old_cluster_speaks_again=is_silent,
+        the_old_cluster_confirms_a_change="is silent" in misdirected.stderr,
         a_clear_is_lost_on_the_way_back=connects(1),
         a_rollback_is_lost_on_the_way_back=connects(9),
         a_session_has_ended=not (client.ended or modest.ended),

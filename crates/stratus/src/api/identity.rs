@@ -101,6 +101,30 @@ impl Api {
         tell.await.ok().and(Some(is_standalone))
     }
 
+    /// What is done to a silent cluster reaches no peer, and the next upgrade undoes it.
+    pub(super) async fn require_speaking(&self) -> Result<(), Failure> {
+        match self.view().await?.map.duty.speaks() {
+            true => Ok(()),
+            false => Err(Failure::conflict(
+                "nothing was changed: this cluster is silent, and another has the sessions; ask that one's API",
+            )),
+        }
+    }
+
+    /// Only its nodes and `[cluster]` are a silent cluster's own.
+    pub(super) async fn require_leave_to_change(
+        &self,
+        old: &Config,
+        new: &Config,
+    ) -> Result<(), Failure> {
+        let rest = |it: &Config| config::with_cluster_of(it.text(), "");
+        let is_silent = (self.handle.status().await?.map).is_some_and(|it| !it.duty.speaks());
+        match is_silent && rest(old) != rest(new) {
+            true => self.require_speaking().await,
+            false => Ok(()),
+        }
+    }
+
     /// With that line, an old copy of this node's disk would be a whole cluster beside the grown one.
     pub(super) async fn require_leave_to_grow(&self) -> Result<(), Failure> {
         let file = self.file.display();

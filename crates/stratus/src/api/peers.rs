@@ -91,6 +91,7 @@ pub(super) async fn clear(
     Path(address): Path<IpAddr>,
     Query(shutdown): Query<ShutdownMessage>,
 ) -> Reply<Cleared> {
+    api.require_speaking().await?;
     let running = api.in_force().await?;
     let at_risk = api.at_risk_without(&running.config, address).await;
     let map = api.view().await?.map;

@@ -32,6 +32,8 @@ impl State {
                 map.restart.end();
                 self.drop_sessions(map, index);
             }
+            // A change that is on its way would be confirmed, and reach no peer.
+            DutyStep::Release(_) => map.settings_version += 1,
             DutyStep::Force => {
                 map.restart = Restart::begin(map.restart.number.wrapping_add(1));
                 self.drop_sessions(map, index);
